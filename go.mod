@@ -1,0 +1,3 @@
+module example.org/tess
+
+go 1.26
