@@ -1,0 +1,141 @@
+package scenario
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+)
+
+// A Label is a name or seed, which a folder may write as a string or a number.
+// A number keeps its digits exactly, since seeds are hashed as text.
+type Label string
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (l *Label) UnmarshalJSON(b []byte) error {
+	if b[0] == '"' || b[0] == 'n' {
+		return json.Unmarshal(b, (*string)(l))
+	}
+	return json.Unmarshal(b, (*json.Number)(l))
+}
+
+// Load reads and validates a folder. warm.jsonl and events.jsonl may be absent.
+func Load(dir string) (*Scenario, error) {
+	s := &Scenario{}
+	at := func(name string) string { return filepath.Join(dir, name) }
+	optional := func(err error) error {
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
+		}
+		return err
+	}
+	if err := ReadJSON(at("topology.json"), &s.Topology); err != nil {
+		return nil, err
+	}
+	err := errors.Join(
+		ReadJSON(at("bounds.json"), &s.Bounds),
+		ReadLines(at("files.jsonl"), File{}, &s.Files),
+		ReadLines(at("jobs.jsonl"), Job{Fraction: 1, Cores: 1}, &s.Jobs),
+		optional(ReadLines(at("warm.jsonl"), Warm{}, &s.Warm)),
+		optional(ReadLines(at("events.jsonl"), Event{}, &s.Events)),
+	)
+	if err != nil {
+		return nil, err
+	}
+	if err := s.Validate(); err != nil {
+		return nil, fmt.Errorf("scenario %s: %w", dir, err)
+	}
+	s.SortEvents()
+	return s, nil
+}
+
+// SortEvents puts the events in time order, keeping the order of simultaneous ones.
+func (s *Scenario) SortEvents() {
+	slices.SortStableFunc(s.Events, func(a, b Event) int { return cmp.Compare(a.TimeS, b.TimeS) })
+}
+
+// Save writes the scenario as a folder.
+func (s *Scenario) Save(dir string) error {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	at := func(name string) string { return filepath.Join(dir, name) }
+	return errors.Join(
+		WriteJSON(at("topology.json"), s.Topology),
+		WriteJSON(at("bounds.json"), s.Bounds),
+		WriteLines(at("files.jsonl"), s.Files),
+		WriteLines(at("warm.jsonl"), s.Warm),
+		WriteLines(at("jobs.jsonl"), s.Jobs),
+		WriteLines(at("events.jsonl"), s.Events),
+	)
+}
+
+func readText(path string) ([]byte, error) {
+	b, err := os.ReadFile(path)
+	return bytes.TrimPrefix(b, []byte("\ufeff")), err
+}
+
+// ReadJSON reads a file that holds one JSON value.
+func ReadJSON(path string, v any) error {
+	b, err := readText(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(b, v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// ReadLines appends a file's JSON objects, one a line, to out. Keys that a line
+// leaves out keep their value in defaults.
+func ReadLines[T any](path string, defaults T, out *[]T) error {
+	b, err := readText(path)
+	if err != nil {
+		return err
+	}
+	n := 0
+	for line := range bytes.Lines(b) {
+		n++
+		if len(bytes.TrimSpace(line)) == 0 {
+			continue
+		}
+		v := defaults
+		if err := json.Unmarshal(line, &v); err != nil {
+			return fmt.Errorf("%s, line %d: %w", path, n, err)
+		}
+		*out = append(*out, v)
+	}
+	return nil
+}
+
+// WriteJSON writes one indented JSON value.
+func WriteJSON(path string, v any) error {
+	b, err := json.MarshalIndent(v, "", " ")
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(b, '\n'), 0o644)
+}
+
+// WriteLines writes one JSON object a line.
+func WriteLines[T any](path string, values []T) error {
+	f, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	w := bufio.NewWriter(f)
+	enc := json.NewEncoder(w)
+	for i := range values {
+		if err := enc.Encode(&values[i]); err != nil {
+			return errors.Join(err, f.Close())
+		}
+	}
+	return errors.Join(w.Flush(), f.Close())
+}
