@@ -1,0 +1,83 @@
+package api
+
+import (
+	"slices"
+	"time"
+)
+
+// Lease is the grid's lease, from which its other short timers derive.
+func (d *Directory) Lease() time.Duration { return Duration(d.GetLayout().GetSettings().GetLeaseS()) }
+
+// Node finds a server by name, or returns nil.
+func (d *Directory) Node(name string) *Node {
+	for _, n := range d.GetNodes() {
+		if n.GetName() == name {
+			return n
+		}
+	}
+	return nil
+}
+
+// Site finds a site by name, or returns nil.
+func (d *Directory) Site(name string) *Site {
+	for _, s := range d.GetLayout().GetSites() {
+		if s.GetName() == name {
+			return s
+		}
+	}
+	return nil
+}
+
+// Region finds a region by name, or returns nil.
+func (d *Directory) Region(name string) *Region {
+	for _, r := range d.GetLayout().GetRegions() {
+		if r.GetName() == name {
+			return r
+		}
+	}
+	return nil
+}
+
+// Servers lists the servers of a role in name order: those of one region, or all if region is empty.
+func (d *Directory) Servers(role Role, region string) []*Node {
+	var nodes []*Node
+	for _, n := range d.GetNodes() {
+		if n.GetRole() == role && (region == "" || n.GetRegion() == region) {
+			nodes = append(nodes, n)
+		}
+	}
+	return nodes
+}
+
+// Addresses lists where the nodes listen.
+func Addresses(nodes []*Node) []string {
+	addresses := make([]string, len(nodes))
+	for i, n := range nodes {
+		addresses[i] = n.GetAddress()
+	}
+	return addresses
+}
+
+// ForRegion keeps what a pilot or reader in a region needs: the settings, its relays and caches,
+// the stores and the matchmakers.
+func (d *Directory) ForRegion(region string) *Directory {
+	trimmed := &Directory{Epoch: d.GetEpoch(), Layout: &Layout{Settings: d.GetLayout().GetSettings()}}
+	for _, n := range d.GetNodes() {
+		switch n.GetRole() {
+		case Role_ROLE_STORE, Role_ROLE_MATCHMAKER:
+			trimmed.Nodes = append(trimmed.Nodes, n)
+		case Role_ROLE_RELAY, Role_ROLE_CACHE:
+			if n.GetRegion() == region {
+				trimmed.Nodes = append(trimmed.Nodes, n)
+			}
+		default:
+		}
+	}
+	return trimmed
+}
+
+// Refuses reports whether the token has been revoked or its user banned.
+func (d *Directory) Refuses(c *Claims) bool {
+	return slices.Contains(d.GetRevoked(), c.GetId()) ||
+		c.GetRole() == Role_ROLE_USER && slices.Contains(d.GetBanned(), c.GetName())
+}

@@ -1,0 +1,46 @@
+package api
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"strings"
+	"time"
+)
+
+// Duration converts a field ending in _s.
+func Duration(seconds float64) time.Duration { return time.Duration(seconds * float64(time.Second)) }
+
+// Word is the role as users type it: "cache" for ROLE_CACHE.
+func (r Role) Word() string { return strings.ToLower(strings.TrimPrefix(r.String(), "ROLE_")) }
+
+// ParseRole undoes [Role.Word]. An unknown word gives ROLE_UNSPECIFIED.
+func ParseRole(word string) Role { return Role(Role_value["ROLE_"+strings.ToUpper(word)]) }
+
+// Object names end in a slash so that, as a prefix, a name matches itself alone.
+
+// TaskObjects is the prefix of all objects that a task's attempts store.
+func TaskObjects(task uint64) string { return fmt.Sprintf("task/%d/", task) }
+
+// AttemptObject names the one object that an attempt may store.
+func AttemptObject(id *AttemptID) string {
+	return fmt.Sprintf("task/%d/%d/%d/", id.GetTask(), id.GetJob(), id.GetAttempt())
+}
+
+// UploadObject names the object of a reservation.
+func UploadObject(reservation uint64) string { return fmt.Sprintf("upload/%d/", reservation) }
+
+// Digest binds a capability to the entry. It leaves out the hash, which may be set after the capability is made.
+func (f *File) Digest() []byte {
+	return digest("file %d %q %d %t %d %q %q", f.GetId(), f.GetPath(), f.GetSize(),
+		f != nil && f.Adler32 != nil, f.GetAdler32(), f.GetOrigins(), f.GetObject())
+}
+
+// Digest binds a receipt to the object's name and content.
+func (s *Stored) Digest() []byte {
+	return digest("stored %q %x %d", s.GetObject(), s.GetManifestHash(), s.GetSize())
+}
+
+func digest(format string, args ...any) []byte {
+	sum := sha256.Sum256(fmt.Appendf(nil, format, args...))
+	return sum[:16]
+}
