@@ -1,0 +1,117 @@
+package content
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+)
+
+// ErrSilent says that a server sent nothing, not even a heartbeat, for a Fetch's Patience.
+var ErrSilent = errors.New("server has gone silent")
+
+// Fetch is one request of the block protocol.
+type Fetch struct {
+	Address string      // host:port
+	Header  http.Header // the bearer token, and whatever else the server wants
+	ID      uint64
+	// File is what the catalogue says. With a zero Hash the server's word is taken.
+	File         File
+	First, Count int64
+	// Patience is how long the server may stay silent. One that is merely waiting sends heartbeats.
+	Patience time.Duration
+}
+
+// Do calls deliver with each block in order, once it has been verified against the File
+// passed with it. The block's memory is reused after deliver returns.
+func (f Fetch) Do(ctx context.Context, client *http.Client, deliver func(File, Block) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := time.AfterFunc(f.Patience, func() { cancel(ErrSilent) })
+	defer watchdog.Stop()
+
+	url := fmt.Sprintf("https://%s%s%d?first=%d&count=%d&beat=%d", f.Address, pathPrefix, f.ID, f.First, f.Count, f.Patience.Milliseconds()/4)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	if f.Header != nil {
+		req.Header = f.Header
+	}
+	resp, err := client.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		message, _ := io.ReadAll(io.LimitReader(resp.Body, maxMessage)) // the status alone will do
+		return FromStatus(resp.StatusCode, strings.TrimSpace(string(message)))
+	}
+	return f.receive(watchedReader{resp.Body, watchdog, f.Patience}, deliver)
+}
+
+func (f Fetch) receive(r io.Reader, deliver func(File, Block) error) error {
+	var head [8 + hashSize]byte
+	if err := readFrame(r, frameFile, head[:]); err != nil {
+		return err
+	}
+	file := File{int64(binary.BigEndian.Uint64(head[:])), Hash(head[8:])}
+	if file.Size != f.File.Size || (!f.File.Hash.IsZero() && file.Hash != f.File.Hash) {
+		return fmt.Errorf("server has %d bytes with hash %s, want %d bytes with hash %s: %w", file.Size, file.Hash, f.File.Size, f.File.Hash, ErrCorrupt)
+	}
+	proof, buf := make([]byte, ProofLen(file.Size)), make([]byte, min(file.Size, BlockSize))
+	for i := f.First; i < f.First+f.Count; i++ {
+		b := Block{i, proof, buf[:BlockLen(file.Size, i)]}
+		if err := readFrame(r, frameBlock, proof[:sentProofLen(file.Size, f.First, i)], b.Data); err != nil {
+			return err
+		}
+		if err := file.Verify(b); err != nil {
+			return err
+		}
+		if err := deliver(file, b); err != nil {
+			return err
+		}
+	}
+	// Reading to the end lets the connection be used again; every block is already here.
+	_, _ = io.CopyN(io.Discard, r, maxMessage)
+	return nil
+}
+
+// readFrame skips heartbeats and reads a frame of the wanted kind into parts.
+func readFrame(r io.Reader, want byte, parts ...[]byte) error {
+	tag := [1]byte{frameBeat}
+	for tag[0] == frameBeat {
+		if _, err := io.ReadFull(r, tag[:]); err != nil {
+			return unexpectedEOF(err)
+		}
+	}
+	if tag[0] == frameError {
+		return ReadError(r)
+	}
+	if tag[0] != want {
+		return fmt.Errorf("got frame %q, want %q: %w", tag[0], want, ErrCorrupt)
+	}
+	for _, p := range parts {
+		if _, err := io.ReadFull(r, p); err != nil {
+			return unexpectedEOF(err)
+		}
+	}
+	return nil
+}
+
+// watchedReader runs the watchdog only while it waits for the server, so a slow consumer never trips it.
+type watchedReader struct {
+	r        io.Reader
+	watchdog *time.Timer
+	patience time.Duration
+}
+
+func (w watchedReader) Read(p []byte) (int, error) {
+	w.watchdog.Reset(w.patience)
+	defer w.watchdog.Stop()
+	return w.r.Read(p)
+}

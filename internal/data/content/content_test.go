@@ -1,0 +1,189 @@
+package content
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"testing"
+	"time"
+
+	"lukechampine.com/blake3"
+)
+
+func sample(t testing.TB, size int) ([]byte, *Tree) {
+	t.Helper()
+	data := make([]byte, size)
+	_, _ = rand.NewChaCha8([32]byte{byte(size)}).Read(data)
+	tree, err := BuildTree(bytes.NewReader(data), int64(size))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return data, tree
+}
+
+func blockOf(t testing.TB, data []byte, tree *Tree, i int64) Block {
+	t.Helper()
+	b := Block{i, make([]byte, ProofLen(tree.Size)), data[i*BlockSize:][:BlockLen(tree.Size, i)]}
+	if err := tree.readProof(b.Proof, i); err != nil {
+		t.Fatal(err)
+	}
+	return b
+}
+
+func TestTreeProvesEveryBlockAndNothingElse(t *testing.T) {
+	sizes := []int{0, 1, 1024, 1025, batchSize, batchSize + 1, 3 * batchSize, BlockSize - 1}
+	for n := 1; n <= 18; n++ {
+		sizes = append(sizes, n*BlockSize, n*BlockSize+1, n*BlockSize+40000)
+	}
+	for _, size := range sizes {
+		data, built := sample(t, size)
+		if built.Hash != blake3.Sum256(data) {
+			t.Fatalf("size %d: root is not the BLAKE3 hash", size)
+		}
+		var stored bytes.Buffer
+		if n, err := built.WriteTo(&stored); err != nil || n != TreeLen(built.Size) {
+			t.Fatalf("size %d: wrote %d bytes: %v", size, n, err)
+		}
+		tree, err := OpenTree(bytes.NewReader(stored.Bytes()))
+		if err != nil || tree.File != built.File {
+			t.Fatalf("size %d: reopened as %v: %v", size, tree, err)
+		}
+		for i := range Blocks(tree.Size) {
+			b := blockOf(t, data, tree, i)
+			if err := tree.Verify(b); err != nil {
+				t.Fatalf("size %d: %v", size, err)
+			}
+			flips := []*byte{&b.Data[len(b.Data)-1]}
+			for at := 0; at < len(b.Proof); at += hashSize {
+				flips = append(flips, &b.Proof[at])
+			}
+			for _, p := range flips {
+				*p ^= 1
+				if !errors.Is(tree.Verify(b), ErrCorrupt) {
+					t.Fatalf("size %d: block %d passed with a flipped bit", size, i)
+				}
+				*p ^= 1
+			}
+			b.Index ^= 1
+			if !errors.Is(tree.Verify(b), ErrCorrupt) {
+				t.Fatalf("size %d: block %d passed as its neighbour", size, i)
+			}
+		}
+	}
+}
+
+func TestBuildTreeRefusesShortFile(t *testing.T) {
+	if _, err := BuildTree(bytes.NewReader(make([]byte, BlockSize)), BlockSize+1); !errors.Is(err, io.ErrUnexpectedEOF) {
+		t.Fatal(err)
+	}
+}
+
+// fetchFrom runs f against a server that answers with serve, and returns the bytes delivered.
+func fetchFrom(t *testing.T, f Fetch, h http.Handler) ([]byte, error) {
+	t.Helper()
+	mux := http.NewServeMux()
+	mux.Handle(Route, h)
+	server := httptest.NewTLSServer(mux)
+	defer server.Close()
+	f.Address = server.Listener.Addr().String()
+	var got []byte
+	err := f.Do(t.Context(), server.Client(), func(_ File, b Block) error {
+		got = append(got, b.Data...)
+		return nil
+	})
+	return got, err
+}
+
+func serving(data []byte, tree *Tree) func(context.Context, Request, *Sender) error {
+	return func(_ context.Context, r Request, s *Sender) error {
+		offset, length := r.Range(tree.Size)
+		return s.Send(tree, io.NewSectionReader(bytes.NewReader(data), offset, length))
+	}
+}
+
+func TestFetchEveryRun(t *testing.T) {
+	data, tree := sample(t, 10*BlockSize+5)
+	for first := range int64(11) {
+		got, err := fetchFrom(t, Fetch{File: File{Size: tree.Size}, First: first, Count: 11 - first, Patience: time.Minute}, Handler(serving(data, tree)))
+		if err != nil || !bytes.Equal(got, data[first*BlockSize:]) {
+			t.Fatalf("from block %d: %d bytes, %v", first, len(got), err)
+		}
+	}
+}
+
+func TestFetchFailures(t *testing.T) {
+	data, tree := sample(t, 4*BlockSize)
+	changed := slices.Clone(data)
+	changed[2*BlockSize] ^= 1
+	other, otherTree := sample(t, 4*BlockSize+1)
+	for name, c := range map[string]struct {
+		serve  func(context.Context, Request, *Sender) error
+		want   error
+		blocks int
+	}{
+		"file changed": {serving(changed, tree), ErrCorrupt, 2},
+		"another file": {serving(other, otherTree), ErrCorrupt, 0},
+		"missing":      {func(context.Context, Request, *Sender) error { return fmt.Errorf("x: %w", ErrUnavailable) }, ErrUnavailable, 0},
+		"server lies": {func(_ context.Context, _ Request, s *Sender) error {
+			return errors.Join(s.Begin(tree.File), s.Block(blockOf(t, data, tree, 0)), s.Block(blockOf(t, changed[1:], tree, 1)))
+		}, ErrCorrupt, 1},
+		"ends early": {func(_ context.Context, _ Request, s *Sender) error { return s.Begin(tree.File) }, io.ErrUnexpectedEOF, 0},
+	} {
+		got, err := fetchFrom(t, Fetch{File: tree.File, Count: 4, Patience: time.Minute}, Handler(c.serve))
+		if !errors.Is(err, c.want) || !bytes.Equal(got, data[:c.blocks*BlockSize]) {
+			t.Errorf("%s: %d bytes, %v", name, len(got), err)
+		}
+	}
+}
+
+func TestWaitingServerIsNotSilent(t *testing.T) {
+	data, tree := sample(t, 100)
+	f := Fetch{File: tree.File, Count: 1, Patience: 500 * time.Millisecond}
+	got, err := fetchFrom(t, f, Handler(func(ctx context.Context, r Request, s *Sender) error {
+		time.Sleep(2 * f.Patience)
+		return serving(data, tree)(ctx, r, s)
+	}))
+	if err != nil || !bytes.Equal(got, data) {
+		t.Fatalf("slow server: %v", err)
+	}
+	_, err = fetchFrom(t, f, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
+	if !errors.Is(err, ErrSilent) || Permanent(err) {
+		t.Fatalf("frozen server: %v", err)
+	}
+}
+
+func TestRendezvous(t *testing.T) {
+	weights := map[string]int64{"a": 1e9, "b": 1e9, "c": 2e9}
+	describe := func(n string) (string, int64) { return n, weights[n] }
+	owned := map[string]int{}
+	for key := range uint64(20000) {
+		order := Rendezvous(key, []string{"a", "b", "c"}, describe)
+		owned[order[0]]++
+		want := slices.DeleteFunc(order, func(n string) bool { return n == "b" })
+		if got := Rendezvous(key, []string{"c", "a"}, describe); !slices.Equal(got, want) {
+			t.Fatalf("key %d: without b the order is %v, want %v", key, got, want)
+		}
+	}
+	for n, w := range weights {
+		if want := int(w / 1e9 * 5000); owned[n] < want*95/100 || owned[n] > want*105/100 {
+			t.Errorf("%s owns %d keys, want about %d", n, owned[n], want)
+		}
+	}
+}
+
+func BenchmarkVerify(b *testing.B) {
+	data, tree := sample(b, 256*BlockSize)
+	block := blockOf(b, data, tree, 77)
+	b.SetBytes(BlockSize)
+	for b.Loop() {
+		if err := tree.Verify(block); err != nil {
+			b.Fatal(err)
+		}
+	}
+}

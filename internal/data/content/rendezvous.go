@@ -1,0 +1,48 @@
+package content
+
+import (
+	"cmp"
+	"hash/fnv"
+	"math"
+	"slices"
+)
+
+// Rendezvous returns nodes in the order in which they own key. Every caller gets the same
+// order whatever the order of nodes; a node comes first for a share of the keys that is
+// proportional to its weight; and removing one leaves the others' order alone.
+// describe gives a node's unique name and its weight, for which anything below 1 counts as 1.
+func Rendezvous[N any](key uint64, nodes []N, describe func(N) (name string, weight int64)) []N {
+	type scored struct {
+		node  N
+		name  string
+		score float64
+	}
+	scores := make([]scored, len(nodes))
+	for i, n := range nodes {
+		name, weight := describe(n)
+		uniform := (float64(mix(Key(name)^mix(key))>>12) + 0.5) / (1 << 52)
+		scores[i] = scored{n, name, -math.Log(uniform) / float64(max(weight, 1))}
+	}
+	slices.SortFunc(scores, func(a, b scored) int {
+		return cmp.Or(cmp.Compare(a.score, b.score), cmp.Compare(a.name, b.name))
+	})
+	order := make([]N, len(nodes))
+	for i, s := range scores {
+		order[i] = s.node
+	}
+	return order
+}
+
+// Key turns text into a key for Rendezvous.
+func Key(s string) uint64 {
+	h := fnv.New64a()
+	_, _ = h.Write([]byte(s)) // never fails
+	return h.Sum64()
+}
+
+// mix is the SplitMix64 finaliser. File ids are dense, and need spreading.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
