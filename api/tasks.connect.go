@@ -25,6 +25,8 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// TasksName is the fully-qualified name of the Tasks service.
 	TasksName = "tess.v1.Tasks"
+	// AccountsName is the fully-qualified name of the Accounts service.
+	AccountsName = "tess.v1.Accounts"
 	// DatasetsName is the fully-qualified name of the Datasets service.
 	DatasetsName = "tess.v1.Datasets"
 	// CustodyName is the fully-qualified name of the Custody service.
@@ -43,18 +45,28 @@ const (
 	TasksReserveProcedure = "/tess.v1.Tasks/Reserve"
 	// TasksSubmitProcedure is the fully-qualified name of the Tasks's Submit RPC.
 	TasksSubmitProcedure = "/tess.v1.Tasks/Submit"
+	// TasksPlanProcedure is the fully-qualified name of the Tasks's Plan RPC.
+	TasksPlanProcedure = "/tess.v1.Tasks/Plan"
+	// TasksMergeProcedure is the fully-qualified name of the Tasks's Merge RPC.
+	TasksMergeProcedure = "/tess.v1.Tasks/Merge"
 	// TasksStatusProcedure is the fully-qualified name of the Tasks's Status RPC.
 	TasksStatusProcedure = "/tess.v1.Tasks/Status"
 	// TasksListTasksProcedure is the fully-qualified name of the Tasks's ListTasks RPC.
 	TasksListTasksProcedure = "/tess.v1.Tasks/ListTasks"
 	// TasksJobsProcedure is the fully-qualified name of the Tasks's Jobs RPC.
 	TasksJobsProcedure = "/tess.v1.Tasks/Jobs"
+	// TasksRehearseProcedure is the fully-qualified name of the Tasks's Rehearse RPC.
+	TasksRehearseProcedure = "/tess.v1.Tasks/Rehearse"
 	// TasksShowProcedure is the fully-qualified name of the Tasks's Show RPC.
 	TasksShowProcedure = "/tess.v1.Tasks/Show"
 	// TasksWhyProcedure is the fully-qualified name of the Tasks's Why RPC.
 	TasksWhyProcedure = "/tess.v1.Tasks/Why"
 	// TasksControlProcedure is the fully-qualified name of the Tasks's Control RPC.
 	TasksControlProcedure = "/tess.v1.Tasks/Control"
+	// AccountsUsageProcedure is the fully-qualified name of the Accounts's Usage RPC.
+	AccountsUsageProcedure = "/tess.v1.Accounts/Usage"
+	// AccountsVisitsProcedure is the fully-qualified name of the Accounts's Visits RPC.
+	AccountsVisitsProcedure = "/tess.v1.Accounts/Visits"
 	// DatasetsAddDatasetProcedure is the fully-qualified name of the Datasets's AddDataset RPC.
 	DatasetsAddDatasetProcedure = "/tess.v1.Datasets/AddDataset"
 	// DatasetsListDatasetsProcedure is the fully-qualified name of the Datasets's ListDatasets RPC.
@@ -74,11 +86,17 @@ type TasksClient interface {
 	// Reserve logs a name under which the caller may upload one object.
 	Reserve(context.Context, *ReserveRequest) (*Reservation, error)
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
+	// Plan says what Submit would do, and does nothing. The spec's uploads may be left out.
+	Plan(context.Context, *PlanRequest) (*PlanResponse, error)
+	// Merge submits one task, a tree of jobs, that reduces a complete task's outputs to one per dataset and labels.
+	Merge(context.Context, *MergeRequest) (*SubmitResponse, error)
 	// Status follows retries. With wait_s it returns early when the task ends or is held.
 	Status(context.Context, *StatusRequest) (*TaskStatus, error)
 	ListTasks(context.Context, *ListTasksRequest) (*ListTasksResponse, error)
 	// Jobs lists a page of jobs, following retries, with the means to fetch their outputs.
 	Jobs(context.Context, *JobsRequest) (*JobsResponse, error)
+	// Rehearse gives what is needed to run a job outside the grid: its binding, with the right to read its inputs.
+	Rehearse(context.Context, *RehearseRequest) (*RehearseResponse, error)
 	Show(context.Context, *ShowRequest) (*ShowResponse, error)
 	Why(context.Context, *WhyRequest) (*WhyResponse, error)
 	Control(context.Context, *ControlRequest) (*ControlResponse, error)
@@ -107,6 +125,18 @@ func NewTasksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(tasksMethods.ByName("Submit")),
 			connect.WithClientOptions(opts...),
 		),
+		plan: connect.NewClient[PlanRequest, PlanResponse](
+			httpClient,
+			baseURL+TasksPlanProcedure,
+			connect.WithSchema(tasksMethods.ByName("Plan")),
+			connect.WithClientOptions(opts...),
+		),
+		merge: connect.NewClient[MergeRequest, SubmitResponse](
+			httpClient,
+			baseURL+TasksMergeProcedure,
+			connect.WithSchema(tasksMethods.ByName("Merge")),
+			connect.WithClientOptions(opts...),
+		),
 		status: connect.NewClient[StatusRequest, TaskStatus](
 			httpClient,
 			baseURL+TasksStatusProcedure,
@@ -123,6 +153,12 @@ func NewTasksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+TasksJobsProcedure,
 			connect.WithSchema(tasksMethods.ByName("Jobs")),
+			connect.WithClientOptions(opts...),
+		),
+		rehearse: connect.NewClient[RehearseRequest, RehearseResponse](
+			httpClient,
+			baseURL+TasksRehearseProcedure,
+			connect.WithSchema(tasksMethods.ByName("Rehearse")),
 			connect.WithClientOptions(opts...),
 		),
 		show: connect.NewClient[ShowRequest, ShowResponse](
@@ -150,9 +186,12 @@ func NewTasksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 type tasksClient struct {
 	reserve   *connect.Client[ReserveRequest, Reservation]
 	submit    *connect.Client[SubmitRequest, SubmitResponse]
+	plan      *connect.Client[PlanRequest, PlanResponse]
+	merge     *connect.Client[MergeRequest, SubmitResponse]
 	status    *connect.Client[StatusRequest, TaskStatus]
 	listTasks *connect.Client[ListTasksRequest, ListTasksResponse]
 	jobs      *connect.Client[JobsRequest, JobsResponse]
+	rehearse  *connect.Client[RehearseRequest, RehearseResponse]
 	show      *connect.Client[ShowRequest, ShowResponse]
 	why       *connect.Client[WhyRequest, WhyResponse]
 	control   *connect.Client[ControlRequest, ControlResponse]
@@ -170,6 +209,24 @@ func (c *tasksClient) Reserve(ctx context.Context, req *ReserveRequest) (*Reserv
 // Submit calls tess.v1.Tasks.Submit.
 func (c *tasksClient) Submit(ctx context.Context, req *SubmitRequest) (*SubmitResponse, error) {
 	response, err := c.submit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Plan calls tess.v1.Tasks.Plan.
+func (c *tasksClient) Plan(ctx context.Context, req *PlanRequest) (*PlanResponse, error) {
+	response, err := c.plan.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Merge calls tess.v1.Tasks.Merge.
+func (c *tasksClient) Merge(ctx context.Context, req *MergeRequest) (*SubmitResponse, error) {
+	response, err := c.merge.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -197,6 +254,15 @@ func (c *tasksClient) ListTasks(ctx context.Context, req *ListTasksRequest) (*Li
 // Jobs calls tess.v1.Tasks.Jobs.
 func (c *tasksClient) Jobs(ctx context.Context, req *JobsRequest) (*JobsResponse, error) {
 	response, err := c.jobs.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Rehearse calls tess.v1.Tasks.Rehearse.
+func (c *tasksClient) Rehearse(ctx context.Context, req *RehearseRequest) (*RehearseResponse, error) {
+	response, err := c.rehearse.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -235,11 +301,17 @@ type TasksHandler interface {
 	// Reserve logs a name under which the caller may upload one object.
 	Reserve(context.Context, *ReserveRequest) (*Reservation, error)
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
+	// Plan says what Submit would do, and does nothing. The spec's uploads may be left out.
+	Plan(context.Context, *PlanRequest) (*PlanResponse, error)
+	// Merge submits one task, a tree of jobs, that reduces a complete task's outputs to one per dataset and labels.
+	Merge(context.Context, *MergeRequest) (*SubmitResponse, error)
 	// Status follows retries. With wait_s it returns early when the task ends or is held.
 	Status(context.Context, *StatusRequest) (*TaskStatus, error)
 	ListTasks(context.Context, *ListTasksRequest) (*ListTasksResponse, error)
 	// Jobs lists a page of jobs, following retries, with the means to fetch their outputs.
 	Jobs(context.Context, *JobsRequest) (*JobsResponse, error)
+	// Rehearse gives what is needed to run a job outside the grid: its binding, with the right to read its inputs.
+	Rehearse(context.Context, *RehearseRequest) (*RehearseResponse, error)
 	Show(context.Context, *ShowRequest) (*ShowResponse, error)
 	Why(context.Context, *WhyRequest) (*WhyResponse, error)
 	Control(context.Context, *ControlRequest) (*ControlResponse, error)
@@ -264,6 +336,18 @@ func NewTasksHandler(svc TasksHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(tasksMethods.ByName("Submit")),
 		connect.WithHandlerOptions(opts...),
 	)
+	tasksPlanHandler := connect.NewUnaryHandlerSimple(
+		TasksPlanProcedure,
+		svc.Plan,
+		connect.WithSchema(tasksMethods.ByName("Plan")),
+		connect.WithHandlerOptions(opts...),
+	)
+	tasksMergeHandler := connect.NewUnaryHandlerSimple(
+		TasksMergeProcedure,
+		svc.Merge,
+		connect.WithSchema(tasksMethods.ByName("Merge")),
+		connect.WithHandlerOptions(opts...),
+	)
 	tasksStatusHandler := connect.NewUnaryHandlerSimple(
 		TasksStatusProcedure,
 		svc.Status,
@@ -280,6 +364,12 @@ func NewTasksHandler(svc TasksHandler, opts ...connect.HandlerOption) (string, h
 		TasksJobsProcedure,
 		svc.Jobs,
 		connect.WithSchema(tasksMethods.ByName("Jobs")),
+		connect.WithHandlerOptions(opts...),
+	)
+	tasksRehearseHandler := connect.NewUnaryHandlerSimple(
+		TasksRehearseProcedure,
+		svc.Rehearse,
+		connect.WithSchema(tasksMethods.ByName("Rehearse")),
 		connect.WithHandlerOptions(opts...),
 	)
 	tasksShowHandler := connect.NewUnaryHandlerSimple(
@@ -306,12 +396,18 @@ func NewTasksHandler(svc TasksHandler, opts ...connect.HandlerOption) (string, h
 			tasksReserveHandler.ServeHTTP(w, r)
 		case TasksSubmitProcedure:
 			tasksSubmitHandler.ServeHTTP(w, r)
+		case TasksPlanProcedure:
+			tasksPlanHandler.ServeHTTP(w, r)
+		case TasksMergeProcedure:
+			tasksMergeHandler.ServeHTTP(w, r)
 		case TasksStatusProcedure:
 			tasksStatusHandler.ServeHTTP(w, r)
 		case TasksListTasksProcedure:
 			tasksListTasksHandler.ServeHTTP(w, r)
 		case TasksJobsProcedure:
 			tasksJobsHandler.ServeHTTP(w, r)
+		case TasksRehearseProcedure:
+			tasksRehearseHandler.ServeHTTP(w, r)
 		case TasksShowProcedure:
 			tasksShowHandler.ServeHTTP(w, r)
 		case TasksWhyProcedure:
@@ -335,6 +431,14 @@ func (UnimplementedTasksHandler) Submit(context.Context, *SubmitRequest) (*Submi
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Submit is not implemented"))
 }
 
+func (UnimplementedTasksHandler) Plan(context.Context, *PlanRequest) (*PlanResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Plan is not implemented"))
+}
+
+func (UnimplementedTasksHandler) Merge(context.Context, *MergeRequest) (*SubmitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Merge is not implemented"))
+}
+
 func (UnimplementedTasksHandler) Status(context.Context, *StatusRequest) (*TaskStatus, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Status is not implemented"))
 }
@@ -347,6 +451,10 @@ func (UnimplementedTasksHandler) Jobs(context.Context, *JobsRequest) (*JobsRespo
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Jobs is not implemented"))
 }
 
+func (UnimplementedTasksHandler) Rehearse(context.Context, *RehearseRequest) (*RehearseResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Rehearse is not implemented"))
+}
+
 func (UnimplementedTasksHandler) Show(context.Context, *ShowRequest) (*ShowResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Show is not implemented"))
 }
@@ -357,6 +465,114 @@ func (UnimplementedTasksHandler) Why(context.Context, *WhyRequest) (*WhyResponse
 
 func (UnimplementedTasksHandler) Control(context.Context, *ControlRequest) (*ControlResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Control is not implemented"))
+}
+
+// AccountsClient is a client for the tess.v1.Accounts service.
+type AccountsClient interface {
+	// Usage is open to users, sites and admins.
+	Usage(context.Context, *UsageRequest) (*UsageResponse, error)
+	// Visits says whose jobs ran on a host. It is open to admins, and to a site for its own hosts.
+	Visits(context.Context, *VisitsRequest) (*VisitsResponse, error)
+}
+
+// NewAccountsClient constructs a client for the tess.v1.Accounts service. By default, it uses the
+// Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewAccountsClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) AccountsClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	accountsMethods := File_api_tasks_proto.Services().ByName("Accounts").Methods()
+	return &accountsClient{
+		usage: connect.NewClient[UsageRequest, UsageResponse](
+			httpClient,
+			baseURL+AccountsUsageProcedure,
+			connect.WithSchema(accountsMethods.ByName("Usage")),
+			connect.WithClientOptions(opts...),
+		),
+		visits: connect.NewClient[VisitsRequest, VisitsResponse](
+			httpClient,
+			baseURL+AccountsVisitsProcedure,
+			connect.WithSchema(accountsMethods.ByName("Visits")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// accountsClient implements AccountsClient.
+type accountsClient struct {
+	usage  *connect.Client[UsageRequest, UsageResponse]
+	visits *connect.Client[VisitsRequest, VisitsResponse]
+}
+
+// Usage calls tess.v1.Accounts.Usage.
+func (c *accountsClient) Usage(ctx context.Context, req *UsageRequest) (*UsageResponse, error) {
+	response, err := c.usage.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Visits calls tess.v1.Accounts.Visits.
+func (c *accountsClient) Visits(ctx context.Context, req *VisitsRequest) (*VisitsResponse, error) {
+	response, err := c.visits.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// AccountsHandler is an implementation of the tess.v1.Accounts service.
+type AccountsHandler interface {
+	// Usage is open to users, sites and admins.
+	Usage(context.Context, *UsageRequest) (*UsageResponse, error)
+	// Visits says whose jobs ran on a host. It is open to admins, and to a site for its own hosts.
+	Visits(context.Context, *VisitsRequest) (*VisitsResponse, error)
+}
+
+// NewAccountsHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewAccountsHandler(svc AccountsHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	accountsMethods := File_api_tasks_proto.Services().ByName("Accounts").Methods()
+	accountsUsageHandler := connect.NewUnaryHandlerSimple(
+		AccountsUsageProcedure,
+		svc.Usage,
+		connect.WithSchema(accountsMethods.ByName("Usage")),
+		connect.WithHandlerOptions(opts...),
+	)
+	accountsVisitsHandler := connect.NewUnaryHandlerSimple(
+		AccountsVisitsProcedure,
+		svc.Visits,
+		connect.WithSchema(accountsMethods.ByName("Visits")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/tess.v1.Accounts/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case AccountsUsageProcedure:
+			accountsUsageHandler.ServeHTTP(w, r)
+		case AccountsVisitsProcedure:
+			accountsVisitsHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedAccountsHandler returns CodeUnimplemented from all methods.
+type UnimplementedAccountsHandler struct{}
+
+func (UnimplementedAccountsHandler) Usage(context.Context, *UsageRequest) (*UsageResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Accounts.Usage is not implemented"))
+}
+
+func (UnimplementedAccountsHandler) Visits(context.Context, *VisitsRequest) (*VisitsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Accounts.Visits is not implemented"))
 }
 
 // DatasetsClient is a client for the tess.v1.Datasets service.

@@ -36,7 +36,11 @@ type TaskSpec struct {
 	Count         uint32                 `protobuf:"varint,7,opt,name=count,proto3" json:"count,omitempty"`
 	Jobs          []*JobSpec             `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
 	Bundle        *Upload                `protobuf:"bytes,9,opt,name=bundle,proto3" json:"bundle,omitempty"`
-	NoHold        bool                   `protobuf:"varint,10,opt,name=no_hold,json=noHold,proto3" json:"no_hold,omitempty"` // never hold the task because its first jobs fail alike
+	NoHold        bool                   `protobuf:"varint,10,opt,name=no_hold,json=noHold,proto3" json:"no_hold,omitempty"`    // never hold the task because its first jobs fail alike
+	Each          []*Sweep               `protobuf:"bytes,11,rep,name=each,proto3" json:"each,omitempty"`                       // every job runs once for each combination; the last sweep varies fastest
+	Image         *Upload                `protobuf:"bytes,12,opt,name=image,proto3" json:"image,omitempty"`                     // one member
+	MaxJobs       uint32                 `protobuf:"varint,13,opt,name=max_jobs,json=maxJobs,proto3" json:"max_jobs,omitempty"` // keep only the first so many; 0 is all
+	Private       bool                   `protobuf:"varint,14,opt,name=private,proto3" json:"private,omitempty"`                // hidden from the user's groups
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,18 +145,100 @@ func (x *TaskSpec) GetNoHold() bool {
 	return false
 }
 
+func (x *TaskSpec) GetEach() []*Sweep {
+	if x != nil {
+		return x.Each
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetImage() *Upload {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetMaxJobs() uint32 {
+	if x != nil {
+		return x.MaxJobs
+	}
+	return 0
+}
+
+func (x *TaskSpec) GetPrivate() bool {
+	if x != nil {
+		return x.Private
+	}
+	return false
+}
+
+type Sweep struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Values        []string               `protobuf:"bytes,2,rep,name=values,proto3" json:"values,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sweep) Reset() {
+	*x = Sweep{}
+	mi := &file_api_tasks_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sweep) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sweep) ProtoMessage() {}
+
+func (x *Sweep) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
+func (*Sweep) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Sweep) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Sweep) GetValues() []string {
+	if x != nil {
+		return x.Values
+	}
+	return nil
+}
+
 type JobSpec struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Inputs        []string               `protobuf:"bytes,1,rep,name=inputs,proto3" json:"inputs,omitempty"` // paths in the archive, each in some dataset
 	Args          []string               `protobuf:"bytes,2,rep,name=args,proto3" json:"args,omitempty"`
-	Needs         *Needs                 `protobuf:"bytes,3,opt,name=needs,proto3" json:"needs,omitempty"` // non-zero fields replace the task's
+	Needs         *Needs                 `protobuf:"bytes,3,opt,name=needs,proto3" json:"needs,omitempty"`                                                                             // non-zero fields replace the task's
+	Labels        map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // each fills {NAME} in the command
+	Env           map[string]string      `protobuf:"bytes,5,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`       // added to the task's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobSpec) Reset() {
 	*x = JobSpec{}
-	mi := &file_api_tasks_proto_msgTypes[1]
+	mi := &file_api_tasks_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -164,7 +250,7 @@ func (x *JobSpec) String() string {
 func (*JobSpec) ProtoMessage() {}
 
 func (x *JobSpec) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[1]
+	mi := &file_api_tasks_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -177,7 +263,7 @@ func (x *JobSpec) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobSpec.ProtoReflect.Descriptor instead.
 func (*JobSpec) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{1}
+	return file_api_tasks_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *JobSpec) GetInputs() []string {
@@ -201,6 +287,20 @@ func (x *JobSpec) GetNeeds() *Needs {
 	return nil
 }
 
+func (x *JobSpec) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *JobSpec) GetEnv() map[string]string {
+	if x != nil {
+		return x.Env
+	}
+	return nil
+}
+
 // Upload is an object stored under a reservation.
 type Upload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -212,7 +312,7 @@ type Upload struct {
 
 func (x *Upload) Reset() {
 	*x = Upload{}
-	mi := &file_api_tasks_proto_msgTypes[2]
+	mi := &file_api_tasks_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -224,7 +324,7 @@ func (x *Upload) String() string {
 func (*Upload) ProtoMessage() {}
 
 func (x *Upload) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[2]
+	mi := &file_api_tasks_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -237,7 +337,7 @@ func (x *Upload) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Upload.ProtoReflect.Descriptor instead.
 func (*Upload) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{2}
+	return file_api_tasks_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Upload) GetStored() *Stored {
@@ -263,7 +363,7 @@ type ReserveRequest struct {
 
 func (x *ReserveRequest) Reset() {
 	*x = ReserveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[3]
+	mi := &file_api_tasks_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -275,7 +375,7 @@ func (x *ReserveRequest) String() string {
 func (*ReserveRequest) ProtoMessage() {}
 
 func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[3]
+	mi := &file_api_tasks_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -288,7 +388,7 @@ func (x *ReserveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReserveRequest.ProtoReflect.Descriptor instead.
 func (*ReserveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{3}
+	return file_api_tasks_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReserveRequest) GetSize() int64 {
@@ -309,7 +409,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_api_tasks_proto_msgTypes[4]
+	mi := &file_api_tasks_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -321,7 +421,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[4]
+	mi := &file_api_tasks_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -334,7 +434,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{4}
+	return file_api_tasks_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Reservation) GetObject() string {
@@ -368,7 +468,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_api_tasks_proto_msgTypes[5]
+	mi := &file_api_tasks_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +480,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[5]
+	mi := &file_api_tasks_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +493,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{5}
+	return file_api_tasks_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SubmitRequest) GetKey() string {
@@ -421,7 +521,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_api_tasks_proto_msgTypes[6]
+	mi := &file_api_tasks_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -433,7 +533,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[6]
+	mi := &file_api_tasks_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -446,7 +546,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{6}
+	return file_api_tasks_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SubmitResponse) GetTask() uint64 {
@@ -470,6 +570,411 @@ func (x *SubmitResponse) GetWarnings() []string {
 	return nil
 }
 
+type PlanRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Spec          *TaskSpec              `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanRequest) Reset() {
+	*x = PlanRequest{}
+	mi := &file_api_tasks_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanRequest) ProtoMessage() {}
+
+func (x *PlanRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
+func (*PlanRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *PlanRequest) GetSpec() *TaskSpec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+type PlanResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Jobs          uint32                 `protobuf:"varint,1,opt,name=jobs,proto3" json:"jobs,omitempty"`
+	Steps         uint64                 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`
+	Files         uint64                 `protobuf:"varint,3,opt,name=files,proto3" json:"files,omitempty"`                          // distinct
+	Bytes         int64                  `protobuf:"varint,4,opt,name=bytes,proto3" json:"bytes,omitempty"`                          // of those files
+	MostFiles     uint32                 `protobuf:"varint,5,opt,name=most_files,json=mostFiles,proto3" json:"most_files,omitempty"` // of any one job
+	MostBytes     int64                  `protobuf:"varint,6,opt,name=most_bytes,json=mostBytes,proto3" json:"most_bytes,omitempty"`
+	WarmBytes     map[string]int64       `protobuf:"bytes,7,rep,name=warm_bytes,json=warmBytes,proto3" json:"warm_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by region
+	First         *Binding               `protobuf:"bytes,8,opt,name=first,proto3" json:"first,omitempty"`                                                                                                     // job 0, without capabilities
+	Datasets      []string               `protobuf:"bytes,9,rep,name=datasets,proto3" json:"datasets,omitempty"`                                                                                               // as NAME@VERSION
+	Reclaim       string                 `protobuf:"bytes,10,opt,name=reclaim,proto3" json:"reclaim,omitempty"`                                                                                                // what a reclaim would cost, as a sentence
+	Warnings      []string               `protobuf:"bytes,11,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PlanResponse) Reset() {
+	*x = PlanResponse{}
+	mi := &file_api_tasks_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PlanResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PlanResponse) ProtoMessage() {}
+
+func (x *PlanResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
+func (*PlanResponse) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *PlanResponse) GetJobs() uint32 {
+	if x != nil {
+		return x.Jobs
+	}
+	return 0
+}
+
+func (x *PlanResponse) GetSteps() uint64 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *PlanResponse) GetFiles() uint64 {
+	if x != nil {
+		return x.Files
+	}
+	return 0
+}
+
+func (x *PlanResponse) GetBytes() int64 {
+	if x != nil {
+		return x.Bytes
+	}
+	return 0
+}
+
+func (x *PlanResponse) GetMostFiles() uint32 {
+	if x != nil {
+		return x.MostFiles
+	}
+	return 0
+}
+
+func (x *PlanResponse) GetMostBytes() int64 {
+	if x != nil {
+		return x.MostBytes
+	}
+	return 0
+}
+
+func (x *PlanResponse) GetWarmBytes() map[string]int64 {
+	if x != nil {
+		return x.WarmBytes
+	}
+	return nil
+}
+
+func (x *PlanResponse) GetFirst() *Binding {
+	if x != nil {
+		return x.First
+	}
+	return nil
+}
+
+func (x *PlanResponse) GetDatasets() []string {
+	if x != nil {
+		return x.Datasets
+	}
+	return nil
+}
+
+func (x *PlanResponse) GetReclaim() string {
+	if x != nil {
+		return x.Reclaim
+	}
+	return ""
+}
+
+func (x *PlanResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
+// Each job of a merge gets its parts, in job order, as inputs, and must write `output`.
+type MergeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Task          uint64                 `protobuf:"varint,2,opt,name=task,proto3" json:"task,omitempty"`
+	Output        string                 `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`             // the name of an output of every job of `task`
+	Command       []string               `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`           // with {output} and {parts}
+	FanIn         uint32                 `protobuf:"varint,5,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"` // parts per job; 0 is 16
+	Needs         *Needs                 `protobuf:"bytes,6,opt,name=needs,proto3" json:"needs,omitempty"`
+	Bundle        *Upload                `protobuf:"bytes,7,opt,name=bundle,proto3" json:"bundle,omitempty"` // this and the image default to those of `task`
+	Image         *Upload                `protobuf:"bytes,8,opt,name=image,proto3" json:"image,omitempty"`
+	Name          string                 `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
+	Env           map[string]string      `protobuf:"bytes,10,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // added to that of `task`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MergeRequest) Reset() {
+	*x = MergeRequest{}
+	mi := &file_api_tasks_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MergeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MergeRequest) ProtoMessage() {}
+
+func (x *MergeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
+func (*MergeRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *MergeRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *MergeRequest) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *MergeRequest) GetOutput() string {
+	if x != nil {
+		return x.Output
+	}
+	return ""
+}
+
+func (x *MergeRequest) GetCommand() []string {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *MergeRequest) GetFanIn() uint32 {
+	if x != nil {
+		return x.FanIn
+	}
+	return 0
+}
+
+func (x *MergeRequest) GetNeeds() *Needs {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+func (x *MergeRequest) GetBundle() *Upload {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+func (x *MergeRequest) GetImage() *Upload {
+	if x != nil {
+		return x.Image
+	}
+	return nil
+}
+
+func (x *MergeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *MergeRequest) GetEnv() map[string]string {
+	if x != nil {
+		return x.Env
+	}
+	return nil
+}
+
+type RehearseRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Job           uint32                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
+	Region        string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"` // empty is where it last ran, or else any
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RehearseRequest) Reset() {
+	*x = RehearseRequest{}
+	mi := &file_api_tasks_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RehearseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RehearseRequest) ProtoMessage() {}
+
+func (x *RehearseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RehearseRequest.ProtoReflect.Descriptor instead.
+func (*RehearseRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *RehearseRequest) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *RehearseRequest) GetJob() uint32 {
+	if x != nil {
+		return x.Job
+	}
+	return 0
+}
+
+func (x *RehearseRequest) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+type RehearseResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Binding       *Binding               `protobuf:"bytes,1,opt,name=binding,proto3" json:"binding,omitempty"`
+	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	Directory     *Directory             `protobuf:"bytes,3,opt,name=directory,proto3" json:"directory,omitempty"` // as Directory.ForRegion trims it
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RehearseResponse) Reset() {
+	*x = RehearseResponse{}
+	mi := &file_api_tasks_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RehearseResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RehearseResponse) ProtoMessage() {}
+
+func (x *RehearseResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RehearseResponse.ProtoReflect.Descriptor instead.
+func (*RehearseResponse) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RehearseResponse) GetBinding() *Binding {
+	if x != nil {
+		return x.Binding
+	}
+	return nil
+}
+
+func (x *RehearseResponse) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *RehearseResponse) GetDirectory() *Directory {
+	if x != nil {
+		return x.Directory
+	}
+	return nil
+}
+
 type StatusRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -480,7 +985,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tasks_proto_msgTypes[7]
+	mi := &file_api_tasks_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -492,7 +997,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[7]
+	mi := &file_api_tasks_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -505,7 +1010,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{7}
+	return file_api_tasks_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *StatusRequest) GetTask() uint64 {
@@ -523,29 +1028,33 @@ func (x *StatusRequest) GetWaitS() float64 {
 }
 
 type TaskStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
-	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // queued, running, held, done (all committed), failed or cancelled
-	Total         uint32                 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
-	Queued        uint32                 `protobuf:"varint,4,opt,name=queued,proto3" json:"queued,omitempty"`
-	Running       uint32                 `protobuf:"varint,5,opt,name=running,proto3" json:"running,omitempty"`
-	Held          uint32                 `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
-	Committed     uint32                 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"`
-	Failed        uint32                 `protobuf:"varint,8,opt,name=failed,proto3" json:"failed,omitempty"`
-	Cancelled     uint32                 `protobuf:"varint,9,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	Name          string                 `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`
-	User          string                 `protobuf:"bytes,11,opt,name=user,proto3" json:"user,omitempty"`
-	SubmittedMs   int64                  `protobuf:"varint,12,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
-	EndedMs       int64                  `protobuf:"varint,13,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
-	Reason        string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`           // of a hold
-	Retries       []uint64               `protobuf:"varint,15,rep,packed,name=retries,proto3" json:"retries,omitempty"` // linked tasks
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Task           uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	State          string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // queued, running, held, done (all committed), failed or cancelled
+	Total          uint32                 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Queued         uint32                 `protobuf:"varint,4,opt,name=queued,proto3" json:"queued,omitempty"`
+	Running        uint32                 `protobuf:"varint,5,opt,name=running,proto3" json:"running,omitempty"`
+	Held           uint32                 `protobuf:"varint,6,opt,name=held,proto3" json:"held,omitempty"`
+	Committed      uint32                 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"`
+	Failed         uint32                 `protobuf:"varint,8,opt,name=failed,proto3" json:"failed,omitempty"`
+	Cancelled      uint32                 `protobuf:"varint,9,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Name           string                 `protobuf:"bytes,10,opt,name=name,proto3" json:"name,omitempty"`
+	User           string                 `protobuf:"bytes,11,opt,name=user,proto3" json:"user,omitempty"`
+	SubmittedMs    int64                  `protobuf:"varint,12,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
+	EndedMs        int64                  `protobuf:"varint,13,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	Reason         string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`           // of a hold
+	Retries        []uint64               `protobuf:"varint,15,rep,packed,name=retries,proto3" json:"retries,omitempty"` // linked tasks
+	RetryOf        uint64                 `protobuf:"varint,16,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	StoredBytes    int64                  `protobuf:"varint,17,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	FirstStartMs   int64                  `protobuf:"varint,18,opt,name=first_start_ms,json=firstStartMs,proto3" json:"first_start_ms,omitempty"`
+	CommittedWallS float64                `protobuf:"fixed64,19,opt,name=committed_wall_s,json=committedWallS,proto3" json:"committed_wall_s,omitempty"` // summed over its committed attempts
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TaskStatus) Reset() {
 	*x = TaskStatus{}
-	mi := &file_api_tasks_proto_msgTypes[8]
+	mi := &file_api_tasks_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -557,7 +1066,7 @@ func (x *TaskStatus) String() string {
 func (*TaskStatus) ProtoMessage() {}
 
 func (x *TaskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[8]
+	mi := &file_api_tasks_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -570,7 +1079,7 @@ func (x *TaskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskStatus.ProtoReflect.Descriptor instead.
 func (*TaskStatus) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{8}
+	return file_api_tasks_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TaskStatus) GetTask() uint64 {
@@ -678,6 +1187,34 @@ func (x *TaskStatus) GetRetries() []uint64 {
 	return nil
 }
 
+func (x *TaskStatus) GetRetryOf() uint64 {
+	if x != nil {
+		return x.RetryOf
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetFirstStartMs() int64 {
+	if x != nil {
+		return x.FirstStartMs
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetCommittedWallS() float64 {
+	if x != nil {
+		return x.CommittedWallS
+	}
+	return 0
+}
+
 type ListTasksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AllUsers      bool                   `protobuf:"varint,1,opt,name=all_users,json=allUsers,proto3" json:"all_users,omitempty"` // admins only
@@ -689,7 +1226,7 @@ type ListTasksRequest struct {
 
 func (x *ListTasksRequest) Reset() {
 	*x = ListTasksRequest{}
-	mi := &file_api_tasks_proto_msgTypes[9]
+	mi := &file_api_tasks_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +1238,7 @@ func (x *ListTasksRequest) String() string {
 func (*ListTasksRequest) ProtoMessage() {}
 
 func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[9]
+	mi := &file_api_tasks_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +1251,7 @@ func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksRequest.ProtoReflect.Descriptor instead.
 func (*ListTasksRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{9}
+	return file_api_tasks_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ListTasksRequest) GetAllUsers() bool {
@@ -748,7 +1285,7 @@ type ListTasksResponse struct {
 
 func (x *ListTasksResponse) Reset() {
 	*x = ListTasksResponse{}
-	mi := &file_api_tasks_proto_msgTypes[10]
+	mi := &file_api_tasks_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +1297,7 @@ func (x *ListTasksResponse) String() string {
 func (*ListTasksResponse) ProtoMessage() {}
 
 func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[10]
+	mi := &file_api_tasks_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +1310,7 @@ func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksResponse.ProtoReflect.Descriptor instead.
 func (*ListTasksResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{10}
+	return file_api_tasks_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListTasksResponse) GetTasks() []*TaskStatus {
@@ -795,14 +1332,15 @@ type JobsRequest struct {
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
 	State         string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // empty is any
 	From          uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
-	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"`
+	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"` // 0 is 1,000; at most 10,000, and fewer if they have many inputs
+	WithoutInputs bool                   `protobuf:"varint,5,opt,name=without_inputs,json=withoutInputs,proto3" json:"without_inputs,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobsRequest) Reset() {
 	*x = JobsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[11]
+	mi := &file_api_tasks_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +1352,7 @@ func (x *JobsRequest) String() string {
 func (*JobsRequest) ProtoMessage() {}
 
 func (x *JobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[11]
+	mi := &file_api_tasks_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +1365,7 @@ func (x *JobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsRequest.ProtoReflect.Descriptor instead.
 func (*JobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{11}
+	return file_api_tasks_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *JobsRequest) GetTask() uint64 {
@@ -858,6 +1396,13 @@ func (x *JobsRequest) GetLimit() uint32 {
 	return 0
 }
 
+func (x *JobsRequest) GetWithoutInputs() bool {
+	if x != nil {
+		return x.WithoutInputs
+	}
+	return false
+}
+
 type JobsResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Jobs          []*Job                 `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"`
@@ -870,7 +1415,7 @@ type JobsResponse struct {
 
 func (x *JobsResponse) Reset() {
 	*x = JobsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[12]
+	mi := &file_api_tasks_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -882,7 +1427,7 @@ func (x *JobsResponse) String() string {
 func (*JobsResponse) ProtoMessage() {}
 
 func (x *JobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[12]
+	mi := &file_api_tasks_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -895,7 +1440,7 @@ func (x *JobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsResponse.ProtoReflect.Descriptor instead.
 func (*JobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{12}
+	return file_api_tasks_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JobsResponse) GetJobs() []*Job {
@@ -934,13 +1479,17 @@ type Job struct {
 	Inputs        []string               `protobuf:"bytes,4,rep,name=inputs,proto3" json:"inputs,omitempty"`
 	Dataset       string                 `protobuf:"bytes,5,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	Attempts      []*Attempt             `protobuf:"bytes,6,rep,name=attempts,proto3" json:"attempts,omitempty"` // oldest first; a committed job has exactly one that succeeded
+	Labels        map[string]string      `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Args          []string               `protobuf:"bytes,8,rep,name=args,proto3" json:"args,omitempty"`
+	Intermediate  bool                   `protobuf:"varint,9,opt,name=intermediate,proto3" json:"intermediate,omitempty"` // an inner job of a merge, whose output `get` leaves out
+	Removed       bool                   `protobuf:"varint,10,opt,name=removed,proto3" json:"removed,omitempty"`          // its owner has removed its outputs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_tasks_proto_msgTypes[13]
+	mi := &file_api_tasks_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -952,7 +1501,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[13]
+	mi := &file_api_tasks_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -965,7 +1514,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{13}
+	return file_api_tasks_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Job) GetJob() uint32 {
@@ -1010,6 +1559,34 @@ func (x *Job) GetAttempts() []*Attempt {
 	return nil
 }
 
+func (x *Job) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Job) GetArgs() []string {
+	if x != nil {
+		return x.Args
+	}
+	return nil
+}
+
+func (x *Job) GetIntermediate() bool {
+	if x != nil {
+		return x.Intermediate
+	}
+	return false
+}
+
+func (x *Job) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
 type Attempt struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -1030,7 +1607,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_tasks_proto_msgTypes[14]
+	mi := &file_api_tasks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1042,7 +1619,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[14]
+	mi := &file_api_tasks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1055,7 +1632,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{14}
+	return file_api_tasks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Attempt) GetId() *AttemptID {
@@ -1151,7 +1728,7 @@ type ShowRequest struct {
 
 func (x *ShowRequest) Reset() {
 	*x = ShowRequest{}
-	mi := &file_api_tasks_proto_msgTypes[15]
+	mi := &file_api_tasks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1740,7 @@ func (x *ShowRequest) String() string {
 func (*ShowRequest) ProtoMessage() {}
 
 func (x *ShowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[15]
+	mi := &file_api_tasks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1753,7 @@ func (x *ShowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowRequest.ProtoReflect.Descriptor instead.
 func (*ShowRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{15}
+	return file_api_tasks_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ShowRequest) GetTask() uint64 {
@@ -1196,7 +1773,7 @@ type ShowResponse struct {
 
 func (x *ShowResponse) Reset() {
 	*x = ShowResponse{}
-	mi := &file_api_tasks_proto_msgTypes[16]
+	mi := &file_api_tasks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1785,7 @@ func (x *ShowResponse) String() string {
 func (*ShowResponse) ProtoMessage() {}
 
 func (x *ShowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[16]
+	mi := &file_api_tasks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1798,7 @@ func (x *ShowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowResponse.ProtoReflect.Descriptor instead.
 func (*ShowResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{16}
+	return file_api_tasks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ShowResponse) GetStatus() *TaskStatus {
@@ -1248,7 +1825,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_api_tasks_proto_msgTypes[17]
+	mi := &file_api_tasks_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1260,7 +1837,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[17]
+	mi := &file_api_tasks_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1273,7 +1850,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{17}
+	return file_api_tasks_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *WhyRequest) GetTask() uint64 {
@@ -1299,7 +1876,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_api_tasks_proto_msgTypes[18]
+	mi := &file_api_tasks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1311,7 +1888,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[18]
+	mi := &file_api_tasks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1324,7 +1901,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{18}
+	return file_api_tasks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *WhyResponse) GetLines() []string {
@@ -1340,13 +1917,15 @@ type ControlRequest struct {
 	Task          uint64                 `protobuf:"varint,2,opt,name=task,proto3" json:"task,omitempty"`
 	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"` // empty is the whole task
 	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`           // makes a repeated retry harmless
+	Needs         *Needs                 `protobuf:"bytes,5,opt,name=needs,proto3" json:"needs,omitempty"`       // retry: non-zero fields replace those of the task and of each job
+	Bundle        *Upload                `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`     // retry: replaces what was sent
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_api_tasks_proto_msgTypes[19]
+	mi := &file_api_tasks_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1358,7 +1937,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[19]
+	mi := &file_api_tasks_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1371,7 +1950,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{19}
+	return file_api_tasks_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ControlRequest) GetAction() string {
@@ -1402,6 +1981,20 @@ func (x *ControlRequest) GetKey() string {
 	return ""
 }
 
+func (x *ControlRequest) GetNeeds() *Needs {
+	if x != nil {
+		return x.Needs
+	}
+	return nil
+}
+
+func (x *ControlRequest) GetBundle() *Upload {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
 type ControlResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Changed       uint32                 `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"`
@@ -1412,7 +2005,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_api_tasks_proto_msgTypes[20]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +2017,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[20]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +2030,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{20}
+	return file_api_tasks_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ControlResponse) GetChanged() uint32 {
@@ -1454,19 +2047,420 @@ func (x *ControlResponse) GetRetryTask() uint64 {
 	return 0
 }
 
+type UsageRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`                        // site, user or group
+	FromMs        int64                  `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"` // usage is kept by UTC day; these pick the days that they fall in
+	ToMs          int64                  `protobuf:"varint,3,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`       // 0 is now
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRequest) Reset() {
+	*x = UsageRequest{}
+	mi := &file_api_tasks_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRequest) ProtoMessage() {}
+
+func (x *UsageRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
+func (*UsageRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *UsageRequest) GetBy() string {
+	if x != nil {
+		return x.By
+	}
+	return ""
+}
+
+func (x *UsageRequest) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *UsageRequest) GetToMs() int64 {
+	if x != nil {
+		return x.ToMs
+	}
+	return 0
+}
+
+type UsageResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rows          []*UsageRow            `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"` // in name order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageResponse) Reset() {
+	*x = UsageResponse{}
+	mi := &file_api_tasks_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageResponse) ProtoMessage() {}
+
+func (x *UsageResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
+func (*UsageResponse) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *UsageResponse) GetRows() []*UsageRow {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+// UsageRow counts core-seconds. An attempt counts on the day it ends. Only sites have idle time.
+type UsageRow struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	UsefulS       float64                `protobuf:"fixed64,2,opt,name=useful_s,json=usefulS,proto3" json:"useful_s,omitempty"` // committed or saved
+	LostS         float64                `protobuf:"fixed64,3,opt,name=lost_s,json=lostS,proto3" json:"lost_s,omitempty"`
+	IdleS         float64                `protobuf:"fixed64,4,opt,name=idle_s,json=idleS,proto3" json:"idle_s,omitempty"`
+	Attempts      uint64                 `protobuf:"varint,5,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	Committed     uint64                 `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
+	StoredBytes   int64                  `protobuf:"varint,7,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // by user only: what counts against the quota now
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageRow) Reset() {
+	*x = UsageRow{}
+	mi := &file_api_tasks_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageRow) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageRow) ProtoMessage() {}
+
+func (x *UsageRow) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
+func (*UsageRow) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *UsageRow) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *UsageRow) GetUsefulS() float64 {
+	if x != nil {
+		return x.UsefulS
+	}
+	return 0
+}
+
+func (x *UsageRow) GetLostS() float64 {
+	if x != nil {
+		return x.LostS
+	}
+	return 0
+}
+
+func (x *UsageRow) GetIdleS() float64 {
+	if x != nil {
+		return x.IdleS
+	}
+	return 0
+}
+
+func (x *UsageRow) GetAttempts() uint64 {
+	if x != nil {
+		return x.Attempts
+	}
+	return 0
+}
+
+func (x *UsageRow) GetCommitted() uint64 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+func (x *UsageRow) GetStoredBytes() int64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+type VisitsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Site          string                 `protobuf:"bytes,1,opt,name=site,proto3" json:"site,omitempty"` // a site's token may leave it out
+	Host          string                 `protobuf:"bytes,2,opt,name=host,proto3" json:"host,omitempty"`
+	FromMs        int64                  `protobuf:"varint,3,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"`
+	ToMs          int64                  `protobuf:"varint,4,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VisitsRequest) Reset() {
+	*x = VisitsRequest{}
+	mi := &file_api_tasks_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VisitsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VisitsRequest) ProtoMessage() {}
+
+func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VisitsRequest.ProtoReflect.Descriptor instead.
+func (*VisitsRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *VisitsRequest) GetSite() string {
+	if x != nil {
+		return x.Site
+	}
+	return ""
+}
+
+func (x *VisitsRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *VisitsRequest) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *VisitsRequest) GetToMs() int64 {
+	if x != nil {
+		return x.ToMs
+	}
+	return 0
+}
+
+type VisitsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Visits        []*Visit               `protobuf:"bytes,1,rep,name=visits,proto3" json:"visits,omitempty"`
+	Truncated     bool                   `protobuf:"varint,2,opt,name=truncated,proto3" json:"truncated,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VisitsResponse) Reset() {
+	*x = VisitsResponse{}
+	mi := &file_api_tasks_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VisitsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VisitsResponse) ProtoMessage() {}
+
+func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VisitsResponse.ProtoReflect.Descriptor instead.
+func (*VisitsResponse) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *VisitsResponse) GetVisits() []*Visit {
+	if x != nil {
+		return x.Visits
+	}
+	return nil
+}
+
+func (x *VisitsResponse) GetTruncated() bool {
+	if x != nil {
+		return x.Truncated
+	}
+	return false
+}
+
+type Visit struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Id            *AttemptID             `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	Pilot         string                 `protobuf:"bytes,3,opt,name=pilot,proto3" json:"pilot,omitempty"`
+	StartedMs     int64                  `protobuf:"varint,4,opt,name=started_ms,json=startedMs,proto3" json:"started_ms,omitempty"`
+	EndedMs       int64                  `protobuf:"varint,5,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"` // 0 while it runs
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Visit) Reset() {
+	*x = Visit{}
+	mi := &file_api_tasks_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Visit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Visit) ProtoMessage() {}
+
+func (x *Visit) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Visit.ProtoReflect.Descriptor instead.
+func (*Visit) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{32}
+}
+
+func (x *Visit) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Visit) GetId() *AttemptID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Visit) GetPilot() string {
+	if x != nil {
+		return x.Pilot
+	}
+	return ""
+}
+
+func (x *Visit) GetStartedMs() int64 {
+	if x != nil {
+		return x.StartedMs
+	}
+	return 0
+}
+
+func (x *Visit) GetEndedMs() int64 {
+	if x != nil {
+		return x.EndedMs
+	}
+	return 0
+}
+
+// AddDatasetRequest has exactly one of paths, files, from_task and upload.
+// A long list of files comes in several requests with one key, sorted by path in byte order across all of them.
 type AddDatasetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"` // files or folders, which every origin is asked to list
 	Files         []*File                `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"` // or path, size and optionally adler32 and origins, taken on trust
 	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Offset        uint64                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`                     // how many files earlier requests carried
+	More          bool                   `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`                         // another request follows; the reply is empty
+	FromTask      uint64                 `protobuf:"varint,7,opt,name=from_task,json=fromTask,proto3" json:"from_task,omitempty"` // a complete task; its outputs are named JOB/NAME
+	Glob          string                 `protobuf:"bytes,8,opt,name=glob,proto3" json:"glob,omitempty"`                          // which of them; empty is all but stdout and stderr
+	Upload        *Upload                `protobuf:"bytes,9,opt,name=upload,proto3" json:"upload,omitempty"`                      // every member becomes a file
+	Private       bool                   `protobuf:"varint,10,opt,name=private,proto3" json:"private,omitempty"`                  // an upload is hidden from the user's groups
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *AddDatasetRequest) Reset() {
 	*x = AddDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[21]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +2472,7 @@ func (x *AddDatasetRequest) String() string {
 func (*AddDatasetRequest) ProtoMessage() {}
 
 func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[21]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +2485,7 @@ func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDatasetRequest.ProtoReflect.Descriptor instead.
 func (*AddDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{21}
+	return file_api_tasks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *AddDatasetRequest) GetName() string {
@@ -1522,6 +2516,48 @@ func (x *AddDatasetRequest) GetKey() string {
 	return ""
 }
 
+func (x *AddDatasetRequest) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *AddDatasetRequest) GetMore() bool {
+	if x != nil {
+		return x.More
+	}
+	return false
+}
+
+func (x *AddDatasetRequest) GetFromTask() uint64 {
+	if x != nil {
+		return x.FromTask
+	}
+	return 0
+}
+
+func (x *AddDatasetRequest) GetGlob() string {
+	if x != nil {
+		return x.Glob
+	}
+	return ""
+}
+
+func (x *AddDatasetRequest) GetUpload() *Upload {
+	if x != nil {
+		return x.Upload
+	}
+	return nil
+}
+
+func (x *AddDatasetRequest) GetPrivate() bool {
+	if x != nil {
+		return x.Private
+	}
+	return false
+}
+
 type Dataset struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1536,7 +2572,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_api_tasks_proto_msgTypes[22]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +2584,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[22]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +2597,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{22}
+	return file_api_tasks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Dataset) GetName() string {
@@ -1614,7 +2650,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1626,7 +2662,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1639,7 +2675,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{23}
+	return file_api_tasks_proto_rawDescGZIP(), []int{35}
 }
 
 type ListDatasetsResponse struct {
@@ -1651,7 +2687,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1663,7 +2699,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1676,7 +2712,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{24}
+	return file_api_tasks_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -1697,7 +2733,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +2745,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +2758,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{25}
+	return file_api_tasks_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -1757,7 +2793,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1769,7 +2805,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1782,7 +2818,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{26}
+	return file_api_tasks_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -1817,7 +2853,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1829,7 +2865,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1842,7 +2878,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{27}
+	return file_api_tasks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -1876,7 +2912,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1888,7 +2924,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,7 +2937,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{28}
+	return file_api_tasks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -1928,7 +2964,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1940,7 +2976,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1953,7 +2989,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{29}
+	return file_api_tasks_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -1979,7 +3015,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +3027,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +3040,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{30}
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -2024,7 +3060,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2036,7 +3072,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2049,7 +3085,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{31}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -2076,7 +3112,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2088,7 +3124,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2101,7 +3137,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{32}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -2122,7 +3158,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xd0\x02\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xd0\x03\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -2135,11 +3171,26 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04jobs\x18\b \x03(\v2\x10.tess.v1.JobSpecR\x04jobs\x12'\n" +
 	"\x06bundle\x18\t \x01(\v2\x0f.tess.v1.UploadR\x06bundle\x12\x17\n" +
 	"\ano_hold\x18\n" +
-	" \x01(\bR\x06noHold\"[\n" +
+	" \x01(\bR\x06noHold\x12\"\n" +
+	"\x04each\x18\v \x03(\v2\x0e.tess.v1.SweepR\x04each\x12%\n" +
+	"\x05image\x18\f \x01(\v2\x0f.tess.v1.UploadR\x05image\x12\x19\n" +
+	"\bmax_jobs\x18\r \x01(\rR\amaxJobs\x12\x18\n" +
+	"\aprivate\x18\x0e \x01(\bR\aprivate\"3\n" +
+	"\x05Sweep\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06values\x18\x02 \x03(\tR\x06values\"\xb1\x02\n" +
 	"\aJobSpec\x12\x16\n" +
 	"\x06inputs\x18\x01 \x03(\tR\x06inputs\x12\x12\n" +
 	"\x04args\x18\x02 \x03(\tR\x04args\x12$\n" +
-	"\x05needs\x18\x03 \x01(\v2\x0e.tess.v1.NeedsR\x05needs\"`\n" +
+	"\x05needs\x18\x03 \x01(\v2\x0e.tess.v1.NeedsR\x05needs\x124\n" +
+	"\x06labels\x18\x04 \x03(\v2\x1c.tess.v1.JobSpec.LabelsEntryR\x06labels\x12+\n" +
+	"\x03env\x18\x05 \x03(\v2\x19.tess.v1.JobSpec.EnvEntryR\x03env\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
+	"\bEnvEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
 	"\x06Upload\x12'\n" +
 	"\x06stored\x18\x01 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12-\n" +
 	"\bmanifest\x18\x02 \x01(\v2\x11.tess.v1.ManifestR\bmanifest\"$\n" +
@@ -2157,10 +3208,54 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x0eSubmitResponse\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x1a\n" +
-	"\bwarnings\x18\x03 \x03(\tR\bwarnings\":\n" +
+	"\bwarnings\x18\x03 \x03(\tR\bwarnings\"4\n" +
+	"\vPlanRequest\x12%\n" +
+	"\x04spec\x18\x01 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\"\x9f\x03\n" +
+	"\fPlanResponse\x12\x12\n" +
+	"\x04jobs\x18\x01 \x01(\rR\x04jobs\x12\x14\n" +
+	"\x05steps\x18\x02 \x01(\x04R\x05steps\x12\x14\n" +
+	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x14\n" +
+	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x1d\n" +
+	"\n" +
+	"most_files\x18\x05 \x01(\rR\tmostFiles\x12\x1d\n" +
+	"\n" +
+	"most_bytes\x18\x06 \x01(\x03R\tmostBytes\x12C\n" +
+	"\n" +
+	"warm_bytes\x18\a \x03(\v2$.tess.v1.PlanResponse.WarmBytesEntryR\twarmBytes\x12&\n" +
+	"\x05first\x18\b \x01(\v2\x10.tess.v1.BindingR\x05first\x12\x1a\n" +
+	"\bdatasets\x18\t \x03(\tR\bdatasets\x12\x18\n" +
+	"\areclaim\x18\n" +
+	" \x01(\tR\areclaim\x12\x1a\n" +
+	"\bwarnings\x18\v \x03(\tR\bwarnings\x1a<\n" +
+	"\x0eWarmBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf1\x02\n" +
+	"\fMergeRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
+	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x16\n" +
+	"\x06output\x18\x03 \x01(\tR\x06output\x12\x18\n" +
+	"\acommand\x18\x04 \x03(\tR\acommand\x12\x15\n" +
+	"\x06fan_in\x18\x05 \x01(\rR\x05fanIn\x12$\n" +
+	"\x05needs\x18\x06 \x01(\v2\x0e.tess.v1.NeedsR\x05needs\x12'\n" +
+	"\x06bundle\x18\a \x01(\v2\x0f.tess.v1.UploadR\x06bundle\x12%\n" +
+	"\x05image\x18\b \x01(\v2\x0f.tess.v1.UploadR\x05image\x12\x12\n" +
+	"\x04name\x18\t \x01(\tR\x04name\x120\n" +
+	"\x03env\x18\n" +
+	" \x03(\v2\x1e.tess.v1.MergeRequest.EnvEntryR\x03env\x1a6\n" +
+	"\bEnvEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"O\n" +
+	"\x0fRehearseRequest\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
+	"\x03job\x18\x02 \x01(\rR\x03job\x12\x16\n" +
+	"\x06region\x18\x03 \x01(\tR\x06region\"\x88\x01\n" +
+	"\x10RehearseResponse\x12*\n" +
+	"\abinding\x18\x01 \x01(\v2\x10.tess.v1.BindingR\abinding\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x120\n" +
+	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\":\n" +
 	"\rStatusRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xfe\x02\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\x8c\x04\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
@@ -2178,7 +3273,11 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\fsubmitted_ms\x18\f \x01(\x03R\vsubmittedMs\x12\x19\n" +
 	"\bended_ms\x18\r \x01(\x03R\aendedMs\x12\x16\n" +
 	"\x06reason\x18\x0e \x01(\tR\x06reason\x12\x18\n" +
-	"\aretries\x18\x0f \x03(\x04R\aretries\"]\n" +
+	"\aretries\x18\x0f \x03(\x04R\aretries\x12\x19\n" +
+	"\bretry_of\x18\x10 \x01(\x04R\aretryOf\x12!\n" +
+	"\fstored_bytes\x18\x11 \x01(\x03R\vstoredBytes\x12$\n" +
+	"\x0efirst_start_ms\x18\x12 \x01(\x03R\ffirstStartMs\x12(\n" +
+	"\x10committed_wall_s\x18\x13 \x01(\x01R\x0ecommittedWallS\"]\n" +
 	"\x10ListTasksRequest\x12\x1b\n" +
 	"\tall_users\x18\x01 \x01(\bR\ballUsers\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
@@ -2186,12 +3285,13 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x11ListTasksResponse\x12)\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x13.tess.v1.TaskStatusR\x05tasks\x12\x1f\n" +
 	"\vnext_before\x18\x02 \x01(\x04R\n" +
-	"nextBefore\"a\n" +
+	"nextBefore\"\x88\x01\n" +
 	"\vJobsRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x87\x02\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
+	"\x0ewithout_inputs\x18\x05 \x01(\bR\rwithoutInputs\"\x87\x02\n" +
 	"\fJobsResponse\x12 \n" +
 	"\x04jobs\x18\x01 \x03(\v2\f.tess.v1.JobR\x04jobs\x12\x17\n" +
 	"\x04next\x18\x02 \x01(\rH\x00R\x04next\x88\x01\x01\x12%\n" +
@@ -2200,14 +3300,22 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x11CapabilitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
-	"\x05_next\"\xa5\x01\n" +
+	"\x05_next\"\xe4\x02\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\x12\x16\n" +
 	"\x06inputs\x18\x04 \x03(\tR\x06inputs\x12\x18\n" +
 	"\adataset\x18\x05 \x01(\tR\adataset\x12,\n" +
-	"\battempts\x18\x06 \x03(\v2\x10.tess.v1.AttemptR\battempts\"\xed\x02\n" +
+	"\battempts\x18\x06 \x03(\v2\x10.tess.v1.AttemptR\battempts\x120\n" +
+	"\x06labels\x18\a \x03(\v2\x18.tess.v1.Job.LabelsEntryR\x06labels\x12\x12\n" +
+	"\x04args\x18\b \x03(\tR\x04args\x12\"\n" +
+	"\fintermediate\x18\t \x01(\bR\fintermediate\x12\x18\n" +
+	"\aremoved\x18\n" +
+	" \x01(\bR\aremoved\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xed\x02\n" +
 	"\aAttempt\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -2234,21 +3342,59 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x03job\x18\x02 \x01(\rH\x00R\x03job\x88\x01\x01B\x06\n" +
 	"\x04_job\"#\n" +
 	"\vWhyResponse\x12\x14\n" +
-	"\x05lines\x18\x01 \x03(\tR\x05lines\"b\n" +
+	"\x05lines\x18\x01 \x03(\tR\x05lines\"\xb1\x01\n" +
 	"\x0eControlRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04jobs\x18\x03 \x03(\rR\x04jobs\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\"J\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12$\n" +
+	"\x05needs\x18\x05 \x01(\v2\x0e.tess.v1.NeedsR\x05needs\x12'\n" +
+	"\x06bundle\x18\x06 \x01(\v2\x0f.tess.v1.UploadR\x06bundle\"J\n" +
 	"\x0fControlResponse\x12\x18\n" +
 	"\achanged\x18\x01 \x01(\rR\achanged\x12\x1d\n" +
 	"\n" +
-	"retry_task\x18\x02 \x01(\x04R\tretryTask\"t\n" +
+	"retry_task\x18\x02 \x01(\x04R\tretryTask\"L\n" +
+	"\fUsageRequest\x12\x0e\n" +
+	"\x02by\x18\x01 \x01(\tR\x02by\x12\x17\n" +
+	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
+	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\"6\n" +
+	"\rUsageResponse\x12%\n" +
+	"\x04rows\x18\x01 \x03(\v2\x11.tess.v1.UsageRowR\x04rows\"\xc4\x01\n" +
+	"\bUsageRow\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
+	"\buseful_s\x18\x02 \x01(\x01R\ausefulS\x12\x15\n" +
+	"\x06lost_s\x18\x03 \x01(\x01R\x05lostS\x12\x15\n" +
+	"\x06idle_s\x18\x04 \x01(\x01R\x05idleS\x12\x1a\n" +
+	"\battempts\x18\x05 \x01(\x04R\battempts\x12\x1c\n" +
+	"\tcommitted\x18\x06 \x01(\x04R\tcommitted\x12!\n" +
+	"\fstored_bytes\x18\a \x01(\x03R\vstoredBytes\"e\n" +
+	"\rVisitsRequest\x12\x12\n" +
+	"\x04site\x18\x01 \x01(\tR\x04site\x12\x12\n" +
+	"\x04host\x18\x02 \x01(\tR\x04host\x12\x17\n" +
+	"\afrom_ms\x18\x03 \x01(\x03R\x06fromMs\x12\x13\n" +
+	"\x05to_ms\x18\x04 \x01(\x03R\x04toMs\"V\n" +
+	"\x0eVisitsResponse\x12&\n" +
+	"\x06visits\x18\x01 \x03(\v2\x0e.tess.v1.VisitR\x06visits\x12\x1c\n" +
+	"\ttruncated\x18\x02 \x01(\bR\ttruncated\"\x8f\x01\n" +
+	"\x05Visit\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\"\n" +
+	"\x02id\x18\x02 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x14\n" +
+	"\x05pilot\x18\x03 \x01(\tR\x05pilot\x12\x1d\n" +
+	"\n" +
+	"started_ms\x18\x04 \x01(\x03R\tstartedMs\x12\x19\n" +
+	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\x94\x02\n" +
 	"\x11AddDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12#\n" +
 	"\x05files\x18\x03 \x03(\v2\r.tess.v1.FileR\x05files\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\"\x94\x01\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\x12\x16\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04more\x18\x06 \x01(\bR\x04more\x12\x1b\n" +
+	"\tfrom_task\x18\a \x01(\x04R\bfromTask\x12\x12\n" +
+	"\x04glob\x18\b \x01(\tR\x04glob\x12'\n" +
+	"\x06upload\x18\t \x01(\v2\x0f.tess.v1.UploadR\x06upload\x12\x18\n" +
+	"\aprivate\x18\n" +
+	" \x01(\bR\aprivate\"\x94\x01\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -2288,16 +3434,22 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06hold_s\x18\x02 \x01(\x01R\x05holdS\"D\n" +
 	"\x12TombstonesResponse\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last2\xd1\x03\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last2\x80\x05\n" +
 	"\x05Tasks\x128\n" +
 	"\aReserve\x12\x17.tess.v1.ReserveRequest\x1a\x14.tess.v1.Reservation\x129\n" +
-	"\x06Submit\x12\x16.tess.v1.SubmitRequest\x1a\x17.tess.v1.SubmitResponse\x125\n" +
+	"\x06Submit\x12\x16.tess.v1.SubmitRequest\x1a\x17.tess.v1.SubmitResponse\x123\n" +
+	"\x04Plan\x12\x14.tess.v1.PlanRequest\x1a\x15.tess.v1.PlanResponse\x127\n" +
+	"\x05Merge\x12\x15.tess.v1.MergeRequest\x1a\x17.tess.v1.SubmitResponse\x125\n" +
 	"\x06Status\x12\x16.tess.v1.StatusRequest\x1a\x13.tess.v1.TaskStatus\x12B\n" +
 	"\tListTasks\x12\x19.tess.v1.ListTasksRequest\x1a\x1a.tess.v1.ListTasksResponse\x123\n" +
-	"\x04Jobs\x12\x14.tess.v1.JobsRequest\x1a\x15.tess.v1.JobsResponse\x123\n" +
+	"\x04Jobs\x12\x14.tess.v1.JobsRequest\x1a\x15.tess.v1.JobsResponse\x12?\n" +
+	"\bRehearse\x12\x18.tess.v1.RehearseRequest\x1a\x19.tess.v1.RehearseResponse\x123\n" +
 	"\x04Show\x12\x14.tess.v1.ShowRequest\x1a\x15.tess.v1.ShowResponse\x120\n" +
 	"\x03Why\x12\x13.tess.v1.WhyRequest\x1a\x14.tess.v1.WhyResponse\x12<\n" +
-	"\aControl\x12\x17.tess.v1.ControlRequest\x1a\x18.tess.v1.ControlResponse2\x92\x02\n" +
+	"\aControl\x12\x17.tess.v1.ControlRequest\x1a\x18.tess.v1.ControlResponse2}\n" +
+	"\bAccounts\x126\n" +
+	"\x05Usage\x12\x15.tess.v1.UsageRequest\x1a\x16.tess.v1.UsageResponse\x129\n" +
+	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\x92\x02\n" +
 	"\bDatasets\x12:\n" +
 	"\n" +
 	"AddDataset\x12\x1a.tess.v1.AddDatasetRequest\x1a\x10.tess.v1.Dataset\x12K\n" +
@@ -2321,116 +3473,164 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
-	(*JobSpec)(nil),              // 1: tess.v1.JobSpec
-	(*Upload)(nil),               // 2: tess.v1.Upload
-	(*ReserveRequest)(nil),       // 3: tess.v1.ReserveRequest
-	(*Reservation)(nil),          // 4: tess.v1.Reservation
-	(*SubmitRequest)(nil),        // 5: tess.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 6: tess.v1.SubmitResponse
-	(*StatusRequest)(nil),        // 7: tess.v1.StatusRequest
-	(*TaskStatus)(nil),           // 8: tess.v1.TaskStatus
-	(*ListTasksRequest)(nil),     // 9: tess.v1.ListTasksRequest
-	(*ListTasksResponse)(nil),    // 10: tess.v1.ListTasksResponse
-	(*JobsRequest)(nil),          // 11: tess.v1.JobsRequest
-	(*JobsResponse)(nil),         // 12: tess.v1.JobsResponse
-	(*Job)(nil),                  // 13: tess.v1.Job
-	(*Attempt)(nil),              // 14: tess.v1.Attempt
-	(*ShowRequest)(nil),          // 15: tess.v1.ShowRequest
-	(*ShowResponse)(nil),         // 16: tess.v1.ShowResponse
-	(*WhyRequest)(nil),           // 17: tess.v1.WhyRequest
-	(*WhyResponse)(nil),          // 18: tess.v1.WhyResponse
-	(*ControlRequest)(nil),       // 19: tess.v1.ControlRequest
-	(*ControlResponse)(nil),      // 20: tess.v1.ControlResponse
-	(*AddDatasetRequest)(nil),    // 21: tess.v1.AddDatasetRequest
-	(*Dataset)(nil),              // 22: tess.v1.Dataset
-	(*ListDatasetsRequest)(nil),  // 23: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 24: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 25: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 26: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 27: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 28: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 29: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 30: tess.v1.SetHashResponse
-	(*TombstonesRequest)(nil),    // 31: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 32: tess.v1.TombstonesResponse
-	nil,                          // 33: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 34: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	(*Program)(nil),              // 35: tess.v1.Program
-	(*Needs)(nil),                // 36: tess.v1.Needs
-	(*Stored)(nil),               // 37: tess.v1.Stored
-	(*Manifest)(nil),             // 38: tess.v1.Manifest
-	(*Node)(nil),                 // 39: tess.v1.Node
-	(*AttemptID)(nil),            // 40: tess.v1.AttemptID
-	(Outcome)(0),                 // 41: tess.v1.Outcome
-	(*Usage)(nil),                // 42: tess.v1.Usage
-	(*File)(nil),                 // 43: tess.v1.File
-	(*Input)(nil),                // 44: tess.v1.Input
-	(*Directory)(nil),            // 45: tess.v1.Directory
+	(*Sweep)(nil),                // 1: tess.v1.Sweep
+	(*JobSpec)(nil),              // 2: tess.v1.JobSpec
+	(*Upload)(nil),               // 3: tess.v1.Upload
+	(*ReserveRequest)(nil),       // 4: tess.v1.ReserveRequest
+	(*Reservation)(nil),          // 5: tess.v1.Reservation
+	(*SubmitRequest)(nil),        // 6: tess.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 7: tess.v1.SubmitResponse
+	(*PlanRequest)(nil),          // 8: tess.v1.PlanRequest
+	(*PlanResponse)(nil),         // 9: tess.v1.PlanResponse
+	(*MergeRequest)(nil),         // 10: tess.v1.MergeRequest
+	(*RehearseRequest)(nil),      // 11: tess.v1.RehearseRequest
+	(*RehearseResponse)(nil),     // 12: tess.v1.RehearseResponse
+	(*StatusRequest)(nil),        // 13: tess.v1.StatusRequest
+	(*TaskStatus)(nil),           // 14: tess.v1.TaskStatus
+	(*ListTasksRequest)(nil),     // 15: tess.v1.ListTasksRequest
+	(*ListTasksResponse)(nil),    // 16: tess.v1.ListTasksResponse
+	(*JobsRequest)(nil),          // 17: tess.v1.JobsRequest
+	(*JobsResponse)(nil),         // 18: tess.v1.JobsResponse
+	(*Job)(nil),                  // 19: tess.v1.Job
+	(*Attempt)(nil),              // 20: tess.v1.Attempt
+	(*ShowRequest)(nil),          // 21: tess.v1.ShowRequest
+	(*ShowResponse)(nil),         // 22: tess.v1.ShowResponse
+	(*WhyRequest)(nil),           // 23: tess.v1.WhyRequest
+	(*WhyResponse)(nil),          // 24: tess.v1.WhyResponse
+	(*ControlRequest)(nil),       // 25: tess.v1.ControlRequest
+	(*ControlResponse)(nil),      // 26: tess.v1.ControlResponse
+	(*UsageRequest)(nil),         // 27: tess.v1.UsageRequest
+	(*UsageResponse)(nil),        // 28: tess.v1.UsageResponse
+	(*UsageRow)(nil),             // 29: tess.v1.UsageRow
+	(*VisitsRequest)(nil),        // 30: tess.v1.VisitsRequest
+	(*VisitsResponse)(nil),       // 31: tess.v1.VisitsResponse
+	(*Visit)(nil),                // 32: tess.v1.Visit
+	(*AddDatasetRequest)(nil),    // 33: tess.v1.AddDatasetRequest
+	(*Dataset)(nil),              // 34: tess.v1.Dataset
+	(*ListDatasetsRequest)(nil),  // 35: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 36: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 37: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 38: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 39: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 40: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 41: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 42: tess.v1.SetHashResponse
+	(*TombstonesRequest)(nil),    // 43: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 44: tess.v1.TombstonesResponse
+	nil,                          // 45: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 46: tess.v1.JobSpec.EnvEntry
+	nil,                          // 47: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 48: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 49: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 50: tess.v1.Job.LabelsEntry
+	nil,                          // 51: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	(*Program)(nil),              // 52: tess.v1.Program
+	(*Needs)(nil),                // 53: tess.v1.Needs
+	(*Stored)(nil),               // 54: tess.v1.Stored
+	(*Manifest)(nil),             // 55: tess.v1.Manifest
+	(*Node)(nil),                 // 56: tess.v1.Node
+	(*Binding)(nil),              // 57: tess.v1.Binding
+	(*Directory)(nil),            // 58: tess.v1.Directory
+	(*AttemptID)(nil),            // 59: tess.v1.AttemptID
+	(Outcome)(0),                 // 60: tess.v1.Outcome
+	(*Usage)(nil),                // 61: tess.v1.Usage
+	(*File)(nil),                 // 62: tess.v1.File
+	(*Input)(nil),                // 63: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	35, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	36, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
-	1,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
-	2,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
-	36, // 4: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	37, // 5: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	38, // 6: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	39, // 7: tess.v1.Reservation.stores:type_name -> tess.v1.Node
-	0,  // 8: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
-	8,  // 9: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
-	13, // 10: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	39, // 11: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	33, // 12: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
-	14, // 13: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	40, // 14: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	41, // 15: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	42, // 16: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	37, // 17: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	8,  // 18: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
-	0,  // 19: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	43, // 20: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	22, // 21: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	22, // 22: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	34, // 23: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	43, // 24: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	44, // 25: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	45, // 26: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	3,  // 27: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	5,  // 28: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	7,  // 29: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	9,  // 30: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	11, // 31: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	15, // 32: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	17, // 33: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	19, // 34: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	21, // 35: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	23, // 36: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	25, // 37: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	27, // 38: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	29, // 39: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	31, // 40: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	4,  // 41: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	6,  // 42: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	8,  // 43: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	10, // 44: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	12, // 45: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	16, // 46: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	18, // 47: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	20, // 48: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	22, // 49: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	24, // 50: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	26, // 51: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	28, // 52: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	30, // 53: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	32, // 54: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	41, // [41:55] is the sub-list for method output_type
-	27, // [27:41] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	52, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	53, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
+	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
+	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
+	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
+	53, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	45, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	46, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	54, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	55, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	56, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
+	0,  // 13: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
+	47, // 14: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	57, // 15: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	53, // 16: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	3,  // 17: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
+	3,  // 18: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
+	48, // 19: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	57, // 20: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	58, // 21: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	14, // 22: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
+	19, // 23: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
+	56, // 24: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	49, // 25: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	20, // 26: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
+	50, // 27: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	59, // 28: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	60, // 29: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	61, // 30: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	54, // 31: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	14, // 32: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	0,  // 33: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
+	53, // 34: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	3,  // 35: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	29, // 36: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	32, // 37: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	59, // 38: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	62, // 39: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	3,  // 40: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	34, // 41: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	34, // 42: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	51, // 43: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	62, // 44: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	63, // 45: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	58, // 46: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	4,  // 47: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 48: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	8,  // 49: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	10, // 50: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	13, // 51: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	15, // 52: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	17, // 53: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	11, // 54: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	21, // 55: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	23, // 56: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	25, // 57: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	27, // 58: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	30, // 59: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	33, // 60: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	35, // 61: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	37, // 62: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	39, // 63: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	41, // 64: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	43, // 65: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	5,  // 66: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 67: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	9,  // 68: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	7,  // 69: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	14, // 70: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	16, // 71: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	18, // 72: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	12, // 73: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	22, // 74: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	24, // 75: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	26, // 76: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	28, // 77: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	31, // 78: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	34, // 79: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	36, // 80: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	38, // 81: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	40, // 82: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	42, // 83: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	44, // 84: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	66, // [66:85] is the sub-list for method output_type
+	47, // [47:66] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -2441,17 +3641,17 @@ func file_api_tasks_proto_init() {
 	file_api_common_proto_init()
 	file_api_grid_proto_init()
 	file_api_pilot_proto_init()
-	file_api_tasks_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[17].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[18].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[23].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   52,
 			NumExtensions: 0,
-			NumServices:   3,
+			NumServices:   4,
 		},
 		GoTypes:           file_api_tasks_proto_goTypes,
 		DependencyIndexes: file_api_tasks_proto_depIdxs,
