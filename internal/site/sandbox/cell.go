@@ -1,0 +1,190 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Cell is a place where programs run, one at a time. Between runs no process of
+// the user's is alive in it, so its directories can be handled without races.
+// It is not safe for concurrent use.
+type Cell struct {
+	dir      string
+	tenant   Tenant
+	isolated bool
+	chown    bool // programs run as nobody
+	scratch  []string
+	keep     map[string]bool // mount points inside scratch, and the folders above them
+	keeper   *exec.Cmd
+	link     *link
+	broken   bool
+	dirty    bool
+	expiry   *time.Timer
+}
+
+// Work is the directory, on the host, in which programs start.
+func (c *Cell) Work() string { return c.dir + "/work" }
+
+// Inputs is a directory, on the host, that programs can read but not change.
+// Clear leaves it alone.
+func (c *Cell) Inputs() string { return c.dir + "/in" }
+
+// Inside returns the name by which programs know path, which lies in Work or Inputs.
+func (c *Cell) Inside(path string) string {
+	if !c.isolated {
+		return path
+	}
+	return jobRoot + strings.TrimPrefix(path, c.dir)
+}
+
+// Give makes a file that the caller created the program's own.
+func (c *Cell) Give(path string) error {
+	if !c.chown {
+		return nil
+	}
+	return os.Lchown(path, nobody, nobody)
+}
+
+// Clear empties every directory that programs can write to.
+func (c *Cell) Clear() error {
+	for _, dir := range c.scratch {
+		if !c.dirty && dir != c.Work() {
+			continue
+		}
+		if err := emptyDir(dir, c.keep); err != nil {
+			return err
+		}
+	}
+	c.dirty = false
+	return nil
+}
+
+// DiskUsed returns the bytes held in the directories that programs can write
+// to. Unlike the other methods it may be called during Run.
+func (c *Cell) DiskUsed() int64 {
+	var total int64
+	for _, dir := range c.scratch {
+		total += diskUsed(dir)
+	}
+	return total
+}
+
+func (h *Host) build(t Tenant) (*Cell, error) {
+	c := &Cell{dir: h.nextDir(), tenant: t, isolated: h.isolation == nil, keep: map[string]bool{}}
+	c.chown = c.isolated && h.who.Demote
+	plan := slices.Clone(h.mounts)
+	for _, path := range t.Mounts {
+		plan = append(plan, mount{Source: path, Target: path})
+	}
+	plan, err := c.makeDirs(plan)
+	if err == nil {
+		err = c.startKeeper(h, plan)
+	}
+	if err != nil {
+		c.destroy()
+		return nil, err
+	}
+	return c, nil
+}
+
+// makeDirs creates the cell's own directories and adds them to plan.
+func (c *Cell) makeDirs(plan []mount) ([]mount, error) {
+	for _, dir := range []string{c.dir, c.dir + "/root", c.Inputs()} {
+		if err := MkdirAll(dir); err != nil {
+			return nil, err
+		}
+	}
+	own := []mount{{Source: c.Inputs(), Target: jobRoot + "/in"}}
+	for name, target := range map[string]string{
+		"work": jobRoot + "/work", "home": jobRoot + "/home", "tmp": jobRoot + "/tmp",
+		"systmp": "/tmp", "vartmp": "/var/tmp", "shm": "/dev/shm",
+	} {
+		dir := filepath.Join(c.dir, name)
+		if err := errors.Join(MkdirAll(dir), c.Give(dir)); err != nil {
+			return nil, err
+		}
+		c.scratch = append(c.scratch, dir)
+		own = append(own, mount{Kind: writable, Source: dir, Target: target})
+		for _, m := range plan {
+			for path := m.Target; path != target && within(path, target); path = filepath.Dir(path) {
+				c.keep[dir+strings.TrimPrefix(path, target)] = true
+			}
+		}
+	}
+	return append(own, plan...), nil
+}
+
+func (c *Cell) startKeeper(h *Host, plan []mount) error {
+	ours, theirs, err := newLink()
+	if err != nil {
+		return err
+	}
+	c.link = ours
+	keeper := &exec.Cmd{Path: selfExe, Args: []string{keeperName}, Env: []string{"GOMAXPROCS=1"}, ExtraFiles: []*os.File{theirs}}
+	setup := setup{Who: h.who, Plan: plan}
+	if c.isolated {
+		keeper.SysProcAttr = h.who.namespaces()
+		setup.Root = c.dir + "/root"
+		keeper.ExtraFiles = h.lendShared(plan, keeper.ExtraFiles)
+	} else {
+		// This keeper must outlive the pilot to clean up, and be awake to do it.
+		keeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGCONT}
+	}
+	err = keeper.Start()
+	closeAll(keeper.ExtraFiles)
+	if err != nil {
+		return fmt.Errorf("create namespaces: %w", err)
+	}
+	c.keeper = keeper
+	if err := c.link.send(setup); err != nil {
+		return err
+	}
+	var ready Result
+	if _, err := c.link.receive(&ready); err != nil {
+		return err
+	}
+	if ready.StartError != "" {
+		return errors.New(ready.StartError)
+	}
+	return nil
+}
+
+// lendShared appends id-mapped copies of plan's shared folders to the keeper's
+// files. A file system that has no such mounts is shown as it is.
+func (h *Host) lendShared(plan []mount, files []*os.File) []*os.File {
+	for i, m := range plan {
+		if !m.Shared || h.lender == nil || shown(systemMounts(), m.Source) {
+			continue
+		}
+		if tree, err := lend(m.Source, h.lender); err == nil {
+			plan[i].FD = keeperFD + len(files)
+			files = append(files, tree)
+		}
+	}
+	return files
+}
+
+func (c *Cell) destroy() {
+	if c.link != nil {
+		c.link.close()
+	}
+	if c.keeper != nil {
+		_ = c.keeper.Wait() // how it ended changes nothing
+	}
+	_ = RemoveAll(c.dir) // New sweeps up whatever is left
+}
+
+func closeAll(files []*os.File) {
+	for _, f := range files {
+		_ = f.Close()
+	}
+}

@@ -1,0 +1,172 @@
+// Package sandbox runs users' programs apart from the machine, the pilot and
+// each other.
+//
+// A program runs in a cell: user, mount, process and IPC namespaces whose first
+// process, the keeper, is a copy of the running binary that holds no secret.
+// Building a cell costs several times more than starting a small program, so a
+// cell is emptied and used again, but only for the user it was built for.
+//
+// The keeper ends when its socket to the pilot closes, and the kernel then
+// kills the rest of the cell, so no program outlives its pilot.
+//
+// Where a machine forbids namespaces, cells are plain directories and
+// Host.Isolation says why. The caller must then serve one user only.
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+)
+
+// idleLife is how long an empty cell waits for another job of its user.
+const idleLife = 3 * time.Second
+
+// Config describes what jobs on this machine may see.
+type Config struct {
+	// Dir holds the cells. New empties it.
+	Dir string
+	// Mounts are shown read-only at their own paths, beside the system's programs.
+	Mounts []string
+	// Hide lists paths that stay unseen even if they lie inside a mount.
+	Hide []string
+	// MaxIdle bounds the empty cells kept for reuse.
+	MaxIdle int
+	// NoNamespaces behaves as if the machine forbade namespaces.
+	NoNamespaces bool
+}
+
+// Host hands out cells. It is safe for concurrent use.
+type Host struct {
+	dir       string
+	mounts    []mount
+	who       identity
+	maxIdle   int
+	isolation error
+	lender    *os.File // see rootAsNobody; nil unless needed and allowed
+
+	mu      sync.Mutex
+	idle    []*Cell // oldest first
+	serial  int
+	closed  bool
+	leaving sync.WaitGroup
+}
+
+// New prepares cfg.Dir and finds out, by building a cell, whether this machine
+// allows isolation.
+func New(cfg Config) (*Host, error) {
+	if err := RemoveAll(cfg.Dir); err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(cfg.Dir, 0o700); err != nil {
+		return nil, err
+	}
+	dir, err := resolve(cfg.Dir)
+	if err != nil {
+		return nil, err
+	}
+	h := &Host{dir: dir, who: currentIdentity(), maxIdle: cfg.MaxIdle}
+	if h.mounts, err = planMounts(cfg.Mounts, append([]string{dir}, cfg.Hide...)); err != nil {
+		return nil, err
+	}
+	if cfg.NoNamespaces {
+		h.isolation = errors.New("namespaces are turned off")
+		return h, nil
+	}
+	if h.who.Demote && len(cfg.Mounts) > 0 {
+		h.lender, _ = rootAsNobody() // where this fails, so does the probe
+	}
+	probe, err := h.build(Tenant{})
+	if err != nil {
+		h.isolation = err
+		return h, nil
+	}
+	probe.destroy()
+	return h, nil
+}
+
+// Isolation returns nil if cells are isolated, and otherwise why they are not.
+func (h *Host) Isolation() error { return h.isolation }
+
+// A Tenant is what two jobs must share to use one cell in turn.
+type Tenant struct {
+	User string
+	// Mounts are shown read-only in addition to the host's.
+	Mounts []string
+}
+
+func (t Tenant) equal(o Tenant) bool { return t.User == o.User && slices.Equal(t.Mounts, o.Mounts) }
+
+// Acquire returns an empty cell, which the caller must Release.
+func (h *Host) Acquire(t Tenant) (*Cell, error) {
+	h.mu.Lock()
+	for i, c := range slices.Backward(h.idle) {
+		if c.tenant.equal(t) {
+			h.idle = slices.Delete(h.idle, i, i+1)
+			c.expiry.Stop()
+			h.mu.Unlock()
+			return c, nil
+		}
+	}
+	h.mu.Unlock()
+	c, err := h.build(t)
+	if err != nil {
+		return nil, fmt.Errorf("build a sandbox: %w", err)
+	}
+	return c, nil
+}
+
+// Release empties the cell and keeps it briefly for its tenant's next job.
+func (h *Host) Release(c *Cell) {
+	reusable := !c.broken && c.Clear() == nil && emptyDir(c.Inputs(), nil) == nil
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if !reusable || h.closed {
+		h.leaving.Go(c.destroy)
+		return
+	}
+	h.idle = append(h.idle, c)
+	c.expiry = time.AfterFunc(idleLife, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if i := slices.Index(h.idle, c); i >= 0 {
+			h.retire(i)
+		}
+	})
+	if len(h.idle) > h.maxIdle {
+		h.retire(0)
+	}
+}
+
+func (h *Host) retire(i int) {
+	c := h.idle[i]
+	h.idle = slices.Delete(h.idle, i, i+1)
+	c.expiry.Stop()
+	h.leaving.Go(c.destroy)
+}
+
+// Close ends the idle cells. Every other cell must have been released.
+func (h *Host) Close() {
+	h.mu.Lock()
+	h.closed = true
+	for len(h.idle) > 0 {
+		h.retire(0)
+	}
+	h.mu.Unlock()
+	h.leaving.Wait()
+	if h.lender != nil {
+		_ = h.lender.Close()
+	}
+}
+
+func (h *Host) nextDir() string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.serial++
+	return filepath.Join(h.dir, strconv.Itoa(h.serial))
+}

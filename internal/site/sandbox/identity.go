@@ -1,0 +1,73 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+const nobody = 65534
+
+// identity says whom programs run as.
+type identity struct {
+	// Demote is set for a real root, whose programs run as nobody: uid 0 owns
+	// too much of a machine even with no capability.
+	Demote bool
+	// UID and GID are the program's, as it sees them.
+	UID, GID int
+}
+
+func currentIdentity() identity {
+	if os.Geteuid() != 0 {
+		return identity{UID: os.Geteuid(), GID: os.Getegid()}
+	}
+	// The root of a one-id user namespace is an ordinary user to the machine.
+	return identity{Demote: mapped("/proc/self/uid_map") && mapped("/proc/self/gid_map"), UID: nobody, GID: nobody}
+}
+
+// mapped reports whether the id map in file includes nobody.
+func mapped(file string) bool {
+	text, _ := os.ReadFile(file) // no map, no namespaces: the answer goes unused
+	for line := range strings.Lines(string(text)) {
+		var first, outside, count int64
+		if _, err := fmt.Sscan(line, &first, &outside, &count); err == nil && first <= nobody && nobody < first+count {
+			return true
+		}
+	}
+	return false
+}
+
+// namespaces returns the attributes that start a keeper in namespaces of its own.
+func (id identity) namespaces() *syscall.SysProcAttr {
+	attr := &syscall.SysProcAttr{
+		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWIPC,
+		Setsid:     true,
+		Pdeathsig:  unix.SIGKILL, // a frozen keeper would not see its socket close
+	}
+	if id.Demote {
+		attr.UidMappings = []syscall.SysProcIDMap{{Size: 1}, {ContainerID: nobody, HostID: nobody, Size: 1}}
+		attr.GidMappings = attr.UidMappings
+		attr.GidMappingsEnableSetgroups = true
+		return attr
+	}
+	attr.UidMappings = []syscall.SysProcIDMap{{ContainerID: id.UID, HostID: os.Geteuid(), Size: 1}}
+	attr.GidMappings = []syscall.SysProcIDMap{{ContainerID: id.GID, HostID: os.Getegid(), Size: 1}}
+	attr.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN}
+	return attr
+}
+
+// dropPrivileges makes sure that what the calling thread starts has no
+// capability and can gain none. The keeper keeps its own, which is what stops a
+// program of the same uid from tracing it.
+func dropPrivileges() error {
+	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
+		return fmt.Errorf("forbid new privileges: %w", err)
+	}
+	if err := unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0); err != nil {
+		return fmt.Errorf("clear capabilities: %w", err)
+	}
+	return unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
+}

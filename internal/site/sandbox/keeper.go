@@ -1,0 +1,214 @@
+package sandbox
+
+import (
+	"errors"
+	"io"
+	"os"
+	"os/signal"
+	"strconv"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	selfExe    = "/proc/self/exe"
+	keeperName = "tess-sandbox"
+	holderName = "tess-sandbox-ids"
+	keeperFD   = 3
+)
+
+// A copy of the binary started under one of the names above never reaches
+// main. Leaving from init spares it most other packages' start-up, and keeps it
+// on the main thread, from which dropPrivileges needs programs to be started.
+func init() {
+	if len(os.Args) != 1 {
+		return
+	}
+	switch os.Args[0] {
+	case keeperName:
+		keep()
+		os.Exit(0)
+	case holderName:
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		os.Exit(0)
+	}
+}
+
+// keeper is a cell's first process. It starts programs and reaps what they leave.
+type keeper struct {
+	setup
+	orders   chan delivery // closed when the pilot is gone
+	children chan os.Signal
+	sigterm  chan os.Signal
+}
+
+type delivery struct {
+	order
+	fds []int
+}
+
+func keep() {
+	l, err := openLink(keeperFD)
+	if err != nil {
+		return
+	}
+	k := &keeper{orders: make(chan delivery), children: make(chan os.Signal, 1), sigterm: make(chan os.Signal, 1)}
+	if _, err := l.receive(&k.setup); err != nil {
+		return
+	}
+	if err := k.prepare(); err != nil {
+		_ = l.send(Result{StartError: err.Error()})
+		return
+	}
+	go func() {
+		defer close(k.orders)
+		for {
+			var d delivery
+			var err error
+			if d.fds, err = l.receive(&d.order); err != nil {
+				return
+			}
+			k.orders <- d
+		}
+	}()
+	// A failed send means that the pilot is gone, which closes orders.
+	_ = l.send(Result{})
+	for d := range k.orders {
+		if d.Run != nil { // a signal here came too late for its program
+			_ = l.send(k.run(d))
+		}
+	}
+}
+
+func (k *keeper) prepare() error {
+	signal.Notify(k.children, unix.SIGCHLD)
+	signal.Notify(k.sigterm, unix.SIGTERM)
+	// Caught, not ignored: programs would inherit an ignored signal.
+	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGABRT, unix.SIGPIPE)
+	unix.Umask(0o022)
+	// Whatever started the pilot may have left files open in it.
+	open, err := os.ReadDir("/proc/self/fd")
+	if err != nil {
+		return err
+	}
+	for _, entry := range open {
+		if fd, _ := strconv.Atoi(entry.Name()); fd >= keeperFD {
+			unix.CloseOnExec(fd)
+		}
+	}
+	if k.Root != "" {
+		if err := enterRoot(k.Root, k.Plan); err != nil {
+			return err
+		}
+	} else if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return err
+	}
+	return dropPrivileges()
+}
+
+func (k *keeper) run(d delivery) Result {
+	pid, err := k.start(d)
+	for _, fd := range d.fds {
+		_ = unix.Close(fd)
+	}
+	if err != nil {
+		return Result{StartError: err.Error(), ExitCode: 127}
+	}
+	var result Result
+	k.supervise(pid, d.Run.Memory, &result)
+	// Whatever the program left running ends with it.
+	for reap(pid, unix.WNOHANG, &result) != noChildren {
+		k.killAll()
+		reap(pid, 0, &result)
+	}
+	result.Disturbed = len(k.sigterm) > 0
+	if result.Disturbed {
+		<-k.sigterm
+	}
+	return result
+}
+
+// supervise returns when the program has ended or must.
+func (k *keeper) supervise(pid int, limit int64, result *Result) {
+	look := time.NewTimer(minWatch)
+	defer look.Stop()
+	for {
+		select {
+		case <-k.children:
+			if reapProgram(pid, result) {
+				return
+			}
+		case d, ok := <-k.orders:
+			if !ok || d.Signal == unix.SIGKILL {
+				return
+			}
+			if reapProgram(pid, result) {
+				return
+			}
+			result.Terminated = unix.Kill(pid, d.Signal) == nil
+		case <-look.C:
+			used := memoryUsed(limit)
+			result.PeakMemory = max(result.PeakMemory, used)
+			if limit > 0 && used > limit {
+				result.OutOfMemory = true
+				return
+			}
+			look.Reset(nextWatch(limit, used))
+		}
+	}
+}
+
+func (k *keeper) killAll() {
+	if k.Root != "" {
+		_ = unix.Kill(-1, unix.SIGKILL) // the cell's process namespace, less the keeper
+		return
+	}
+	for _, pid := range descendants() {
+		_ = unix.Kill(pid, unix.SIGKILL)
+	}
+}
+
+type reaped int
+
+const (
+	reapedProgram reaped = iota
+	reapedOther
+	noneEnded
+	noChildren
+)
+
+// reapProgram collects the program if it has ended already.
+func reapProgram(program int, result *Result) bool {
+	state := reapedOther
+	for state == reapedOther {
+		state = reap(program, unix.WNOHANG, result)
+	}
+	return state != noneEnded
+}
+
+// reap collects one ended child and adds its usage to result.
+func reap(program, flags int, result *Result) reaped {
+	var status syscall.WaitStatus
+	var usage syscall.Rusage
+	pid, err := syscall.Wait4(-1, &status, flags|unix.WALL, &usage)
+	switch {
+	case errors.Is(err, syscall.EINTR):
+		return reapedOther
+	case err != nil:
+		return noChildren
+	case pid == 0:
+		return noneEnded
+	}
+	result.CPU += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	result.PeakMemory = max(result.PeakMemory, usage.Maxrss<<10)
+	if pid != program {
+		return reapedOther
+	}
+	result.ExitCode = status.ExitStatus()
+	if status.Signaled() {
+		result.Signal = status.Signal()
+	}
+	return reapedProgram
+}

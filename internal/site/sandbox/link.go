@@ -1,0 +1,102 @@
+package sandbox
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"net"
+	"os"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// setup is the first message to a keeper, which answers with an empty Result.
+// Both ends are the same executable, so messages carry no version.
+type setup struct {
+	Root string // empty without namespaces
+	Plan []mount
+	Who  identity
+}
+
+// order is every later message. Run comes with two pipes and is answered with a Result.
+type order struct {
+	Run    *Command
+	Dir    string
+	Signal syscall.Signal
+}
+
+// link carries length-prefixed JSON and open files between a pilot and a keeper.
+type link struct{ conn *net.UnixConn }
+
+func newLink() (*link, *os.File, error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	l, err := openLink(fds[0])
+	if err != nil {
+		return nil, nil, errors.Join(err, unix.Close(fds[1]))
+	}
+	return l, os.NewFile(uintptr(fds[1]), "link"), nil
+}
+
+// openLink takes over the socket fd.
+func openLink(fd int) (*link, error) {
+	f := os.NewFile(uintptr(fd), "link")
+	defer f.Close()
+	conn, err := net.FileConn(f)
+	if err != nil {
+		return nil, err
+	}
+	return &link{conn.(*net.UnixConn)}, nil
+}
+
+func (l *link) close() { _ = l.conn.Close() }
+
+func (l *link) send(message any, files ...*os.File) error {
+	body, err := json.Marshal(message)
+	if err != nil {
+		return err
+	}
+	frame := append(binary.BigEndian.AppendUint32(nil, uint32(len(body))), body...)
+	var rights []byte
+	if len(files) > 0 {
+		var fds []int
+		for _, f := range files {
+			fds = append(fds, int(f.Fd()))
+		}
+		rights = unix.UnixRights(fds...)
+	}
+	n, _, err := l.conn.WriteMsgUnix(frame, rights, nil)
+	if err == nil && n < len(frame) {
+		_, err = l.conn.Write(frame[n:])
+	}
+	return err
+}
+
+func (l *link) receive(message any) (fds []int, err error) {
+	head, control := make([]byte, 4), make([]byte, unix.CmsgSpace(2*4))
+	n, controlLen, _, _, err := l.conn.ReadMsgUnix(head, control)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := io.ReadFull(l.conn, head[n:]); err != nil {
+		return nil, err
+	}
+	if controlLen > 0 {
+		rights, err := unix.ParseSocketControlMessage(control[:controlLen])
+		if err != nil {
+			return nil, err
+		}
+		if fds, err = unix.ParseUnixRights(&rights[0]); err != nil {
+			return nil, err
+		}
+	}
+	body := make([]byte, binary.BigEndian.Uint32(head))
+	if _, err := io.ReadFull(l.conn, body); err != nil {
+		return nil, err
+	}
+	return fds, json.Unmarshal(body, message)
+}

@@ -1,0 +1,135 @@
+package sandbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// Command is a program to run in a cell.
+type Command struct {
+	// Args[0] is looked up on Env's PATH, then in the working directory.
+	Args []string
+	// Env is the whole environment, except HOME and TMPDIR. Later entries win.
+	Env []string
+	// Memory, if not zero, is the most that all its processes may hold, in bytes.
+	Memory int64
+
+	Stdout, Stderr io.Writer `json:"-"`
+	// Terminate, once closed, has SIGTERM sent to the program.
+	Terminate <-chan struct{} `json:"-"`
+}
+
+// Result says how a program ended.
+type Result struct {
+	// StartError is why the program could not be started, if it could not.
+	StartError string
+	// ExitCode is -1 if Signal ended the program.
+	ExitCode int
+	Signal   syscall.Signal
+	// Terminated is set if Command.Terminate's signal was sent in time to be seen.
+	Terminated bool
+	// Disturbed is set if the cell itself got SIGTERM, as when a batch system
+	// signals every process of the pilot's allocation.
+	Disturbed bool
+	// OutOfMemory is set if the program was killed for passing Command.Memory.
+	OutOfMemory bool
+	CPU         time.Duration
+	PeakMemory  int64
+}
+
+// Run runs cmd and returns once it and every process it started are gone.
+// Cancelling ctx kills them. An error means that the cell failed, not the program.
+func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
+	c.dirty = true
+	cmd.Env = append([]string{"HOME=" + c.Inside(c.dir+"/home"), "TMPDIR=" + c.Inside(c.dir+"/tmp")}, cmd.Env...)
+	var copying sync.WaitGroup
+	var reading, writing []*os.File
+	var err error
+	for _, w := range []io.Writer{cmd.Stdout, cmd.Stderr} {
+		r, pipe, pipeErr := c.pipe()
+		if err = errors.Join(err, pipeErr); pipeErr == nil {
+			reading, writing = append(reading, r), append(writing, pipe)
+			copying.Go(func() { drain(w, r) })
+		}
+	}
+	if err == nil {
+		err = c.link.send(order{Run: &cmd, Dir: c.Inside(c.Work())}, writing...)
+	}
+	closeAll(writing)
+	var result Result
+	if err == nil {
+		result, err = c.await(ctx, cmd.Terminate)
+	}
+	if err != nil {
+		c.broken = true
+		closeAll(reading)
+		err = fmt.Errorf("the sandbox failed: %w", err)
+	}
+	// The pipes are at their end unless the program handed one out of the cell.
+	abandon := time.AfterFunc(10*time.Second, func() { closeAll(reading) })
+	copying.Wait()
+	abandon.Stop()
+	closeAll(reading)
+	return result, err
+}
+
+// pipe returns a pipe that the program may open again as /dev/stdout.
+func (c *Cell) pipe() (r, w *os.File, err error) {
+	if r, w, err = os.Pipe(); err != nil || !c.chown {
+		return r, w, err
+	}
+	if err := w.Chown(nobody, nobody); err != nil {
+		closeAll([]*os.File{r, w})
+		return nil, nil, err
+	}
+	return r, w, nil
+}
+
+// drain copies r to w. It reads on when w fails, so the program never blocks.
+func drain(w io.Writer, r *os.File) {
+	buf := make([]byte, 512) // most programs print little
+	for {
+		n, err := r.Read(buf)
+		if n > 0 {
+			_, _ = w.Write(buf[:n])
+		}
+		if err != nil {
+			return
+		}
+		if n == len(buf) && n < 64<<10 {
+			buf = make([]byte, 4*n)
+		}
+	}
+}
+
+// await relays signals to the keeper until it reports the program's end.
+func (c *Cell) await(ctx context.Context, terminate <-chan struct{}) (Result, error) {
+	done := make(chan struct{})
+	var relay sync.WaitGroup
+	relay.Go(func() {
+		// A failed send means that the keeper is gone, which receive reports.
+		for {
+			select {
+			case <-terminate:
+				terminate = nil
+				_ = c.link.send(order{Signal: syscall.SIGTERM})
+			case <-ctx.Done():
+				_ = c.link.send(order{Signal: syscall.SIGKILL})
+				return
+			case <-done:
+				return
+			}
+		}
+	})
+	var result Result
+	_, err := c.link.receive(&result)
+	close(done)
+	relay.Wait() // so that no signal meant for this program follows the next one's start
+	return result, err
+}
