@@ -72,7 +72,7 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{23, 0}
+	return file_api_grid_proto_rawDescGZIP(), []int{24, 0}
 }
 
 // Directory is the logged description of the grid. Of two, the one with the higher epoch wins.
@@ -861,13 +861,12 @@ func (x *JoinRequest) GetCapacityBytes() int64 {
 
 type Grant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Role          Role                   `protobuf:"varint,1,opt,name=role,proto3,enum=tess.v1.Role" json:"role,omitempty"`
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	Certificate   []byte                 `protobuf:"bytes,3,opt,name=certificate,proto3" json:"certificate,omitempty"` // DER
 	Keys          []*Key                 `protobuf:"bytes,4,rep,name=keys,proto3" json:"keys,omitempty"`
 	Directory     *Directory             `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`
-	CaKey         []byte                 `protobuf:"bytes,6,opt,name=ca_key,json=caKey,proto3" json:"ca_key,omitempty"` // matchmakers only; PKCS #8
-	Token         string                 `protobuf:"bytes,7,opt,name=token,proto3" json:"token,omitempty"`              // replaces the invitation's, and is signed with the newest key
+	Token         string                 `protobuf:"bytes,6,opt,name=token,proto3" json:"token,omitempty"` // replaces the invitation's, and is signed with the newest key
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -902,11 +901,11 @@ func (*Grant) Descriptor() ([]byte, []int) {
 	return file_api_grid_proto_rawDescGZIP(), []int{11}
 }
 
-func (x *Grant) GetVersion() uint32 {
+func (x *Grant) GetRole() Role {
 	if x != nil {
-		return x.Version
+		return x.Role
 	}
-	return 0
+	return Role_ROLE_UNSPECIFIED
 }
 
 func (x *Grant) GetName() string {
@@ -937,18 +936,80 @@ func (x *Grant) GetDirectory() *Directory {
 	return nil
 }
 
-func (x *Grant) GetCaKey() []byte {
-	if x != nil {
-		return x.CaKey
-	}
-	return nil
-}
-
 func (x *Grant) GetToken() string {
 	if x != nil {
 		return x.Token
 	}
 	return ""
+}
+
+// Identity is what a server keeps on disk in order to start without the matchmakers.
+type Identity struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Ca            []byte                 `protobuf:"bytes,2,opt,name=ca,proto3" json:"ca,omitempty"`
+	PrivateKey    []byte                 `protobuf:"bytes,3,opt,name=private_key,json=privateKey,proto3" json:"private_key,omitempty"` // PKCS #8
+	Grant         *Grant                 `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Identity) Reset() {
+	*x = Identity{}
+	mi := &file_api_grid_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Identity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Identity) ProtoMessage() {}
+
+func (x *Identity) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Identity.ProtoReflect.Descriptor instead.
+func (*Identity) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Identity) GetVersion() uint32 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *Identity) GetCa() []byte {
+	if x != nil {
+		return x.Ca
+	}
+	return nil
+}
+
+func (x *Identity) GetPrivateKey() []byte {
+	if x != nil {
+		return x.PrivateKey
+	}
+	return nil
+}
+
+func (x *Identity) GetGrant() *Grant {
+	if x != nil {
+		return x.Grant
+	}
+	return nil
 }
 
 // NodeStatus is what a server says of itself. It is never logged.
@@ -966,7 +1027,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -978,7 +1039,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -991,7 +1052,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{12}
+	return file_api_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *NodeStatus) GetUsedBytes() int64 {
@@ -1047,7 +1108,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1120,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1133,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{13}
+	return file_api_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *WatchRequest) GetEpoch() uint64 {
@@ -1105,7 +1166,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1117,7 +1178,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1130,7 +1191,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{14}
+	return file_api_grid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *WatchResponse) GetDirectory() *Directory {
@@ -1149,7 +1210,7 @@ type EnterRequest struct {
 
 func (x *EnterRequest) Reset() {
 	*x = EnterRequest{}
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1222,7 @@ func (x *EnterRequest) String() string {
 func (*EnterRequest) ProtoMessage() {}
 
 func (x *EnterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1235,7 @@ func (x *EnterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterRequest.ProtoReflect.Descriptor instead.
 func (*EnterRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{15}
+	return file_api_grid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *EnterRequest) GetPilot() string {
@@ -1196,7 +1257,7 @@ type EnterResponse struct {
 
 func (x *EnterResponse) Reset() {
 	*x = EnterResponse{}
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1269,7 @@ func (x *EnterResponse) String() string {
 func (*EnterResponse) ProtoMessage() {}
 
 func (x *EnterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1282,7 @@ func (x *EnterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterResponse.ProtoReflect.Descriptor instead.
 func (*EnterResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{16}
+	return file_api_grid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *EnterResponse) GetSession() string {
@@ -1262,7 +1323,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1274,7 +1335,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1287,7 +1348,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{17}
+	return file_api_grid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ApplyRequest) GetLayout() *Layout {
@@ -1313,7 +1374,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1325,7 +1386,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1338,7 +1399,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{18}
+	return file_api_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ApplyResponse) GetChanges() []string {
@@ -1362,7 +1423,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1374,7 +1435,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1387,7 +1448,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{19}
+	return file_api_grid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *IssueTokenRequest) GetRole() Role {
@@ -1442,7 +1503,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1515,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1528,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{20}
+	return file_api_grid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IssueTokenResponse) GetId() string {
@@ -1498,7 +1559,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1571,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1584,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{21}
+	return file_api_grid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RevokeRequest) GetWhat() isRevokeRequest_What {
@@ -1590,7 +1651,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1663,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1676,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{22}
+	return file_api_grid_proto_rawDescGZIP(), []int{23}
 }
 
 type SetNodeStateRequest struct {
@@ -1628,7 +1689,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1640,7 +1701,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1653,7 +1714,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{23}
+	return file_api_grid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SetNodeStateRequest) GetName() string {
@@ -1678,7 +1739,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1690,7 +1751,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1703,7 +1764,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{24}
+	return file_api_grid_proto_rawDescGZIP(), []int{25}
 }
 
 type RotateKeyRequest struct {
@@ -1715,7 +1776,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1727,7 +1788,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1740,7 +1801,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{25}
+	return file_api_grid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -1759,7 +1820,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1832,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1845,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{26}
+	return file_api_grid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RotateKeyResponse) GetKeyIds() []uint32 {
@@ -1863,15 +1924,20 @@ const file_api_grid_proto_rawDesc = "" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12%\n" +
-	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes\"\xd8\x01\n" +
-	"\x05Grant\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12\x12\n" +
+	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes\"\xca\x01\n" +
+	"\x05Grant\x12!\n" +
+	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12 \n" +
 	"\x04keys\x18\x04 \x03(\v2\f.tess.v1.KeyR\x04keys\x120\n" +
-	"\tdirectory\x18\x05 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x15\n" +
-	"\x06ca_key\x18\x06 \x01(\fR\x05caKey\x12\x14\n" +
-	"\x05token\x18\a \x01(\tR\x05token\"\xd5\x01\n" +
+	"\tdirectory\x18\x05 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x14\n" +
+	"\x05token\x18\x06 \x01(\tR\x05token\"{\n" +
+	"\bIdentity\x12\x18\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
+	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1f\n" +
+	"\vprivate_key\x18\x03 \x01(\fR\n" +
+	"privateKey\x12$\n" +
+	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\"\xd5\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1955,7 +2021,7 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
 	(*Directory)(nil),              // 1: tess.v1.Directory
@@ -1970,62 +2036,65 @@ var file_api_grid_proto_goTypes = []any{
 	(*Key)(nil),                    // 10: tess.v1.Key
 	(*JoinRequest)(nil),            // 11: tess.v1.JoinRequest
 	(*Grant)(nil),                  // 12: tess.v1.Grant
-	(*NodeStatus)(nil),             // 13: tess.v1.NodeStatus
-	(*WatchRequest)(nil),           // 14: tess.v1.WatchRequest
-	(*WatchResponse)(nil),          // 15: tess.v1.WatchResponse
-	(*EnterRequest)(nil),           // 16: tess.v1.EnterRequest
-	(*EnterResponse)(nil),          // 17: tess.v1.EnterResponse
-	(*ApplyRequest)(nil),           // 18: tess.v1.ApplyRequest
-	(*ApplyResponse)(nil),          // 19: tess.v1.ApplyResponse
-	(*IssueTokenRequest)(nil),      // 20: tess.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),     // 21: tess.v1.IssueTokenResponse
-	(*RevokeRequest)(nil),          // 22: tess.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 23: tess.v1.RevokeResponse
-	(*SetNodeStateRequest)(nil),    // 24: tess.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 25: tess.v1.SetNodeStateResponse
-	(*RotateKeyRequest)(nil),       // 26: tess.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),      // 27: tess.v1.RotateKeyResponse
-	(Role)(0),                      // 28: tess.v1.Role
+	(*Identity)(nil),               // 13: tess.v1.Identity
+	(*NodeStatus)(nil),             // 14: tess.v1.NodeStatus
+	(*WatchRequest)(nil),           // 15: tess.v1.WatchRequest
+	(*WatchResponse)(nil),          // 16: tess.v1.WatchResponse
+	(*EnterRequest)(nil),           // 17: tess.v1.EnterRequest
+	(*EnterResponse)(nil),          // 18: tess.v1.EnterResponse
+	(*ApplyRequest)(nil),           // 19: tess.v1.ApplyRequest
+	(*ApplyResponse)(nil),          // 20: tess.v1.ApplyResponse
+	(*IssueTokenRequest)(nil),      // 21: tess.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),     // 22: tess.v1.IssueTokenResponse
+	(*RevokeRequest)(nil),          // 23: tess.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 24: tess.v1.RevokeResponse
+	(*SetNodeStateRequest)(nil),    // 25: tess.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 26: tess.v1.SetNodeStateResponse
+	(*RotateKeyRequest)(nil),       // 27: tess.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),      // 28: tess.v1.RotateKeyResponse
+	(Role)(0),                      // 29: tess.v1.Role
 }
 var file_api_grid_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
 	3,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	28, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
+	29, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
 	4,  // 3: tess.v1.Layout.regions:type_name -> tess.v1.Region
 	5,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
 	6,  // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
 	7,  // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
 	8,  // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
-	28, // 8: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	10, // 9: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	1,  // 10: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	13, // 11: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	1,  // 12: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	1,  // 13: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	3,  // 14: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	28, // 15: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	0,  // 16: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	11, // 17: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	14, // 18: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	16, // 19: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	18, // 20: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	20, // 21: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	22, // 22: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	24, // 23: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	26, // 24: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	12, // 25: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	15, // 26: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	17, // 27: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	19, // 28: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	21, // 29: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	23, // 30: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	25, // 31: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	27, // 32: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	25, // [25:33] is the sub-list for method output_type
-	17, // [17:25] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	29, // 8: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	29, // 9: tess.v1.Grant.role:type_name -> tess.v1.Role
+	10, // 10: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	1,  // 11: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	12, // 12: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	14, // 13: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	1,  // 14: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	1,  // 15: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	3,  // 16: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	29, // 17: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	0,  // 18: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	11, // 19: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	15, // 20: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	17, // 21: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	19, // 22: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	21, // 23: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	23, // 24: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	25, // 25: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	27, // 26: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	12, // 27: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	16, // 28: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	18, // 29: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	20, // 30: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	22, // 31: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	24, // 32: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	26, // 33: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	28, // 34: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	27, // [27:35] is the sub-list for method output_type
+	19, // [19:27] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }
@@ -2034,7 +2103,7 @@ func file_api_grid_proto_init() {
 		return
 	}
 	file_api_common_proto_init()
-	file_api_grid_proto_msgTypes[21].OneofWrappers = []any{
+	file_api_grid_proto_msgTypes[22].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),
 		(*RevokeRequest_Ban)(nil),
 		(*RevokeRequest_Unban)(nil),
@@ -2045,7 +2114,7 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,0 +1,162 @@
+// Package auth makes and checks the grid's credentials: bearer tokens, invitations and certificates.
+//
+// A token is claims and an HMAC under the key of one audience. A server holds only the keys of the
+// audiences that it serves, so it checks tokens offline and cannot make any for other servers.
+package auth
+
+import (
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+)
+
+// An Audience is a set of servers that accept the same tokens.
+type Audience string
+
+// The audiences.
+const (
+	Control Audience = "control" // matchmakers
+	Relay   Audience = "relay"   // relays
+	Data    Audience = "data"    // caches, origins, and stores when they serve blocks
+	Store   Audience = "store"   // stores
+)
+
+// Audiences lists the keys that a server of the role holds.
+func Audiences(role api.Role) []Audience {
+	switch role {
+	case api.Role_ROLE_MATCHMAKER:
+		return []Audience{Control, Relay, Data, Store}
+	case api.Role_ROLE_RELAY:
+		return []Audience{Relay}
+	case api.Role_ROLE_CACHE, api.Role_ROLE_ORIGIN:
+		return []Audience{Data}
+	case api.Role_ROLE_STORE:
+		return []Audience{Data, Store}
+	default:
+		return nil
+	}
+}
+
+var (
+	// ErrBadToken means the token is missing, damaged, forged or meant for other servers.
+	ErrBadToken = errors.New("the token is missing or not valid here")
+	// ErrExpired means the token was good once.
+	ErrExpired = errors.New("the token has expired")
+	// ErrNewerKey means the token names a key that this server has not learned yet. Trying again may work.
+	ErrNewerKey = errors.New("the token is signed with a key that this server does not have yet")
+)
+
+const (
+	tokenPrefix = "tess1."
+	keyIDSize   = 4
+)
+
+// A Keyring holds a server's keys. It is safe for concurrent use and stays current through a rotation.
+type Keyring struct {
+	keys atomic.Pointer[[]*api.Key]
+}
+
+// NewKeyring returns a keyring with the keys, which come newest first.
+func NewKeyring(keys []*api.Key) *Keyring {
+	k := new(Keyring)
+	k.Replace(keys)
+	return k
+}
+
+// Replace swaps in new keys, newest first.
+func (k *Keyring) Replace(keys []*api.Key) { k.keys.Store(&keys) }
+
+// DeriveKeys computes a role's keys from one of the grid's master secrets.
+func DeriveKeys(role api.Role, id uint32, master []byte) []*api.Key {
+	var keys []*api.Key
+	for _, a := range Audiences(role) {
+		keys = append(keys, &api.Key{Audience: string(a), Id: id, Secret: mac(master, []byte(a))})
+	}
+	return keys
+}
+
+// Sign makes a token with the audience's newest key. It panics if this server's role has no such key.
+func (k *Keyring) Sign(a Audience, claims *api.Claims) string {
+	keys := *k.keys.Load()
+	return sign(keys[slices.IndexFunc(keys, func(key *api.Key) bool { return key.Audience == string(a) })], claims)
+}
+
+// SignOldest makes a token that a peer accepts even if it has missed the newest rotation.
+func (k *Keyring) SignOldest(a Audience, claims *api.Claims) string {
+	var oldest *api.Key
+	for _, key := range *k.keys.Load() {
+		if key.Audience == string(a) {
+			oldest = key
+		}
+	}
+	return sign(oldest, claims)
+}
+
+func sign(key *api.Key, claims *api.Claims) string {
+	body, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(nil, key.Id), claims)
+	if err != nil {
+		panic(fmt.Sprintf("auth: claims hold text that is not UTF-8: %v", err))
+	}
+	return tokenPrefix + base64.RawURLEncoding.EncodeToString(append(body, mac(key.Secret, body)...))
+}
+
+// Verify returns the claims of a good, unexpired token of the audience.
+func (k *Keyring) Verify(a Audience, token string) (*api.Claims, error) {
+	signed, sum, claims, err := split(token)
+	if err != nil {
+		return nil, err
+	}
+	id, newest := binary.BigEndian.Uint32(signed), uint32(0)
+	for _, key := range *k.keys.Load() {
+		if key.Audience != string(a) {
+			continue
+		}
+		newest = max(newest, key.Id)
+		if key.Id == id && hmac.Equal(sum, mac(key.Secret, signed)) {
+			if claims.ExpiresMs != 0 && claims.ExpiresMs < time.Now().UnixMilli() {
+				return nil, ErrExpired
+			}
+			return claims, nil
+		}
+	}
+	if newest > 0 && id > newest {
+		return nil, ErrNewerKey
+	}
+	return nil, ErrBadToken
+}
+
+// Peek reads a token's claims without checking them. It is for the token's holder, never for a server.
+func Peek(token string) (*api.Claims, error) {
+	_, _, claims, err := split(token)
+	return claims, err
+}
+
+func split(token string) (signed, sum []byte, claims *api.Claims, err error) {
+	text, ok := strings.CutPrefix(token, tokenPrefix)
+	raw, err := base64.RawURLEncoding.DecodeString(text)
+	if !ok || err != nil || len(raw) < keyIDSize+sha256.Size {
+		return nil, nil, nil, ErrBadToken
+	}
+	signed, sum, claims = raw[:len(raw)-sha256.Size], raw[len(raw)-sha256.Size:], new(api.Claims)
+	if proto.Unmarshal(signed[keyIDSize:], claims) != nil {
+		return nil, nil, nil, ErrBadToken
+	}
+	return signed, sum, claims, nil
+}
+
+func mac(key, data []byte) []byte {
+	h := hmac.New(sha256.New, key)
+	h.Write(data)
+	return h.Sum(nil)
+}
