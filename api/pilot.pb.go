@@ -695,10 +695,12 @@ type Binding struct {
 	Dataset              string                 `protobuf:"bytes,5,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	Needs                *Needs                 `protobuf:"bytes,6,opt,name=needs,proto3" json:"needs,omitempty"` // disk includes room for inputs
 	Inputs               []*Input               `protobuf:"bytes,7,rep,name=inputs,proto3" json:"inputs,omitempty"`
-	Bundle               *Input                 `protobuf:"bytes,8,opt,name=bundle,proto3" json:"bundle,omitempty"`                                                          // a tar file of what was sent, unpacked into each step's directory
-	OutputCapability     string                 `protobuf:"bytes,9,opt,name=output_capability,json=outputCapability,proto3" json:"output_capability,omitempty"`              // a store token for AttemptObject(id)
-	CheckpointCapability string                 `protobuf:"bytes,10,opt,name=checkpoint_capability,json=checkpointCapability,proto3" json:"checkpoint_capability,omitempty"` // a data token
-	Resume               []*Resume              `protobuf:"bytes,11,rep,name=resume,proto3" json:"resume,omitempty"`                                                         // newest first
+	Bundle               *Input                 `protobuf:"bytes,8,opt,name=bundle,proto3" json:"bundle,omitempty"`                                                                            // a tar file of what was sent, unpacked into each step's directory
+	OutputCapability     string                 `protobuf:"bytes,9,opt,name=output_capability,json=outputCapability,proto3" json:"output_capability,omitempty"`                                // a store token for AttemptObject(id)
+	CheckpointCapability string                 `protobuf:"bytes,10,opt,name=checkpoint_capability,json=checkpointCapability,proto3" json:"checkpoint_capability,omitempty"`                   // a data token
+	Resume               []*Resume              `protobuf:"bytes,11,rep,name=resume,proto3" json:"resume,omitempty"`                                                                           // newest first
+	Labels               map[string]string      `protobuf:"bytes,12,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // each fills {NAME} in the command
+	Image                *Input                 `protobuf:"bytes,13,opt,name=image,proto3" json:"image,omitempty"`                                                                             // a container image to run in, if any
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -806,6 +808,20 @@ func (x *Binding) GetCheckpointCapability() string {
 func (x *Binding) GetResume() []*Resume {
 	if x != nil {
 		return x.Resume
+	}
+	return nil
+}
+
+func (x *Binding) GetLabels() map[string]string {
+	if x != nil {
+		return x.Labels
+	}
+	return nil
+}
+
+func (x *Binding) GetImage() *Input {
+	if x != nil {
+		return x.Image
 	}
 	return nil
 }
@@ -1218,7 +1234,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x03(\v2\x12.tess.v1.AttemptIDR\asettled\x120\n" +
 	"\tdirectory\x18\x05 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x18\n" +
 	"\asession\x18\x06 \x01(\tR\asession\x12#\n" +
-	"\rleader_silent\x18\a \x01(\bR\fleaderSilent\"\x9c\x03\n" +
+	"\rleader_silent\x18\a \x01(\bR\fleaderSilent\"\xb3\x04\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -1231,7 +1247,12 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x11output_capability\x18\t \x01(\tR\x10outputCapability\x123\n" +
 	"\x15checkpoint_capability\x18\n" +
 	" \x01(\tR\x14checkpointCapability\x12'\n" +
-	"\x06resume\x18\v \x03(\v2\x0f.tess.v1.ResumeR\x06resume\"I\n" +
+	"\x06resume\x18\v \x03(\v2\x0f.tess.v1.ResumeR\x06resume\x124\n" +
+	"\x06labels\x18\f \x03(\v2\x1c.tess.v1.Binding.LabelsEntryR\x06labels\x12$\n" +
+	"\x05image\x18\r \x01(\v2\x0e.tess.v1.InputR\x05image\x1a9\n" +
+	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"I\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12%\n" +
 	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\"T\n" +
@@ -1283,7 +1304,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_pilot_proto_goTypes = []any{
 	(Outcome)(0),         // 0: tess.v1.Outcome
 	(Held_Phase)(0),      // 1: tess.v1.Held.Phase
@@ -1301,55 +1322,58 @@ var file_api_pilot_proto_goTypes = []any{
 	(*PullRequest)(nil),  // 13: tess.v1.PullRequest
 	(*PullResponse)(nil), // 14: tess.v1.PullResponse
 	(*Answer)(nil),       // 15: tess.v1.Answer
-	(*Resources)(nil),    // 16: tess.v1.Resources
-	(*AttemptID)(nil),    // 17: tess.v1.AttemptID
-	(*Stored)(nil),       // 18: tess.v1.Stored
-	(*Directory)(nil),    // 19: tess.v1.Directory
-	(*Program)(nil),      // 20: tess.v1.Program
-	(*Needs)(nil),        // 21: tess.v1.Needs
-	(*Input)(nil),        // 22: tess.v1.Input
-	(*Node)(nil),         // 23: tess.v1.Node
-	(*Claims)(nil),       // 24: tess.v1.Claims
+	nil,                  // 16: tess.v1.Binding.LabelsEntry
+	(*Resources)(nil),    // 17: tess.v1.Resources
+	(*AttemptID)(nil),    // 18: tess.v1.AttemptID
+	(*Stored)(nil),       // 19: tess.v1.Stored
+	(*Directory)(nil),    // 20: tess.v1.Directory
+	(*Program)(nil),      // 21: tess.v1.Program
+	(*Needs)(nil),        // 22: tess.v1.Needs
+	(*Input)(nil),        // 23: tess.v1.Input
+	(*Node)(nil),         // 24: tess.v1.Node
+	(*Claims)(nil),       // 25: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	16, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	17, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	2,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	4,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	6,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	17, // 4: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	18, // 4: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	1,  // 5: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
 	5,  // 6: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	17, // 7: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	18, // 7: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	0,  // 8: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	18, // 9: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	19, // 9: tess.v1.Report.stored:type_name -> tess.v1.Stored
 	5,  // 10: tess.v1.Report.usage:type_name -> tess.v1.Usage
 	8,  // 11: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	17, // 12: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	17, // 13: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	19, // 14: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	17, // 15: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	20, // 16: tess.v1.Binding.program:type_name -> tess.v1.Program
-	21, // 17: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	22, // 18: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	22, // 19: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	18, // 12: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	18, // 13: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	20, // 14: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	18, // 15: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	21, // 16: tess.v1.Binding.program:type_name -> tess.v1.Program
+	22, // 17: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	23, // 18: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	23, // 19: tess.v1.Binding.bundle:type_name -> tess.v1.Input
 	9,  // 20: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	23, // 21: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	11, // 22: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	24, // 23: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	3,  // 24: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	15, // 25: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	7,  // 26: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	3,  // 27: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
-	10, // 28: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	13, // 29: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	7,  // 30: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
-	12, // 31: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	14, // 32: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	30, // [30:33] is the sub-list for method output_type
-	27, // [27:30] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	16, // 21: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	23, // 22: tess.v1.Binding.image:type_name -> tess.v1.Input
+	24, // 23: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	11, // 24: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	25, // 25: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	3,  // 26: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	15, // 27: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	7,  // 28: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	3,  // 29: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
+	10, // 30: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	13, // 31: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	7,  // 32: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
+	12, // 33: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	14, // 34: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	32, // [32:35] is the sub-list for method output_type
+	29, // [29:32] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -1366,7 +1390,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1,0 +1,182 @@
+package schedule
+
+import (
+	"hash/fnv"
+	"math"
+	"slices"
+	"strings"
+)
+
+// Needs is what a job asks of a machine.
+type Needs struct {
+	Cores  int
+	Memory int64
+	Disk   int64
+	Time   float64 // that the pilot must have left; 0 is any
+	Tags   []string
+}
+
+// size is a demand or an offer in a form that is quick to compare.
+type size struct {
+	cores        int
+	memory, disk int64
+	time         float64
+	tags         uint64 // a Bloom filter, good for ruling out; the class has the tags themselves
+}
+
+// steadyBit is the tag of machines that are not reclaimed. No other tag hashes to it.
+const steadyBit = 1 << 63
+
+// nothing is the size that fits no offer, and the identity of least.
+var nothing = size{math.MaxInt, math.MaxInt64, math.MaxInt64, never, math.MaxUint64}
+
+func (n size) fits(offer size) bool {
+	return n.cores <= offer.cores && n.memory <= offer.memory && n.disk <= offer.disk &&
+		n.time <= offer.time && n.tags&^offer.tags == 0
+}
+
+// least returns a size that fits every offer that n or m fits.
+func (n size) least(m size) size {
+	return size{min(n.cores, m.cores), min(n.memory, m.memory), min(n.disk, m.disk), min(n.time, m.time), n.tags & m.tags}
+}
+
+func tagBits(tags []string, steady bool) (bits uint64) {
+	for _, tag := range tags {
+		h := fnv.New64a()
+		_, _ = h.Write([]byte(tag)) // a hash never fails
+		bits |= 1 << (h.Sum64() % 63)
+	}
+	if steady {
+		bits |= steadyBit
+	}
+	return bits
+}
+
+// A class is the jobs that need the same cores, memory and tags. Disk and time vary with each job's
+// inputs, so they are checked job by job instead of splitting classes.
+type class struct {
+	classKey
+	tags    []string
+	bits    uint64
+	shapes  []*shape // the live shapes that it fits
+	feeds   []*feed
+	starved float64 // since when narrower jobs have been overtaking it; 0 if they have not
+}
+
+type classKey struct {
+	cores  int
+	memory int64
+	tagKey string
+	steady bool // keeps off reclaimable machines
+}
+
+func tagKey(tags []string) string {
+	return strings.Join(slices.Sorted(slices.Values(tags)), "\x00")
+}
+
+func (s *Scheduler) class(cores int, memory int64, tags []string, steady bool) *class {
+	key := classKey{max(cores, 1), memory, tagKey(tags), steady}
+	c := s.classes[key]
+	if c == nil {
+		c = &class{classKey: key, tags: tags, bits: tagBits(tags, steady)}
+		s.classes[key] = c
+		s.classList = append(s.classList, c)
+		for _, r := range s.regions {
+			for _, sh := range r.shapes {
+				if c.fits(sh) {
+					c.shapes = append(c.shapes, sh)
+				}
+			}
+		}
+	}
+	return c
+}
+
+func (c *class) fits(sh *shape) bool {
+	return c.cores <= sh.cores && c.memory <= sh.memory && c.bits&^sh.bits == 0 && c.taggedBy(sh)
+}
+
+func (c *class) taggedBy(sh *shape) bool {
+	for _, tag := range c.tags {
+		if !slices.Contains(sh.tags, tag) {
+			return false
+		}
+	}
+	return true
+}
+
+// fitsIn reports whether some pilot of r could run the class.
+func (c *class) fitsIn(r *region) bool {
+	return slices.ContainsFunc(c.shapes, func(sh *shape) bool { return sh.region == r })
+}
+
+// A shape is the pilots of one region that have the same cores, memory and tags.
+type shape struct {
+	shapeKey
+	tags   []string
+	bits   uint64
+	pilots int
+	hosts  map[string]int
+}
+
+type shapeKey struct {
+	region *region
+	classKey
+}
+
+func (s *Scheduler) joinShape(r *region, m Machine) *shape {
+	key := shapeKey{r, classKey{m.Cores, m.Memory, tagKey(m.Tags), !m.Reclaimable}}
+	sh := r.shapeByKey[key]
+	if sh == nil {
+		sh = &shape{shapeKey: key, tags: m.Tags, bits: tagBits(m.Tags, !m.Reclaimable), hosts: map[string]int{}}
+		r.shapeByKey[key] = sh
+		r.shapes = append(r.shapes, sh)
+		for _, c := range s.classList {
+			if c.fits(sh) {
+				c.shapes = append(c.shapes, sh)
+				s.refit(c)
+			}
+		}
+	}
+	sh.pilots++
+	sh.hosts[m.Host]++
+	r.cores += sh.cores
+	s.cores += sh.cores
+	return sh
+}
+
+func (s *Scheduler) leaveShape(sh *shape, host string) {
+	r := sh.region
+	r.cores -= sh.cores
+	s.cores -= sh.cores
+	if sh.hosts[host]--; sh.hosts[host] == 0 {
+		delete(sh.hosts, host)
+	}
+	if sh.pilots--; sh.pilots > 0 {
+		return
+	}
+	delete(r.shapeByKey, sh.shapeKey)
+	r.shapes = without(r.shapes, sh)
+	for _, c := range s.classList {
+		if c.fits(sh) {
+			c.shapes = without(c.shapes, sh)
+			s.refit(c)
+		}
+	}
+}
+
+// refit opens or closes a class's feeds when it gains its first shape or loses its last.
+func (s *Scheduler) refit(c *class) {
+	if len(c.shapes) <= 1 {
+		for _, f := range c.feeds {
+			s.requeue(f)
+		}
+	}
+}
+
+func without[T comparable](list []T, x T) []T {
+	if i := slices.Index(list, x); i >= 0 {
+		return slices.Delete(list, i, i+1)
+	}
+	return list
+}

@@ -1,0 +1,181 @@
+package schedule
+
+import "slices"
+
+// Binding proposes that a pilot run an attempt.
+type Binding struct {
+	ID    AttemptID
+	Pilot uint64
+}
+
+// Match gives free pilots work. The attempts count as running until they are ended, also if the
+// queue refuses them. If more is true, the window is still filling and Match should be called again.
+//
+// Every region is served at one tier before any is served at the next, so a job that is warm in one
+// region does not go to a free slot in another.
+func (s *Scheduler) Match() (bound []Binding, more bool) {
+	more = s.fill()
+	for t := range tiers {
+		for _, r := range s.regions {
+			bound = s.matchBoard(r, t, bound)
+		}
+	}
+	for _, r := range s.regions {
+		for _, p := range r.fresh {
+			if p.isFresh = false; !p.gone && p.free.cores > 0 && p.reserved == nil {
+				s.joinOffer(p)
+			}
+		}
+		clear(r.fresh)
+		r.fresh = r.fresh[:0]
+	}
+	return bound, more || len(bound) > 0 && len(s.feeds) > 0
+}
+
+func (s *Scheduler) matchBoard(r *region, t tier, bound []Binding) []Binding {
+	b := &r.boards[t]
+	for i := 0; i < len(r.fresh); i++ {
+		bound = s.serve(r.fresh[i], b, bound)
+	}
+	if !r.stirred[t] {
+		return bound
+	}
+	r.stirred[t] = false
+	if b.root == nil {
+		return bound
+	}
+	r.pruneOffers()
+	for _, o := range r.offers {
+		for misses := 0; misses < min(len(o.pilots), 2) && b.root != nil; {
+			o.turn++
+			p := o.pilots[o.turn%len(o.pilots)]
+			if bound = s.serve(p, b, bound); p.offer != nil {
+				misses++
+			}
+		}
+	}
+	return bound
+}
+
+// serve gives p as many jobs from b as fit.
+func (s *Scheduler) serve(p *pilot, b *board, bound []Binding) []Binding {
+	for !p.gone && p.free.cores > 0 {
+		j := s.choose(p, b)
+		if j == nil {
+			break
+		}
+		j.class.starved = 0
+		if p.reserved == j {
+			j.class.starved = s.now - s.patience() // the next of its class need not wait to reserve
+		}
+		s.drop(j)
+		s.start(j, p, s.now)
+		bound = append(bound, Binding{j.id, p.id})
+	}
+	return bound
+}
+
+// choose returns the job that p should start now, if any.
+//
+// Narrow jobs would fill every gap and keep a wide one waiting for ever. So when the job that is first
+// in line for the whole machine does not fit its free part, and its class has been overtaken like that
+// for a while, the pilot is reserved for it and takes nothing else.
+func (s *Scheduler) choose(p *pilot, b *board) *job {
+	p.free.time = s.timeLeft(p)
+	if j := p.reserved; j != nil {
+		if j.need.time > p.free.time {
+			s.unreserve(j)
+			s.place(j)
+		} else if j.need.fits(p.free) && !j.task.user.capped {
+			return j
+		}
+		return nil
+	}
+	if b.root == nil {
+		return nil
+	}
+	q := query{free: p.free, shape: p.shape, user: p.only, takes: func(j *job) bool { return !j.avoids(p) }}
+	fitting := b.first(&q)
+	if fitting == nil {
+		return nil
+	}
+	q.free.cores, q.free.memory, q.free.disk = p.machine.Cores, p.machine.Memory, p.machine.Disk
+	first := b.first(&q)
+	switch {
+	case first.need.fits(p.free):
+	case first.class.starved == 0:
+		first.class.starved = s.now
+	case s.now-first.class.starved >= s.patience():
+		s.unpost(first)
+		p.reserved, first.reserved = first, p
+		s.charge(first.task.user, 0, first.need.cores)
+		s.leaveOffer(p)
+		return nil
+	}
+	return fitting
+}
+
+// patience is how long a class may be overtaken before pilots drain for it.
+func (s *Scheduler) patience() float64 { return s.typicalRun() / 2 }
+
+func (s *Scheduler) unreserve(j *job) {
+	if p := j.reserved; p != nil {
+		p.reserved, j.reserved = nil, nil
+		s.charge(j.task.user, 0, -j.need.cores)
+		s.refresh(p)
+	}
+}
+
+// avoids reports whether j failed on p's host and could run on another.
+func (j *job) avoids(p *pilot) bool {
+	if !slices.Contains(j.avoid, p.machine.Host) {
+		return false
+	}
+	for _, sh := range j.class.shapes {
+		tried := 0
+		for _, host := range j.avoid {
+			tried += min(sh.hosts[host], 1)
+		}
+		if len(sh.hosts) > tried && j.spots[sh.region.index].lane != nil {
+			return true
+		}
+	}
+	return false
+}
+
+// place posts j where the policy wants it, in every region.
+func (s *Scheduler) place(j *job) {
+	for _, r := range s.regions {
+		s.placeIn(j, r)
+	}
+}
+
+func (s *Scheduler) placeIn(j *job, r *region) {
+	t, rank := unposted, 0.0
+	if j.reserved == nil && (!j.homing || r == j.resume) {
+		t, rank = s.policy.post(j, r)
+	}
+	sp := &j.spots[r.index]
+	if l := sp.lane; l != nil {
+		if t != unposted && l.seat.board == &r.boards[t] && l.class == j.class {
+			if l.posts[sp.pos].rank != rank {
+				l.posts[sp.pos].rank = rank
+				l.fix(int(sp.pos))
+			}
+			return
+		}
+		l.remove(j)
+	}
+	if t != unposted {
+		r.boards[t].add(j, r.index, rank)
+		r.stirred[t] = true
+	}
+}
+
+func (s *Scheduler) unpost(j *job) {
+	for i := range j.spots {
+		if l := j.spots[i].lane; l != nil {
+			l.remove(j)
+		}
+	}
+}

@@ -1,0 +1,214 @@
+package schedule
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+)
+
+// Machine describes a pilot. Only Deadline and User may change while it lives.
+type Machine struct {
+	Region, Host string
+	Cores        int
+	Memory, Disk int64
+	Tags         []string
+	Reclaimable  bool
+	Deadline     float64 // when its time ends; 0 is never
+	OneUser      bool    // serves only the user of its first job
+	User         string  // that user, if it has had one
+}
+
+type pilot struct {
+	id       uint64
+	machine  Machine
+	shape    *shape
+	free     size
+	only     *user
+	gone     bool // takes no more work
+	reserved *job // it drains until this fits
+	isFresh  bool
+	offer    *offer
+	inOffer  int
+}
+
+// An offer is the idle pilots of a region whose free parts are alike. One search answers for all of
+// them, so a new job costs a search per offer and not per pilot.
+type offer struct {
+	offerKey
+	pilots []*pilot
+	turn   int // pilots differ a little in disk, time and host, so they take turns to search
+}
+
+type offerKey struct {
+	shape      *shape
+	only       *user
+	cores      int
+	memory     int64
+	disk, time int // powers of two
+}
+
+// A run is an attempt that has been given a pilot.
+type run struct {
+	job      *job
+	pilot    *pilot
+	started  float64
+	released bool // its cores and memory are free again
+}
+
+// SetPilot lets a pilot take work, or brings its description up to date.
+func (s *Scheduler) SetPilot(id uint64, m Machine) {
+	p := s.pilots[id]
+	if p == nil {
+		p = &pilot{id: id, machine: m, shape: s.joinShape(s.region(m.Region), m)}
+		p.free = size{cores: m.Cores, memory: m.Memory, disk: m.Disk, tags: p.shape.bits}
+		s.pilots[id] = p
+		s.refresh(p)
+	}
+	p.machine.Deadline = m.Deadline
+	if m.OneUser && m.User != "" && p.only == nil {
+		if p.only = s.users[m.User]; p.only == nil {
+			p.only = s.user(m.User, "")
+		}
+		s.refresh(p)
+	}
+}
+
+// RemovePilot stops giving a pilot work. Its attempts count as running until they are ended.
+func (s *Scheduler) RemovePilot(id uint64) {
+	p := s.pilots[id]
+	if p == nil {
+		return
+	}
+	p.gone = true
+	delete(s.pilots, id)
+	s.leaveOffer(p)
+	s.leaveShape(p.shape, p.machine.Host)
+	if j := p.reserved; j != nil {
+		s.unreserve(j)
+		s.place(j)
+	}
+}
+
+// Adopt records an attempt that a pilot already has, from an earlier leader or from before its
+// lease ran out. It is age seconds old. The pilot may be one that takes no work.
+func (s *Scheduler) Adopt(pilotID uint64, t Task, spec Job, age float64) {
+	if s.runs[spec.ID] != nil {
+		return
+	}
+	tk := s.tasks[t.ID]
+	if tk == nil {
+		tk = &task{Task: t, user: s.user(t.User, t.Group)}
+	}
+	p := s.pilots[pilotID]
+	if p == nil {
+		p = &pilot{id: pilotID, gone: true}
+	}
+	j := s.newJob(tk, s.feed(tk.user, spec.Needs), spec)
+	for _, in := range j.inputs {
+		s.forget(in.file)
+	}
+	s.start(j, p, s.now-age)
+}
+
+func (s *Scheduler) start(j *job, p *pilot, at float64) {
+	s.runs[j.id] = &run{job: j, pilot: p, started: at}
+	j.spots = nil
+	p.free.cores -= j.need.cores
+	p.free.memory -= j.need.memory
+	p.free.disk -= j.need.disk
+	if p.machine.OneUser && p.only == nil {
+		p.only = j.task.user
+	}
+	s.charge(j.task.user, 1, j.need.cores)
+	s.refresh(p)
+}
+
+// Release frees the cores and memory of an attempt whose program has ended.
+func (s *Scheduler) Release(id AttemptID) {
+	if r := s.runs[id]; r != nil && !r.released {
+		r.released = true
+		r.pilot.free.cores += r.job.need.cores
+		r.pilot.free.memory += r.job.need.memory
+		s.charge(r.job.task.user, 0, -r.job.need.cores)
+		s.refresh(r.pilot)
+	}
+}
+
+// Usage is what an attempt was measured to do.
+type Usage struct {
+	Computed     float64 // run time, without waits for input
+	Read, Missed int64
+	Parts        uint64 // the 64ths of its inputs that it read
+}
+
+// End forgets an attempt. If it ran to the end, finished says what it used, to be learned from.
+func (s *Scheduler) End(id AttemptID, finished *Usage) {
+	r := s.runs[id]
+	if r == nil {
+		return
+	}
+	s.Release(id)
+	delete(s.runs, id)
+	j := r.job
+	r.pilot.free.disk += j.need.disk
+	s.charge(j.task.user, -1, 0)
+	s.refresh(r.pilot)
+	if finished != nil && finished.Computed > 0 && j.resume == nil {
+		s.typical.add(finished.Computed)
+		j.task.ran += finished.Computed
+		j.task.foretold += j.basis()
+	}
+}
+
+// refresh has p look for work at the next Match.
+func (s *Scheduler) refresh(p *pilot) {
+	s.leaveOffer(p)
+	if !p.gone && !p.isFresh && p.free.cores > 0 {
+		p.isFresh = true
+		r := p.shape.region
+		r.fresh = append(r.fresh, p)
+	}
+}
+
+func (s *Scheduler) timeLeft(p *pilot) float64 {
+	if p.machine.Deadline == 0 {
+		return math.MaxFloat64
+	}
+	return p.machine.Deadline - s.now
+}
+
+// joinOffer leaves p waiting with its like.
+func (s *Scheduler) joinOffer(p *pilot) {
+	r := p.shape.region
+	key := offerKey{p.shape, p.only, p.free.cores, p.free.memory, bits.Len64(uint64(max(p.free.disk, 0))), math.Ilogb(s.timeLeft(p))}
+	o := r.offerByKey[key]
+	if o == nil {
+		o = &offer{offerKey: key}
+		r.offerByKey[key] = o
+		r.offers = append(r.offers, o)
+	}
+	p.offer, p.inOffer = o, len(o.pilots)
+	o.pilots = append(o.pilots, p)
+}
+
+func (s *Scheduler) leaveOffer(p *pilot) {
+	o := p.offer
+	if o == nil {
+		return
+	}
+	n := len(o.pilots) - 1
+	last := o.pilots[n]
+	o.pilots[p.inOffer], last.inOffer = last, p.inOffer
+	o.pilots = slices.Delete(o.pilots, n, n+1)
+	p.offer = nil
+}
+
+// pruneOffers drops the offers that have no pilots left.
+func (r *region) pruneOffers() {
+	r.offers = slices.DeleteFunc(r.offers, func(o *offer) bool {
+		if len(o.pilots) == 0 {
+			delete(r.offerByKey, o.offerKey)
+		}
+		return len(o.pilots) == 0
+	})
+}
