@@ -429,12 +429,12 @@ func (x *Input) GetCapability() string {
 	return ""
 }
 
-// Manifest lists the members of a store object.
+// Manifest lists the members of a store object or checkpoint. Manifest.Hash names it.
 type Manifest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Object        string                 `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
 	Members       []*Member              `protobuf:"bytes,3,rep,name=members,proto3" json:"members,omitempty"` // in name order
+	Note          []byte                 `protobuf:"bytes,4,opt,name=note,proto3" json:"note,omitempty"`       // whatever its maker wants to say about it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,16 +476,16 @@ func (x *Manifest) GetVersion() uint32 {
 	return 0
 }
 
-func (x *Manifest) GetObject() string {
-	if x != nil {
-		return x.Object
-	}
-	return ""
-}
-
 func (x *Manifest) GetMembers() []*Member {
 	if x != nil {
 		return x.Members
+	}
+	return nil
+}
+
+func (x *Manifest) GetNote() []byte {
+	if x != nil {
+		return x.Note
 	}
 	return nil
 }
@@ -909,11 +909,11 @@ const file_api_common_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x02 \x01(\tR\n" +
-	"capability\"g\n" +
+	"capability\"c\n" +
 	"\bManifest\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\rR\aversion\x12\x16\n" +
-	"\x06object\x18\x02 \x01(\tR\x06object\x12)\n" +
-	"\amembers\x18\x03 \x03(\v2\x0f.tess.v1.MemberR\amembers\"d\n" +
+	"\aversion\x18\x01 \x01(\rR\aversion\x12)\n" +
+	"\amembers\x18\x03 \x03(\v2\x0f.tess.v1.MemberR\amembers\x12\x12\n" +
+	"\x04note\x18\x04 \x01(\fR\x04note\"d\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +

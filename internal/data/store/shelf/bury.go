@@ -1,0 +1,146 @@
+package shelf
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// buried reports whether a tombstone covers key: its own, or that of a prefix ending in "/".
+func buried(index pebble.Reader, key string) (bool, error) {
+	name := []byte("t" + key)
+	for end := 2; end <= len(name); end++ {
+		if end < len(name) && name[end-1] != '/' {
+			continue
+		}
+		_, closer, err := index.Get(name[:end])
+		if err == nil {
+			return true, closer.Close()
+		}
+		if !errors.Is(err, pebble.ErrNotFound) {
+			return false, err
+		}
+	}
+	return false, nil
+}
+
+// Buried returns the number of the last tombstone applied. It goes back
+// together with the index, so tombstones are never skipped.
+func (s *Shelf) Buried() uint64 {
+	s.life.RLock()
+	defer s.life.RUnlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state.Buried
+}
+
+// Bury applies the tombstones that follow number after, up to number last. Each
+// is a key, or a prefix ending in "/". Their objects are deleted and refused from now on.
+func (s *Shelf) Bury(tombstones []string, after, last uint64) error {
+	for _, t := range tombstones {
+		for more := t != ""; more; {
+			err := s.update(func(c *change) (gone []Object, err error) {
+				const batch = 1024 // uploads get a turn between batches
+				prefix := keyPrefix(t)
+				if strings.HasSuffix(t, "/") {
+					prefix = prefix[:len(prefix)-1]
+				}
+				_ = c.Set([]byte("t"+t), nil, nil)
+				gone, err = list(c, within(prefix), batch)
+				more = len(gone) == batch
+				return gone, err
+			})
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return s.update(func(*change) ([]Object, error) {
+		if s.state.Buried == after { // or else the index was rebuilt meanwhile
+			s.state.Buried = last
+		}
+		return nil, nil
+	})
+}
+
+// drop forgets a bad copy, so that another store's can replace it. Its bytes
+// stay, since they may be all that is left of the object.
+func (s *Shelf) drop(o Object, why error) error {
+	return s.update(func(c *change) ([]Object, error) {
+		now, err := find(c, o.ID)
+		if errors.Is(err, ErrNotFound) {
+			return nil, nil
+		}
+		if err == nil && now == o {
+			s.cfg.Log.Warn("dropped a bad copy", "key", o.Key, "pack", s.packPath(o.pack), "error", why)
+			c.remove(o)
+			if o.pack == s.state.Settled {
+				s.closePack() // it may have been cut short or deleted under us
+			}
+			s.losses.Add(1)
+		}
+		return nil, err
+	})
+}
+
+// update applies a change, and deletes the objects that it returns.
+func (s *Shelf) update(edit func(*change) ([]Object, error)) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.life.RUnlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	c := s.begin()
+	gone, err := edit(c)
+	if err != nil {
+		return errors.Join(err, c.Close())
+	}
+	byPack := map[uint64][]Object{}
+	for _, o := range gone {
+		c.remove(o)
+		byPack[o.pack] = append(byPack[o.pack], o)
+	}
+	if err := s.apply(c); err != nil {
+		return err
+	}
+	for id, objects := range byPack {
+		if err := s.reclaim(id, objects); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			s.cfg.Log.Warn("cannot free the space of deleted objects", "pack", s.packPath(id), "error", err)
+		}
+	}
+	return nil
+}
+
+// reclaim removes a pack with nothing live in it, and otherwise frees the
+// blocks under the objects that are gone. No live byte ever moves.
+func (s *Shelf) reclaim(id uint64, gone []Object) error {
+	it, err := s.index.NewIter(within(packPrefix(id)))
+	if err != nil {
+		return err
+	}
+	live := it.First()
+	if err := it.Close(); err != nil {
+		return err
+	}
+	if !live {
+		if id == s.state.Settled {
+			s.closePack()
+		}
+		return os.Remove(s.packPath(id))
+	}
+	pack, err := os.OpenFile(s.packPath(id), os.O_WRONLY, 0)
+	if err != nil {
+		return err
+	}
+	defer pack.Close()
+	for _, o := range gone {
+		if err := punch(pack, o.offset, o.Size); err != nil {
+			return err
+		}
+	}
+	return nil
+}

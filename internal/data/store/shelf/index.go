@@ -1,0 +1,278 @@
+package shelf
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+
+	"example.org/tess/internal/data/parcel"
+)
+
+// The index's keys:
+//
+//	'o' key 0 hash     where an object lies
+//	'p' pack offset    that a pack holds a live object there
+//	't' key            a tombstone
+//	's'                the state, written with every change
+const indexVersion = 1
+
+type state struct {
+	Version        uint64
+	Settled        uint64 // every pack before this one is wholly in the index
+	NextPack       uint64
+	Buried         uint64 // the number of the last tombstone applied
+	Objects, Bytes int64
+}
+
+type place struct {
+	Pack         uint64
+	Offset, Size int64
+}
+
+func keyPrefix(key string) []byte { return append([]byte("o"+key), 0) }
+func objectKey(id ID) []byte      { return append(keyPrefix(id.Key), id.Hash[:]...) }
+func packPrefix(id uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'p'}, id) }
+func packKey(o Object) []byte {
+	return binary.BigEndian.AppendUint64(packPrefix(o.pack), uint64(o.offset))
+}
+
+// within bounds an iterator to the keys that start with prefix, itself a letter at first.
+func within(prefix []byte) *pebble.IterOptions {
+	end := append([]byte(nil), prefix...)
+	for end[len(end)-1] == 0xff {
+		end = end[:len(end)-1]
+	}
+	end[len(end)-1]++
+	return &pebble.IterOptions{LowerBound: prefix, UpperBound: end}
+}
+
+func decode(key, value []byte) (Object, error) {
+	var o Object
+	var p place
+	if _, err := binary.Decode(value, binary.BigEndian, &p); err != nil {
+		return o, err
+	}
+	hashAt := len(key) - len(o.Hash)
+	return Object{ID{string(key[1 : hashAt-1]), parcel.Hash(key[hashAt:])}, p.Size, p.Pack, p.Offset}, nil
+}
+
+func find(index pebble.Reader, id ID) (Object, error) {
+	key := objectKey(id)
+	value, closer, err := index.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return Object{}, ErrNotFound
+	}
+	if err != nil {
+		return Object{}, err
+	}
+	defer closer.Close()
+	return decode(key, value)
+}
+
+func list(index pebble.Reader, bounds *pebble.IterOptions, limit int) ([]Object, error) {
+	it, err := index.NewIter(bounds)
+	if err != nil {
+		return nil, err
+	}
+	var objects []Object
+	for it.First(); it.Valid() && len(objects) < limit && err == nil; it.Next() {
+		var o Object
+		o, err = decode(it.Key(), it.Value())
+		objects = append(objects, o)
+	}
+	return objects, errors.Join(err, it.Close())
+}
+
+// Find looks an object up.
+func (s *Shelf) Find(id ID) (Object, error) {
+	if err := s.enter(); err != nil {
+		return Object{}, err
+	}
+	defer s.life.RUnlock()
+	return find(s.index, id)
+}
+
+// List returns up to limit objects that follow after, in order. The zero ID is before all.
+func (s *Shelf) List(after ID, limit int) ([]Object, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.life.RUnlock()
+	bounds := within([]byte{'o'})
+	bounds.LowerBound = append(objectKey(after), 0)
+	return list(s.index, bounds, limit)
+}
+
+// change is a set of updates to the index that a crash keeps or loses whole.
+// It needs s.mu. Writes to an indexed batch cannot fail.
+type change struct {
+	*pebble.Batch
+	objects, bytes int64
+}
+
+func (s *Shelf) begin() *change { return &change{Batch: s.index.NewIndexedBatch()} }
+
+func (c *change) add(o Object) {
+	value, _ := binary.Append(nil, binary.BigEndian, place{o.pack, o.offset, o.Size})
+	_ = c.Set(objectKey(o.ID), value, nil)
+	_ = c.Set(packKey(o), nil, nil)
+	c.objects, c.bytes = c.objects+1, c.bytes+o.Size
+}
+
+func (c *change) remove(o Object) {
+	_ = c.Delete(objectKey(o.ID), nil)
+	_ = c.Delete(packKey(o), nil)
+	c.objects, c.bytes = c.objects-1, c.bytes-o.Size
+}
+
+func (s *Shelf) apply(c *change) error {
+	s.state.Objects += c.objects
+	s.state.Bytes += c.bytes
+	s.objects.Store(s.state.Objects)
+	s.bytes.Store(s.state.Bytes)
+	value, _ := binary.Append(nil, binary.BigEndian, s.state)
+	_ = c.Set([]byte{'s'}, value, nil)
+	return errors.Join(c.Commit(pebble.NoSync), c.Close())
+}
+
+// rebuild makes a new index from the packs alone.
+func (s *Shelf) rebuild(why error) error {
+	s.cfg.Log.Warn("rebuilding the index from the packs", "because", why)
+	s.closePack()
+	if s.index != nil {
+		_ = s.index.Close() // it is about to be deleted
+		s.index = nil
+	}
+	if err := os.RemoveAll(s.path("index")); err != nil {
+		return err
+	}
+	s.damaged.Store(false)
+	defer s.losses.Add(1)
+	return s.load()
+}
+
+// load opens the index and adds what the packs have and it lacks.
+func (s *Shelf) load() error {
+	opts := &pebble.Options{
+		DisableWAL:         true,
+		FormatMajorVersion: pebble.FormatValueSeparation,
+		MemTableSize:       8 << 20,
+		CacheSize:          64 << 20,
+		Logger:             pebbleLog{s},
+		EventListener:      &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { s.damaged.Store(true) }},
+	}
+	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	index, err := pebble.Open(s.path("index"), opts)
+	if err != nil {
+		return err
+	}
+	s.index = index
+	if err = s.readState(); err == nil {
+		err = s.replay()
+	}
+	if err != nil {
+		s.index = nil
+		return errors.Join(err, index.Close())
+	}
+	return nil
+}
+
+func (s *Shelf) readState() error {
+	s.state = state{Version: indexVersion}
+	value, closer, err := s.index.Get([]byte{'s'})
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	defer closer.Close()
+	if _, err := binary.Decode(value, binary.BigEndian, &s.state); err != nil || s.state.Version != indexVersion {
+		return fmt.Errorf("the index is not of format version %d", indexVersion)
+	}
+	return nil
+}
+
+func (s *Shelf) replay() error {
+	folders, err := numbered(s.path("packs"), s.state.Settled/packsPerFolder)
+	if err != nil {
+		return err
+	}
+	for _, folder := range folders {
+		dir := filepath.Dir(s.packPath(folder * packsPerFolder))
+		packs, err := numbered(dir, s.state.Settled)
+		if err := errors.Join(err, s.syncPath(dir)); err != nil {
+			return err
+		}
+		for _, id := range packs {
+			s.state.NextPack = max(s.state.NextPack, id+1)
+			if err := s.replayPack(id); err != nil {
+				return err
+			}
+		}
+	}
+	s.state.Settled = s.state.NextPack
+	return errors.Join(s.syncPath(s.path("packs")), s.apply(s.begin()))
+}
+
+// numbered lists, in order, the names in dir that are hexadecimal numbers of at least from.
+func numbered(dir string, from uint64) ([]uint64, error) {
+	entries, err := os.ReadDir(dir)
+	var numbers []uint64
+	for _, e := range entries {
+		if n, err := strconv.ParseUint(e.Name(), 16, 64); err == nil && n >= from {
+			numbers = append(numbers, n)
+		}
+	}
+	return numbers, err
+}
+
+func (s *Shelf) replayPack(id uint64) error {
+	pack, err := os.Open(s.packPath(id))
+	if err != nil {
+		return err
+	}
+	defer pack.Close()
+	// A process that was killed may have left bytes that no fsync covered, and
+	// whatever is in the index earns a receipt.
+	if err := s.cfg.Sync(pack); err != nil {
+		return err
+	}
+	c := s.begin()
+	err = scan(pack, id, func(o Object) error {
+		old, err := find(c, o.ID)
+		if err != nil && !errors.Is(err, ErrNotFound) {
+			return err
+		}
+		known := err == nil
+		dead, err := buried(c, o.Key)
+		if err != nil {
+			return err
+		}
+		if !dead && old != o && parcel.Verify(io.NewSectionReader(pack, o.offset, o.Size), o.Hash) == nil {
+			if known {
+				c.remove(old)
+			}
+			c.add(o)
+		}
+		return nil
+	})
+	return errors.Join(err, s.apply(c))
+}
+
+type pebbleLog struct{ s *Shelf }
+
+func (pebbleLog) Infof(string, ...any) {}
+
+func (l pebbleLog) Errorf(format string, args ...any) {
+	l.s.cfg.Log.Error("index: " + fmt.Sprintf(format, args...))
+}
+
+func (pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

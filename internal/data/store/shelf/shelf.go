@@ -1,0 +1,232 @@
+// Package shelf keeps one store's objects on its disk.
+//
+// Objects are appended to pack files, and the packs are the only truth. Small
+// objects that arrive together share one write and one fsync; a large one is a
+// pack of its own. The Pebble index has no log: what a crash takes from it is
+// read back from the newest packs, and an index that is damaged or missing is
+// rebuilt from all of them. So a flipped bit costs one object, never the shelf.
+package shelf
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/tess/internal/data/parcel"
+)
+
+// MaxKey is the longest key, in bytes.
+const MaxKey = 255
+
+// The errors that callers act on.
+var (
+	ErrNotFound = errors.New("no such object here")
+	ErrExists   = errors.New("the key holds another object, and objects are written once")
+	ErrBuried   = errors.New("the object was deleted")
+	ErrFull     = errors.New("the store is full")
+	ErrClosed   = errors.New("the store is stopping")
+)
+
+// ID names an object.
+type ID struct {
+	Key  string      `json:"key"`
+	Hash parcel.Hash `json:"hash"` // of its manifest
+}
+
+// Object is an object on this shelf.
+type Object struct {
+	ID
+	Size int64 // of its parcel
+
+	pack   uint64
+	offset int64 // of the parcel in the pack
+}
+
+// Config says where a shelf is and how large it may grow.
+type Config struct {
+	Dir      string
+	Capacity int64 // bytes of objects; 0 leaves the disk as the only limit
+	Log      *slog.Logger
+
+	// Sync makes a file or directory durable; nil means (*os.File).Sync. It
+	// lets a test see exactly what a power cut would keep.
+	Sync func(*os.File) error
+}
+
+// Shelf is safe for concurrent use.
+type Shelf struct {
+	cfg  Config
+	lock io.Closer
+
+	// life is held for reading around every use of index, and for writing to
+	// close or rebuild it. It is taken before mu.
+	life    sync.RWMutex
+	index   *pebble.DB // nil once closed
+	damaged atomic.Bool
+	losses  atomic.Uint64
+
+	// mu orders all changes to the packs and the index.
+	mu       sync.Mutex
+	open     *os.File // the pack that small objects go to; nil before the first and after a failed write
+	openSize int64
+	state    state
+	buf      []byte
+
+	objects, bytes, arriving atomic.Int64
+
+	queueMu sync.Mutex
+	queue   []*write // the first one's goroutine is committing, or about to
+}
+
+// Open opens the shelf in cfg.Dir, creating it if need be.
+func Open(cfg Config) (*Shelf, error) {
+	if cfg.Sync == nil {
+		cfg.Sync = (*os.File).Sync
+	}
+	s := &Shelf{cfg: cfg}
+	err := os.MkdirAll(s.path("packs"), 0o700)
+	if err != nil {
+		return nil, err
+	}
+	if s.lock, err = vfs.Default.Lock(s.path("lock")); err != nil {
+		return nil, fmt.Errorf("lock %s (is another store using it?): %w", cfg.Dir, err)
+	}
+	err = errors.Join(os.RemoveAll(s.path("incoming")), os.Mkdir(s.path("incoming"), 0o700),
+		s.syncPath(cfg.Dir), s.syncPath(filepath.Dir(cfg.Dir)))
+	if err == nil {
+		if err = s.load(); err != nil {
+			err = s.rebuild(err)
+		}
+	}
+	if err != nil {
+		return nil, errors.Join(err, s.lock.Close())
+	}
+	return s, nil
+}
+
+// Close waits for the writes under way and releases the directory.
+func (s *Shelf) Close() error {
+	s.life.Lock()
+	defer s.life.Unlock()
+	s.closePack()
+	if s.index == nil {
+		return s.lock.Close()
+	}
+	_, flushErr := s.index.AsyncFlush() // a flush that is cut short only lengthens the next start
+	err := errors.Join(flushErr, s.index.Close(), s.lock.Close())
+	s.index = nil
+	return err
+}
+
+// enter keeps the index open until s.life.RUnlock.
+func (s *Shelf) enter() error {
+	if s.damaged.Load() {
+		s.life.Lock()
+		if s.index != nil && s.damaged.Load() {
+			if err := s.rebuild(errors.New("it is corrupt")); err != nil {
+				s.cfg.Log.Error("cannot rebuild the index; restart the store", "error", err)
+			}
+		}
+		s.life.Unlock()
+	}
+	s.life.RLock()
+	if s.index == nil {
+		s.life.RUnlock()
+		return ErrClosed
+	}
+	return nil
+}
+
+// Reader reads one object's parcel. It does not verify it.
+type Reader struct {
+	*io.SectionReader
+	io.Closer
+}
+
+// Open opens an object. One whose pack has vanished is dropped.
+func (s *Shelf) Open(id ID) (*Reader, error) {
+	o, err := s.Find(id)
+	if err != nil {
+		return nil, err
+	}
+	return s.read(o)
+}
+
+func (s *Shelf) read(o Object) (*Reader, error) {
+	pack, err := os.Open(s.packPath(o.pack))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, errors.Join(ErrNotFound, s.drop(o, err))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &Reader{io.NewSectionReader(pack, o.offset, o.Size), pack}, nil
+}
+
+// Check verifies every byte of an object, which it reads through wrap so that
+// the caller can pace or stop it. A bad object is dropped, and is then ErrNotFound.
+func (s *Shelf) Check(id ID, wrap func(io.Reader) io.Reader) error {
+	o, err := s.Find(id)
+	if err != nil {
+		return err
+	}
+	r, err := s.read(o)
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	err = parcel.Verify(wrap(r), o.Hash)
+	var unreadable *fs.PathError
+	if errors.Is(err, parcel.ErrCorrupt) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || errors.As(err, &unreadable) {
+		return errors.Join(ErrNotFound, s.drop(o, err))
+	}
+	return err
+}
+
+// Losses counts the times since Open that the shelf may have lost objects
+// other than by a tombstone.
+func (s *Shelf) Losses() uint64 { return s.losses.Load() }
+
+// Usage is what a shelf holds, and what it can still take.
+type Usage struct{ Objects, Bytes, Free int64 }
+
+// Usage leaves a reserve of the disk out of Free, for the index.
+func (s *Shelf) Usage() (Usage, error) {
+	disk, err := vfs.Default.GetDiskUsage(s.cfg.Dir)
+	if err != nil {
+		return Usage{}, err
+	}
+	reserve := min(max(disk.TotalBytes/200, 16<<20), 4<<30)
+	u := Usage{Objects: s.objects.Load(), Bytes: s.bytes.Load(), Free: int64(disk.AvailBytes) - int64(reserve)}
+	if s.cfg.Capacity > 0 {
+		u.Free = min(u.Free, s.cfg.Capacity-u.Bytes)
+	}
+	u.Free = max(u.Free, 0)
+	return u, nil
+}
+
+func (s *Shelf) path(name string) string { return filepath.Join(s.cfg.Dir, name) }
+
+const packsPerFolder = 4096
+
+func (s *Shelf) packPath(id uint64) string {
+	return filepath.Join(s.cfg.Dir, "packs", fmt.Sprintf("%08x", id/packsPerFolder), fmt.Sprintf("%011x", id))
+}
+
+func (s *Shelf) syncPath(path string) error {
+	f, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	return s.cfg.Sync(f)
+}

@@ -1,0 +1,248 @@
+package shelf
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"syscall"
+
+	"example.org/tess/internal/data/parcel"
+)
+
+const (
+	// SmallObject is the largest parcel that is gathered in memory and shares a pack.
+	SmallObject = 512 << 10
+
+	packSize  = 64 << 20
+	groupSize = 8 << 20
+	// An open pack is closed after this many later ones, which bounds a start's replay.
+	packLifetime = 256
+)
+
+// Mode says what Put does with a key that holds a different object.
+type Mode bool
+
+const (
+	// Once refuses. It is for clients.
+	Once Mode = true
+	// Beside keeps both. It is for copies from another store, which may be the committed one.
+	Beside Mode = false
+)
+
+type write struct {
+	Object
+	mode Mode
+	data []byte // the parcel of a small object
+	file string // the synced pack of a large one
+
+	err  error
+	turn chan bool // true: commit the next group; false: err is final
+}
+
+// Put verifies a parcel, whose files' bytes are in r, and returns once it would
+// survive a power cut. Putting an object again succeeds.
+func (s *Shelf) Put(key string, m *parcel.Manifest, r io.Reader, mode Mode) error {
+	if key == "" || len(key) > MaxKey || bytes.IndexByte([]byte(key), 0) >= 0 {
+		return fmt.Errorf("key %q must have 1 to %d bytes and no NUL", key, MaxKey)
+	}
+	w := &write{Object: Object{ID: ID{key, m.Hash}, Size: m.Size}, mode: mode, turn: make(chan bool, 1)}
+	defer s.arriving.Add(-m.Size)
+	usage, err := s.Usage()
+	if arriving := s.arriving.Add(m.Size); err == nil && arriving > usage.Free {
+		if _, err = s.Find(w.ID); errors.Is(err, ErrNotFound) {
+			return ErrFull
+		}
+		return err
+	}
+	if err != nil {
+		return err
+	}
+	if m.Size <= SmallObject {
+		data := bytes.NewBuffer(make([]byte, 0, m.Size))
+		err = m.Copy(data, r)
+		w.data = data.Bytes()
+	} else {
+		err = s.receive(w, m, r)
+		defer os.Remove(w.file) // already gone if it was kept
+	}
+	if err == nil {
+		err = s.commit(w)
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("%w: %w", ErrFull, err)
+	}
+	return err
+}
+
+func (s *Shelf) receive(w *write, m *parcel.Manifest, r io.Reader) error {
+	f, err := os.CreateTemp(s.path("incoming"), "")
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	w.file = f.Name()
+	out := bufio.NewWriterSize(f, 256<<10)
+	_, _ = out.Write(appendHeader(nil, w.Object, 0)) // a bufio.Writer repeats its first error
+	if err := m.Copy(out, r); err != nil {
+		return err
+	}
+	if err := out.Flush(); err != nil {
+		return err
+	}
+	return s.cfg.Sync(f)
+}
+
+// commit is a group commit with no timer: the first in the queue commits all
+// who gathered during the last fsync, then hands the turn to the next.
+func (s *Shelf) commit(w *write) error {
+	s.queueMu.Lock()
+	s.queue = append(s.queue, w)
+	first := len(s.queue) == 1
+	s.queueMu.Unlock()
+	if !first && !<-w.turn {
+		return w.err
+	}
+
+	s.queueMu.Lock()
+	n := 0
+	for size := 0; n < len(s.queue) && size < groupSize; n++ {
+		size += len(s.queue[n].data)
+	}
+	group := s.queue[:n:n]
+	s.queueMu.Unlock()
+
+	err := s.commitGroup(group)
+
+	s.queueMu.Lock()
+	if s.queue = s.queue[n:]; len(s.queue) > 0 {
+		s.queue[0].turn <- true
+	} else {
+		s.queue = nil
+	}
+	s.queueMu.Unlock()
+	for _, member := range group {
+		if member.err == nil {
+			member.err = err
+		}
+		member.turn <- false
+	}
+	return w.err
+}
+
+func (s *Shelf) commitGroup(group []*write) error {
+	if err := s.enter(); err != nil {
+		return err
+	}
+	defer s.life.RUnlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err := s.readyPack(); err != nil {
+		return err
+	}
+	c := s.begin()
+	s.buf = s.buf[:0]
+	for _, w := range group {
+		var wanted bool
+		if wanted, w.err = c.wants(w); !wanted {
+			continue
+		}
+		if w.file == "" {
+			s.buf = appendHeader(s.buf, w.Object, s.openSize+int64(len(s.buf)))
+			w.pack, w.offset = s.state.Settled, s.openSize+int64(len(s.buf))
+			s.buf = append(s.buf, w.data...)
+		} else {
+			w.offset = headerSize(w.Key)
+			w.pack, w.err = s.newPack(func(path string) error { return os.Rename(w.file, path) })
+		}
+		if w.err == nil {
+			c.add(w.Object)
+		}
+	}
+	if len(s.buf) > 0 {
+		_, err := s.open.Write(s.buf)
+		if err == nil {
+			err = s.cfg.Sync(s.open)
+		}
+		if err != nil {
+			// A later fsync of this file could report success for pages that this
+			// one dropped, so it is never written again, and its tail is cut off.
+			_ = s.open.Truncate(s.openSize)
+			s.closePack()
+			return errors.Join(err, c.Close())
+		}
+		s.openSize += int64(len(s.buf))
+	}
+	return s.apply(c)
+}
+
+// wants reports whether w is both allowed and new.
+func (c *change) wants(w *write) (bool, error) {
+	if dead, err := buried(c, w.Key); err != nil {
+		return false, err
+	} else if dead {
+		return false, ErrBuried
+	}
+	const plenty = 16 // each store accepts one object a key from clients
+	held, err := list(c, within(keyPrefix(w.Key)), plenty)
+	if err != nil {
+		return false, err
+	}
+	for _, o := range held {
+		if o.Hash == w.Hash {
+			return false, nil
+		}
+	}
+	if len(held) > 0 && w.mode == Once {
+		return false, ErrExists
+	}
+	return true, nil
+}
+
+// readyPack leaves s.open as a pack with room, whose id is s.state.Settled.
+func (s *Shelf) readyPack() error {
+	if s.open != nil && s.openSize < packSize && s.state.NextPack-s.state.Settled < packLifetime {
+		return nil
+	}
+	s.closePack()
+	id, err := s.newPack(func(path string) (err error) {
+		s.open, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+		return err
+	})
+	if err != nil {
+		s.closePack()
+		return err
+	}
+	s.state.Settled = id
+	_, err = s.index.AsyncFlush()
+	return err
+}
+
+func (s *Shelf) closePack() {
+	if s.open != nil {
+		_ = s.open.Close() // everything that was acknowledged is synced
+	}
+	s.open, s.openSize = nil, 0
+}
+
+// newPack has place put a file at the next pack's path, and makes its name durable.
+func (s *Shelf) newPack(place func(path string) error) (uint64, error) {
+	id := s.state.NextPack
+	s.state.NextPack++
+	path := s.packPath(id)
+	if err := os.Mkdir(filepath.Dir(path), 0o700); err == nil {
+		if err := s.syncPath(s.path("packs")); err != nil {
+			return 0, errors.Join(err, os.Remove(filepath.Dir(path)))
+		}
+	} else if !errors.Is(err, fs.ErrExist) {
+		return 0, err
+	}
+	if err := place(path); err != nil {
+		return 0, err
+	}
+	return id, s.syncPath(filepath.Dir(path))
+}

@@ -1,0 +1,171 @@
+// Package storeclient puts objects into the stores and fetches them back, verified.
+//
+// Any store takes any upload and makes the second copy itself, so an upload
+// crosses the client's link once. No store's word is final for a read.
+package storeclient
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/pulse"
+)
+
+// The stores' routes. Each takes the query that Query makes.
+const (
+	// ObjectPath takes a parcel by PUT and answers with an api.Stored. A POST with no body does the
+	// same for an object that the store already has. GET returns the parcel, or a range of it.
+	ObjectPath = "/v1/object"
+	// SuspectPath, by POST, has the store verify its copy and replace a bad one.
+	SuspectPath = "/v1/object/suspect"
+)
+
+// Query names an object in a URL.
+func Query(object string, hash parcel.Hash) string {
+	return "?name=" + url.QueryEscape(object) + "&hash=" + hash.String()
+}
+
+var (
+	// ErrUnreachable says that the stores were down or full for Client.GiveUpAfter.
+	ErrUnreachable = errors.New("the stores are unavailable for now")
+	// ErrRefused says that the capability does not allow it, or that the name holds another object.
+	ErrRefused = errors.New("the stores refuse")
+	// ErrTooLarge says that the object is past the capability's limit.
+	ErrTooLarge = errors.New("too large to store")
+	// ErrGone says that the object was deleted, or that every store answered and none has it whole.
+	ErrGone = errors.New("the object is gone")
+)
+
+// Client is safe for concurrent use. Share one, since it remembers which stores are down.
+type Client struct {
+	// GiveUpAfter is how long a call goes on after its first failure, or its last
+	// progress. With 0 it goes on until its context ends.
+	GiveUpAfter time.Duration
+
+	pulse     *pulse.Client
+	directory func() *api.Directory
+}
+
+// New returns a client of the directory's stores. client must trust stores and have no timeout.
+func New(client *http.Client, directory func() *api.Directory) *Client {
+	return &Client{pulse: pulse.NewClient(client), directory: directory}
+}
+
+// Fixed is a directory of just these stores.
+func Fixed(stores []*api.Node) func() *api.Directory {
+	d := &api.Directory{Nodes: stores}
+	return func() *api.Directory { return d }
+}
+
+// Order returns the stores in the order in which they are tried for an object, draining ones last.
+func Order(d *api.Directory, object string) []*api.Node {
+	stores := content.Rendezvous(content.Key(object), d.Servers(api.Role_ROLE_STORE, ""),
+		func(n *api.Node) (string, int64) { return n.GetName(), 1 })
+	draining := slices.DeleteFunc(slices.Clone(stores), func(n *api.Node) bool { return !n.GetDraining() })
+	return append(slices.DeleteFunc(stores, (*api.Node).GetDraining), draining...)
+}
+
+// Put stores the parcel as the named object, and returns once two stores have synced it.
+// It may be repeated. It fails with parcel.ErrSource if the files changed since parcel.New.
+func (c *Client) Put(ctx context.Context, capability, object string, p *parcel.Parcel) (*api.Stored, error) {
+	stored, sent := &api.Stored{}, map[string]bool{}
+	err := c.try(ctx, object, func(t *try) error {
+		req := pulse.Request{Method: http.MethodPost, Address: t.address, Path: ObjectPath + Query(object, p.Hash), Token: capability}
+		var answer []byte
+		var err error
+		if sent[t.address] { // it may have lacked only a partner
+			answer, err = c.pulse.Fetch(ctx, req, t.patience)
+		}
+		if !sent[t.address] || pulse.Status(err) == http.StatusNotFound {
+			sent[t.address] = true
+			req.Method, req.Body, req.Size = http.MethodPut, p.Open(), p.Size
+			answer, err = c.pulse.Fetch(ctx, req, t.patience)
+		}
+		if pulse.Status(err) == http.StatusUnprocessableEntity {
+			return fmt.Errorf("%w files that changed after they were hashed: %w", parcel.ErrSource, err)
+		}
+		if err != nil {
+			return err
+		}
+		return proto.Unmarshal(answer, stored)
+	})
+	if err != nil {
+		return nil, fmt.Errorf("store %s: %w", object, err)
+	}
+	return stored, nil
+}
+
+// try is one call to one store.
+type try struct {
+	address    string
+	patience   time.Duration
+	progressed bool // set by the call if it got further than any before
+}
+
+// try calls do for each store in turn, round after round, until it succeeds or cannot.
+func (c *Client) try(ctx context.Context, object string, do func(*try) error) error {
+	var failing time.Time
+	for round := 0; ; round++ {
+		d := c.directory()
+		patience := pulse.Patience(d.Lease())
+		stores := c.pulse.Prefer(Order(d, object), patience)
+		var failures []error
+		var refused, missing int
+		for _, s := range stores {
+			// Each round waits longer, in case it is the link that is slow.
+			t := &try{address: s.GetAddress(), patience: patience << min(round, 4)}
+			err := do(t)
+			switch status := pulse.Status(err); {
+			case err == nil, errors.Is(err, parcel.ErrSource), errors.Is(err, parcel.ErrLocal):
+				return err
+			case ctx.Err() != nil:
+				return errors.Join(append(failures, ctx.Err())...)
+			case status == http.StatusGone:
+				return fmt.Errorf("%w: %w", ErrGone, err)
+			case status == http.StatusRequestEntityTooLarge:
+				return fmt.Errorf("%w: %w", ErrTooLarge, err)
+			case status == http.StatusConflict, status == http.StatusBadRequest:
+				return fmt.Errorf("%w: %w", ErrRefused, err)
+			case status == http.StatusUnauthorized, status == http.StatusForbidden:
+				refused++ // one store may only be slow to learn a new key
+			case status == http.StatusNotFound, errors.Is(err, parcel.ErrCorrupt) && !t.progressed:
+				missing++
+			case status == http.StatusInsufficientStorage:
+				c.pulse.Shun(t.address, 4*patience)
+			}
+			failures = append(failures, fmt.Errorf("%s: %w", s.GetName(), err))
+			if t.progressed || failing.IsZero() {
+				failing = time.Now()
+			}
+			if c.GiveUpAfter > 0 && time.Since(failing) > c.GiveUpAfter {
+				return fmt.Errorf("%w: %w", ErrUnreachable, errors.Join(failures...))
+			}
+		}
+		switch {
+		case len(stores) == 0 && c.GiveUpAfter > 0:
+			return fmt.Errorf("%w: none has joined the grid", ErrUnreachable)
+		case len(stores) == 0 || round == 0:
+		case refused == len(stores):
+			return fmt.Errorf("%w: %w", ErrRefused, errors.Join(failures...))
+		case missing == len(stores):
+			return fmt.Errorf("%w: %w", ErrGone, errors.Join(failures...))
+		}
+		pause := patience / 32 << min(round, 5)
+		select {
+		case <-ctx.Done():
+			return errors.Join(append(failures, ctx.Err())...)
+		case <-time.After(pause/2 + rand.N(pause)):
+		}
+	}
+}

@@ -1,0 +1,130 @@
+package storeclient
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/pulse"
+)
+
+// Manifest lists an object's files.
+func (c *Client) Manifest(ctx context.Context, capability string, stored *api.Stored) (*parcel.Manifest, error) {
+	return c.fetch(ctx, capability, stored, func(*parcel.Manifest, *parcel.Stream) error { return nil })
+}
+
+// Extract writes an object's files under dir, which it creates: all of them, or just the named ones.
+// A file gets its name only once it is whole and verified. Calling it again resumes, within a file too.
+// A name that the object lacks is fs.ErrNotExist, and trouble with dir is parcel.ErrLocal.
+func (c *Client) Extract(ctx context.Context, capability string, stored *api.Stored, dir string, names ...string) (*parcel.Manifest, error) {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close()
+	m, err := c.fetch(ctx, capability, stored, func(m *parcel.Manifest, s *parcel.Stream) error {
+		files := m.Files
+		if len(names) > 0 {
+			files = slices.DeleteFunc(slices.Clone(files), func(f parcel.File) bool { return !slices.Contains(names, f.Name) })
+		}
+		return m.Unpack(root, files, s.From)
+	})
+	for _, name := range names {
+		if err == nil {
+			err = mustHave(m, stored, name)
+		}
+	}
+	return m, err
+}
+
+// Read writes one of an object's files to w, after it has verified all of it.
+// A large file waits in a temporary folder meanwhile.
+func (c *Client) Read(ctx context.Context, capability string, stored *api.Stored, name string, w io.Writer) error {
+	const inMemory = 16 << 20
+	if stored.GetSize() > inMemory {
+		return c.spool(ctx, capability, stored, name, w)
+	}
+	var data bytes.Buffer
+	m, err := c.fetch(ctx, capability, stored, func(m *parcel.Manifest, s *parcel.Stream) error {
+		data.Reset()
+		if f, ok := m.File(name); ok {
+			return f.Copy(&data, s.From(f.Offset))
+		}
+		return nil
+	})
+	if err == nil {
+		err = mustHave(m, stored, name)
+	}
+	if err == nil {
+		_, err = data.WriteTo(w)
+	}
+	return err
+}
+
+func (c *Client) spool(ctx context.Context, capability string, stored *api.Stored, name string, w io.Writer) error {
+	dir, err := os.MkdirTemp("", "tess-")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(dir)
+	if _, err := c.Extract(ctx, capability, stored, dir, name); err != nil {
+		return err
+	}
+	f, err := os.OpenInRoot(dir, name)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_, err = io.Copy(w, f)
+	return err
+}
+
+func mustHave(m *parcel.Manifest, stored *api.Stored, name string) error {
+	if _, ok := m.File(name); !ok {
+		return fmt.Errorf("%s in %s: %w", name, stored.GetObject(), fs.ErrNotExist)
+	}
+	return nil
+}
+
+// fetch calls use with each store's copy until it succeeds.
+func (c *Client) fetch(ctx context.Context, capability string, stored *api.Stored, use func(*parcel.Manifest, *parcel.Stream) error) (*parcel.Manifest, error) {
+	hash := parcel.HashFrom(stored.GetManifestHash())
+	query := Query(stored.GetObject(), hash)
+	var m *parcel.Manifest
+	var furthest int64
+	err := c.try(ctx, stored.GetObject(), func(t *try) (err error) {
+		req := pulse.Request{Method: http.MethodGet, Address: t.address, Path: ObjectPath + query, Token: capability}
+		stream := &parcel.Stream{Open: func(offset int64) (io.ReadCloser, error) {
+			req.From = offset
+			return c.pulse.Call(ctx, req, t.patience)
+		}}
+		defer stream.Close()
+		if m == nil {
+			m, err = parcel.ReadManifest(stream, hash)
+		}
+		if err == nil {
+			err = use(m, stream)
+		}
+		t.progressed, furthest = stream.Offset() > furthest, max(furthest, stream.Offset())
+		if errors.Is(err, parcel.ErrCorrupt) || errors.Is(err, io.ErrUnexpectedEOF) {
+			req.Method, req.Path, req.From = http.MethodPost, SuspectPath+query, 0
+			_, _ = c.pulse.Fetch(ctx, req, t.patience) // a courtesy: the store's scrub would find it too
+		}
+		return err
+	})
+	if err != nil {
+		return nil, fmt.Errorf("fetch %s: %w", stored.GetObject(), err)
+	}
+	return m, nil
+}
