@@ -60,7 +60,7 @@ type GridClient interface {
 	Join(context.Context, *JoinRequest) (*Grant, error)
 	// Watch reports a server's status, and returns when the directory is newer than the caller's or after hold_s.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
-	// Enter trades a site's token for a pilot's session. Any member answers.
+	// Enter trades a site's token for a pilot's session.
 	Enter(context.Context, *EnterRequest) (*EnterResponse, error)
 }
 
@@ -136,7 +136,7 @@ type GridHandler interface {
 	Join(context.Context, *JoinRequest) (*Grant, error)
 	// Watch reports a server's status, and returns when the directory is newer than the caller's or after hold_s.
 	Watch(context.Context, *WatchRequest) (*WatchResponse, error)
-	// Enter trades a site's token for a pilot's session. Any member answers.
+	// Enter trades a site's token for a pilot's session.
 	Enter(context.Context, *EnterRequest) (*EnterResponse, error)
 }
 

@@ -1021,6 +1021,7 @@ type NodeStatus struct {
 	SingleCopies         uint64                 `protobuf:"varint,4,opt,name=single_copies,json=singleCopies,proto3" json:"single_copies,omitempty"` // objects for which a store knows of no second copy
 	Problems             []string               `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`                              // for `tess grid --check`
 	CertificateExpiresMs int64                  `protobuf:"varint,6,opt,name=certificate_expires_ms,json=certificateExpiresMs,proto3" json:"certificate_expires_ms,omitempty"`
+	KeyId                uint32                 `protobuf:"varint,7,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"` // the newest key it holds
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1093,6 +1094,13 @@ func (x *NodeStatus) GetProblems() []string {
 func (x *NodeStatus) GetCertificateExpiresMs() int64 {
 	if x != nil {
 		return x.CertificateExpiresMs
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetKeyId() uint32 {
+	if x != nil {
+		return x.KeyId
 	}
 	return 0
 }
@@ -1937,7 +1945,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1f\n" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
-	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\"\xd5\x01\n" +
+	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\"\xec\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -1947,7 +1955,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04full\x18\x03 \x01(\bR\x04full\x12#\n" +
 	"\rsingle_copies\x18\x04 \x01(\x04R\fsingleCopies\x12\x1a\n" +
 	"\bproblems\x18\x05 \x03(\tR\bproblems\x124\n" +
-	"\x16certificate_expires_ms\x18\x06 \x01(\x03R\x14certificateExpiresMs\"h\n" +
+	"\x16certificate_expires_ms\x18\x06 \x01(\x03R\x14certificateExpiresMs\x12\x15\n" +
+	"\x06key_id\x18\a \x01(\rR\x05keyId\"h\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.tess.v1.NodeStatusR\x06status\x12\x15\n" +

@@ -203,7 +203,7 @@ func (n *Node) poll(ctx context.Context) error {
 	if report := n.status.Load(); report != nil {
 		status = (*report)()
 	}
-	status.CertificateExpiresMs = c.certificate.Leaf.NotAfter.UnixMilli()
+	status.CertificateExpiresMs, status.KeyId = c.certificate.Leaf.NotAfter.UnixMilli(), c.identity.Grant.Keys[0].Id
 	hold := StatusInterval(n.Directory())
 	ctx, cancel := context.WithTimeout(ctx, hold+callTimeout)
 	defer cancel()

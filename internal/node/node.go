@@ -114,20 +114,6 @@ func LockDir(dir string) (*os.File, error) {
 	return f, nil
 }
 
-func advertised(address string, listening *net.TCPAddr) (string, error) {
-	if address == "" && !listening.IP.IsUnspecified() {
-		return listening.String(), nil
-	}
-	if address == "" {
-		host, err := os.Hostname()
-		return net.JoinHostPort(host, fmt.Sprint(listening.Port)), err
-	}
-	if _, _, err := net.SplitHostPort(address); err != nil {
-		return "", fmt.Errorf("the advertised address must be HOST:PORT: %w", err)
-	}
-	return address, nil
-}
-
 // Close releases the port and the directory.
 func (n *Node) Close() {
 	if n.Listener != nil {

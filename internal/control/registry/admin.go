@@ -1,0 +1,140 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+)
+
+// Apply implements api.AdminHandler.
+func (s *Service) Apply(ctx context.Context, req *api.ApplyRequest) (*api.ApplyResponse, error) {
+	resp := new(api.ApplyResponse)
+	_, err := s.change(ctx, func(s *State) error {
+		if req.DryRun {
+			s = proto.CloneOf(s)
+		}
+		before := s.Directory.Layout
+		err := s.setLayout(req.Layout)
+		resp.Changes = describeChanges(before, s.Directory.Layout)
+		return err
+	})
+	return resp, err
+}
+
+// IssueToken implements api.AdminHandler.
+func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
+	state, err := s.latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	resp, err := state.Issue(req)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return resp, nil
+}
+
+// Revoke implements api.AdminHandler.
+func (s *Service) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
+	_, err := s.change(ctx, func(s *State) error {
+		d := s.Directory
+		switch what := req.What.(type) {
+		case *api.RevokeRequest_TokenId:
+			if len(what.TokenId) != tokenIDLength {
+				return fmt.Errorf("%q is not a token's id, which has %d letters and digits", what.TokenId, tokenIDLength)
+			}
+			d.Revoked = with(d.Revoked, what.TokenId)
+		case *api.RevokeRequest_Ban:
+			d.Banned = with(d.Banned, what.Ban)
+			return checkName(what.Ban)
+		case *api.RevokeRequest_Unban:
+			d.Banned = slices.DeleteFunc(d.Banned, func(name string) bool { return name == what.Unban })
+		default:
+			return errors.New("name a token or a user")
+		}
+		return nil
+	})
+	return new(api.RevokeResponse), err
+}
+
+// SetNodeState implements api.AdminHandler.
+func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest) (*api.SetNodeStateResponse, error) {
+	state, err := s.latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	target := state.Directory.Node(req.Name)
+	if target == nil {
+		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no server named %q", req.Name))
+	}
+	removing := req.State == api.SetNodeStateRequest_STATE_REMOVED
+	if removing && target.Role == api.Role_ROLE_MATCHMAKER {
+		if err := s.log.Remove(ctx, req.Name); err != nil {
+			return nil, unavailable(err)
+		}
+	}
+	_, err = s.change(ctx, func(next *State) error {
+		if target.Role == api.Role_ROLE_STORE && req.State != api.SetNodeStateRequest_STATE_ACTIVE {
+			if err := s.storeMayLeave(next.Directory, req.Name, removing); err != nil {
+				return err
+			}
+		}
+		if removing {
+			next.remove(req.Name)
+		} else if n := next.Directory.Node(req.Name); n != nil {
+			n.Draining = req.State == api.SetNodeStateRequest_STATE_DRAINING
+		}
+		return nil
+	})
+	return new(api.SetNodeStateResponse), err
+}
+
+// storeMayLeave refuses a change that would stop commits, or remove a store that may hold an object's only copy.
+func (s *Service) storeMayLeave(d *api.Directory, name string, removing bool) error {
+	active := 0
+	for _, n := range d.Servers(api.Role_ROLE_STORE, "") {
+		if n.Name != name && !n.Draining {
+			active++
+		}
+	}
+	if active < 2 {
+		return fmt.Errorf("every output needs two stores, and %d would be left; add one first", active)
+	}
+	for _, n := range s.Nodes() {
+		if removing && n.Node.Name == name && n.Up && (!n.Node.Draining || !s.knows(name, d.Epoch) || n.Status.GetSingleCopies() > 0) {
+			return fmt.Errorf("%s may hold outputs that have no two copies elsewhere; drain it and wait for `tess grid --check` to pass", name)
+		}
+	}
+	return nil
+}
+
+// knows reports whether a server's last report was made under this directory.
+func (s *Service) knows(name string, epoch uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.heard[name].epoch == epoch
+}
+
+// RotateKey implements api.AdminHandler.
+func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*api.RotateKeyResponse, error) {
+	state, err := s.change(ctx, func(next *State) error {
+		if !req.Retire {
+			next.addKey()
+			return nil
+		}
+		for _, n := range s.Nodes() {
+			if n.Status.GetKeyId() != next.Directory.KeyIds[0] {
+				return fmt.Errorf("%s has not taken the new key; start it or remove it first", n.Node.Name)
+			}
+		}
+		next.retireKeys()
+		return nil
+	})
+	return &api.RotateKeyResponse{KeyIds: state.GetDirectory().GetKeyIds()}, err
+}

@@ -1,0 +1,149 @@
+package registry
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+	"unicode"
+
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/units"
+)
+
+const (
+	maxNameLength = 100
+	// MaxRegions lets a set of regions be one machine word.
+	MaxRegions = 64
+	// MinLease keeps a lease well above a scheduler's hiccup.
+	MinLease = 200 * time.Millisecond
+)
+
+// DefaultSettings returns what a grid uses for each setting that its layout leaves out.
+func DefaultSettings() *api.Settings {
+	return &api.Settings{
+		LeaseS: 60, HalfLifeS: units.Day.Seconds(), MaxWaitS: 7 * units.Day.Seconds(),
+		MaxQueued: 20_000_000, MaxQueuedPerUser: 10_000_000,
+		MaxOutputBytes: int64(100 * units.GB), MaxLogBytes: int64(10 * units.MB),
+	}
+}
+
+func checkName(name string) error {
+	plain := func(r rune) bool { return unicode.IsLetter(r) || unicode.IsDigit(r) }
+	odd := strings.ContainsFunc(name, func(r rune) bool { return !plain(r) && !strings.ContainsRune("._-@+", r) })
+	if odd || len(name) > maxNameLength || strings.IndexFunc(name, plain) != 0 {
+		return fmt.Errorf("%q is not a name: use up to %d letters, digits and ._-@+, starting with a letter or digit", name, maxNameLength)
+	}
+	return nil
+}
+
+// setLayout checks a layout against itself and the servers, and fills in its defaults.
+func (s *State) setLayout(given *api.Layout) error {
+	layout := &api.Layout{Settings: DefaultSettings()}
+	proto.Merge(layout, given)
+	d := s.Directory
+	d.Layout = layout
+	if err := errors.Join(checkNames("region", layout.Regions), checkNames("site", layout.Sites),
+		checkNames("origin", layout.Origins), checkNames("group", layout.Groups)); err != nil {
+		return err
+	}
+	if len(layout.Regions) > MaxRegions {
+		return fmt.Errorf("a grid has at most %d regions, not %d", MaxRegions, len(layout.Regions))
+	}
+	if d.Lease() < MinLease {
+		return fmt.Errorf("the lease must be at least %s, not %s", MinLease, d.Lease())
+	}
+	for _, site := range layout.Sites {
+		if d.Region(site.Region) == nil {
+			return fmt.Errorf("site %s is in region %q, which is not listed", site.Name, site.Region)
+		}
+	}
+	for _, group := range layout.Groups {
+		if !(group.Weight > 0) {
+			return fmt.Errorf("group %s needs a weight above 0", group.Name)
+		}
+	}
+	for _, n := range d.Nodes {
+		if n.Region != "" && d.Region(n.Region) == nil {
+			return fmt.Errorf("region %s still has the %s %s; remove that first", n.Region, n.Role.Word(), n.Name)
+		}
+	}
+	return nil
+}
+
+type named interface {
+	proto.Message
+	GetName() string
+}
+
+func checkNames[T named](kind string, items []T) error {
+	seen := map[string]bool{}
+	for _, item := range items {
+		if err := checkName(item.GetName()); err != nil {
+			return fmt.Errorf("%s: %w", kind, err)
+		}
+		if seen[item.GetName()] {
+			return fmt.Errorf("%s %s is listed twice", kind, item.GetName())
+		}
+		seen[item.GetName()] = true
+	}
+	return nil
+}
+
+// describeChanges lists what differs between two layouts, a line each.
+func describeChanges(before, after *api.Layout) []string {
+	return slices.Concat(
+		listChanges("region", before.Regions, after.Regions), listChanges("site", before.Sites, after.Sites),
+		listChanges("origin", before.Origins, after.Origins), listChanges("group", before.Groups, after.Groups),
+		fieldChanges("settings", before.Settings, after.Settings))
+}
+
+func listChanges[T named](kind string, before, after []T) (lines []string) {
+	gone := map[string]T{}
+	for _, item := range before {
+		gone[item.GetName()] = item
+	}
+	for _, item := range after {
+		if old, ok := gone[item.GetName()]; ok {
+			lines = append(lines, fieldChanges(kind+" "+item.GetName(), old, item)...)
+		} else {
+			lines = append(lines, fmt.Sprintf("add %s %s", kind, item.GetName()))
+		}
+		delete(gone, item.GetName())
+	}
+	for _, name := range slices.Sorted(maps.Keys(gone)) {
+		lines = append(lines, fmt.Sprintf("remove %s %s", kind, name))
+	}
+	return lines
+}
+
+func fieldChanges(what string, before, after proto.Message) (lines []string) {
+	fields := after.ProtoReflect().Descriptor().Fields()
+	for i := range fields.Len() {
+		f := fields.Get(i)
+		if a, b := before.ProtoReflect().Get(f), after.ProtoReflect().Get(f); !a.Equal(b) {
+			name, from := describeField(f, a)
+			_, to := describeField(f, b)
+			lines = append(lines, fmt.Sprintf("%s: change %s from %s to %s", what, name, from, to))
+		}
+	}
+	return lines
+}
+
+// describeField spells a field and its value as grid.yaml does.
+func describeField(f protoreflect.FieldDescriptor, v protoreflect.Value) (name, value string) {
+	if name, ok := strings.CutSuffix(string(f.Name()), "_bytes_per_s"); ok {
+		return name, units.Size(v.Float()).String() + "/s"
+	} else if name, ok := strings.CutSuffix(name, "_bytes"); ok {
+		return name, units.Size(v.Int()).String()
+	} else if name, ok := strings.CutSuffix(name, "_s"); ok {
+		return name, units.Duration(api.Duration(v.Float())).String()
+	}
+	return string(f.Name()), cmp.Or(v.String(), "nothing")
+}

@@ -1,0 +1,165 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/node"
+)
+
+// SessionLife is how long a pilot's session lasts. It is renewed well before that, and outlives any likely control outage.
+const SessionLife = 24 * time.Hour
+
+const maxHold = time.Minute
+
+// A Service answers the Grid and Admin services on the leader.
+type Service struct {
+	machine *Machine
+	log     *replica.Replica
+
+	changing sync.Mutex // one change to the state at a time
+
+	mu    sync.Mutex
+	heard map[string]report
+}
+
+// report is a server's last word to this member.
+type report struct {
+	at     time.Time
+	epoch  uint64
+	status *api.NodeStatus
+}
+
+// NewService serves the machine, which must be registered with log under Tag.
+func NewService(machine *Machine, log *replica.Replica) *Service {
+	return &Service{machine: machine, log: log, heard: map[string]report{}}
+}
+
+// Servers are the roles that may call Join and Watch.
+func Servers() []api.Role {
+	return []api.Role{api.Role_ROLE_MATCHMAKER, api.Role_ROLE_RELAY, api.Role_ROLE_CACHE, api.Role_ROLE_ORIGIN, api.Role_ROLE_STORE}
+}
+
+func unavailable(err error) error { return connect.NewError(connect.CodeUnavailable, err) }
+
+// latest returns a state that includes every acknowledged change, and checks the caller against it.
+func (s *Service) latest(ctx context.Context) (*State, error) {
+	if err := s.log.Barrier(ctx); err != nil {
+		return nil, unavailable(err)
+	}
+	state := s.machine.State()
+	if caller := auth.Caller(ctx); state.Directory.Refuses(caller) {
+		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("an admin has removed or replaced %s", caller.GetName()))
+	}
+	return state, nil
+}
+
+// change logs what edit does to a copy of the state, if anything. An error from edit is the caller's mistake.
+func (s *Service) change(ctx context.Context, edit func(*State) error) (*State, error) {
+	s.changing.Lock()
+	defer s.changing.Unlock()
+	old, err := s.latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	next := proto.CloneOf(old)
+	if err := edit(next); err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	if proto.Equal(old, next) {
+		return old, nil
+	}
+	next.Directory.Epoch++
+	cmd, err := proto.Marshal(next)
+	if err != nil {
+		return nil, err
+	}
+	result, err := s.log.Propose(ctx, Tag, cmd)
+	if refused, _ := result.(error); err != nil || refused != nil {
+		return nil, unavailable(errors.Join(err, refused))
+	}
+	return next, nil
+}
+
+// Join implements api.GridHandler.
+func (s *Service) Join(ctx context.Context, req *api.JoinRequest) (*api.Grant, error) {
+	caller := auth.Caller(ctx)
+	state, err := s.change(ctx, func(s *State) error { return s.Admit(caller, req) })
+	if err != nil {
+		return nil, err
+	}
+	grant, err := state.Grant(caller, req)
+	if err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, err)
+	}
+	return grant, nil
+}
+
+// Watch implements api.GridHandler.
+func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchResponse, error) {
+	changed := s.machine.current.Load().changed
+	state, err := s.latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	name := auth.Caller(ctx).Name
+	if state.Directory.Node(name) == nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s has not joined", name))
+	}
+	s.mu.Lock()
+	s.heard[name] = report{time.Now(), req.Epoch, req.Status}
+	s.mu.Unlock()
+	// The caller's epoch is the higher one only after a restore, and then the leader's stands all the same.
+	if req.Epoch != state.Directory.Epoch {
+		return &api.WatchResponse{Directory: state.Directory}, nil
+	}
+	select {
+	case <-changed:
+		return &api.WatchResponse{Directory: s.machine.State().Directory}, nil
+	case <-time.After(min(api.Duration(req.HoldS), maxHold)):
+	case <-ctx.Done():
+	}
+	return new(api.WatchResponse), nil
+}
+
+// Enter implements api.GridHandler.
+func (s *Service) Enter(ctx context.Context, req *api.EnterRequest) (*api.EnterResponse, error) {
+	state, caller := s.machine.State(), auth.Caller(ctx)
+	site := state.Directory.Site(caller.Site)
+	if site == nil {
+		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("site %s is not part of the grid", caller.Site))
+	}
+	if err := checkName(req.Pilot); err != nil {
+		return nil, connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("pilot: %w", err))
+	}
+	session := state.Keyring().Sign(auth.Relay, &api.Claims{
+		Role: api.Role_ROLE_PILOT, Name: req.Pilot, Site: site.Name, Region: site.Region,
+		Id: caller.Id, ExpiresMs: time.Now().Add(SessionLife).UnixMilli(),
+	})
+	return &api.EnterResponse{Session: session, Site: site.Name, Region: site.Region, Directory: state.Directory.ForRegion(site.Region)}, nil
+}
+
+// Silence is how long a server may go unheard before it counts as down.
+func Silence(d *api.Directory) time.Duration { return 3*time.Second + 2*node.StatusInterval(d) }
+
+// Nodes lists every server with what it last said of itself.
+func (s *Service) Nodes() []*api.NodeState {
+	d := s.machine.State().Directory
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	states := make([]*api.NodeState, len(d.GetNodes()))
+	for i, n := range d.GetNodes() {
+		r := s.heard[n.Name]
+		states[i] = &api.NodeState{Node: n, Up: time.Since(r.at) < Silence(d), Status: r.status}
+	}
+	return states
+}

@@ -1,0 +1,165 @@
+package registry
+
+import (
+	"cmp"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+)
+
+const tokenIDLength = 12
+
+// NewState makes the secrets of a new grid with the given layout.
+func NewState(layout *api.Layout) (*State, error) {
+	ca, err := auth.NewCA()
+	if err != nil {
+		return nil, err
+	}
+	s := &State{Version: stateVersion, Directory: &api.Directory{Epoch: 1}, CaCertificate: ca.Certificate, CaKey: ca.Key}
+	s.addKey()
+	return s, s.setLayout(layout)
+}
+
+func (s *State) addKey() {
+	id := uint32(1)
+	if ids := s.Directory.KeyIds; len(ids) > 0 {
+		id = ids[0] + 1
+	}
+	if s.Masters == nil {
+		s.Masters = map[uint32][]byte{}
+	}
+	s.Masters[id] = []byte(rand.Text() + rand.Text())
+	s.Directory.KeyIds = slices.Insert(s.Directory.KeyIds, 0, id)
+}
+
+func (s *State) retireKeys() {
+	for _, id := range s.Directory.KeyIds[1:] {
+		delete(s.Masters, id)
+	}
+	s.Directory.KeyIds = s.Directory.KeyIds[:1]
+}
+
+func (s *State) keys(role api.Role) []*api.Key {
+	var keys []*api.Key
+	for _, id := range s.Directory.KeyIds {
+		keys = append(keys, auth.DeriveKeys(role, id, s.Masters[id])...)
+	}
+	return keys
+}
+
+// Keyring holds all the grid's keys.
+func (s *State) Keyring() *auth.Keyring { return auth.NewKeyring(s.keys(api.Role_ROLE_MATCHMAKER)) }
+
+// Issue makes a token for a person, a site or a server.
+func (s *State) Issue(req *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
+	claims := &api.Claims{
+		Role: req.Role, Name: req.Name, Region: req.Region, Site: req.Site, Groups: req.Groups,
+		Id: strings.ToLower(rand.Text()[:tokenIDLength]),
+	}
+	if req.LifetimeS > 0 {
+		claims.ExpiresMs = time.Now().Add(api.Duration(req.LifetimeS)).UnixMilli()
+	}
+	if err := s.checkClaims(claims); err != nil {
+		return nil, err
+	}
+	return &api.IssueTokenResponse{Id: claims.Id, Token: s.Keyring().Sign(auth.Control, claims)}, nil
+}
+
+func (s *State) checkClaims(c *api.Claims) error {
+	for _, name := range append([]string{c.Name}, c.Groups...) {
+		if err := checkName(name); err != nil {
+			return err
+		}
+	}
+	if c.Region != "" && s.Directory.Region(c.Region) == nil {
+		return fmt.Errorf("there is no region %q; add it with `tess admin apply`", c.Region)
+	}
+	if old := s.Directory.Node(c.Name); old != nil && old.Role != c.Role && auth.Audiences(c.Role) != nil {
+		return fmt.Errorf("%s is already the name of a %s", c.Name, old.Role.Word())
+	}
+	switch c.Role {
+	case api.Role_ROLE_SITE:
+		if c.Site = c.Name; s.Directory.Site(c.Site) == nil {
+			return fmt.Errorf("there is no site %q; add it with `tess admin apply`", c.Site)
+		}
+	case api.Role_ROLE_RELAY, api.Role_ROLE_CACHE:
+		if c.Region == "" {
+			return fmt.Errorf("a %s needs a region", c.Role.Word())
+		}
+	case api.Role_ROLE_ADMIN, api.Role_ROLE_USER, api.Role_ROLE_MATCHMAKER, api.Role_ROLE_ORIGIN, api.Role_ROLE_STORE:
+	default:
+		return errors.New("the role must be user, admin, site, matchmaker, relay, cache, origin or store")
+	}
+	return nil
+}
+
+// Admit records the server that claims name. One that had the name under another token is put out.
+func (s *State) Admit(claims *api.Claims, req *api.JoinRequest) error {
+	if req.Role != claims.Role {
+		return fmt.Errorf("the token is for a %s, not a %s", claims.Role.Word(), req.Role.Word())
+	}
+	if _, _, err := net.SplitHostPort(req.Address); err != nil {
+		return err
+	}
+	if err := s.checkClaims(claims); err != nil {
+		return err
+	}
+	d := s.Directory
+	n := d.Node(claims.Name)
+	if n == nil {
+		n = &api.Node{Name: claims.Name, Role: claims.Role}
+		d.Nodes = append(d.Nodes, n)
+		slices.SortFunc(d.Nodes, func(a, b *api.Node) int { return cmp.Compare(a.Name, b.Name) })
+	}
+	n.Region, n.Site, n.Address, n.CapacityBytes = claims.Region, claims.Site, req.Address, req.CapacityBytes
+	if old := s.NodeTokens[n.Name]; old != "" && old != claims.Id {
+		d.Revoked = with(d.Revoked, old)
+	}
+	if s.NodeTokens == nil {
+		s.NodeTokens = map[string]string{}
+	}
+	s.NodeTokens[n.Name] = claims.Id
+	return nil
+}
+
+// Grant gives an admitted server its certificate and keys. Its new token does not expire, whatever its invitation did.
+func (s *State) Grant(claims *api.Claims, req *api.JoinRequest) (*api.Grant, error) {
+	host, _, err := net.SplitHostPort(req.Address)
+	if err != nil {
+		return nil, err
+	}
+	certificate, err := auth.CA{Certificate: s.CaCertificate, Key: s.CaKey}.Issue(claims.Role, claims.Name, host, req.PublicKey)
+	if err != nil {
+		return nil, err
+	}
+	lasting := proto.CloneOf(claims)
+	lasting.ExpiresMs = 0
+	return &api.Grant{
+		Role: claims.Role, Name: claims.Name, Certificate: certificate, Keys: s.keys(claims.Role),
+		Directory: s.Directory, Token: s.Keyring().Sign(auth.Control, lasting),
+	}, nil
+}
+
+func (s *State) remove(name string) {
+	d := s.Directory
+	d.Nodes = slices.DeleteFunc(d.Nodes, func(n *api.Node) bool { return n.Name == name })
+	d.Revoked = with(d.Revoked, s.NodeTokens[name])
+	delete(s.NodeTokens, name)
+}
+
+// with adds a word to a sorted set.
+func with(set []string, word string) []string {
+	if i, found := slices.BinarySearch(set, word); !found {
+		return slices.Insert(set, i, word)
+	}
+	return set
+}
