@@ -1,0 +1,195 @@
+package condor
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"unicode"
+
+	"example.org/tess/internal/textfile"
+)
+
+var queueStatement = regexp.MustCompile(
+	`(?i)^(\d+)?\s*(?:([\w\s,]*?)\s*\b(in|from|matching(?:\s+(?:files|dirs)\b)?)\b\s*(\[[-\d\s:]*\])?\s*(.*))?$`)
+
+// queue adds the jobs of: queue [N] [VARIABLES in|from|matching [SLICE] ITEMS].
+func (p *parser) queue(text string, src *source) error {
+	text, err := p.macros.expand(text)
+	if err != nil {
+		return err
+	}
+	m := queueStatement.FindStringSubmatch(text)
+	if m == nil {
+		return fmt.Errorf(`cannot read "queue %s": expected queue [N] [NAME in|from|matching ...]`, text)
+	}
+	repeats := 1
+	if m[1] != "" {
+		repeats, _ = strconv.Atoi(m[1]) // saturates, and the limit below refuses that
+	}
+	names, form := splitList(m[2]), strings.Fields(strings.ToLower(m[3]))
+	if len(names) == 0 {
+		names = []string{"item"}
+	}
+	items := []string{""}
+	if len(form) > 0 {
+		if items, err = p.items(form, m[5], src); err != nil {
+			return err
+		}
+	}
+	from, to, stride, err := parseSlice(m[4], len(items))
+	if err != nil {
+		return err
+	}
+	if repeats > MaxJobs || len(p.file.Jobs)+repeats*((to-from+stride-1)/stride) > MaxJobs {
+		return fmt.Errorf("more than the limit of %d jobs in one submit file", MaxJobs)
+	}
+	defer func() { p.macros.job = nil }()
+	known := keywords()
+	for row := from; row < to; row += stride {
+		for step := range repeats {
+			process, index := strconv.Itoa(len(p.file.Jobs)), strconv.Itoa(row)
+			p.macros.job = map[string]string{
+				"cluster": cluster, "clusterid": cluster, "process": process, "procid": process,
+				"itemindex": index, "row": index, "step": strconv.Itoa(step),
+			}
+			if len(form) > 0 {
+				bind(p.macros.job, names, items[row])
+			}
+			if err := p.addJob(known); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func isSeparator(r rune) bool { return r == ',' || unicode.IsSpace(r) }
+
+func splitList(text string) []string { return strings.FieldsFunc(text, isSeparator) }
+
+// bind gives each variable one field of the item, and the last one the rest.
+func bind(variables map[string]string, names []string, item string) {
+	for _, name := range names[:len(names)-1] {
+		end := strings.IndexFunc(item, isSeparator)
+		if end < 0 {
+			end = len(item)
+		}
+		variables[canonical(name)] = item[:end]
+		item = strings.TrimSpace(strings.TrimPrefix(strings.TrimSpace(item[end:]), ","))
+	}
+	variables[canonical(names[len(names)-1])] = item
+}
+
+func (p *parser) items(form []string, text string, src *source) ([]string, error) {
+	lines := []string{text}
+	if first, listed := strings.CutPrefix(text, "("); listed {
+		first, closed := strings.CutSuffix(first, ")")
+		lines = nil
+		if first = strings.TrimSpace(first); first != "" {
+			lines = append(lines, first)
+		}
+		for !closed {
+			line, ok := src.next()
+			if !ok {
+				return nil, errors.New(`the list has no closing ")" on a line of its own`)
+			}
+			if closed = line == ")"; !closed {
+				lines = append(lines, line)
+			}
+		}
+	} else if form[0] == "from" {
+		return p.itemsFromFile(text)
+	}
+	switch form[0] {
+	case "from":
+		return lines, nil
+	case "in":
+		return splitList(strings.Join(lines, " ")), nil
+	}
+	return p.matching(splitList(strings.Join(lines, " ")), form[len(form)-1])
+}
+
+func (p *parser) itemsFromFile(name string) ([]string, error) {
+	if strings.HasSuffix(name, "|") {
+		return nil, errCommand
+	}
+	f, err := os.Open(within(p.dir, name))
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	var items []string
+	for line, err := range textfile.Lines(f) {
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", name, err)
+		}
+		if !strings.HasPrefix(line.Text, "#") {
+			items = append(items, line.Text)
+		}
+	}
+	return items, nil
+}
+
+func (p *parser) matching(patterns []string, kind string) ([]string, error) {
+	var items []string
+	seen := map[string]bool{}
+	for _, pattern := range patterns {
+		paths, err := filepath.Glob(within(p.dir, pattern))
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", pattern, err)
+		}
+		for _, path := range paths {
+			info, err := os.Stat(path)
+			if err != nil {
+				return nil, err
+			}
+			hidden := strings.HasPrefix(filepath.Base(path), ".") && !strings.HasPrefix(filepath.Base(pattern), ".")
+			wantDir := kind == "dirs" || strings.HasSuffix(pattern, "/")
+			if seen[path] || hidden || kind == "files" && info.IsDir() || wantDir && !info.IsDir() {
+				continue
+			}
+			seen[path] = true
+			if !filepath.IsAbs(pattern) {
+				if path, err = filepath.Rel(p.dir, path); err != nil {
+					return nil, err
+				}
+			}
+			items = append(items, path)
+		}
+	}
+	if len(items) == 0 {
+		return nil, fmt.Errorf("nothing matches %s", strings.Join(patterns, " "))
+	}
+	return items, nil
+}
+
+// parseSlice reads Python's [from:to:stride] over n items.
+func parseSlice(text string, n int) (from, to, stride int, err error) {
+	bounds := []int{0, n, 1}
+	if text == "" {
+		return 0, n, 1, nil
+	}
+	parts := strings.Split(strings.Trim(text, "[]"), ":")
+	bad := fmt.Errorf("cannot read the slice %s: expected [FROM:TO] or [FROM:TO:STEP] with a positive step", text)
+	if len(parts) < 2 || len(parts) > 3 {
+		return 0, 0, 0, bad
+	}
+	for i, part := range parts {
+		if part = strings.TrimSpace(part); part == "" {
+			continue
+		}
+		value, err := strconv.Atoi(part)
+		if err != nil || i == 2 && value < 1 {
+			return 0, 0, 0, bad
+		}
+		if value < 0 {
+			value += n
+		}
+		bounds[i] = min(max(value, 0), n)
+	}
+	return bounds[0], bounds[1], max(bounds[2], 1), nil
+}
