@@ -53,7 +53,7 @@ func (b *board) add(j *job, region int, rank float64) {
 	at := slices.IndexFunc(st.lanes, func(l *lane) bool { return l.class == j.class })
 	if at < 0 {
 		at = len(st.lanes)
-		st.lanes = append(st.lanes, &lane{seat: st, class: j.class, region: region, least: nothing})
+		st.lanes = append(st.lanes, &lane{seat: st, class: j.class, region: region, least: nothing()})
 		if at == 0 {
 			st.share, st.own = st.user.share, j.need
 			b.root = b.root.insert(st)
@@ -171,7 +171,7 @@ func (st *seat) best(q *query) *job {
 // first returns the head of the lane or, if that lacks disk or time, some other job that fits.
 // A search that finds none tightens the lane's summary, so that it is not repeated.
 func (l *lane) first(q *query) post {
-	least := nothing
+	least := nothing()
 	for _, p := range l.posts {
 		if p.job.need.fits(q.free) && q.takes(p.job) {
 			return p
@@ -187,7 +187,7 @@ func (l *lane) first(q *query) post {
 
 // summarize brings the summaries of a seat in the treap, and of its ancestors, up to date.
 func (st *seat) summarize() {
-	own := nothing
+	own := nothing()
 	for _, l := range st.lanes {
 		own = own.least(l.least)
 	}

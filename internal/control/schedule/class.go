@@ -27,8 +27,8 @@ type size struct {
 // steadyBit is the tag of machines that are not reclaimed. No other tag hashes to it.
 const steadyBit = 1 << 63
 
-// nothing is the size that fits no offer, and the identity of least.
-var nothing = size{math.MaxInt, math.MaxInt64, math.MaxInt64, never, math.MaxUint64}
+// nothing returns the size that fits no offer, which is the identity of least.
+func nothing() size { return size{math.MaxInt, math.MaxInt64, math.MaxInt64, never, math.MaxUint64} }
 
 func (n size) fits(offer size) bool {
 	return n.cores <= offer.cores && n.memory <= offer.memory && n.disk <= offer.disk &&

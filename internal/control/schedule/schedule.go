@@ -144,4 +144,4 @@ func (m *mean) or(fallback float64) float64 {
 	return m.sum / m.n
 }
 
-var never = math.Inf(1)
+const never = math.MaxFloat64
