@@ -883,6 +883,7 @@ type PushRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RelaySession  string                 `protobuf:"bytes,1,opt,name=relay_session,json=relaySession,proto3" json:"relay_session,omitempty"` // random, new at each start of the relay
 	Asks          []*Ask                 `protobuf:"bytes,2,rep,name=asks,proto3" json:"asks,omitempty"`
+	Hangups       []*Hangup              `protobuf:"bytes,3,rep,name=hangups,proto3" json:"hangups,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -931,6 +932,66 @@ func (x *PushRequest) GetAsks() []*Ask {
 	return nil
 }
 
+func (x *PushRequest) GetHangups() []*Hangup {
+	if x != nil {
+		return x.Hangups
+	}
+	return nil
+}
+
+// Hangup says that a request's connection broke. It is a hint that the pilot has died.
+type Hangup struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Hangup) Reset() {
+	*x = Hangup{}
+	mi := &file_api_pilot_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Hangup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Hangup) ProtoMessage() {}
+
+func (x *Hangup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Hangup.ProtoReflect.Descriptor instead.
+func (*Hangup) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Hangup) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Hangup) GetSeq() uint64 {
+	if x != nil {
+		return x.Seq
+	}
+	return 0
+}
+
 type Ask struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pilot         *Claims                `protobuf:"bytes,1,opt,name=pilot,proto3" json:"pilot,omitempty"` // checked by the relay
@@ -941,7 +1002,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_api_pilot_proto_msgTypes[9]
+	mi := &file_api_pilot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -953,7 +1014,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[9]
+	mi := &file_api_pilot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -966,7 +1027,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{9}
+	return file_api_pilot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Ask) GetPilot() *Claims {
@@ -991,7 +1052,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_api_pilot_proto_msgTypes[10]
+	mi := &file_api_pilot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1064,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[10]
+	mi := &file_api_pilot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,20 +1077,21 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{10}
+	return file_api_pilot_proto_rawDescGZIP(), []int{11}
 }
 
 type PullRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RelaySession  string                 `protobuf:"bytes,1,opt,name=relay_session,json=relaySession,proto3" json:"relay_session,omitempty"`
 	HoldS         float64                `protobuf:"fixed64,2,opt,name=hold_s,json=holdS,proto3" json:"hold_s,omitempty"`
+	Reign         uint64                 `protobuf:"varint,3,opt,name=reign,proto3" json:"reign,omitempty"` // the one that the relay knows; a leader of another answers at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_api_pilot_proto_msgTypes[11]
+	mi := &file_api_pilot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1041,7 +1103,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[11]
+	mi := &file_api_pilot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1054,7 +1116,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{11}
+	return file_api_pilot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PullRequest) GetRelaySession() string {
@@ -1071,6 +1133,13 @@ func (x *PullRequest) GetHoldS() float64 {
 	return 0
 }
 
+func (x *PullRequest) GetReign() uint64 {
+	if x != nil {
+		return x.Reign
+	}
+	return 0
+}
+
 type PullResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Reign         uint64                 `protobuf:"varint,1,opt,name=reign,proto3" json:"reign,omitempty"` // when it changes, the relay pushes every request it holds again
@@ -1081,7 +1150,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1162,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1175,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{12}
+	return file_api_pilot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PullResponse) GetReign() uint64 {
@@ -1133,7 +1202,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1145,7 +1214,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1158,7 +1227,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{13}
+	return file_api_pilot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -1255,17 +1324,22 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"I\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12%\n" +
-	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\"T\n" +
+	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\"\x7f\n" +
 	"\vPushRequest\x12#\n" +
 	"\rrelay_session\x18\x01 \x01(\tR\frelaySession\x12 \n" +
-	"\x04asks\x18\x02 \x03(\v2\f.tess.v1.AskR\x04asks\"\\\n" +
+	"\x04asks\x18\x02 \x03(\v2\f.tess.v1.AskR\x04asks\x12)\n" +
+	"\ahangups\x18\x03 \x03(\v2\x0f.tess.v1.HangupR\ahangups\"<\n" +
+	"\x06Hangup\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
+	"\x03seq\x18\x02 \x01(\x04R\x03seq\"\\\n" +
 	"\x03Ask\x12%\n" +
 	"\x05pilot\x18\x01 \x01(\v2\x0f.tess.v1.ClaimsR\x05pilot\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.tess.v1.SyncRequestR\arequest\"\x0e\n" +
-	"\fPushResponse\"I\n" +
+	"\fPushResponse\"_\n" +
 	"\vPullRequest\x12#\n" +
 	"\rrelay_session\x18\x01 \x01(\tR\frelaySession\x12\x15\n" +
-	"\x06hold_s\x18\x02 \x01(\x01R\x05holdS\"O\n" +
+	"\x06hold_s\x18\x02 \x01(\x01R\x05holdS\x12\x14\n" +
+	"\x05reign\x18\x03 \x01(\x04R\x05reign\"O\n" +
 	"\fPullResponse\x12\x14\n" +
 	"\x05reign\x18\x01 \x01(\x04R\x05reign\x12)\n" +
 	"\aanswers\x18\x02 \x03(\v2\x0f.tess.v1.AnswerR\aanswers\"]\n" +
@@ -1304,7 +1378,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_pilot_proto_goTypes = []any{
 	(Outcome)(0),         // 0: tess.v1.Outcome
 	(Held_Phase)(0),      // 1: tess.v1.Held.Phase
@@ -1317,63 +1391,65 @@ var file_api_pilot_proto_goTypes = []any{
 	(*Binding)(nil),      // 8: tess.v1.Binding
 	(*Resume)(nil),       // 9: tess.v1.Resume
 	(*PushRequest)(nil),  // 10: tess.v1.PushRequest
-	(*Ask)(nil),          // 11: tess.v1.Ask
-	(*PushResponse)(nil), // 12: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 13: tess.v1.PullRequest
-	(*PullResponse)(nil), // 14: tess.v1.PullResponse
-	(*Answer)(nil),       // 15: tess.v1.Answer
-	nil,                  // 16: tess.v1.Binding.LabelsEntry
-	(*Resources)(nil),    // 17: tess.v1.Resources
-	(*AttemptID)(nil),    // 18: tess.v1.AttemptID
-	(*Stored)(nil),       // 19: tess.v1.Stored
-	(*Directory)(nil),    // 20: tess.v1.Directory
-	(*Program)(nil),      // 21: tess.v1.Program
-	(*Needs)(nil),        // 22: tess.v1.Needs
-	(*Input)(nil),        // 23: tess.v1.Input
-	(*Node)(nil),         // 24: tess.v1.Node
-	(*Claims)(nil),       // 25: tess.v1.Claims
+	(*Hangup)(nil),       // 11: tess.v1.Hangup
+	(*Ask)(nil),          // 12: tess.v1.Ask
+	(*PushResponse)(nil), // 13: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 14: tess.v1.PullRequest
+	(*PullResponse)(nil), // 15: tess.v1.PullResponse
+	(*Answer)(nil),       // 16: tess.v1.Answer
+	nil,                  // 17: tess.v1.Binding.LabelsEntry
+	(*Resources)(nil),    // 18: tess.v1.Resources
+	(*AttemptID)(nil),    // 19: tess.v1.AttemptID
+	(*Stored)(nil),       // 20: tess.v1.Stored
+	(*Directory)(nil),    // 21: tess.v1.Directory
+	(*Program)(nil),      // 22: tess.v1.Program
+	(*Needs)(nil),        // 23: tess.v1.Needs
+	(*Input)(nil),        // 24: tess.v1.Input
+	(*Node)(nil),         // 25: tess.v1.Node
+	(*Claims)(nil),       // 26: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	17, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	18, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	2,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	4,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	6,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	18, // 4: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	19, // 4: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	1,  // 5: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
 	5,  // 6: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	18, // 7: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	19, // 7: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	0,  // 8: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	19, // 9: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	20, // 9: tess.v1.Report.stored:type_name -> tess.v1.Stored
 	5,  // 10: tess.v1.Report.usage:type_name -> tess.v1.Usage
 	8,  // 11: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	18, // 12: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	18, // 13: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	20, // 14: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	18, // 15: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	21, // 16: tess.v1.Binding.program:type_name -> tess.v1.Program
-	22, // 17: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	23, // 18: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	23, // 19: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	19, // 12: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	19, // 13: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	21, // 14: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	19, // 15: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	22, // 16: tess.v1.Binding.program:type_name -> tess.v1.Program
+	23, // 17: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	24, // 18: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	24, // 19: tess.v1.Binding.bundle:type_name -> tess.v1.Input
 	9,  // 20: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	16, // 21: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	23, // 22: tess.v1.Binding.image:type_name -> tess.v1.Input
-	24, // 23: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	11, // 24: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	25, // 25: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	3,  // 26: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	15, // 27: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	7,  // 28: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	3,  // 29: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
-	10, // 30: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	13, // 31: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	7,  // 32: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
-	12, // 33: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	14, // 34: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	32, // [32:35] is the sub-list for method output_type
-	29, // [29:32] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	17, // 21: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	24, // 22: tess.v1.Binding.image:type_name -> tess.v1.Input
+	25, // 23: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	12, // 24: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	11, // 25: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	26, // 26: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	3,  // 27: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	16, // 28: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	7,  // 29: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	3,  // 30: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
+	10, // 31: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	14, // 32: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	7,  // 33: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
+	13, // 34: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	15, // 35: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	33, // [33:36] is the sub-list for method output_type
+	30, // [30:33] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -1390,7 +1466,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

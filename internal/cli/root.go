@@ -46,7 +46,7 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 	// Roles.
 	// matchmaker
 
-	// relay
+	add(groupRoles, newRelayCommand())
 
 	// cache
 
