@@ -24,7 +24,12 @@ type Fetch struct {
 	First, Count int64
 	// Patience is how long the server may stay silent. One that is merely waiting sends heartbeats.
 	Patience time.Duration
+	// Heard, if set, is told of each heartbeat (false) and then that blocks are about to come (true).
+	Heard func(ready bool)
 }
+
+// eagerBeat is the longest gap between heartbeats for a Fetch that listens to them.
+const eagerBeat = 100 * time.Millisecond
 
 // Do calls deliver with each block in order, once it has been verified against the File
 // passed with it. The block's memory is reused after deliver returns.
@@ -34,7 +39,11 @@ func (f Fetch) Do(ctx context.Context, client *http.Client, deliver func(File, B
 	watchdog := time.AfterFunc(f.Patience, func() { cancel(ErrSilent) })
 	defer watchdog.Stop()
 
-	url := fmt.Sprintf("https://%s%s%d?first=%d&count=%d&beat=%d", f.Address, pathPrefix, f.ID, f.First, f.Count, f.Patience.Milliseconds()/4)
+	beat := f.Patience / 4
+	if f.Heard != nil {
+		beat = min(beat, eagerBeat)
+	}
+	url := fmt.Sprintf("https://%s%s%d?first=%d&count=%d&beat=%d", f.Address, pathPrefix, f.ID, f.First, f.Count, beat.Milliseconds())
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
@@ -56,7 +65,7 @@ func (f Fetch) Do(ctx context.Context, client *http.Client, deliver func(File, B
 
 func (f Fetch) receive(r io.Reader, deliver func(File, Block) error) error {
 	var head [8 + hashSize]byte
-	if err := readFrame(r, frameFile, head[:]); err != nil {
+	if err := readFrame(r, frameFile, f.Heard, head[:]); err != nil {
 		return err
 	}
 	file := File{int64(binary.BigEndian.Uint64(head[:])), Hash(head[8:])}
@@ -66,7 +75,7 @@ func (f Fetch) receive(r io.Reader, deliver func(File, Block) error) error {
 	proof, buf := make([]byte, ProofLen(file.Size)), make([]byte, min(file.Size, BlockSize))
 	for i := f.First; i < f.First+f.Count; i++ {
 		b := Block{i, proof, buf[:BlockLen(file.Size, i)]}
-		if err := readFrame(r, frameBlock, proof[:sentProofLen(file.Size, f.First, i)], b.Data); err != nil {
+		if err := readFrame(r, frameBlock, nil, proof[:sentProofLen(file.Size, f.First, i)], b.Data); err != nil {
 			return err
 		}
 		if err := file.Verify(b); err != nil {
@@ -82,11 +91,14 @@ func (f Fetch) receive(r io.Reader, deliver func(File, Block) error) error {
 }
 
 // readFrame skips heartbeats and reads a frame of the wanted kind into parts.
-func readFrame(r io.Reader, want byte, parts ...[]byte) error {
+func readFrame(r io.Reader, want byte, heard func(bool), parts ...[]byte) error {
 	tag := [1]byte{frameBeat}
 	for tag[0] == frameBeat {
 		if _, err := io.ReadFull(r, tag[:]); err != nil {
 			return unexpectedEOF(err)
+		}
+		if heard != nil && tag[0] != frameError {
+			heard(tag[0] == want)
 		}
 	}
 	if tag[0] == frameError {

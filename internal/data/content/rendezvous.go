@@ -5,6 +5,8 @@ import (
 	"hash/fnv"
 	"math"
 	"slices"
+
+	"example.org/tess/api"
 )
 
 // Rendezvous returns nodes in the order in which they own key. Every caller gets the same
@@ -45,4 +47,20 @@ func mix(x uint64) uint64 {
 	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
 	x = (x ^ x>>27) * 0x94d049bb133111eb
 	return x ^ x>>31
+}
+
+// Owners orders a region's caches for a file: the owner first, then those that take over
+// from it, and last the draining ones.
+func Owners(file uint64, caches []*api.Node) []*api.Node {
+	order := Rendezvous(file, caches, func(n *api.Node) (string, int64) { return n.GetName(), n.GetCapacityBytes() })
+	var draining []*api.Node
+	active := order[:0]
+	for _, n := range order {
+		if n.GetDraining() {
+			draining = append(draining, n)
+		} else {
+			active = append(active, n)
+		}
+	}
+	return append(active, draining...)
 }
