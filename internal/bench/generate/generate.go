@@ -1,0 +1,131 @@
+// Package generate writes scenarios from a name and a seed. The same arguments
+// always give the same folder.
+package generate
+
+import (
+	"cmp"
+	"fmt"
+	"hash/fnv"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"example.org/tess/internal/bench/scenario"
+)
+
+// Options size a scenario. Zero fields take the defaults.
+type Options struct {
+	Scale   float64 // of slots, and with them links, caches and jobs; 1 is 1,000 slots
+	Length  float64 // of all times, and with them all sizes; 1 is a night of 144 s
+	Regions int     // by default 12, or fewer at a small scale
+}
+
+// At scale and length 1, these keep the ratios of the real night.
+const (
+	baseSlots     = 1000
+	baseJobS      = 18
+	jobsPerNight  = 8
+	linkPerSlot   = 12e6 / baseSlots // bytes a second
+	readOverLinks = 40
+	cacheOverLink = 500 // a region's cache holds this many seconds of its link
+	baseFileBytes = 1.5e6
+)
+
+// A builder holds a scenario while it is being drawn.
+type builder struct {
+	*scenario.Scenario
+	Options
+	rng  *rand.Rand
+	seed uint64
+
+	slots      float64 // online at the same time
+	jobS       float64 // the mean job's length
+	nightS     float64
+	link       float64 // one region's rate
+	cacheBytes float64 // one region's
+
+	datasets []*dataset
+	users    []float64 // each one's weight
+	tasks    int
+}
+
+func recipes() map[string]func(*builder) {
+	return map[string]func(*builder){
+		"night":        (*builder).night,
+		"stampede":     (*builder).stampede,
+		"reclaim-wave": (*builder).reclaimWave,
+		"deep-queue":   (*builder).deepQueue,
+		"faults":       (*builder).faults,
+	}
+}
+
+// Names lists the scenarios that Generate knows.
+func Names() []string { return slices.Sorted(maps.Keys(recipes())) }
+
+// Generate draws the named scenario.
+func Generate(name string, seed uint64, o Options) (*scenario.Scenario, error) {
+	recipe, ok := recipes()[name]
+	if !ok {
+		return nil, fmt.Errorf("no scenario is called %q; there are %v", name, Names())
+	}
+	o.Scale, o.Length = cmp.Or(o.Scale, 1), cmp.Or(o.Length, 1)
+	o.Regions = cmp.Or(o.Regions, min(12, max(3, int(math.Round(12*o.Scale)))))
+	if o.Scale < 0.02 || o.Scale > 20 || o.Length < 0.05 || o.Length > 20 || o.Regions < 2 || o.Regions > 100 {
+		return nil, fmt.Errorf("scale %g must be from 0.02 to 20, length %g from 0.05 to 20, and regions %d from 2 to 100", o.Scale, o.Length, o.Regions)
+	}
+	stream := fnv.New64a()
+	_, _ = stream.Write([]byte(name))
+	b := &builder{Scenario: &scenario.Scenario{}, Options: o, seed: seed, rng: rand.New(rand.NewPCG(seed, stream.Sum64()))}
+	b.slots, b.jobS = baseSlots*o.Scale, baseJobS*o.Length
+	b.nightS = jobsPerNight * b.jobS
+	b.link = math.Round(linkPerSlot * b.slots / float64(o.Regions))
+	b.cacheBytes = b.link * cacheOverLink * o.Length
+	b.LimitS = 12 * b.nightS // events are drawn this far, and cut once the bound is known
+	recipe(b)
+
+	slices.SortStableFunc(b.Jobs, func(x, y scenario.Job) int { return cmp.Compare(x.SubmitS, y.SubmitS) })
+	b.SortEvents()
+	b.Bounds = Bounds(b.Scenario)
+	b.LimitS = math.Ceil(7 * b.Bounds.FinishS)
+	b.Events = slices.DeleteFunc(b.Events, func(e scenario.Event) bool { return e.TimeS > b.LimitS })
+	return b.Scenario, b.Validate()
+}
+
+func (b *builder) between(lo, hi float64) float64 { return lo + (hi-lo)*b.rng.Float64() }
+
+func (b *builder) chance(p float64) bool { return b.rng.Float64() < p }
+
+// spread draws a log-normal factor whose mean is 1.
+func (b *builder) spread(sigma float64) float64 {
+	return math.Exp(sigma*b.rng.NormFloat64() - sigma*sigma/2)
+}
+
+// weighted draws an index in proportion to its weight.
+func (b *builder) weighted(weights []float64) int {
+	at := b.rng.Float64() * sum(weights)
+	for i, w := range weights {
+		if at -= w; at < 0 {
+			return i
+		}
+	}
+	return len(weights) - 1
+}
+
+func sum(values []float64) (total float64) {
+	for _, v := range values {
+		total += v
+	}
+	return total
+}
+
+func pick[T any](b *builder, from ...T) T { return from[b.rng.IntN(len(from))] }
+
+func shuffled[T any](b *builder, from []T) []T {
+	out := slices.Clone(from)
+	b.rng.Shuffle(len(out), func(i, j int) { out[i], out[j] = out[j], out[i] })
+	return out
+}
+
+// ms rounds to three places, which keeps the files short.
+func ms(v float64) float64 { return math.Round(v*1000) / 1000 }

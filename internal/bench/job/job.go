@@ -1,0 +1,218 @@
+// Package job is the program that a scenario's jobs run.
+//
+// It knows only its name. It asks the replay on the same machine for the rest,
+// over a Unix socket, so the grid never sees how long a job computes or whether
+// it will fail. Over the same socket it reports its progress, which lets the
+// replay account for slot time without trusting the grid.
+//
+// A replay starts it about a thousand times a second, so it imports little.
+package job
+
+import (
+	"bufio"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+	"time"
+
+	"example.org/tess/internal/bench/scenario"
+)
+
+const (
+	// Command is the first argument that selects this program. The others are
+	// the socket, the job's name and its inputs.
+	Command = "scenario-job"
+	// StateFile is the checkpoint, and ResultFile the output.
+	StateFile  = "state"
+	ResultFile = "result"
+
+	exitSaved = 85
+	// A tick that takes longer than maxTick counts as maxTick, so a pause stops progress.
+	tick    = 45 * time.Millisecond
+	maxTick = 50 * time.Millisecond
+)
+
+// What the program tells the replay, each on a line with its time slept and a detail.
+const (
+	Hello = "hello" // detail: attempt and name; answered with a Brief
+	Read  = "read"  // it starts to read
+	Work  = "work"  // it starts to sleep; detail: the time slept at which it will stop
+	Saved = "saved"
+	Done  = "done" // detail: the id in its result
+	Fail  = "fail" // detail: why
+)
+
+// A Brief is what the replay tells a job about itself.
+type Brief struct {
+	Compute         time.Duration
+	Fails           bool
+	OutputBytes     int
+	CheckpointBytes int        // 0 if it cannot save
+	Spans           [][2]int64 // offset and length, for each input
+}
+
+// String is the brief as it is sent.
+func (b Brief) String() string {
+	s := fmt.Sprint(int64(b.Compute), b.Fails, b.OutputBytes, b.CheckpointBytes, len(b.Spans))
+	for _, span := range b.Spans {
+		s += fmt.Sprintf(" %d %d", span[0], span[1])
+	}
+	return s
+}
+
+func readBrief(r *bufio.Reader) (b Brief, err error) {
+	var n int
+	_, err = fmt.Fscan(r, &b.Compute, &b.Fails, &b.OutputBytes, &b.CheckpointBytes, &n)
+	b.Spans = make([][2]int64, n)
+	for i := 0; i < n && err == nil; i++ {
+		_, err = fmt.Fscan(r, &b.Spans[i][0], &b.Spans[i][1])
+	}
+	return b, err
+}
+
+// state is what a checkpoint holds. The hash is that from before the current step.
+type state struct {
+	step  int
+	hash  []byte
+	slept time.Duration
+	saves int // makes each save differ from the last, even after an interval spent waiting for input
+}
+
+type program struct {
+	Brief
+	state
+	attempt string
+	inputs  []string
+	replay  net.Conn
+	term    chan os.Signal
+}
+
+var errTerminated = errors.New("told to stop")
+
+// Main runs the job and returns its exit code.
+func Main(args []string) int {
+	if len(args) < 2 {
+		fmt.Fprintln(os.Stderr, "this command is run by `tessbench replay`")
+		return 2
+	}
+	p := &program{inputs: args[2:], state: state{hash: []byte(args[1])}, term: make(chan os.Signal, 1)}
+	signal.Notify(p.term, syscall.SIGTERM)
+	p.attempt = os.Getenv("TESS_TASK") + "." + os.Getenv("TESS_JOB") + "." + os.Getenv("TESS_ATTEMPT")
+	err := p.start(args[0], args[1])
+	if err == nil {
+		err = p.run()
+	}
+	if errors.Is(err, errTerminated) && p.CheckpointBytes > 0 {
+		if err = p.save(); err == nil {
+			p.report(Saved, "")
+			return exitSaved
+		}
+	}
+	if err != nil {
+		p.report(Fail, err.Error())
+		fmt.Fprintln(os.Stderr, err)
+		return 1
+	}
+	return 0
+}
+
+func (p *program) report(what, detail string) {
+	if p.replay != nil {
+		_, _ = fmt.Fprintln(p.replay, what, int64(p.slept), strings.ReplaceAll(detail, "\n", " "))
+	}
+}
+
+func (p *program) start(socket, name string) error {
+	saved, err := os.ReadFile(StateFile)
+	if err == nil {
+		_, err = fmt.Sscanf(string(saved), "%d %x %d %d", &p.step, &p.hash, &p.slept, &p.saves)
+	}
+	if err != nil && !errors.Is(err, os.ErrNotExist) {
+		return fmt.Errorf("read the checkpoint: %w", err)
+	}
+	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: socket, Net: "unix"})
+	if err != nil {
+		return err
+	}
+	p.replay = conn
+	p.report(Hello, p.attempt+" "+name)
+	if p.Brief, err = readBrief(bufio.NewReader(conn)); err != nil {
+		return fmt.Errorf("ask the replay about job %s: %w", name, err)
+	}
+	if len(p.inputs) != len(p.Spans) {
+		return fmt.Errorf("given %d inputs, not %d", len(p.inputs), len(p.Spans))
+	}
+	return nil
+}
+
+func (p *program) run() error {
+	if p.Fails {
+		if err := p.sleepUntil(p.Compute); err != nil {
+			return err
+		}
+		return errors.New("this job always fails")
+	}
+	var size int64
+	for _, span := range p.Spans {
+		size += span[1]
+	}
+	part := make([]byte, size/scenario.Steps)
+	for ; p.step < scenario.Steps; p.step++ {
+		p.report(Read, "")
+		read := make(chan error, 1)
+		go func(at int64) { read <- readData(p.inputs, p.Spans, at, part) }(int64(p.step * len(part)))
+		select {
+		case <-p.term:
+			return errTerminated
+		case err := <-read:
+			if err != nil {
+				return err
+			}
+		}
+		if err := p.sleepUntil(p.Compute * time.Duration(p.step+1) / scenario.Steps); err != nil {
+			return err
+		}
+		p.hash = scenario.Step(p.hash, part) // last, so that a step cut short by a save is hashed only once
+	}
+	id := fmt.Sprintf("%s-%08x", p.attempt, rand.Uint32()) //nolint:gosec // It only has to differ between runs.
+	if err := os.WriteFile(ResultFile, pad(hex.EncodeToString(p.hash)+" "+id+"\n", p.OutputBytes), 0o644); err != nil {
+		return err
+	}
+	p.report(Done, id)
+	return nil
+}
+
+func (p *program) sleepUntil(slept time.Duration) error {
+	p.report(Work, fmt.Sprint(int64(slept)))
+	for p.slept < slept {
+		began, stop := time.Now(), false
+		select {
+		case <-p.term:
+			stop = true
+		case <-time.After(min(tick, slept-p.slept)):
+		}
+		took := time.Since(began)
+		p.slept += min(took, maxTick)
+		if stop {
+			return errTerminated
+		}
+		if took > 10*maxTick { // it was paused
+			p.report(Work, fmt.Sprint(int64(slept)))
+		}
+	}
+	return nil
+}
+
+func (p *program) save() error {
+	return os.WriteFile(StateFile, pad(fmt.Sprintf("%d %x %d %d\n", p.step, p.hash, p.slept, p.saves+1), p.CheckpointBytes), 0o644)
+}
+
+func pad(text string, size int) []byte {
+	return []byte(text + strings.Repeat(" ", max(0, size-len(text))))
+}

@@ -1,0 +1,45 @@
+package shaper
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// turn is how long one connection holds a link before the next has its go.
+	turn = 4 * time.Millisecond
+	// lateness is how much link time a sender that woke late may make up.
+	lateness = 5 * time.Millisecond
+)
+
+// A pacer is one direction of a link. Connections book it in turns, first come
+// first served, so busy ones get equal shares.
+type pacer struct {
+	mu   sync.Mutex
+	rate float64   // bytes a second
+	free time.Time // when the last booking ends
+}
+
+func (p *pacer) setRate(rate float64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.rate = max(rate, 1)
+}
+
+// turnBytes is the most that one booking should carry.
+func (p *pacer) turnBytes() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return max(1024, int(p.rate*turn.Seconds()))
+}
+
+// book returns when n more bytes will have been sent.
+func (p *pacer) book(n int) time.Time {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if earliest := time.Now().Add(-lateness); p.free.Before(earliest) {
+		p.free = earliest
+	}
+	p.free = p.free.Add(time.Duration(float64(n) / p.rate * float64(time.Second)))
+	return p.free
+}

@@ -1,0 +1,200 @@
+package shaper
+
+import (
+	"context"
+	"encoding/base64"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+const (
+	// A limited connection gets small segments and a small window, so that its
+	// sender feels the link's rate and not that of loopback's megabyte buffers.
+	limitedSegment = 4096
+	limitedWindow  = 32 << 10
+
+	smallBuffer = 4 << 10 // what an idle connection holds
+	largeBuffer = 256 << 10
+)
+
+// A Proxy carries a Network's connections.
+type Proxy struct {
+	network *Network
+	address string
+	server  *http.Server
+	stop    context.CancelFunc
+	buffers sync.Pool
+}
+
+// Listen starts a proxy on a free loopback port.
+func Listen(ctx context.Context, n *Network) (*Proxy, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	ctx, stop := context.WithCancel(ctx)
+	p := &Proxy{network: n, address: listener.Addr().String(), stop: stop}
+	p.buffers.New = func() any { return new([largeBuffer]byte) }
+	p.server = &http.Server{
+		Handler:           http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { p.connect(ctx, w, r) }),
+		ReadHeaderTimeout: time.Minute,
+	}
+	go func() { _ = p.server.Serve(listener) }()
+	return p, nil
+}
+
+// URL is the proxy as the named host must use it.
+func (p *Proxy) URL(host string) string {
+	return (&url.URL{Scheme: "http", User: url.User(host), Host: p.address}).String()
+}
+
+// Close ends every connection.
+func (p *Proxy) Close() error {
+	p.stop()
+	return p.server.Close()
+}
+
+func (p *Proxy) connect(ctx context.Context, w http.ResponseWriter, r *http.Request) {
+	credentials, _ := base64.StdEncoding.DecodeString(strings.TrimPrefix(r.Header.Get("Proxy-Authorization"), "Basic "))
+	from, to, ok := p.network.ends(strings.TrimSuffix(string(credentials), ":"), r.Host)
+	if r.Method != http.MethodConnect || !ok {
+		http.Error(w, "this proxy connects only the processes of its replay", http.StatusForbidden)
+		return
+	}
+	there, back := p.network.path(from, to), p.network.path(to, from)
+	if there.open(r.Context().Done()) == nil || back.open(r.Context().Done()) == nil {
+		return
+	}
+	time.Sleep(there.delay + back.delay) // TCP's own handshake
+	limited := len(there.pacers) > 0 && !p.network.now.Load().unlimited
+	server, err := dial(r.Context(), r.Host, len(there.pacers) > 0)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	defer server.Close()
+	client, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	defer client.Close()
+	if tcp, ok := client.(*net.TCPConn); ok && limited {
+		_ = tcp.SetReadBuffer(2 * limitedWindow) // loopback's 64 KiB segments must still fit
+	}
+	if _, err := io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n"); err != nil {
+		return
+	}
+	ctx, hangUp := context.WithCancel(ctx)
+	go func() {
+		p.carry(ctx, there, io.MultiReader(io.LimitReader(buffered, int64(buffered.Reader.Buffered())), client), server)
+		hangUp()
+	}()
+	go func() { p.carry(ctx, back, server, client); hangUp() }()
+	<-ctx.Done()
+}
+
+func dial(ctx context.Context, address string, limited bool) (net.Conn, error) {
+	d := net.Dialer{}
+	if limited {
+		d.Control = func(_, _ string, c syscall.RawConn) (err error) {
+			return errors.Join(c.Control(func(fd uintptr) {
+				err = errors.Join(
+					syscall.SetsockoptInt(int(fd), syscall.IPPROTO_TCP, syscall.TCP_MAXSEG, limitedSegment),
+					syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, limitedWindow))
+			}), err)
+		}
+	}
+	return d.DialContext(ctx, "tcp", address)
+}
+
+// A packet is bytes on their way. One without data is the sender's hang-up.
+type packet struct {
+	data   []byte
+	buffer *[largeBuffer]byte // to put back, if data lies in one
+	due    time.Time
+}
+
+// carry moves bytes along a path until the sender's hang-up has arrived, the
+// receiver has gone or ctx ends.
+func (p *Proxy) carry(ctx context.Context, way *path, from io.Reader, to io.Writer) {
+	inFlight := make(chan packet, 32)
+	go p.send(ctx, way, from, inFlight)
+	for pk := range inFlight {
+		time.Sleep(time.Until(pk.due))
+		if pk.data == nil {
+			return
+		}
+		_, err := to.Write(pk.data)
+		if pk.buffer != nil {
+			p.buffers.Put(pk.buffer)
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
+// send reads what the sender writes, no faster than the path's links allow.
+func (p *Proxy) send(ctx context.Context, way *path, from io.Reader, inFlight chan<- packet) {
+	defer close(inFlight)
+	small, busy := make([]byte, smallBuffer), false
+	for {
+		var pk packet
+		room := small
+		if busy {
+			pk.buffer, _ = p.buffers.Get().(*[largeBuffer]byte)
+			room = pk.buffer[:]
+		}
+		if !p.network.now.Load().unlimited || p.network.now.Load().frozen {
+			for _, link := range way.pacers {
+				room = room[:min(len(room), link.turnBytes())]
+			}
+		}
+		n, err := from.Read(room)
+		busy = n >= smallBuffer && len(room) >= smallBuffer
+		now := way.open(ctx.Done())
+		if now == nil {
+			return
+		}
+		if !now.unlimited {
+			way.cross(n)
+		}
+		pk.due = time.Now().Add(way.delay)
+		if n > 0 && pk.buffer != nil {
+			pk.data = room[:n]
+		} else if n > 0 {
+			pk.data = append([]byte(nil), room[:n]...)
+		}
+		select {
+		case inFlight <- pk:
+		case <-ctx.Done():
+			return
+		}
+		if n == 0 && err != nil {
+			return
+		}
+	}
+}
+
+// cross waits for n bytes to pass every link of the path, and counts them.
+func (p *path) cross(n int) {
+	var sent time.Time
+	for _, link := range p.pacers {
+		if t := link.book(n); t.After(sent) {
+			sent = t
+		}
+	}
+	if len(p.pacers) > 0 {
+		time.Sleep(time.Until(sent))
+	}
+	for _, c := range p.counters {
+		c.Add(int64(n))
+	}
+}
