@@ -165,8 +165,9 @@ func (x *Resources) GetDiskBytes() int64 {
 type Needs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Resources     *Resources             `protobuf:"bytes,1,opt,name=resources,proto3" json:"resources,omitempty"`
-	TimeS         float64                `protobuf:"fixed64,2,opt,name=time_s,json=timeS,proto3" json:"time_s,omitempty"` // the longest the job may run
-	Tags          []string               `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty"`                  // the machine must have all of them
+	TimeS         float64                `protobuf:"fixed64,2,opt,name=time_s,json=timeS,proto3" json:"time_s,omitempty"`             // the longest the job may run
+	Tags          []string               `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty"`                              // the machine must have all of them
+	EstimateS     float64                `protobuf:"fixed64,4,opt,name=estimate_s,json=estimateS,proto3" json:"estimate_s,omitempty"` // the user's guess of the run time: a hint for ordering, never a limit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -220,6 +221,13 @@ func (x *Needs) GetTags() []string {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *Needs) GetEstimateS() float64 {
+	if x != nil {
+		return x.EstimateS
+	}
+	return 0
 }
 
 // AttemptID names one run of a job. Jobs count from 0, attempts from 1. The attempt number is the fence.
@@ -886,11 +894,13 @@ const file_api_common_proto_rawDesc = "" +
 	"\x05cores\x18\x01 \x01(\rR\x05cores\x12!\n" +
 	"\fmemory_bytes\x18\x02 \x01(\x03R\vmemoryBytes\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x03 \x01(\x03R\tdiskBytes\"d\n" +
+	"disk_bytes\x18\x03 \x01(\x03R\tdiskBytes\"\x83\x01\n" +
 	"\x05Needs\x120\n" +
 	"\tresources\x18\x01 \x01(\v2\x12.tess.v1.ResourcesR\tresources\x12\x15\n" +
 	"\x06time_s\x18\x02 \x01(\x01R\x05timeS\x12\x12\n" +
-	"\x04tags\x18\x03 \x03(\tR\x04tags\"K\n" +
+	"\x04tags\x18\x03 \x03(\tR\x04tags\x12\x1d\n" +
+	"\n" +
+	"estimate_s\x18\x04 \x01(\x01R\testimateS\"K\n" +
 	"\tAttemptID\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x18\n" +

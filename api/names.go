@@ -29,10 +29,10 @@ func AttemptObject(id *AttemptID) string {
 // UploadObject names the object of a reservation.
 func UploadObject(reservation uint64) string { return fmt.Sprintf("upload/%d/", reservation) }
 
-// Digest binds a capability to the entry. It leaves out the hash, which may be set after the capability is made.
+// Digest binds a capability to the entry as it stood when the capability was made.
 func (f *File) Digest() []byte {
-	return digest("file %d %q %d %t %d %q %q", f.GetId(), f.GetPath(), f.GetSize(),
-		f != nil && f.Adler32 != nil, f.GetAdler32(), f.GetOrigins(), f.GetObject())
+	return digest("file %d %q %d %t %d %q %q %x", f.GetId(), f.GetPath(), f.GetSize(),
+		f != nil && f.Adler32 != nil, f.GetAdler32(), f.GetOrigins(), f.GetObject(), f.GetHash())
 }
 
 // Digest binds a receipt to the object's name and content.
