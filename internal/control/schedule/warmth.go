@@ -35,6 +35,8 @@ type cache struct {
 	name   string
 	region *region
 	files  map[uint64]*file
+
+	capacity, backlog int64
 }
 
 // A file is known while a cache holds part of it or a job in the window reads it.

@@ -1,0 +1,124 @@
+package virtual
+
+import (
+	"math"
+
+	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/control/schedule"
+)
+
+func (w *world) move(m scenario.Move) {
+	if m.Kind == scenario.KindRegion {
+		w.moveCache(w.byName[m.Target], m)
+	}
+	for _, name := range m.Nodes {
+		p := w.pilots[name]
+		switch {
+		case p == nil || (p.id == 0) != (m.Action == scenario.Join):
+		case m.Action == scenario.Join:
+			w.join(p)
+		case m.Action == scenario.Reclaim:
+			w.lose(w.stop(p, true))
+		case m.Stops():
+			corpse := w.stop(p, false)
+			w.after(w.Lease, func() { w.lose(corpse) })
+		case m.Action == scenario.Pause || m.Action == scenario.Partition:
+			w.silence(p, m.Action == scenario.Pause, m.DurationS)
+		}
+	}
+}
+
+func (w *world) join(p *pilot) {
+	w.born++
+	p.id, w.living[w.born] = w.born, p
+	w.present += p.Slots
+	w.enrol(p)
+}
+
+func (w *world) enrol(p *pilot) {
+	w.sched.SetPilot(p.id, schedule.Machine{
+		Region: p.region.name, Host: p.Name, Cores: p.Slots, Memory: p.MemoryMB << 20, Reclaimable: p.reclaimable,
+	})
+}
+
+// A corpse is what the leader still believes of a pilot that has stopped.
+type corpse struct {
+	id uint64
+	*pilot
+}
+
+// stop ends a pilot's process. With notice its jobs save first.
+func (w *world) stop(p *pilot, notice bool) corpse {
+	for _, a := range p.attempts {
+		w.interrupt(a, notice && !p.frozen)
+	}
+	c := corpse{p.id, &pilot{Pilot: p.Pilot, region: p.region, attempts: p.attempts}}
+	w.living[p.id] = c.pilot
+	if !p.frozen {
+		w.present -= p.Slots
+	}
+	p.id, p.attempts, p.frozen = 0, nil, false
+	p.epoch++
+	return c
+}
+
+func (w *world) interrupt(a *attempt, save bool) {
+	w.become(a, over)
+	j := a.job
+	kept := a.from
+	if j.Checkpoints && j.Tag != scenario.TagFails {
+		if kept = a.done; !save {
+			kept = a.from + math.Floor((a.done-a.from)/w.CheckpointIntervalS)*w.CheckpointIntervalS
+		}
+		if kept > 0 {
+			j.saved, j.savedIn = min(kept, j.ComputeS*0.999), a.pilot.region.name
+		}
+	}
+	w.redone += (a.done - kept) * float64(j.Cores)
+}
+
+// lose is the leader's learning that a pilot is gone.
+func (w *world) lose(c corpse) {
+	w.sched.RemovePilot(c.id)
+	for _, a := range c.attempts {
+		w.sched.End(a.id, nil)
+		w.requeue(a.job)
+	}
+	delete(w.living, c.id)
+}
+
+// silence cuts a pilot off, or freezes it. Past its lease it loses its jobs, and comes back as good as new.
+func (w *world) silence(p *pilot, freeze bool, d float64) {
+	if d >= w.Lease {
+		c := w.stop(p, false)
+		w.after(w.Lease, func() { w.lose(c) })
+		epoch := p.epoch
+		w.after(d, func() {
+			if p.epoch == epoch && p.id == 0 {
+				w.join(p)
+			}
+		})
+		return
+	}
+	if !freeze || p.frozen {
+		return
+	}
+	epoch := p.epoch
+	w.setFrozen(p, true)
+	w.after(d, func() {
+		if p.epoch == epoch {
+			w.setFrozen(p, false)
+		}
+	})
+}
+
+func (w *world) setFrozen(p *pilot, frozen bool) {
+	if p.frozen = frozen; frozen {
+		w.present -= p.Slots
+	} else {
+		w.present += p.Slots
+	}
+	for _, a := range append([]*attempt(nil), p.attempts...) {
+		w.advance(a)
+	}
+}

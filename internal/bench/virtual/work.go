@@ -1,0 +1,263 @@
+package virtual
+
+import (
+	"math"
+	"slices"
+
+	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/control/schedule"
+)
+
+const tries = 3
+
+type task struct {
+	scenario.Task
+	spec schedule.Task
+	left int
+}
+
+type job struct {
+	*scenario.Job
+	id      schedule.AttemptID // of the newest attempt, or of the next if it waits
+	inputs  []int32
+	waiting bool
+	failed  []string // hosts
+	saved   float64  // seconds of compute that its checkpoint covers
+	savedIn string
+}
+
+type pilot struct {
+	scenario.Pilot
+	region      *region
+	reclaimable bool
+	id          uint64 // its incarnation; 0 while it is down
+	frozen      bool   // it computes nothing
+	epoch       int    // counts its stops, so that the end of an older pause does nothing
+	attempts    []*attempt
+}
+
+type attempt struct {
+	job      *job
+	id       schedule.AttemptID
+	pilot    *pilot
+	state    state
+	since    float64 // in that state
+	from     float64 // seconds of compute behind it when it started
+	done     float64 // and as of since
+	until    float64 // how far it can get without reading more
+	fetching int     // the next input to fetch, if it does not stream
+	wakes    int     // counts timers, so that an older one does nothing
+	missed   float64
+}
+
+type state int
+
+const (
+	starting state = iota
+	stalled
+	computing
+	over
+)
+
+func (w *world) loadWork() {
+	index := w.FileIndex()
+	w.jobs = make([]job, len(w.Jobs))
+	for i, t := range w.Tasks() {
+		first := &w.Jobs[t.Jobs[0]]
+		spec := schedule.Task{
+			ID: uint64(i), User: string(t.User), Jobs: uint32(len(t.Jobs)), Needs: needs(first),
+			Saves: true, Submitted: t.SubmitS,
+		}
+		for n, at := range t.Jobs {
+			src := &w.Jobs[at]
+			j := &w.jobs[at]
+			*j = job{Job: src, waiting: true, id: schedule.AttemptID{JobID: schedule.JobID{Task: spec.ID, Job: uint32(n)}, Attempt: 1}}
+			for _, name := range src.Inputs {
+				j.inputs = append(j.inputs, int32(index[name]))
+			}
+			spec.Streams, spec.Saves = spec.Streams || src.Fraction < 1, spec.Saves && src.Checkpoints
+			spec.Needs.Cores, spec.Needs.Memory = min(spec.Needs.Cores, src.Cores), min(spec.Needs.Memory, src.MemoryMB<<20)
+			if src.Tag != scenario.TagParked {
+				w.left++
+			}
+		}
+		w.tasks = append(w.tasks, task{t, spec, len(t.Jobs)})
+		w.at(t.SubmitS, func() { w.sched.OpenTask(spec) })
+	}
+	sites := map[string]scenario.Site{}
+	for _, s := range w.Sites {
+		sites[s.Name] = s
+	}
+	w.pilots = map[string]*pilot{}
+	for _, p := range w.Pilots {
+		site := sites[p.Site]
+		w.pilots[p.Name] = &pilot{Pilot: p, region: w.byName[site.Region], reclaimable: site.Kind != scenario.University}
+	}
+}
+
+func needs(j *scenario.Job) schedule.Needs {
+	return schedule.Needs{Cores: j.Cores, Memory: j.MemoryMB << 20}
+}
+
+// Waiting implements schedule.Source.
+func (w *world) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
+	for _, at := range w.tasks[task].Jobs[from:to] {
+		if j := &w.jobs[at]; j.waiting {
+			jobs = append(jobs, w.spec(j))
+		}
+	}
+	return jobs
+}
+
+// spec is all that the scheduler is told of a job.
+func (w *world) spec(j *job) schedule.Job {
+	spec := schedule.Job{ID: j.id, Needs: needs(j.Job), Estimate: j.EstimateS, Resume: j.savedIn, Done: j.saved, Avoid: j.failed}
+	for _, f := range j.inputs {
+		spec.Inputs = append(spec.Inputs, schedule.Input{File: uint64(f), Size: w.files[f].size})
+	}
+	return spec
+}
+
+func (w *world) bind(b schedule.Binding) {
+	j, p := &w.jobs[w.tasks[b.ID.Task].Jobs[b.ID.Job]], w.living[b.Pilot]
+	j.waiting = false
+	a := &attempt{job: j, id: b.ID, pilot: p, from: j.saved, done: j.saved, since: w.now}
+	p.attempts = append(p.attempts, a)
+	w.cores[starting] += j.Cores
+	if p.id != b.Pilot { // it has died, which the leader has yet to learn
+		w.become(a, over)
+		return
+	}
+	w.after(w.Latency, func() { w.advance(a) })
+}
+
+// become settles a's time in its old state.
+func (w *world) become(a *attempt, s state) {
+	if a.state == computing {
+		a.done = min(a.done+w.now-a.since, a.until)
+	}
+	w.cores[a.state] -= a.job.Cores
+	w.cores[s] += a.job.Cores
+	a.state, a.since = s, w.now
+	a.wakes++
+}
+
+// advance lets a compute as far as the data in its region allows.
+func (w *world) advance(a *attempt) {
+	if a.state == over {
+		return
+	}
+	if a.pilot.frozen {
+		w.become(a, starting)
+		return
+	}
+	w.become(a, computing)
+	j := a.job
+	if a.done >= j.ComputeS {
+		w.finish(a)
+		return
+	}
+	if a.until = w.read(a); a.until <= a.done {
+		a.until = a.done
+		w.become(a, stalled)
+		return
+	}
+	wakes := a.wakes
+	w.after(a.until-a.done, func() {
+		if a.wakes == wakes {
+			a.since = math.Inf(-1)
+			w.advance(a)
+		}
+	})
+}
+
+// read returns how far a can compute. If that is no further, a waits for the first file that it lacks.
+func (w *world) read(a *attempt) float64 {
+	j, r := a.job, a.pilot.region
+	streams := w.tasks[a.id.Task].spec.Streams
+	if j.Tag == scenario.TagFails && streams {
+		return j.ComputeS
+	}
+	if !streams {
+		for ; a.fetching < len(j.inputs); a.fetching++ {
+			if c := r.touch(j.inputs[a.fetching]); c.parts != schedule.Whole && w.files[c.file].size > 0 {
+				a.missed += w.ask(r, c, schedule.Whole)
+				c.waiting = append(c.waiting, a)
+				return 0
+			}
+		}
+		return j.ComputeS
+	}
+
+	var total int64
+	for _, f := range j.inputs {
+		_, length := j.Span(w.files[f].size)
+		total += length
+	}
+	stepS, stepBytes := j.ComputeS/scenario.Steps, total/scenario.Steps
+	current := int64(a.done/stepS + 1e-9)
+	for step := current; step < scenario.Steps; step++ {
+		skip, want := step*stepBytes, stepBytes
+		for _, id := range j.inputs {
+			f := &w.files[id]
+			offset, length := j.Span(f.size)
+			if n := min(want, length-skip); n > 0 {
+				parts := f.parts(offset+skip, n)
+				if c := r.touch(id); parts&^c.parts != 0 {
+					if step == current {
+						a.missed += w.ask(r, c, parts)
+						c.waiting = append(c.waiting, a)
+					}
+					return float64(step) * stepS
+				}
+				want -= n
+			}
+			skip = max(0, skip-length)
+		}
+	}
+	return j.ComputeS
+}
+
+// finish sends a's output over the link, and then commits it or counts a try.
+func (w *world) finish(a *attempt) {
+	w.become(a, over)
+	j, p := a.job, a.pilot
+	p.attempts = slices.DeleteFunc(p.attempts, func(o *attempt) bool { return o == a })
+	w.sched.Release(a.id)
+	r := p.region
+	r.outbound = max(r.outbound, w.now) + float64(w.OutputBytes)/r.rate
+	w.at(r.outbound+w.Latency, func() {
+		if j.Tag == scenario.TagFails {
+			w.sched.End(a.id, nil)
+			if j.failed = append(j.failed, p.Name); len(j.failed) < tries {
+				w.requeue(j)
+				return
+			}
+		} else {
+			usage := &schedule.Usage{Computed: j.ComputeS - a.from, Missed: int64(a.missed)}
+			for _, id := range j.inputs {
+				offset, length := j.Span(w.files[id].size)
+				usage.Read += length
+				usage.Parts |= w.files[id].parts(offset, length)
+			}
+			w.sched.End(a.id, usage)
+			w.commit(j, r)
+		}
+		w.end(j)
+	})
+}
+
+func (w *world) end(j *job) {
+	w.left--
+	t := &w.tasks[j.id.Task]
+	if t.left--; t.left == 0 {
+		w.sched.CloseTask(j.id.Task)
+		w.taskEnded(t)
+	}
+}
+
+func (w *world) requeue(j *job) {
+	j.id.Attempt++
+	j.waiting = true
+	w.sched.Offer(w.spec(j))
+}

@@ -1,0 +1,50 @@
+package schedule
+
+// Orders are changes to what one region's caches should fetch and keep.
+type Orders struct {
+	Region  string
+	Stage   []Stage  // to fetch, in this order, after what was ordered before
+	Unstage []uint64 // no longer wanted
+	Ranks   []Ranked
+}
+
+// Stage orders some 64ths of a file.
+type Stage struct {
+	File  uint64
+	Parts uint64
+}
+
+// Rank orders eviction, lowest first.
+type Rank uint8
+
+// The ranks. A file that was never ranked is Ordinary.
+const (
+	ScannedOnce Rank = iota + 1
+	HeldElsewhere
+	Ordinary
+	NeededSoon
+	Pinned
+)
+
+// Ranked gives a file a new rank.
+type Ranked struct {
+	File uint64
+	Rank Rank
+}
+
+// Traffic is a cache's account of itself.
+type Traffic struct {
+	Capacity int64
+	Fetched  int64 // bytes that came over the link since the last account
+	Backlog  int64 // bytes that readers wait for now
+}
+
+// SetTraffic takes a declared cache's account.
+func (s *Scheduler) SetTraffic(cacheName string, t Traffic) {
+	if c := s.caches[cacheName]; c != nil {
+		c.capacity, c.backlog = t.Capacity, t.Backlog
+	}
+}
+
+// Plan returns new orders for the caches. Call it after Match.
+func (s *Scheduler) Plan() []Orders { return nil }
