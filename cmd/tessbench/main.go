@@ -26,6 +26,8 @@ func newRootCommand() *cobra.Command {
 
 	// cache
 
+	root.AddCommand(newSimulateCommand())
+
 	// others
 	return root
 }

@@ -18,7 +18,7 @@ import (
 // Options say how to run a scenario. Zero fields take the defaults.
 type Options struct {
 	Policy string
-	// Lease is by default a tenth of the mean job's length, and at most a minute.
+	// Lease is by default a 75th of the mean job's length, as in the real night, and at least a second, as in a replay.
 	Lease float64
 	// Latency is the time from a decision to its effect at a pilot or cache; 50 ms.
 	Latency float64
@@ -55,7 +55,7 @@ type world struct {
 func Run(s *scenario.Scenario, o Options) (*Result, error) {
 	mean := s.MeanComputeS()
 	if o.Lease == 0 {
-		o.Lease = min(60, mean/10)
+		o.Lease = max(1, mean/75)
 	}
 	if o.Latency == 0 {
 		o.Latency = 0.05

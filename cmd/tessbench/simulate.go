@@ -1,0 +1,132 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"io"
+	"os"
+	"runtime"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/internal/bench/generate"
+	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/bench/virtual"
+	"example.org/tess/internal/control/schedule"
+)
+
+type simulation struct {
+	Scenario string `json:"scenario"`
+	Seed     uint   `json:"seed,omitempty"`
+	Policy   string `json:"policy"`
+	*virtual.Result
+}
+
+func newSimulateCommand() *cobra.Command {
+	var (
+		policies      []string
+		seeds         []uint
+		size          generate.Options
+		asJSON, trace bool
+	)
+	cmd := &cobra.Command{
+		Use:   "simulate DIR|NAME...",
+		Short: "Run scenarios against the real scheduler in virtual time",
+		Long: "Run scenarios against the real scheduler in virtual time, with modelled pilots, caches and links.\n" +
+			"An argument is a scenario folder, or a name to generate for each seed: " + strings.Join(generate.Names(), ", ") + ".",
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			var rows [][]simulation // by scenario and policy, then by seed
+			var g errgroup.Group
+			g.SetLimit(runtime.GOMAXPROCS(0))
+			for _, name := range args {
+				_, err := os.Stat(name)
+				isFolder, runs := err == nil, seeds
+				if isFolder {
+					runs = []uint{0}
+				}
+				for _, policy := range policies {
+					row := make([]simulation, len(runs))
+					rows = append(rows, row)
+					for i, seed := range runs {
+						g.Go(func() (err error) {
+							var s *scenario.Scenario
+							if isFolder {
+								s, err = scenario.Load(name)
+							} else {
+								s, err = generate.Generate(name, uint64(seed), size)
+							}
+							if err != nil {
+								return err
+							}
+							o := virtual.Options{Policy: policy}
+							if trace {
+								o.Sample = func(s virtual.Sample) { printSample(cmd.ErrOrStderr(), s) }
+							}
+							row[i] = simulation{Scenario: name, Seed: seed, Policy: policy}
+							row[i].Result, err = virtual.Run(s, o)
+							return err
+						})
+					}
+				}
+			}
+			if err := g.Wait(); err != nil {
+				return err
+			}
+			if asJSON {
+				return json.NewEncoder(cmd.OutOrStdout()).Encode(slices.Concat(rows...))
+			}
+			return printSimulations(cmd.OutOrStdout(), rows)
+		},
+	}
+	f := cmd.Flags()
+	f.StringSliceVar(&policies, "policy", schedule.Policies()[:1], "policies to compare, of "+strings.Join(schedule.Policies(), ", "))
+	f.UintSliceVar(&seeds, "seeds", []uint{1}, "seeds for generated scenarios")
+	f.Float64Var(&size.Scale, "scale", 0, "as for generate")
+	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")
+	f.BoolVar(&trace, "trace", false, "print slots and links over time to standard error; for one run at a time")
+	return cmd
+}
+
+func printSample(w io.Writer, s virtual.Sample) {
+	links := make([]byte, len(s.LinkUse))
+	for i, use := range s.LinkUse {
+		links[i] = "0123456789#"[min(int(use*10+0.5), 10)]
+	}
+	fmt.Fprintf(w, "%8.1f s  jobs %d  cores %d computing %d stalled %d  links %s  idle %v\n",
+		s.TimeS, s.JobsLeft, s.Present, s.Computing, s.Stalled, links, s.Idle)
+}
+
+// printSimulations prints each figure's median over the seeds, and its worst.
+func printSimulations(w io.Writer, rows [][]simulation) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "scenario\tpolicy\tfinished\tfinish/bound\tstalled %\tinbound/read %\trefetch\tsmall task s\tplanner CPU s")
+	for _, row := range rows {
+		figure := func(format string, of func(*virtual.Result) float64) string {
+			var values []float64
+			for _, run := range row {
+				values = append(values, of(run.Result))
+			}
+			slices.Sort(values)
+			return fmt.Sprintf(format+" ("+format+")", values[len(values)/2], values[len(values)-1])
+		}
+		finished := 0
+		for _, run := range row {
+			if run.Finished {
+				finished++
+			}
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d/%d\t%s\t%s\t%s\t%s\t%s\t%s\n", row[0].Scenario, row[0].Policy, finished, len(row),
+			figure("%.3f", func(r *virtual.Result) float64 { return r.OverBound }),
+			figure("%.2f", func(r *virtual.Result) float64 { return 100 * r.StalledShare }),
+			figure("%.2f", func(r *virtual.Result) float64 { return 100 * r.InboundShare }),
+			figure("%.3f", func(r *virtual.Result) float64 { return r.WorstRefetch }),
+			figure("%.1f", func(r *virtual.Result) float64 { return r.SmallExtraS }),
+			figure("%.1f", func(r *virtual.Result) float64 { return r.PlannerCPUS }))
+	}
+	return table.Flush()
+}
