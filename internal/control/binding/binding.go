@@ -1,0 +1,127 @@
+// Package binding turns a logged attempt into all that its pilot needs: the program, the inputs, and the
+// capabilities to read and write them.
+package binding
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+)
+
+// maxResumes bounds how many earlier attempts a pilot asks about.
+const maxResumes = 16
+
+// A Builder reads bindings from one snapshot. It keeps what a task's jobs share, so use one for a whole batch.
+// It suits one goroutine.
+type Builder struct {
+	r         pebble.Reader
+	keys      *auth.Keyring
+	directory *api.Directory
+	tasks     map[uint64]*queue.View
+	inputs    map[uint64]*api.Input
+}
+
+// NewBuilder returns a builder that lasts as long as r. With nil keys its bindings have no capabilities.
+func NewBuilder(r pebble.Reader, keys *auth.Keyring, directory *api.Directory) *Builder {
+	return &Builder{r: r, keys: keys, directory: directory, tasks: map[uint64]*queue.View{}, inputs: map[uint64]*api.Input{}}
+}
+
+// Build returns an attempt's binding, parts of which are shared with others and must not be modified.
+// It fails with record.ErrNotFound if the task has been removed.
+//
+// Its capabilities never expire: an attempt may outlast any control outage, and a stale one is fenced by the log.
+func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
+	v := b.tasks[id.GetTask()]
+	if v == nil {
+		var err error
+		if v, err = queue.Read(b.r, id.GetTask()); err != nil {
+			return nil, err
+		}
+		b.tasks[id.GetTask()] = v
+	}
+	job, err := v.Job(id.GetJob())
+	if err != nil {
+		return nil, err
+	}
+	binding, err := b.Describe(v.Info, job)
+	if err != nil {
+		return nil, err
+	}
+	binding.Id = id
+	settings := b.directory.GetLayout().GetSettings()
+	output := &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: api.AttemptObject(id)}
+	if settings.GetMaxOutputBytes() > 0 {
+		// The pilot enforces the exact caps, and can word the failure. This stops one that does not.
+		output.MaxBytes = settings.GetMaxOutputBytes() + 2*settings.GetMaxLogBytes() + 1<<20
+	}
+	binding.OutputCapability = b.keys.Sign(auth.Store, output)
+	if job.Saves {
+		binding.CheckpointCapability = b.keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id})
+		binding.Resume = b.resumes(id, job.Earlier)
+	}
+	return binding, nil
+}
+
+// Describe returns the part of a binding that does not depend on the attempt.
+func (b *Builder) Describe(info *queue.Info, job *queue.Job) (binding *api.Binding, err error) {
+	binding = &api.Binding{
+		User: info.GetUser(), Program: info.GetSpec().GetProgram(), Needs: job.Needs,
+		Args: job.Plan.GetArgs(), Dataset: job.Plan.GetDataset(), Labels: job.Plan.GetLabels(),
+	}
+	if env := job.Plan.GetEnv(); len(env) > 0 {
+		binding.Program = proto.CloneOf(binding.GetProgram())
+		proto.Merge(binding.GetProgram(), &api.Program{Env: maps.Clone(env)})
+	}
+	if job.Room > 0 {
+		binding.Needs = queue.Override(job.Needs, &api.Needs{Resources: &api.Resources{DiskBytes: job.Needs.GetResources().GetDiskBytes() + job.Room}})
+	}
+	binding.Inputs = make([]*api.Input, len(job.Files))
+	for i, file := range job.Files {
+		if binding.Inputs[i], err = b.input(file); err != nil {
+			return nil, err
+		}
+	}
+	if binding.Bundle, err = b.input(info.GetBundle()); err != nil {
+		return nil, err
+	}
+	binding.Image, err = b.input(info.GetImage())
+	return binding, err
+}
+
+// input returns nil for id 0, which no file has.
+func (b *Builder) input(id uint64) (*api.Input, error) {
+	if in := b.inputs[id]; in != nil || id == 0 {
+		return in, nil
+	}
+	file, err := catalog.File(b.r, id)
+	if err != nil {
+		return nil, err
+	}
+	in := &api.Input{File: file}
+	if b.keys != nil {
+		in = b.keys.Input(file, 0)
+	}
+	b.inputs[id] = in
+	return in, nil
+}
+
+// resumes names the earlier attempts that may have saved. One that was lost may have saved without telling.
+// What came before a failure of the program is kept too: the next try goes on from its last save.
+func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run) (resumes []*api.Resume) {
+	for _, run := range slices.Backward(earlier) {
+		a := run.GetAttempt()
+		untold := run.Live() || a.GetOutcome() == api.Outcome_OUTCOME_LOST || a.GetOutcome() == api.Outcome_OUTCOME_STOPPED
+		if a.GetId().GetAttempt() >= id.GetAttempt() || a.GetUsage().GetSaves() == 0 && (!untold || len(resumes) >= maxResumes) {
+			continue
+		}
+		resumes = append(resumes, &api.Resume{Attempt: a.GetId().GetAttempt(), Caches: b.directory.Servers(api.Role_ROLE_CACHE, a.GetRegion())})
+	}
+	return resumes
+}

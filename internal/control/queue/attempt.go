@@ -1,0 +1,332 @@
+package queue
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/units"
+)
+
+// A Verdict is the outcome of one operation of a Batch.
+type Verdict uint8
+
+// The verdicts.
+const (
+	Accepted Verdict = iota // or it repeats a report that was
+	Stale                   // the job does not wait, or the attempt is not live; the feed says why
+	Outdated                // the job waits, but the attempt number has been used: read the job again
+)
+
+func (v Verdict) String() string { return [...]string{"accepted", "stale", "outdated"}[v] }
+
+const (
+	// Tries is how many times a job's program may fail.
+	Tries = 3
+	// A job fails after losing this many pilots in a row, or this many attempts, without saving any progress.
+	maxLostPilots = 50
+	maxLosses     = 500
+	// A task is held when this many jobs have failed alike and no job has ended any other way.
+	alikeFailures = 5
+
+	maxRuns   = 64
+	maxCauses = 12
+	maxReason = 1024
+)
+
+func (s *step) batch(b *Batch) []Verdict {
+	verdicts := make([]Verdict, len(b.GetOps()))
+	for i, op := range b.GetOps() {
+		switch {
+		case op.GetBind() != nil:
+			verdicts[i] = s.bind(op.GetBind(), b.GetOutputQuotaBytes())
+		case op.GetReport() != nil:
+			verdicts[i] = s.report(op.GetReport(), true)
+		case op.GetUndo() != nil:
+			verdicts[i] = s.report(&api.Report{Id: op.GetUndo(), Outcome: api.Outcome_OUTCOME_LOST, Reason: "it never started"}, false)
+		case op.GetFail() != nil:
+			verdicts[i] = s.fail(op.GetFail())
+		case op.GetLent() != nil:
+			s.spend(BySite, op.GetLent().GetSite()).LentS += op.GetLent().GetCoreS()
+		}
+	}
+	return verdicts
+}
+
+func (s *step) bind(run *Run, quota int64) Verdict {
+	id := run.GetAttempt().GetId()
+	t, at := s.find(id.GetTask(), id.GetJob())
+	if at != waiting && (at != running || !run.GetRace()) {
+		return Stale
+	}
+	h := s.history(t, id.GetJob())
+	if h.liveRuns() > 1 {
+		return Stale
+	}
+	if id.GetAttempt() < nextAttempt(t.progress, h) {
+		return Outdated
+	}
+	if stored := t.owner.account.GetStoredBytes(); quota > 0 && stored >= quota {
+		s.holdAll(t, fmt.Sprintf("%s stores %s of outputs and the quota is %s: free some with `tess rm`, then run `tess release %d`",
+			t.User, units.Size(stored).Human(), units.Size(quota).Human(), cmp.Or(t.progress.GetRetryOf(), t.ID)))
+		return Stale
+	}
+	run.Attempt.StartedMs = s.now
+	if len(h.GetRuns()) >= maxRuns {
+		h.forgetOne()
+	}
+	h.Runs, h.LastAttempt, h.Reason = append(h.Runs, run), id.GetAttempt(), ""
+	if t.progress.GetFirstStartMs() == 0 {
+		t.progress.FirstStartMs = s.now
+	}
+	s.settle(t, id.GetJob(), h, running)
+	s.feed.add(Change{Kind: AttemptBound, Task: t.Task, Job: id.GetJob(), Run: run})
+	return Accepted
+}
+
+func nextAttempt(p *Progress, h *History) uint32 {
+	return max(h.GetLastAttempt(), p.GetAttemptFloor()) + 1
+}
+
+func (h *History) liveRuns() int {
+	n := 0
+	for _, run := range h.GetRuns() {
+		if run.Live() {
+			n++
+		}
+	}
+	return n
+}
+
+func (h *History) index(attempt uint32) int {
+	return slices.IndexFunc(h.GetRuns(), func(r *Run) bool { return r.GetAttempt().GetId().GetAttempt() == attempt })
+}
+
+// forgetOne drops the oldest attempt that left nothing in a store, if possible one that saved nothing either.
+func (h *History) forgetOne() {
+	for _, saves := range []bool{false, true} {
+		for i, run := range h.GetRuns() {
+			if a := run.GetAttempt(); !run.Live() && a.GetStored() == nil && (saves || a.GetUsage().GetSaves() == 0) {
+				h.Runs = slices.Delete(h.Runs, i, i+1)
+				return
+			}
+		}
+	}
+}
+
+// report ends a live attempt. This is the fence: nothing else commits a job, and an attempt ends only once.
+func (s *step) report(r *api.Report, started bool) Verdict {
+	id := r.GetId()
+	t, at := s.find(id.GetTask(), id.GetJob())
+	if at != running {
+		return s.repeated(r)
+	}
+	job, h := id.GetJob(), t.live[id.GetJob()]
+	i := h.index(id.GetAttempt())
+	if i < 0 || !h.GetRuns()[i].Live() {
+		return s.repeated(r)
+	}
+	if r.GetStored().GetObject() != api.AttemptObject(id) {
+		r.Stored = nil
+	}
+	if _, known := api.Outcome_name[int32(r.GetOutcome())]; !known || r.GetOutcome() == api.Outcome_OUTCOME_UNSPECIFIED ||
+		r.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && r.GetStored() == nil {
+		r.Outcome, r.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, "the pilot reported neither a failure nor a stored output"
+	}
+	progressed := r.GetUsage().GetSavedS() > h.GetSavedS()
+	a := s.end(t, h, i, r)
+	if r.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
+		s.stopRuns(t, h, fmt.Sprintf("attempt %d committed first", id.GetAttempt()))
+		t.progress.CommittedWallS += a.GetUsage().GetWallS()
+		s.settle(t, job, h, committed)
+		return Accepted
+	}
+	if progressed {
+		h.Losses, h.LostPilots = 0, 0
+	}
+	reason := ""
+	if started {
+		reason = h.count(i, progressed)
+	}
+	switch {
+	case h.liveRuns() > 0:
+		s.settle(t, job, h, running)
+	case reason == "":
+		s.settle(t, job, h, waiting)
+	default:
+		s.failJob(t, job, h, &Cause{Outcome: a.GetOutcome(), ExitCode: a.GetExitCode(), Reason: reason})
+	}
+	return Accepted
+}
+
+// repeated judges a report about an attempt that is not live.
+func (s *step) repeated(r *api.Report) Verdict {
+	h := &History{}
+	s.Get(jobsKey(r.GetId().GetTask()).U32(r.GetId().GetJob()), h)
+	if i := h.index(r.GetId().GetAttempt()); i >= 0 {
+		a := h.GetRuns()[i].GetAttempt()
+		if a.GetOutcome() == r.GetOutcome() && bytes.Equal(a.GetStored().GetManifestHash(), r.GetStored().GetManifestHash()) {
+			return Accepted
+		}
+	}
+	return Stale
+}
+
+// CostsTry reports whether an outcome is the program's fault.
+func CostsTry(o api.Outcome) bool {
+	return o >= api.Outcome_OUTCOME_FAILED && o <= api.Outcome_OUTCOME_OUT_OF_DISK
+}
+
+// count charges the job for the end of its i-th run, and says why it must fail, if it must.
+func (h *History) count(i int, progressed bool) (reason string) {
+	a := h.GetRuns()[i].GetAttempt()
+	what := cmp.Or(a.GetReason(), Describe(a.GetOutcome(), a.GetExitCode()))
+	switch {
+	case a.GetOutcome() == api.Outcome_OUTCOME_INPUT_UNAVAILABLE:
+		return what
+	case CostsTry(a.GetOutcome()):
+		if h.Tries++; h.GetTries() >= Tries {
+			return fmt.Sprintf("%s (after %d tries)", what, h.GetTries())
+		}
+		h.raise(a.GetOutcome())
+	case !progressed:
+		h.Losses++
+		if i == 0 || h.GetRuns()[i-1].GetIncarnation() != h.GetRuns()[i].GetIncarnation() {
+			h.LostPilots++
+		}
+		if h.GetLostPilots() >= maxLostPilots || h.GetLosses() >= maxLosses {
+			return fmt.Sprintf("was interrupted %d times in a row without saving progress; the last time: %s", h.GetLosses(), what)
+		}
+	}
+	return ""
+}
+
+func (h *History) raise(o api.Outcome) {
+	switch o {
+	case api.Outcome_OUTCOME_OUT_OF_MEMORY:
+		h.MemoryRaises++
+	case api.Outcome_OUTCOME_OUT_OF_TIME:
+		h.TimeRaises++
+	case api.Outcome_OUTCOME_OUT_OF_DISK:
+		h.DiskRaises++
+	default:
+	}
+}
+
+// Describe puts an outcome in a user's words.
+func Describe(o api.Outcome, exitCode int32) string {
+	switch {
+	case o == api.Outcome_OUTCOME_FAILED && exitCode != 0:
+		return fmt.Sprintf("exit code %d", exitCode)
+	case o == api.Outcome_OUTCOME_UNSPECIFIED:
+		return "waited too long"
+	}
+	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(o.String(), "OUTCOME_")), "_", " ")
+}
+
+// end gives a live attempt its outcome. Its object is either recorded or buried, in the same step, so clean-up
+// cannot race a commit. The Run is replaced, since the feed has shared the old one.
+func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
+	old := h.GetRuns()[i]
+	bound := old.GetAttempt()
+	a := &api.Attempt{
+		Id: bound.GetId(), Region: bound.GetRegion(), Site: bound.GetSite(), Pilot: bound.GetPilot(), Host: bound.GetHost(),
+		StartedMs: bound.GetStartedMs(), EndedMs: s.now,
+		Outcome: r.GetOutcome(), ExitCode: r.GetExitCode(), Reason: clip(r.GetReason()), Usage: r.GetUsage(),
+	}
+	if stored := r.GetStored(); stored != nil {
+		a.Stored = &api.Stored{Object: stored.GetObject(), ManifestHash: stored.GetManifestHash(), Size: stored.GetSize()}
+		t.progress.StoredBytes += stored.GetSize()
+		s.charge(t.owner, stored.GetSize())
+	} else if !old.GetSpared() {
+		s.bury(api.AttemptObject(a.GetId()))
+	}
+	run := &Run{Attempt: a, Incarnation: old.GetIncarnation(), Resources: old.GetResources(), Race: old.GetRace()}
+	h.Runs[i] = run
+	s.account(t, run, h.GetSavedS())
+	h.SavedS = max(h.GetSavedS(), a.GetUsage().GetSavedS())
+	change := Change{Kind: AttemptEnded, Task: t.Task, Job: a.GetId().GetJob(), Run: run}
+	if a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
+		for _, earlier := range h.GetRuns() {
+			if o := earlier.GetAttempt().GetOutcome(); o == api.Outcome_OUTCOME_FAILED || o == api.Outcome_OUTCOME_SYSTEM_FAULT {
+				change.Blamed = append(change.Blamed, earlier)
+			}
+		}
+	}
+	s.feed.add(change)
+	return a
+}
+
+func clip(reason string) string {
+	if len(reason) <= maxReason {
+		return reason
+	}
+	return strings.ToValidUTF8(reason[:maxReason], "") + "…"
+}
+
+// stopRuns makes every live attempt of a job stale.
+func (s *step) stopRuns(t *task, h *History, reason string) {
+	for i, run := range h.GetRuns() {
+		if run.Live() {
+			s.end(t, h, i, &api.Report{Outcome: api.Outcome_OUTCOME_STOPPED, Reason: reason})
+		}
+	}
+}
+
+func (s *step) fail(f *Fail) Verdict {
+	t, at := s.find(f.GetTask(), f.GetJob())
+	if at.ended() {
+		return Stale
+	}
+	s.failJob(t, f.GetJob(), s.history(t, f.GetJob()), &Cause{Outcome: api.Outcome_OUTCOME_INPUT_UNAVAILABLE, Reason: clip(f.GetReason())})
+	return Accepted
+}
+
+func (s *step) failJob(t *task, job uint32, h *History, cause *Cause) {
+	s.stopRuns(t, h, cause.GetReason())
+	h.Reason = cause.GetReason()
+	s.settle(t, job, h, failed)
+	cause.Example, cause.Jobs = job, 1
+	p := t.progress
+	alike := p.blame(cause)
+	if alike == alikeFailures && alike == p.GetFailed() && p.GetCommitted() == 0 && p.GetWaiting() > 0 &&
+		!p.GetTrusted() && CostsTry(cause.GetOutcome()) {
+		first := p.GetCauses()[0]
+		s.holdAll(t, fmt.Sprintf("its first %d jobs all failed alike: %s; see `tess logs %d.%d`, then cancel or release it",
+			alike, first.GetReason(), cmp.Or(p.GetRetryOf(), t.ID), first.GetExample()))
+	}
+}
+
+// blame adds failed jobs to those with the same cause, and returns how many that makes.
+func (p *Progress) blame(cause *Cause) uint32 {
+	for _, c := range p.GetCauses() {
+		if c.GetOutcome() == cause.GetOutcome() && c.GetExitCode() == cause.GetExitCode() {
+			c.Jobs += cause.GetJobs()
+			return c.GetJobs()
+		}
+	}
+	if len(p.GetCauses()) < maxCauses {
+		p.Causes = append(p.Causes, cause)
+	}
+	return cause.GetJobs()
+}
+
+func (s *step) unblock(u *Unblock) {
+	t, at := s.find(u.GetTask(), u.GetJob())
+	if at != blocked {
+		return
+	}
+	h := s.history(t, u.GetJob())
+	if u.GetFailure() != "" {
+		s.failJob(t, u.GetJob(), h, &Cause{Outcome: api.Outcome_OUTCOME_INPUT_UNAVAILABLE, Reason: clip(u.GetFailure())})
+		return
+	}
+	h.Files = s.register(u.GetFiles()...)
+	for _, f := range u.GetFiles() {
+		h.Sizes = append(h.Sizes, f.GetSize())
+	}
+	s.settle(t, u.GetJob(), h, waiting)
+}

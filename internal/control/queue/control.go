@@ -1,0 +1,179 @@
+package queue
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
+
+// control applies a user's action to a task and its retries, and returns how many jobs it changed.
+func (s *step) control(c *Control) (changed uint32, err error) {
+	p := s.progressOf(c.GetTask())
+	if p == nil {
+		return 0, notFound(c.GetTask())
+	}
+	chain := append([]uint64{c.GetTask()}, p.GetRetries()...)
+	if c.GetAction() == Control_ACTION_REMOVE {
+		return s.remove(c, p, chain)
+	}
+	for _, id := range chain {
+		t := s.open[id]
+		if t != nil && len(c.GetJobs()) == 0 {
+			changed += s.controlTask(t, c)
+		}
+		for _, job := range c.GetJobs() {
+			if _, at := s.find(id, job); s.controlJob(t, job, at, c) {
+				changed++
+			}
+		}
+	}
+	return changed, nil
+}
+
+// controlJob reports whether the action applies to a job in that phase.
+func (s *step) controlJob(t *task, job uint32, at phase, c *Control) bool {
+	var to phase
+	var reason string
+	switch {
+	case c.GetAction() == Control_ACTION_CANCEL && !at.ended():
+		to, reason = cancelled, "cancelled by "+c.GetBy()
+	case c.GetAction() == Control_ACTION_HOLD && (at == waiting || at == running):
+		to, reason = held, "held by "+c.GetBy()
+	case c.GetAction() == Control_ACTION_RELEASE && at == held:
+		// One job may be let out of a held task, to try it.
+		defer func(hold string) { t.progress.Hold = hold }(t.progress.GetHold())
+		to, t.progress.Hold = waiting, ""
+	default:
+		return false
+	}
+	h := s.history(t, job)
+	s.stopRuns(t, h, reason)
+	h.Reason = reason
+	s.settle(t, job, h, to)
+	return true
+}
+
+// controlTask writes no record for a job that is not running, so a task of millions takes milliseconds.
+func (s *step) controlTask(t *task, c *Control) (changed uint32) {
+	if c.GetAction() == Control_ACTION_RELEASE {
+		changed = s.moveAll(t, waiting, held)
+		if changed > 0 || t.progress.GetHold() != "" {
+			t.progress.Hold, t.progress.SinceMs, t.progress.Trusted = "", s.now, true
+			s.touch(t)
+			s.feed.add(Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
+		}
+		return changed
+	}
+	for _, job := range slices.Sorted(maps.Keys(t.live)) {
+		s.controlJob(t, job, running, c)
+		changed++
+	}
+	if c.GetAction() == Control_ACTION_HOLD {
+		return changed + s.holdAll(t, "held by "+c.GetBy())
+	}
+	s.feed.add(Change{Kind: TaskStopped, Task: t.Task})
+	return changed + s.moveAll(t, cancelled, waiting, blocked, held)
+}
+
+// holdAll holds the waiting jobs, and any that come to wait later. Running ones go on.
+func (s *step) holdAll(t *task, reason string) uint32 {
+	if t.progress.GetHold() == "" {
+		t.progress.Hold, t.progress.SinceMs = reason, s.now
+	}
+	s.touch(t)
+	s.feed.add(Change{Kind: TaskStopped, Task: t.Task})
+	return s.moveAll(t, held, waiting)
+}
+
+func (s *step) moveAll(t *task, to phase, from ...phase) (moved uint32) {
+	for job, st := range t.states {
+		if slices.Contains(from, st.phase()) {
+			s.move(t, uint32(job), to)
+			moved++
+		}
+	}
+	return moved
+}
+
+// remove buries outputs. It refuses while any attempt could still write or read them.
+func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
+	if p.GetRetryOf() != 0 {
+		return 0, record.Refuse(record.ErrTooEarly, "task %d is a retry, and goes when task %d is removed", c.GetTask(), p.GetRetryOf())
+	}
+	var reader uint64
+	for id, t := range s.open {
+		if slices.Contains(t.sources, c.GetTask()) {
+			reader = max(reader, id)
+		}
+	}
+	if reader != 0 {
+		return 0, record.Refuse(record.ErrTooEarly, "task %d, of %s, still reads the outputs of task %d", reader, s.open[reader].User, c.GetTask())
+	}
+	for _, id := range chain {
+		if t := s.open[id]; t != nil && (len(c.GetJobs()) == 0 || t.tree) {
+			return 0, record.Refuse(record.ErrTooEarly, "task %d has not ended: wait for it, or run `tess cancel %d` first", c.GetTask(), c.GetTask())
+		}
+		for _, job := range c.GetJobs() {
+			if _, at := s.find(id, job); !at.ended() {
+				return 0, record.Refuse(record.ErrTooEarly, "job %d.%d has not ended: wait for it, or cancel it first", c.GetTask(), job)
+			}
+		}
+	}
+	if len(c.GetJobs()) == 0 {
+		jobs := p.GetCommitted() + p.GetFailed() + p.GetCancelled()
+		for _, id := range chain {
+			s.removeTask(id)
+		}
+		return jobs, nil
+	}
+	var changed uint32
+	for _, job := range c.GetJobs() {
+		removed := false
+		for _, id := range chain {
+			removed = s.removeJob(id, job) || removed
+		}
+		if removed {
+			changed++
+		}
+	}
+	return changed, nil
+}
+
+// removeTask leaves only the task's key, so that a late repeat of its submission still runs nothing.
+func (s *step) removeTask(id uint64) {
+	info := &Info{}
+	s.Get(infoKey(id), info)
+	s.charge(s.user(info.GetUser()), -s.progressOf(id).GetStoredBytes())
+	s.bury(api.TaskObjects(id))
+	for _, upload := range info.uploads() {
+		s.use(upload.GetStored().GetObject(), -1)
+	}
+	s.Delete(infoKey(id))
+	s.Delete(progressKey(id))
+	s.Delete(userTasksKey(info.GetUser()).U64(^id))
+	s.DeleteAll(plansKey(id))
+	s.DeleteAll(statesKey(id))
+	s.DeleteAll(jobsKey(id))
+}
+
+func (s *step) removeJob(id uint64, job uint32) bool {
+	h := &History{}
+	if !s.Get(jobsKey(id).U32(job), h) || h.GetRemoved() {
+		return false
+	}
+	var size int64
+	for _, run := range h.GetRuns() {
+		size += run.GetAttempt().GetStored().GetSize()
+	}
+	s.change(id, func(p *Progress) {
+		p.StoredBytes -= size
+		s.charge(s.user(p.GetUser()), -size)
+	})
+	h.Removed = true
+	s.Put(jobsKey(id).U32(job), h)
+	s.bury(fmt.Sprintf("%s%d/", api.TaskObjects(id), job))
+	return true
+}

@@ -1,0 +1,156 @@
+package queue
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"example.org/tess/api"
+)
+
+// A Task is what never changes about an open task. It is shared, and must not be modified.
+type Task struct {
+	ID        uint64
+	User      string
+	Group     string // the user's first, or empty
+	Jobs      uint32
+	Needs     *api.Needs // of jobs that have none of their own
+	Stream    bool
+	Submitted time.Time
+}
+
+// A Kind says what a Change is about.
+type Kind uint8
+
+// The kinds of change.
+const (
+	// TaskRunnable: the task was submitted or released. Forget its waiting jobs, and read them from job 0.
+	TaskRunnable Kind = iota + 1
+	// TaskStopped: it was held or cancelled, and none of its jobs waits. Attempts that stop get their own changes.
+	TaskStopped
+	// TaskEnded: nothing more will be said about it.
+	TaskEnded
+	// JobWaiting: the job waits again, or is released or unblocked. It may belong to a stopped task.
+	JobWaiting
+	// JobWithdrawn: the job has stopped waiting without being bound.
+	JobWithdrawn
+	// AttemptBound: Run is live, and may be revealed to its pilot.
+	AttemptBound
+	// AttemptEnded: Run has its outcome. A pilot that still holds it must stop.
+	AttemptEnded
+)
+
+// A Change is one event of the feed. What it points to is shared, and must not be modified.
+type Change struct {
+	Kind    Kind
+	Task    *Task
+	Job     uint32
+	Waiting uint32 // with TaskRunnable: how many jobs wait
+	Run     *Run
+	Blamed  []*Run // with a commit: the job's attempts that failed, which their machines may have caused
+}
+
+// News is what the services that wait on the queue need to hear.
+type News struct {
+	Settled []uint64 // tasks that have ended, or will not without a release
+	Trees   []uint64 // tasks whose blocked jobs may now be able to run
+	Buried  bool     // there are new tombstones
+}
+
+type follower struct {
+	fn     func([]Change)
+	joined bool
+}
+
+// feed holds changes back until the batch that made them is in the database, so that whoever hears of one can read it.
+type feed struct {
+	applying  bool // memory is ahead of the database
+	followers []*follower
+	pending   []Change
+	news      News
+	listener  func(News)
+}
+
+func (f *feed) add(c Change) {
+	if len(f.followers) > 0 {
+		f.pending = append(f.pending, c)
+	}
+}
+
+// Follow calls fn with the present state, as a TaskRunnable for each open task and an AttemptBound for each live
+// attempt, and then with every later change in log order. A command's changes come before its result.
+// fn runs on the apply path: it may keep the slice, and must neither block nor call the Queue.
+// The feed does not cover a snapshot from another member, so it suits only a leader.
+func (q *Queue) Follow(fn func([]Change)) (stop func()) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	f := &follower{fn: fn}
+	q.feed.followers = append(q.feed.followers, f)
+	if !q.feed.applying {
+		q.join(f)
+	}
+	return func() {
+		q.mu.Lock()
+		defer q.mu.Unlock()
+		q.feed.followers = slices.DeleteFunc(q.feed.followers, func(other *follower) bool { return other == f })
+	}
+}
+
+func (q *Queue) join(f *follower) {
+	size := len(q.open)
+	for _, t := range q.open {
+		size += len(t.live)
+	}
+	changes := make([]Change, 0, size)
+	for _, id := range slices.Sorted(maps.Keys(q.open)) {
+		t := q.open[id]
+		changes = append(changes, Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
+		for _, job := range slices.Sorted(maps.Keys(t.live)) {
+			for _, run := range t.live[job].GetRuns() {
+				if run.Live() {
+					changes = append(changes, Change{Kind: AttemptBound, Task: t.Task, Job: job, Run: run})
+				}
+			}
+		}
+	}
+	f.joined = true
+	f.fn(changes)
+}
+
+// Listen sets the one function that hears News. It runs on the apply path, and must neither block nor call the Queue.
+func (q *Queue) Listen(fn func(News)) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.feed.listener = fn
+}
+
+// BlockedTasks lists the open tasks that have jobs waiting for other jobs.
+func (q *Queue) BlockedTasks() []uint64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	var ids []uint64
+	for id, t := range q.open {
+		if t.progress.GetBlocked() > 0 {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+// Committed publishes the changes that have now reached the database.
+func (q *Queue) Committed() {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	pending, news := q.feed.pending, q.feed.news
+	q.feed.pending, q.feed.news, q.feed.applying = nil, News{}, false
+	for _, f := range q.feed.followers {
+		if !f.joined {
+			q.join(f)
+		} else if len(pending) > 0 {
+			f.fn(pending)
+		}
+	}
+	if q.feed.listener != nil && (news.Buried || len(news.Settled)+len(news.Trees) > 0) {
+		q.feed.listener(news)
+	}
+}

@@ -1,0 +1,201 @@
+package queue
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
+
+// The states of a job, as users know them.
+const (
+	Queued    = "queued"
+	Running   = "running"
+	Held      = "held"
+	Committed = "committed"
+	Failed    = "failed"
+	Cancelled = "cancelled"
+)
+
+func (p phase) word() string {
+	return [...]string{Queued, Queued, Running, Held, Committed, Failed, Cancelled, ""}[p]
+}
+
+// A Job is one job as it was in a snapshot.
+type Job struct {
+	Number      uint32
+	State       string
+	Waiting     bool // may be bound
+	Blocked     bool // queued, but waits for other jobs
+	Reason      string
+	NextAttempt uint32     // the least number that a bind may use
+	Needs       *api.Needs // as raised, without Room; shared with the task's other jobs if the same
+	Room        int64      // disk for its inputs
+	Files       []uint64   // catalogue ids
+	Sizes       []int64
+	Saves       bool // an interruption does not cost it everything
+	Since       time.Time
+	Earlier     []*Run // its attempts, oldest first; those whose outcome CostsTry name machines to avoid
+	Plan        *Plan
+	History     *History
+}
+
+// Window reads up to limit waiting jobs of a task, numbered from `from` up, and the number to go on from.
+// Fewer than limit means that there are no more. A task that has been removed has none.
+func Window(r pebble.Reader, task uint64, from uint32, limit int) (jobs []*Job, next uint32, err error) {
+	v, err := Read(r, task)
+	if errors.Is(err, record.ErrNotFound) {
+		return nil, from, nil
+	}
+	if err != nil {
+		return nil, from, err
+	}
+	next = v.Info.GetSpan()
+	if v.Progress.GetWaiting() == 0 {
+		return nil, next, nil
+	}
+	err = v.eachState(from, func(number uint32, st state) (bool, error) {
+		if st.phase() != waiting {
+			return true, nil
+		}
+		if len(jobs) == limit {
+			next = number
+			return false, nil
+		}
+		job, err := v.Job(number)
+		jobs = append(jobs, job)
+		return len(jobs) < int(v.Progress.GetWaiting()), err
+	})
+	return jobs, next, err
+}
+
+// State is a job's state, or empty if the task has no such job.
+func (v *View) State(job uint32) (string, error) {
+	st, err := v.state(job)
+	return st.phase().word(), err
+}
+
+// Blocked lists the jobs that wait for other jobs.
+func (v *View) Blocked() (jobs []uint32, err error) {
+	err = v.eachState(0, func(job uint32, st state) (bool, error) {
+		if st.phase() == blocked {
+			jobs = append(jobs, job)
+		}
+		return true, nil
+	})
+	return jobs, err
+}
+
+// Job reads one job in any state.
+func (v *View) Job(number uint32) (*Job, error) {
+	st, err := v.state(number)
+	if err != nil {
+		return nil, err
+	}
+	if st.phase() == absent {
+		return nil, record.Refuse(record.ErrNotFound, "task %d has no job %d", v.ID, number)
+	}
+	h, err := v.history(number, st)
+	if err != nil {
+		return nil, err
+	}
+	plan, err := v.Plan(number)
+	if err != nil {
+		return nil, err
+	}
+	j := NewJob(v.Info, plan, h)
+	j.State, j.Waiting, j.Blocked = st.phase().word(), st.phase() == waiting, st.phase() == blocked
+	j.NextAttempt, j.Reason = nextAttempt(v.Progress, h), v.reason(st.phase(), h)
+	j.Since = time.UnixMilli(max(h.GetSinceMs(), v.Progress.GetSinceMs()))
+	return j, nil
+}
+
+// reason covers the jobs that changed with their whole task, and so have no reason of their own.
+func (v *View) reason(at phase, h *History) string {
+	switch at {
+	case held:
+		return cmp.Or(v.Progress.GetHold(), h.GetReason())
+	case cancelled:
+		if strings.HasPrefix(h.GetReason(), "cancelled") {
+			return h.GetReason()
+		}
+		return "its task was cancelled"
+	case failed:
+		return cmp.Or(h.GetReason(), "waited or was held for too long")
+	default:
+		return ""
+	}
+}
+
+// NewJob works out what a job needs and reads. h may be nil.
+func NewJob(info *Info, plan *Plan, h *History) *Job {
+	program := info.GetSpec().GetProgram()
+	j := &Job{
+		Number: plan.GetJob(), Needs: h.raised(Override(info.GetSpec().GetNeeds(), plan.GetNeeds())),
+		Files: plan.GetFiles(), Sizes: plan.GetSizes(), Earlier: h.GetRuns(), Plan: plan, History: h,
+	}
+	if len(h.GetFiles()) > 0 {
+		j.Files, j.Sizes = h.GetFiles(), h.GetSizes()
+	}
+	j.Saves = program.GetCheckpoint() != "" || Steps(program, plan.GetArgs(), len(j.Files)) > 1
+	if !program.GetStream() {
+		for _, size := range j.Sizes {
+			j.Room += size
+		}
+	}
+	return j
+}
+
+// Steps is how many times a job runs the program.
+func Steps(program *api.Program, args []string, inputs int) int {
+	steps := int(max(program.GetSlices(), 1))
+	perInput := func(word string) bool { return strings.Contains(word, "{input}") }
+	if inputs > 1 && (slices.ContainsFunc(program.GetCommand(), perInput) || slices.ContainsFunc(args, perInput)) {
+		steps *= inputs
+	}
+	return steps
+}
+
+// Override returns base with the non-zero fields of own, or base itself if own is nil.
+func Override(base, own *api.Needs) *api.Needs {
+	if own == nil {
+		return base
+	}
+	needs := &api.Needs{}
+	proto.Merge(needs, base)
+	if len(own.GetTags()) > 0 {
+		needs.Tags = nil
+	}
+	proto.Merge(needs, own)
+	return needs
+}
+
+func (h *History) raised(needs *api.Needs) *api.Needs {
+	if h.GetMemoryRaises()+h.GetTimeRaises()+h.GetDiskRaises() == 0 {
+		return needs
+	}
+	return Override(needs, &api.Needs{
+		TimeS: needs.GetTimeS() * float64(int(1)<<h.GetTimeRaises()),
+		Resources: &api.Resources{
+			MemoryBytes: needs.GetResources().GetMemoryBytes() << h.GetMemoryRaises(),
+			DiskBytes:   needs.GetResources().GetDiskBytes() << h.GetDiskRaises(),
+		},
+	})
+}
+
+// Output is the object that a committed job stored, or nil.
+func (j *Job) Output() *api.Stored {
+	for _, run := range j.Earlier {
+		if a := run.GetAttempt(); a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && !j.History.GetRemoved() {
+			return a.GetStored()
+		}
+	}
+	return nil
+}

@@ -1,0 +1,170 @@
+// Package queue is the deterministic machine that holds tasks, jobs and attempts.
+//
+// Memory holds a byte for each job of an open task and the history of each running job. It belongs to the apply
+// path alone: readers work from a snapshot of the database, and the dispatcher follows a feed of changes, so
+// neither can slow the log.
+package queue
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
+
+// Tag is the machine's name in the log and the first byte of its keys.
+const Tag = 'q'
+
+const version = 1
+
+// A Queue is the machine.
+type Queue struct {
+	mu       sync.Mutex
+	counters *Counters
+	open     map[uint64]*task
+	users    map[string]*user
+	unended  uint64 // jobs of all users
+	feed     feed
+}
+
+type user struct {
+	account *Account
+	unended uint64
+}
+
+// New returns the machine to register under Tag.
+func New() *Queue { return &Queue{} }
+
+// Result is what applying a command gives its proposer.
+type Result struct {
+	Err      error     // a refusal, of one of record's kinds
+	Verdicts []Verdict // of a Batch
+	ID       uint64    // of a task, draft or reservation
+	Count    uint32    // jobs submitted or changed
+	Repeat   bool      // ID is an earlier task with the same key
+}
+
+// Encode marshals a command for the log.
+func Encode(c *Command) ([]byte, error) {
+	c.Version = version
+	return proto.Marshal(c)
+}
+
+// EncodeBatch marshals the dispatcher's command. Applying it gives a Result with a verdict for each operation.
+func EncodeBatch(ops []*Op, s *api.Settings) ([]byte, error) {
+	return Encode(&Command{Kind: &Command_Batch{&Batch{Ops: ops, OutputQuotaBytes: s.GetOutputQuotaBytes()}}})
+}
+
+// step is the application of one command.
+type step struct {
+	*Queue
+	record.Txn
+	now      int64 // Unix milliseconds
+	touched  []*task
+	accounts map[*user]bool
+	spent    map[spender]*Spent
+}
+
+// Apply executes a command and returns a Result.
+func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
+	var c Command
+	if err := proto.Unmarshal(cmd, &c); err != nil {
+		return nil, fmt.Errorf("decode queue command: %w", err)
+	}
+	if c.GetVersion() != version || c.GetKind() == nil {
+		return nil, fmt.Errorf("the log has a queue command of format %d that this build does not know: upgrade tess", c.GetVersion())
+	}
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.feed.applying = true
+	s := &step{Queue: q, Txn: record.Txn{Batch: b}, now: now.UnixMilli(), accounts: map[*user]bool{}, spent: map[spender]*Spent{}}
+	var result Result
+	switch kind := c.GetKind().(type) {
+	case *Command_Batch:
+		result.Verdicts = s.batch(kind.Batch)
+	case *Command_Submit:
+		result = s.submit(kind.Submit)
+	case *Command_Control:
+		result.Count, result.Err = s.control(kind.Control)
+	case *Command_Reserve:
+		result.ID, result.Err = s.reserve(kind.Reserve)
+	case *Command_Keep:
+		result.Err = s.keep(kind.Keep)
+	case *Command_Unblock:
+		s.unblock(kind.Unblock)
+	case *Command_Sweep:
+		s.sweep(kind.Sweep)
+	case *Command_Restored:
+		s.restored()
+	}
+	if result.Err == nil {
+		s.flush()
+	}
+	return result, s.Err()
+}
+
+// flush writes, once, each record that the command has changed many times.
+func (s *step) flush() {
+	for _, t := range s.touched {
+		s.save(t)
+	}
+	for u := range s.accounts {
+		s.Put(accountKeys().Text(u.account.GetUser()), u.account)
+	}
+	s.saveSpent()
+	s.counters.NowMs = s.now
+	s.Put(countersKey(), s.counters)
+}
+
+func (q *Queue) user(name string) *user {
+	u := q.users[name]
+	if u == nil {
+		u = &user{account: &Account{User: name}}
+		q.users[name] = u
+	}
+	return u
+}
+
+// Restore rebuilds the machine's memory from the database.
+func (q *Queue) Restore(r pebble.Reader) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	q.counters, q.open, q.users, q.unended = &Counters{Version: version}, map[uint64]*task{}, map[string]*user{}, 0
+	if _, err := record.Get(r, countersKey(), q.counters); err != nil {
+		return err
+	}
+	if v := q.counters.GetVersion(); v != version {
+		return fmt.Errorf("the queue on disk has format %d, and this build reads %d: upgrade tess", v, version)
+	}
+	err := record.Each(r, accountKeys(), accountKeys().End(), func(_ record.Key, a *Account) (bool, error) {
+		q.user(a.GetUser()).account = a
+		return true, nil
+	})
+	if err != nil {
+		return err
+	}
+	return record.Scan(r, openKeys(), openKeys().End(), func(key record.Key, _ []byte) (bool, error) {
+		return true, q.reopen(r, key.LastU64())
+	})
+}
+
+func (q *Queue) reopen(r pebble.Reader, id uint64) error {
+	v, err := Read(r, id)
+	if err != nil {
+		return fmt.Errorf("restore open task %d: %w", id, err)
+	}
+	t := q.admit(id, v.Info, v.Progress)
+	return v.eachState(0, func(job uint32, st state) (bool, error) {
+		if t.states[job] = st; st.phase() != running {
+			return true, nil
+		}
+		h, err := v.history(job, st)
+		t.setLive(job, h)
+		return true, err
+	})
+}

@@ -1,0 +1,201 @@
+package queue
+
+import (
+	"bytes"
+	"cmp"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/record"
+)
+
+// MaxOpenTasks bounds the memory that small tasks can take, which the limits on jobs alone would not.
+const MaxOpenTasks = 1_000_000
+
+// submit logs part or all of a task. Until it is sealed a task is a draft, which nothing else can see.
+// Every check is made on the first part, to refuse early, and again at the seal, where it counts.
+func (s *step) submit(c *Submit) Result {
+	id, info := c.GetDraft(), c.GetInfo()
+	if id != 0 {
+		info = &Info{}
+		if !s.Get(infoKey(id), info) || s.progressOf(id) != nil {
+			return Result{Err: record.Refuse(record.ErrFull, "the submission was interrupted: send it again")}
+		}
+	}
+	if c.GetAbandon() {
+		s.dropDraft(id, info)
+		return Result{}
+	}
+	if id == 0 || c.GetSeal() != nil {
+		if earlier := s.earlier(info); earlier.Err != nil || earlier.Repeat {
+			return earlier
+		}
+		if err := cmp.Or(s.checkNamed(info), s.checkRoom(info, c.GetMaxQueued(), c.GetMaxQueuedPerUser())); err != nil {
+			return Result{Err: err}
+		}
+	}
+	if id == 0 {
+		s.counters.Tasks++
+		id, info.SubmittedMs = s.counters.GetTasks(), s.now
+		if c.GetSeal() == nil {
+			s.Put(infoKey(id), info)
+			s.Set(draftTimer.key(s.now, id), nil)
+		}
+	} else if c.GetSeal() != nil {
+		s.Delete(draftTimer.key(info.GetSubmittedMs(), id))
+	}
+	for _, page := range c.GetPages() {
+		s.Set(plansKey(id).U32(page.GetLast()), page.GetPlans())
+	}
+	if c.GetSeal() != nil {
+		s.seal(id, info, c.GetSeal())
+	}
+	return Result{ID: id, Count: info.GetTotal()}
+}
+
+func (s *step) dropDraft(id uint64, info *Info) {
+	s.Delete(infoKey(id))
+	s.Delete(draftTimer.key(info.GetSubmittedMs(), id))
+	s.DeleteAll(plansKey(id))
+}
+
+func (s *step) earlier(info *Info) Result {
+	var k Keyed
+	if info.GetKey() == "" || !s.Get(keyedKey(info.GetUser(), info.GetKey()), &k) {
+		return Result{}
+	}
+	return k.answer(info.GetKey(), info.GetDigest())
+}
+
+func (k *Keyed) answer(key string, digest []byte) Result {
+	if !bytes.Equal(k.GetDigest(), digest) {
+		return Result{Err: record.Refuse(record.ErrConflict, "key %q belongs to task %d, which is not the same as this one: choose another key", key, k.GetTask())}
+	}
+	return Result{ID: k.GetTask(), Count: k.GetTotal(), Repeat: true}
+}
+
+// checkNamed refuses a task that names anything removed, so that clean-up cannot race a submission.
+func (s *step) checkNamed(info *Info) error {
+	for _, upload := range info.uploads() {
+		if _, _, err := s.reservation(info.GetUser(), upload.GetStored().GetObject(), info.GetRetryOf() != 0 || info.GetTree()); err != nil {
+			return err
+		}
+	}
+	for _, source := range info.GetSources() {
+		if s.progressOf(source) == nil {
+			return record.Refuse(record.ErrTooEarly, "its inputs were outputs of task %d, which has been removed", source)
+		}
+	}
+	if original := info.GetRetryOf(); original != 0 {
+		p := s.progressOf(original)
+		if p == nil {
+			return notFound(original)
+		}
+		if len(p.GetRetries()) != int(info.GetEarlierRetries()) {
+			return record.Refuse(record.ErrTooEarly, "task %d has just been retried by another request: see `tess status %d`", original, original)
+		}
+	}
+	return nil
+}
+
+func notFound(task uint64) error {
+	return record.Refuse(record.ErrNotFound, "there is no task %d: see `tess status`", task)
+}
+
+// CheckRoom says whether a submission of so many jobs would be refused now, so that the desk can shed load
+// without using the log.
+func (q *Queue) CheckRoom(user string, jobs uint32, s *api.Settings) error {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.checkRoom(&Info{User: user, Total: jobs}, s.GetMaxQueued(), s.GetMaxQueuedPerUser())
+}
+
+func (q *Queue) checkRoom(info *Info, all, perUser uint64) error {
+	jobs, mine := uint64(info.GetTotal()), uint64(0)
+	if u := q.users[info.GetUser()]; u != nil {
+		mine = u.unended
+	}
+	switch {
+	case perUser > 0 && jobs > perUser || all > 0 && jobs > all:
+		return record.Refuse(record.ErrInvalid, "the task has %d jobs, and a user may have at most %d unfinished: split it",
+			jobs, min(cmp.Or(perUser, all), cmp.Or(all, perUser)))
+	case perUser > 0 && mine+jobs > perUser:
+		return record.Refuse(record.ErrFull, "%s has %d unfinished jobs, and %d more would pass the limit of %d", info.GetUser(), mine, jobs, perUser)
+	case all > 0 && q.unended+jobs > all:
+		return record.Refuse(record.ErrFull, "the queue has %d unfinished jobs, and %d more would pass its limit of %d", q.unended, jobs, all)
+	case len(q.open) >= MaxOpenTasks:
+		return record.Refuse(record.ErrFull, "the queue has %d unfinished tasks, which is its limit", len(q.open))
+	}
+	return nil
+}
+
+func (info *Info) uploads() []*api.Upload {
+	var uploads []*api.Upload
+	for _, u := range []*api.Upload{info.GetSpec().GetBundle(), info.GetSpec().GetImage()} {
+		if u != nil {
+			uploads = append(uploads, u)
+		}
+	}
+	return uploads
+}
+
+func (s *step) register(files ...*api.File) []uint64 { return catalog.Register(&s.Txn, files...) }
+
+// claim keeps an upload for as long as a task uses it, and returns the catalogue's id for its one member.
+func (s *step) claim(u *api.Upload) uint64 {
+	if u == nil {
+		return 0
+	}
+	s.use(u.GetStored().GetObject(), +1)
+	return s.register(MemberFile(u.GetStored(), u.GetManifest().GetMembers()[0]))[0]
+}
+
+// MemberFile is the catalogue entry for a member of a stored object.
+func MemberFile(stored *api.Stored, m *api.Member) *api.File {
+	return &api.File{Object: stored.GetObject(), Path: m.GetName(), Size: m.GetSize(), Hash: m.GetHash()}
+}
+
+func (s *step) seal(id uint64, info *Info, seal *Seal) {
+	spec := info.GetSpec()
+	info.SubmittedMs, info.Bundle, info.Image = s.now, s.claim(spec.GetBundle()), s.claim(spec.GetImage())
+	s.Put(infoKey(id), info)
+	s.Set(openKeys().U64(id), nil)
+	s.Set(userTasksKey(info.GetUser()).U64(^id), nil)
+	s.Set(waitTimer.key(s.now, id), nil)
+	if info.GetKey() != "" {
+		s.Put(keyedKey(info.GetUser(), info.GetKey()), &Keyed{Task: id, Digest: info.GetDigest(), Total: info.GetTotal()})
+	}
+	if info.GetRetryOf() != 0 {
+		s.change(info.GetRetryOf(), func(p *Progress) { p.Retries = append(p.Retries, id) })
+	}
+	t := s.admit(id, info, &Progress{
+		Waiting: info.GetTotal(), SinceMs: s.now, TimerMs: s.now, Trusted: spec.GetNoHold(),
+		Name: spec.GetName(), User: info.GetUser(), RetryOf: info.GetRetryOf(),
+	})
+	for job := range min(uint32(len(seal.GetAbsent()))*8, info.GetSpan()) {
+		if Bits(seal.GetAbsent()).has(job) {
+			t.states[job] = state(absent)
+			t.markDirty(job)
+		}
+	}
+	for job := range uint32(len(seal.GetBlocked())) * 8 {
+		if Bits(seal.GetBlocked()).has(job) {
+			s.move(t, job, blocked)
+		}
+	}
+	s.touch(t)
+	s.feed.add(Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
+}
+
+// Bits is a set of job numbers.
+type Bits []byte
+
+// Add puts a job in the set.
+func (b *Bits) Add(job uint32) {
+	for int(job/8) >= len(*b) {
+		*b = append(*b, 0)
+	}
+	(*b)[job/8] |= 1 << (job % 8)
+}
+
+func (b Bits) has(job uint32) bool { return b[job/8]&(1<<(job%8)) != 0 }

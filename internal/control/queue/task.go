@@ -1,0 +1,220 @@
+package queue
+
+import (
+	"bytes"
+	"time"
+
+	"example.org/tess/api"
+)
+
+// A state is a job's phase, and whether it has a History. A job that nothing has happened to has state 0.
+type state byte
+
+type phase byte
+
+const (
+	waiting phase = iota
+	blocked       // on other jobs of its task
+	running
+	held
+	committed // this and the later phases never change
+	failed
+	cancelled
+	absent // a number that a retry does not use
+)
+
+const (
+	hasHistory state = 0x80
+	statePage        = 256 // states are stored in runs of this many; a missing run is all zero
+)
+
+func (s state) phase() phase { return phase(s &^ hasHistory) }
+func (p phase) ended() bool  { return p >= committed }
+
+// task is an open task in memory.
+type task struct {
+	*Task
+	owner    *user
+	progress *Progress
+	states   []state
+	live     map[uint32]*History // of exactly the running jobs
+	sources  []uint64
+	tree     bool
+	dirty    []uint32 // pages of states that the current command has changed
+	touched  bool
+}
+
+// admit brings an open task into memory, with every job's state zero.
+func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
+	spec := info.GetSpec()
+	t := &task{
+		Task: &Task{
+			ID: id, User: info.GetUser(), Jobs: info.GetTotal(), Needs: spec.GetNeeds(),
+			Stream: spec.GetProgram().GetStream(), Submitted: time.UnixMilli(info.GetSubmittedMs()),
+		},
+		owner: q.user(info.GetUser()), progress: p, states: make([]state, info.GetSpan()),
+		sources: info.GetSources(), tree: info.GetTree(),
+	}
+	if groups := info.GetGroups(); len(groups) > 0 {
+		t.Group = groups[0]
+	}
+	q.open[id] = t
+	t.owner.unended += uint64(p.unended())
+	q.unended += uint64(p.unended())
+	return t
+}
+
+func (p *Progress) unended() uint32 {
+	return p.GetWaiting() + p.GetBlocked() + p.GetRunning() + p.GetHeld()
+}
+
+// Stalled reports whether the task will not end until somebody releases it.
+func (p *Progress) Stalled() bool {
+	return p.GetHeld() > 0 && (p.GetHold() != "" || p.GetWaiting()+p.GetRunning() == 0)
+}
+
+func (p *Progress) counter(of phase) *uint32 {
+	return [...]*uint32{&p.Waiting, &p.Blocked, &p.Running, &p.Held, &p.Committed, &p.Failed, &p.Cancelled}[of]
+}
+
+func (t *task) setLive(job uint32, h *History) {
+	if t.live == nil {
+		t.live = map[uint32]*History{}
+	}
+	t.live[job] = h
+}
+
+// find returns an open task and the phase of one of its jobs, which is absent if either is unknown.
+func (q *Queue) find(id uint64, job uint32) (*task, phase) {
+	t := q.open[id]
+	if t == nil || int(job) >= len(t.states) {
+		return t, absent
+	}
+	return t, t.states[job].phase()
+}
+
+func (s *step) touch(t *task) {
+	if !t.touched {
+		t.touched = true
+		s.touched = append(s.touched, t)
+	}
+}
+
+// move is the only place where an open job's phase changes. The job must not have ended.
+func (s *step) move(t *task, job uint32, to phase) {
+	from := t.states[job].phase()
+	*t.progress.counter(from)--
+	*t.progress.counter(to)++
+	if to.ended() {
+		t.owner.unended--
+		s.unended--
+	}
+	if from == running && to != running {
+		delete(t.live, job)
+	}
+	t.states[job] = t.states[job]&hasHistory | state(to)
+	t.markDirty(job)
+	s.touch(t)
+}
+
+func (t *task) markDirty(job uint32) {
+	if page := job / statePage; len(t.dirty) == 0 || t.dirty[len(t.dirty)-1] != page {
+		t.dirty = append(t.dirty, page)
+	}
+}
+
+// history returns a job's record, or a new one. A change to it counts once settle is called.
+func (s *step) history(t *task, job uint32) *History {
+	h := t.live[job]
+	if h == nil {
+		h = &History{}
+		if t.states[job]&hasHistory != 0 {
+			s.Get(jobsKey(t.ID).U32(job), h)
+		}
+	}
+	return h
+}
+
+// settle stores a job's record, moves it to a phase, and tells the feed.
+func (s *step) settle(t *task, job uint32, h *History, to phase) {
+	if to == waiting && t.progress.GetHold() != "" {
+		to = held
+	}
+	from := t.states[job].phase()
+	if to == waiting || to == held {
+		h.SinceMs = s.now
+	}
+	t.states[job] |= hasHistory
+	s.move(t, job, to)
+	s.Put(jobsKey(t.ID).U32(job), h)
+	switch {
+	case to == running:
+		t.setLive(job, h)
+	case to == waiting:
+		s.feed.add(Change{Kind: JobWaiting, Task: t.Task, Job: job})
+	case from == waiting:
+		s.feed.add(Change{Kind: JobWithdrawn, Task: t.Task, Job: job})
+	}
+}
+
+// save writes what a command has changed in a task, and drops it from memory if it has ended.
+func (s *step) save(t *task) {
+	var written []byte
+	for _, page := range t.dirty {
+		states := t.states[page*statePage : min(int(page+1)*statePage, len(t.states))]
+		written = written[:0]
+		for _, st := range states {
+			written = append(written, byte(st))
+		}
+		s.Set(statesKey(t.ID).U32(page), bytes.TrimRight(written, "\x00"))
+	}
+	t.dirty, t.touched = nil, false
+	p := t.progress
+	if p.unended() == 0 {
+		p.EndedMs, p.Hold = s.now, ""
+		s.Delete(openKeys().U64(t.ID))
+		s.Delete(waitTimer.key(p.GetTimerMs(), t.ID))
+		delete(s.open, t.ID)
+		s.feed.add(Change{Kind: TaskEnded, Task: t.Task})
+	}
+	s.Put(progressKey(t.ID), p)
+	if p.unended() == 0 || p.Stalled() {
+		s.feed.news.Settled = append(s.feed.news.Settled, t.ID)
+	}
+	if t.tree && p.GetBlocked() > 0 {
+		s.feed.news.Trees = append(s.feed.news.Trees, t.ID)
+	}
+}
+
+// change calls fn with the progress of a task, open or ended, and stores the result.
+func (s *step) change(id uint64, fn func(*Progress)) {
+	if t := s.open[id]; t != nil {
+		fn(t.progress)
+		s.touch(t)
+		return
+	}
+	p := &Progress{}
+	if s.Get(progressKey(id), p) {
+		fn(p)
+		s.Put(progressKey(id), p)
+	}
+}
+
+// progressOf returns nil if there is no such task.
+func (s *step) progressOf(id uint64) *Progress {
+	if t := s.open[id]; t != nil {
+		return t.progress
+	}
+	if p := (&Progress{}); s.Get(progressKey(id), p) {
+		return p
+	}
+	return nil
+}
+
+func (s *step) charge(u *user, bytes int64) {
+	u.account.StoredBytes += bytes
+	s.accounts[u] = true
+}
+
+// Live reports whether the attempt has not ended.
+func (r *Run) Live() bool { return r.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_UNSPECIFIED }

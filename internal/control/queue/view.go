@@ -1,0 +1,188 @@
+package queue
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/internal/control/record"
+)
+
+// A View reads one task from a snapshot of the database. It lasts as long as the snapshot, and suits one goroutine.
+type View struct {
+	ID       uint64
+	Info     *Info
+	Progress *Progress
+
+	r pebble.Reader
+	// Jobs are mostly read in order, so the last page of each kind is kept.
+	states     []byte
+	statesPage uint32
+	plans      []byte // what follows the last plan read
+	plansFrom  uint32 // plans covers jobs from this one to plansLast, unless it is nil
+	plansLast  uint32
+}
+
+// Read opens a view of a task, open or ended.
+func Read(r pebble.Reader, task uint64) (*View, error) {
+	p, err := ReadProgress(r, task)
+	if err != nil {
+		return nil, err
+	}
+	v := &View{ID: task, Info: &Info{}, Progress: p, r: r, statesPage: math.MaxUint32}
+	_, err = record.Get(r, infoKey(task), v.Info)
+	return v, err
+}
+
+// ReadProgress reads a task's counts alone.
+func ReadProgress(r pebble.Reader, task uint64) (*Progress, error) {
+	p := &Progress{}
+	found, err := record.Get(r, progressKey(task), p)
+	if err == nil && !found {
+		return nil, notFound(task)
+	}
+	return p, err
+}
+
+// List calls fn with the tasks of a user, or of all if user is empty, newest first from below before, until it returns false.
+func List(r pebble.Reader, user string, before uint64, fn func(id uint64, p *Progress) (bool, error)) error {
+	from := ^(cmp.Or(before, math.MaxUint64) - 1)
+	if user == "" {
+		return record.Each(r, progressKeys().U64(from), progressKeys().End(), func(key record.Key, p *Progress) (bool, error) {
+			return fn(^key.LastU64(), p)
+		})
+	}
+	return record.Scan(r, userTasksKey(user).U64(from), userTasksKey(user).End(), func(key record.Key, _ []byte) (bool, error) {
+		p, err := ReadProgress(r, ^key.LastU64())
+		if err != nil {
+			return false, err
+		}
+		return fn(^key.LastU64(), p)
+	})
+}
+
+// Earlier gives the answer that a submission would get for its key alone. It is zero if the key is unused.
+func Earlier(r pebble.Reader, user, key string, digest []byte) (Result, error) {
+	var k Keyed
+	if found, err := record.Get(r, keyedKey(user, key), &k); !found {
+		return Result{}, err
+	}
+	return k.answer(key, digest), nil
+}
+
+func (v *View) state(job uint32) (st state, err error) {
+	if job >= v.Info.GetSpan() {
+		return state(absent), nil
+	}
+	if page := job / statePage; page != v.statesPage {
+		if v.states, err = record.Bytes(v.r, statesKey(v.ID).U32(page)); err != nil {
+			return 0, err
+		}
+		v.statesPage = page
+	}
+	if i := int(job % statePage); i < len(v.states) {
+		st = state(v.states[i])
+	}
+	return st, nil
+}
+
+// eachState calls fn with the state of every job number from `from` on, until it returns false.
+func (v *View) eachState(from uint32, fn func(job uint32, st state) (bool, error)) error {
+	for job := from; job < v.Info.GetSpan(); job++ {
+		st, err := v.state(job)
+		if err != nil {
+			return err
+		}
+		if more, err := fn(job, st); !more || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (v *View) history(job uint32, st state) (*History, error) {
+	h := &History{}
+	if st&hasHistory == 0 {
+		return h, nil
+	}
+	_, err := record.Get(v.r, jobsKey(v.ID).U32(job), h)
+	return h, err
+}
+
+// Plan reads what a job has of its own.
+func (v *View) Plan(job uint32) (*Plan, error) {
+	if v.plans == nil || job < v.plansFrom || job > v.plansLast {
+		v.plans, v.plansLast = []byte{}, math.MaxUint32
+		err := record.Scan(v.r, plansKey(v.ID).U32(job), plansKey(v.ID).End(), func(key record.Key, plans []byte) (bool, error) {
+			v.plans, v.plansLast = slices.Clone(plans), key.LastU32()
+			return false, nil
+		})
+		if err != nil {
+			v.plans = nil
+			return nil, err
+		}
+	}
+	v.plansFrom = job
+	plan := &Plan{Job: job}
+	for len(v.plans) > 0 {
+		number, n := protowire.ConsumeVarint(v.plans)
+		body, m := protowire.ConsumeBytes(v.plans[max(n, 0):])
+		if n < 0 || m < 0 {
+			return nil, fmt.Errorf("plans of task %d: %w", v.ID, errCorrupt)
+		}
+		if number == uint64(job) {
+			return plan, proto.UnmarshalOptions{Merge: true}.Unmarshal(body, plan)
+		}
+		if number > uint64(job) {
+			break
+		}
+		v.plans = v.plans[n+m:]
+	}
+	return plan, nil
+}
+
+var errCorrupt = errors.New("corrupt on disk")
+
+// A Pager packs plans, which must come in job order, into pages.
+type Pager struct {
+	pages []*Page
+	open  *Page
+	size  int
+	body  []byte
+}
+
+// pageSize keeps the cost of finding one plan near that of any other read.
+const pageSize = 4 << 10
+
+// Add packs a plan. It keeps no reference to it.
+func (p *Pager) Add(plan *Plan) (err error) {
+	job := plan.GetJob()
+	plan.Job = 0
+	p.body, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(p.body[:0], plan)
+	if plan.Job = job; err != nil || len(p.body) == 0 {
+		return err
+	}
+	if p.open == nil || len(p.open.GetPlans()) >= pageSize {
+		p.open = &Page{}
+		p.pages = append(p.pages, p.open)
+	}
+	p.open.Last, p.open.Plans = job, protowire.AppendBytes(protowire.AppendVarint(p.open.GetPlans(), uint64(job)), p.body)
+	p.size += len(p.body) + 4
+	return nil
+}
+
+// Size is about how many bytes Take would return.
+func (p *Pager) Size() int { return p.size }
+
+// Take returns the pages packed since it was last called.
+func (p *Pager) Take() []*Page {
+	pages := p.pages
+	p.pages, p.open, p.size = nil, nil, 0
+	return pages
+}
