@@ -22,7 +22,7 @@ const (
 // A copy of the binary started under one of the names above never reaches
 // main. Leaving from init spares it most other packages' start-up, and keeps it
 // on the main thread, from which dropPrivileges needs programs to be started.
-func init() {
+func init() { //nolint:gochecknoinits // see above
 	if len(os.Args) != 1 {
 		return
 	}

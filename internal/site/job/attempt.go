@@ -1,0 +1,237 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"strconv"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/units"
+)
+
+// Options are what differs between the callers of an attempt.
+type Options struct {
+	Notice Notice
+	// Fetching, if set, is told when the attempt starts and stops waiting for its data.
+	Fetching func(bool)
+	// Stdout and Stderr, if set, get the program's output as it comes.
+	Stdout, Stderr io.Writer
+}
+
+// Attempt is one run of a job. Usage and Tail may be called at any time; Run once, and then Close.
+type Attempt struct {
+	runner *Runner
+	b      *api.Binding
+	opts   Options
+	plan   plan
+	env    []string
+	meter  *meter
+	spool  *spool
+	stdout *log
+	stderr *log
+
+	cell   *sandbox.Cell
+	inputs *inputs
+	bundle string // the tar file's path, if there is one
+	image  string // the image's path as programs see it, if there is one
+	sent   map[string]bool
+	saver  *saver
+	progress
+}
+
+// NewAttempt prepares to run b. It does no I/O.
+func (r *Runner) NewAttempt(b *api.Binding, opts Options) *Attempt {
+	id := b.GetId()
+	a := &Attempt{runner: r, b: b, opts: opts, plan: newPlan(b), env: environment(b), meter: newMeter(r.cfg.Source)}
+	a.spool = &spool{dir: filepath.Join(r.cfg.Dir, fmt.Sprintf("%d.%d.%d", id.GetTask(), id.GetJob(), id.GetAttempt()))}
+	limit := r.cfg.Settings().GetMaxLogBytes()
+	a.stdout, a.stderr = newLog("stdout", a.spool, limit, opts.Stdout), newLog("stderr", a.spool, limit, opts.Stderr)
+	return a
+}
+
+// Usage is what the attempt has used so far.
+func (a *Attempt) Usage() *api.Usage { return a.meter.usage() }
+
+// Run runs the job until it ends, the machine is reclaimed or ctx ends. It
+// returns the report, which lacks only Stored, and what should be stored, which
+// is nil if nothing should and can be read until Close.
+func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
+	report := &api.Report{Id: a.b.GetId(), Outcome: api.Outcome_OUTCOME_SUCCEEDED}
+	outputs, err := a.execute(ctx)
+	var result *parcel.Parcel
+	if err == nil {
+		result, err = a.pack(outputs)
+	}
+	report.Usage = a.Usage()
+	if err == nil {
+		return report, result
+	}
+	Explain(report, err)
+	if report.GetOutcome() == api.Outcome_OUTCOME_RECLAIMED || ctx.Err() != nil {
+		return report, nil
+	}
+	result, _ = a.pack(nil) // the reason matters more than the logs
+	return report, result
+}
+
+// Close removes the attempt's files.
+func (a *Attempt) Close() {
+	a.stdout.close()
+	a.stderr.close()
+	a.spool.remove()
+}
+
+func (a *Attempt) pack(outputs []file) (*parcel.Parcel, error) {
+	if err := errors.Join(a.stdout.failed(), a.stderr.failed()); err != nil {
+		return nil, err
+	}
+	var size int64
+	for _, f := range outputs {
+		size += f.size
+	}
+	if limit := a.runner.cfg.Settings().GetMaxOutputBytes(); limit > 0 && size > limit {
+		return nil, blame("the outputs take %s, and the grid allows a job %s: split the work into more jobs", units.Size(size).Human(), units.Size(limit).Human())
+	}
+	p, err := parcel.New(append(sources("", outputs), a.stdout.snapshot(), a.stderr.snapshot()), nil)
+	if _, ours := errors.AsType[*os.PathError](err); err != nil && !ours {
+		return nil, blame("cannot keep the outputs: %v", err)
+	}
+	return p, err
+}
+
+// execute holds a cell for as long as the job needs one.
+func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
+	// A save is worth more of a notice than the chance that a program finishes in it.
+	share := 0.5
+	if a.b.GetProgram().GetCheckpoint() != "" {
+		share = 0.1
+	}
+	ctx, cancel := a.opts.Notice.before(parent, share)
+	defer cancel(nil)
+
+	tenant, err := a.tenant()
+	if err != nil {
+		return nil, err
+	}
+	if a.cell, err = a.runner.cfg.Cells.Acquire(tenant); err != nil {
+		return nil, err
+	}
+	defer a.runner.cfg.Cells.Release(a.cell)
+	a.saver = newSaver(parent, a)
+	defer a.saver.stop()
+
+	release, err := a.prepare(ctx)
+	defer release()
+	if err == nil {
+		outputs, err = a.runSteps(ctx)
+	}
+	if err == nil {
+		return outputs, nil
+	}
+	if ctx.Err() != nil {
+		err = context.Cause(ctx)
+	}
+	a.saver.flush(a.opts.Notice)
+	return nil, err
+}
+
+// prepare brings what every step needs. release is never nil.
+func (a *Attempt) prepare(ctx context.Context) (release func(), err error) {
+	var undo []func()
+	release = func() {
+		for _, f := range undo {
+			f()
+		}
+	}
+	if a.b.GetBundle() != nil || a.b.GetImage() != nil || a.saves() && len(a.b.GetResume()) > 0 {
+		err = a.waitFor(ctx, func(ctx context.Context) error {
+			if in := a.b.GetBundle(); in != nil {
+				held, err := a.runner.software.get(ctx, in, a.runner.cfg.Source)
+				if err != nil {
+					return err
+				}
+				a.bundle, undo = held.path, append(undo, held.release)
+			}
+			return a.resume(ctx)
+		})
+		if err != nil {
+			return release, err
+		}
+	}
+	if a.inputs, err = a.openInputs(ctx); err != nil {
+		return release, err
+	}
+	undo = append(undo, a.inputs.close)
+	return release, nil
+}
+
+// waitFor runs a wait for data. Nothing is lost by leaving then, so a notice ends it at once.
+func (a *Attempt) waitFor(ctx context.Context, wait func(context.Context) error) error {
+	if a.opts.Fetching != nil {
+		a.opts.Fetching(true)
+		defer a.opts.Fetching(false)
+	}
+	defer a.meter.stall()()
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go func() {
+		select {
+		case <-a.opts.Notice.Given:
+			cancel(reclaimed())
+		case <-ctx.Done():
+		}
+	}()
+	err := wait(ctx)
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
+}
+
+// runSteps runs the steps that are not done yet, and returns the job's outputs.
+func (a *Attempt) runSteps(ctx context.Context) ([]file, error) {
+	program, steps := a.b.GetProgram(), a.plan.steps()
+	merges := len(program.GetMerge()) > 0 && len(program.GetOutputs()) > 0
+	var took time.Duration
+	for step := len(a.done); step < steps; step++ {
+		// After a notice a step starts only if, going by the last one, it can end in time.
+		if n := a.opts.Notice; n.given() && (took == 0 || took > time.Until(n.Deadline())/2 || program.GetCheckpoint() != "") {
+			return nil, reclaimed()
+		}
+		start := time.Now()
+		outputs, err := a.runStep(ctx, step)
+		if err != nil {
+			if steps > 1 {
+				err = fmt.Errorf("step %d of %d: %w", step, steps, err)
+			}
+			return nil, err
+		}
+		took = time.Since(start)
+		a.done = append(a.done, outputs)
+		a.setState(nil)
+		if step+1 < steps || merges {
+			a.save()
+		}
+	}
+	switch {
+	case merges:
+		return a.merge(ctx)
+	case steps == 1 && !program.GetKeepSteps():
+		return a.done[0], nil
+	}
+	var kept []file
+	for step, outputs := range a.done {
+		for _, f := range outputs {
+			f.name = "step-" + strconv.Itoa(step) + "/" + f.name
+			kept = append(kept, f)
+		}
+	}
+	return kept, nil
+}

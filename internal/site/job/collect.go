@@ -1,0 +1,173 @@
+package job
+
+import (
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+
+	"example.org/tess/internal/data/parcel"
+)
+
+// collect takes a finished program's outputs out of its cell.
+func (a *Attempt) collect(patterns []string) ([]file, error) {
+	if len(patterns) == 0 {
+		return nil, nil
+	}
+	outputs, err := a.gather(patterns, true)
+	for _, f := range outputs {
+		if top, _, _ := strings.Cut(f.name, "/"); top == "stdout" || top == "stderr" {
+			return nil, blame("an output may not be named %s: that name is kept for what the program prints", top)
+		}
+	}
+	return outputs, err
+}
+
+// gather takes the files that the patterns match, and all that is in the folders they match, in name order.
+func (a *Attempt) gather(patterns []string, required bool) ([]file, error) {
+	work, err := openWork(a.cell)
+	if err != nil {
+		return nil, err
+	}
+	defer work.Close()
+	g := &gathering{work: work, spool: a.spool, found: map[string]file{}}
+	for _, pattern := range patterns {
+		names, skip := []string{path.Clean(pattern)}, map[string]bool(nil)
+		if _, err := work.Lstat(names[0]); err != nil && leaves(err) {
+			return nil, errOutside(names[0])
+		} else if err != nil {
+			if names, err = fs.Glob(work.FS(), names[0]); err != nil {
+				return nil, blame("bad pattern %q: %v", pattern, err)
+			}
+			skip = a.sent // a wildcard means what the program wrote
+		}
+		g.matched = 0
+		for _, name := range names {
+			if err := g.add(name, name, skip, 0); err != nil {
+				return nil, err
+			}
+		}
+		if required && g.matched == 0 {
+			return nil, blame("the program wrote no output %s%s", pattern, wroteInstead(work, a.sent))
+		}
+	}
+	return slices.SortedFunc(maps.Values(g.found), func(a, b file) int { return strings.Compare(a.name, b.name) }), nil
+}
+
+type gathering struct {
+	work    workdir
+	spool   *spool
+	found   map[string]file
+	matched int
+}
+
+// add takes what is at the path `at` under the given name. Sent files in skip are left out if untouched.
+func (g *gathering) add(name, at string, skip map[string]bool, links int) error {
+	const mostLinks = 8
+	info, err := g.work.Lstat(at)
+	switch {
+	case err != nil:
+		return g.unreadable(name, err)
+	case skip[name] && (info.Mode()&fs.ModeSymlink != 0 || info.ModTime().Equal(sentAt())):
+		return nil
+	case info.Mode()&fs.ModeSymlink != 0:
+		if links == mostLinks {
+			return blame("%s is a symbolic link that leads round in a loop", name)
+		}
+		target, err := g.follow(at)
+		if err != nil {
+			return g.unreadable(name, err)
+		}
+		return g.add(name, target, skip, links+1)
+	case info.IsDir():
+		entries, err := fs.ReadDir(g.work.FS(), at)
+		if err != nil {
+			return g.unreadable(name, err)
+		}
+		if len(entries) == 0 && !skip[name] {
+			g.matched++
+		}
+		for _, entry := range entries {
+			if err := g.add(path.Join(name, entry.Name()), path.Join(at, entry.Name()), skip, links); err != nil {
+				return err
+			}
+		}
+		return nil
+	case !info.Mode().IsRegular():
+		return blame("%s is not a regular file", name)
+	case len(g.found) >= parcel.MaxFiles:
+		return blame("there are more than %d files to keep: put them in an archive", parcel.MaxFiles)
+	}
+	g.matched++
+	if _, ok := g.found[name]; ok {
+		return nil
+	}
+	f, err := g.work.Open(at)
+	if err != nil {
+		return g.unreadable(name, err)
+	}
+	defer f.Close()
+	g.found[name], err = g.spool.take(name, f, info)
+	return err
+}
+
+// follow returns where a link leads, from the working directory. The result may lie outside it.
+func (g *gathering) follow(link string) (string, error) {
+	target, err := g.work.Readlink(link)
+	if rest, ok := strings.CutPrefix(target, g.work.cell.Inside(g.work.Name())+"/"); ok {
+		return path.Clean(rest), err
+	}
+	if path.IsAbs(target) {
+		return target, err
+	}
+	// Not cleaned: the folder that holds the link may itself have been reached through one.
+	return strings.TrimPrefix(path.Dir(link)+"/", "./") + target, err
+}
+
+func (g *gathering) unreadable(name string, err error) error {
+	switch {
+	case machineFault(err):
+		return err
+	case leaves(err):
+		return errOutside(name)
+	case errors.Is(err, fs.ErrNotExist):
+		return blame("%s is a symbolic link to nothing", name)
+	}
+	return blame("cannot read %s: %v", name, errors.Unwrap(err))
+}
+
+func errOutside(name string) error {
+	return blame("%s is a symbolic link out of the job's directory, or lies behind one: copy the file instead", name)
+}
+
+// leaves reports whether os.Root refused a path for leading outside. That is its one error with no errno.
+func leaves(err error) bool {
+	_, isPath := errors.AsType[*os.PathError](err)
+	_, isErrno := errors.AsType[syscall.Errno](err)
+	return isPath && !isErrno
+}
+
+// machineFault reports whether a file operation failed for a reason that is not the job's.
+func machineFault(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM}, errno)
+}
+
+// wroteInstead names a few of the files that the program did leave.
+func wroteInstead(work workdir, sent map[string]bool) string {
+	entries, _ := fs.ReadDir(work.FS(), ".") // only a hint
+	var names []string
+	for _, entry := range entries {
+		if !sent[entry.Name()] && len(names) < 5 {
+			names = append(names, entry.Name())
+		}
+	}
+	if len(names) == 0 {
+		return ""
+	}
+	return " (it left " + strings.Join(names, ", ") + ")"
+}

@@ -1,0 +1,139 @@
+package job
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"os"
+	"slices"
+	"sync"
+
+	"example.org/tess/internal/data/parcel"
+)
+
+const cutMark = "\n[tess: output is left out here, because it passed the grid's limit]\n"
+
+// log keeps what a job prints on one stream, over all its steps. Past its limit
+// it keeps the start and the end. It is safe for concurrent use.
+type log struct {
+	name             string
+	spool            *spool
+	echo             io.Writer
+	headMax, tailMax int64
+
+	mu   sync.Mutex
+	data []byte   // the head, until it outgrows memory
+	file *os.File // the head after that
+	logMark
+	err error
+}
+
+// logMark is a moment in a log. The head only grows, so its length stands for it.
+type logMark struct {
+	head    int64
+	tail    []byte // at most tailMax of its last bytes count
+	written int64
+}
+
+func newLog(name string, spool *spool, limit int64, echo io.Writer) *log {
+	limit = cmp.Or(limit, 10e6)
+	tail := min(limit/10, 256<<10)
+	return &log{name: name, spool: spool, echo: echo, headMax: limit - tail, tailMax: tail}
+}
+
+func (l *log) Write(p []byte) (int, error) {
+	if l.echo != nil {
+		_, _ = l.echo.Write(p) // a closed terminal does not fail the job
+	}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.written += int64(len(p))
+	n := min(int64(len(p)), l.headMax-l.head)
+	if n > 0 && l.err == nil {
+		l.err = l.grow(p[:n])
+	}
+	if l.tail = append(l.tail, p[n:]...); int64(len(l.tail)) > 2*l.tailMax {
+		l.tail = slices.Clone(l.keptTail())
+	}
+	return len(p), nil
+}
+
+func (l *log) grow(p []byte) error {
+	if l.file == nil && l.head+int64(len(p)) <= smallFile {
+		l.data = append(l.data[:l.head], p...)
+		l.head += int64(len(p))
+		return nil
+	}
+	if l.file == nil {
+		path, err := l.spool.newPath()
+		if err != nil {
+			return err
+		}
+		file, err := os.Create(path)
+		if err != nil {
+			return err
+		}
+		if _, err := file.Write(l.data[:l.head]); err != nil {
+			file.Close()
+			return err
+		}
+		l.file, l.data = file, nil
+	}
+	n, err := l.file.WriteAt(p, l.head)
+	l.head += int64(n)
+	return err
+}
+
+func (l *log) keptTail() []byte { return l.tail[max(int64(len(l.tail))-l.tailMax, 0):] }
+
+func (l *log) headReader() io.ReaderAt {
+	if l.file != nil {
+		return l.file
+	}
+	return bytes.NewReader(l.data[:l.head])
+}
+
+// failed reports whether output was lost to a fault of the disk.
+func (l *log) failed() error {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.err != nil {
+		return fmt.Errorf("keep %s: %w", l.name, l.err)
+	}
+	return nil
+}
+
+// snapshot is the log as it is now. It stays good unless the log is rewound to before it.
+func (l *log) snapshot() parcel.Source {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	head, length, end := l.headReader(), l.head, l.keptTail()
+	if l.written > length+int64(len(end)) {
+		end = append([]byte(cutMark), end...)
+	}
+	return parcel.Source{Name: l.name, Open: func() (io.ReadCloser, error) {
+		return io.NopCloser(io.MultiReader(io.NewSectionReader(head, 0, length), bytes.NewReader(end))), nil
+	}}
+}
+
+func (l *log) mark() logMark {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.logMark
+}
+
+// rewind forgets what was written since the mark.
+func (l *log) rewind(to logMark) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.logMark = to
+}
+
+func (l *log) close() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.file != nil {
+		l.file.Close()
+	}
+}

@@ -1,0 +1,58 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"path/filepath"
+	"slices"
+	"strconv"
+)
+
+// merge runs the merge command once for each output name, on that name's parts in step order.
+func (a *Attempt) merge(ctx context.Context) ([]file, error) {
+	parts := map[string][]string{}
+	for step, outputs := range a.done {
+		for _, f := range outputs {
+			at := filepath.Join(a.cell.Inputs(), "step-"+strconv.Itoa(step), f.name)
+			if err := f.place(at); err != nil {
+				return nil, err
+			}
+			parts[f.name] = append(parts[f.name], a.cell.Inside(at))
+		}
+	}
+	var merged []file
+	for _, name := range slices.Sorted(maps.Keys(parts)) {
+		result, err := a.mergeOne(ctx, name, parts[name])
+		if err != nil {
+			return nil, fmt.Errorf("merge of %s: %w", name, err)
+		}
+		merged = append(merged, result...)
+	}
+	return merged, nil
+}
+
+func (a *Attempt) mergeOne(ctx context.Context, name string, parts []string) ([]file, error) {
+	if err := a.furnish(nil); err != nil {
+		return nil, err
+	}
+	work, err := openWork(a.cell)
+	if err != nil {
+		return nil, err
+	}
+	// A sent file of that name must not pass for the result.
+	if err := errors.Join(work.RemoveAll(name), work.mkdirs(path.Dir(name)), work.Close()); err != nil {
+		return nil, err
+	}
+	output := name
+	if name[0] == '-' {
+		output = "./" + name
+	}
+	args := fill(a.b.GetProgram().GetMerge(), a.plan.values("{output}", output), "{parts}", parts)
+	if err := a.runFurnished(ctx, args); err != nil {
+		return nil, err
+	}
+	return a.collect([]string{name})
+}

@@ -1,0 +1,115 @@
+package job
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/stream"
+)
+
+// meter measures an attempt. It is safe for concurrent use.
+type meter struct {
+	source stream.Source
+	start  time.Time
+
+	mu         sync.Mutex
+	waiters    int
+	waitingAt  time.Time
+	waited     time.Duration
+	cpu        time.Duration
+	peakMemory int64
+	read       int64
+	parts      uint64
+	saves      uint32
+	saved      time.Duration
+}
+
+func newMeter(source stream.Source) *meter { return &meter{source: source, start: time.Now()} }
+
+func (m *meter) usage() *api.Usage {
+	stalled := m.stalled()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return &api.Usage{
+		WallS: time.Since(m.start).Seconds(), CpuS: m.cpu.Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
+		ReadBytes: m.read, PartsRead: m.parts, Saves: m.saves, SavedS: m.saved.Seconds(),
+	}
+}
+
+// stall counts the time until the returned function is called as spent waiting
+// for data. Waits that overlap count once.
+func (m *meter) stall() (end func()) {
+	m.wait(+1)
+	return func() { m.wait(-1) }
+}
+
+func (m *meter) wait(change int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	now := time.Now()
+	if m.waiters > 0 {
+		m.waited += now.Sub(m.waitingAt)
+	}
+	m.waiters, m.waitingAt = m.waiters+change, now
+}
+
+func (m *meter) stalled() time.Duration {
+	m.wait(0)
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.waited
+}
+
+func (m *meter) ran(result sandbox.Result) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.cpu += result.CPU
+	m.peakMemory = max(m.peakMemory, result.PeakMemory)
+}
+
+// noteSave records that progress worth ran is safe, by count new saves.
+func (m *meter) noteSave(ran time.Duration, count uint32) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.saves += count
+	m.saved = ran
+}
+
+// Copy is the source's, for a program that waits on it.
+func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+	defer m.stall()()
+	return m.copy(ctx, writerFunc(func(p []byte) (int, error) {
+		m.wait(-1) // a slow reader is not stalled
+		defer m.wait(+1)
+		return w.Write(p)
+	}), in, offset, length)
+}
+
+// copy is the source's, counting the bytes.
+func (m *meter) copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+	size, at := in.GetFile().GetSize(), offset
+	err := m.source.Copy(ctx, writerFunc(func(p []byte) (int, error) {
+		n, err := w.Write(p)
+		if n > 0 {
+			first, last := at*64/size, (at+int64(n)-1)*64/size
+			at += int64(n)
+			m.mu.Lock()
+			defer m.mu.Unlock()
+			m.read += int64(n)
+			m.parts |= ^uint64(0) << first & (^uint64(0) >> (63 - last))
+		}
+		return n, err
+	}), in, offset, length)
+	if err != nil {
+		return readFailure(in, err)
+	}
+	return nil
+}
+
+type writerFunc func([]byte) (int, error)
+
+func (f writerFunc) Write(p []byte) (int, error) { return f(p) }

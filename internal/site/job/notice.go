@@ -1,0 +1,43 @@
+package job
+
+import (
+	"context"
+	"time"
+)
+
+// Notice says that the machine must be left. The zero value never comes.
+type Notice struct {
+	// Given is closed when notice comes.
+	Given <-chan struct{}
+	// Deadline, once it has, is when the machine goes.
+	Deadline func() time.Time
+}
+
+func (n Notice) given() bool {
+	select {
+	case <-n.Given:
+		return true
+	default:
+		return false
+	}
+}
+
+// before returns a context that ends with ctx or, after a notice, early enough
+// to keep a share of its time, at most 5 s, for telling the matchmaker.
+func (n Notice) before(ctx context.Context, share float64) (context.Context, context.CancelCauseFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		select {
+		case <-n.Given:
+		case <-ctx.Done():
+			return
+		}
+		left := time.Until(n.Deadline())
+		select {
+		case <-time.After(left - min(time.Duration(share*float64(left)), 5*time.Second)):
+			cancel(reclaimed())
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}

@@ -1,0 +1,60 @@
+// Package job runs one attempt of a job on this machine: it brings the inputs,
+// runs the steps in a sandbox, saves progress and gathers the outputs.
+//
+// It knows nothing of leases or commits. A pilot runs its bindings with it, and
+// `tess run-local` a rehearsal.
+package job
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/stream"
+)
+
+// Checkpoints keeps progress away from this machine, as checkpoint.Client does.
+type Checkpoints interface {
+	Warm(ctx context.Context, id *api.AttemptID)
+	Save(ctx context.Context, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel) error
+	Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*checkpoint.Loaded, error)
+}
+
+// Config is what all attempts on a machine share.
+type Config struct {
+	// Dir is emptied, and then holds what attempts keep outside their cells.
+	Dir    string
+	Cells  *sandbox.Host
+	Source stream.Source
+	// Checkpoints may be nil, and then progress is not kept.
+	Checkpoints Checkpoints
+	// Settings gives the grid's current limits.
+	Settings func() *api.Settings
+	// SoftwareBytes bounds the bundles and images kept for later jobs.
+	SoftwareBytes int64
+	// Apptainer is the program that runs images, as jobs see it.
+	Apptainer string
+}
+
+// Runner starts attempts. It is safe for concurrent use.
+type Runner struct {
+	cfg      Config
+	streams  stream.Server
+	software *software
+}
+
+// NewRunner prepares cfg.Dir.
+func NewRunner(cfg Config) (*Runner, error) {
+	if err := sandbox.RemoveAll(cfg.Dir); err != nil {
+		return nil, err
+	}
+	r := &Runner{cfg: cfg, software: newSoftware(filepath.Join(cfg.Dir, "software"), cfg.SoftwareBytes)}
+	return r, os.MkdirAll(r.software.dir, 0o700)
+}
+
+// Close is called once every attempt has been closed.
+func (r *Runner) Close() { r.streams.Close() }

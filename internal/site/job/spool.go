@@ -1,0 +1,182 @@
+package job
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"sync"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/sandbox"
+)
+
+const (
+	// Files up to smallFile are kept in memory, up to spoolMemory an attempt, so
+	// that a small job makes no directory of its own.
+	smallFile   = 64 << 10
+	spoolMemory = 1 << 20
+)
+
+// file is an output or a piece of state that has left its cell. It never changes.
+type file struct {
+	name       string
+	size       int64
+	executable bool
+	data       []byte
+	path       string // if set, the bytes are here and not in data
+}
+
+func (f file) open() (io.ReadCloser, error) {
+	if f.path == "" {
+		return io.NopCloser(bytes.NewReader(f.data)), nil
+	}
+	return os.Open(f.path)
+}
+
+// place makes the file appear at path, for programs to read.
+func (f file) place(path string) error {
+	if err := sandbox.MkdirAll(filepath.Dir(path)); err != nil {
+		return err
+	}
+	var err error
+	if f.path == "" {
+		err = os.WriteFile(path, f.data, 0o600)
+	} else {
+		err = os.Link(f.path, path)
+	}
+	if err != nil {
+		return err
+	}
+	return os.Chmod(path, mode(f.executable))
+}
+
+func sources(prefix string, files []file) []parcel.Source {
+	list := make([]parcel.Source, len(files))
+	for i, f := range files {
+		list[i] = parcel.Source{Name: prefix + f.name, Executable: f.executable, Open: f.open}
+	}
+	return list
+}
+
+// differ reports whether two lists of files differ in any name or byte.
+func differ(a, b []file) (bool, error) {
+	if len(a) != len(b) {
+		return true, nil
+	}
+	for i := range a {
+		if a[i].name != b[i].name || a[i].size != b[i].size {
+			return true, nil
+		}
+		if same, err := sameBytes(a[i], b[i]); !same {
+			return true, err
+		}
+	}
+	return false, nil
+}
+
+func sameBytes(a, b file) (bool, error) {
+	var readers [2]io.Reader
+	var chunks [2][]byte
+	for i, f := range []file{a, b} {
+		r, err := f.open()
+		if err != nil {
+			return false, err
+		}
+		defer r.Close()
+		readers[i], chunks[i] = r, make([]byte, min(f.size, 256<<10))
+	}
+	for left := a.size; left > 0; left -= int64(len(chunks[0])) {
+		for i, r := range readers {
+			chunks[i] = chunks[i][:min(left, int64(len(chunks[i])))]
+			if _, err := io.ReadFull(r, chunks[i]); err != nil {
+				return false, err
+			}
+		}
+		if !bytes.Equal(chunks[0], chunks[1]) {
+			return false, nil
+		}
+	}
+	return true, nil
+}
+
+// spool is an attempt's own directory, made when first needed. It is safe for concurrent use.
+type spool struct {
+	dir string
+
+	mu     sync.Mutex
+	names  int
+	memory int64
+}
+
+// newPath returns an unused path in the spool.
+func (s *spool) newPath() (string, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.names == 0 {
+		if err := os.MkdirAll(s.dir, 0o700); err != nil {
+			return "", err
+		}
+	}
+	s.names++
+	return filepath.Join(s.dir, strconv.Itoa(s.names)), nil
+}
+
+// hold counts size more bytes as kept in memory, if there is room.
+func (s *spool) hold(size int64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if size > smallFile || s.memory+size > spoolMemory {
+		return false
+	}
+	s.memory += size
+	return true
+}
+
+// take keeps the open file f, which nothing writes to any more, without copying a large one.
+func (s *spool) take(name string, f *os.File, info fs.FileInfo) (kept file, err error) {
+	kept = file{name: name, size: info.Size(), executable: info.Mode()&0o100 != 0}
+	if s.hold(kept.size) {
+		kept.data = make([]byte, kept.size)
+		_, err = io.ReadFull(f, kept.data)
+		return kept, err
+	}
+	if kept.path, err = s.newPath(); err != nil {
+		return kept, err
+	}
+	// Linking the descriptor keeps the very file that was checked.
+	if unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", f.Fd()), unix.AT_FDCWD, kept.path, unix.AT_SYMLINK_FOLLOW) == nil {
+		return kept, nil
+	}
+	out, err := os.Create(kept.path) // some file systems have no links between folders
+	if err != nil {
+		return kept, err
+	}
+	_, err = io.Copy(out, f)
+	return kept, errors.Join(err, out.Close())
+}
+
+// drop frees files that nothing needs any more.
+func (s *spool) drop(files []file) {
+	for _, f := range files {
+		if f.path == "" {
+			s.hold(-f.size)
+		} else {
+			_ = os.Remove(f.path) // remove gets what is left
+		}
+	}
+}
+
+func (s *spool) remove() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.names > 0 {
+		_ = sandbox.RemoveAll(s.dir) // the pilot's exit removes what is left
+	}
+}

@@ -1,0 +1,140 @@
+package job
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"example.org/tess/api"
+)
+
+const (
+	// exitSaved is how a program says that it has written its state and wants to be started again.
+	exitSaved = 85
+
+	defaultSaveEvery = 5 * time.Minute
+	// maxUnsaved is how many runs in a row may answer SIGTERM with anything but a save.
+	maxUnsaved = 3
+	// answerTime is the least that a program gets to answer SIGTERM before it is taken to ignore it.
+	answerTime = 30 * time.Second
+)
+
+// runStep runs one step, through all its saves and restarts, and returns its outputs.
+func (a *Attempt) runStep(ctx context.Context, step int) ([]file, error) {
+	if err := a.inputs.await(ctx, step); err != nil {
+		return nil, err
+	}
+	args := a.plan.command(step, a.inputs.name)
+	var err error
+	if a.b.GetProgram().GetCheckpoint() == "" {
+		err = a.runOnce(ctx, args)
+	} else {
+		err = a.runSaving(ctx, args)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return a.collect(a.plan.outputs(step))
+}
+
+// runOnce runs a program that does not save, in a clean directory.
+func (a *Attempt) runOnce(ctx context.Context, args []string) error {
+	if err := a.furnish(nil); err != nil {
+		return err
+	}
+	return a.runFurnished(ctx, args)
+}
+
+func (a *Attempt) runFurnished(ctx context.Context, args []string) error {
+	end, err := a.run(ctx, args, 0)
+	if err != nil {
+		return err
+	}
+	return end.failure()
+}
+
+// runSaving runs a program that saves its own state. Every start is from a clean
+// directory and the last save, so it behaves alike whether or not it has moved.
+func (a *Attempt) runSaving(ctx context.Context, args []string) error {
+	every := api.Duration(a.b.GetProgram().GetSaveEveryS())
+	if every <= 0 {
+		every = defaultSaveEvery
+	}
+	for unsaved := 0; ; {
+		if err := a.furnish(a.state); err != nil {
+			return err
+		}
+		stdout, stderr, ran := a.stdout.mark(), a.stderr.mark(), a.ran
+		end, err := a.run(ctx, args, every<<unsaved)
+		switch {
+		case err != nil:
+			return err
+		case end.ExitCode == exitSaved:
+			if err := a.keepState(); err != nil {
+				return err
+			}
+			unsaved = 0
+		case !end.Terminated:
+			return end.failure()
+		case a.opts.Notice.given():
+		default:
+			// The signal may have crossed the program's start or its end, so it runs again
+			// with a longer interval. Whatever this run wrote may be partial.
+			if unsaved++; unsaved == maxUnsaved || end.afterSignal > max(every, answerTime) {
+				f := blame("the program %s after SIGTERM, so its output may be partial: with --checkpoint it must save its state and exit %d", end.how(), exitSaved)
+				f.exitCode = end.code()
+				return f
+			}
+			a.stdout.rewind(stdout)
+			a.stderr.rewind(stderr)
+			a.ran = ran
+		}
+		if a.opts.Notice.given() {
+			return reclaimed()
+		}
+	}
+}
+
+// keepState takes the state that a program has just written, and saves it.
+func (a *Attempt) keepState() error {
+	path := a.b.GetProgram().GetCheckpoint()
+	state, err := a.gather([]string{path}, false)
+	if err != nil {
+		return fmt.Errorf("checkpoint: %w", err)
+	}
+	changed, err := differ(a.state, state)
+	switch {
+	case err != nil:
+		return err
+	case len(state) > 0 && changed:
+		a.setState(state)
+		a.save()
+		return nil
+	case a.opts.Notice.given():
+		return reclaimed() // it may have had no time to get anywhere
+	}
+	f := blame("the program exited %d without changing its state in %s", exitSaved, path)
+	f.exitCode = exitSaved
+	return f
+}
+
+// furnish gives the cell a clean directory with what was sent and the given state.
+func (a *Attempt) furnish(state []file) error {
+	if err := a.cell.Clear(); err != nil {
+		return err
+	}
+	if a.bundle == "" && len(state) == 0 && a.b.GetProgram().GetCheckpoint() == "" {
+		return nil
+	}
+	work, err := openWork(a.cell)
+	if err != nil {
+		return err
+	}
+	defer work.Close()
+	if a.bundle != "" {
+		if a.sent, err = work.unpack(a.bundle); err != nil {
+			return err
+		}
+	}
+	return work.restore(a.b.GetProgram().GetCheckpoint(), state)
+}

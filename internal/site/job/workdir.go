@@ -1,0 +1,141 @@
+package job
+
+import (
+	"archive/tar"
+	"bufio"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"time"
+
+	"example.org/tess/internal/site/sandbox"
+)
+
+// sentAt is the modification time of sent files, by which an untouched one is known.
+func sentAt() time.Time { return time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC) }
+
+// workdir is a cell's working directory. No name given to it can lead outside.
+type workdir struct {
+	*os.Root
+	cell *sandbox.Cell
+}
+
+func openWork(cell *sandbox.Cell) (workdir, error) {
+	root, err := os.OpenRoot(cell.Work())
+	return workdir{root, cell}, err
+}
+
+// give follows a successful creation of name, which has shown that its path stays inside.
+func (w workdir) give(name string) error { return w.cell.Give(filepath.Join(w.Name(), name)) }
+
+func (w workdir) mkdirs(dir string) error {
+	if dir == "." {
+		return nil
+	}
+	err := w.Mkdir(dir, 0o755)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = w.mkdirs(path.Dir(dir)); err == nil {
+			err = w.Mkdir(dir, 0o755)
+		}
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return nil
+	}
+	if err != nil {
+		return err
+	}
+	return w.give(dir)
+}
+
+func (w workdir) write(name string, executable bool, content io.Reader) error {
+	if err := w.mkdirs(path.Dir(name)); err != nil {
+		return err
+	}
+	f, err := w.OpenFile(name, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode(executable))
+	if err != nil {
+		return err
+	}
+	_, err = io.Copy(f, content)
+	return errors.Join(err, f.Close(), w.give(name))
+}
+
+func mode(executable bool) fs.FileMode {
+	if executable {
+		return 0o755
+	}
+	return 0o644
+}
+
+// unpack copies a bundle in, and returns the names of its files.
+func (w workdir) unpack(bundle string) (map[string]bool, error) {
+	f, err := os.Open(bundle)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	names := map[string]bool{}
+	for archive := tar.NewReader(bufio.NewReader(f)); ; {
+		h, err := archive.Next()
+		if errors.Is(err, io.EOF) {
+			return names, nil
+		}
+		if err == nil {
+			names[path.Clean(h.Name)] = true
+			err = w.unpackEntry(h, archive)
+		}
+		if err != nil && !machineFault(err) {
+			return nil, blame("cannot unpack what was sent: %v", err)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+}
+
+func (w workdir) unpackEntry(h *tar.Header, content io.Reader) error {
+	name := path.Clean(h.Name)
+	switch h.Typeflag {
+	case tar.TypeDir:
+		return w.mkdirs(name)
+	case tar.TypeSymlink:
+		if err := w.mkdirs(path.Dir(name)); err != nil {
+			return err
+		}
+		return w.Symlink(h.Linkname, name)
+	case tar.TypeReg:
+		if err := w.write(name, h.Mode&0o100 != 0, content); err != nil {
+			return err
+		}
+		return w.Chtimes(name, sentAt(), sentAt())
+	default:
+		return errors.New(name + " is not a file, folder or symbolic link")
+	}
+}
+
+// restore puts a program's saved state at the path where it keeps it, in place of any that was sent.
+func (w workdir) restore(at string, state []file) error {
+	if at == "" {
+		return nil
+	}
+	if len(state) == 0 {
+		return w.mkdirs(path.Dir(path.Clean(at)))
+	}
+	if at = path.Clean(at); at != "." {
+		if err := w.RemoveAll(at); err != nil {
+			return err
+		}
+	}
+	for _, f := range state {
+		content, err := f.open()
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(w.write(f.name, f.executable, content), content.Close()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
