@@ -23,7 +23,7 @@ func (b *builder) addDataset(bytes float64) *dataset {
 	for d.bytes < bytes || len(d.files) < 4 {
 		f := scenario.File{
 			Name: fmt.Sprintf("%s/f%04d.root", name, len(d.files)), Dataset: scenario.Label(name), Origin: origin,
-			Size:        int64(baseFileBytes * b.Length * b.between(0.67, 1.33)),
+			Size:        int64(b.fileBytes * b.between(0.67, 1.33)),
 			ContentSeed: scenario.Label(fmt.Sprintf("%d-%d", b.seed, len(b.Files))),
 		}
 		d.files, d.bytes, b.Files = append(d.files, f), d.bytes+float64(f.Size), append(b.Files, f)

@@ -43,7 +43,7 @@ func Bounds(s *scenario.Scenario) scenario.Bounds {
 		}
 	}
 	for _, f := range s.Files {
-		bytes := covered(needed[f.Name])
+		bytes := scenario.Length(scenario.Union(needed[f.Name]))
 		cold[f.Origin] += bytes
 		b.LeastOriginBytes += bytes
 	}
@@ -57,17 +57,6 @@ func Bounds(s *scenario.Scenario) scenario.Bounds {
 	}
 	b.FinishS, b.WorkSlotS = math.Floor(b.FinishS*1000)/1000, ms(b.WorkSlotS)
 	return b
-}
-
-// covered is the length of the union of the spans.
-func covered(spans []scenario.Span) (total float64) {
-	slices.SortFunc(spans, func(a, b scenario.Span) int { return cmp.Compare(a.From, b.From) })
-	end := 0.0
-	for _, s := range spans {
-		total += max(0, s.To-max(end, s.From))
-		end = max(end, s.To)
-	}
-	return total
 }
 
 // slotBound pours the work, as a fluid, into the slots that are present, and

@@ -19,7 +19,13 @@ type Options struct {
 	Scale   float64 // of slots, and with them links, caches and jobs; 1 is 1,000 slots
 	Length  float64 // of all times, and with them all sizes; 1 is a night of 144 s
 	Regions int     // by default 12, or fewer at a small scale
+
+	full bool
 }
+
+// FullSize is the real night, for simulation: 250,000 slots, 75-minute jobs,
+// 10 Gb/s links, 0.5 PB of cache a region and files of about 2 GB.
+func FullSize() Options { return Options{Scale: 250, Length: 250, full: true} }
 
 // At scale and length 1, these keep the ratios of the real night.
 const (
@@ -44,6 +50,7 @@ type builder struct {
 	nightS     float64
 	link       float64 // one region's rate
 	cacheBytes float64 // one region's
+	fileBytes  float64 // the mean file's
 
 	datasets []*dataset
 	users    []float64 // each one's weight
@@ -71,7 +78,7 @@ func Generate(name string, seed uint64, o Options) (*scenario.Scenario, error) {
 	}
 	o.Scale, o.Length = cmp.Or(o.Scale, 1), cmp.Or(o.Length, 1)
 	o.Regions = cmp.Or(o.Regions, min(12, max(3, int(math.Round(12*o.Scale)))))
-	if o.Scale < 0.02 || o.Scale > 20 || o.Length < 0.05 || o.Length > 20 || o.Regions < 2 || o.Regions > 100 {
+	if !o.full && (o.Scale < 0.02 || o.Scale > 20 || o.Length < 0.05 || o.Length > 20) || o.Regions < 2 || o.Regions > 100 {
 		return nil, fmt.Errorf("scale %g must be from 0.02 to 20, length %g from 0.05 to 20, and regions %d from 2 to 100", o.Scale, o.Length, o.Regions)
 	}
 	stream := fnv.New64a()
@@ -81,6 +88,10 @@ func Generate(name string, seed uint64, o Options) (*scenario.Scenario, error) {
 	b.nightS = jobsPerNight * b.jobS
 	b.link = math.Round(linkPerSlot * b.slots / float64(o.Regions))
 	b.cacheBytes = b.link * cacheOverLink * o.Length
+	b.fileBytes = baseFileBytes * o.Length
+	if o.full { // a real job reads five times as fast, and a real cache is larger still
+		b.link, b.fileBytes, b.cacheBytes = 5*b.link, 5*b.fileBytes, 0.5e15
+	}
 	b.LimitS = 12 * b.nightS // events are drawn this far, and cut once the bound is known
 	recipe(b)
 

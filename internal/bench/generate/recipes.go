@@ -9,6 +9,7 @@ import (
 const (
 	newDataShare = 0.04
 	nightUsers   = 400
+	allUsers     = 4000
 )
 
 // nightWork is what the slots can do in a night, less a little for their absences.
@@ -77,6 +78,6 @@ func (b *builder) reclaimWave() {
 func (b *builder) deepQueue() {
 	b.layOut(b.unevenShares(b.Options.Regions))
 	b.steadyReclaims(nil)
-	b.usualLoad(4000, demand{work: b.nightWork(), shapes: true})
+	b.usualLoad(allUsers, demand{work: b.nightWork(), shapes: true})
 	b.addParked(int(400_000 * min(1, b.Scale)))
 }

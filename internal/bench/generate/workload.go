@@ -28,6 +28,9 @@ type demand struct {
 }
 
 func (b *builder) addUsers(n int) {
+	if b.full {
+		n = allUsers
+	}
 	for i := range max(8, int(float64(n)*min(1, b.Scale))) {
 		b.users = append(b.users, math.Pow(float64(i+1), -1.3))
 	}

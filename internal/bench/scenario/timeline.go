@@ -127,9 +127,6 @@ func (s *Scenario) absentPilots() map[string]string {
 	return absent
 }
 
-// A Span is a stretch of scenario time.
-type Span struct{ From, To float64 }
-
 // Presence returns, for each pilot, the spans up to limit_s in which it is
 // running and not paused.
 func (s *Scenario) Presence() map[string][]Span {

@@ -1,0 +1,212 @@
+package check
+
+import (
+	"crypto/sha256"
+	"encoding/hex"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/scenario"
+)
+
+const (
+	// evictionAllowance is P4's own: 1.3 times distinct bytes where the cache is too small.
+	evictionAllowance = 0.3
+	// brokenAllowance covers transfers that broke with no fault injected, as when a
+	// cache gives up a fetch whose bytes the origin had already written.
+	brokenAllowance = 0.02
+	// A region whose warm and fetched bytes fill this share of its caches may have
+	// evicted, since files are not spread evenly over them.
+	crowded = 0.8
+	// diskSlack is what a cache may hold beyond its size: its identity and directory.
+	diskSlack = 1 << 20
+)
+
+// checkContent recomputes, from the seeds alone, every answer and every file read.
+func (n *Night) checkContent() {
+	contents, sums := map[string]func() []byte{}, map[string]func() string{}
+	for name, f := range n.files {
+		contents[name] = sync.OnceValue(func() []byte { return f.Content(0, f.Size) })
+		sums[name] = sync.OnceValue(func() string {
+			sum := sha256.Sum256(contents[name]())
+			return hex.EncodeToString(sum[:])
+		})
+	}
+	answers := make([]string, len(n.jobs))
+	var workers errgroup.Group
+	workers.SetLimit(runtime.GOMAXPROCS(0))
+	buffers := sync.Pool{New: func() any { return new([]byte) }}
+	for i, j := range n.jobs {
+		if j.winner() == nil {
+			continue
+		}
+		workers.Go(func() error {
+			data, _ := buffers.Get().(*[]byte)
+			defer buffers.Put(data)
+			*data = (*data)[:0]
+			for _, name := range j.Inputs {
+				offset, length := j.Span(n.files[name].Size)
+				*data = append(*data, contents[name]()[offset:offset+length]...)
+			}
+			answers[i] = hex.EncodeToString(scenario.Answer(j.Name, *data))
+			return nil
+		})
+	}
+	for _, r := range n.reads {
+		workers.Go(func() error { sums[r.File](); return nil })
+	}
+	_ = workers.Wait()
+	for i, j := range n.jobs {
+		if j.winner() != nil {
+			n.checkResult(j, answers[i])
+		}
+	}
+	for _, r := range n.reads {
+		if r.Error == "" && r.SHA256 != sums[r.File]() {
+			n.violate("P3", "a cache served wrong bytes", "%s in %s", r.File, r.Region)
+		}
+	}
+}
+
+func (n *Night) checkDisks() {
+	for _, r := range n.Regions {
+		for _, c := range r.CacheNodes {
+			for _, d := range n.disks {
+				if d.Cache == c.Name && d.Bytes > c.Bytes+diskSlack {
+					n.violate("size", "a cache outgrew its size", "%s held %d bytes of %d", c.Name, d.Bytes, c.Bytes)
+				}
+			}
+		}
+	}
+}
+
+// RegionData is one region's traffic from the origins, as they logged it.
+type RegionData struct {
+	OriginBytes    int64   `json:"origin_bytes"`
+	DistinctBytes  int64   `json:"distinct_bytes"`
+	UnexcusedBytes int64   `json:"unexcused_bytes"` // refetched with no fault to explain it
+	InboundBytes   int64   `json:"inbound_bytes"`   // counted on the link
+	LinkBusy       float64 `json:"link_busy"`       // inbound, from its first pilot's arrival to the end
+}
+
+type blockID struct {
+	file  *scenario.File
+	index int64
+}
+
+type fetches struct {
+	bytes int64
+	span  scenario.Span
+}
+
+// checkFetches holds each region to P4. A fault on one of its caches, its link
+// or an origin excuses two more fetches (a change of owner, and the change back)
+// of each block whose fetches lie around it.
+func (n *Night) checkFetches(r *Report) {
+	blocks := map[string]map[blockID]*fetches{}
+	for _, region := range n.Regions {
+		blocks[region.Name] = map[blockID]*fetches{}
+	}
+	for _, s := range n.sent {
+		f, region := n.files[s.v.File], blocks[s.v.Region]
+		if f == nil || region == nil {
+			n.violate("P4", "an origin served a stranger", "%+v", *s.v)
+			continue
+		}
+		for at, end := s.v.Offset, s.v.Offset+s.v.Length; at < end; {
+			id := blockID{f, at / scenario.ChunkBytes}
+			if region[id] == nil {
+				region[id] = &fetches{span: scenario.Span{From: s.t}}
+			}
+			next := min(end, (id.index+1)*scenario.ChunkBytes)
+			region[id].bytes, region[id].span.To, at = region[id].bytes+next-at, s.t, next
+		}
+	}
+	r.Regions = map[string]RegionData{}
+	for _, region := range n.Regions {
+		d := n.regionData(region, blocks[region.Name])
+		r.Regions[region.Name] = d
+		r.InboundBytes += d.InboundBytes
+		r.OriginBytes += d.OriginBytes
+		if d.DistinctBytes > 0 {
+			r.WorstRefetchRatio = max(r.WorstRefetchRatio, float64(d.OriginBytes)/float64(d.DistinctBytes))
+		}
+	}
+}
+
+func (n *Night) regionData(region scenario.Region, blocks map[blockID]*fetches) (d RegionData) {
+	excuses := n.excuses(region)
+	for id, f := range blocks {
+		size := min(scenario.ChunkBytes, id.file.Size-id.index*scenario.ChunkBytes, f.bytes)
+		allowed := size
+		for _, e := range excuses {
+			if e.From <= f.span.To && e.To >= f.span.From {
+				allowed += 2 * size
+			}
+		}
+		d.OriginBytes, d.DistinctBytes, d.UnexcusedBytes = d.OriginBytes+f.bytes, d.DistinctBytes+size, d.UnexcusedBytes+max(0, f.bytes-allowed)
+	}
+	held := d.DistinctBytes
+	for _, w := range n.Warm {
+		if w.Region == region.Name {
+			held += n.files[w.File].Size
+		}
+	}
+	allowance := brokenAllowance
+	if float64(held) > crowded*float64(region.CacheBytes()) {
+		allowance = evictionAllowance
+	}
+	if float64(d.UnexcusedBytes) > allowance*float64(d.DistinctBytes) {
+		n.violate("P4", "blocks were fetched again", "%s fetched %d bytes for %d distinct, and no fault explains %d of them (%.0f%% of distinct are allowed)",
+			region.Name, d.OriginBytes, d.DistinctBytes, d.UnexcusedBytes, 100*allowance)
+	}
+
+	d.InboundBytes = d.OriginBytes // all that is known when the links are shaped from outside
+	if totals := n.linkTotals(); totals != nil {
+		link := totals[region.Name]
+		d.InboundBytes = link.In
+		// The link also carries proofs, TLS and the unlogged start of runs that were cut short.
+		if float64(link.FromOrigin) > 1.1*float64(d.OriginBytes)+region.LinkBytesPerS*(0.02*n.endS+float64(2+len(excuses))) {
+			n.violate("P4", "the origins' log understates", "%s's link carried %d bytes from origins, which logged %d", region.Name, link.FromOrigin, d.OriginBytes)
+		}
+	}
+	opened := n.endS
+	for _, name := range n.Members(scenario.KindRegion, region.Name) {
+		if spans := n.presence[name]; len(spans) > 0 {
+			opened = min(opened, spans[0].From)
+		}
+	}
+	if opened < n.endS {
+		d.LinkBusy = float64(d.InboundBytes) / region.LinkBytesPerS / (n.endS - opened)
+	}
+	return d
+}
+
+// excuses are the stretches in which a fault may have broken the region's
+// transfers, changed an owner or cost it a copy.
+func (n *Night) excuses(region scenario.Region) (spans []scenario.Span) {
+	hits := func(f *history.Fault) bool {
+		return f.Kind == scenario.KindOrigin || slices.ContainsFunc(region.CacheNodes, func(c scenario.CacheNode) bool { return slices.Contains(f.Nodes, c.Name) })
+	}
+	settle := 5 * n.start.LeaseS // for the fault to be noticed, and its end too
+	for i, f := range n.faults {
+		if !hits(f.v) || f.v.Action == scenario.Join || f.v.Action == scenario.Throttle {
+			continue
+		}
+		until := f.t + f.v.DurationS
+		if f.v.Stops() {
+			until = n.endS
+			if k := slices.IndexFunc(n.faults[i:], func(o timed[history.Fault]) bool {
+				return o.v.Action == scenario.Join && slices.ContainsFunc(o.v.Nodes, func(name string) bool { return slices.Contains(f.v.Nodes, name) })
+			}); k >= 0 {
+				until = n.faults[i+k].t
+			}
+		}
+		spans = append(spans, scenario.Span{From: f.t, To: until + settle})
+	}
+	return spans
+}

@@ -1,0 +1,207 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+
+	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/scenario"
+)
+
+// A Report is report.json. docs/benchmarks.md defines each figure.
+type Report struct {
+	Violations []string `json:"violations"`
+	Warnings   []string `json:"warnings"`
+
+	Committed   int `json:"committed"`
+	Failed      int `json:"failed"`
+	StillQueued int `json:"still_queued"`
+
+	Policy          string   `json:"policy"`
+	FinishS         *float64 `json:"finish_s"`
+	Finish90S       *float64 `json:"finish_90_s"`
+	FinishOverBound *float64 `json:"finish_over_bound"`
+
+	InboundBytes      int64   `json:"inbound_bytes"`
+	OriginBytes       int64   `json:"origin_bytes"`
+	InboundOverRead   float64 `json:"inbound_over_read"`
+	WorstRefetchRatio float64 `json:"worst_refetch_ratio"`
+
+	SlotS         SlotTime `json:"slot_s"`
+	StalledShare  float64  `json:"stalled_share"`
+	OverheadSlotS float64  `json:"overhead_slot_s"` // the part of idle spent saving, restarting and uploading
+
+	SlotWaitP99S       float64            `json:"slot_wait_p99_s"`
+	SmallTaskExtraP99S float64            `json:"small_task_extra_p99_s"`
+	RedoIntervals      Spread             `json:"redo_intervals"`
+	ControlGapS        float64            `json:"control_gap_s"`
+	WorkShare          map[string]float64 `json:"work_share"`
+
+	Reclaims Reclaims              `json:"reclaims"`
+	Regions  map[string]RegionData `json:"regions"`
+	Roles    map[string]RoleUse    `json:"roles"`
+	Machines []history.Machine     `json:"machines"`
+}
+
+// SlotTime divides the slot-seconds that pilots were present for.
+type SlotTime struct {
+	Computing float64 `json:"computing"`
+	Stalled   float64 `json:"stalled"`
+	Idle      float64 `json:"idle"`
+	Redone    float64 `json:"redone"`
+}
+
+// Spread summarises samples.
+type Spread struct {
+	Mean float64 `json:"mean"`
+	P99  float64 `json:"p99"`
+}
+
+// RoleUse is what the processes of one kind used, jobs apart.
+type RoleUse struct {
+	CPUS        float64 `json:"cpu_s"`
+	MaxRSSBytes int64   `json:"max_rss_bytes"`
+}
+
+func spread(samples []float64) (s Spread) {
+	if len(samples) == 0 {
+		return s
+	}
+	slices.Sort(samples)
+	for _, v := range samples {
+		s.Mean += v / float64(len(samples))
+	}
+	s.P99 = samples[int(math.Ceil(0.99*float64(len(samples))))-1]
+	return s
+}
+
+// Judge checks every promise and computes every figure.
+func (n *Night) Judge() *Report {
+	r := &Report{Policy: cmp.Or(n.start.Policy, "default"), Machines: n.machines, Warnings: []string{}}
+	n.checkSubmissions()
+	for _, j := range n.jobs {
+		n.checkRecords(j)
+	}
+	n.checkContent()
+	n.checkFetches(r)
+	n.checkDisks()
+	n.count(r)
+	r.Violations = append([]string{}, n.violations...)
+	for _, key := range slices.Sorted(maps.Keys(n.counted)) {
+		if more := n.counted[key] - examples; more > 0 {
+			r.Violations = append(r.Violations, fmt.Sprintf("%s: and %d more", key, more))
+		}
+	}
+
+	n.measureCommits(r)
+	n.measureSlots(r)
+	n.measureReclaims(r)
+	r.SlotWaitP99S = spread(n.slotWaits()).P99
+	r.SmallTaskExtraP99S = spread(n.smallTaskExtras()).P99
+	if n.Bounds.ReadBytes > 0 {
+		r.InboundOverRead = float64(r.InboundBytes) / n.Bounds.ReadBytes
+	}
+	n.describeRun(r)
+	return r
+}
+
+// measureCommits goes through the commits in time order.
+func (n *Night) measureCommits(r *Report) {
+	var done []*job
+	for _, j := range n.jobs {
+		if w := j.winner(); w != nil && w.EndedS <= n.LimitS {
+			done = append(done, j)
+		}
+	}
+	slices.SortFunc(done, func(a, b *job) int { return cmp.Compare(a.winner().EndedS, b.winner().EndedS) })
+	r.WorkShare = map[string]float64{}
+	for _, region := range n.Regions {
+		r.WorkShare[region.Name] = 0
+	}
+	work, commits := 0.0, []float64{0}
+	for _, j := range done {
+		w := j.winner()
+		work, commits = work+j.Work(), append(commits, w.EndedS)
+		r.WorkShare[w.Region] += j.Work()
+		if r.Finish90S == nil && work >= 0.9*n.Bounds.WorkSlotS {
+			r.Finish90S = &w.EndedS
+		}
+	}
+	for region := range r.WorkShare {
+		r.WorkShare[region] /= cmp.Or(work, 1)
+	}
+	if len(done) >= n.Bounds.MustCommit {
+		r.FinishS = &commits[len(commits)-1]
+		r.FinishOverBound = new(*r.FinishS / cmp.Or(n.Bounds.FinishS, 1))
+	} else {
+		commits = append(commits, n.endS)
+	}
+	// A commit is stamped before it is replicated, so one may bear a time just
+	// after the kill. The gap is the longest that begins within a second of it.
+	for _, f := range n.faults {
+		if !f.v.Leader || !f.v.Stops() {
+			continue
+		}
+		i, _ := slices.BinarySearch(commits, f.t)
+		for i = max(i, 1); i < len(commits) && commits[i-1] < f.t+1; i++ {
+			r.ControlGapS = max(r.ControlGapS, commits[i]-max(commits[i-1], f.t))
+		}
+	}
+}
+
+// smallTaskExtras times small tasks from their first try. One that is unfinished counts to the end.
+func (n *Night) smallTaskExtras() (extras []float64) {
+	for _, t := range n.Tasks() {
+		small, ended, longest := false, 0.0, 0.0
+		for _, i := range t.Jobs {
+			j := n.jobs[i]
+			small, longest = small || j.Tag == scenario.TagSmall, max(longest, j.ComputeS)
+			if w := j.winner(); w != nil {
+				ended = max(ended, w.EndedS)
+			} else if j.Commits() {
+				ended = n.endS
+			}
+		}
+		if small {
+			extras = append(extras, max(0, ended-t.SubmitS-longest))
+		}
+	}
+	return extras
+}
+
+// describeRun notes what a reader needs in order to trust the figures.
+func (n *Night) describeRun(r *Report) {
+	warn := func(format string, args ...any) {
+		if len(r.Warnings) < 40 {
+			r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...))
+		}
+	}
+	for _, m := range n.machines {
+		if m.Bottleneck {
+			warn("the machine %s was a bottleneck, so times are too long: saturated %.0f%% of the time, sleepers woke %.0f ms late at p99",
+				m.Name, 100*m.Saturated, 1000*m.WakeP99S)
+		}
+	}
+	r.Roles = map[string]RoleUse{}
+	for _, e := range n.exits {
+		use := r.Roles[e.v.Kind]
+		r.Roles[e.v.Kind] = RoleUse{use.CPUS + e.v.CPUS, max(use.MaxRSSBytes, e.v.RSSBytes)}
+		if e.v.Unasked != "" {
+			warn("%s ended by itself at %.1f s: %s", e.v.Node, e.t, e.v.Unasked)
+		}
+	}
+	for _, f := range n.faults {
+		if f.v.Error != "" {
+			warn("%s of %s at %.1f s: %s", f.v.Action, f.v.Target, f.t, f.v.Error)
+		}
+	}
+	if r.Reclaims.OverOneSave > 0 {
+		warn("P6: %d interruptions cost more than one save", r.Reclaims.OverOneSave)
+	}
+	if r.Reclaims.TriesUsed > 0 {
+		warn("%d attempts of sound jobs used up a try", r.Reclaims.TriesUsed)
+	}
+}

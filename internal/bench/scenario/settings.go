@@ -1,0 +1,22 @@
+package scenario
+
+// LeaseS is the one rule by which a replay derives its settings. Production's
+// lease is a fifth of its save interval, but one that short would measure the
+// replaying machine's scheduler, so it is at least a second and 20 round trips.
+// The grid derives its other timers from the lease.
+func (t *Topology) LeaseS() float64 {
+	lease := max(1, t.CheckpointIntervalS/5)
+	for _, r := range t.Regions {
+		lease = max(lease, 20*r.RTTMs[t.ControlAt]/1000)
+	}
+	return lease
+}
+
+// HalfLifeS is fair share's half-life: as in production, a day to a save interval of 5 minutes.
+func (t *Topology) HalfLifeS() float64 { return 288 * t.CheckpointIntervalS }
+
+// Streams reports whether the job's user would ask for its inputs as URLs.
+func (j *Job) Streams() bool { return j.Fraction < 1 }
+
+// Reclaimable reports whether the site's admin would say that its machines can be taken back.
+func (s Site) Reclaimable() bool { return s.Kind != University }
