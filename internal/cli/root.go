@@ -50,7 +50,8 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 
 	// cache
 
-	// origin, store
+	add(groupRoles, newOriginCommand())
+	add(groupRoles, newStoreCommand())
 
 	// pilot
 

@@ -99,6 +99,29 @@ func (s *Shelf) Find(id ID) (Object, error) {
 	return find(s.index, id)
 }
 
+// Named returns the objects under a key: one or none, unless stores were given different ones.
+func (s *Shelf) Named(key string) ([]Object, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.life.RUnlock()
+	return named(s.index, key)
+}
+
+func named(index pebble.Reader, key string) ([]Object, error) {
+	const plenty = 16 // each store accepts one object a key from clients
+	return list(index, within(keyPrefix(key)), plenty)
+}
+
+// Dead reports whether a tombstone covers the key.
+func (s *Shelf) Dead(key string) (bool, error) {
+	if err := s.enter(); err != nil {
+		return false, err
+	}
+	defer s.life.RUnlock()
+	return buried(s.index, key)
+}
+
 // List returns up to limit objects that follow after, in order. The zero ID is before all.
 func (s *Shelf) List(after ID, limit int) ([]Object, error) {
 	if err := s.enter(); err != nil {

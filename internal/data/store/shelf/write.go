@@ -187,8 +187,7 @@ func (c *change) wants(w *write) (bool, error) {
 	} else if dead {
 		return false, ErrBuried
 	}
-	const plenty = 16 // each store accepts one object a key from clients
-	held, err := list(c, within(keyPrefix(w.Key)), plenty)
+	held, err := named(c, w.Key)
 	if err != nil {
 		return false, err
 	}

@@ -1,0 +1,227 @@
+package checkpoint
+
+import (
+	"bufio"
+	"container/list"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/tess/internal/data/parcel"
+)
+
+const (
+	nameFormat = "v1-%d-%d-%d-%d-%s"
+	// A job keeps the newest save of this many attempts: the live ones, two in a race, and the one before.
+	keptAttempts = 3
+)
+
+// Room is the disk space that checkpoints share with a cache's blocks.
+type Room interface {
+	Reserve(bytes int64) error
+	Release(bytes int64)
+}
+
+type job struct {
+	task uint64
+	job  uint32
+}
+
+type saved struct {
+	job
+	Version
+	size  int64
+	at    time.Time
+	place *list.Element // in vault.byAge
+}
+
+// vault keeps each checkpoint in a file that is named for it, and gets that name only once whole.
+// After a power cut such a file may still be torn, which its loader finds out.
+type vault struct {
+	dir   string
+	limit int64
+	room  Room
+
+	mu    sync.Mutex
+	jobs  map[job][]*saved // in attempt order
+	byAge list.List        // oldest first
+	used  int64            // with the saves that are still arriving
+}
+
+func openVault(dir string, limit int64, room Room) (*vault, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	v := &vault{dir: dir, limit: limit, room: room, jobs: map[job][]*saved{}}
+	var found []*saved
+	for _, e := range entries {
+		s, hash := &saved{}, ""
+		_, badName := fmt.Sscanf(e.Name(), nameFormat, &s.task, &s.job.job, &s.Attempt, &s.Serial, &hash)
+		info, gone := e.Info()
+		if errors.Join(badName, gone, s.Hash.UnmarshalText([]byte(hash))) != nil {
+			_ = os.Remove(filepath.Join(dir, e.Name())) // unfinished, or of another format
+			continue
+		}
+		s.size, s.at = info.Size(), info.ModTime()
+		found = append(found, s)
+	}
+	slices.SortFunc(found, func(a, b *saved) int { return a.at.Compare(b.at) })
+	for _, s := range found {
+		if v.reserve(s.job, s.size) == nil {
+			v.add(s)
+		} else {
+			_ = os.Remove(v.path(s.job, s.Version))
+		}
+	}
+	return v, nil
+}
+
+func (v *vault) path(j job, version Version) string {
+	return filepath.Join(v.dir, fmt.Sprintf(nameFormat, j.task, j.job, version.Attempt, version.Serial, version.Hash))
+}
+
+func (v *vault) put(j job, version Version, m *parcel.Manifest, r io.Reader) error {
+	if err := v.reserve(j, m.Size); err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(v.dir, "arriving-")
+	if err != nil {
+		v.release(m.Size)
+		return err
+	}
+	out := bufio.NewWriterSize(f, int(min(m.Size, 256<<10)))
+	if err = errors.Join(m.Copy(out, r), out.Flush(), f.Close()); err == nil {
+		err = v.keep(f.Name(), &saved{job: j, Version: version, size: m.Size, at: time.Now()})
+	}
+	if err != nil {
+		_ = os.Remove(f.Name())
+		v.release(m.Size)
+	}
+	return err
+}
+
+func (v *vault) keep(file string, s *saved) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	err := os.Rename(file, v.path(s.job, s.Version))
+	if err == nil {
+		v.add(s)
+	}
+	return err
+}
+
+// reserve makes room for a save of job j by dropping the oldest. Its own newest stays, in case this one fails.
+func (v *vault) reserve(j job, size int64) error {
+	if size > v.limit/2 {
+		return fmt.Errorf("a checkpoint of %d bytes is past this cache's limit of %d", size, v.limit/2)
+	}
+	v.mu.Lock()
+	for e := v.byAge.Front(); e != nil && v.used+size > v.limit; {
+		s := e.Value.(*saved)
+		if e = e.Next(); s.job != j || s != v.jobs[j][len(v.jobs[j])-1] {
+			v.remove(s)
+		}
+	}
+	fits := v.used+size <= v.limit
+	if fits {
+		v.used += size
+	}
+	v.mu.Unlock()
+	if !fits {
+		return errors.New("too many checkpoints are arriving at once")
+	}
+	err := v.room.Reserve(size)
+	if err != nil {
+		v.mu.Lock()
+		v.used -= size
+		v.mu.Unlock()
+	}
+	return err
+}
+
+func (v *vault) release(size int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.used -= size
+	v.room.Release(size)
+}
+
+// add files a save whose room is reserved, and drops what it supersedes, or it if it came late. It needs v.mu.
+func (v *vault) add(s *saved) {
+	all := v.jobs[s.job]
+	i, known := slices.BinarySearchFunc(all, s.Attempt, func(s *saved, attempt uint32) int { return int(s.Attempt) - int(attempt) })
+	if known && all[i].Version == s.Version { // a repeat, which has taken the same file's place
+		v.used -= s.size
+		v.room.Release(s.size)
+		return
+	}
+	var loser *saved
+	if known {
+		if loser = all[i]; loser.Serial > s.Serial {
+			loser = s
+		}
+	} else if len(all) == keptAttempts {
+		if loser = all[0]; i == 0 {
+			loser = s
+		}
+	}
+	s.place = v.byAge.PushBack(s)
+	v.jobs[s.job] = slices.Insert(all, i, s)
+	if loser != nil {
+		v.remove(loser)
+	}
+}
+
+// remove needs v.mu. A load that has the file open is not disturbed.
+func (v *vault) remove(s *saved) {
+	_ = os.Remove(v.path(s.job, s.Version))
+	v.byAge.Remove(s.place)
+	if v.jobs[s.job] = slices.DeleteFunc(v.jobs[s.job], func(o *saved) bool { return o == s }); len(v.jobs[s.job]) == 0 {
+		delete(v.jobs, s.job)
+	}
+	v.used -= s.size
+	v.room.Release(s.size)
+}
+
+func (v *vault) versions(j job) (versions []Version) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, s := range v.jobs[j] {
+		versions = append(versions, s.Version)
+	}
+	return versions
+}
+
+func (v *vault) open(j job, version Version) (*os.File, error) { return os.Open(v.path(j, version)) }
+
+// discard drops the job's saves up to an attempt's. A stale attempt cannot take its successor's.
+func (v *vault) discard(j job, attempt uint32) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for len(v.jobs[j]) > 0 && v.jobs[j][0].Attempt <= attempt {
+		v.remove(v.jobs[j][0])
+	}
+}
+
+func (v *vault) expire(before time.Time) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for e := v.byAge.Front(); e != nil && e.Value.(*saved).at.Before(before); e = v.byAge.Front() {
+		v.remove(e.Value.(*saved))
+	}
+}
+
+func (v *vault) usedBytes() int64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.used
+}

@@ -1,0 +1,128 @@
+package archive
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path"
+	"slices"
+	"syscall"
+)
+
+// directory goes through os.Root, which no path or symlink can leave. It opens
+// the root for each call, so that it follows a file system that is mounted again.
+type directory string
+
+func openDirectory(dir string) (Archive, error) {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, fmt.Errorf("open the archive: %w", err)
+	}
+	return directory(dir), root.Close()
+}
+
+func classify(name string, err error) error {
+	var errno syscall.Errno
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ENOTDIR), errors.Is(err, syscall.ENAMETOOLONG):
+		return missing(name)
+	case !errors.As(err, &errno): // the only error that os.Root makes up itself
+		return fmt.Errorf("%q %w: it leaves the archive through a symlink (only relative ones that stay inside are followed)", name, ErrInvalid)
+	case errno == syscall.ELOOP, errors.Is(err, fs.ErrPermission):
+		return fmt.Errorf("%q %w: %w", name, ErrInvalid, errno)
+	}
+	return err
+}
+
+func (d directory) Read(_ context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
+	root, err := os.OpenRoot(string(d))
+	if err != nil {
+		return nil, 0, err
+	}
+	defer root.Close()
+	// Without O_NONBLOCK, opening a named pipe would wait for ever.
+	f, err := root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if errors.Is(err, fs.ErrNotExist) && isEmpty(root) {
+		return nil, 0, fmt.Errorf("the archive %s is empty; is it mounted?", d)
+	}
+	if err != nil {
+		return nil, 0, classify(name, err)
+	}
+	info, err := f.Stat()
+	if err == nil && !info.Mode().IsRegular() {
+		err = notRegular(name)
+	}
+	if err != nil {
+		return nil, 0, errors.Join(err, f.Close())
+	}
+	return readCloser{io.NewSectionReader(f, offset, length), f}, info.Size(), nil
+}
+
+func notRegular(name string) error {
+	return fmt.Errorf("%q %w: it is not a regular file", name, ErrInvalid)
+}
+
+func isEmpty(root *os.Root) bool {
+	dir, err := root.Open(".")
+	if err != nil {
+		return false
+	}
+	defer dir.Close()
+	_, err = dir.Readdirnames(1)
+	return errors.Is(err, io.EOF)
+}
+
+func (d directory) List(ctx context.Context, name string, found func(string, int64) error) error {
+	root, err := os.OpenRoot(string(d))
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	info, err := root.Stat(name)
+	if err != nil {
+		return classify(name, err)
+	}
+	if !info.IsDir() && !info.Mode().IsRegular() {
+		return notRegular(name)
+	}
+	return walk(ctx, root, name, info, nil, found)
+}
+
+// walk follows symlinks, but not back into a folder that it is in. A link that
+// is broken or leaves the archive is an error, since a dataset that silently
+// lacked a file would give wrong answers. Sockets, pipes and devices are skipped.
+func walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, above []fs.FileInfo, found func(string, int64) error) error {
+	if _, err := Clean(name); err != nil {
+		return err
+	}
+	if info.Mode().IsRegular() {
+		return found(name, info.Size())
+	}
+	if !info.IsDir() || slices.ContainsFunc(above, func(a fs.FileInfo) bool { return os.SameFile(a, info) }) {
+		return nil
+	}
+	entries, err := fs.ReadDir(root.FS(), name)
+	if err != nil {
+		return classify(name, err)
+	}
+	above = append(above, info)
+	for _, e := range entries {
+		child := path.Join(name, e.Name())
+		info, err := e.Info()
+		if err == nil && info.Mode().Type() == fs.ModeSymlink {
+			info, err = root.Stat(child)
+		}
+		if errors.Is(err, fs.ErrNotExist) {
+			return fmt.Errorf("%q %w: it is a broken symlink, or has just been removed", child, ErrInvalid)
+		} else if err != nil {
+			return classify(child, err)
+		}
+		if err := walk(ctx, root, child, info, above, found); err != nil {
+			return err
+		}
+	}
+	return ctx.Err()
+}

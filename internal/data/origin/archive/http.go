@@ -1,0 +1,143 @@
+package archive
+
+import (
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"strings"
+	"time"
+
+	"example.org/tess/internal/data/pulse"
+)
+
+// A server may take this long to find a file, or between two bytes of it.
+const serverPatience = 30 * time.Second
+
+// server reads files by HTTP. It asks only for HEAD and one range at a time,
+// which every storage system gets right, and follows redirects afresh each time.
+type server struct {
+	base      url.URL
+	client    *pulse.Client
+	authorize func(*http.Request) error
+}
+
+func newServer(base *url.URL, cfg Config) (*server, error) {
+	transport := &http.Transport{DialContext: cfg.Dial, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, DisableCompression: true}
+	if cfg.CA != "" {
+		pem, err := os.ReadFile(cfg.CA)
+		if err != nil {
+			return nil, fmt.Errorf("read the archive's certificates: %w", err)
+		}
+		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
+			return nil, fmt.Errorf("%s holds no PEM certificate", cfg.CA)
+		}
+	}
+	client := &http.Client{Transport: transport, CheckRedirect: func(req *http.Request, via []*http.Request) error {
+		// Go would repeat a redirected PROPFIND as a GET.
+		if len(via) >= 10 || req.Method != via[0].Method {
+			return http.ErrUseLastResponse
+		}
+		return nil
+	}}
+	return &server{base: *base, client: pulse.NewClient(client), authorize: func(*http.Request) error { return nil }}, nil
+}
+
+// url escapes all but unreserved characters: S3 signs that form, and some servers read "+" as a space.
+func (s *server) url(name string) *url.URL {
+	u := s.base
+	u.Path = strings.TrimSuffix(u.Path, "/") + "/"
+	if name != "." {
+		u.Path += name
+	}
+	u.RawPath = strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(u.Path))
+	return &u
+}
+
+func (s *server) do(ctx context.Context, method string, u *url.URL, header http.Header, body io.Reader) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, u.String(), body)
+	if err != nil {
+		return nil, err
+	}
+	if header != nil {
+		req.Header = header
+	}
+	if err := s.authorize(req); err != nil {
+		return nil, fmt.Errorf("read the archive's credentials: %w", err)
+	}
+	resp, err := s.client.Do(req, serverPatience)
+	// Its URL may be a redirect's, with a secret in it.
+	if urlErr := new(url.Error); errors.As(err, &urlErr) {
+		err = urlErr.Err
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", s.base.Host, err)
+	}
+	return resp, nil
+}
+
+// refusal takes only "not found" as final. An expired token, say, is the operator's to mend while jobs wait.
+func (s *server) refusal(name string, resp *http.Response) error {
+	if resp.StatusCode == http.StatusNotFound || resp.StatusCode == http.StatusGone {
+		return missing(name)
+	}
+	return fmt.Errorf("%s answers %q for %q", s.base.Host, resp.Status, name)
+}
+
+func (s *server) size(ctx context.Context, name string) (int64, error) {
+	resp, err := s.do(ctx, http.MethodHead, s.url(name), nil, nil)
+	if err != nil {
+		return 0, err
+	}
+	defer resp.Body.Close()
+	switch {
+	case resp.StatusCode != http.StatusOK:
+		return 0, s.refusal(name, resp)
+	case strings.HasSuffix(resp.Request.URL.Path, "/"):
+		return 0, fmt.Errorf("%q %w: it is a folder, which this server cannot list; name its files instead", name, ErrInvalid)
+	case resp.ContentLength < 0:
+		return 0, fmt.Errorf("%q %w: %s does not give its size", name, ErrInvalid, s.base.Host)
+	}
+	return resp.ContentLength, nil
+}
+
+func (s *server) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
+	nothing := func() (io.ReadCloser, int64, error) {
+		size, err := s.size(ctx, name)
+		return http.NoBody, size, err
+	}
+	if length == 0 {
+		return nothing()
+	}
+	resp, err := s.do(ctx, http.MethodGet, s.url(name), http.Header{"Range": {fmt.Sprintf("bytes=%d-%d", offset, offset+length-1)}}, nil)
+	if err != nil {
+		return nil, 0, err
+	}
+	var first, last, size int64
+	switch given := resp.Header.Get("Content-Range"); resp.StatusCode {
+	case http.StatusPartialContent:
+		if _, err = fmt.Sscanf(given, "bytes %d-%d/%d", &first, &last, &size); err != nil || first != offset {
+			err = fmt.Errorf("%s answers a request for %q from byte %d with the range %q", s.base.Host, name, offset, given)
+		}
+	case http.StatusOK: // the whole file
+		if size = resp.ContentLength; offset > 0 || size < 0 {
+			err = fmt.Errorf("%s ignores the range in a request for %q", s.base.Host, name)
+		}
+	case http.StatusRequestedRangeNotSatisfiable:
+		_ = resp.Body.Close()
+		return nothing()
+	default:
+		err = s.refusal(name, resp)
+	}
+	if err != nil {
+		_ = resp.Body.Close()
+		return nil, 0, err
+	}
+	return readCloser{io.LimitReader(resp.Body, length), resp.Body}, size, nil
+}

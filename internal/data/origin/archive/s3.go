@@ -1,0 +1,117 @@
+package archive
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+)
+
+// emptyPayload is the SHA-256 of a request with no body.
+const emptyPayload = "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
+
+// s3 is a bucket, addressed by path. It looks for no credentials but those in its configuration.
+type s3 struct {
+	*server
+	bucket string
+	prefix string // empty, or ends in "/"
+}
+
+func openS3(base *url.URL, cfg Config) (Archive, error) {
+	region := cmp.Or(base.Query().Get("region"), "us-east-1")
+	base.Scheme, base.RawQuery = strings.TrimPrefix(base.Scheme, "s3+"), ""
+	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(strings.TrimSuffix(base.Path, "/")+"/", "/"), "/")
+	if bucket == "" {
+		return nil, errors.New("the archive's URL names no bucket; write s3+https://HOST/BUCKET/PREFIX")
+	}
+	s, err := newServer(base, cfg)
+	if err != nil || cfg.Credentials == "" {
+		return s3{s, bucket, prefix}, err
+	}
+	signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
+	s.authorize = func(req *http.Request) error {
+		words, err := readWords(cfg.Credentials, 2, 3, "an access key and a secret key, and may add a session token")
+		if err != nil {
+			return err
+		}
+		keys := aws.Credentials{AccessKeyID: words[0], SecretAccessKey: words[1], SessionToken: strings.Join(words[2:], "")}
+		req.Header.Set("X-Amz-Content-Sha256", emptyPayload)
+		return signer.SignHTTP(req.Context(), keys, req, emptyPayload, "s3", region, time.Now())
+	}
+	return s3{s, bucket, prefix}, s.authorize(&http.Request{URL: s.url("."), Header: http.Header{}})
+}
+
+type s3Page struct {
+	XMLName  xml.Name `xml:"ListBucketResult"`
+	Contents []struct {
+		Key  string
+		Size int64
+	}
+	IsTruncated           bool
+	NextContinuationToken string
+}
+
+func (s s3) List(ctx context.Context, name string, found func(string, int64) error) error {
+	folder := s.prefix
+	if name != "." {
+		folder += name + "/"
+	}
+	query, exists := url.Values{"list-type": {"2"}, "prefix": {folder}}, name == "."
+	for more := true; more; {
+		page, err := s.page(ctx, name, query)
+		if err != nil {
+			return err
+		}
+		for _, object := range page.Contents {
+			exists = true
+			if strings.HasSuffix(object.Key, "/") { // stands for a folder
+				continue
+			}
+			child := strings.TrimPrefix(object.Key, s.prefix)
+			if cleaned, _ := Clean(child); cleaned != child || !strings.HasPrefix(object.Key, folder) {
+				return fmt.Errorf("key %q %w: it is not a plain path under %q", object.Key, ErrInvalid, folder)
+			}
+			if err := found(child, object.Size); err != nil {
+				return err
+			}
+		}
+		more = page.IsTruncated
+		if more && page.NextContinuationToken == query.Get("continuation-token") {
+			return fmt.Errorf("%s cuts the listing of %q short and does not say how to go on", s.base.Host, name)
+		}
+		query.Set("continuation-token", page.NextContinuationToken)
+	}
+	if exists {
+		return nil
+	}
+	size, err := s.size(ctx, name)
+	if err != nil {
+		return err
+	}
+	return found(name, size)
+}
+
+func (s s3) page(ctx context.Context, name string, query url.Values) (page s3Page, err error) {
+	u := s.base
+	u.Path, u.RawPath, u.RawQuery = "/"+s.bucket, "", strings.ReplaceAll(query.Encode(), "+", "%20")
+	resp, err := s.do(ctx, http.MethodGet, &u, nil, nil)
+	if err != nil {
+		return page, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusOK {
+		return page, s.refusal(name, resp)
+	}
+	if err := xml.NewDecoder(resp.Body).Decode(&page); err != nil {
+		return page, fmt.Errorf("read the listing of %q from %s: %w", name, s.base.Host, err)
+	}
+	return page, nil
+}

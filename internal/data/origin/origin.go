@@ -1,0 +1,175 @@
+// Package origin is the server in front of an archive.
+//
+// The first time that a file is needed, the origin reads it through, checks the
+// catalogue's size and adler32, has its hash logged, and keeps its tree. After
+// that it proves every block against the tree before the block leaves, so an
+// archive that changes or lies can fail a read but cannot falsify one.
+package origin
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/origin/archive"
+	"example.org/tess/internal/node"
+)
+
+// Config is an origin's own settings.
+type Config struct {
+	Archive   archive.Archive
+	AccessLog string // a file to which a JSON line is appended for each run of blocks sent; empty for none
+}
+
+type server struct {
+	*node.Node
+	archive   archive.Archive
+	trees     *trees
+	egress    *rate.Limiter
+	accessLog *os.File
+	sentBytes *prometheus.CounterVec
+}
+
+// Run serves as an origin until ctx ends.
+func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
+	s := &server{Node: n, archive: cfg.Archive, egress: rate.NewLimiter(rate.Inf, content.BlockSize)}
+	if cfg.AccessLog != "" {
+		if s.accessLog, err = os.OpenFile(cfg.AccessLog, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644); err != nil {
+			return err
+		}
+		defer s.accessLog.Close()
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	if s.trees, err = openTrees(ctx, n, cfg.Archive); err != nil {
+		return err
+	}
+	s.sentBytes = promauto.With(n.Metrics).NewCounterVec(
+		prometheus.CounterOpts{Name: "tess_origin_sent_bytes_total", Help: "File bytes sent to each region's caches."}, []string{"region"})
+	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
+	path, listing := api.NewArchiveHandler(s)
+	n.Handle(path, listing, auth.Data, api.Role_ROLE_MATCHMAKER)
+	n.SetStatus(func() *api.NodeStatus { return &api.NodeStatus{Problems: s.trees.trouble.problems()} })
+	return n.Serve(ctx, s.followEgressCap, func(running context.Context) error {
+		<-running.Done()
+		cancel() // hashing outlives the request that began it, but not the server
+		return nil
+	})
+}
+
+func (s *server) followEgressCap(ctx context.Context) error {
+	for {
+		changed, limit := s.Changed(), rate.Inf
+		for _, o := range s.Directory().GetLayout().GetOrigins() {
+			if o.GetName() == s.Name && o.GetEgressBytesPerS() > 0 {
+				limit = rate.Limit(o.GetEgressBytesPerS())
+				// Timers are coarse, so a fast link needs many blocks for each wait.
+				s.egress.SetBurst(max(content.BlockSize, int(limit/50)))
+			}
+		}
+		s.egress.SetLimit(limit)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-changed:
+		}
+	}
+}
+
+func (s *server) blocks(ctx context.Context, req content.Request, out *content.Sender) error {
+	file, err := content.Entry(req)
+	if err != nil {
+		return err
+	}
+	if name, _ := archive.Clean(file.GetPath()); name != file.GetPath() || name == "" || file.GetObject() != "" ||
+		len(file.GetOrigins()) > 0 && !slices.Contains(file.GetOrigins(), s.Name) {
+		return fmt.Errorf("%q is not a file of origin %s: %w", file.GetPath(), s.Name, content.ErrUnavailable)
+	}
+	tree, closer, err := s.trees.open(file)
+	if err != nil {
+		return err
+	}
+	defer closer.Close()
+	offset, length := req.Range(file.GetSize())
+	data, err := s.trees.read(ctx, file, offset, length)
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	err = out.Send(tree, readerFunc(func(p []byte) (int, error) {
+		n, err := data.Read(p[:min(len(p), content.BlockSize)])
+		if waitErr := s.egress.WaitN(ctx, n); waitErr != nil {
+			return 0, waitErr
+		}
+		return n, err
+	}))
+	s.record(auth.Caller(ctx).GetRegion(), file.GetPath(), offset, out.Sent())
+	if errors.Is(err, content.ErrCorrupt) {
+		// The tree, the replica or only this transfer may be the bad one. Hashing again tells which.
+		s.trees.forget(file)
+		return fmt.Errorf("%q did not match its tree, and will be checked again: %s", file.GetPath(), err.Error())
+	}
+	return err
+}
+
+type readerFunc func([]byte) (int, error)
+
+func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
+
+func (s *server) record(region, path string, offset, length int64) {
+	s.sentBytes.WithLabelValues(region).Add(float64(length))
+	if s.accessLog == nil || length == 0 {
+		return
+	}
+	// An Encoder makes one write, which O_APPEND keeps apart from others.
+	err := json.NewEncoder(s.accessLog).Encode(struct {
+		Time   int64  `json:"time_ns"`
+		Region string `json:"region"`
+		Path   string `json:"path"`
+		Offset int64  `json:"offset"`
+		Length int64  `json:"length"`
+	}{time.Now().UnixNano(), region, path, offset, length})
+	if err != nil {
+		s.Log.Warn("cannot write the access log", "error", err)
+	}
+}
+
+// List implements api.ArchiveHandler.
+func (s *server) List(ctx context.Context, req *api.ListRequest, stream *connect.ServerStream[api.ListResponse]) error {
+	const pageSize = 4096
+	page := &api.ListResponse{}
+	found := func(path string, size int64) error {
+		if page.Files = append(page.Files, &api.File{Path: path, Size: size}); len(page.Files) < pageSize {
+			return nil
+		}
+		defer page.Reset()
+		return stream.Send(page)
+	}
+	for _, typed := range req.GetPaths() {
+		path, err := archive.Clean(typed)
+		if err == nil {
+			err = s.archive.List(ctx, path, found)
+		}
+		switch {
+		case errors.Is(err, archive.ErrMissing):
+			return connect.NewError(connect.CodeNotFound, err)
+		case errors.Is(err, archive.ErrInvalid):
+			return connect.NewError(connect.CodeInvalidArgument, err)
+		case err != nil:
+			return connect.NewError(connect.CodeUnavailable, err)
+		}
+	}
+	return stream.Send(page)
+}

@@ -1,0 +1,98 @@
+package origin
+
+import (
+	"fmt"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/node"
+)
+
+const (
+	// A replica that was set aside is refused unread for this many leases, and then gets another look.
+	asideLeases = 5
+	// It is reported until it is found good, or has not been asked for in this many.
+	reportLeases = 1440
+	mostAside    = 100_000
+)
+
+type verdict struct {
+	err error
+	at  time.Time
+}
+
+// trouble is what an origin has found wrong. It is kept in memory only, since it can be found again.
+type trouble struct {
+	node *node.Node
+
+	mu     sync.Mutex
+	aside  map[string]verdict // by the entry's digest
+	latest verdict            // of the failures that may pass
+}
+
+// setAside returns the error that sends a cache to another origin.
+func (t *trouble) setAside(file *api.File, fault string) error {
+	t.node.Log.Warn("set a replica aside", "path", file.GetPath(), "fault", fault)
+	err := fmt.Errorf("%q at origin %s %s: %w", file.GetPath(), t.node.Name, fault, content.ErrUnavailable)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if len(t.aside) < mostAside {
+		t.aside[string(file.Digest())] = verdict{err, time.Now()}
+	}
+	return err
+}
+
+func (t *trouble) standing(file *api.File) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if v, ok := t.aside[string(file.Digest())]; ok && time.Since(v.at) < asideLeases*t.node.Directory().Lease() {
+		return v.err
+	}
+	return nil
+}
+
+func (t *trouble) acquit(file *api.File) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	delete(t.aside, string(file.Digest()))
+}
+
+// note reports err for a lease, and returns it.
+func (t *trouble) note(err error) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.latest.at) > t.node.Directory().Lease() {
+		t.node.Log.Warn(err.Error())
+	}
+	t.latest = verdict{err, time.Now()}
+	return err
+}
+
+func (t *trouble) count() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return len(t.aside)
+}
+
+func (t *trouble) problems() (problems []string) {
+	lease := t.node.Directory().Lease()
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.latest.at) < lease {
+		problems = append(problems, t.latest.err.Error())
+	}
+	var newest verdict
+	for key, v := range t.aside {
+		if time.Since(v.at) > reportLeases*lease {
+			delete(t.aside, key)
+		} else if v.at.After(newest.at) {
+			newest = v
+		}
+	}
+	if len(t.aside) > 0 {
+		problems = append(problems, fmt.Sprintf("bad replicas set aside: %d, all named in its log; the latest: %v", len(t.aside), newest.err))
+	}
+	return problems
+}

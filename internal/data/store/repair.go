@@ -1,0 +1,272 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/data/store/shelf"
+)
+
+const (
+	// holdsPath takes a list of shelf.ID and answers with a holding.
+	holdsPath = "/v1/holds"
+
+	surveyBatch = 1024
+	copiers     = 32
+
+	// A store that has been away for less than this many leases is taken to be
+	// restarting: its objects are reported as single copies, but not copied again.
+	graceLeases = 2
+	// Objects are surveyed this often even if nothing is known to have happened.
+	surveyLeases = 60
+)
+
+// holding is a store's answer about a list of objects.
+type holding struct {
+	Name string `json:"name"`
+	// Generation changes whenever the store may have lost an object: at each
+	// start, since its disk may be old or empty, and when it drops a bad copy.
+	Generation string `json:"generation"`
+	Has        []bool `json:"has"` // true too for an object that it knows is deleted
+}
+
+func (s *server) generation() string { return fmt.Sprintf("%s.%d", s.boot, s.shelf.Losses()) }
+
+func (s *server) holds(r *http.Request, heart *pulse.Heart) ([]byte, error) {
+	var ids []shelf.ID
+	if err := json.NewDecoder(io.LimitReader(r.Body, 4<<20)).Decode(&ids); err != nil {
+		return nil, refuse(http.StatusBadRequest, "want a list of objects: %v", err)
+	}
+	answer := holding{Name: s.Name, Generation: s.generation(), Has: make([]bool, len(ids))}
+	for i, id := range ids {
+		_, err := s.shelf.Find(id)
+		if answer.Has[i] = err == nil; errors.Is(err, shelf.ErrNotFound) {
+			answer.Has[i], err = s.shelf.Dead(id.Key)
+		}
+		if err != nil {
+			return nil, err
+		}
+		heart.Moved()
+	}
+	return json.Marshal(answer)
+}
+
+// ask returns the answers of those of peers that gave one, by name.
+func (s *server) ask(ctx context.Context, peers []*api.Node, ids []shelf.ID) map[string]holding {
+	question, _ := json.Marshal(ids) // cannot fail
+	answers := map[string]holding{}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, peer := range peers {
+		wg.Go(func() {
+			text, err := s.peers.Fetch(ctx, pulse.Request{Method: http.MethodPost, Address: peer.GetAddress(), Path: holdsPath,
+				Token: s.Token(auth.Store), Body: io.NopCloser(bytes.NewReader(question)), Size: int64(len(question))}, s.patience())
+			var h holding
+			if err == nil && json.Unmarshal(text, &h) == nil && h.Name == peer.GetName() && len(h.Has) == len(ids) {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[h.Name] = h
+			}
+		})
+	}
+	wg.Wait()
+	return answers
+}
+
+// view is all that can change what a survey would do, other than objects arriving.
+type view struct {
+	peers    map[string]peerView
+	draining bool
+}
+
+type peerView struct {
+	generation, site string // generation is empty if it does not answer
+	draining         bool
+	overdue          bool // away for longer than the grace
+}
+
+// repair surveys every object whenever the view changes, and the lonely ones meanwhile.
+func (s *server) repair(ctx context.Context) error {
+	var surveyed view
+	var due time.Time
+	awaySince := map[string]time.Time{}
+	for {
+		lease := s.Directory().Lease()
+		now, up := s.look(ctx, awaySince)
+		round := &survey{server: s, up: up, mayCopy: true, draining: now.draining}
+		for _, p := range now.peers {
+			round.mayCopy = round.mayCopy && (p.generation != "" || p.overdue)
+		}
+		ids, overflowed := s.lonely.take()
+		var err error
+		if overflowed || time.Now().After(due) || now.draining != surveyed.draining || !maps.Equal(now.peers, surveyed.peers) {
+			err = round.all(ctx)
+			s.singleCopies.Store(round.single.Load())
+			s.drained.Store(now.draining && err == nil)
+			surveyed, due = now, time.Now().Add(surveyLeases*lease)
+		} else {
+			for batch := range slices.Chunk(ids, surveyBatch) {
+				err = errors.Join(err, round.batch(ctx, batch))
+			}
+			if round.single.Load() > 0 && s.singleCopies.Load() == 0 {
+				due = time.Time{} // only a whole survey can count them
+			}
+		}
+		if soon := time.Now().Add(lease); err != nil && ctx.Err() == nil && due.After(soon) {
+			s.Log.Warn("repair is incomplete, and will be tried again", "error", err)
+			due = soon
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(min(lease/4, time.Second)):
+		}
+	}
+}
+
+// look returns the view, and the other stores that answer.
+func (s *server) look(ctx context.Context, awaySince map[string]time.Time) (view, []*api.Node) {
+	d, others := s.Directory(), s.partners("")
+	answers := s.ask(ctx, others, nil)
+	v := view{peers: map[string]peerView{}, draining: s.draining()}
+	var up []*api.Node
+	for _, peer := range others {
+		name := peer.GetName()
+		p := peerView{generation: answers[name].Generation, site: peer.GetSite(), draining: peer.GetDraining()}
+		if p.generation != "" {
+			delete(awaySince, name)
+			up = append(up, peer)
+		} else if since, ok := awaySince[name]; ok {
+			p.overdue = time.Since(since) > graceLeases*d.Lease()
+		} else {
+			awaySince[name] = time.Now()
+		}
+		v.peers[name] = p
+	}
+	return v, up
+}
+
+// survey gives objects the copies that they lack.
+type survey struct {
+	*server
+	up       []*api.Node
+	mayCopy  bool // no store is within its grace
+	draining bool
+	single   atomic.Uint64
+}
+
+func (s *survey) all(ctx context.Context) error {
+	var failure error
+	for after := (shelf.ID{}); ctx.Err() == nil; {
+		objects, err := s.shelf.List(after, surveyBatch)
+		if err != nil || len(objects) == 0 {
+			return errors.Join(failure, err)
+		}
+		ids := make([]shelf.ID, len(objects))
+		for i, o := range objects {
+			ids[i] = o.ID
+		}
+		if err := s.batch(ctx, ids); errors.Is(err, errPeerLeft) {
+			return err
+		} else if err != nil {
+			failure = err
+		}
+		after = ids[len(ids)-1]
+		s.singleCopies.Store(max(s.singleCopies.Load(), s.single.Load()))
+	}
+	return ctx.Err()
+}
+
+var errPeerLeft = errors.New("a store stopped answering")
+
+func (s *survey) batch(ctx context.Context, ids []shelf.ID) error {
+	answers := s.ask(ctx, s.up, ids)
+	if len(answers) < len(s.up) {
+		return errPeerLeft
+	}
+	var g errgroup.Group
+	g.SetLimit(copiers)
+	for i, id := range ids {
+		var holders, lacking []*api.Node
+		for _, peer := range s.partners(id.Key) {
+			if answer, ok := answers[peer.GetName()]; !ok || peer.GetDraining() {
+				continue
+			} else if answer.Has[i] {
+				holders = append(holders, peer)
+			} else {
+				lacking = append(lacking, peer)
+			}
+		}
+		g.Go(func() error { return s.mend(ctx, id, holders, lacking) })
+	}
+	return g.Wait()
+}
+
+// mend copies an object until it is on two stores that are staying, at two sites if that can be.
+func (s *survey) mend(ctx context.Context, id shelf.ID, holders, lacking []*api.Node) error {
+	if !s.draining {
+		holders = append(holders, &api.Node{Site: s.Site})
+	}
+	var failure error
+	for _, peer := range lacking {
+		newSite := !slices.ContainsFunc(holders, func(h *api.Node) bool { return h.GetSite() != holders[0].GetSite() || h.GetSite() == peer.GetSite() })
+		if !s.mayCopy || len(holders) >= 2 && !newSite {
+			continue
+		}
+		_, err := s.send(ctx, peer, id, shelf.Beside, s.opener(id, unpaced))
+		if errors.Is(err, shelf.ErrNotFound) || pulse.Status(err) == http.StatusGone {
+			return nil // deleted or dropped meanwhile, or never kept
+		}
+		if err != nil {
+			failure = fmt.Errorf("copy %s to %s: %w", id.Key, peer.GetName(), err)
+			continue
+		}
+		s.repairs.Inc()
+		holders = append(holders, peer)
+	}
+	if len(holders) < 2 {
+		s.single.Add(1)
+	}
+	return failure
+}
+
+// lonely gathers new objects that got no second copy, or none at another site.
+type lonely struct {
+	mu         sync.Mutex
+	ids        []shelf.ID
+	overflowed bool
+}
+
+func (l *lonely) add(id shelf.ID) {
+	const most = 100_000
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.ids) < most {
+		l.ids = append(l.ids, id)
+	} else {
+		l.overflowed = true
+	}
+}
+
+func (l *lonely) take() (ids []shelf.ID, overflowed bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	ids, overflowed = l.ids, l.overflowed
+	l.ids, l.overflowed = nil, false
+	return ids, overflowed
+}

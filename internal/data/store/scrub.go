@@ -1,0 +1,76 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"example.org/tess/internal/data/store/shelf"
+)
+
+const (
+	// A small object costs the scrub as much as this many bytes, which bounds its seeks too.
+	leastScrubCost = 64 << 10
+	scrubBurst     = 1 << 20
+	restLeases     = 10 // between passes
+)
+
+// scrub reads every object over and over. Dropping a bad one changes the
+// store's generation, upon which the other holder sends it again.
+func (s *server) scrub(ctx context.Context) error {
+	limiter := rate.NewLimiter(rate.Limit(cmp.Or(s.cfg.ScrubRate, DefaultScrubRate)), scrubBurst)
+	pace := func(r io.Reader) io.Reader { return pacedReader{ctx, r, limiter} }
+	// The place is kept so that a store which restarts often still reaches the end. It is only a hint.
+	bookmark := filepath.Join(s.Dir, "scrub-v1.json")
+	var after shelf.ID
+	if text, err := os.ReadFile(bookmark); err == nil {
+		_ = json.Unmarshal(text, &after)
+	}
+	for ctx.Err() == nil {
+		objects, err := s.shelf.List(after, surveyBatch)
+		for _, o := range objects {
+			if limiter.WaitN(ctx, int(max(leastScrubCost-o.Size, 0))) != nil {
+				return nil //nolint:nilerr // ctx has ended
+			}
+			if err := s.shelf.Check(o.ID, pace); err != nil && !errors.Is(err, shelf.ErrNotFound) && ctx.Err() == nil {
+				s.Log.Warn("cannot verify an object", "object", o.Key, "error", err)
+			}
+			s.scrubbedBytes.Add(float64(o.Size))
+			after = o.ID
+		}
+		done := err != nil || len(objects) < surveyBatch
+		if done {
+			after = shelf.ID{}
+		}
+		text, _ := json.Marshal(after)
+		_ = os.WriteFile(bookmark, text, 0o600)
+		if done {
+			select {
+			case <-ctx.Done():
+			case <-time.After(restLeases * s.Directory().Lease()):
+			}
+		}
+	}
+	return nil
+}
+
+type pacedReader struct {
+	ctx     context.Context
+	r       io.Reader
+	limiter *rate.Limiter
+}
+
+func (p pacedReader) Read(buf []byte) (int, error) {
+	buf = buf[:min(len(buf), scrubBurst)]
+	if err := p.limiter.WaitN(p.ctx, len(buf)); err != nil {
+		return 0, err
+	}
+	return p.r.Read(buf)
+}

@@ -1,0 +1,143 @@
+// Package store is the server that keeps outputs, logs and bundles as write-once objects.
+//
+// A store syncs an upload, has another store sync it too, and returns both
+// receipts. It deletes only what a logged tombstone covers. Stores keep no
+// record of who holds what: each asks the others whenever one of them may have
+// lost something, and sends what has no second copy.
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/node"
+)
+
+// DefaultScrubRate reads a 100 TB store through in about three weeks.
+const DefaultScrubRate = 50 << 20
+
+// Config is a store's own settings.
+type Config struct {
+	Capacity  int64                // bytes of objects; 0 leaves the disk as the only limit
+	ScrubRate int64                // bytes a second; 0 is DefaultScrubRate
+	Sync      func(*os.File) error // as in shelf.Config
+}
+
+type server struct {
+	*node.Node
+	cfg   Config
+	shelf *shelf.Shelf
+	peers *pulse.Client
+	trees memberTrees
+	boot  string // random, so that peers notice each start
+
+	lonely       lonely
+	singleCopies atomic.Uint64
+	drained      atomic.Bool  // singleCopies comes from a whole survey made while draining
+	refusedSize  atomic.Int64 // of the last upload refused for room, until one is accepted
+
+	uploads, uploadedBytes, repairs, scrubbedBytes prometheus.Counter
+}
+
+// Run serves as a store until ctx ends.
+func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
+	transport := n.Dialer.Bulk(api.Role_ROLE_STORE)
+	defer transport.CloseIdleConnections()
+	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: pulse.NewClient(&http.Client{Transport: transport})}
+	s.trees.members = map[string]member{}
+	s.shelf, err = shelf.Open(shelf.Config{Dir: filepath.Join(n.Dir, "objects"), Capacity: cfg.Capacity, Log: n.Log, Sync: cfg.Sync})
+	if err != nil {
+		return fmt.Errorf("open the store's objects: %w", err)
+	}
+	defer func() { err = errors.Join(err, s.shelf.Close()) }()
+
+	const capability, store = api.Role_ROLE_CAPABILITY, api.Role_ROLE_STORE
+	n.Handle("PUT "+storeclient.ObjectPath, s.answer(s.upload), auth.Store, capability)
+	n.Handle("POST "+storeclient.ObjectPath, s.answer(s.finish), auth.Store, capability)
+	n.Handle("GET "+storeclient.ObjectPath, http.HandlerFunc(s.download), auth.Store, capability)
+	n.Handle("POST "+storeclient.SuspectPath, s.answer(s.suspect), auth.Store, capability)
+	n.Handle("PUT "+copyPath, s.answer(s.acceptCopy), auth.Store, store)
+	n.Handle("POST "+holdsPath, s.answer(s.holds), auth.Store, store)
+	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
+	n.SetStatus(s.status)
+	s.addMetrics()
+	return n.Serve(ctx, s.repair, s.scrub, s.followTombstones)
+}
+
+func (s *server) patience() time.Duration { return pulse.Patience(s.Directory().Lease()) }
+
+func (s *server) draining() bool { return s.Directory().Node(s.Name).GetDraining() }
+
+func (s *server) status() *api.NodeStatus {
+	usage, err := s.shelf.Usage()
+	status := &api.NodeStatus{UsedBytes: usage.Bytes, FreeBytes: usage.Free, SingleCopies: s.singleCopies.Load()}
+	if err != nil {
+		status.Problems = []string{"cannot measure its disk: " + err.Error()}
+	}
+	if s.draining() && !s.drained.Load() {
+		status.SingleCopies = uint64(usage.Objects)
+	}
+	// One huge upload that does not fit must not stop the grid while ordinary ones do.
+	nearlyFull := usage.Free < (usage.Bytes+usage.Free)/10
+	status.Full = usage.Free == 0 || nearlyFull && usage.Free < s.refusedSize.Load()
+	return status
+}
+
+func (s *server) addMetrics() {
+	metrics := promauto.With(s.Metrics)
+	counter := func(name, help string) prometheus.Counter {
+		return metrics.NewCounter(prometheus.CounterOpts{Name: "tess_store_" + name + "_total", Help: help})
+	}
+	s.uploads = counter("uploads", "Objects received, from clients and other stores.")
+	s.uploadedBytes = counter("uploaded_bytes", "Bytes of objects received.")
+	s.repairs = counter("repairs", "Copies sent to restore redundancy.")
+	s.scrubbedBytes = counter("scrubbed_bytes", "Bytes verified in the background.")
+	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "tess_store_losses_total", Help: "Bad copies dropped and indexes rebuilt."},
+		func() float64 { return float64(s.shelf.Losses()) })
+	gauge := func(name, help string, value func() float64) {
+		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tess_store_" + name, Help: help}, value)
+	}
+	gauge("used_bytes", "Bytes of objects held.", func() float64 { return float64(s.status().UsedBytes) })
+	gauge("free_bytes", "Bytes that the store can still take.", func() float64 { return float64(s.status().FreeBytes) })
+	gauge("single_copies", "Objects with no known second copy.", func() float64 { return float64(s.singleCopies.Load()) })
+}
+
+// followTombstones is the only way in which a good object leaves the store.
+func (s *server) followTombstones(ctx context.Context) error {
+	custody := api.NewCustodyClient(s.Control, dial.MatchmakerURL)
+	for failures := 0; ctx.Err() == nil; {
+		const hold = 30 * time.Second
+		after := s.shelf.Buried()
+		call, cancel := context.WithTimeout(ctx, 2*hold)
+		resp, err := custody.Tombstones(call, &api.TombstonesRequest{After: after, HoldS: hold.Seconds()})
+		cancel()
+		if err == nil {
+			if err = s.shelf.Bury(resp.GetPrefixes(), after, resp.GetLast()); err != nil {
+				s.Log.Error("cannot apply tombstones", "error", err)
+			}
+		}
+		if failures++; err == nil {
+			failures = 0
+		} else {
+			_ = dial.Pause(ctx, failures, s.patience()) // the loop checks ctx
+		}
+	}
+	return nil
+}
