@@ -1,0 +1,119 @@
+// Package client is the Go client of a tess grid.
+//
+//	c, err := client.Open("") // $TESS_CONFIG
+//	task, err := c.Submit(ctx, client.Submission{Spec: spec, Send: []client.File{{Path: "analyse.py"}}})
+//	_, err = c.Wait(ctx, task.Task, nil)
+//	_, err = c.Get(ctx, task.Task, "results", client.GetOptions{})
+//
+// The methods of [Client] do what takes several calls; its fields give the plain calls of the API.
+// Errors from the grid are Connect errors. Their codes unavailable and resource_exhausted mean
+// "later", and are returned only once the client's patience has run out.
+package client
+
+import (
+	"crypto/rand"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/dial"
+)
+
+// DefaultPatience is how long a call is retried, unless [Client.WithPatience] says otherwise.
+const DefaultPatience = 30 * time.Second
+
+// Client calls one grid as one user. It is safe for concurrent use.
+type Client struct {
+	Tasks    api.TasksClient
+	Datasets api.DatasetsClient
+	Accounts api.AccountsClient
+	Overview api.OverviewClient
+	Admin    api.AdminClient
+
+	*connections
+	token    string
+	patience time.Duration
+}
+
+// connections is what the clients made by As and WithPatience share.
+type connections struct {
+	ca          []byte
+	dialer      *dial.Dialer
+	matchmakers http.RoundTripper
+	bulk        *http.Transport
+	stores      *storeclient.Client
+	directory   atomic.Pointer[api.Directory] // the stores that the grid last named
+}
+
+// Open is [LoadConfig] and then [New].
+func Open(path string) (*Client, error) {
+	cfg, err := LoadConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(cfg)
+}
+
+// New makes a client. It connects on first use.
+func New(cfg Config) (*Client, error) {
+	ca, err := cfg.authority()
+	if err != nil {
+		return nil, err
+	}
+	dialer, err := dial.New(ca, cfg.Proxy)
+	if err != nil {
+		return nil, err
+	}
+	shared := &connections{
+		ca:          ca,
+		dialer:      dialer,
+		matchmakers: dialer.Matchmakers(func() []string { return cfg.Matchmakers }),
+		bulk:        dialer.Bulk(api.Role_ROLE_STORE),
+	}
+	shared.stores = storeclient.New(&http.Client{Transport: shared.bulk}, shared.directory.Load)
+	shared.stores.GiveUpAfter = DefaultPatience
+	return shared.client(cfg.Token, DefaultPatience), nil
+}
+
+// As returns a client for another token that shares c's connections.
+func (c *Client) As(token string) *Client { return c.client(token, c.patience) }
+
+// WithPatience returns a client that shares c's connections and retries each call for d.
+// With 0 it tries once.
+func (c *Client) WithPatience(d time.Duration) *Client { return c.client(c.token, d) }
+
+func (s *connections) client(token string, patience time.Duration) *Client {
+	c := &Client{connections: s, token: token, patience: patience}
+	web, url, option := c.Connect()
+	c.Tasks = api.NewTasksClient(web, url, option)
+	c.Datasets = api.NewDatasetsClient(web, url, option)
+	c.Accounts = api.NewAccountsClient(web, url, option)
+	c.Overview = api.NewOverviewClient(web, url, option)
+	c.Admin = api.NewAdminClient(web, url, option)
+	return c
+}
+
+// Connect returns the arguments of any api.New...Client, for a service that has no field here.
+func (c *Client) Connect() (*http.Client, string, connect.ClientOption) {
+	return dial.WithToken(c.matchmakers, func() string { return c.token }), dial.MatchmakerURL,
+		connect.WithClientOptions(
+			connect.WithInterceptors(retrying(c.patience)),
+			connect.WithAcceptCompression("gzip", nil, nil), // it costs the leader more than it saves
+		)
+}
+
+// Dialer reaches the grid's other servers, such as a region's caches.
+func (c *Client) Dialer() *dial.Dialer { return c.dialer }
+
+// Close closes the idle connections, which are shared with clients made by As and WithPatience.
+func (c *Client) Close() {
+	(&http.Client{Transport: c.matchmakers}).CloseIdleConnections()
+	c.bulk.CloseIdleConnections()
+}
+
+// NewKey makes up a key, which makes repeating a request harmless.
+func NewKey() string { return rand.Text() }

@@ -1,0 +1,84 @@
+package client
+
+import (
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/google/renameio/v2"
+	"go.yaml.in/yaml/v3"
+
+	"example.org/tess/internal/textfile"
+)
+
+const configVersion = 1
+
+// Config is the content of client.yaml: where a grid is, how to recognise it, and who calls.
+type Config struct {
+	Version     int      `yaml:"version,omitempty"`
+	Matchmakers []string `yaml:"matchmakers"` // host:port
+	CA          string   `yaml:"ca"`          // the grid's certificate, as PEM
+	Token       string   `yaml:"token,omitempty"`
+	Proxy       string   `yaml:"proxy,omitempty"` // http://HOST:PORT; if empty, HTTPS_PROXY applies
+}
+
+// ConfigPath returns path if it is set, else $TESS_CONFIG, else tess/client.yaml in the user's
+// configuration directory.
+func ConfigPath(path string) string {
+	if path == "" {
+		path = os.Getenv("TESS_CONFIG")
+	}
+	if dir, err := os.UserConfigDir(); path == "" && err == nil {
+		path = filepath.Join(dir, "tess", "client.yaml")
+	}
+	return path
+}
+
+// ErrNoConfig means that the configuration file does not exist.
+var ErrNoConfig = errors.New("no grid is configured")
+
+// LoadConfig reads the file that [ConfigPath] names.
+func LoadConfig(path string) (Config, error) {
+	var cfg Config
+	path = ConfigPath(path)
+	if err := textfile.ReadYAML(path, &cfg); errors.Is(err, fs.ErrNotExist) {
+		return cfg, fmt.Errorf("%w: there is no %s; point TESS_CONFIG or --config at the grid's client.yaml", ErrNoConfig, path)
+	} else if err != nil {
+		return cfg, err
+	}
+	if cfg.Version > configVersion {
+		return cfg, fmt.Errorf("%s has format version %d and this tess reads version %d: upgrade tess", path, cfg.Version, configVersion)
+	}
+	if _, err := cfg.authority(); err != nil {
+		return cfg, fmt.Errorf("%s: %w", path, err)
+	}
+	return cfg, nil
+}
+
+// Save replaces the file at path, readable by its owner only.
+func (cfg Config) Save(path string) error {
+	cfg.Version = configVersion
+	text, err := yaml.Marshal(cfg)
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return renameio.WriteFile(path, text, 0o600)
+}
+
+// authority checks that a grid is described, and returns its DER certificate.
+func (cfg Config) authority() ([]byte, error) {
+	if len(cfg.Matchmakers) == 0 {
+		return nil, errors.New(`"matchmakers" lists no address`)
+	}
+	block, _ := pem.Decode([]byte(cfg.CA))
+	if block == nil {
+		return nil, errors.New(`"ca" is not a PEM certificate`)
+	}
+	return block.Bytes, nil
+}

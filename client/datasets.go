@@ -1,0 +1,93 @@
+package client
+
+import (
+	"archive/tar"
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"slices"
+	"strings"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+)
+
+const (
+	filesPerRequest = 20_000
+	// MaxUploadBytes bounds one uploaded dataset.
+	MaxUploadBytes = 100 << 30
+)
+
+// AddDataset registers files and folders of the archive where they lie. The origins list them.
+func (c *Client) AddDataset(ctx context.Context, name string, paths ...string) (*api.Dataset, error) {
+	return c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, Paths: paths, Key: NewKey()})
+}
+
+// AddFiles registers any number of files whose path and size, and perhaps adler32 and origins, are
+// known. No origin is asked; each checks a file when it first reads it.
+func (c *Client) AddFiles(ctx context.Context, name string, files []*api.File) (*api.Dataset, error) {
+	files = slices.Clone(files)
+	slices.SortFunc(files, func(a, b *api.File) int { return strings.Compare(a.GetPath(), b.GetPath()) })
+	for key, offset := NewKey(), 0; ; offset += filesPerRequest {
+		end := min(offset+filesPerRequest, len(files))
+		dataset, err := c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{
+			Name: name, Key: key, Files: files[offset:end], Offset: uint64(offset), More: end < len(files),
+		})
+		if err != nil || end == len(files) {
+			return dataset, err
+		}
+	}
+}
+
+// AddOutputs makes a dataset of those outputs of a complete task that match glob.
+func (c *Client) AddOutputs(ctx context.Context, name string, task uint64, glob string) (*api.Dataset, error) {
+	return c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, FromTask: task, Glob: glob, Key: NewKey()})
+}
+
+// UploadDataset copies local files and folders to the grid's stores and makes a dataset of them.
+func (c *Client) UploadDataset(ctx context.Context, name string, files []File, private bool) (*api.Dataset, error) {
+	t := &tree{maxBytes: MaxUploadBytes, maxFiles: parcel.MaxFiles, links: keepNoLinks}
+	if err := t.addAll(files); err != nil {
+		return nil, err
+	}
+	var sources []parcel.Source
+	for member, e := range t.entries {
+		if e.header.Typeflag == tar.TypeReg {
+			sources = append(sources, parcel.Source{Name: member, Open: e.open})
+		}
+	}
+	if len(sources) == 0 {
+		return nil, errors.New("there are no files to upload, and a dataset cannot be empty")
+	}
+	upload, err := c.upload(ctx, sources)
+	if err != nil {
+		return nil, fmt.Errorf("upload %s: %w", name, err)
+	}
+	return c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, Upload: upload, Private: private, Key: NewKey()})
+}
+
+// Files lists a dataset's files in name order.
+func (c *Client) Files(ctx context.Context, dataset string) iter.Seq2[*api.File, error] {
+	return func(yield func(*api.File, error) bool) {
+		for name, from := dataset, uint64(0); ; {
+			page, err := c.Datasets.ShowDataset(ctx, &api.ShowDatasetRequest{Name: name, From: from, Limit: 10_000})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, file := range page.GetFiles() {
+				if !yield(file, nil) {
+					return
+				}
+			}
+			if from += uint64(len(page.GetFiles())); from >= page.GetDataset().GetFiles() || len(page.GetFiles()) == 0 {
+				return
+			}
+			name = Versioned(page.GetDataset()) // a new version must not take over midway
+		}
+	}
+}
+
+// Versioned names a dataset as NAME@VERSION.
+func Versioned(d *api.Dataset) string { return fmt.Sprintf("%s@%d", d.GetName(), d.GetVersion()) }

@@ -1,0 +1,243 @@
+package client
+
+import (
+	"bufio"
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const (
+	// ManifestName is the file in which Get lists what it fetched.
+	ManifestName = "manifest.json"
+
+	ownerName       = ".tess-task"
+	manifestVersion = 1
+	parallelGets    = 32
+)
+
+// Manifest is the content of the file ManifestName.
+type Manifest struct {
+	Version  int           `json:"version"`
+	Task     uint64        `json:"task"`
+	Jobs     []ManifestJob `json:"jobs"`    // those that were fetched, each into the folder of its number
+	Missing  []ManifestJob `json:"missing"` // those that have no result
+	Complete bool          `json:"complete"`
+}
+
+// ManifestJob says what one job covers.
+type ManifestJob struct {
+	Job     uint32            `json:"job"`
+	State   string            `json:"state"`
+	Reason  string            `json:"reason,omitempty"`
+	Dataset string            `json:"dataset,omitempty"`
+	Labels  map[string]string `json:"labels,omitempty"`
+	Inputs  []string          `json:"inputs"`
+	Files   []Output          `json:"files,omitempty"`
+}
+
+// GetOptions adjusts Get.
+type GetOptions struct {
+	Partial  bool              // fetch what there is of an incomplete task
+	Progress func(ManifestJob) // called for each job fetched, in job order
+}
+
+// GetResult counts what is in the folder after Get.
+type GetResult struct {
+	Jobs, Missing int
+	Bytes         int64
+}
+
+// Get fetches and verifies the outputs of a task's committed jobs into dir/JOB/, and then writes the
+// manifest. Unless opts.Partial, an incomplete task is an error that wraps [ErrIncomplete].
+// A second call resumes. A folder that holds another task's outputs is refused.
+func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptions) (GetResult, error) {
+	var result GetResult
+	status, err := c.Status(ctx, task)
+	if err != nil {
+		return result, err
+	}
+	if status.GetState() != Done && !opts.Partial {
+		return result, incomplete(status)
+	}
+	// Task ids repeat from grid to grid.
+	owner, err := claim(dir, fmt.Sprintf("task %d of grid %.6x", task, sha256.Sum256(c.ca)))
+	if err != nil {
+		return result, err
+	}
+	defer owner.Close()
+	manifest, err := startManifest(dir, task)
+	if err != nil {
+		return result, err
+	}
+	defer manifest.file.Close()
+	err = c.fetchJobs(ctx, task, dir, func(job ManifestJob) {
+		manifest.add(job)
+		if job.Files == nil {
+			result.Missing++
+			return
+		}
+		result.Jobs++
+		for _, f := range job.Files {
+			result.Bytes += f.Size
+		}
+		if opts.Progress != nil {
+			opts.Progress(job)
+		}
+	})
+	if err == nil {
+		err = manifest.finish()
+	}
+	if err == nil && result.Missing > 0 && !opts.Partial {
+		err = fmt.Errorf("task %d is %w: the outputs of %d jobs have been removed", task, ErrIncomplete, result.Missing)
+	}
+	return result, err
+}
+
+// fetchJobs fetches several jobs at a time, and calls done for each in job order.
+func (c *Client) fetchJobs(ctx context.Context, task uint64, dir string, done func(ManifestJob)) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelGets + 1)
+	// The window is wide, so that one large output does not hold up the small ones behind it.
+	window := make(chan chan ManifestJob, 64*parallelGets)
+	group.Go(func() error {
+		defer close(window)
+		for job, err := range c.Jobs(ctx, task, "") {
+			if err != nil {
+				return err
+			}
+			if job.GetIntermediate() {
+				continue
+			}
+			fetched := make(chan ManifestJob, 1)
+			window <- fetched
+			group.Go(func() error {
+				defer close(fetched)
+				entry, err := c.fetchJob(ctx, job, dir)
+				if err == nil {
+					fetched <- entry
+				}
+				return err
+			})
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	for fetched := range window {
+		if entry, ok := <-fetched; ok {
+			done(entry)
+		}
+	}
+	return group.Wait()
+}
+
+func (c *Client) fetchJob(ctx context.Context, job Job, dir string) (entry ManifestJob, err error) {
+	entry = ManifestJob{
+		Job: job.GetJob(), State: job.GetState(), Reason: job.GetReason(), Dataset: job.GetDataset(),
+		Labels: job.GetLabels(), Inputs: append([]string{}, job.GetInputs()...),
+	}
+	switch {
+	case job.GetRemoved():
+		entry.Reason = "its outputs have been removed"
+	case job.GetState() == Committed:
+		entry.Files, err = c.Extract(ctx, job, job.Result(), filepath.Join(dir, strconv.Itoa(int(job.GetJob()))))
+	}
+	return entry, err
+}
+
+// claim marks dir as the folder of one task, and locks it until the returned file is closed.
+func claim(dir, task string) (_ *os.File, err error) {
+	if err := os.MkdirAll(dir, 0o777); err != nil {
+		return nil, err
+	}
+	path := filepath.Join(dir, ownerName)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		entries, err := os.ReadDir(dir)
+		if err != nil {
+			return nil, err
+		}
+		for _, e := range entries {
+			if strings.Trim(e.Name(), "0123456789") == "" || e.Name() == ManifestName {
+				return nil, fmt.Errorf("%s already holds %s, which is not from this task: choose another folder", dir, e.Name())
+			}
+		}
+	}
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o666)
+	if err != nil {
+		return nil, err
+	}
+	defer func() {
+		if err != nil {
+			f.Close()
+		}
+	}()
+	// Some network file systems have no locks; only a lock that is taken is a reason to stop.
+	if err := syscall.Flock(int(f.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); errors.Is(err, syscall.EWOULDBLOCK) {
+		return nil, fmt.Errorf("another tess get is writing to %s", dir)
+	}
+	owner, err := os.ReadFile(path)
+	if err == nil && len(owner) == 0 {
+		_, err = f.WriteString(task)
+	} else if err == nil && string(owner) != task {
+		err = fmt.Errorf("%s holds the outputs of another task (%s): choose another folder", dir, owner)
+	}
+	return f, err
+}
+
+// manifestWriter streams a Manifest, a job to a line, and gives it its name only when it is whole.
+type manifestWriter struct {
+	path    string
+	file    *os.File
+	text    *bufio.Writer
+	fetched int
+	missing []ManifestJob
+}
+
+func startManifest(dir string, task uint64) (*manifestWriter, error) {
+	file, err := os.Create(filepath.Join(dir, ".tess-part-manifest"))
+	if err != nil {
+		return nil, err
+	}
+	m := &manifestWriter{path: filepath.Join(dir, ManifestName), file: file, text: bufio.NewWriter(file)}
+	fmt.Fprintf(m.text, `{"version":%d,"task":%d,"jobs":[`, manifestVersion, task)
+	return m, nil
+}
+
+func (m *manifestWriter) add(job ManifestJob) {
+	if job.Files == nil {
+		m.missing = append(m.missing, job)
+		return
+	}
+	m.write(m.fetched, job)
+	m.fetched++
+}
+
+// write leaves errors for Flush to report.
+func (m *manifestWriter) write(index int, job ManifestJob) {
+	line, _ := json.Marshal(job)
+	fmt.Fprintf(m.text, "%s\n%s", ","[:min(index, 1)], line)
+}
+
+func (m *manifestWriter) finish() error {
+	fmt.Fprint(m.text, "\n],\"missing\":[")
+	for i, job := range m.missing {
+		m.write(i, job)
+	}
+	fmt.Fprintf(m.text, "\n],\"complete\":%t}\n", len(m.missing) == 0)
+	if err := errors.Join(m.text.Flush(), m.file.Close()); err != nil {
+		return err
+	}
+	return os.Rename(m.file.Name(), m.path)
+}

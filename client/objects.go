@@ -1,0 +1,108 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/storeclient"
+)
+
+// storesAt returns the client of the stores, having told it where the grid says they are.
+func (c *Client) storesAt(nodes []*api.Node) *storeclient.Client {
+	c.directory.Store(&api.Directory{Nodes: nodes})
+	return c.stores
+}
+
+// storeError gives stores that are down the code that means "later".
+func storeError(err error) error {
+	if errors.Is(err, storeclient.ErrUnreachable) {
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return err
+}
+
+// upload stores the files as one object, or returns nil if there are none.
+func (c *Client) upload(ctx context.Context, files []parcel.Source) (*api.Upload, error) {
+	if len(files) == 0 {
+		return nil, nil
+	}
+	p, err := parcel.New(files, nil)
+	if err != nil {
+		return nil, err
+	}
+	place, err := c.Tasks.Reserve(ctx, &api.ReserveRequest{Size: p.Size})
+	if err != nil {
+		return nil, err
+	}
+	stored, err := c.storesAt(place.GetStores()).Put(ctx, place.GetCapability(), place.GetObject(), p)
+	if err != nil {
+		return nil, storeError(err)
+	}
+	return &api.Upload{Stored: stored, Manifest: p.Proto()}, nil
+}
+
+func (c *Client) uploadSoftware(ctx context.Context, send []File, imagePath string) (bundle, image *api.Upload, err error) {
+	bundleFiles, imageFiles, err := software(send, imagePath)
+	if err == nil {
+		bundle, err = c.upload(ctx, bundleFiles)
+	}
+	if err == nil {
+		image, err = c.upload(ctx, imageFiles)
+	}
+	return bundle, image, err
+}
+
+// ErrNothingStored means that an attempt is still running, or lost its machine before it stored anything.
+var ErrNothingStored = errors.New("stored nothing")
+
+// access returns what reads the object of one of a job's attempts.
+func (c *Client) access(job Job, attempt *api.Attempt) (stores *storeclient.Client, capability string, err error) {
+	switch {
+	case job.GetRemoved():
+		return nil, "", fmt.Errorf("the outputs of job %d have been removed", job.GetJob())
+	case attempt.GetStored() == nil:
+		return nil, "", fmt.Errorf("job %d %w", job.GetJob(), ErrNothingStored)
+	}
+	return c.storesAt(job.page.GetStores()), job.page.GetCapabilities()[attempt.GetId().GetTask()], nil
+}
+
+// ReadFile verifies one file that an attempt stored, such as "stdout" or an output, and writes it to w.
+// The attempt is job.Result() or another of job.Attempts. A name that it lacks is fs.ErrNotExist.
+func (c *Client) ReadFile(ctx context.Context, job Job, attempt *api.Attempt, name string, w io.Writer) error {
+	stores, capability, err := c.access(job, attempt)
+	if err != nil {
+		return err
+	}
+	return storeError(stores.Read(ctx, capability, attempt.GetStored(), name, w))
+}
+
+// Output describes a file that was fetched.
+type Output struct {
+	Name   string `json:"name"`
+	Size   int64  `json:"size"`
+	BLAKE3 string `json:"blake3"`
+}
+
+// Extract fetches and verifies all that an attempt stored into dir. A file gets its name only when
+// it is whole, and a second call fetches only what is missing or has changed.
+func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir string) ([]Output, error) {
+	stores, capability, err := c.access(job, attempt)
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := stores.Extract(ctx, capability, attempt.GetStored(), dir)
+	if err != nil {
+		return nil, storeError(err)
+	}
+	outputs := make([]Output, len(manifest.Files))
+	for i, f := range manifest.Files {
+		outputs[i] = Output{f.Name, f.Size, f.Hash.String()}
+	}
+	return outputs, nil
+}

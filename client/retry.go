@@ -1,0 +1,110 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/units"
+)
+
+const longestPause = 500 * time.Millisecond
+
+// RetryAfter returns the time after which a grid that refused a request for now invites it again.
+func RetryAfter(err error) (time.Duration, bool) {
+	rpc, ok := errors.AsType[*connect.Error](err)
+	if !ok {
+		return 0, false
+	}
+	seconds, err := strconv.ParseFloat(rpc.Meta().Get("Retry-After"), 64)
+	return api.Duration(seconds), err == nil
+}
+
+// retrying repeats a call until it has a final answer or has failed for as long as patience.
+// Every call of the API may be repeated.
+func retrying(patience time.Duration) connect.UnaryInterceptorFunc {
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+			poll, work := allowance(req.Any())
+			var giveUp time.Time
+			for failures := 1; ; failures++ {
+				started := time.Now()
+				limit := max(patience, DefaultPatience)
+				if failures > 1 {
+					limit = max(time.Until(giveUp), 2*time.Second)
+				}
+				try, cancel := context.WithTimeout(ctx, limit+poll+work)
+				resp, err := next(try, req)
+				cancel()
+				if err == nil || dial.Final(err) || ctx.Err() != nil {
+					return resp, err
+				}
+				if _, foreign := errors.AsType[*tls.CertificateVerificationError](err); foreign {
+					return nil, connect.NewError(connect.CodeUnauthenticated,
+						fmt.Errorf("the matchmakers are not those of the configured grid: %s", message(err)))
+				}
+				if failures == 1 {
+					// Patience counts from the failure, not from the start of a long poll.
+					giveUp = started.Add(min(poll, time.Since(started)) + patience)
+				}
+				if time.Now().After(giveUp) {
+					return nil, outOfPatience(err, patience)
+				}
+				if err := pause(ctx, err, failures, time.Until(giveUp)); err != nil {
+					return nil, err
+				}
+			}
+		}
+	}
+}
+
+// allowance is how long the grid may rightly hold a request, and work on it, beyond the usual.
+func allowance(request any) (poll, work time.Duration) {
+	if r, ok := request.(interface{ GetWaitS() float64 }); ok {
+		poll = api.Duration(r.GetWaitS())
+	}
+	if r, ok := request.(*api.AddDatasetRequest); ok && len(r.GetPaths()) > 0 {
+		work = time.Minute // the origins list folders
+	}
+	if m, ok := request.(proto.Message); ok {
+		work += time.Duration(proto.Size(m)) * time.Second / 250_000
+	}
+	return poll, work
+}
+
+func pause(ctx context.Context, cause error, failures int, left time.Duration) error {
+	if after, ok := RetryAfter(cause); ok {
+		select {
+		case <-time.After(min(after, left)):
+		case <-ctx.Done():
+		}
+	}
+	return dial.Pause(ctx, failures, longestPause)
+}
+
+func outOfPatience(err error, patience time.Duration) error {
+	rpc, ok := errors.AsType[*connect.Error](err)
+	if !ok || rpc.Code() != connect.CodeResourceExhausted {
+		return connect.NewError(connect.CodeUnavailable,
+			fmt.Errorf("the grid is unreachable for now (tried for %s): %s", units.Duration(patience).Human(), message(err)))
+	}
+	if after, ok := RetryAfter(err); ok {
+		return fmt.Errorf("%w; try again in %s", err, units.Duration(after).Human())
+	}
+	return err
+}
+
+func message(err error) string {
+	if rpc, ok := errors.AsType[*connect.Error](err); ok && rpc.Message() != "" {
+		return rpc.Message()
+	}
+	return err.Error()
+}

@@ -1,0 +1,234 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"iter"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/dial"
+)
+
+// States of tasks and jobs. A task whose jobs have all committed is Done.
+const (
+	Queued    = "queued"
+	Running   = "running"
+	Held      = "held"
+	Committed = "committed"
+	Done      = "done"
+	Failed    = "failed"
+	Cancelled = "cancelled"
+)
+
+// ErrIncomplete means that not every job of a task has committed.
+var ErrIncomplete = errors.New("incomplete")
+
+// Submission is a task together with the local files that it needs.
+type Submission struct {
+	Spec  *api.TaskSpec
+	Key   string // the same key and task give the first id; made up if empty
+	Send  []File // put in each step's directory
+	Image string // an Apptainer file or a directory to run in
+}
+
+// UnknownOutcomeError means that a request may or may not have taken effect.
+// Repeating it with Key is safe, and tells.
+type UnknownOutcomeError struct {
+	Key string
+	Err error
+}
+
+func (e *UnknownOutcomeError) Error() string {
+	return fmt.Sprintf("%v\nThe request may have been accepted. Repeat it with --key %s to find out; it will not run twice.", e.Err, e.Key)
+}
+
+func (e *UnknownOutcomeError) Unwrap() error { return e.Err }
+
+// keyed makes a call under key, or under a new one, and reports the key if the outcome is unknown.
+func keyed[R any](key string, call func(key string) (R, error)) (R, error) {
+	if key == "" {
+		key = NewKey()
+	}
+	resp, err := call(key)
+	// Even a refusal for lack of room is in doubt: an earlier try may have been logged.
+	if err != nil && !dial.Final(err) && connect.CodeOf(err) != connect.CodeUnauthenticated {
+		err = &UnknownOutcomeError{key, err}
+	}
+	return resp, err
+}
+
+// Submit uploads the submission's files and submits it. Once it returns nil, the task is durable.
+func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse, error) {
+	spec := s.Spec
+	if len(s.Send) > 0 || s.Image != "" {
+		spec = proto.CloneOf(spec)
+		bundle, image, err := c.uploadSoftware(ctx, s.Send, s.Image)
+		if err != nil {
+			return nil, err
+		}
+		if bundle != nil {
+			spec.Bundle = bundle
+		}
+		if image != nil {
+			spec.Image = image
+		}
+	}
+	return keyed(s.Key, func(key string) (*api.SubmitResponse, error) {
+		return c.Tasks.Submit(ctx, &api.SubmitRequest{Key: key, Spec: spec})
+	})
+}
+
+// Merge submits a tree of jobs that reduces a complete task's outputs to one for each dataset and
+// variation. Without send and image, the merge uses those of that task.
+func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
+	req = proto.CloneOf(req)
+	var err error
+	if req.Bundle, req.Image, err = c.uploadSoftware(ctx, send, image); err != nil {
+		return nil, err
+	}
+	return keyed(req.GetKey(), func(key string) (*api.SubmitResponse, error) {
+		req.Key = key
+		return c.Tasks.Merge(ctx, req)
+	})
+}
+
+// Control cancels, holds, releases, retries or removes a task or some of its jobs.
+// For a retry, send replaces the files that were sent.
+func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []File) (*api.ControlResponse, error) {
+	req = proto.CloneOf(req)
+	var err error
+	if req.Bundle, _, err = c.uploadSoftware(ctx, send, ""); err != nil {
+		return nil, err
+	}
+	if req.GetKey() == "" {
+		req.Key = NewKey()
+	}
+	return c.Tasks.Control(ctx, req)
+}
+
+// Status counts a task's jobs by state, following its retries.
+func (c *Client) Status(ctx context.Context, task uint64) (*api.TaskStatus, error) {
+	return c.Tasks.Status(ctx, &api.StatusRequest{Task: task})
+}
+
+// Wait returns when a task has ended or is held, with an error that wraps [ErrIncomplete] unless
+// every job committed. It calls progress, if not nil, twice a second. Whatever the error, it
+// returns the last status that it saw, if any.
+func (c *Client) Wait(ctx context.Context, task uint64, progress func(*api.TaskStatus)) (*api.TaskStatus, error) {
+	poll := 20 * time.Second
+	if progress != nil {
+		poll = 500 * time.Millisecond
+	}
+	var last *api.TaskStatus
+	for {
+		status, err := c.Tasks.Status(ctx, &api.StatusRequest{Task: task, WaitS: poll.Seconds()})
+		if err != nil {
+			return last, err
+		}
+		if last = status; progress != nil {
+			progress(status)
+		}
+		switch status.GetState() {
+		case Done:
+			return status, nil
+		case Held, Failed, Cancelled:
+			return status, incomplete(status)
+		}
+	}
+}
+
+func incomplete(s *api.TaskStatus) error {
+	err := fmt.Errorf("task %d is %w: %s", s.GetTask(), ErrIncomplete, Summary(s))
+	if s.GetReason() != "" {
+		err = fmt.Errorf("%w: %s", err, s.GetReason())
+	}
+	return err
+}
+
+// Summary gives a task's counts in words: "7 of 10 jobs committed, 2 running, 1 failed".
+func Summary(s *api.TaskStatus) string {
+	text := fmt.Sprintf("%d of %d jobs committed", s.GetCommitted(), s.GetTotal())
+	counts := []uint32{s.GetRunning(), s.GetQueued(), s.GetHeld(), s.GetFailed(), s.GetCancelled()}
+	for i, state := range []string{Running, Queued, Held, Failed, Cancelled} {
+		if counts[i] > 0 {
+			text += fmt.Sprintf(", %d %s", counts[i], state)
+		}
+	}
+	return text
+}
+
+// Job is a job's record, with the means to read what its attempts stored.
+type Job struct {
+	*api.Job
+	page *api.JobsResponse
+}
+
+// Result is the attempt that committed, or nil.
+func (j Job) Result() *api.Attempt {
+	for _, a := range j.GetAttempts() {
+		if j.GetState() == Committed && a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
+			return a
+		}
+	}
+	return nil
+}
+
+// Jobs lists a task's jobs in order, following its retries: all of them, or those in one state.
+func (c *Client) Jobs(ctx context.Context, task uint64, state string) iter.Seq2[Job, error] {
+	return func(yield func(Job, error) bool) {
+		for from := uint32(0); ; {
+			page, err := c.Tasks.Jobs(ctx, &api.JobsRequest{Task: task, State: state, From: from, Limit: 5000})
+			if err != nil {
+				yield(Job{}, err)
+				return
+			}
+			for _, job := range page.GetJobs() {
+				if !yield(Job{job, page}, nil) {
+					return
+				}
+			}
+			if page.Next == nil {
+				return
+			}
+			from = page.GetNext()
+		}
+	}
+}
+
+// Job returns one job of a task.
+func (c *Client) Job(ctx context.Context, task uint64, job uint32) (Job, error) {
+	page, err := c.Tasks.Jobs(ctx, &api.JobsRequest{Task: task, From: job, Limit: 1})
+	if err != nil {
+		return Job{}, err
+	}
+	if len(page.GetJobs()) == 0 || page.GetJobs()[0].GetJob() != job {
+		return Job{}, connect.NewError(connect.CodeNotFound, fmt.Errorf("task %d has no job %d; jobs count from 0", task, job))
+	}
+	return Job{page.GetJobs()[0], page}, nil
+}
+
+// ListTasks lists the caller's tasks, or for an admin everyone's, newest first.
+func (c *Client) ListTasks(ctx context.Context, allUsers bool) iter.Seq2[*api.TaskStatus, error] {
+	return func(yield func(*api.TaskStatus, error) bool) {
+		for before := uint64(0); ; {
+			page, err := c.Tasks.ListTasks(ctx, &api.ListTasksRequest{AllUsers: allUsers, Before: before, Limit: 500})
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, task := range page.GetTasks() {
+				if !yield(task, nil) {
+					return
+				}
+			}
+			if before = page.GetNextBefore(); before == 0 {
+				return
+			}
+		}
+	}
+}
