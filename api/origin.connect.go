@@ -40,8 +40,8 @@ const (
 
 // ArchiveClient is a client for the tess.v1.Archive service.
 type ArchiveClient interface {
-	// List gives the path and size of every file at or under the paths. It fails with not_found or
-	// invalid_argument, naming the path, for one that is missing or leaves the archive.
+	// List gives the path and size of every file at or under the paths. It fails with invalid_argument for a
+	// path that leaves the archive, and unless allow_missing with not_found for one that is not there.
 	List(context.Context, *ListRequest) (*connect.ServerStreamForClient[ListResponse], error)
 }
 
@@ -77,8 +77,8 @@ func (c *archiveClient) List(ctx context.Context, req *ListRequest) (*connect.Se
 
 // ArchiveHandler is an implementation of the tess.v1.Archive service.
 type ArchiveHandler interface {
-	// List gives the path and size of every file at or under the paths. It fails with not_found or
-	// invalid_argument, naming the path, for one that is missing or leaves the archive.
+	// List gives the path and size of every file at or under the paths. It fails with invalid_argument for a
+	// path that leaves the archive, and unless allow_missing with not_found for one that is not there.
 	List(context.Context, *ListRequest, *connect.ServerStream[ListResponse]) error
 }
 

@@ -26,6 +26,7 @@ const (
 type ListRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Paths         []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	AllowMissing  bool                   `protobuf:"varint,2,opt,name=allow_missing,json=allowMissing,proto3" json:"allow_missing,omitempty"` // another origin may have it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,9 +68,17 @@ func (x *ListRequest) GetPaths() []string {
 	return nil
 }
 
+func (x *ListRequest) GetAllowMissing() bool {
+	if x != nil {
+		return x.AllowMissing
+	}
+	return false
+}
+
 type ListResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         []*File                `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	Missing       []string               `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"` // of the request's paths, as they were given
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -111,15 +120,24 @@ func (x *ListResponse) GetFiles() []*File {
 	return nil
 }
 
+func (x *ListResponse) GetMissing() []string {
+	if x != nil {
+		return x.Missing
+	}
+	return nil
+}
+
 var File_api_origin_proto protoreflect.FileDescriptor
 
 const file_api_origin_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/origin.proto\x12\atess.v1\x1a\x10api/common.proto\"#\n" +
+	"\x10api/origin.proto\x12\atess.v1\x1a\x10api/common.proto\"H\n" +
 	"\vListRequest\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\"3\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\x12#\n" +
+	"\rallow_missing\x18\x02 \x01(\bR\fallowMissing\"M\n" +
 	"\fListResponse\x12#\n" +
-	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files2@\n" +
+	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\x12\x18\n" +
+	"\amissing\x18\x02 \x03(\tR\amissing2@\n" +
 	"\aArchive\x125\n" +
 	"\x04List\x12\x14.tess.v1.ListRequest\x1a\x15.tess.v1.ListResponse0\x01B\x16Z\x14example.org/tess/apib\x06proto3"
 

@@ -163,6 +163,8 @@ func (s *server) List(ctx context.Context, req *api.ListRequest, stream *connect
 			err = s.archive.List(ctx, path, found)
 		}
 		switch {
+		case errors.Is(err, archive.ErrMissing) && req.GetAllowMissing():
+			page.Missing = append(page.Missing, typed)
 		case errors.Is(err, archive.ErrMissing):
 			return connect.NewError(connect.CodeNotFound, err)
 		case errors.Is(err, archive.ErrInvalid):
