@@ -1,89 +1,93 @@
 package replica
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"net/http"
 	"time"
+
+	"example.org/tess/internal/control/replica/core"
+	"example.org/tess/internal/control/replica/disk"
 )
 
-// Path is the prefix under which Replica.Handler must be mounted.
-const Path = "/replica/"
+const (
+	// Path is the prefix under which Replica.Handler must be mounted.
+	Path = "/replica/"
 
-// MaxCommand is the largest command, in bytes.
-const MaxCommand = 8 << 20
+	// MaxCommand is the largest command, in bytes.
+	MaxCommand = 8 << 20
+
+	// DefaultElectionTimeout replaces a silent leader in 1 to 1.5 s. One whose
+	// connections close, as when it is killed, is replaced sooner.
+	DefaultElectionTimeout = time.Second
+
+	defaultKeepLog = 64 << 20
+	memory         = 128 << 20
+)
 
 var (
 	// ErrNotLeader means the request had no effect and should go to the leader.
-	ErrNotLeader = errors.New("this matchmaker is not the leader")
+	ErrNotLeader = core.ErrNotLeader
 	// ErrUnknownOutcome means the command was logged but leadership ended
 	// before it was applied. It may still take effect.
-	ErrUnknownOutcome = errors.New("the leader changed before the request was confirmed")
+	ErrUnknownOutcome = core.ErrUnknownOutcome
 	// ErrBusy means the request had no effect because too many are waiting.
-	ErrBusy = errors.New("too many requests are waiting for the log")
+	ErrBusy = core.ErrBusy
+	// ErrRemoved is why a member stops after an operator has removed it.
+	ErrRemoved = core.ErrRemoved
 	// ErrStopped means this member has been closed or has failed.
 	ErrStopped = errors.New("this matchmaker has stopped")
 )
 
+type (
+	// A Machine is a deterministic state machine.
+	Machine = disk.Machine
+	// A Flusher is a Machine that defers writes to the end of a batch.
+	Flusher = disk.Flusher
+	// A Notifier is a Machine that is told when its writes are visible.
+	Notifier = disk.Notifier
+	// Status is one member's view of the group.
+	Status = core.Status
+	// A Member is one matchmaker of the group.
+	Member = core.MemberStatus
+)
+
 // Config describes one member.
 type Config struct {
-	Dir      string           // holds the member's identity, log and machines' state
+	Dir      string           // holds the member's identity, log and machines' state, and nothing else
 	Name     string           // a member with an empty Dir replaces the member of the same name
 	Address  string           // host:port at which peers reach Handler, over HTTPS
 	Machines map[byte]Machine // by tag
 	Client   *http.Client     // authenticated as a matchmaker, with no overall timeout
 
 	// Seeds lists addresses of other members, which an empty Dir asks to join.
+	// It is called often, and must neither block nor call the Replica.
 	Seeds func() []string
 
 	// ElectionTimeout is how long a leader may be silent, at least, before it
 	// is replaced. Zero means DefaultElectionTimeout.
 	ElectionTimeout time.Duration
 
+	// KeepLog is how many bytes of log are kept for a follower that lags, before
+	// it needs a snapshot. Zero means 64 MiB.
+	KeepLog uint64
+
 	Logger *slog.Logger // nil discards
 }
 
-// DefaultElectionTimeout lets commits resume in about a second.
-const DefaultElectionTimeout = 600 * time.Millisecond
+func (c Config) withDefaults() Config {
+	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
+	c.KeepLog = cmp.Or(c.KeepLog, defaultKeepLog)
+	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.Seeds == nil {
+		c.Seeds = func() []string { return nil }
+	}
+	return c
+}
 
 // A Command is a machine's command, with the machine's tag.
 type Command struct {
 	Tag  byte
 	Data []byte
-}
-
-// Status is one member's view of the group.
-type Status struct {
-	ID      uint64
-	Term    uint64
-	Leader  string // the leader's name; empty if none is known
-	Leading bool   // this member leads and has applied all earlier entries
-	Waiting string // why this member does not vote yet; empty if it does
-	Commit  uint64
-	Applied uint64
-	Members []Member // in name order
-}
-
-// A Member is one matchmaker of the group.
-type Member struct {
-	ID      uint64
-	Name    string
-	Address string
-	Voter   bool
-	Healthy bool // answering, caught up and voting; known on the leader only
-}
-
-// Margin is how many more voters may fail before commits stop. It is
-// meaningful on the leader.
-func (s Status) Margin() int {
-	voters, healthy := 0, 0
-	for _, m := range s.Members {
-		if m.Voter {
-			voters++
-			if m.Healthy {
-				healthy++
-			}
-		}
-	}
-	return healthy - (voters/2 + 1)
 }

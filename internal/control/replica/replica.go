@@ -1,139 +1,215 @@
 // Package replica keeps deterministic state machines identical on several
 // matchmakers, with Raft over one Pebble database.
+//
+// Package core makes the decisions and package disk stores them. This package
+// gives them a clock, goroutines and a network.
 package replica
 
 import (
 	"context"
-	"net/http"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/tess/internal/control/replica/core"
+	"example.org/tess/internal/control/replica/disk"
 )
 
-// A Replica is a running member. For now it is a group of one.
+// A Replica is a running member.
 type Replica struct {
-	cfg  Config
-	db   *pebble.DB
-	mu   sync.Mutex
-	done chan struct{}
+	cfg   Config
+	disk  *disk.Disk
+	life  context.Context // ends, with the reason, when the member stops
+	stop  context.CancelCauseFunc
+	users sync.WaitGroup // of the disk and the network; added to only under mu, before stopped
+
+	wedged     chan struct{} // closed if Pebble has failed so that it cannot be closed
+	wedgedOnce sync.Once
+	receiving  sync.Mutex // held while a snapshot is staged
+
+	mu        sync.Mutex
+	stopped   bool
+	core      *core.Core
+	links     map[route]*link
+	office    *office
+	installed chan struct{} // closed when the staged snapshot is in the database
 }
 
-// Bootstrap makes cfg.Dir the disk of a new group's only member and applies
-// cmds, returning their results. It needs Dir, Name, Address and Machines.
-func Bootstrap(cfg Config, cmds ...Command) ([]any, error) {
-	r, err := Start(cfg)
-	if err != nil {
-		return nil, err
-	}
-	defer r.Close()
-	var results []any
-	for _, c := range cmds {
-		res, err := r.Propose(context.Background(), c.Tag, c.Data)
-		if err != nil {
-			return nil, err
-		}
-		results = append(results, res)
-	}
-	return results, nil
+// An office says who leads. It is replaced whenever that changes.
+type office struct {
+	address string
+	term    uint64 // 0 unless this member leads
+	ctx     context.Context
+	end     context.CancelFunc
 }
 
 // Start opens cfg.Dir, restores the machines and returns at once. Joining and
 // catching up go on in the background, and need Handler to be served.
-func Start(cfg Config) (*Replica, error) {
-	db, err := pebble.Open(cfg.Dir, &pebble.Options{})
-	if err != nil {
+func Start(cfg Config) (*Replica, error) { return start(cfg, vfs.Default) }
+
+func start(cfg Config, fs vfs.FS) (*Replica, error) {
+	r := &Replica{cfg: cfg.withDefaults(), wedged: make(chan struct{}), links: map[route]*link{}}
+	r.life, r.stop = context.WithCancelCause(context.Background())
+	var err error
+	if r.disk, err = openDisk(r.cfg, fs, r.wedge); err != nil {
 		return nil, err
 	}
-	for _, m := range cfg.Machines {
-		if err := m.Restore(db); err != nil {
-			return nil, err
+	saved, err := r.disk.Load()
+	if name := saved.Ballot.GetName(); err == nil && name != "" && name != cfg.Name {
+		err = fmt.Errorf("it belongs to %s, not %s", name, cfg.Name)
+	}
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("load %s: %w", cfg.Dir, err), r.disk.Close())
+	}
+	r.core = core.New(core.Config{
+		Name: cfg.Name, Address: cfg.Address, Seeds: r.cfg.Seeds, KeepLog: r.cfg.KeepLog,
+		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.cfg.Logger,
+	}, saved)
+	r.setOffice("", 0)
+	r.do(func() { r.users.Go(r.tick) })
+	return r, nil
+}
+
+func openDisk(cfg Config, fs vfs.FS, fatal func(error)) (*disk.Disk, error) {
+	return disk.Open(disk.Config{FS: fs, Dir: cfg.Dir, Machines: cfg.Machines, Logger: cfg.Logger, Memory: memory, Fatal: fatal})
+}
+
+func (r *Replica) tick() {
+	ticker := time.NewTicker(r.cfg.ElectionTimeout / core.ElectionTicks)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ticker.C:
+			r.do(r.core.Tick)
+		case <-r.life.Done():
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			r.stopped = true
+			r.core.Stop()
+			return
 		}
 	}
-	return &Replica{cfg: cfg, db: db, done: make(chan struct{})}, nil
 }
 
-// Close stops the member. Every View must have returned.
-func (r *Replica) Close() error { close(r.done); return r.db.Close() }
-
-// Done is closed when the member has stopped or failed.
-func (r *Replica) Done() <-chan struct{} { return r.done }
-
-// Err says why Done was closed.
-func (r *Replica) Err() error { return nil }
-
-// Handler serves other members. Mount it at Path, for matchmakers only.
-func (r *Replica) Handler() http.Handler { return http.NotFoundHandler() }
-
-// Propose logs a command and returns the result of applying it.
-func (r *Replica) Propose(ctx context.Context, tag byte, cmd []byte) (any, error) {
-	return r.Submit(ctx, tag, cmd).Wait(ctx)
-}
-
-// Submit is Propose without the wait. Commands submitted one after another
-// are applied in that order.
-func (r *Replica) Submit(_ context.Context, tag byte, cmd []byte) *Future {
+// do gives the core an event and starts the I/O that follows from it. It returns
+// false, without calling event, if the member has stopped.
+func (r *Replica) do(event func()) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	f := &Future{done: make(chan struct{})}
-	close(f.done)
-	b := r.db.NewIndexedBatch()
-	m := r.cfg.Machines[tag]
-	f.result, f.err = m.Apply(b, time.Now(), cmd)
-	if fl, ok := m.(Flusher); ok && f.err == nil {
-		f.err = fl.Flush(b)
+	if r.stopped {
+		return false
 	}
-	if f.err == nil {
-		f.err = b.Commit(pebble.Sync)
+	r.core.SetClock(time.Now())
+	event()
+	out := r.core.Flush()
+	if err := r.core.Err(); err != nil {
+		r.stop(err)
 	}
-	if n, ok := m.(Notifier); ok {
-		n.Committed()
+	for _, o := range out.Send {
+		r.send(o)
 	}
-	return f
+	if out.Write != nil {
+		r.useDisk(func() error { return r.write(out.Write) })
+	}
+	if out.Apply != nil {
+		r.useDisk(func() error { return r.apply(out.Apply) })
+	}
+	if address, term := r.core.Leader(); address != r.office.address || term != r.office.term {
+		r.office.end()
+		r.setOffice(address, term)
+	}
+	return true
 }
 
-// A Future is the outcome of a submitted command.
-type Future struct {
-	done   chan struct{}
-	result any
-	err    error
+func (r *Replica) setOffice(address string, term uint64) {
+	r.office = &office{address: address, term: term}
+	r.office.ctx, r.office.end = context.WithCancel(r.life)
 }
 
-// Done is closed when Wait would not block.
-func (f *Future) Done() <-chan struct{} { return f.done }
-
-// Wait returns the machine's result.
-func (f *Future) Wait(context.Context) (any, error) { return f.result, f.err }
-
-// Barrier returns once this member, as leader, has applied every command that
-// was acknowledged before the call. Reads after it are linearizable.
-func (r *Replica) Barrier(context.Context) error { return nil }
-
-// View calls fn with a consistent snapshot of the database, off the apply path.
-func (r *Replica) View(fn func(pebble.Reader) error) error {
-	s := r.db.NewSnapshot()
-	defer s.Close()
-	return fn(s)
+func (r *Replica) write(w *core.Write) error {
+	err := r.disk.Write(w)
+	if err == nil {
+		r.do(func() {
+			r.core.Wrote()
+			if w.Install != nil {
+				close(r.installed)
+			}
+		})
+	}
+	return err
 }
 
-// Lead calls fn each time this member has become leader and has applied all
-// earlier entries, until ctx ends. fn's context ends with that leadership, and
-// commands proposed under it are refused in any later one.
-func (r *Replica) Lead(ctx context.Context, fn func(ctx context.Context)) {
-	fn(ctx)
-	<-ctx.Done()
+func (r *Replica) apply(a *core.Apply) error {
+	state, outcomes, err := r.disk.Apply(a)
+	if err == nil {
+		r.do(func() { r.core.Applied(state, outcomes) })
+	}
+	return err
 }
 
-// Leader waits until a leader is known and returns its address, and whether it
-// is this member, which is then ready for proposals.
-func (r *Replica) Leader(context.Context) (address string, self bool, err error) {
-	return r.cfg.Address, true, nil
+// useDisk runs work in the background. After a failed write or sync nobody knows
+// what the disk holds, so the member stops, and learns it by starting again.
+func (r *Replica) useDisk(work func() error) {
+	r.users.Go(func() {
+		defer func() {
+			// Pebble panics with the error when its write-ahead log fails.
+			p := recover()
+			if err, ok := p.(error); ok && !errors.As(err, new(runtime.Error)) {
+				r.wedge(err)
+			} else if p != nil {
+				panic(p)
+			}
+		}()
+		if err := work(); err != nil {
+			r.stop(r.diskError(err))
+		}
+	})
 }
 
-// Status returns this member's view of the group.
-func (r *Replica) Status() Status {
-	return Status{Term: 1, Leader: r.cfg.Name, Leading: true, Members: []Member{{ID: 1, Name: r.cfg.Name, Address: r.cfg.Address, Voter: true, Healthy: true}}}
+func (r *Replica) diskError(err error) error {
+	return fmt.Errorf("the matchmaker's state in %s failed: %w; free space or repair the disk, then start it again", r.cfg.Dir, err)
 }
 
-// Remove takes the named member out of the group. Only the leader can.
-func (r *Replica) Remove(context.Context, string) error { return ErrNotLeader }
+// wedge stops the member, and never returns into a database that cannot go on.
+func (r *Replica) wedge(err error) {
+	r.stop(r.diskError(err))
+	r.wedgedOnce.Do(func() { close(r.wedged) })
+	select {}
+}
+
+// Close stops the member, and waits for every View to return.
+func (r *Replica) Close() error {
+	r.stop(ErrStopped)
+	idle := make(chan struct{})
+	go func() {
+		r.users.Wait()
+		close(idle)
+	}()
+	select {
+	case <-idle:
+		return r.disk.Close()
+	case <-r.wedged:
+		return r.Err()
+	}
+}
+
+// Done is closed when the member has stopped or failed.
+func (r *Replica) Done() <-chan struct{} { return r.life.Done() }
+
+// Err says why Done was closed: ErrStopped after Close, ErrRemoved, or a disk's failure.
+func (r *Replica) Err() error { return context.Cause(r.life) }
+
+// enter keeps the database open until users.Done, unless it returns false.
+func (r *Replica) enter() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.stopped {
+		r.users.Add(1)
+	}
+	return !r.stopped
+}

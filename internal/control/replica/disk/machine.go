@@ -1,4 +1,4 @@
-package replica
+package disk
 
 import (
 	"time"
@@ -9,7 +9,7 @@ import (
 // A Machine is a deterministic state machine. It is registered under a tag
 // from 'a' to 'z', and every key it writes must begin with that tag.
 //
-// The methods of all of a member's machines are called from one goroutine. A
+// The methods of all of a member's machines are called one at a time. A
 // machine whose memory is read from elsewhere does its own locking.
 type Machine interface {
 	// Restore drops the machine's memory and rebuilds it from r. It is called

@@ -1,0 +1,74 @@
+package replica
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/tess/internal/control/replica/core"
+	"example.org/tess/internal/control/replica/disk"
+)
+
+// Bootstrap makes cfg.Dir the disk of a new group's only member and applies
+// cmds, returning their results. It needs Dir, Name, Address and Machines.
+func Bootstrap(cfg Config, cmds ...Command) ([]any, error) { return found(cfg, nil, cmds) }
+
+// Restore is Bootstrap with machines that start from a backup. The group is a
+// new one, which members of the old one can join only with empty disks.
+func Restore(cfg Config, backup io.Reader, cmds ...Command) ([]any, error) {
+	return found(cfg, backup, cmds)
+}
+
+func found(cfg Config, backup io.Reader, cmds []Command) (results []any, err error) {
+	err = offline(cfg, func(d *disk.Disk) error {
+		if backup != nil {
+			if _, err := d.Stage(backup); err != nil {
+				return err
+			}
+		}
+		first := &core.Batch{Now: time.Now().UnixNano()}
+		for _, c := range cmds {
+			first.Commands = append(first.Commands, &core.Command{Tag: uint32(c.Tag), Data: c.Data})
+		}
+		self := &core.Member{Id: 1 + rand.Uint64N(1<<62), Name: cfg.Name, Address: cfg.Address, Voter: true}
+		results, err = d.Found(rand.Uint64()|1, self, backup != nil, first)
+		return err
+	})
+	return results, err
+}
+
+// offline opens the disk of a member that is not running.
+func offline(cfg Config, use func(*disk.Disk) error) error {
+	result := make(chan error, 1)
+	go func() {
+		d, err := openDisk(cfg.withDefaults(), vfs.Default, func(err error) {
+			result <- fmt.Errorf("write to %s: %w", cfg.Dir, err)
+			select {}
+		})
+		if err == nil {
+			err = errors.Join(use(d), d.Discard(), d.Close())
+		}
+		result <- err
+	}()
+	return <-result
+}
+
+// Backup streams the machines' state, with every command acknowledged before the call.
+func (r *Replica) Backup(ctx context.Context, w io.Writer) error {
+	if err := r.Barrier(ctx); err != nil {
+		return err
+	}
+	return r.View(func(state pebble.Reader) error { return disk.Export(state, w) })
+}
+
+// CheckBackup reads a backup to its end, and returns the time of its last command.
+func CheckBackup(backup io.Reader) (time.Time, error) {
+	state, err := disk.Scan(backup, func(_, _ []byte) error { return nil })
+	return time.Unix(0, state.GetNow()), err
+}

@@ -1,0 +1,201 @@
+// Package core makes every decision of one member of the replicated log. It has
+// no clock, socket, goroutine or random source of its own: a driver feeds it
+// events, calls Flush, and does the I/O that Flush asks for. The same code thus
+// runs in a matchmaker and in a seeded simulation.
+//
+// On top of etcd's Raft it adds batching, membership by name, and the gate that
+// makes it safe for a member to return with an old or empty disk (gate.go).
+package core
+
+import (
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// ElectionTicks is how many calls of Tick make an election timeout.
+	ElectionTicks  = 20
+	heartbeatTicks = 2
+)
+
+// Errors given to callers' callbacks, and the reason for stopping. Package
+// replica says what each means to a caller.
+var (
+	ErrNotLeader      = errors.New("this matchmaker is not the leader")
+	ErrUnknownOutcome = errors.New("the leader changed before the request was confirmed")
+	ErrBusy           = errors.New("too many requests are waiting for the log")
+	ErrRemoved        = errors.New("this matchmaker was removed from the group; empty its directory to add it again")
+)
+
+// Config is what a member knows apart from its disk.
+type Config struct {
+	Name    string
+	Address string
+	Seeds   func() []string // addresses of other members, from outside the log
+	KeepLog uint64          // bytes of applied log kept for followers that lag
+	Rand    *rand.Rand
+	Logger  *slog.Logger
+
+	// Ungated makes the member trust its disk. It loses acknowledged commands,
+	// and exists so that the simulation can show that it would notice.
+	Ungated bool
+}
+
+// Saved is what a disk held at start.
+type Saved struct {
+	Ballot  *Ballot
+	Applied *Applied // nil on an empty disk
+	Log     *Log
+}
+
+// A Core is one member. It is not safe for concurrent use.
+type Core struct {
+	cfg   Config
+	life  uint64
+	ticks uint64
+	clock int64
+	err   error
+
+	// node is nil until the gate opens, and while it is rebuilt.
+	node   *raft.RawNode
+	reopen bool // build node as soon as no disk work is outstanding
+	role   raft.StateType
+	lead   uint64
+
+	group   uint64
+	ballot  *Ballot     // the newest handed to the disk; replaced, never changed
+	applied *Applied    // likewise never changed
+	known   *Membership // the newest committed one seen here or reported by a peer
+	log     *Log
+	peers   map[uint64]*peer
+
+	silence   int // ticks since the leader was heard
+	countdown int // ticks until this member campaigns
+
+	gate   gate
+	work   work
+	leader *leadership // nil unless this member leads and has applied its term's first entry
+	out    Output
+}
+
+// New returns a member that starts by asking the others what it may have forgotten.
+func New(cfg Config, saved Saved) *Core {
+	c := &Core{
+		cfg: cfg, life: cfg.Rand.Uint64(),
+		group: saved.Applied.GetMembership().GetGroup(), ballot: saved.Ballot,
+		applied: saved.Applied, known: saved.Applied.GetMembership(),
+		log: saved.Log, peers: map[uint64]*peer{},
+	}
+	c.work.last, c.work.lastChange = c.log.last(), c.log.lastChange
+	c.startGate()
+	return c
+}
+
+// SetClock tells the member the time of day, which it uses only to stamp commands.
+func (c *Core) SetClock(now time.Time) { c.clock = now.UnixNano() }
+
+// Err is non-nil once the member must stop.
+func (c *Core) Err() error { return c.err }
+
+// Tick advances timeouts by one step.
+func (c *Core) Tick() {
+	c.drain()
+	c.ticks++
+	c.silence++
+	c.tickGate()
+	switch {
+	case c.node == nil:
+	case c.role == raft.StateLeader:
+		c.silence = 0
+		c.node.Tick()
+		c.tickLeader()
+	default:
+		// Followers keep their own election timer, because Raft's draws on a
+		// random source that cannot be seeded.
+		if c.silence >= ElectionTicks {
+			_ = c.node.ForgetLeader() // cannot fail on a follower
+		}
+		if c.countdown--; c.countdown <= 0 {
+			c.campaign()
+		}
+	}
+}
+
+func (c *Core) campaign() {
+	c.countdown = ElectionTicks/4 + c.cfg.Rand.IntN(ElectionTicks)
+	if !c.behind() && !c.diskStalled() && c.applied.GetMembership().isVoter(c.id()) {
+		_ = c.node.Campaign() // a refusal is retried when the countdown ends
+	}
+}
+
+func (c *Core) campaignSoon() { c.countdown = 1 + c.cfg.Rand.IntN(ElectionTicks/4) }
+
+func (c *Core) campaignLater() { c.countdown = ElectionTicks + c.cfg.Rand.IntN(ElectionTicks/2) }
+
+// Unreachable reports that a connection to address broke or was refused.
+func (c *Core) Unreachable(address string) {
+	c.seedSettled(address)
+	c.drain()
+	if c.node == nil {
+		return
+	}
+	for _, m := range c.applied.GetMembership().GetMembers() {
+		switch {
+		case m.Id == c.id() || c.addressOf(m.Id) != address:
+		case c.role == raft.StateLeader:
+			c.node.ReportUnreachable(m.Id)
+		case m.Id == c.lead:
+			// A killed leader is noticed without waiting out the timeout. If it
+			// is alive after all, the members that still hear it ignore us.
+			_ = c.node.ForgetLeader()
+			c.campaignSoon()
+		}
+	}
+}
+
+func (c *Core) id() uint64 { return c.ballot.GetId() }
+
+// restart replaces the Raft node with one that has the given identity, term and vote.
+func (c *Core) restart(id, term, vote uint64) {
+	c.node, c.reopen = nil, true
+	c.role, c.lead = raft.StateFollower, raft.None
+	c.resign()
+	c.work.dropResponses()
+	c.ballot = &Ballot{Name: c.cfg.Name, Id: id, Term: term, Vote: vote, Commit: c.ballot.GetCommit()}
+}
+
+func (c *Core) open() {
+	commit := max(c.ballot.Commit, c.applied.GetPosition().GetIndex())
+	// A member may hold its own promotion without knowing that it committed.
+	// If it has the freshest log too, nobody else could be elected to tell it.
+	if since := c.known.GetSince(); c.log.Holds(since) {
+		commit = max(commit, since.GetIndex())
+	}
+	c.ballot = &Ballot{
+		Name: c.cfg.Name, Id: c.id(), Vote: c.ballot.Vote,
+		Term: max(c.ballot.Term, c.log.last().Term), Commit: min(commit, c.log.last().Index),
+	}
+	c.work.ballotDirty = true
+	c.reopen = false
+	c.node, c.err = raft.NewRawNode(&raft.Config{
+		ID: c.id(), ElectionTick: ElectionTicks, HeartbeatTick: heartbeatTicks,
+		Storage: storage{c.log, c}, Applied: c.applied.GetPosition().GetIndex(),
+		AsyncStorageWrites: true, MaxCommittedSizePerReady: 16 * maxBatch,
+		MaxSizePerMsg: maxBatch, MaxInflightMsgs: 512, MaxInflightBytes: 32 * maxBatch,
+		CheckQuorum: true, PreVote: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
+		Logger: raftLogger(c.cfg.Logger),
+	})
+	c.campaignSoon()
+	if c.applied.GetMembership().voters() == 1 {
+		c.campaign()
+	}
+}
+
+// step gives Raft a message. Raft refuses only answers from members it does
+// not know, which is the same as losing them.
+func (c *Core) step(m *pb.Message) { _ = c.node.Step(m) }

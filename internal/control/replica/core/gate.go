@@ -1,0 +1,280 @@
+package core
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+)
+
+// Raft is safe only if members never forget a vote or an acknowledgement. A
+// disk restored from an old image has forgotten both, and looks like any other.
+// So no start trusts its disk: the member takes no part in Raft until one of two
+// things has happened.
+//
+// Either every other member has reported its term and last entry. Whoever holds
+// a forgotten vote or acknowledgement is among them, so the member takes the
+// highest term, with its vote spent, and the freshest log as its floor. Until its
+// own log reaches the floor it does not campaign, and votes only for candidates
+// that have. A majority's reports would not do: a candidate outside that majority
+// could still complete its election with the forgotten vote.
+//
+// Or the others, being a quorum without it, replace it with a learner under a new
+// id. To Raft the old id is then a member that crashed for good. Empty disks
+// always go this way; others do when some member is not answering.
+type gate struct {
+	shut  bool
+	floor *Position // nil once the log has reached it
+	spare uint64    // an id never used, under which to ask to join
+
+	// Reports are gathered in rounds. A round counts only if nobody has restarted
+	// since the round before; otherwise a leader could commit with a forgotten
+	// acknowledgement after its followers reported, then report from a new life.
+	round   uint64
+	reports map[string]report // of this round, by name
+	lives   map[string]uint64 // of the last complete round
+	lost    map[string]bool   // names that an operator said not to wait for
+
+	seeds    map[string]bool // addresses that have neither answered nor refused
+	stranger string          // a member of another group that answered
+}
+
+type report struct {
+	*Report
+	id uint64
+}
+
+func (c *Core) startGate() {
+	c.gate = gate{shut: true, lost: map[string]bool{}, seeds: map[string]bool{}}
+	c.gate.spare = c.newID()
+	for _, address := range c.cfg.Seeds() {
+		if address != c.cfg.Address {
+			c.gate.seeds[address] = true
+		}
+	}
+	if c.cfg.Ungated && c.isMember() {
+		c.gate.shut = false
+		c.restart(c.id(), c.ballot.Term, c.ballot.Vote)
+		return
+	}
+	c.newRound()
+	c.probe()
+	c.judge()
+}
+
+// newID avoids 0 and the highest values, which Raft reserves.
+func (c *Core) newID() uint64 { return 1 + c.cfg.Rand.Uint64N(1<<62) }
+
+func (c *Core) newRound() {
+	c.gate.round, c.gate.reports = c.cfg.Rand.Uint64(), map[string]report{}
+}
+
+func (c *Core) isMember() bool { return c.applied != nil && c.known.byID(c.id()) != nil }
+
+// behind reports whether this member's log may lack something it once acknowledged.
+func (c *Core) behind() bool {
+	if c.gate.floor != nil && !c.work.last.before(c.gate.floor) {
+		c.gate.floor = nil
+	}
+	return c.gate.shut || c.gate.floor != nil
+}
+
+func (c *Core) tickGate() {
+	if c.ticks == ElectionTicks {
+		clear(c.gate.seeds)
+		c.judge()
+	}
+	// A member that hears no leader may have been replaced, and must find out.
+	if c.behind() || c.silence > ElectionTicks && c.ticks%heartbeatTicks == 0 {
+		c.probe()
+	}
+}
+
+func (c *Core) probe() {
+	p := &Probe{Round: c.gate.round}
+	if !c.isMember() || c.gate.shut && c.ticks > ElectionTicks {
+		p.Join = c.gate.spare
+	}
+	addresses := slices.Clone(c.cfg.Seeds())
+	for _, m := range c.known.GetMembers() {
+		if m.Name != c.cfg.Name {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	for _, heard := range c.peers {
+		if c.ticks-heard.contacted < ElectionTicks {
+			addresses = append(addresses, heard.address)
+		}
+	}
+	slices.Sort(addresses)
+	for _, address := range slices.Compact(addresses) {
+		if address != c.cfg.Address {
+			c.send(Outgoing{Address: address}, &Envelope_Probe{p})
+		}
+	}
+}
+
+func (c *Core) answerProbe(env *Envelope) {
+	c.send(Outgoing{Address: env.Address}, &Envelope_Report{&Report{
+		Round: env.GetProbe().Round, Life: c.life, Term: c.ballot.GetTerm(),
+		Last: c.work.last, LastChange: c.work.lastChange, Membership: c.known,
+	}})
+}
+
+func (c *Core) receiveReport(env *Envelope) {
+	r := env.GetReport()
+	c.learn(r.Membership)
+	delete(c.gate.seeds, env.Address)
+	if r.Round == c.gate.round {
+		c.gate.reports[env.Name] = report{r, env.From}
+	}
+	c.judge()
+}
+
+func (c *Core) seedSettled(address string) {
+	if c.gate.seeds[address] {
+		delete(c.gate.seeds, address)
+		c.judge()
+	}
+}
+
+// learn takes note of a committed membership.
+func (c *Core) learn(m *Membership) {
+	if c.group != 0 && m.GetGroup() != c.group || m.GetSince().GetIndex() <= c.known.GetSince().GetIndex() {
+		return
+	}
+	c.known = m
+	if c.applied != nil && slices.Contains(m.Removed, c.cfg.Name) {
+		c.err = ErrRemoved
+	}
+}
+
+// DeclareLost stops this life of the member from waiting for the named one. If
+// this member's disk is old too, what only those two had acknowledged is gone.
+func (c *Core) DeclareLost(name string) error {
+	if c.known.byName(name) == nil {
+		return fmt.Errorf("no matchmaker is named %q", name)
+	}
+	c.gate.lost[name] = true
+	c.judge()
+	return nil
+}
+
+// unheard lists the members whose reports this round still needs.
+func (c *Core) unheard() (names []string) {
+	for _, m := range c.known.GetMembers() {
+		if _, ok := c.gate.reports[m.Name]; !ok && m.Name != c.cfg.Name && !c.gate.lost[m.Name] {
+			names = append(names, m.Name)
+		}
+	}
+	return names
+}
+
+// judge closes the round if it is complete, and opens the gate or lowers the floor.
+func (c *Core) judge() {
+	g := &c.gate
+	if !c.behind() || !c.isMember() || len(c.unheard()) > 0 {
+		return
+	}
+	// A disk from before the group grew lists nobody to ask, so the seeds get a
+	// moment to object.
+	if len(c.known.Members) == 1 && len(g.seeds) > 0 {
+		return
+	}
+	term, floor, lives := c.ballot.Term, &Position{}, map[string]uint64{}
+	for name, r := range g.reports {
+		if c.known.byName(name) == nil {
+			continue
+		}
+		lives[name] = r.Life
+		term = max(term, r.Term)
+		// A learner's log commits nothing and could never win an election, unless
+		// it has been promoted by a change that we cannot see yet.
+		if (c.known.isVoter(r.id) || r.LastChange > c.known.Since.Index) && floor.before(r.Last) {
+			floor = r.Last
+		}
+	}
+	steady := maps.Equal(lives, g.lives)
+	g.lives = lives
+	c.newRound()
+	switch {
+	case !steady && len(lives) == 0:
+		c.judge()
+	case !steady:
+		c.probe()
+	case g.shut:
+		vote := c.ballot.Vote
+		if term > c.ballot.Term || vote == 0 {
+			vote = c.id()
+		}
+		g.shut, g.floor = false, floor
+		c.restart(c.id(), term, vote)
+	case floor.before(g.floor):
+		// Every steady round gives a safe floor. The first may be out of reach,
+		// if a leader reported entries and died before it had written them.
+		g.floor = floor
+	}
+}
+
+// takeSpare switches to the spare id, which a leader has admitted.
+func (c *Core) takeSpare(group uint64) {
+	c.cfg.Logger.Info("joining the matchmakers as a learner")
+	if c.group == 0 {
+		c.group, c.known = group, nil
+	}
+	c.restart(c.gate.spare, c.ballot.GetTerm(), c.gate.spare)
+	c.gate.shut, c.gate.floor, c.gate.spare = false, nil, c.newID()
+}
+
+// admit reports whether Raft may see m.
+func (c *Core) admit(m *pb.Message) bool {
+	at := &Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
+	switch m.GetType() {
+	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp:
+		return true
+	case pb.MsgVote, pb.MsgPreVote:
+		return !c.behind() || !at.before(c.gate.floor)
+	case pb.MsgTimeoutNow:
+		return !c.behind()
+	case pb.MsgHeartbeat:
+		return c.checkHeartbeat(m, at)
+	default:
+		return false
+	}
+}
+
+// checkHeartbeat compares the log with the last entry that the leader believes
+// we acknowledged. Raft commits up to there unchecked, and never sends it again.
+func (c *Core) checkHeartbeat(m *pb.Message, acknowledged *Position) bool {
+	c.drain()
+	switch {
+	case m.GetTerm() < c.ballot.Term, acknowledged.Index <= c.ballot.Commit, c.log.Holds(acknowledged):
+		return true
+	case acknowledged.Term == 0: // the leader has compacted it
+		m.Commit = new(uint64(0))
+		if acknowledged.Index <= c.log.lastIndex() {
+			return true
+		}
+	}
+	// Only an election makes a leader forget, and a higher term brings one about.
+	c.cfg.Logger.Warn("this disk has lost entries that it acknowledged; fetching them again", "index", acknowledged.Index)
+	c.restart(c.id(), m.GetTerm()+1, 0)
+	return false
+}
+
+// waiting says why this member does not vote yet.
+func (c *Core) waiting() string {
+	switch unheard := c.unheard(); {
+	case c.gate.shut && c.gate.stranger != "":
+		return fmt.Sprintf("%s belongs to another group, as after a restore; empty this matchmaker's directory to join it", c.gate.stranger)
+	case !c.isMember():
+		return "waiting for the leader to admit it"
+	case c.gate.shut && len(unheard) > 0:
+		return "waiting to hear from " + strings.Join(unheard, ", ")
+	case c.behind() || !c.known.isVoter(c.id()):
+		return "catching up"
+	}
+	return ""
+}

@@ -1,0 +1,252 @@
+package core
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+)
+
+const (
+	maxBatch   = 1 << 20   // bytes of commands in one entry, unless a single one is larger
+	maxWaiting = 256 << 20 // bytes of commands that are proposed and not applied
+
+	// clockSlack is how far the leader's clock may be from the voters' median and still be used.
+	clockSlack = int64(5 * time.Second)
+)
+
+// A Proposal is a command and its proposer.
+type Proposal struct {
+	Command *Command
+	Term    uint64 // if not 0, the only term in which it may be logged
+	Done    func(result any, err error)
+}
+
+func (p Proposal) size() int { return len(p.Command.Data) + entryOverhead }
+
+// leadership is the state of one term in office.
+type leadership struct {
+	term   uint64
+	serial uint64
+
+	queued  []Proposal // not yet in the log
+	logged  []logged   // in log order
+	waiting int        // bytes in both
+
+	newReads []func(error)
+	reads    []read // in the order asked
+
+	joins    map[string]join // by name
+	removals []removal
+
+	// Commit indexes at the last tick and the last two election timeouts, against
+	// which followers' progress is judged.
+	tickCommit, recentCommit, oldCommit uint64
+}
+
+type logged struct {
+	serial    uint64
+	proposals []Proposal
+}
+
+type read struct {
+	serial uint64
+	index  uint64 // 0 until a quorum has confirmed that we still lead
+	done   []func(error)
+}
+
+func (c *Core) takeOffice() {
+	commit := c.ballot.Commit
+	c.leader = &leadership{term: c.ballot.Term, joins: map[string]join{}, tickCommit: commit, recentCommit: commit, oldCommit: commit}
+	c.cfg.Logger.Info("leading the matchmakers", "term", c.ballot.Term)
+}
+
+func (c *Core) resign() {
+	l := c.leader
+	if l == nil {
+		return
+	}
+	c.leader = nil
+	c.cfg.Logger.Info("no longer leading the matchmakers", "term", l.term)
+	for _, batch := range l.logged {
+		refuse(batch.proposals, ErrUnknownOutcome)
+	}
+	refuse(l.queued, ErrNotLeader)
+	for _, r := range append(l.reads, read{done: l.newReads}) {
+		r.finish(ErrNotLeader)
+	}
+	for _, r := range l.removals {
+		r.done(ErrUnknownOutcome)
+	}
+}
+
+// Stop fails every waiting request. The Core must not be used afterwards.
+func (c *Core) Stop() { c.resign() }
+
+func refuse(proposals []Proposal, err error) {
+	for _, p := range proposals {
+		p.Done(nil, err)
+	}
+}
+
+func (r read) finish(err error) {
+	for _, done := range r.done {
+		done(err)
+	}
+}
+
+func (c *Core) tickLeader() {
+	l := c.leader
+	if l != nil {
+		l.tickCommit = c.ballot.Commit
+		if c.ticks%ElectionTicks == 0 {
+			l.oldCommit, l.recentCommit = l.recentCommit, c.ballot.Commit
+		}
+	}
+	// Heartbeats need no disk, so a leader whose disk hangs would keep office for ever.
+	if c.diskStalled() {
+		c.handOver(c.log.lastIndex() + 1)
+	}
+}
+
+// HandOver asks the most advanced voter to take over, and reports whether there is one.
+func (c *Core) HandOver() bool { return c.role == raft.StateLeader && c.handOver(1) }
+
+func (c *Core) handOver(atLeast uint64) bool {
+	var heir uint64
+	for _, m := range c.applied.Membership.Members {
+		if match := c.progress(m.Id).Match; m.Id != c.id() && m.Voter && c.sound(m.Id) && match >= atLeast {
+			heir, atLeast = m.Id, match+1
+		}
+	}
+	if heir != 0 {
+		c.node.TransferLeader(heir)
+	}
+	return heir != 0
+}
+
+// Propose queues a command. Those accepted in one term are applied in order.
+func (c *Core) Propose(p Proposal) {
+	switch l := c.leader; {
+	case l == nil || p.Term != 0 && p.Term != l.term:
+		p.Done(nil, ErrNotLeader)
+	case l.waiting > maxWaiting:
+		p.Done(nil, ErrBusy)
+	default:
+		l.queued = append(l.queued, p)
+		l.waiting += p.size()
+	}
+}
+
+// proposeQueued packs the queued commands into entries. It waits while our disk
+// is busy, which costs nothing, since they could not be written sooner, and makes
+// batches grow with the load. It also waits out an attempt to hand over.
+func (c *Core) proposeQueued() {
+	l := c.leader
+	for len(l.queued) > 0 && c.work.write == nil {
+		batch, size := &Batch{Now: c.stamp(), Serial: l.serial + 1}, 0
+		for _, p := range l.queued {
+			if size += p.size(); size > maxBatch && len(batch.Commands) > 0 {
+				break
+			}
+			batch.Commands = append(batch.Commands, p.Command)
+		}
+		if c.node.Propose(mustMarshal(batch)) != nil {
+			return
+		}
+		n := len(batch.Commands)
+		l.serial++
+		l.logged = append(l.logged, logged{l.serial, l.queued[:n:n]})
+		l.queued = l.queued[n:]
+	}
+	if len(l.queued) == 0 {
+		l.queued = nil
+	}
+}
+
+// stamp returns the time for an entry. Applied time never goes back, so a clock
+// that jumped ahead would hold it there; the other voters' clocks overrule one.
+func (c *Core) stamp() int64 {
+	clocks := append(make([]int64, 0, 8), c.clock)
+	for _, m := range c.applied.Membership.Members {
+		if m.Voter && m.Id != c.id() && c.active(m.Id) {
+			clocks = append(clocks, c.peers[m.Id].clock)
+		}
+	}
+	slices.Sort(clocks)
+	if median := clocks[(len(clocks)-1)/2]; c.clock > median+clockSlack || c.clock < median-clockSlack {
+		return median
+	}
+	// Alone among several voters, we cannot tell whether our clock is right.
+	if len(clocks) == 1 && c.applied.Membership.voters() > 1 {
+		return c.applied.Now
+	}
+	return c.clock
+}
+
+// answer completes the requests that the applied state satisfies.
+func (c *Core) answer(outcomes []Outcome) {
+	l := c.leader
+	for _, o := range outcomes {
+		if o.Term != l.term || len(l.logged) == 0 || l.logged[0].serial != o.Serial {
+			continue
+		}
+		for i, p := range l.logged[0].proposals {
+			l.waiting -= p.size()
+			p.Done(o.Results[i], nil)
+		}
+		l.logged[0] = logged{}
+		l.logged = l.logged[1:]
+	}
+	for len(l.reads) > 0 && l.reads[0].index != 0 && l.reads[0].index <= c.applied.Position.Index {
+		l.reads[0].finish(nil)
+		l.reads = l.reads[1:]
+	}
+	l.removals = slices.DeleteFunc(l.removals, func(r removal) bool {
+		gone := c.applied.Membership.byName(r.name) == nil
+		if gone {
+			r.done(nil)
+		}
+		return gone
+	})
+}
+
+// Barrier calls done once the machines reflect every command acknowledged so far.
+func (c *Core) Barrier(done func(error)) {
+	if c.leader == nil {
+		done(ErrNotLeader)
+		return
+	}
+	c.leader.newReads = append(c.leader.newReads, done)
+}
+
+// startReads confirms leadership once for all new reads. Each confirmation is a
+// round of heartbeats, so only a few are in flight.
+func (c *Core) startReads() {
+	l := c.leader
+	const inFlight = 4
+	if n := len(l.reads); len(l.newReads) == 0 || n >= inFlight && l.reads[n-inFlight].index == 0 {
+		return
+	}
+	l.serial++
+	l.reads = append(l.reads, read{serial: l.serial, done: l.newReads})
+	l.newReads = nil
+	c.node.ReadIndex(binary.BigEndian.AppendUint64(nil, l.serial))
+}
+
+func (c *Core) confirmReads(states []raft.ReadState) {
+	if c.leader == nil || len(states) == 0 {
+		return
+	}
+	// A confirmation also covers the reads asked before it.
+	for _, s := range states {
+		serial := binary.BigEndian.Uint64(s.RequestCtx)
+		for i := range c.leader.reads {
+			if r := &c.leader.reads[i]; r.index == 0 && r.serial <= serial {
+				r.index = s.Index
+			}
+		}
+	}
+	c.answer(nil)
+}

@@ -1,0 +1,208 @@
+package core
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+)
+
+func (m *Membership) find(match func(*Member) bool) *Member {
+	if i := slices.IndexFunc(m.GetMembers(), match); i >= 0 {
+		return m.Members[i]
+	}
+	return nil
+}
+
+func (m *Membership) byID(id uint64) *Member {
+	return m.find(func(x *Member) bool { return x.Id == id })
+}
+
+func (m *Membership) byName(name string) *Member {
+	return m.find(func(x *Member) bool { return x.Name == name })
+}
+
+func (m *Membership) isVoter(id uint64) bool { return m.byID(id).GetVoter() }
+
+func (m *Membership) voters() (n int) {
+	for _, x := range m.GetMembers() {
+		if x.Voter {
+			n++
+		}
+	}
+	return n
+}
+
+func (m *Membership) confState() *pb.ConfState {
+	state := &pb.ConfState{AutoLeave: new(false)}
+	for _, x := range m.GetMembers() {
+		if x.Voter {
+			state.Voters = append(state.Voters, x.Id)
+		} else {
+			state.Learners = append(state.Learners, x.Id)
+		}
+	}
+	return state
+}
+
+// with returns a copy of m in which name stands for member, or for nobody if that is nil.
+func (m *Membership) with(name string, member *Member) *Membership {
+	next := proto.CloneOf(m)
+	next.Members = slices.DeleteFunc(next.Members, func(x *Member) bool { return x.Name == name })
+	next.Removed = slices.DeleteFunc(next.Removed, func(x string) bool { return x == name })
+	if member != nil {
+		next.Members = append(next.Members, member)
+		slices.SortFunc(next.Members, func(a, b *Member) int { return cmp.Compare(a.Name, b.Name) })
+	}
+	return next
+}
+
+// MembershipAfter returns the membership that a change of configuration results in.
+func MembershipAfter(e *pb.Entry) (*Membership, error) {
+	change, next := &pb.ConfChange{}, &Membership{}
+	if err := proto.Unmarshal(e.Data, change); err != nil {
+		return nil, err
+	}
+	if err := proto.Unmarshal(change.Context, next); err != nil {
+		return nil, err
+	}
+	next.Since = &Position{Term: e.GetTerm(), Index: e.GetIndex()}
+	return next, nil
+}
+
+// A join is a request to be admitted. Its sender repeats it until it is.
+type join struct {
+	id      uint64
+	address string
+	empty   bool
+	expires uint64
+}
+
+type removal struct {
+	name string
+	done func(error)
+}
+
+func (c *Core) noteJoin(env *Envelope) {
+	if id := env.GetProbe().Join; id != 0 && c.leader != nil {
+		c.leader.joins[env.Name] = join{id, env.Address, env.Group == 0, c.ticks + ElectionTicks/4}
+	}
+}
+
+// Remove takes a member out of the group for good, and then calls done.
+func (c *Core) Remove(name string, done func(error)) {
+	switch {
+	case c.leader == nil:
+		done(ErrNotLeader)
+	case c.applied.Membership.byName(name) == nil:
+		done(fmt.Errorf("no matchmaker is named %q", name))
+	default:
+		c.leader.removals = append(c.leader.removals, removal{name, done})
+	}
+}
+
+// active reports whether id has taken part in Raft lately.
+func (c *Core) active(id uint64) bool {
+	return id == c.id() || c.peers[id] != nil && c.peers[id].active > c.ticks
+}
+
+// sound reports whether id is active and past its gate.
+func (c *Core) sound(id uint64) bool { return id == c.id() || c.active(id) && !c.peers[id].behind }
+
+// canSpare reports whether m's removal can commit, and leaves a working quorum.
+func (c *Core) canSpare(m *Member) bool {
+	voters, others := c.applied.Membership.voters(), 0
+	for _, x := range c.applied.Membership.Members {
+		if x.Voter && x.Id != m.Id && c.sound(x.Id) {
+			others++
+		}
+	}
+	return !m.Voter || others > (voters-1)/2 && (c.active(m.Id) || others > voters/2)
+}
+
+// reconfigure proposes the next change of membership, if one is due. Changes are
+// made one at a time, each from the applied membership.
+func (c *Core) reconfigure() {
+	if c.work.lastChange <= c.applied.Position.Index && !c.removeOne() && !c.admitOne() {
+		c.promoteOne()
+	}
+}
+
+func (c *Core) removeOne() bool {
+	l, members := c.leader, c.applied.Membership
+	for len(l.removals) > 0 {
+		r := l.removals[0]
+		m := members.byName(r.name)
+		switch {
+		case !c.canSpare(m):
+			r.done(fmt.Errorf("without %s too few matchmakers would be working; start or add one first", r.name))
+			l.removals = l.removals[1:]
+		case m.Id == c.id():
+			// The caller hears that the leader changed, and asks the next one.
+			return c.HandOver()
+		default:
+			next := members.with(m.Name, nil)
+			next.Removed = append(next.Removed, m.Name)
+			return c.change(pb.ConfChangeRemoveNode, m, next)
+		}
+	}
+	return false
+}
+
+func (c *Core) admitOne() bool {
+	joins, members := c.leader.joins, c.applied.Membership
+	if len(joins) == 0 {
+		return false
+	}
+	for _, name := range slices.Sorted(maps.Keys(joins)) {
+		j, old := joins[name], members.byName(name)
+		switch {
+		case j.expires < c.ticks, members.byID(j.id) != nil, !j.empty && slices.Contains(members.Removed, name):
+			delete(joins, name)
+		case old == nil:
+			m := &Member{Id: j.id, Name: name, Address: j.address}
+			return c.change(pb.ConfChangeAddLearnerNode, m, members.with(name, m))
+		case !c.active(old.Id) && c.canSpare(old):
+			// A second process with the name of a working member must not evict it.
+			return c.change(pb.ConfChangeRemoveNode, old, members.with(name, nil))
+		}
+	}
+	return false
+}
+
+// promoteOne makes a voter of a learner that has caught up, or logs a member's new address.
+func (c *Core) promoteOne() {
+	members := c.applied.Membership
+	for _, m := range members.Members {
+		address := c.addressOf(m.Id)
+		if m.Id == c.id() {
+			address = c.cfg.Address
+		}
+		kind := pb.ConfChangeUpdateNode
+		if !m.Voter && c.caughtUp(m.Id, max(c.leader.tickCommit, members.Since.Index)) {
+			kind = pb.ConfChangeAddNode
+		} else if address == m.Address {
+			continue
+		}
+		next := &Member{Id: m.Id, Name: m.Name, Address: address, Voter: m.Voter || kind == pb.ConfChangeAddNode}
+		c.change(kind, next, members.with(m.Name, next))
+		return
+	}
+}
+
+func (c *Core) caughtUp(id, index uint64) bool {
+	p := c.progress(id)
+	return c.sound(id) && p.State != tracker.StateSnapshot && p.Match >= index
+}
+
+func (c *Core) change(kind pb.ConfChangeType, m *Member, next *Membership) bool {
+	if c.node.ProposeConfChange(&pb.ConfChange{Type: kind.Enum(), NodeId: new(m.Id), Context: mustMarshal(next)}) != nil {
+		return false
+	}
+	c.cfg.Logger.Info("changing the matchmakers", "change", kind, "name", m.Name, "address", m.Address)
+	return true
+}

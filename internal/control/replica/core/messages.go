@@ -1,0 +1,183 @@
+package core
+
+import (
+	"go.etcd.io/raft/v3"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+	"google.golang.org/protobuf/proto"
+)
+
+// Outgoing is a message for a peer. Any may be lost, repeated or reordered.
+type Outgoing struct {
+	Address  string
+	Envelope *Envelope
+
+	// Bulk marks entries, which should not delay other messages.
+	Bulk bool
+
+	// SnapshotFor, if not 0, asks the driver to send the machines' state with
+	// the envelope, and then to call SnapshotSent with this id.
+	SnapshotFor uint64
+}
+
+// A peer is what was last heard from an id.
+type peer struct {
+	address   string
+	clock     int64
+	behind    bool
+	contacted uint64 // tick of the last message of any kind
+	active    uint64 // tick until which its last Raft message counts as recent
+}
+
+// Receive handles a peer's message.
+func (c *Core) Receive(env *Envelope) {
+	if c.group != 0 && env.Group != 0 && env.Group != c.group {
+		c.gate.stranger = env.Name
+		if env.GetProbe() != nil {
+			c.answerProbe(env)
+		}
+		return
+	}
+	p := c.hear(env)
+	switch body := env.Body.(type) {
+	case *Envelope_Probe:
+		c.answerProbe(env)
+		c.noteJoin(env)
+	case *Envelope_Report:
+		c.receiveReport(env)
+	case *Envelope_Raft:
+		if m := c.addressedToUs(env, body.Raft); m != nil && c.admit(m) {
+			p.active = c.ticks + ElectionTicks
+			c.stepPeer(m)
+		}
+	}
+}
+
+func (c *Core) hear(env *Envelope) *peer {
+	p := c.peers[env.From]
+	if p == nil {
+		p = &peer{}
+		c.peers[env.From] = p
+	}
+	p.address, p.clock, p.behind, p.contacted = env.Address, env.Clock, env.Behind, c.ticks
+	return p
+}
+
+// addressedToUs decodes a Raft message, or returns nil if our node must not get it.
+func (c *Core) addressedToUs(env *Envelope, data []byte) *pb.Message {
+	m := &pb.Message{}
+	if proto.Unmarshal(data, m) != nil || m.GetFrom() != env.From || m.GetTerm() == 0 || env.Group == 0 {
+		return nil
+	}
+	if m.GetTo() == c.gate.spare {
+		c.drain()
+		c.takeSpare(env.Group)
+		c.silence = 0
+	}
+	if c.reopen {
+		c.drain()
+	}
+	if c.node == nil || m.GetTo() != c.id() {
+		return nil
+	}
+	return m
+}
+
+func (c *Core) stepPeer(m *pb.Message) {
+	c.step(m)
+	if t := m.GetType(); (t == pb.MsgApp || t == pb.MsgHeartbeat) && c.node.BasicStatus().GetTerm() == m.GetTerm() {
+		c.silence = 0
+		c.campaignLater()
+	}
+}
+
+// ReceiveSnapshot offers state that the driver has staged. If it returns true,
+// a later Write installs that state; otherwise the driver discards it.
+func (c *Core) ReceiveSnapshot(env *Envelope, state *Applied) bool {
+	if c.work.snapshot != nil || env.Group != state.GetMembership().GetGroup() || c.group != 0 && env.Group != c.group {
+		return false
+	}
+	c.hear(env)
+	m := c.addressedToUs(env, env.GetRaft())
+	// The state was read after Raft asked for it, perhaps under a later leader.
+	if m.GetType() != pb.MsgSnap || state.Position == nil || state.Position.Term > m.GetTerm() {
+		return false
+	}
+	m.Snapshot = state.snapshot()
+	c.step(m)
+	c.drain()
+	for _, w := range c.work.writes {
+		if w.Snapshot != nil {
+			c.work.snapshot = state
+		}
+	}
+	return c.work.snapshot != nil
+}
+
+// SnapshotSent reports the end of a transfer that an Outgoing asked for.
+func (c *Core) SnapshotSent(id uint64, ok bool) {
+	if c.node == nil {
+		return
+	}
+	status := raft.SnapshotFailure
+	if ok {
+		status = raft.SnapshotFinish
+	}
+	c.node.ReportSnapshot(id, status)
+}
+
+func (c *Core) addressOf(id uint64) string {
+	if p := c.peers[id]; p != nil {
+		return p.address
+	}
+	return c.known.byID(id).GetAddress()
+}
+
+func (c *Core) send(o Outgoing, body isEnvelope_Body) {
+	o.Envelope = &Envelope{
+		Group: c.group, From: c.id(), Name: c.cfg.Name, Address: c.cfg.Address,
+		Clock: c.clock, Behind: c.behind(), Body: body,
+	}
+	c.out.Send = append(c.out.Send, o)
+}
+
+func (c *Core) sendRaft(m *pb.Message) {
+	o := Outgoing{Address: c.addressOf(m.GetTo()), Bulk: m.GetType() == pb.MsgApp}
+	if o.Address == "" {
+		return
+	}
+	switch m.GetType() {
+	case pb.MsgSnap:
+		o.SnapshotFor = m.GetTo()
+	case pb.MsgVoteResp:
+		if !m.GetReject() {
+			c.campaignLater()
+		}
+	case pb.MsgHeartbeat:
+		// Raft leaves these two fields of a heartbeat unused. See checkHeartbeat.
+		match := c.progress(m.GetTo()).Match
+		term, _ := c.log.Term(match)
+		if match > c.log.lastIndex() {
+			term = m.GetTerm() // only our own entries reach a follower before our disk
+		}
+		m.Index, m.LogTerm = new(match), new(term)
+	}
+	c.send(o, &Envelope_Raft{mustMarshal(m)})
+}
+
+func (c *Core) progress(id uint64) (found tracker.Progress) {
+	c.node.WithProgress(func(of uint64, _ raft.ProgressType, p tracker.Progress) {
+		if of == id {
+			found = p
+		}
+	})
+	return found
+}
+
+func mustMarshal(m proto.Message) []byte {
+	data, err := proto.Marshal(m)
+	if err != nil {
+		panic(err) // only invalid UTF-8 could fail, and names and addresses are checked or were decoded
+	}
+	return data
+}

@@ -1,0 +1,64 @@
+package core
+
+// Status is one member's view of the group.
+type Status struct {
+	ID       uint64
+	Term     uint64
+	Leader   string // the leader's name; empty if none is known
+	Leading  bool   // this member leads and has applied all earlier entries
+	Waiting  string // why this member does not vote yet; empty if it does
+	Commit   uint64
+	Applied  uint64
+	LogBytes uint64
+	Members  []MemberStatus // in name order
+}
+
+// A MemberStatus describes one matchmaker of the group.
+type MemberStatus struct {
+	ID      uint64
+	Name    string
+	Address string
+	Voter   bool
+	Healthy bool // answering, caught up and voting; known on the leader only
+}
+
+// Margin is how many more voters may fail before commits stop. It is
+// meaningful on the leader.
+func (s Status) Margin() int {
+	voters, healthy := 0, 0
+	for _, m := range s.Members {
+		if m.Voter {
+			voters++
+			if m.Healthy {
+				healthy++
+			}
+		}
+	}
+	return healthy - (voters/2 + 1)
+}
+
+// Status describes the member as of the last Flush.
+func (c *Core) Status() Status {
+	s := Status{
+		ID: c.id(), Term: c.ballot.GetTerm(), Leader: c.known.byID(c.lead).GetName(), Leading: c.leader != nil,
+		Waiting: c.waiting(), Commit: c.ballot.GetCommit(), Applied: c.applied.GetPosition().GetIndex(),
+		LogBytes: c.log.bytesTo(c.log.lastIndex()),
+	}
+	for _, m := range c.known.GetMembers() {
+		healthy := c.leader != nil && m.Voter && c.caughtUp(m.Id, c.leader.oldCommit)
+		s.Members = append(s.Members, MemberStatus{m.Id, m.Name, m.Address, m.Voter, healthy})
+	}
+	return s
+}
+
+// Leader returns the address of a leader that takes proposals, if one is known,
+// and its term if it is this member.
+func (c *Core) Leader() (address string, term uint64) {
+	switch {
+	case c.leader != nil:
+		return c.cfg.Address, c.leader.term
+	case c.lead == 0 || c.lead == c.id():
+		return "", 0
+	}
+	return c.addressOf(c.lead), 0
+}

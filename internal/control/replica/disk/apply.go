@@ -1,0 +1,116 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/internal/control/replica/core"
+)
+
+// Apply runs committed entries through the machines, in one batch.
+func (d *Disk) Apply(a *core.Apply) (*core.Applied, []core.Outcome, error) {
+	b := d.db.NewIndexedBatch()
+	defer b.Close()
+	last := a.Entries[len(a.Entries)-1]
+	state := &core.Applied{
+		Position: &core.Position{Term: last.GetTerm(), Index: last.GetIndex()},
+		Now:      a.After.Now, Membership: a.After.Membership,
+	}
+	outcomes, sync := make([]core.Outcome, 0, len(a.Entries)), false
+	for _, e := range a.Entries {
+		var err error
+		switch {
+		case e.GetType() == pb.EntryConfChange:
+			// Synced, so that a member reports whom it has admitted even after a crash.
+			state.Membership, err = core.MembershipAfter(e)
+			sync = true
+		case len(e.Data) > 0:
+			batch := &core.Batch{}
+			if err = proto.Unmarshal(e.Data, batch); err != nil {
+				break
+			}
+			outcome := core.Outcome{Term: e.GetTerm(), Serial: batch.Serial}
+			outcome.Results, err = d.run(b, state, batch)
+			outcomes = append(outcomes, outcome)
+		}
+		if err != nil {
+			return nil, nil, fmt.Errorf("apply entry %d: %w", e.GetIndex(), err)
+		}
+	}
+	return state, outcomes, d.commit(b, state, sync)
+}
+
+func (d *Disk) run(b *pebble.Batch, state *core.Applied, batch *core.Batch) ([]any, error) {
+	state.Now = max(state.Now, batch.Now)
+	now, results := time.Unix(0, state.Now).UTC(), make([]any, len(batch.Commands))
+	for i, c := range batch.Commands {
+		machine := d.cfg.Machines[byte(c.Tag)]
+		if machine == nil {
+			return nil, fmt.Errorf("no machine has the tag %q; upgrade this matchmaker", rune(c.Tag))
+		}
+		var err error
+		if results[i], err = machine.Apply(b, now, c.Data); err != nil {
+			return nil, err
+		}
+	}
+	return results, nil
+}
+
+func (d *Disk) commit(b *pebble.Batch, state *core.Applied, sync bool) error {
+	err := put(b, []byte(appliedKey), state)
+	for _, tag := range d.tags {
+		if f, ok := d.cfg.Machines[tag].(Flusher); ok {
+			err = errors.Join(err, f.Flush(b))
+		}
+	}
+	if err != nil {
+		return err
+	}
+	if err := b.Commit(&pebble.WriteOptions{Sync: sync}); err != nil {
+		return err
+	}
+	for _, tag := range d.tags {
+		if n, ok := d.cfg.Machines[tag].(Notifier); ok {
+			n.Committed()
+		}
+	}
+	return nil
+}
+
+// Found makes an empty disk the only member of a new group, and applies first.
+// If fromStaged is set, the machines start from the state that Stage received.
+func (d *Disk) Found(group uint64, self *core.Member, fromStaged bool, first *core.Batch) ([]any, error) {
+	if old, err := ReadApplied(d.db); err != nil || old != nil {
+		return nil, errors.Join(err, fmt.Errorf("%s already holds a matchmaker's state; use an empty directory", d.cfg.Dir))
+	}
+	// The log starts after entry 1, so that whoever joins is sent a snapshot.
+	start := &core.Position{Term: 1, Index: 1}
+	state := &core.Applied{Position: start, Membership: &core.Membership{Group: group, Since: start, Members: []*core.Member{self}}}
+	if fromStaged {
+		// Until the batch below commits, the disk has no id and so cannot vote.
+		if err := d.install(); err != nil {
+			return nil, err
+		}
+		old, err := ReadApplied(d.db)
+		if err != nil {
+			return nil, err
+		}
+		state.Now = old.GetNow()
+	}
+	if err := d.restoreMachines(); err != nil {
+		return nil, err
+	}
+	b := d.db.NewIndexedBatch()
+	defer b.Close()
+	results, err := d.run(b, state, first)
+	ballot := &core.Ballot{Name: self.Name, Id: self.Id, Term: 1, Commit: 1}
+	if err := errors.Join(err, put(b, []byte(ballotKey), ballot), put(b, []byte(baseKey), start)); err != nil {
+		return nil, err
+	}
+	return results, d.commit(b, state, true)
+}

@@ -1,0 +1,112 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"example.org/tess/internal/control/replica/core"
+)
+
+// Handler serves other members. Mount it at Path, for matchmakers only.
+func (r *Replica) Handler() http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("POST "+messagesPath, r.receiver(r.receiveMessages, streamLife))
+	mux.Handle("POST "+snapshotPath, r.receiver(r.receiveSnapshot, 0))
+	mux.HandleFunc(Path, func(w http.ResponseWriter, _ *http.Request) {
+		http.Error(w, "this matchmaker speaks version 1 of the replication protocol", http.StatusNotFound)
+	})
+	return mux
+}
+
+// receiver gives receive a request's body, which may be idle for quiet before it counts as stalled.
+func (r *Replica) receiver(receive func(*bufio.Reader) error, quiet time.Duration) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+		control, interrupted := http.NewResponseController(w), make(chan struct{}, 1)
+		interrupt := func() {
+			_ = control.SetReadDeadline(time.Now()) // without deadlines, the read ends with its connection
+			interrupted <- struct{}{}
+		}
+		ctx, cancel := context.WithCancel(r.life)
+		defer cancel()
+		unhook := context.AfterFunc(ctx, interrupt)
+		patience := quiet + stallTimeouts*r.cfg.ElectionTimeout
+		body := &watchedReader{req.Body, time.AfterFunc(patience, cancel), patience}
+		err := receive(bufio.NewReaderSize(body, 64<<10))
+		if !unhook() {
+			<-interrupted // w must not be touched after we return
+		}
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		w.WriteHeader(http.StatusNoContent)
+	})
+}
+
+// A watchedReader fires stall when one read takes too long.
+type watchedReader struct {
+	r        io.Reader
+	stall    *time.Timer
+	patience time.Duration
+}
+
+func (w *watchedReader) Read(p []byte) (int, error) {
+	w.stall.Reset(w.patience)
+	defer w.stall.Stop()
+	return w.r.Read(p)
+}
+
+func readEnvelope(in *bufio.Reader) (*core.Envelope, error) {
+	env := &core.Envelope{}
+	return env, protodelim.UnmarshalOptions{MaxSize: 2 * MaxCommand}.UnmarshalFrom(in, env)
+}
+
+func (r *Replica) receiveMessages(in *bufio.Reader) error {
+	for {
+		env, err := readEnvelope(in)
+		switch {
+		case err == io.EOF:
+			return nil
+		case err != nil:
+			return err
+		case !r.do(func() { r.core.Receive(env) }):
+			return ErrStopped
+		}
+	}
+}
+
+func (r *Replica) receiveSnapshot(in *bufio.Reader) error {
+	if !r.receiving.TryLock() {
+		return errors.New("another snapshot is arriving")
+	}
+	defer r.receiving.Unlock()
+	if !r.enter() {
+		return ErrStopped
+	}
+	defer r.users.Done()
+	env, err := readEnvelope(in)
+	if err != nil {
+		return err
+	}
+	state, err := r.disk.Stage(in)
+	if err != nil {
+		r.cfg.Logger.Warn("could not receive a snapshot", "from", env.Name, "error", err)
+		return errors.Join(err, r.disk.Discard())
+	}
+	accepted, installed := false, make(chan struct{})
+	r.do(func() { accepted, r.installed = r.core.ReceiveSnapshot(env, state), installed })
+	if accepted {
+		select {
+		case <-installed:
+		case <-r.Done():
+			return ErrStopped // the files may be in use; the next start discards them
+		}
+	}
+	return r.disk.Discard()
+}

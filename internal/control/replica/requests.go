@@ -1,0 +1,179 @@
+package replica
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/internal/control/replica/core"
+)
+
+// A Future is the outcome of a request.
+type Future struct {
+	done   chan struct{}
+	result any
+	err    error
+}
+
+func newFuture() *Future { return &Future{done: make(chan struct{})} }
+
+func (f *Future) finish(result any, err error) {
+	f.result, f.err = result, err
+	close(f.done)
+}
+
+// Done is closed when Wait would not block.
+func (f *Future) Done() <-chan struct{} { return f.done }
+
+// Wait returns the machine's result. If ctx ends first, the command may still take effect.
+func (f *Future) Wait(ctx context.Context) (any, error) {
+	select {
+	case <-f.done:
+		return f.result, f.err
+	case <-ctx.Done():
+	}
+	select {
+	case <-f.done:
+		return f.result, f.err
+	default:
+		return nil, ctx.Err()
+	}
+}
+
+// Propose logs a command and returns the result of applying it.
+func (r *Replica) Propose(ctx context.Context, tag byte, cmd []byte) (any, error) {
+	return r.Submit(ctx, tag, cmd).Wait(ctx)
+}
+
+// termKey marks a context from Lead with its term.
+type termKey struct{}
+
+// Submit is Propose without the wait. Commands submitted one after another
+// are applied in that order. cmd must not be changed afterwards.
+func (r *Replica) Submit(ctx context.Context, tag byte, cmd []byte) *Future {
+	f := newFuture()
+	term, _ := ctx.Value(termKey{}).(uint64)
+	p := core.Proposal{Command: &core.Command{Tag: uint32(tag), Data: cmd}, Term: term, Done: f.finish}
+	switch {
+	case r.cfg.Machines[tag] == nil:
+		f.finish(nil, fmt.Errorf("no machine has the tag %q", tag))
+	case len(cmd) > MaxCommand:
+		f.finish(nil, fmt.Errorf("a command of %d bytes is over the limit of %d", len(cmd), MaxCommand))
+	case ctx.Err() != nil:
+		f.finish(nil, ctx.Err())
+	case !r.do(func() { r.core.Propose(p) }):
+		f.finish(nil, ErrStopped)
+	}
+	return f
+}
+
+// ask starts a request in the core and waits for its callback.
+func (r *Replica) ask(ctx context.Context, request func(done func(error))) error {
+	f := newFuture()
+	if !r.do(func() { request(func(err error) { f.finish(nil, err) }) }) {
+		return ErrStopped
+	}
+	_, err := f.Wait(ctx)
+	return err
+}
+
+// Barrier returns once this member, as leader, has applied every command that
+// was acknowledged before the call. Reads after it are linearizable.
+func (r *Replica) Barrier(ctx context.Context) error { return r.ask(ctx, r.core.Barrier) }
+
+// Remove takes the named member out of the group, unless too few would be left
+// working. Only the leader can. Asked to remove itself, it hands over and
+// returns ErrUnknownOutcome, and the next leader must be asked.
+func (r *Replica) Remove(ctx context.Context, name string) error {
+	return r.ask(ctx, func(done func(error)) { r.core.Remove(name, done) })
+}
+
+// DeclareLost lets this member, until it next starts, go on without hearing from
+// the named one. It needs no leader, and is said to each member that waits.
+func (r *Replica) DeclareLost(ctx context.Context, name string) error {
+	return r.ask(ctx, func(done func(error)) { done(r.core.DeclareLost(name)) })
+}
+
+// View calls fn with a consistent snapshot of the database, off the apply path.
+func (r *Replica) View(fn func(pebble.Reader) error) error {
+	if !r.enter() {
+		return ErrStopped
+	}
+	defer r.users.Done()
+	s := r.disk.Snapshot()
+	defer s.Close()
+	return fn(s)
+}
+
+// Status returns this member's view of the group.
+func (r *Replica) Status() Status {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.Status()
+}
+
+// awaitOffice waits until the office satisfies wanted.
+func (r *Replica) awaitOffice(ctx context.Context, wanted func(*office) bool) (*office, error) {
+	for r.life.Err() == nil {
+		r.mu.Lock()
+		o := r.office
+		r.mu.Unlock()
+		if wanted(o) {
+			return o, nil
+		}
+		select {
+		case <-o.ctx.Done():
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return nil, ErrStopped
+}
+
+// Leader waits until a leader is known and returns its address, and whether it
+// is this member, which is then ready for proposals.
+func (r *Replica) Leader(ctx context.Context) (address string, self bool, err error) {
+	address, self, _, err = r.Tenure(ctx)
+	return address, self, err
+}
+
+// Tenure is Leader with a context that ends as soon as the answer is out of
+// date. A request forwarded to a leader that has frozen should end with it.
+func (r *Replica) Tenure(ctx context.Context) (address string, self bool, tenure context.Context, err error) {
+	o, err := r.awaitOffice(ctx, func(o *office) bool { return o.address != "" })
+	if err != nil {
+		return "", false, nil, err
+	}
+	return o.address, o.term != 0, o.ctx, nil
+}
+
+// Lead calls fn each time this member has become leader and has applied all
+// earlier entries, until ctx ends. fn's context ends with that leadership, and
+// commands proposed under it are refused in any later one.
+func (r *Replica) Lead(ctx context.Context, fn func(ctx context.Context)) {
+	for ctx.Err() == nil {
+		o, err := r.awaitOffice(ctx, func(o *office) bool { return o.term != 0 })
+		if err != nil {
+			return
+		}
+		leading, cancel := context.WithCancel(context.WithValue(ctx, termKey{}, o.term))
+		unhook := context.AfterFunc(o.ctx, cancel)
+		fn(leading)
+		<-leading.Done()
+		unhook()
+		cancel()
+	}
+}
+
+// HandOver, on a leader that is about to stop, passes leadership on and waits a
+// moment for that to happen. Handler must still be served.
+func (r *Replica) HandOver(ctx context.Context) {
+	var asked bool
+	r.do(func() { asked = r.core.HandOver() })
+	if asked {
+		ctx, cancel := context.WithTimeout(ctx, r.cfg.ElectionTimeout)
+		defer cancel()
+		_, _ = r.awaitOffice(ctx, func(o *office) bool { return o.term == 0 && o.address != "" }) // an election follows otherwise
+	}
+}

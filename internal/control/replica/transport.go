@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"bufio"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/encoding/protodelim"
+
+	"example.org/tess/internal/control/replica/core"
+	"example.org/tess/internal/control/replica/disk"
+)
+
+// Messages go one way, as length-prefixed envelopes in the body of a long POST.
+// A snapshot is one envelope followed by the state.
+const (
+	messagesPath = Path + "v1/messages"
+	snapshotPath = Path + "v1/snapshot"
+
+	// streamLife bounds how long a stream outlives the token that opened it.
+	streamLife = time.Minute
+
+	// stallTimeouts is how many election timeouts a transfer may make no progress for.
+	stallTimeouts = 20
+)
+
+// A route names a stream. Entries have their own, so that heartbeats and votes
+// never wait behind them.
+type route struct {
+	address string
+	bulk    bool
+}
+
+type link struct {
+	route
+	queue chan *core.Envelope
+}
+
+// send queues a message, or drops it if the peer is not keeping up. Raft repeats
+// what matters, and bounds the bytes in flight. The caller holds mu.
+func (r *Replica) send(o core.Outgoing) {
+	if o.SnapshotFor != 0 {
+		r.users.Go(func() { r.sendSnapshot(o) })
+		return
+	}
+	l := r.links[route{o.Address, o.Bulk}]
+	if l == nil {
+		l = &link{route{o.Address, o.Bulk}, make(chan *core.Envelope, 2048)}
+		r.links[l.route] = l
+		r.users.Go(func() { r.serveLink(l) })
+	}
+	select {
+	case l.queue <- o.Envelope:
+	default:
+	}
+}
+
+func (r *Replica) serveLink(l *link) {
+	for {
+		select {
+		case <-r.life.Done():
+			return
+		case first := <-l.queue:
+			err := r.post(l.address, messagesPath, func(ctx context.Context, w io.Writer) error { return l.stream(ctx, first, w) })
+			if err == nil {
+				continue
+			}
+			for len(l.queue) > 0 {
+				<-l.queue
+			}
+			r.cfg.Logger.Debug("cannot reach a matchmaker", "address", l.address, "error", err)
+			r.do(func() { r.core.Unreachable(l.address) })
+		}
+		select {
+		case <-r.life.Done():
+		case <-time.After(r.cfg.ElectionTimeout / core.ElectionTicks):
+		}
+	}
+}
+
+func (l *link) stream(ctx context.Context, env *core.Envelope, w io.Writer) error {
+	out, expired := bufio.NewWriterSize(w, 64<<10), time.After(streamLife)
+	for {
+		if _, err := protodelim.MarshalTo(out, env); err != nil {
+			return err
+		}
+		if len(l.queue) == 0 {
+			if err := out.Flush(); err != nil {
+				return err
+			}
+		}
+		select {
+		case env = <-l.queue:
+		case <-expired:
+			return out.Flush()
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// post streams what body writes to a peer, and waits for the peer to have read it all.
+func (r *Replica) post(address, path string, body func(context.Context, io.Writer) error) error {
+	ctx, cancel := context.WithCancel(r.life)
+	defer cancel()
+	source, sink := io.Pipe()
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, source)
+	if err != nil {
+		return err
+	}
+	answer := make(chan error, 1)
+	go func() {
+		answer <- r.roundTrip(req)
+		source.Close()
+		cancel()
+	}()
+	w := &watchedWriter{sink, time.AfterFunc(time.Hour, cancel), stallTimeouts * r.cfg.ElectionTimeout}
+	w.stall.Stop()
+	err = body(ctx, w)
+	sink.CloseWithError(err)
+	if path == messagesPath {
+		w.stall.Reset(w.patience)
+		defer w.stall.Stop()
+	}
+	return errors.Join(<-answer, err)
+}
+
+func (r *Replica) roundTrip(req *http.Request) error {
+	resp, err := r.cfg.Client.Do(req)
+	if err != nil {
+		return err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusNoContent {
+		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 1<<10))
+		return fmt.Errorf("%s: %s", resp.Status, reason)
+	}
+	return nil
+}
+
+// A watchedWriter fires stall when one write takes too long.
+type watchedWriter struct {
+	w        io.Writer
+	stall    *time.Timer
+	patience time.Duration
+}
+
+func (w *watchedWriter) Write(p []byte) (written int, err error) {
+	defer w.stall.Stop()
+	for written < len(p) && err == nil {
+		w.stall.Reset(w.patience)
+		var n int
+		n, err = w.w.Write(p[written:min(len(p), written+64<<10)])
+		written += n
+	}
+	return written, err
+}
+
+func (r *Replica) sendSnapshot(o core.Outgoing) {
+	err := r.post(o.Address, snapshotPath, func(_ context.Context, w io.Writer) error {
+		if _, err := protodelim.MarshalTo(w, o.Envelope); err != nil {
+			return err
+		}
+		return r.View(func(state pebble.Reader) error { return disk.Export(state, w) })
+	})
+	if err != nil {
+		r.cfg.Logger.Warn("could not send a snapshot", "address", o.Address, "error", err)
+	}
+	r.do(func() { r.core.SnapshotSent(o.SnapshotFor, err == nil) })
+}
