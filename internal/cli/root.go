@@ -39,7 +39,7 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 			root.AddCommand(c)
 		}
 	}
-	add(groupWork) // the physicist's commands
+	add(groupWork, newWorkCommands()...)
 
 	add(groupOperate) // up, down, admin
 

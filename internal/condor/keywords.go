@@ -18,7 +18,7 @@ import (
 type Job struct {
 	Cores        uint32
 	Memory, Disk units.Size
-	Time         time.Duration
+	Time         units.Duration
 	Image        string // a local path, or one under /cvmfs
 	Arch         string // as Go names it
 
@@ -165,7 +165,7 @@ func parseSize(text, unit string) (units.Size, error) {
 }
 
 func setSeconds(j *Job, v string) (err error) {
-	if j.Time, err = units.ParseDuration(v + "s"); err != nil {
+	if err = j.Time.Set(v + "s"); err != nil {
 		return fmt.Errorf("%q is not a number of seconds", v)
 	}
 	return nil
@@ -173,7 +173,7 @@ func setSeconds(j *Job, v string) (err error) {
 
 func namedTime(times map[string]time.Duration) setter {
 	return func(j *Job, v string) error {
-		if j.Time = times[strings.ToLower(strings.Trim(v, `"`))]; j.Time == 0 {
+		if j.Time = units.Duration(times[strings.ToLower(strings.Trim(v, `"`))]); j.Time == 0 {
 			return fmt.Errorf("%s is not one of %s", v, strings.Join(slices.Sorted(maps.Keys(times)), ", "))
 		}
 		return nil

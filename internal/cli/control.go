@@ -1,0 +1,102 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+)
+
+func newControlCommands() []*cobra.Command {
+	return []*cobra.Command{
+		newControlCommand("cancel", "Cancelled", "Cancel tasks or jobs; what has committed stays", nil),
+		newControlCommand("hold", "Held", "Hold tasks or jobs, stopping those that run, until they are released", nil),
+		newControlCommand("release", "Released", "Let held tasks or jobs run again", nil),
+		newRetryCommand(),
+		newControlCommand("rm", "Removed", "Remove ended tasks or jobs with their outputs, for good", nil),
+	}
+}
+
+func newRetryCommand() *cobra.Command {
+	var o struct {
+		needOptions
+		send []string
+	}
+	cmd := newControlCommand("retry", "Retrying", "Run failed jobs again, as a linked task", func(req *api.ControlRequest) (_ []client.File, err error) {
+		req.Needs, err = o.needs()
+		return sendFiles(o.send, nil), err
+	})
+	cmd.Long = `Run failed jobs again as a linked task, under the same job numbers, and print its id.
+tess status, wait and get on the first task follow it. Needs that are not given stay as they were.`
+	o.addFlags(cmd.Flags(), false)
+	cmd.Flags().StringArrayVar(&o.send, "send", nil, "send this `PATH` in place of ALL that was sent before; may repeat")
+	return cmd
+}
+
+// newControlCommand makes a command that sends one request for each task named. amend may add to it.
+func newControlCommand(action, done, short string, amend func(*api.ControlRequest) ([]client.File, error)) *cobra.Command {
+	var requests []*api.ControlRequest
+	cmd := &cobra.Command{
+		Use:               action + " TASK|JOB...",
+		Short:             short,
+		ValidArgsFunction: completeTasks,
+		Args: func(cmd *cobra.Command, args []string) (err error) {
+			requests, err = controlRequests(action, args)
+			return errors.Join(wantArgs(1, -1)(cmd, args), err)
+		},
+	}
+	return onGrid(cmd, func(c *client.Client, _ []string) error {
+		var failures []error
+		for _, req := range requests {
+			var send []client.File
+			if amend != nil {
+				var err error
+				if send, err = amend(req); err != nil {
+					return usageError{err}
+				}
+			}
+			resp, err := c.Control(cmd.Context(), req, send)
+			if failures = append(failures, err); exitCode(err) == exitLater {
+				break
+			} else if err != nil {
+				continue
+			}
+			note(cmd, "%s %s of task %d.", done, counted(resp.GetChanged(), "job"), req.GetTask())
+			if resp.GetRetryTask() != 0 {
+				fmt.Fprintln(cmd.OutOrStdout(), resp.GetRetryTask())
+			}
+		}
+		return errors.Join(failures...)
+	})
+}
+
+// controlRequests gathers the jobs of each task into one request, so that a retry makes one task.
+func controlRequests(action string, args []string) ([]*api.ControlRequest, error) {
+	var requests []*api.ControlRequest
+	byTask := map[uint64]*api.ControlRequest{}
+	for _, arg := range args {
+		t, err := parseTarget(arg)
+		if err != nil {
+			return nil, err
+		}
+		req, seen := byTask[t.task]
+		if !seen {
+			req = &api.ControlRequest{Action: action, Task: t.task}
+			byTask[t.task], requests = req, append(requests, req)
+		}
+		if !t.isJob {
+			req.Jobs = nil
+		} else if !seen || len(req.Jobs) > 0 {
+			req.Jobs = append(req.Jobs, t.job)
+		}
+	}
+	for _, req := range requests {
+		slices.Sort(req.Jobs)
+		req.Jobs = slices.Compact(req.Jobs)
+	}
+	return requests, nil
+}

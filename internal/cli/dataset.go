@@ -1,0 +1,188 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/filelist"
+	"example.org/tess/internal/units"
+)
+
+func newDatasetCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "dataset", Short: "Add, list and show datasets"}
+	cmd.AddCommand(newDatasetAddCommand(), newDatasetUploadCommand(), newDatasetListCommand(), newDatasetShowCommand())
+	return cmd
+}
+
+func newDatasetAddCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "add NAME [PATH...]",
+		Short: "Register files of the archive, or a task's outputs, as a dataset",
+		Long: `Register files and folders of the archive, where they lie, as a dataset. Paths start at the archive's root.
+Prints NAME@VERSION: adding a name again makes NAME@2, and a bare NAME means the newest.
+
+--from reads a list with one path to a line, or with the tab-separated columns PATH SIZE [ADLER32], or a Rucio
+replica dump. No data is read, and a list with sizes is taken on trust until each file is first needed.`,
+		Args: wantArgs(1, -1),
+	}
+	asJSON := jsonFlag(cmd)
+	from := cmd.Flags().String("from", "", "take the files from a list or a Rucio replica dump in `FILE`; - is standard input")
+	task := cmd.Flags().Uint64("from-task", 0, "take the outputs of this complete `TASK`")
+	glob := cmd.Flags().String("glob", "", "with --from-task, only the outputs that match `GLOB` (default all but stdout and stderr)")
+	_ = cmd.RegisterFlagCompletionFunc("from-task", completeTasks)
+	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
+		sources := slices.DeleteFunc([]bool{len(args) > 1, *from != "", *task != 0}, func(given bool) bool { return !given })
+		if len(sources) != 1 {
+			return errors.New("give exactly one of: paths in the archive, --from FILE, or --from-task TASK")
+		}
+		if *glob != "" && *task == 0 {
+			return errors.New("--glob goes with --from-task")
+		}
+		return nil
+	}
+	return onGrid(cmd, func(c *client.Client, args []string) (err error) {
+		var dataset *api.Dataset
+		switch {
+		case *task != 0:
+			dataset, err = c.AddOutputs(cmd.Context(), args[0], *task, *glob)
+		case *from != "":
+			dataset, err = addFromList(cmd, c, args[0], *from)
+		default:
+			dataset, err = c.AddDataset(cmd.Context(), args[0], args[1:]...)
+		}
+		return announceDataset(cmd, dataset, err, *asJSON)
+	})
+}
+
+func addFromList(cmd *cobra.Command, c *client.Client, name, path string) (*api.Dataset, error) {
+	var r io.Reader = cmd.InOrStdin()
+	if path != "-" {
+		f, err := os.Open(path)
+		if err != nil {
+			return nil, usageError{err}
+		}
+		defer f.Close()
+		r = f
+	}
+	list, err := filelist.Read(r)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if list.Unavailable > 0 {
+		note(cmd, "Left out %s that the dump does not mark as available.", counted(list.Unavailable, "replica"))
+	}
+	if len(list.Paths) > 0 {
+		return c.AddDataset(cmd.Context(), name, list.Paths...)
+	}
+	return c.AddFiles(cmd.Context(), name, list.Files)
+}
+
+func announceDataset(cmd *cobra.Command, d *api.Dataset, err error, asJSON bool) error {
+	if err != nil {
+		return err
+	}
+	if asJSON {
+		return printJSON(cmd.OutOrStdout(), d)
+	}
+	note(cmd, "Added %s (%s).", counted(d.GetFiles(), "file"), humanBytes(d.GetBytes()))
+	_, err = fmt.Fprintln(cmd.OutOrStdout(), client.Versioned(d))
+	return err
+}
+
+func newDatasetUploadCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "upload NAME PATH...",
+		Short: "Copy files from this machine to the grid, as a dataset",
+		Long: fmt.Sprintf(`Copy files and folders from this machine to the grid's stores, as a dataset, and print NAME@VERSION.
+One upload holds at most %s in 100000 files, and counts against your quota.`, units.Size(client.MaxUploadBytes)),
+		Args: wantArgs(2, -1),
+	}
+	asJSON := jsonFlag(cmd)
+	private := cmd.Flags().Bool("private", false, "hide it from your groups")
+	return onGrid(cmd, func(c *client.Client, args []string) error {
+		dataset, err := c.UploadDataset(cmd.Context(), args[0], sendFiles(args[1:], nil), *private)
+		return announceDataset(cmd, dataset, err, *asJSON)
+	})
+}
+
+func newDatasetListCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the datasets", Args: wantArgs(0, 0)}
+	asJSON := jsonFlag(cmd)
+	return onGrid(cmd, func(c *client.Client, _ []string) error {
+		list, err := c.Datasets.ListDatasets(cmd.Context(), &api.ListDatasetsRequest{})
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			for _, d := range list.GetDatasets() {
+				err = errors.Join(err, printJSON(cmd.OutOrStdout(), d))
+			}
+			return err
+		}
+		out := newTable(cmd.OutOrStdout(), "DATASET", "FILES", "SIZE", "ADDED", "OWNER")
+		for _, d := range list.GetDatasets() {
+			out.row(client.Versioned(d), d.GetFiles(), humanBytes(d.GetBytes()), humanTime(d.GetAddedMs()), d.GetOwner())
+		}
+		return out.flush()
+	})
+}
+
+func newDatasetShowCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:               "show NAME",
+		Short:             "Show a dataset's size and how warm it is in each region",
+		Args:              wantArgs(1, 1),
+		ValidArgsFunction: completeDatasets,
+	}
+	asJSON := jsonFlag(cmd)
+	files := cmd.Flags().Bool("files", false, "list its files instead")
+	return onGrid(cmd, func(c *client.Client, args []string) error {
+		if *files {
+			return listFiles(cmd, c, args[0], *asJSON)
+		}
+		shown, err := c.Datasets.ShowDataset(cmd.Context(), &api.ShowDatasetRequest{Name: args[0]})
+		if err != nil {
+			return err
+		}
+		d, warm := shown.GetDataset(), shown.GetWarmBytes()
+		if *asJSON {
+			all := plainMessage(d)
+			all["warm_bytes"] = plainMessage(shown)["warm_bytes"]
+			return printJSON(cmd.OutOrStdout(), all)
+		}
+		out := newTable(cmd.OutOrStdout())
+		out.row("Dataset", client.Versioned(d))
+		out.row("Size", counted(d.GetFiles(), "file")+", "+humanBytes(d.GetBytes()))
+		out.row("Added", humanTime(d.GetAddedMs())+" by "+d.GetOwner())
+		out.row()
+		out.row("REGION", "WARM", "SHARE")
+		for _, region := range slices.Sorted(maps.Keys(warm)) {
+			out.row(region, humanBytes(warm[region]), percent(warm[region], d.GetBytes()))
+		}
+		return out.flush()
+	})
+}
+
+func listFiles(cmd *cobra.Command, c *client.Client, dataset string, asJSON bool) error {
+	w := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10)
+	for file, err := range c.Files(cmd.Context(), dataset) {
+		if err == nil && asJSON {
+			err = printJSON(w, file)
+		} else if err == nil {
+			_, err = fmt.Fprintf(w, "%s\t%d\n", printable(file.GetPath()), file.GetSize())
+		}
+		if err != nil {
+			return errors.Join(err, w.Flush())
+		}
+	}
+	return w.Flush()
+}

@@ -1,0 +1,89 @@
+package cli
+
+import (
+	"fmt"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+)
+
+func newGridCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "grid",
+		Short: "Show the regions, sites, pilots, links and caches",
+		Args:  wantArgs(0, 0),
+	}
+	asJSON := jsonFlag(cmd)
+	check := cmd.Flags().Bool("check", false, "print only what is wrong, such as a quorum with no margin or an output with one copy, and exit 1 if anything is")
+	return onGrid(cmd, func(c *client.Client, _ []string) error {
+		grid, err := c.Overview.Grid(cmd.Context(), &api.GridRequest{})
+		if *check && connect.CodeOf(err) == connect.CodeUnavailable {
+			return fmt.Errorf("no matchmaker leads, so the quorum is lost or cannot be reached from here: %w", err)
+		} else if err != nil {
+			return err
+		}
+		switch {
+		case *asJSON:
+			err = printJSON(cmd.OutOrStdout(), grid)
+		case *check && len(grid.GetProblems()) == 0:
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), "ok")
+		case *check:
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), strings.Join(grid.GetProblems(), "\n"))
+		default:
+			err = printGrid(newTable(cmd.OutOrStdout()), grid)
+		}
+		if n := len(grid.GetProblems()); err == nil && *check && n > 0 {
+			return fmt.Errorf("the grid has %s", counted(n, "problem"))
+		}
+		return err
+	})
+}
+
+// hitRate is the share of the bytes served that did not have to cross the link.
+func hitRate(origin, served int64) string { return percent(max(served-origin, 0), served) }
+
+func printGrid(out *table, grid *api.GridState) error {
+	out.row("REGION", "PILOTS", "CORES", "COMPUTING", "STALLED", "LINK", "CACHE", "FROM ORIGINS", "SERVED", "HIT RATE")
+	for _, r := range grid.GetRegions() {
+		link := humanBytes(int64(r.GetLinkBytesPerS())) + "/s"
+		if capacity := r.GetLinkCapacityBytesPerS(); capacity > 0 {
+			link += " of " + humanBytes(int64(capacity)) + "/s"
+		}
+		out.row(r.GetName(), r.GetPilots(), r.GetCores(), r.GetCoresComputing(), r.GetCoresStalled(), link,
+			humanBytes(r.GetCacheUsedBytes())+" of "+humanBytes(r.GetCacheBytes()),
+			humanBytes(r.GetOriginBytes()), humanBytes(r.GetServedBytes()), hitRate(r.GetOriginBytes(), r.GetServedBytes()))
+	}
+	out.row()
+	out.row("SITE", "REGION", "PILOTS", "CORES", "BUSY", "PROBLEM")
+	for _, s := range grid.GetSites() {
+		out.row(s.GetName(), s.GetRegion(), s.GetPilots(), s.GetCores(), s.GetCoresBusy(), s.GetProblem())
+	}
+	out.row()
+	out.row("SERVER", "ROLE", "REGION", "ADDRESS", "STATE", "USED")
+	for _, n := range grid.GetNodes() {
+		node, state, used := n.GetNode(), "up", ""
+		switch {
+		case !n.GetUp():
+			state = "DOWN"
+		case node.GetName() == grid.GetLeader():
+			state = "leader"
+		case node.GetDraining():
+			state = "draining"
+		}
+		if bytes := n.GetStatus().GetUsedBytes(); bytes > 0 {
+			used = humanBytes(bytes)
+		}
+		out.row(node.GetName(), node.GetRole().Word(), node.GetRegion(), node.GetAddress(), state, used)
+	}
+	for i, problem := range grid.GetProblems() {
+		if i == 0 {
+			out.row()
+		}
+		out.row("Problem: " + problem)
+	}
+	return out.flush()
+}

@@ -1,0 +1,82 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+)
+
+func newLogsCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "logs TASK|JOB",
+		Short: "Print what the program wrote to stdout and stderr",
+		Long: `Print a job's stdout and then its stderr: of the attempt that committed, or else of the last one that kept any.
+For a task, print those of every job that has some, each under a heading.`,
+	}
+	number := cmd.Flags().Uint("attempt", 0, "print attempt `N`, counted from 1 as in tess show")
+	onlyOut := cmd.Flags().Bool("stdout", false, "print only the program's stdout")
+	onlyErr := cmd.Flags().Bool("stderr", false, "print only the program's stderr")
+	cmd.MarkFlagsMutuallyExclusive("stdout", "stderr")
+	return onTarget(cmd, true, func(c *client.Client, t target, _ []string) error {
+		streams := []string{"stdout", "stderr"}
+		if *onlyOut {
+			streams = streams[:1]
+		} else if *onlyErr {
+			streams = streams[1:]
+		}
+		status, err := c.Status(cmd.Context(), t.task)
+		if err != nil {
+			return err
+		}
+		several := !t.isJob && status.GetTotal() > 1
+		printed := 0
+		for job, err := range jobsOf(cmd, c, t) {
+			if err != nil {
+				return err
+			}
+			name := target{t.task, job.GetJob(), true}
+			attempt, err := loggedAttempt(job, name, int(*number))
+			if several && (err != nil || job.GetRemoved()) {
+				continue
+			} else if err != nil {
+				return err
+			}
+			if printed++; several {
+				fmt.Fprintf(cmd.OutOrStdout(), "==> %s %s <==\n", name, job.GetState())
+			}
+			for _, stream := range streams {
+				if err := c.ReadFile(cmd.Context(), job, attempt, stream, cmd.OutOrStdout()); err != nil && !errors.Is(err, fs.ErrNotExist) {
+					return err
+				}
+			}
+		}
+		if printed == 0 {
+			return fmt.Errorf("no job of task %d has logs yet: %s", t.task, client.Summary(status))
+		}
+		return nil
+	})
+}
+
+// loggedAttempt picks the attempt with that number or, for 0, the most telling one that has logs.
+func loggedAttempt(job client.Job, name target, number int) (*api.Attempt, error) {
+	attempts := job.GetAttempts()
+	switch {
+	case number > len(attempts):
+		return nil, fmt.Errorf("job %s has had %s", name, counted(len(attempts), "attempt"))
+	case number > 0:
+		attempts = attempts[number-1 : number]
+	case job.Result() != nil:
+		return job.Result(), nil
+	}
+	for i := len(attempts) - 1; i >= 0; i-- {
+		if attempts[i].GetStored() != nil {
+			return attempts[i], nil
+		}
+	}
+	return nil, fmt.Errorf("job %s is %s and no logs were kept; see tess show %s", name, job.GetState(), name)
+}

@@ -1,0 +1,201 @@
+package cli
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/kballard/go-shellquote"
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/units"
+)
+
+func newShowCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "show TASK|JOB",
+		Short: "Show a task as it was frozen, and each attempt's host, exit code and usage",
+	}
+	asJSON := jsonFlag(cmd)
+	limit := cmd.Flags().Uint32("limit", 20, "of a task, show the attempts of the first `N` jobs; 0 is all")
+	return onTarget(cmd, true, func(c *client.Client, t target, _ []string) error {
+		task, err := c.Tasks.Show(cmd.Context(), &api.ShowRequest{Task: t.task})
+		if err != nil {
+			return err
+		}
+		var jobs []client.Job
+		for job, err := range jobsOf(cmd, c, t) {
+			if err != nil {
+				return err
+			}
+			if jobs = append(jobs, job); len(jobs) == int(*limit) {
+				break
+			}
+		}
+		if *asJSON {
+			all, list := plainMessage(task), []any{}
+			for _, job := range jobs {
+				list = append(list, plainMessage(job.Job))
+			}
+			all["jobs"] = list
+			return printJSON(cmd.OutOrStdout(), all)
+		}
+		if more := int(task.GetStatus().GetTotal()) - len(jobs); more > 0 && !t.isJob {
+			defer note(cmd, "And %s; see tess show %d.JOB, or --limit.", counted(more, "more job"), t.task)
+		}
+		out := newTable(cmd.OutOrStdout())
+		describeTask(out, task)
+		if t.isJob {
+			describeJob(out, t, jobs[0])
+		}
+		describeAttempts(out, t.task, jobs)
+		return out.flush()
+	})
+}
+
+// jobsOf lists the one job that t names, or all of its task's.
+func jobsOf(cmd *cobra.Command, c *client.Client, t target) func(func(client.Job, error) bool) {
+	if t.isJob {
+		return func(yield func(client.Job, error) bool) { yield(c.Job(cmd.Context(), t.task, t.job)) }
+	}
+	return c.Jobs(cmd.Context(), t.task, "")
+}
+
+func describeTask(out *table, task *api.ShowResponse) {
+	s, spec, program := task.GetStatus(), task.GetSpec(), task.GetSpec().GetProgram()
+	out.row("Task", strings.TrimSpace(fmt.Sprint(s.GetTask(), " ", s.GetName())))
+	out.row("State", s.GetState()+": "+client.Summary(s))
+	out.pair("Reason", s.GetReason())
+	out.row("Submitted", humanTime(s.GetSubmittedMs())+" by "+s.GetUser())
+	out.pair("Ended", humanTime(s.GetEndedMs()))
+	if s.GetRetryOf() != 0 {
+		out.row("Retry of", s.GetRetryOf())
+	}
+	out.pair("Retries", strings.Trim(fmt.Sprint(s.GetRetries()), "[]"))
+	out.row("Command", commandLine(program.GetCommand()))
+	out.pair("Datasets", strings.Join(spec.GetDatasets(), " "))
+	if n := spec.GetFilesPerJob(); n > 0 {
+		out.row("Files per job", n)
+	}
+	if n := spec.GetSizePerJob(); n > 0 {
+		out.row("Size per job", units.Size(n))
+	}
+	for _, sweep := range spec.GetEach() {
+		out.row("Each", sweep.GetName()+"="+strings.Join(sweep.GetValues(), ","))
+	}
+	if n := program.GetSlices(); n > 0 {
+		out.row("Slices", n)
+	}
+	out.pair("Environment", pairs(program.GetEnv()))
+	out.pair("Outputs", strings.Join(program.GetOutputs(), " "))
+	out.pair("Merge", commandLine(program.GetMerge()))
+	if path := program.GetCheckpoint(); path != "" {
+		out.row("Checkpoint", path+" every "+humanSeconds(program.GetSaveEveryS()))
+	}
+	out.row("Needs", describeNeeds(spec.GetNeeds()))
+	out.pair("Sent", describeUpload(spec.GetBundle()))
+	out.pair("Image", describeUpload(spec.GetImage()))
+	var options []string
+	for name, on := range map[string]bool{
+		"--stream": program.GetStream(), "--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--private": spec.GetPrivate(),
+	} {
+		if on {
+			options = append(options, name)
+		}
+	}
+	slices.Sort(options)
+	out.pair("Options", strings.Join(options, " "))
+	out.row("Stored", humanBytes(s.GetStoredBytes()))
+}
+
+// commandLine quotes a command for a shell, but leaves placeholders as they were typed.
+func commandLine(words []string) string {
+	return strings.NewReplacer(`\{`, "{", `\}`, "}").Replace(shellquote.Join(words...))
+}
+
+func describeNeeds(n *api.Needs) string {
+	r := n.GetResources()
+	text := fmt.Sprintf("%s, %s of memory, %s of disk",
+		counted(r.GetCores(), "core"), roundSize(r.GetMemoryBytes()), roundSize(r.GetDiskBytes()))
+	if n.GetTimeS() > 0 {
+		text += ", at most " + humanSeconds(n.GetTimeS())
+	}
+	return strings.Join(append([]string{text}, n.GetTags()...), ", ")
+}
+
+// roundSize prints a size as it was typed, if it looks typed.
+func roundSize(n int64) string {
+	if exact := units.Size(n).String(); len(exact) <= len("1500MiB") {
+		return exact
+	}
+	return humanBytes(n)
+}
+
+func describeUpload(u *api.Upload) string {
+	for _, m := range u.GetManifest().GetMembers() {
+		return fmt.Sprintf("%s, BLAKE3 %x", humanBytes(m.GetSize()), m.GetHash())
+	}
+	return ""
+}
+
+func describeJob(out *table, t target, job client.Job) {
+	out.row()
+	out.row("Job", t)
+	out.row("State", job.GetState())
+	out.pair("Reason", job.GetReason())
+	out.pair("Dataset", job.GetDataset())
+	out.pair("Labels", pairs(job.GetLabels()))
+	out.pair("Arguments", commandLine(job.GetArgs()))
+	for _, input := range job.GetInputs() {
+		out.row("Input", input)
+	}
+}
+
+func describeAttempts(out *table, task uint64, jobs []client.Job) {
+	if !slices.ContainsFunc(jobs, func(j client.Job) bool { return len(j.GetAttempts()) > 0 }) {
+		return
+	}
+	out.row()
+	out.row("JOB", "ATTEMPT", "OUTCOME", "EXIT", "HOST", "SITE", "REGION", "STARTED", "WALL", "CPU", "STALLED", "MEMORY", "READ", "REASON")
+	for _, job := range jobs {
+		for i, a := range job.GetAttempts() {
+			outcome, exit, used := enumWord(a.GetOutcome().String()), "-", a.GetUsage()
+			if outcome == "" {
+				outcome = client.Running
+			}
+			if a.GetStored() != nil || a.GetExitCode() != 0 {
+				exit = fmt.Sprint(a.GetExitCode())
+			}
+			out.row(target{task, job.GetJob(), true}, i+1, outcome, exit, a.GetHost(), a.GetSite(), a.GetRegion(),
+				humanTime(a.GetStartedMs()), humanSeconds(used.GetWallS()), humanSeconds(used.GetCpuS()),
+				humanSeconds(used.GetStalledS()), humanBytes(used.GetPeakMemoryBytes()), humanBytes(used.GetReadBytes()), a.GetReason())
+		}
+	}
+}
+
+func newWhyCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "why TASK|JOB",
+		Short: "Say why a task or job waits or failed, and what would help",
+	}
+	asJSON := jsonFlag(cmd)
+	return onTarget(cmd, true, func(c *client.Client, t target, _ []string) error {
+		req := &api.WhyRequest{Task: t.task}
+		if t.isJob {
+			req.Job = &t.job
+		}
+		why, err := c.Tasks.Why(cmd.Context(), req)
+		if err != nil {
+			return err
+		}
+		if *asJSON {
+			return printJSON(cmd.OutOrStdout(), why)
+		}
+		for _, line := range why.GetLines() {
+			fmt.Fprintln(cmd.OutOrStdout(), printable(line))
+		}
+		return nil
+	})
+}

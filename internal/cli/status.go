@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+)
+
+func newStatusCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "status [TASK]",
+		Short: "Count a task's jobs by state, or list your tasks",
+		Long: `Count a task's jobs by state, following its retries. Without a task, list your tasks, newest first.
+
+A task is queued, running, held, done (every job committed), failed or cancelled.`,
+		Args: wantArgs(0, 1),
+	}
+	asJSON := jsonFlag(cmd)
+	limit := cmd.Flags().Uint("limit", 0, "list only the newest `N` tasks (default 50, or all with --json)")
+	everyone := cmd.Flags().Bool("all-users", false, "list everyone's tasks; for admins")
+	return onTarget(cmd, false, func(c *client.Client, t target, _ []string) error {
+		tasks := c.ListTasks(cmd.Context(), *everyone)
+		if cmd.Flags().NArg() > 0 {
+			tasks = func(yield func(*api.TaskStatus, error) bool) { yield(c.Status(cmd.Context(), t.task)) }
+		}
+		if *limit == 0 && !*asJSON {
+			*limit = 50
+		}
+		var listed []*api.TaskStatus
+		for s, err := range tasks {
+			if err == nil && *limit > 0 && uint(len(listed)) == *limit {
+				defer note(cmd, "There are older tasks; raise --limit to see them.")
+				break
+			}
+			if listed = append(listed, s); err == nil && *asJSON {
+				err = printJSON(cmd.OutOrStdout(), s)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		if *asJSON {
+			return nil
+		}
+		return printTasks(cmd, listed)
+	})
+}
+
+func printTasks(cmd *cobra.Command, tasks []*api.TaskStatus) error {
+	out := newTable(cmd.OutOrStdout(),
+		"TASK", "STATE", "TOTAL", "QUEUED", "RUNNING", "HELD", "COMMITTED", "FAILED", "CANCELLED", "SUBMITTED", "USER", "NAME")
+	for _, s := range tasks {
+		name := s.GetName()
+		if s.GetRetryOf() != 0 {
+			name = strings.TrimSpace(fmt.Sprintf("%s (retry of %d)", name, s.GetRetryOf()))
+		}
+		out.row(s.GetTask(), s.GetState(), s.GetTotal(), s.GetQueued(), s.GetRunning(), s.GetHeld(), s.GetCommitted(),
+			s.GetFailed(), s.GetCancelled(), humanTime(s.GetSubmittedMs()), s.GetUser(), name)
+		if s.GetState() == client.Held && s.GetReason() != "" {
+			defer note(cmd, "Task %d is held: %s", s.GetTask(), s.GetReason())
+		}
+	}
+	return out.flush()
+}
+
+// jobLine is a job as `tess jobs --json` prints it.
+type jobLine struct {
+	Job      uint32            `json:"job"`
+	State    string            `json:"state"`
+	Attempts int               `json:"attempts"`
+	Region   string            `json:"region"`
+	Inputs   []string          `json:"inputs"`
+	Reason   string            `json:"reason"`
+	Dataset  string            `json:"dataset,omitempty"`
+	Labels   map[string]string `json:"labels,omitempty"`
+}
+
+// telling is the attempt that says most about a job: the one that committed, or else the last.
+func telling(job client.Job) *api.Attempt {
+	if result := job.Result(); result != nil || len(job.GetAttempts()) == 0 {
+		return result
+	}
+	return job.GetAttempts()[len(job.GetAttempts())-1]
+}
+
+func newJobsCommand() *cobra.Command {
+	states := []string{client.Queued, client.Running, client.Held, client.Committed, client.Failed, client.Cancelled}
+	cmd := &cobra.Command{Use: "jobs TASK", Short: "List a task's jobs"}
+	asJSON := jsonFlag(cmd)
+	state := cmd.Flags().String("state", "", "only jobs in state `S`: "+strings.Join(states, ", "))
+	_ = cmd.RegisterFlagCompletionFunc("state", cobra.FixedCompletions(states, cobra.ShellCompDirectiveNoFileComp))
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if *state != "" && !slices.Contains(states, *state) {
+			return usagef("--state %s: a job is one of %s", *state, strings.Join(states, ", "))
+		}
+		return nil
+	}
+	return onTarget(cmd, false, func(c *client.Client, t target, _ []string) error {
+		w := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10)
+		out := newTable(w)
+		if !*asJSON {
+			out.row("JOB", "STATE", "ATTEMPTS", "REGION", "INPUTS", "LABELS", "REASON")
+		}
+		for job, err := range c.Jobs(cmd.Context(), t.task, *state) {
+			if err != nil {
+				return errors.Join(err, w.Flush())
+			}
+			line := jobLine{
+				job.GetJob(), job.GetState(), len(job.GetAttempts()), telling(job).GetRegion(),
+				append([]string{}, job.GetInputs()...), job.GetReason(), job.GetDataset(), job.GetLabels(),
+			}
+			if !*asJSON {
+				out.row(target{t.task, line.Job, true}, line.State, line.Attempts, line.Region, firstOf(line.Inputs), pairs(line.Labels), line.Reason)
+			} else if err := printJSON(w, line); err != nil {
+				return err
+			}
+		}
+		return errors.Join(out.flush(), w.Flush())
+	})
+}
+
+func firstOf(inputs []string) string {
+	if len(inputs) > 1 {
+		return fmt.Sprintf("%s and %d more", inputs[0], len(inputs)-1)
+	}
+	return strings.Join(inputs, "")
+}

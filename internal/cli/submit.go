@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+)
+
+func newSubmitCommand() *cobra.Command {
+	var given taskOptions
+	var taskFile, condorFile string
+	cmd := &cobra.Command{
+		Use:   "submit [flags] -- COMMAND...",
+		Short: "Submit a task, and print its id",
+		Long: `Submit a task: a program, run over datasets that are split into jobs. Prints the task's id, and nothing else.
+
+In the command, {inputs} becomes one argument for each input, while {input} runs the program once for each.
+Each such run, and each slice, is a step: it starts in a clean directory and is saved when it ends, so a reclaim
+costs one step. {job} and {dataset} are filled in too. No shell is involved unless you name one.
+
+stdout and stderr are always kept. A job gets 3 tries; reclaims cost none. It fails after waiting for 7 days.`,
+		Example: `  tess submit --dataset dimuon --files-per-job 4 --send analyse.py --output hist.root \
+      --merge 'hadd {output} {parts}' -- python3 analyse.py {input}
+  tess submit --count 100 --output 'toy*.json' --send toy.py -- python3 toy.py --seed {job}
+  tess submit --file task.yaml --max-jobs 5 --wait`,
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.SetInterspersed(false)
+	given.addFlags(f)
+	f.StringVar(&taskFile, "file", "", "read these options, the command and perhaps a list of jobs from a YAML `FILE` (at most 64MiB); flags add to it")
+	f.StringVar(&condorFile, "condor", "", "read an HTCondor submit `FILE` (at most 1000000 jobs)")
+	dryRun := f.Bool("dry-run", false, "show the split, one job's command, bytes, warmth and the cost of a reclaim, and submit nothing")
+	asJSON := f.Bool("json", false, "with --dry-run, print JSON")
+	wait := f.Bool("wait", false, "also wait, with a progress bar, and exit as tess wait does")
+	cmd.MarkFlagsMutuallyExclusive("file", "condor")
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
+	_ = cmd.RegisterFlagCompletionFunc("dataset", completeDatasets)
+
+	var submission client.Submission
+	cmd.PreRunE = func(_ *cobra.Command, args []string) (err error) {
+		given.Command = args
+		submission, err = gatherTask(cmd, &given, taskFile, condorFile)
+		return err
+	}
+	return onGrid(cmd, func(c *client.Client, _ []string) error {
+		if *dryRun {
+			return showPlan(cmd, c, submission.Spec, *asJSON)
+		}
+		task, err := c.Submit(cmd.Context(), submission)
+		return announce(cmd, c, task, err, *wait)
+	})
+}
+
+// gatherTask combines the flags with the file, if one is named.
+func gatherTask(cmd *cobra.Command, given *taskOptions, taskFile, condorFile string) (_ client.Submission, err error) {
+	for _, name := range []string{"count", "files-per-job", "size-per-job", "max-jobs", "slices", "cores", "save-every"} {
+		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "0" {
+			return client.Submission{}, fmt.Errorf("--%s must be more than 0", name)
+		}
+	}
+	options := given
+	var notes []string
+	switch {
+	case taskFile != "":
+		options, err = readTaskFile(taskFile)
+	case condorFile != "" && (len(given.Command) > 0 || len(given.Dataset) > 0 || given.Count > 0):
+		err = errors.New("a submit file has its own command and jobs, so --condor takes no command, --dataset or --count")
+	case condorFile != "":
+		options, notes, err = readCondorFile(condorFile)
+	}
+	if err != nil {
+		return client.Submission{}, err
+	}
+	if options != given {
+		options.overlay(given, cmd.Flags())
+	}
+	for _, text := range notes {
+		note(cmd, "note: %s", text)
+	}
+	return options.submission()
+}
+
+// announce reports the outcome of a submission, and waits for the task if asked.
+func announce(cmd *cobra.Command, c *client.Client, task *api.SubmitResponse, err error, wait bool) error {
+	if err != nil {
+		return blameUsage(err)
+	}
+	for _, warning := range task.GetWarnings() {
+		note(cmd, "warning: %s", warning)
+	}
+	if _, err := fmt.Fprintln(cmd.OutOrStdout(), task.GetTask()); err != nil {
+		return fmt.Errorf("submitted task %d, but could not print its id: %w", task.GetTask(), err)
+	}
+	if wait {
+		return waitFor(cmd, c, task.GetTask(), 0)
+	}
+	return nil
+}
+
+func showPlan(cmd *cobra.Command, c *client.Client, spec *api.TaskSpec, asJSON bool) error {
+	plan, err := c.Tasks.Plan(cmd.Context(), &api.PlanRequest{Spec: spec})
+	if err != nil {
+		return blameUsage(err)
+	}
+	if asJSON {
+		return printJSON(cmd.OutOrStdout(), plan)
+	}
+	out := newTable(cmd.OutOrStdout())
+	out.row("Split", counted(plan.GetJobs(), "job")+", "+counted(plan.GetSteps(), "step"))
+	if plan.GetFiles() > 0 {
+		out.row("Inputs", fmt.Sprintf("%s, %s, of %s", counted(plan.GetFiles(), "file"), humanBytes(plan.GetBytes()), strings.Join(plan.GetDatasets(), ", ")))
+		out.row("Largest job", counted(plan.GetMostFiles(), "file")+", "+humanBytes(plan.GetMostBytes()))
+		out.row("Warm", describeWarmth(plan.GetWarmBytes(), plan.GetBytes()))
+	}
+	out.row("Job 0 runs", commandLine(plan.GetFirst().GetProgram().GetCommand()))
+	out.row("Job 0 needs", describeNeeds(plan.GetFirst().GetNeeds()))
+	out.pair("A reclaim", plan.GetReclaim())
+	for _, warning := range plan.GetWarnings() {
+		defer note(cmd, "warning: %s", warning)
+	}
+	return out.flush()
+}
+
+func describeWarmth(warm map[string]int64, total int64) string {
+	var parts []string
+	for _, region := range slices.Sorted(maps.Keys(warm)) {
+		parts = append(parts, percent(warm[region], total)+" in "+region)
+	}
+	if len(parts) == 0 {
+		return "nowhere"
+	}
+	return strings.Join(parts, ", ")
+}
+
+func newMergeCommand() *cobra.Command {
+	var o taskOptions
+	req := &api.MergeRequest{}
+	cmd := &cobra.Command{
+		Use:   "merge TASK --output NAME -- COMMAND...",
+		Short: "Merge a task's outputs on the grid, and print the new task's id",
+		Long: `Merge the output NAME of every job of a complete task, as a tree of jobs, and print the new task's id.
+
+The command gets {output} and {parts}, in job order, and must accept its own output as a part. There is one result
+for each dataset and variation, and tess get fetches only those. The task's files and image are used unless you give others.`,
+		Example: "  tess merge 17 --output hist.root -- hadd {output} {parts}",
+		Args:    wantArgs(2, -1),
+	}
+	f := cmd.Flags()
+	f.SortFlags = false
+	f.StringVar(&req.Output, "output", "", "the `NAME` of the output to merge")
+	f.Uint32Var(&req.FanIn, "fan-in", 16, "merge at most `N` parts in one job")
+	o.addSoftwareFlags(f)
+	wait := f.Bool("wait", false, "also wait, with a progress bar, and exit as tess wait does")
+	_ = cmd.MarkFlagRequired("output")
+	return onTarget(cmd, false, func(c *client.Client, t target, command []string) error {
+		o.Command = command
+		s, err := o.submission()
+		if err != nil {
+			return usageError{err}
+		}
+		req.Task, req.Command, req.Key, req.Name = t.task, command, o.Key, o.Name
+		req.Needs, req.Env = s.Spec.GetNeeds(), s.Spec.GetProgram().GetEnv()
+		task, err := c.Merge(cmd.Context(), req, s.Send, s.Image)
+		return announce(cmd, c, task, err, *wait)
+	})
+}

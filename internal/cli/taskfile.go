@@ -1,0 +1,154 @@
+package cli
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"maps"
+	"path/filepath"
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/spf13/pflag"
+	"go.yaml.in/yaml/v3"
+
+	"example.org/tess/client"
+	"example.org/tess/internal/condor"
+	"example.org/tess/internal/textfile"
+)
+
+var underscoredKey = regexp.MustCompile(`(?m)^(files_per_job|size_per_job|max_jobs|keep_steps|save_every|no_hold)\b`)
+
+// readTaskFile reads the options from a file, whose local paths are relative to its own folder.
+func readTaskFile(path string) (*taskOptions, error) {
+	text, err := textfile.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	text = underscoredKey.ReplaceAllFunc(text, func(key []byte) []byte { return bytes.ReplaceAll(key, []byte("_"), []byte("-")) })
+	file := struct {
+		Version     int `yaml:"version"`
+		taskOptions `yaml:",inline"`
+	}{}
+	if err := textfile.DecodeYAML(text, &file); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	if file.Version > 1 {
+		return nil, fmt.Errorf("%s has format version %d and this tess reads version 1: upgrade tess", path, file.Version)
+	}
+	o := &file.taskOptions
+	if o.Jobs != nil && len(o.Jobs) == 0 {
+		return nil, fmt.Errorf("%s: the list of jobs is empty", path)
+	}
+	beside := func(local string) string {
+		if local == "" || filepath.IsAbs(local) {
+			return local
+		}
+		return filepath.Dir(path) + "/" + local
+	}
+	o.files, o.Send, o.Image = sendFiles(o.Send, o.mentions()), nil, beside(o.Image)
+	for i := range o.files {
+		o.files[i].Path = beside(o.files[i].Path)
+	}
+	return o, nil
+}
+
+// overlay applies the flags that were given, which are in from, to the options of a file.
+// A flag that may repeat adds to the file's values, and any other replaces them.
+func (o *taskOptions) overlay(from *taskOptions, flags *pflag.FlagSet) {
+	to, source := reflect.ValueOf(o).Elem(), reflect.ValueOf(from).Elem()
+	for _, field := range reflect.VisibleFields(to.Type()) {
+		flag := flags.Lookup(field.Tag.Get("yaml"))
+		if flag == nil || !flag.Changed {
+			continue
+		}
+		value := source.FieldByIndex(field.Index)
+		if _, repeats := flag.Value.(*list); repeats {
+			value = reflect.AppendSlice(to.FieldByIndex(field.Index), value)
+		}
+		to.FieldByIndex(field.Index).Set(value)
+	}
+	if len(from.Command) > 0 {
+		o.Command = from.Command
+	}
+}
+
+func (l *list) UnmarshalYAML(node *yaml.Node) error {
+	items := []*yaml.Node{node}
+	if node.Kind == yaml.SequenceNode {
+		items = node.Content
+	}
+	for _, item := range items {
+		if item.Kind == yaml.AliasNode {
+			item = item.Alias
+		}
+		switch {
+		case item.Kind == yaml.ScalarNode:
+			*l = append(*l, item.Value) // as typed: 1.10 stays 1.10, and "no" stays "no"
+		case item.Style == yaml.FlowStyle && len(item.Content) == 2 && item.Kind == yaml.MappingNode && item.Content[1].Value == "":
+			*l = append(*l, "{"+item.Content[0].Value+"}") // YAML takes an unquoted {input} for a map
+		default:
+			return fmt.Errorf("line %d: expected text, or a list of texts", item.Line)
+		}
+	}
+	return nil
+}
+
+func (w *words) UnmarshalYAML(node *yaml.Node) error {
+	if node.Kind != yaml.ScalarNode {
+		return (*list)(w).UnmarshalYAML(node)
+	}
+	if err := w.Set(node.Value); err != nil {
+		return fmt.Errorf("line %d: %w", node.Line, err)
+	}
+	return nil
+}
+
+func (s *settings) UnmarshalYAML(node *yaml.Node) error {
+	if node.Kind != yaml.MappingNode {
+		return (*list)(s).UnmarshalYAML(node)
+	}
+	for pair := range slices.Chunk(node.Content, 2) {
+		var values list
+		if err := values.UnmarshalYAML(pair[1]); err != nil {
+			return err
+		}
+		*s = append(*s, pair[0].Value+"="+strings.Join(values, ","))
+	}
+	return nil
+}
+
+// readCondorFile turns an HTCondor submit file into listed jobs, and notes what works differently.
+func readCondorFile(path string) (o *taskOptions, notes []string, err error) {
+	dir, err := filepath.Abs(".")
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := condor.Read(path, dir)
+	if err != nil {
+		return nil, nil, err
+	}
+	plan, err := file.Plan(dir)
+	if err != nil {
+		return nil, nil, fmt.Errorf("%s: %w", path, err)
+	}
+	o = &taskOptions{
+		Name: file.Name, Image: file.Jobs[0].Image, Command: words{"sh", condor.RunnerPath}, Output: list{condor.Output},
+		files: []client.File{{Name: condor.RunnerPath, Data: []byte(condor.Runner)}},
+	}
+	for _, name := range slices.Sorted(maps.Keys(plan.Send)) {
+		o.files = append(o.files, client.File{Name: name, Path: plan.Send[name]})
+	}
+	for i, job := range file.Jobs {
+		if job.Image != o.Image {
+			return nil, nil, errors.New("container_image differs between jobs, and a task has one image: use a submit file for each")
+		}
+		o.Jobs = append(o.Jobs, jobOptions{
+			needOptions: needOptions{Cores: job.Cores, Memory: job.Memory, Disk: job.Disk, Time: job.Time, Arch: job.Arch},
+			Args:        words{plan.Scripts[i]},
+		})
+	}
+	return o, append(file.Notes, "tess get TASK DIR puts what HTCondor would bring back in DIR/JOB/"+condor.Output), nil
+}

@@ -1,0 +1,258 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/kballard/go-shellquote"
+	"github.com/spf13/pflag"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/units"
+)
+
+// needOptions is what one job needs. Each YAML key is also the name of a flag.
+type needOptions struct {
+	Cores    uint32         `yaml:"cores"`
+	Memory   units.Size     `yaml:"memory"`
+	Disk     units.Size     `yaml:"disk"`
+	Time     units.Duration `yaml:"time"`
+	Estimate units.Duration `yaml:"estimate"`
+	Require  list           `yaml:"require"`
+	CVMFS    list           `yaml:"cvmfs"`
+	Arch     string         `yaml:"arch"`
+}
+
+// taskOptions is a task as the user gives it, by flags or in a file.
+type taskOptions struct {
+	needOptions `yaml:",inline"`
+
+	Name        string         `yaml:"name"`
+	Key         string         `yaml:"key"`
+	Command     words          `yaml:"command"`
+	Dataset     list           `yaml:"dataset"`
+	FilesPerJob uint32         `yaml:"files-per-job"`
+	SizePerJob  units.Size     `yaml:"size-per-job"`
+	Count       uint32         `yaml:"count"`
+	Jobs        []jobOptions   `yaml:"jobs"`
+	Each        settings       `yaml:"each"`
+	MaxJobs     uint32         `yaml:"max-jobs"`
+	Send        list           `yaml:"send"`
+	Image       string         `yaml:"image"`
+	Output      list           `yaml:"output"`
+	Env         settings       `yaml:"env"`
+	Stream      bool           `yaml:"stream"`
+	Slices      uint32         `yaml:"slices"`
+	Merge       words          `yaml:"merge"`
+	KeepSteps   bool           `yaml:"keep-steps"`
+	Checkpoint  string         `yaml:"checkpoint"`
+	SaveEvery   units.Duration `yaml:"save-every"`
+	NoHold      bool           `yaml:"no-hold"`
+	Private     bool           `yaml:"private"`
+
+	files []client.File // to send, once their names are settled
+}
+
+// jobOptions is a job listed in a task file.
+type jobOptions struct {
+	needOptions `yaml:",inline"`
+
+	Inputs list     `yaml:"inputs"`
+	Args   words    `yaml:"args"`
+	Env    settings `yaml:"env"`
+	Labels settings `yaml:"labels"`
+}
+
+// addFlags adds the flags for needs, and with defaults says what they are when not given.
+func (o *needOptions) addFlags(f *pflag.FlagSet, defaults bool) {
+	say := func(usage, value string) string {
+		if defaults {
+			return usage + " (default " + value + ")"
+		}
+		return usage
+	}
+	f.Uint32Var(&o.Cores, "cores", 0, say("`N` cores for one job", "1"))
+	f.Var(&o.Memory, "memory", say("memory for one job, a `SIZE` such as 4GB or 4GiB", "1GiB a core"))
+	f.Var(&o.Disk, "disk", say("scratch `SIZE` for one job; room for its inputs is added", "1GiB"))
+	f.Var(&o.Time, "time", say("the longest `TIME` that one job may run, such as 90m", "no limit"))
+	f.Var(&o.Estimate, "estimate", say("your guess of one job's run `TIME`; it helps long jobs start early, and is no limit", "learned"))
+	f.Var(&o.Require, "require", "run only on machines with this `TAG`; may repeat")
+	f.Var(&o.CVMFS, "cvmfs", "run only where /cvmfs/`REPO` is, and mount it; may repeat")
+	f.StringVar(&o.Arch, "arch", "", say("run only on this `CPU`: amd64, arm64 or ppc64le", "that of the binaries or image sent, else any"))
+}
+
+func (o *taskOptions) addSoftwareFlags(f *pflag.FlagSet) {
+	f.Var(&o.Send, "send", fmt.Sprintf("put this file or folder in each step's directory, under the last element of its `PATH`; may repeat (at most %s in %d files)",
+		units.Size(client.MaxSendBytes), client.MaxSendFiles))
+	f.StringVar(&o.Image, "image", "", fmt.Sprintf("run in this Apptainer file or root directory, a `PATH` here (at most %s)", units.Size(client.MaxImageBytes)))
+	f.Var((*list)(&o.Env), "env", "set `K=V` for the program; may repeat")
+	o.needOptions.addFlags(f, true)
+	f.StringVar(&o.Name, "name", "", "a `LABEL` for listings")
+	f.StringVar(&o.Key, "key", "", "the same `KEY` and task return the first id instead of running twice (default: made up)")
+}
+
+func (o *taskOptions) addFlags(f *pflag.FlagSet) {
+	f.Var(&o.Dataset, "dataset", "run over the files of dataset `NAME` or NAME@VERSION; may repeat, and a job never mixes datasets")
+	f.Uint32Var(&o.FilesPerJob, "files-per-job", 0, "give each job `N` files, in name order (default 1)")
+	f.Var(&o.SizePerJob, "size-per-job", "give each job files of about this `SIZE` in all")
+	f.Uint32Var(&o.Count, "count", 0, "run `N` jobs with no input (default 1)")
+	f.Var((*list)(&o.Each), "each", "run every job once for each value in `NAME=A,B,C`, which fills {NAME}; may repeat")
+	f.Uint32Var(&o.MaxJobs, "max-jobs", 0, "run only the first `N` jobs (default all)")
+	f.Var(&o.Output, "output", "keep the files that match this `GLOB`, and fail if there are none; may repeat")
+	f.BoolVar(&o.Stream, "stream", false, "give inputs as URLs that fetch only what is read, not as paths")
+	f.Uint32Var(&o.Slices, "slices", 0, "run the program `N` times where it would run once, with {slice} and {slices}")
+	f.Var(&o.Merge, "merge", "join the steps' outputs with this `CMD`, run once for each output, with {output} and {parts}")
+	f.BoolVar(&o.KeepSteps, "keep-steps", false, "keep each step's outputs in step-K/ instead of merging them")
+	f.StringVar(&o.Checkpoint, "checkpoint", "", "on SIGTERM the program saves its state at this `PATH` and exits 85, and is started again")
+	f.Var(&o.SaveEvery, "save-every", "the `TIME` between checkpoints (default 5m)")
+	f.BoolVar(&o.NoHold, "no-hold", false, "do not hold the task when its first jobs all fail alike")
+	f.BoolVar(&o.Private, "private", false, "hide the task and its outputs from your groups")
+	o.addSoftwareFlags(f)
+}
+
+func (o *needOptions) needs() (*api.Needs, error) {
+	for i, size := range []units.Size{o.Memory, o.Disk} {
+		if size > 0 && size < units.MB {
+			return nil, fmt.Errorf("%s of %d bytes is too little for any job: add a unit, as in 4GB", []string{"memory", "disk"}[i], size)
+		}
+	}
+	tags := slices.Clone(o.Require)
+	for _, repo := range o.CVMFS {
+		tags = append(tags, "cvmfs="+strings.Trim(strings.TrimPrefix(repo, "/cvmfs/"), "/"))
+	}
+	if o.Arch != "" {
+		arch := strings.NewReplacer("x86_64", "amd64", "aarch64", "arm64").Replace(strings.ToLower(o.Arch))
+		if !slices.Contains([]string{"amd64", "arm64", "ppc64le", "riscv64"}, arch) {
+			return nil, fmt.Errorf("unknown architecture %q: it may be amd64, arm64, ppc64le or riscv64", o.Arch)
+		}
+		tags = append(tags, "arch="+arch)
+	}
+	if len(tags) == 0 && o.Cores == 0 && o.Memory == 0 && o.Disk == 0 && o.Time == 0 && o.Estimate == 0 {
+		return nil, nil
+	}
+	return &api.Needs{
+		Resources: &api.Resources{Cores: o.Cores, MemoryBytes: int64(o.Memory), DiskBytes: int64(o.Disk)},
+		TimeS:     o.Time.Std().Seconds(),
+		EstimateS: o.Estimate.Std().Seconds(),
+		Tags:      tags,
+	}, nil
+}
+
+// submission checks what only this machine can check, and leaves the rules of a task to the grid.
+func (o *taskOptions) submission() (client.Submission, error) {
+	needs, needsErr := o.needs()
+	env, envErr := o.Env.byName("env")
+	sweeps, sweepErr := o.sweeps()
+	spec := &api.TaskSpec{
+		Name: o.Name, Needs: needs, Datasets: o.Dataset, FilesPerJob: o.FilesPerJob, SizePerJob: int64(o.SizePerJob),
+		Count: o.Count, Each: sweeps, MaxJobs: o.MaxJobs, NoHold: o.NoHold, Private: o.Private,
+		Program: &api.Program{
+			Command: o.Command, Env: env, Outputs: o.Output, Stream: o.Stream, Slices: o.Slices, Merge: o.Merge,
+			KeepSteps: o.KeepSteps, Checkpoint: o.Checkpoint, SaveEveryS: o.SaveEvery.Std().Seconds(),
+		},
+	}
+	for i, job := range o.Jobs {
+		needs, needsErr := job.needs()
+		env, envErr := job.Env.byName("env")
+		labels, labelsErr := job.Labels.byName("labels")
+		if err := errors.Join(needsErr, envErr, labelsErr); err != nil {
+			return client.Submission{}, fmt.Errorf("job %d: %w", i, err)
+		}
+		spec.Jobs = append(spec.Jobs, &api.JobSpec{Inputs: job.Inputs, Args: job.Args, Needs: needs, Env: env, Labels: labels})
+	}
+	if len(o.Dataset) == 0 && len(o.Jobs) == 0 {
+		spec.Count = max(o.Count, 1)
+	}
+	s := client.Submission{Spec: spec, Key: o.Key, Image: o.Image, Send: append(sendFiles(o.Send, o.mentions()), o.files...)}
+	err := errors.Join(needsErr, envErr, sweepErr, s.Check())
+	if len(o.Command) == 0 {
+		err = errors.New("there is no command: put it after --, as in tess submit --count 3 -- echo hello")
+	}
+	for _, text := range slices.Concat(o.Command, o.Merge, words(o.Env), words(o.Output), words{o.Name}) {
+		if !utf8.ValidString(text) {
+			err = fmt.Errorf("%q is not UTF-8 text", text)
+		}
+	}
+	return s, err
+}
+
+func (o *taskOptions) mentions() []string { return slices.Concat(o.Command, o.Merge) }
+
+func (o *taskOptions) sweeps() ([]*api.Sweep, error) {
+	var sweeps []*api.Sweep
+	for _, each := range o.Each {
+		name, values, _ := strings.Cut(each, "=")
+		sweep := &api.Sweep{Name: strings.TrimSpace(name)}
+		for value := range strings.SplitSeq(values, ",") {
+			sweep.Values = append(sweep.Values, strings.TrimSpace(value))
+		}
+		if sweep.Name == "" || slices.Contains(sweep.Values, "") {
+			return nil, fmt.Errorf("each %q: write it like syst=nominal,up,down", each)
+		}
+		sweeps = append(sweeps, sweep)
+	}
+	return sweeps, nil
+}
+
+// sendFiles sends each path under its last element. A relative path that the command spells out
+// arrives under that path too, so the command runs there as it does here.
+func sendFiles(paths, command []string) []client.File {
+	var files []client.File
+	for _, path := range paths {
+		files = append(files, client.File{Path: path})
+		clean := filepath.Clean(path)
+		spelt := slices.ContainsFunc(command, func(word string) bool { return strings.Contains(word, clean) })
+		if spelt && filepath.IsLocal(clean) && filepath.Dir(clean) != "." {
+			files = append(files, client.File{Path: path, Name: clean})
+		}
+	}
+	return files
+}
+
+// list is a flag that may repeat, and in a file either one value or several.
+type list []string
+
+func (l *list) Set(value string) error { *l = append(*l, value); return nil }
+func (l *list) String() string         { return strings.Join(*l, " ") }
+func (*list) Type() string             { return "stringArray" } // which tells completion that it may repeat
+
+// words is a command: one string, split as a shell would but never run by one, or a list.
+type words []string
+
+func (w *words) String() string { return strings.Join(*w, " ") }
+func (*words) Type() string     { return "command" }
+
+func (w *words) Set(text string) (err error) {
+	if *w, err = shellquote.Split(text); err != nil {
+		return fmt.Errorf("cannot split %q into words: %w", text, err)
+	}
+	for _, word := range *w {
+		if slices.Contains([]string{">", ">>", "<", "|", "&&", "||"}, word) {
+			return fmt.Errorf("%q needs a shell, and none is involved unless you name one: write sh -c '...'", word)
+		}
+	}
+	return nil
+}
+
+// settings is a list of NAME=VALUE, which a file may also give as keys and values.
+type settings list
+
+func (s settings) byName(what string) (map[string]string, error) {
+	var values map[string]string
+	for _, setting := range s {
+		name, value, ok := strings.Cut(setting, "=")
+		if !ok || name == "" {
+			return nil, fmt.Errorf("%s %q: write it like NAME=VALUE", what, setting)
+		}
+		if values == nil {
+			values = map[string]string{}
+		}
+		values[name] = value
+	}
+	return values, nil
+}

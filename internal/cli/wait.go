@@ -1,0 +1,107 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/units"
+)
+
+func newWaitCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "wait TASK",
+		Short: "Wait until a task has ended",
+		Long: `Wait until a task has ended, following its retries.
+
+Exits 0 only if every job committed; 1 if any failed or was cancelled, or the task is held; and 75 at the timeout.`,
+	}
+	var timeout units.Duration
+	cmd.Flags().Var(&timeout, "timeout", "give up after this `TIME`, such as 90m (default: never)")
+	return onTarget(cmd, false, func(c *client.Client, t target, _ []string) error {
+		return waitFor(cmd, c, t.task, timeout)
+	})
+}
+
+func waitFor(cmd *cobra.Command, c *client.Client, task uint64, timeout units.Duration) error {
+	ctx := cmd.Context()
+	if timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, timeout.Std())
+		defer cancel()
+	}
+	bar := newProgress(cmd.ErrOrStderr())
+	status, err := c.Wait(ctx, task, func(s *api.TaskStatus) {
+		bar.show(int(s.GetCommitted()+s.GetFailed()+s.GetCancelled()), int(s.GetTotal()), client.Summary(s))
+	})
+	bar.clear()
+	deadline, limited := ctx.Deadline()
+	switch {
+	case err == nil:
+		note(cmd, "Task %d is done: %s.", task, client.Summary(status))
+	case errors.Is(err, client.ErrIncomplete):
+		why, _ := c.WithPatience(0).Tasks.Why(ctx, &api.WhyRequest{Task: task})
+		for _, line := range why.GetLines() {
+			err = fmt.Errorf("%w\n  %s", err, printable(line))
+		}
+	case cmd.Context().Err() != nil:
+		err = fmt.Errorf("stopped waiting; task %d carries on", task)
+	case limited && time.Until(deadline) < 50*time.Millisecond && status != nil: // the grid may notice the deadline first
+		err = connect.NewError(connect.CodeDeadlineExceeded,
+			fmt.Errorf("timed out after %s: task %d is %s, with %s", timeout, task, status.GetState(), client.Summary(status)))
+	}
+	return err
+}
+
+func newGetCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "get TASK DIR",
+		Short: "Fetch a task's outputs",
+		Long: `Fetch and verify each committed job's outputs, stdout and stderr into DIR/JOB/, following retries.
+DIR/manifest.json lists each job's inputs, labels and files, and the jobs that are missing.
+
+Run it again to resume. A file gets its name only when it is whole, and a folder that holds another task is refused.`,
+		Args: wantArgs(2, 2),
+	}
+	partial := cmd.Flags().Bool("partial", false, "fetch what there is of an incomplete task, instead of exiting 1")
+	return onTarget(cmd, false, func(c *client.Client, t target, rest []string) error {
+		status, err := c.Status(cmd.Context(), t.task)
+		if err != nil {
+			return err
+		}
+		const fewResults = 20
+		var labelled []string
+		bar, fetched := newProgress(cmd.ErrOrStderr()), 0
+		result, err := c.Get(cmd.Context(), t.task, rest[0], client.GetOptions{Partial: *partial, Progress: func(job client.ManifestJob) {
+			fetched++
+			bar.show(fetched, int(status.GetCommitted()), fmt.Sprintf("%d of %d jobs fetched", fetched, status.GetCommitted()))
+			if len(job.Labels) > 0 && fetched <= fewResults {
+				labelled = append(labelled, filepath.Join(rest[0], fmt.Sprint(job.Job))+"/  "+strings.TrimSpace(job.Dataset+" "+pairs(job.Labels)))
+			}
+		}})
+		bar.clear()
+		if errors.Is(err, client.ErrIncomplete) {
+			return fmt.Errorf("%w\nSee tess why %d, or add --partial to fetch what there is", err, t.task)
+		} else if err != nil {
+			return err
+		}
+		note(cmd, "Fetched %s (%s) into %s.", counted(result.Jobs, "job"), humanBytes(result.Bytes), rest[0])
+		for _, line := range labelled {
+			if fetched <= fewResults {
+				note(cmd, "  %s", line)
+			}
+		}
+		if result.Missing > 0 {
+			note(cmd, "Missing: %s, listed in %s.", counted(result.Missing, "job"), filepath.Join(rest[0], client.ManifestName))
+		}
+		return nil
+	})
+}
