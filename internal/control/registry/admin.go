@@ -12,6 +12,12 @@ import (
 	"example.org/tess/api"
 )
 
+// GetDirectory implements api.AdminHandler.
+func (s *Service) GetDirectory(ctx context.Context, _ *api.GetDirectoryRequest) (*api.Directory, error) {
+	state, err := s.latest(ctx)
+	return state.GetDirectory(), err
+}
+
 // Apply implements api.AdminHandler.
 func (s *Service) Apply(ctx context.Context, req *api.ApplyRequest) (*api.ApplyResponse, error) {
 	resp := new(api.ApplyResponse)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -79,11 +80,11 @@ func (s *Service) change(ctx context.Context, edit func(*State) error) (*State, 
 		return old, nil
 	}
 	next.Directory.Epoch++
-	cmd, err := proto.Marshal(next)
+	cmd, err := next.Command()
 	if err != nil {
 		return nil, err
 	}
-	result, err := s.log.Propose(ctx, Tag, cmd)
+	result, err := s.log.Propose(ctx, cmd.Tag, cmd.Data)
 	if refused, _ := result.(error); err != nil || refused != nil {
 		return nil, unavailable(errors.Join(err, refused))
 	}
@@ -162,4 +163,17 @@ func (s *Service) Nodes() []*api.NodeState {
 		states[i] = &api.NodeState{Node: n, Up: time.Since(r.at) < Silence(d), Status: r.status}
 	}
 	return states
+}
+
+// AwaitReports waits until every server has reported to this member, or has had the time to since it began to lead.
+func (s *Service) AwaitReports(ctx context.Context, leadingSince time.Time) error {
+	silence := Silence(s.machine.State().Directory)
+	for time.Since(leadingSince) < silence && slices.ContainsFunc(s.Nodes(), func(n *api.NodeState) bool { return !n.Up }) {
+		select {
+		case <-time.After(20 * time.Millisecond):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }

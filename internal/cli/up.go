@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"example.org/tess/internal/control/registry"
+	"example.org/tess/internal/localgrid"
+)
+
+const maxLocalProcesses = 2000
+
+func bindShape(f *pflag.FlagSet, s *localgrid.Shape) {
+	f.StringVar(&s.Archive, "archive", s.Archive, "the `folder` that the origin serves (default: archive in --dir)")
+	f.IntVar(&s.Regions, "regions", s.Regions, fmt.Sprintf("regions, at most %d", registry.MaxRegions))
+	f.IntVar(&s.Caches, "caches", s.Caches, "caches in each region")
+	f.Var(&s.CacheSize, "cache-size", "the size of each cache")
+	f.IntVar(&s.Pilots, "pilots", s.Pilots, "pilots in each region")
+	f.IntVar(&s.Slots, "slots", s.Slots, "cores that each pilot offers")
+	f.StringArrayVar(&s.Mounts, "mount", s.Mounts, "a `path` that jobs see, read-only; may repeat")
+	f.Var(&s.Lease, "lease", "how long a pilot may be silent before its jobs go to others")
+}
+
+// shapeFor lays the flags that were given over the shape that the grid in dir had.
+func shapeFor(dir string, given *pflag.FlagSet) (localgrid.Shape, error) {
+	s, err := localgrid.LoadShape(dir)
+	if err != nil {
+		return s, err
+	}
+	saved := pflag.NewFlagSet("", pflag.ContinueOnError)
+	bindShape(saved, &s)
+	given.Visit(func(flag *pflag.Flag) {
+		if list, ok := flag.Value.(pflag.SliceValue); ok {
+			s.Mounts = list.GetSlice()
+		} else if saved.Lookup(flag.Name) != nil {
+			err = errors.Join(err, saved.Set(flag.Name, flag.Value.String()))
+		}
+	})
+	switch {
+	case s.Regions < 1 || s.Regions > registry.MaxRegions:
+		return s, usagef("--regions must be from 1 to %d", registry.MaxRegions)
+	case s.Caches < 1 || s.Slots < 1 || s.Pilots < 0:
+		return s, usagef("--caches and --slots must be at least 1, and --pilots at least 0")
+	case s.Caches > maxLocalProcesses || s.Pilots > maxLocalProcesses || s.Regions*(s.Caches+s.Pilots) > maxLocalProcesses:
+		return s, usagef("a local grid has at most %d caches and pilots in all", maxLocalProcesses)
+	case s.Lease.Std() < registry.MinLease:
+		return s, usagef("--lease must be at least %s", registry.MinLease)
+	}
+	return s, err
+}
+
+func newUpCommand() *cobra.Command {
+	var dir string
+	var detach bool
+	cmd := &cobra.Command{
+		Use:   "up --dir DIR",
+		Short: "Start a whole grid on this machine",
+		Long: `Start every role as its own process on free loopback ports.
+
+DIR gets client.yaml, for TESS_CONFIG or --config, and processes.json, which lists the processes and
+how to start each again. The same DIR later brings back the queue, the outputs, and any option not given anew.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			shape, err := shapeFor(dir, cmd.Flags())
+			if err != nil {
+				return err
+			}
+			program, err := os.Executable()
+			if err != nil {
+				return err
+			}
+			g, err := localgrid.Up(cmd.Context(), dir, shape, program, detach)
+			if err != nil {
+				return err
+			}
+			quoted := "'" + strings.ReplaceAll(localgrid.ConfigPath(g.Dir), "'", `'\''`) + "'"
+			fmt.Fprintf(cmd.ErrOrStderr(), "The grid is ready, with %d processes. To use it:\n  export TESS_CONFIG=%s\n", len(g.Processes()), quoted)
+			if detach {
+				return nil
+			}
+			fmt.Fprintln(cmd.ErrOrStderr(), "Ctrl-C stops it.")
+			g.Idle(cmd.Context())
+			return g.Stop()
+		},
+	}
+	shown := localgrid.DefaultShape()
+	bindShape(cmd.Flags(), &shown)
+	cmd.Flags().BoolVar(&detach, "detach", false, "return once the grid is ready, and leave it running")
+	gridDirFlag(cmd, &dir)
+	return cmd
+}
+
+func newDownCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "down --dir DIR",
+		Short: "Stop a grid that `tess up` started",
+		Args:  cobra.NoArgs,
+		RunE:  func(*cobra.Command, []string) error { return localgrid.Down(dir) },
+	}
+	gridDirFlag(cmd, &dir)
+	return cmd
+}
+
+func gridDirFlag(cmd *cobra.Command, dir *string) {
+	cmd.Flags().StringVar(dir, "dir", "", "the grid's `folder`")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+}

@@ -1,0 +1,99 @@
+package matchmaker
+
+import (
+	"fmt"
+	"strings"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/units"
+)
+
+// A check is one kind of trouble. Each has an alert in deploy/alerts.yml.
+type check string
+
+const (
+	checkQuorum      check = "quorum"
+	checkSingleCopy  check = "single_copy"
+	checkNoCommits   check = "no_commits"
+	checkStoreSpace  check = "store_space"
+	checkSite        check = "site"
+	checkCertificate check = "certificate"
+	checkServer      check = "server"
+)
+
+func checks() []check {
+	return []check{checkQuorum, checkSingleCopy, checkNoCommits, checkStoreSpace, checkSite, checkCertificate, checkServer}
+}
+
+const (
+	certificateWarning = 14 * units.Day
+	nearlyFull         = 0.9
+)
+
+type problem struct {
+	check check
+	text  string
+}
+
+// findProblems judges the grid. state.Problems holds what the dispatcher has noticed.
+func findProblems(state *api.GridState, group replica.Status, now time.Time) (problems []problem) {
+	add := func(c check, format string, args ...any) {
+		problems = append(problems, problem{c, fmt.Sprintf(format, args...)})
+	}
+	if group.Margin() < 1 {
+		var healthy []string
+		for _, m := range group.Members {
+			if m.Voter && m.Healthy {
+				healthy = append(healthy, m.Name)
+			}
+		}
+		add(checkQuorum, "the quorum has no margin: commits stop if one of %s fails", strings.Join(healthy, ", "))
+	}
+	for _, text := range state.Problems {
+		add(checkNoCommits, "%s", text)
+	}
+	for _, site := range state.Sites {
+		if site.Problem != "" {
+			add(checkSite, "site %s is failing: %s", site.Name, site.Problem)
+		}
+	}
+	for _, n := range state.Nodes {
+		name, status := n.Node.Role.Word()+" "+n.Node.Name, n.Status
+		switch {
+		case !n.Up && n.Node.Role == api.Role_ROLE_STORE:
+			add(checkSingleCopy, "%s is down, so the outputs on it have one copy until the others have repaired them", name)
+		case !n.Up && !hasStandIn(state, n.Node):
+			add(checkServer, "%s is down, and no other takes its place", name)
+		}
+		if !n.Up {
+			continue
+		}
+		if status.GetSingleCopies() > 0 {
+			add(checkSingleCopy, "%s holds %d outputs that have one copy", name, status.SingleCopies)
+		}
+		used, free := float64(status.GetUsedBytes()), float64(status.GetFreeBytes())
+		if n.Node.Role == api.Role_ROLE_STORE && (status.GetFull() || used > nearlyFull*(used+free)) {
+			add(checkStoreSpace, "%s is nearly full: %s is left", name, units.Size(free).Human())
+		}
+		if expires := time.UnixMilli(status.GetCertificateExpiresMs()); status != nil && expires.Sub(now) < certificateWarning {
+			add(checkCertificate, "the certificate of %s expires on %s", name, expires.UTC().Format(time.DateOnly))
+		}
+		for _, text := range status.GetProblems() {
+			add(checkServer, "%s: %s", name, text)
+		}
+	}
+	return problems
+}
+
+// hasStandIn reports whether a server that can do n's work is up.
+func hasStandIn(state *api.GridState, n *api.Node) bool {
+	regional := n.Role == api.Role_ROLE_RELAY || n.Role == api.Role_ROLE_CACHE
+	for _, other := range state.Nodes {
+		if other.Up && other.Node.Role == n.Role && (!regional || other.Node.Region == n.Region) {
+			return true
+		}
+	}
+	return false
+}

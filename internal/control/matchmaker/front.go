@@ -1,0 +1,74 @@
+package matchmaker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httputil"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/node"
+)
+
+const (
+	forwardedHeader = "Tess-Forwarded"
+	// leaderWait covers an election. A member that knows no leader for longer is probably cut off, and says so.
+	leaderWait = 1500 * time.Millisecond
+)
+
+// front lets any member take any call, by forwarding it to the leader.
+type front struct {
+	log       *replica.Replica
+	transport *http.Transport
+	refusals  *connect.ErrorWriter
+}
+
+func newFront(n *node.Node, log *replica.Replica) *front {
+	return &front{log, n.Dialer.Control(api.Role_ROLE_MATCHMAKER, dial.MatchmakerSilence), connect.NewErrorWriter()}
+}
+
+func (f *front) leaderOnly(h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		ctx, cancel := context.WithTimeout(r.Context(), leaderWait)
+		leader, self, err := f.log.Leader(ctx)
+		cancel()
+		switch {
+		case err == nil && self:
+			h.ServeHTTP(w, r)
+		case err != nil || r.Header.Get(forwardedHeader) != "":
+			f.refuse(w, r, errors.New("the matchmakers have no leader at the moment"))
+		default:
+			f.forward(w, r, leader)
+		}
+	})
+}
+
+func (f *front) forward(w http.ResponseWriter, r *http.Request, leader string) {
+	proxy := &httputil.ReverseProxy{
+		Transport: f.transport,
+		Rewrite: func(p *httputil.ProxyRequest) {
+			p.Out.URL.Scheme, p.Out.URL.Host = "https", leader
+			p.Out.Header.Set(forwardedHeader, "1")
+		},
+		ModifyResponse: func(resp *http.Response) error {
+			if resp.StatusCode != http.StatusServiceUnavailable {
+				resp.Header.Set(dial.LeaderHeader, leader)
+			}
+			return nil
+		},
+		ErrorHandler: func(w http.ResponseWriter, r *http.Request, err error) {
+			f.refuse(w, r, fmt.Errorf("the leading matchmaker does not answer: %w", err))
+		},
+	}
+	proxy.ServeHTTP(w, r)
+}
+
+func (f *front) refuse(w http.ResponseWriter, r *http.Request, err error) {
+	_ = f.refusals.Write(w, r, connect.NewError(connect.CodeUnavailable, err)) // fails only if the caller has gone
+}

@@ -1,0 +1,70 @@
+// Package matchmaker puts a matchmaker together: the replicated machines, and the services that the leader answers.
+package matchmaker
+
+import (
+	"context"
+	"net/http"
+	"path/filepath"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/registry"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/node"
+)
+
+// machines is the replicated state.
+type machines struct {
+	registry *registry.Machine
+}
+
+func newMachines() machines {
+	return machines{registry: registry.NewMachine()}
+}
+
+func (m machines) config(dir, name, address string) replica.Config {
+	return replica.Config{
+		Dir: filepath.Join(dir, "replica"), Name: name, Address: address,
+		Machines: map[byte]replica.Machine{registry.Tag: m.registry},
+	}
+}
+
+// Run serves until ctx ends or the member's disk fails.
+func Run(ctx context.Context, n *node.Node) error {
+	m := newMachines()
+	peers := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, dial.MatchmakerSilence)
+	defer peers.CloseIdleConnections()
+	cfg := m.config(n.Dir, n.Name, n.Address)
+	cfg.Client = dial.WithToken(peers, func() string { return n.Token(auth.Control) })
+	cfg.Seeds, cfg.Logger = n.MatchmakerAddresses, n.Log
+	log, err := replica.Start(cfg)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	n.Handle(replica.Path, log.Handler(), auth.Control, api.Role_ROLE_MATCHMAKER)
+
+	front := newFront(n, log)
+	defer front.transport.CloseIdleConnections()
+	handle := func(pattern string, h http.Handler, roles ...api.Role) {
+		n.Mux.Handle(pattern, front.leaderOnly(n.Guard(h, auth.Control, roles...)))
+	}
+	members := registry.NewService(m.registry, log)
+	members.Mount(handle)
+	view := &overview{log: log, members: members}
+	path, h := api.NewOverviewHandler(view)
+	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN)
+	n.Metrics.MustRegister(view)
+
+	return n.Serve(ctx,
+		func(ctx context.Context) error { log.Lead(ctx, view.lead); return nil },
+		func(ctx context.Context) error {
+			select {
+			case <-log.Done():
+				return log.Err()
+			case <-ctx.Done():
+				return nil
+			}
+		})
+}

@@ -1,0 +1,166 @@
+// Package gridtest runs a whole grid of real processes for a test, and drives it as a user would.
+package gridtest
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/localgrid"
+)
+
+const commandLimit = 5 * time.Minute
+
+// A Grid is a running local grid.
+type Grid struct {
+	*localgrid.Grid
+	Admin   *client.Client
+	Archive string
+	Work    string // an empty folder, in which commands run
+
+	t       testing.TB
+	program string
+	config  string
+}
+
+// Build returns the path of a tess binary built from this checkout. Go keeps it in its build cache.
+func Build(t testing.TB) string {
+	t.Helper()
+	// `go tool` builds a module's command once and caches the executable; -n names it.
+	cmd := exec.Command("go", "tool", "-n", "example.org/tess/cmd/tess")
+	cmd.Stderr = t.Output()
+	out, err := cmd.Output()
+	if err != nil {
+		t.Fatalf("build tess: %v", err)
+	}
+	return strings.TrimSpace(string(out))
+}
+
+// Small is a grid of one region with one cache and one pilot of four slots.
+func Small() localgrid.Shape {
+	shape := localgrid.DefaultShape()
+	shape.Regions, shape.Caches, shape.Pilots, shape.Slots = 1, 1, 1, 4
+	return shape
+}
+
+// Start runs a grid until the test ends. If the test fails, the ends of the nodes' logs are printed.
+func Start(t testing.TB, shape localgrid.Shape) *Grid {
+	t.Helper()
+	if shape.Archive == "" {
+		shape.Archive = t.TempDir()
+	}
+	g := &Grid{t: t, program: Build(t), Archive: shape.Archive, Work: t.TempDir()}
+	var err error
+	if g.Grid, err = localgrid.Up(t.Context(), t.TempDir(), shape, g.program, false); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() {
+		if t.Failed() {
+			g.printLogs()
+		}
+		if err := g.Stop(); err != nil {
+			t.Error(err)
+		}
+	})
+	g.config = localgrid.ConfigPath(g.Dir)
+	if g.Admin, err = client.New(g.Config); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(g.Admin.Close)
+	return g
+}
+
+func (g *Grid) printLogs() {
+	for _, p := range g.Processes() {
+		log, _ := os.ReadFile(g.LogPath(p.Name))
+		lines := strings.Split(strings.TrimSpace(string(log)), "\n")
+		g.t.Logf("%s:\n%s", p.Name, strings.Join(lines[max(0, len(lines)-12):], "\n"))
+	}
+}
+
+// With returns the same grid reporting to a subtest, with a Work folder of its own.
+func (g *Grid) With(t testing.TB) *Grid {
+	sub := *g
+	sub.t, sub.Work = t, t.TempDir()
+	return &sub
+}
+
+// Token issues a token.
+func (g *Grid) Token(req *api.IssueTokenRequest) string {
+	g.t.Helper()
+	issued, err := g.Admin.Admin.IssueToken(g.t.Context(), req)
+	if err != nil {
+		g.t.Fatal(err)
+	}
+	return issued.Token
+}
+
+// As returns the same grid, with commands run by a new user instead of the admin.
+func (g *Grid) As(user string, groups ...string) *Grid {
+	g.t.Helper()
+	other, cfg := *g, g.Config
+	cfg.Token = g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: user, Groups: groups})
+	other.config = localgrid.ConfigPath(g.t.TempDir())
+	if err := cfg.Save(other.config); err != nil {
+		g.t.Fatal(err)
+	}
+	return &other
+}
+
+// Command prepares `tess args...` to run in Work.
+func (g *Grid) Command(ctx context.Context, args ...string) *exec.Cmd {
+	cmd := exec.CommandContext(ctx, g.program, args...)
+	cmd.Dir, cmd.Env = g.Work, append(os.Environ(), "TESS_CONFIG="+g.config)
+	return cmd
+}
+
+// Try runs `tess args...` and returns what it printed and its exit code.
+func (g *Grid) Try(args ...string) (stdout, stderr string, code int) {
+	g.t.Helper()
+	ctx, cancel := context.WithTimeout(g.t.Context(), commandLimit)
+	defer cancel()
+	var out, errs bytes.Buffer
+	cmd := g.Command(ctx, args...)
+	cmd.Stdout, cmd.Stderr = &out, &errs
+	if err := cmd.Run(); err != nil && !errors.As(err, new(*exec.ExitError)) {
+		g.t.Fatal(err)
+	}
+	return out.String(), errs.String(), cmd.ProcessState.ExitCode()
+}
+
+// Run runs `tess args...`, which must succeed, and returns its standard output without the last line end.
+func (g *Grid) Run(args ...string) string {
+	g.t.Helper()
+	stdout, stderr, code := g.Try(args...)
+	if code != 0 {
+		g.t.Fatalf("tess %s: exit code %d\n%s%s", strings.Join(args, " "), code, stdout, stderr)
+	}
+	return strings.TrimSuffix(stdout, "\n")
+}
+
+// Write makes a file, and the folders above it.
+func (g *Grid) Write(dir, name string, content []byte) {
+	g.t.Helper()
+	path := filepath.Join(dir, name)
+	if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, content, 0o644)); err != nil {
+		g.t.Fatal(err)
+	}
+}
+
+// Eventually waits until done returns true, and fails the test if that takes two minutes.
+func (g *Grid) Eventually(what string, done func() bool) {
+	g.t.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(25 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			g.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}

@@ -1,0 +1,241 @@
+package localgrid
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/node"
+	"example.org/tess/internal/units"
+)
+
+const (
+	shapeFile    = "up.json"
+	shapeVersion = 1
+	// memoryPerSlot is promised even beyond the machine's memory, so that --slots alone decides how many small jobs run.
+	memoryPerSlot = 4 * units.GiB
+)
+
+// A Shape is the grid that `tess up` makes. Its folder remembers it.
+type Shape struct {
+	Version   int            `json:"version"`
+	Archive   string         `json:"archive"` // by default archive/ in the grid's folder
+	Regions   int            `json:"regions"`
+	Caches    int            `json:"caches"` // per region
+	CacheSize units.Size     `json:"cache_size"`
+	Pilots    int            `json:"pilots"` // per region
+	Slots     int            `json:"slots"`  // per pilot
+	Mounts    []string       `json:"mounts"`
+	Lease     units.Duration `json:"lease"`
+	Factory   bool           `json:"factory"`
+}
+
+// DefaultShape is a small grid.
+func DefaultShape() Shape {
+	return Shape{Regions: 2, Caches: 2, CacheSize: 2 * units.GiB, Pilots: 2, Slots: 2, Lease: units.Duration(time.Minute)}
+}
+
+// LoadShape returns the shape with which the grid in dir last ran, or the default.
+func LoadShape(dir string) (Shape, error) {
+	shape := DefaultShape()
+	path := filepath.Join(dir, shapeFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return shape, nil
+	} else if err != nil {
+		return shape, err
+	}
+	if err := json.Unmarshal(text, &shape); err != nil {
+		return shape, fmt.Errorf("%s: %w", path, err)
+	}
+	if shape.Version != shapeVersion {
+		return shape, fmt.Errorf("%s has format %d, and this tess reads format %d", path, shape.Version, shapeVersion)
+	}
+	return shape, nil
+}
+
+// Spec lays the shape out: three matchmakers, one origin, three stores, and in region rN the site rN-s0 and two relays.
+func (s Shape) Spec() Spec {
+	spec := Spec{Layout: &api.Layout{Settings: &api.Settings{LeaseS: s.Lease.Std().Seconds()}}}
+	add := func(count int, format string, n Node) {
+		for i := range count {
+			n.Name = fmt.Sprintf(format, i)
+			if n.Role == "store" {
+				n.Site = fmt.Sprintf("central-%d", i)
+			}
+			spec.Nodes = append(spec.Nodes, n)
+		}
+	}
+	add(3, "matchmaker-%d", Node{Role: "matchmaker"})
+	add(1, "origin-%d", Node{Role: "origin", Args: []string{"--archive", s.Archive}})
+	add(3, "store-%d", Node{Role: "store"})
+
+	var machine unix.Sysinfo_t
+	_ = unix.Sysinfo(&machine) // cannot fail with a good pointer
+	memory := max(units.Size(machine.Totalram)*units.Size(machine.Unit), units.Size(s.Slots)*memoryPerSlot)
+	pilotArgs := []string{"--slots", strconv.Itoa(s.Slots), "--memory", memory.String()}
+	for _, path := range s.Mounts {
+		pilotArgs = append(pilotArgs, "--mount", path)
+	}
+	for i := range s.Regions {
+		region := fmt.Sprintf("r%d", i)
+		site := region + "-s0"
+		spec.Layout.Regions = append(spec.Layout.Regions, &api.Region{Name: region})
+		spec.Layout.Sites = append(spec.Layout.Sites, &api.Site{Name: site, Region: region})
+		add(2, region+"-relay-%d", Node{Role: "relay", Region: region})
+		add(s.Caches, region+"-cache-%d", Node{Role: "cache", Region: region, Args: []string{"--size", s.CacheSize.String()}})
+		add(s.Pilots, region+"-pilot-%d", Node{Role: Pilot, Region: region, Site: site, Args: pilotArgs})
+	}
+	return spec
+}
+
+// Up starts a grid of the shape in dir, running a copy of the tess binary at program, and returns once it is ready.
+// A grid that ran there before keeps its queue and outputs, and takes on the new shape.
+func Up(ctx context.Context, dir string, shape Shape, program string, detach bool) (*Grid, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	lock, err := node.LockDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	earlier, _ := ReadProcesses(dir) // Prepare reports a damaged list
+	if len(findRunning(earlier)) > 0 {
+		return nil, fmt.Errorf("the grid in %s is running; stop it with `tess down --dir %[1]s`", dir)
+	}
+	before, err := LoadShape(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := shape.resolve(dir); err != nil {
+		return nil, err
+	}
+	spec := shape.Spec()
+	spec.Program, spec.Detach = []string{filepath.Join(dir, "bin", "tess")}, detach
+	if err := install(program, spec.Program[0]); err != nil {
+		return nil, err
+	}
+	g, err := Prepare(dir, spec)
+	if err != nil {
+		return nil, err
+	}
+	err = g.startAll(ctx, func(ctx context.Context, admin *client.Client) error {
+		if len(earlier) > 0 {
+			if err := g.reshape(ctx, admin, before, shape); err != nil {
+				return err
+			}
+		}
+		return shape.save(dir)
+	})
+	if err != nil {
+		return nil, errors.Join(err, g.Stop())
+	}
+	return g, nil
+}
+
+// resolve makes the shape's paths absolute and checks that they exist.
+func (s *Shape) resolve(dir string) (err error) {
+	own := filepath.Join(dir, "archive")
+	if s.Archive, err = filepath.Abs(cmp.Or(s.Archive, own)); err != nil {
+		return err
+	}
+	if s.Archive == own {
+		return errors.Join(os.MkdirAll(own, 0o755), s.resolveMounts())
+	}
+	if info, err := os.Stat(s.Archive); err != nil || !info.IsDir() {
+		return fmt.Errorf("the archive %s is not a folder", s.Archive)
+	}
+	return s.resolveMounts()
+}
+
+func (s *Shape) resolveMounts() (err error) {
+	s.Mounts = slices.Clone(s.Mounts)
+	for i := range s.Mounts {
+		if s.Mounts[i], err = filepath.Abs(s.Mounts[i]); err != nil {
+			return err
+		}
+		if _, err := os.Stat(s.Mounts[i]); err != nil {
+			return fmt.Errorf("cannot show it to jobs: %w", err)
+		}
+	}
+	return nil
+}
+
+func (s Shape) save(dir string) error {
+	s.Version = shapeVersion
+	text, err := json.MarshalIndent(s, "", " ")
+	if err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(dir, shapeFile), append(text, '\n'), 0o600)
+}
+
+// reshape tells a grid that has run before about its new shape, keeping whatever else an admin has applied.
+func (g *Grid) reshape(ctx context.Context, admin *client.Client, before, after Shape) error {
+	d, err := admin.Admin.GetDirectory(ctx, new(api.GetDirectoryRequest))
+	if err != nil {
+		return err
+	}
+	for _, n := range before.Spec().Nodes {
+		if g.Process(n.Name).Name == "" && d.Node(n.Name) != nil {
+			req := &api.SetNodeStateRequest{Name: n.Name, State: api.SetNodeStateRequest_STATE_REMOVED}
+			if _, err := admin.Admin.SetNodeState(ctx, req); err != nil {
+				return err
+			}
+			if err := errors.Join(os.Remove(n.tokenPath(g.Dir)), os.RemoveAll(n.process(g.Dir, nil).Dir)); err != nil {
+				return err
+			}
+		}
+	}
+	for i, region := range g.spec.Layout.Regions {
+		if d.Region(region.Name) == nil {
+			d.Layout.Regions, d.Layout.Sites = append(d.Layout.Regions, region), append(d.Layout.Sites, g.spec.Layout.Sites[i])
+		}
+	}
+	if before.Lease != after.Lease {
+		d.Layout.Settings.LeaseS = after.Lease.Std().Seconds()
+	}
+	if _, err := admin.Admin.Apply(ctx, &api.ApplyRequest{Layout: d.Layout}); err != nil {
+		return err
+	}
+	return g.issueTokens(func(req *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
+		return admin.Admin.IssueToken(ctx, req)
+	})
+}
+
+// install copies the binary into the grid's folder, so that processes.json stays good after `go run` has removed its own.
+func install(from, to string) error {
+	source, err := os.Open(from)
+	if err != nil {
+		return err
+	}
+	defer source.Close()
+	if err := os.MkdirAll(filepath.Dir(to), 0o755); err != nil {
+		return err
+	}
+	target, err := renameio.NewPendingFile(to, renameio.WithPermissions(0o755), renameio.WithTempDir(filepath.Dir(to)))
+	if err != nil {
+		return err
+	}
+	defer target.Cleanup() //nolint:errcheck // nothing is left to clean after the rename
+	if _, err := io.Copy(target, source); err != nil {
+		return err
+	}
+	return target.CloseAtomicallyReplace()
+}
