@@ -42,6 +42,8 @@ const (
 	GridWatchProcedure = "/tess.v1.Grid/Watch"
 	// GridEnterProcedure is the fully-qualified name of the Grid's Enter RPC.
 	GridEnterProcedure = "/tess.v1.Grid/Enter"
+	// AdminGetDirectoryProcedure is the fully-qualified name of the Admin's GetDirectory RPC.
+	AdminGetDirectoryProcedure = "/tess.v1.Admin/GetDirectory"
 	// AdminApplyProcedure is the fully-qualified name of the Admin's Apply RPC.
 	AdminApplyProcedure = "/tess.v1.Admin/Apply"
 	// AdminIssueTokenProcedure is the fully-qualified name of the Admin's IssueToken RPC.
@@ -196,6 +198,7 @@ func (UnimplementedGridHandler) Enter(context.Context, *EnterRequest) (*EnterRes
 
 // AdminClient is a client for the tess.v1.Admin service.
 type AdminClient interface {
+	GetDirectory(context.Context, *GetDirectoryRequest) (*Directory, error)
 	Apply(context.Context, *ApplyRequest) (*ApplyResponse, error)
 	IssueToken(context.Context, *IssueTokenRequest) (*IssueTokenResponse, error)
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
@@ -214,6 +217,12 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 	baseURL = strings.TrimRight(baseURL, "/")
 	adminMethods := File_api_grid_proto.Services().ByName("Admin").Methods()
 	return &adminClient{
+		getDirectory: connect.NewClient[GetDirectoryRequest, Directory](
+			httpClient,
+			baseURL+AdminGetDirectoryProcedure,
+			connect.WithSchema(adminMethods.ByName("GetDirectory")),
+			connect.WithClientOptions(opts...),
+		),
 		apply: connect.NewClient[ApplyRequest, ApplyResponse](
 			httpClient,
 			baseURL+AdminApplyProcedure,
@@ -249,11 +258,21 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 
 // adminClient implements AdminClient.
 type adminClient struct {
+	getDirectory *connect.Client[GetDirectoryRequest, Directory]
 	apply        *connect.Client[ApplyRequest, ApplyResponse]
 	issueToken   *connect.Client[IssueTokenRequest, IssueTokenResponse]
 	revoke       *connect.Client[RevokeRequest, RevokeResponse]
 	setNodeState *connect.Client[SetNodeStateRequest, SetNodeStateResponse]
 	rotateKey    *connect.Client[RotateKeyRequest, RotateKeyResponse]
+}
+
+// GetDirectory calls tess.v1.Admin.GetDirectory.
+func (c *adminClient) GetDirectory(ctx context.Context, req *GetDirectoryRequest) (*Directory, error) {
+	response, err := c.getDirectory.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
 }
 
 // Apply calls tess.v1.Admin.Apply.
@@ -303,6 +322,7 @@ func (c *adminClient) RotateKey(ctx context.Context, req *RotateKeyRequest) (*Ro
 
 // AdminHandler is an implementation of the tess.v1.Admin service.
 type AdminHandler interface {
+	GetDirectory(context.Context, *GetDirectoryRequest) (*Directory, error)
 	Apply(context.Context, *ApplyRequest) (*ApplyResponse, error)
 	IssueToken(context.Context, *IssueTokenRequest) (*IssueTokenResponse, error)
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
@@ -317,6 +337,12 @@ type AdminHandler interface {
 // and JSON codecs. They also support gzip compression.
 func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, http.Handler) {
 	adminMethods := File_api_grid_proto.Services().ByName("Admin").Methods()
+	adminGetDirectoryHandler := connect.NewUnaryHandlerSimple(
+		AdminGetDirectoryProcedure,
+		svc.GetDirectory,
+		connect.WithSchema(adminMethods.ByName("GetDirectory")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminApplyHandler := connect.NewUnaryHandlerSimple(
 		AdminApplyProcedure,
 		svc.Apply,
@@ -349,6 +375,8 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 	)
 	return "/tess.v1.Admin/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
+		case AdminGetDirectoryProcedure:
+			adminGetDirectoryHandler.ServeHTTP(w, r)
 		case AdminApplyProcedure:
 			adminApplyHandler.ServeHTTP(w, r)
 		case AdminIssueTokenProcedure:
@@ -367,6 +395,10 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 
 // UnimplementedAdminHandler returns CodeUnimplemented from all methods.
 type UnimplementedAdminHandler struct{}
+
+func (UnimplementedAdminHandler) GetDirectory(context.Context, *GetDirectoryRequest) (*Directory, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.GetDirectory is not implemented"))
+}
 
 func (UnimplementedAdminHandler) Apply(context.Context, *ApplyRequest) (*ApplyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.Apply is not implemented"))

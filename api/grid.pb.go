@@ -72,7 +72,7 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{24, 0}
+	return file_api_grid_proto_rawDescGZIP(), []int{25, 0}
 }
 
 // Directory is the logged description of the grid. Of two, the one with the higher epoch wins.
@@ -1321,6 +1321,42 @@ func (x *EnterResponse) GetDirectory() *Directory {
 	return nil
 }
 
+type GetDirectoryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetDirectoryRequest) Reset() {
+	*x = GetDirectoryRequest{}
+	mi := &file_api_grid_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetDirectoryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetDirectoryRequest) ProtoMessage() {}
+
+func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
+func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{18}
+}
+
 type ApplyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Layout        *Layout                `protobuf:"bytes,1,opt,name=layout,proto3" json:"layout,omitempty"`
@@ -1331,7 +1367,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1343,7 +1379,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1356,7 +1392,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{18}
+	return file_api_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ApplyRequest) GetLayout() *Layout {
@@ -1382,7 +1418,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1394,7 +1430,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1407,7 +1443,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{19}
+	return file_api_grid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ApplyResponse) GetChanges() []string {
@@ -1431,7 +1467,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1479,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1492,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{20}
+	return file_api_grid_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *IssueTokenRequest) GetRole() Role {
@@ -1511,7 +1547,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1523,7 +1559,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1536,7 +1572,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{21}
+	return file_api_grid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *IssueTokenResponse) GetId() string {
@@ -1567,7 +1603,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1615,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1628,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{22}
+	return file_api_grid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RevokeRequest) GetWhat() isRevokeRequest_What {
@@ -1659,7 +1695,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1671,7 +1707,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1684,7 +1720,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{23}
+	return file_api_grid_proto_rawDescGZIP(), []int{24}
 }
 
 type SetNodeStateRequest struct {
@@ -1697,7 +1733,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1709,7 +1745,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1722,7 +1758,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{24}
+	return file_api_grid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *SetNodeStateRequest) GetName() string {
@@ -1747,7 +1783,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1759,7 +1795,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1772,7 +1808,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{25}
+	return file_api_grid_proto_rawDescGZIP(), []int{26}
 }
 
 type RotateKeyRequest struct {
@@ -1784,7 +1820,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1796,7 +1832,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1809,7 +1845,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{26}
+	return file_api_grid_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -1828,7 +1864,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1840,7 +1876,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1853,7 +1889,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{27}
+	return file_api_grid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RotateKeyResponse) GetKeyIds() []uint32 {
@@ -1969,7 +2005,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +
 	"\x06region\x18\x03 \x01(\tR\x06region\x120\n" +
-	"\tdirectory\x18\x04 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"P\n" +
+	"\tdirectory\x18\x04 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"\x15\n" +
+	"\x13GetDirectoryRequest\"P\n" +
 	"\fApplyRequest\x12'\n" +
 	"\x06layout\x18\x01 \x01(\v2\x0f.tess.v1.LayoutR\x06layout\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\")\n" +
@@ -2008,8 +2045,9 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04Grid\x12,\n" +
 	"\x04Join\x12\x14.tess.v1.JoinRequest\x1a\x0e.tess.v1.Grant\x126\n" +
 	"\x05Watch\x12\x15.tess.v1.WatchRequest\x1a\x16.tess.v1.WatchResponse\x126\n" +
-	"\x05Enter\x12\x15.tess.v1.EnterRequest\x1a\x16.tess.v1.EnterResponse2\xd2\x02\n" +
-	"\x05Admin\x126\n" +
+	"\x05Enter\x12\x15.tess.v1.EnterRequest\x1a\x16.tess.v1.EnterResponse2\x94\x03\n" +
+	"\x05Admin\x12@\n" +
+	"\fGetDirectory\x12\x1c.tess.v1.GetDirectoryRequest\x1a\x12.tess.v1.Directory\x126\n" +
 	"\x05Apply\x12\x15.tess.v1.ApplyRequest\x1a\x16.tess.v1.ApplyResponse\x12E\n" +
 	"\n" +
 	"IssueToken\x12\x1a.tess.v1.IssueTokenRequest\x1a\x1b.tess.v1.IssueTokenResponse\x129\n" +
@@ -2030,7 +2068,7 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
 	(*Directory)(nil),              // 1: tess.v1.Directory
@@ -2051,29 +2089,30 @@ var file_api_grid_proto_goTypes = []any{
 	(*WatchResponse)(nil),          // 16: tess.v1.WatchResponse
 	(*EnterRequest)(nil),           // 17: tess.v1.EnterRequest
 	(*EnterResponse)(nil),          // 18: tess.v1.EnterResponse
-	(*ApplyRequest)(nil),           // 19: tess.v1.ApplyRequest
-	(*ApplyResponse)(nil),          // 20: tess.v1.ApplyResponse
-	(*IssueTokenRequest)(nil),      // 21: tess.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),     // 22: tess.v1.IssueTokenResponse
-	(*RevokeRequest)(nil),          // 23: tess.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 24: tess.v1.RevokeResponse
-	(*SetNodeStateRequest)(nil),    // 25: tess.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 26: tess.v1.SetNodeStateResponse
-	(*RotateKeyRequest)(nil),       // 27: tess.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),      // 28: tess.v1.RotateKeyResponse
-	(Role)(0),                      // 29: tess.v1.Role
+	(*GetDirectoryRequest)(nil),    // 19: tess.v1.GetDirectoryRequest
+	(*ApplyRequest)(nil),           // 20: tess.v1.ApplyRequest
+	(*ApplyResponse)(nil),          // 21: tess.v1.ApplyResponse
+	(*IssueTokenRequest)(nil),      // 22: tess.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),     // 23: tess.v1.IssueTokenResponse
+	(*RevokeRequest)(nil),          // 24: tess.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 25: tess.v1.RevokeResponse
+	(*SetNodeStateRequest)(nil),    // 26: tess.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 27: tess.v1.SetNodeStateResponse
+	(*RotateKeyRequest)(nil),       // 28: tess.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),      // 29: tess.v1.RotateKeyResponse
+	(Role)(0),                      // 30: tess.v1.Role
 }
 var file_api_grid_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
 	3,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	29, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
+	30, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
 	4,  // 3: tess.v1.Layout.regions:type_name -> tess.v1.Region
 	5,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
 	6,  // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
 	7,  // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
 	8,  // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
-	29, // 8: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	29, // 9: tess.v1.Grant.role:type_name -> tess.v1.Role
+	30, // 8: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	30, // 9: tess.v1.Grant.role:type_name -> tess.v1.Role
 	10, // 10: tess.v1.Grant.keys:type_name -> tess.v1.Key
 	1,  // 11: tess.v1.Grant.directory:type_name -> tess.v1.Directory
 	12, // 12: tess.v1.Identity.grant:type_name -> tess.v1.Grant
@@ -2081,26 +2120,28 @@ var file_api_grid_proto_depIdxs = []int32{
 	1,  // 14: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
 	1,  // 15: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
 	3,  // 16: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	29, // 17: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	30, // 17: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
 	0,  // 18: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
 	11, // 19: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
 	15, // 20: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
 	17, // 21: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	19, // 22: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	21, // 23: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	23, // 24: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	25, // 25: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	27, // 26: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	12, // 27: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	16, // 28: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	18, // 29: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	20, // 30: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	22, // 31: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	24, // 32: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	26, // 33: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	28, // 34: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	27, // [27:35] is the sub-list for method output_type
-	19, // [19:27] is the sub-list for method input_type
+	19, // 22: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	20, // 23: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	22, // 24: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	24, // 25: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	26, // 26: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	28, // 27: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	12, // 28: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	16, // 29: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	18, // 30: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	1,  // 31: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	21, // 32: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	23, // 33: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	25, // 34: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	27, // 35: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	29, // 36: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	28, // [28:37] is the sub-list for method output_type
+	19, // [19:28] is the sub-list for method input_type
 	19, // [19:19] is the sub-list for extension type_name
 	19, // [19:19] is the sub-list for extension extendee
 	0,  // [0:19] is the sub-list for field type_name
@@ -2112,7 +2153,7 @@ func file_api_grid_proto_init() {
 		return
 	}
 	file_api_common_proto_init()
-	file_api_grid_proto_msgTypes[22].OneofWrappers = []any{
+	file_api_grid_proto_msgTypes[23].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),
 		(*RevokeRequest_Ban)(nil),
 		(*RevokeRequest_Unban)(nil),
@@ -2123,7 +2164,7 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

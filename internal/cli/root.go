@@ -41,10 +41,10 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 	}
 	add(groupWork, newWorkCommands()...)
 
-	add(groupOperate) // up, down, admin
+	add(groupOperate, newUpCommand(), newDownCommand())
 
 	// Roles.
-	// matchmaker
+	add(groupRoles, newMatchmakerCommand())
 
 	add(groupRoles, newRelayCommand())
 
