@@ -26,6 +26,8 @@ const (
 	GridName = "tess.v1.Grid"
 	// AdminName is the fully-qualified name of the Admin service.
 	AdminName = "tess.v1.Admin"
+	// LoginName is the fully-qualified name of the Login service.
+	LoginName = "tess.v1.Login"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -54,6 +56,10 @@ const (
 	AdminSetNodeStateProcedure = "/tess.v1.Admin/SetNodeState"
 	// AdminRotateKeyProcedure is the fully-qualified name of the Admin's RotateKey RPC.
 	AdminRotateKeyProcedure = "/tess.v1.Admin/RotateKey"
+	// LoginGetProviderProcedure is the fully-qualified name of the Login's GetProvider RPC.
+	LoginGetProviderProcedure = "/tess.v1.Login/GetProvider"
+	// LoginExchangeProcedure is the fully-qualified name of the Login's Exchange RPC.
+	LoginExchangeProcedure = "/tess.v1.Login/Exchange"
 )
 
 // GridClient is a client for the tess.v1.Grid service.
@@ -418,4 +424,110 @@ func (UnimplementedAdminHandler) SetNodeState(context.Context, *SetNodeStateRequ
 
 func (UnimplementedAdminHandler) RotateKey(context.Context, *RotateKeyRequest) (*RotateKeyResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.RotateKey is not implemented"))
+}
+
+// LoginClient is a client for the tess.v1.Login service.
+type LoginClient interface {
+	GetProvider(context.Context, *GetProviderRequest) (*Provider, error)
+	// Exchange trades the provider's ID token for a user's token.
+	Exchange(context.Context, *ExchangeRequest) (*IssueTokenResponse, error)
+}
+
+// NewLoginClient constructs a client for the tess.v1.Login service. By default, it uses the Connect
+// protocol with the binary Protobuf Codec, asks for gzipped responses, and sends uncompressed
+// requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewLoginClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) LoginClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	loginMethods := File_api_grid_proto.Services().ByName("Login").Methods()
+	return &loginClient{
+		getProvider: connect.NewClient[GetProviderRequest, Provider](
+			httpClient,
+			baseURL+LoginGetProviderProcedure,
+			connect.WithSchema(loginMethods.ByName("GetProvider")),
+			connect.WithClientOptions(opts...),
+		),
+		exchange: connect.NewClient[ExchangeRequest, IssueTokenResponse](
+			httpClient,
+			baseURL+LoginExchangeProcedure,
+			connect.WithSchema(loginMethods.ByName("Exchange")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// loginClient implements LoginClient.
+type loginClient struct {
+	getProvider *connect.Client[GetProviderRequest, Provider]
+	exchange    *connect.Client[ExchangeRequest, IssueTokenResponse]
+}
+
+// GetProvider calls tess.v1.Login.GetProvider.
+func (c *loginClient) GetProvider(ctx context.Context, req *GetProviderRequest) (*Provider, error) {
+	response, err := c.getProvider.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Exchange calls tess.v1.Login.Exchange.
+func (c *loginClient) Exchange(ctx context.Context, req *ExchangeRequest) (*IssueTokenResponse, error) {
+	response, err := c.exchange.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// LoginHandler is an implementation of the tess.v1.Login service.
+type LoginHandler interface {
+	GetProvider(context.Context, *GetProviderRequest) (*Provider, error)
+	// Exchange trades the provider's ID token for a user's token.
+	Exchange(context.Context, *ExchangeRequest) (*IssueTokenResponse, error)
+}
+
+// NewLoginHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewLoginHandler(svc LoginHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	loginMethods := File_api_grid_proto.Services().ByName("Login").Methods()
+	loginGetProviderHandler := connect.NewUnaryHandlerSimple(
+		LoginGetProviderProcedure,
+		svc.GetProvider,
+		connect.WithSchema(loginMethods.ByName("GetProvider")),
+		connect.WithHandlerOptions(opts...),
+	)
+	loginExchangeHandler := connect.NewUnaryHandlerSimple(
+		LoginExchangeProcedure,
+		svc.Exchange,
+		connect.WithSchema(loginMethods.ByName("Exchange")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/tess.v1.Login/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case LoginGetProviderProcedure:
+			loginGetProviderHandler.ServeHTTP(w, r)
+		case LoginExchangeProcedure:
+			loginExchangeHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedLoginHandler returns CodeUnimplemented from all methods.
+type UnimplementedLoginHandler struct{}
+
+func (UnimplementedLoginHandler) GetProvider(context.Context, *GetProviderRequest) (*Provider, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Login.GetProvider is not implemented"))
+}
+
+func (UnimplementedLoginHandler) Exchange(context.Context, *ExchangeRequest) (*IssueTokenResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Login.Exchange is not implemented"))
 }

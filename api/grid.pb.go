@@ -72,7 +72,7 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{25, 0}
+	return file_api_grid_proto_rawDescGZIP(), []int{28, 0}
 }
 
 // Directory is the logged description of the grid. Of two, the one with the higher epoch wins.
@@ -260,6 +260,7 @@ type Layout struct {
 	Origins       []*OriginLimit         `protobuf:"bytes,3,rep,name=origins,proto3" json:"origins,omitempty"`
 	Groups        []*Group               `protobuf:"bytes,4,rep,name=groups,proto3" json:"groups,omitempty"`
 	Settings      *Settings              `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	Login         *Provider              `protobuf:"bytes,6,opt,name=login,proto3" json:"login,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -325,6 +326,13 @@ func (x *Layout) GetGroups() []*Group {
 func (x *Layout) GetSettings() *Settings {
 	if x != nil {
 		return x.Settings
+	}
+	return nil
+}
+
+func (x *Layout) GetLogin() *Provider {
+	if x != nil {
+		return x.Login
 	}
 	return nil
 }
@@ -549,8 +557,6 @@ type Settings struct {
 	OutputQuotaBytes  int64                  `protobuf:"varint,8,opt,name=output_quota_bytes,json=outputQuotaBytes,proto3" json:"output_quota_bytes,omitempty"`      // per user; 0 is no limit
 	MaxOutputBytes    int64                  `protobuf:"varint,9,opt,name=max_output_bytes,json=maxOutputBytes,proto3" json:"max_output_bytes,omitempty"`            // per job; 100 GB
 	MaxLogBytes       int64                  `protobuf:"varint,10,opt,name=max_log_bytes,json=maxLogBytes,proto3" json:"max_log_bytes,omitempty"`                    // per stream; 10 MB
-	OidcIssuer        string                 `protobuf:"bytes,11,opt,name=oidc_issuer,json=oidcIssuer,proto3" json:"oidc_issuer,omitempty"`
-	OidcClientId      string                 `protobuf:"bytes,12,opt,name=oidc_client_id,json=oidcClientId,proto3" json:"oidc_client_id,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -655,16 +661,167 @@ func (x *Settings) GetMaxLogBytes() int64 {
 	return 0
 }
 
-func (x *Settings) GetOidcIssuer() string {
+// Provider is the OpenID Connect provider at which people log in.
+type Provider struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Issuer        string                 `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	ClientId      string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
+	UserClaim     string                 `protobuf:"bytes,3,opt,name=user_claim,json=userClaim,proto3" json:"user_claim,omitempty"`       // "sub" by default
+	GroupsClaim   string                 `protobuf:"bytes,4,opt,name=groups_claim,json=groupsClaim,proto3" json:"groups_claim,omitempty"` // "groups" by default
+	AllowGroups   []string               `protobuf:"bytes,5,rep,name=allow_groups,json=allowGroups,proto3" json:"allow_groups,omitempty"` // who may log in; "*" is anyone whom the provider knows
+	Scopes        []string               `protobuf:"bytes,6,rep,name=scopes,proto3" json:"scopes,omitempty"`                              // besides openid
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Provider) Reset() {
+	*x = Provider{}
+	mi := &file_api_grid_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Provider) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Provider) ProtoMessage() {}
+
+func (x *Provider) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[8]
 	if x != nil {
-		return x.OidcIssuer
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Provider.ProtoReflect.Descriptor instead.
+func (*Provider) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Provider) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
 	}
 	return ""
 }
 
-func (x *Settings) GetOidcClientId() string {
+func (x *Provider) GetClientId() string {
 	if x != nil {
-		return x.OidcClientId
+		return x.ClientId
+	}
+	return ""
+}
+
+func (x *Provider) GetUserClaim() string {
+	if x != nil {
+		return x.UserClaim
+	}
+	return ""
+}
+
+func (x *Provider) GetGroupsClaim() string {
+	if x != nil {
+		return x.GroupsClaim
+	}
+	return ""
+}
+
+func (x *Provider) GetAllowGroups() []string {
+	if x != nil {
+		return x.AllowGroups
+	}
+	return nil
+}
+
+func (x *Provider) GetScopes() []string {
+	if x != nil {
+		return x.Scopes
+	}
+	return nil
+}
+
+type GetProviderRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetProviderRequest) Reset() {
+	*x = GetProviderRequest{}
+	mi := &file_api_grid_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetProviderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetProviderRequest) ProtoMessage() {}
+
+func (x *GetProviderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetProviderRequest.ProtoReflect.Descriptor instead.
+func (*GetProviderRequest) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{9}
+}
+
+type ExchangeRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	IdToken       string                 `protobuf:"bytes,1,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeRequest) Reset() {
+	*x = ExchangeRequest{}
+	mi := &file_api_grid_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeRequest) ProtoMessage() {}
+
+func (x *ExchangeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeRequest.ProtoReflect.Descriptor instead.
+func (*ExchangeRequest) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *ExchangeRequest) GetIdToken() string {
+	if x != nil {
+		return x.IdToken
 	}
 	return ""
 }
@@ -681,7 +838,7 @@ type Invitation struct {
 
 func (x *Invitation) Reset() {
 	*x = Invitation{}
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -693,7 +850,7 @@ func (x *Invitation) String() string {
 func (*Invitation) ProtoMessage() {}
 
 func (x *Invitation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[8]
+	mi := &file_api_grid_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -706,7 +863,7 @@ func (x *Invitation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Invitation.ProtoReflect.Descriptor instead.
 func (*Invitation) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{8}
+	return file_api_grid_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Invitation) GetMatchmakers() []string {
@@ -742,7 +899,7 @@ type Key struct {
 
 func (x *Key) Reset() {
 	*x = Key{}
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -754,7 +911,7 @@ func (x *Key) String() string {
 func (*Key) ProtoMessage() {}
 
 func (x *Key) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[9]
+	mi := &file_api_grid_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -767,7 +924,7 @@ func (x *Key) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Key.ProtoReflect.Descriptor instead.
 func (*Key) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{9}
+	return file_api_grid_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Key) GetAudience() string {
@@ -803,7 +960,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -815,7 +972,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[10]
+	mi := &file_api_grid_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -828,7 +985,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{10}
+	return file_api_grid_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinRequest) GetRole() Role {
@@ -873,7 +1030,7 @@ type Grant struct {
 
 func (x *Grant) Reset() {
 	*x = Grant{}
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +1042,7 @@ func (x *Grant) String() string {
 func (*Grant) ProtoMessage() {}
 
 func (x *Grant) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[11]
+	mi := &file_api_grid_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +1055,7 @@ func (x *Grant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Grant.ProtoReflect.Descriptor instead.
 func (*Grant) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{11}
+	return file_api_grid_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Grant) GetRole() Role {
@@ -956,7 +1113,7 @@ type Identity struct {
 
 func (x *Identity) Reset() {
 	*x = Identity{}
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1125,7 @@ func (x *Identity) String() string {
 func (*Identity) ProtoMessage() {}
 
 func (x *Identity) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[12]
+	mi := &file_api_grid_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1138,7 @@ func (x *Identity) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Identity.ProtoReflect.Descriptor instead.
 func (*Identity) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{12}
+	return file_api_grid_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Identity) GetVersion() uint32 {
@@ -1028,7 +1185,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1197,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[13]
+	mi := &file_api_grid_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1210,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{13}
+	return file_api_grid_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *NodeStatus) GetUsedBytes() int64 {
@@ -1116,7 +1273,7 @@ type WatchRequest struct {
 
 func (x *WatchRequest) Reset() {
 	*x = WatchRequest{}
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1128,7 +1285,7 @@ func (x *WatchRequest) String() string {
 func (*WatchRequest) ProtoMessage() {}
 
 func (x *WatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[14]
+	mi := &file_api_grid_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1141,7 +1298,7 @@ func (x *WatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchRequest.ProtoReflect.Descriptor instead.
 func (*WatchRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{14}
+	return file_api_grid_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WatchRequest) GetEpoch() uint64 {
@@ -1174,7 +1331,7 @@ type WatchResponse struct {
 
 func (x *WatchResponse) Reset() {
 	*x = WatchResponse{}
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1343,7 @@ func (x *WatchResponse) String() string {
 func (*WatchResponse) ProtoMessage() {}
 
 func (x *WatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[15]
+	mi := &file_api_grid_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1356,7 @@ func (x *WatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchResponse.ProtoReflect.Descriptor instead.
 func (*WatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{15}
+	return file_api_grid_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *WatchResponse) GetDirectory() *Directory {
@@ -1218,7 +1375,7 @@ type EnterRequest struct {
 
 func (x *EnterRequest) Reset() {
 	*x = EnterRequest{}
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1387,7 @@ func (x *EnterRequest) String() string {
 func (*EnterRequest) ProtoMessage() {}
 
 func (x *EnterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[16]
+	mi := &file_api_grid_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1400,7 @@ func (x *EnterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterRequest.ProtoReflect.Descriptor instead.
 func (*EnterRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{16}
+	return file_api_grid_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *EnterRequest) GetPilot() string {
@@ -1265,7 +1422,7 @@ type EnterResponse struct {
 
 func (x *EnterResponse) Reset() {
 	*x = EnterResponse{}
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1277,7 +1434,7 @@ func (x *EnterResponse) String() string {
 func (*EnterResponse) ProtoMessage() {}
 
 func (x *EnterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[17]
+	mi := &file_api_grid_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1290,7 +1447,7 @@ func (x *EnterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use EnterResponse.ProtoReflect.Descriptor instead.
 func (*EnterResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{17}
+	return file_api_grid_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *EnterResponse) GetSession() string {
@@ -1329,7 +1486,7 @@ type GetDirectoryRequest struct {
 
 func (x *GetDirectoryRequest) Reset() {
 	*x = GetDirectoryRequest{}
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1498,7 @@ func (x *GetDirectoryRequest) String() string {
 func (*GetDirectoryRequest) ProtoMessage() {}
 
 func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[18]
+	mi := &file_api_grid_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1511,7 @@ func (x *GetDirectoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetDirectoryRequest.ProtoReflect.Descriptor instead.
 func (*GetDirectoryRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{18}
+	return file_api_grid_proto_rawDescGZIP(), []int{21}
 }
 
 type ApplyRequest struct {
@@ -1367,7 +1524,7 @@ type ApplyRequest struct {
 
 func (x *ApplyRequest) Reset() {
 	*x = ApplyRequest{}
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1379,7 +1536,7 @@ func (x *ApplyRequest) String() string {
 func (*ApplyRequest) ProtoMessage() {}
 
 func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[19]
+	mi := &file_api_grid_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1392,7 +1549,7 @@ func (x *ApplyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyRequest.ProtoReflect.Descriptor instead.
 func (*ApplyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{19}
+	return file_api_grid_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ApplyRequest) GetLayout() *Layout {
@@ -1418,7 +1575,7 @@ type ApplyResponse struct {
 
 func (x *ApplyResponse) Reset() {
 	*x = ApplyResponse{}
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1430,7 +1587,7 @@ func (x *ApplyResponse) String() string {
 func (*ApplyResponse) ProtoMessage() {}
 
 func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[20]
+	mi := &file_api_grid_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1443,7 +1600,7 @@ func (x *ApplyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApplyResponse.ProtoReflect.Descriptor instead.
 func (*ApplyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{20}
+	return file_api_grid_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ApplyResponse) GetChanges() []string {
@@ -1467,7 +1624,7 @@ type IssueTokenRequest struct {
 
 func (x *IssueTokenRequest) Reset() {
 	*x = IssueTokenRequest{}
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1479,7 +1636,7 @@ func (x *IssueTokenRequest) String() string {
 func (*IssueTokenRequest) ProtoMessage() {}
 
 func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[21]
+	mi := &file_api_grid_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1492,7 +1649,7 @@ func (x *IssueTokenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenRequest.ProtoReflect.Descriptor instead.
 func (*IssueTokenRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{21}
+	return file_api_grid_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IssueTokenRequest) GetRole() Role {
@@ -1547,7 +1704,7 @@ type IssueTokenResponse struct {
 
 func (x *IssueTokenResponse) Reset() {
 	*x = IssueTokenResponse{}
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1716,7 @@ func (x *IssueTokenResponse) String() string {
 func (*IssueTokenResponse) ProtoMessage() {}
 
 func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[22]
+	mi := &file_api_grid_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1729,7 @@ func (x *IssueTokenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IssueTokenResponse.ProtoReflect.Descriptor instead.
 func (*IssueTokenResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{22}
+	return file_api_grid_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *IssueTokenResponse) GetId() string {
@@ -1603,7 +1760,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1615,7 +1772,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[23]
+	mi := &file_api_grid_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1628,7 +1785,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{23}
+	return file_api_grid_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RevokeRequest) GetWhat() isRevokeRequest_What {
@@ -1695,7 +1852,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1707,7 +1864,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[24]
+	mi := &file_api_grid_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1720,7 +1877,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{24}
+	return file_api_grid_proto_rawDescGZIP(), []int{27}
 }
 
 type SetNodeStateRequest struct {
@@ -1733,7 +1890,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1745,7 +1902,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[25]
+	mi := &file_api_grid_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1758,7 +1915,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{25}
+	return file_api_grid_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SetNodeStateRequest) GetName() string {
@@ -1783,7 +1940,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1795,7 +1952,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1808,7 +1965,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{26}
+	return file_api_grid_proto_rawDescGZIP(), []int{29}
 }
 
 type RotateKeyRequest struct {
@@ -1820,7 +1977,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1832,7 +1989,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1845,7 +2002,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{27}
+	return file_api_grid_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -1864,7 +2021,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +2033,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1889,7 +2046,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{28}
+	return file_api_grid_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RotateKeyResponse) GetKeyIds() []uint32 {
@@ -1918,13 +2075,14 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x18\n" +
 	"\aaddress\x18\x05 \x01(\tR\aaddress\x12%\n" +
 	"\x0ecapacity_bytes\x18\x06 \x01(\x03R\rcapacityBytes\x12\x1a\n" +
-	"\bdraining\x18\a \x01(\bR\bdraining\"\xdf\x01\n" +
+	"\bdraining\x18\a \x01(\bR\bdraining\"\x88\x02\n" +
 	"\x06Layout\x12)\n" +
 	"\aregions\x18\x01 \x03(\v2\x0f.tess.v1.RegionR\aregions\x12#\n" +
 	"\x05sites\x18\x02 \x03(\v2\r.tess.v1.SiteR\x05sites\x12.\n" +
 	"\aorigins\x18\x03 \x03(\v2\x14.tess.v1.OriginLimitR\aorigins\x12&\n" +
 	"\x06groups\x18\x04 \x03(\v2\x0e.tess.v1.GroupR\x06groups\x12-\n" +
-	"\bsettings\x18\x05 \x01(\v2\x11.tess.v1.SettingsR\bsettings\"E\n" +
+	"\bsettings\x18\x05 \x01(\v2\x11.tess.v1.SettingsR\bsettings\x12'\n" +
+	"\x05login\x18\x06 \x01(\v2\x11.tess.v1.ProviderR\x05login\"E\n" +
 	"\x06Region\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12'\n" +
 	"\x10link_bytes_per_s\x18\x02 \x01(\x01R\rlinkBytesPerS\"2\n" +
@@ -1936,7 +2094,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x12egress_bytes_per_s\x18\x02 \x01(\x01R\x0fegressBytesPerS\"3\n" +
 	"\x05Group\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\xbb\x03\n" +
+	"\x06weight\x18\x02 \x01(\x01R\x06weight\"\xf4\x02\n" +
 	"\bSettings\x12\x17\n" +
 	"\alease_s\x18\x01 \x01(\x01R\x06leaseS\x12\x16\n" +
 	"\x06policy\x18\x02 \x01(\tR\x06policy\x12\x1e\n" +
@@ -1950,10 +2108,18 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x12output_quota_bytes\x18\b \x01(\x03R\x10outputQuotaBytes\x12(\n" +
 	"\x10max_output_bytes\x18\t \x01(\x03R\x0emaxOutputBytes\x12\"\n" +
 	"\rmax_log_bytes\x18\n" +
-	" \x01(\x03R\vmaxLogBytes\x12\x1f\n" +
-	"\voidc_issuer\x18\v \x01(\tR\n" +
-	"oidcIssuer\x12$\n" +
-	"\x0eoidc_client_id\x18\f \x01(\tR\foidcClientId\"T\n" +
+	" \x01(\x03R\vmaxLogBytes\"\xbc\x01\n" +
+	"\bProvider\x12\x16\n" +
+	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
+	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
+	"\n" +
+	"user_claim\x18\x03 \x01(\tR\tuserClaim\x12!\n" +
+	"\fgroups_claim\x18\x04 \x01(\tR\vgroupsClaim\x12!\n" +
+	"\fallow_groups\x18\x05 \x03(\tR\vallowGroups\x12\x16\n" +
+	"\x06scopes\x18\x06 \x03(\tR\x06scopes\"\x14\n" +
+	"\x12GetProviderRequest\",\n" +
+	"\x0fExchangeRequest\x12\x19\n" +
+	"\bid_token\x18\x01 \x01(\tR\aidToken\"T\n" +
 	"\n" +
 	"Invitation\x12 \n" +
 	"\vmatchmakers\x18\x01 \x03(\tR\vmatchmakers\x12\x0e\n" +
@@ -2053,7 +2219,10 @@ const file_api_grid_proto_rawDesc = "" +
 	"IssueToken\x12\x1a.tess.v1.IssueTokenRequest\x1a\x1b.tess.v1.IssueTokenResponse\x129\n" +
 	"\x06Revoke\x12\x16.tess.v1.RevokeRequest\x1a\x17.tess.v1.RevokeResponse\x12K\n" +
 	"\fSetNodeState\x12\x1c.tess.v1.SetNodeStateRequest\x1a\x1d.tess.v1.SetNodeStateResponse\x12B\n" +
-	"\tRotateKey\x12\x19.tess.v1.RotateKeyRequest\x1a\x1a.tess.v1.RotateKeyResponseB\x16Z\x14example.org/tess/apib\x06proto3"
+	"\tRotateKey\x12\x19.tess.v1.RotateKeyRequest\x1a\x1a.tess.v1.RotateKeyResponse2\x89\x01\n" +
+	"\x05Login\x12=\n" +
+	"\vGetProvider\x12\x1b.tess.v1.GetProviderRequest\x1a\x11.tess.v1.Provider\x12A\n" +
+	"\bExchange\x12\x18.tess.v1.ExchangeRequest\x1a\x1b.tess.v1.IssueTokenResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_grid_proto_rawDescOnce sync.Once
@@ -2068,7 +2237,7 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
 	(*Directory)(nil),              // 1: tess.v1.Directory
@@ -2079,72 +2248,80 @@ var file_api_grid_proto_goTypes = []any{
 	(*OriginLimit)(nil),            // 6: tess.v1.OriginLimit
 	(*Group)(nil),                  // 7: tess.v1.Group
 	(*Settings)(nil),               // 8: tess.v1.Settings
-	(*Invitation)(nil),             // 9: tess.v1.Invitation
-	(*Key)(nil),                    // 10: tess.v1.Key
-	(*JoinRequest)(nil),            // 11: tess.v1.JoinRequest
-	(*Grant)(nil),                  // 12: tess.v1.Grant
-	(*Identity)(nil),               // 13: tess.v1.Identity
-	(*NodeStatus)(nil),             // 14: tess.v1.NodeStatus
-	(*WatchRequest)(nil),           // 15: tess.v1.WatchRequest
-	(*WatchResponse)(nil),          // 16: tess.v1.WatchResponse
-	(*EnterRequest)(nil),           // 17: tess.v1.EnterRequest
-	(*EnterResponse)(nil),          // 18: tess.v1.EnterResponse
-	(*GetDirectoryRequest)(nil),    // 19: tess.v1.GetDirectoryRequest
-	(*ApplyRequest)(nil),           // 20: tess.v1.ApplyRequest
-	(*ApplyResponse)(nil),          // 21: tess.v1.ApplyResponse
-	(*IssueTokenRequest)(nil),      // 22: tess.v1.IssueTokenRequest
-	(*IssueTokenResponse)(nil),     // 23: tess.v1.IssueTokenResponse
-	(*RevokeRequest)(nil),          // 24: tess.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 25: tess.v1.RevokeResponse
-	(*SetNodeStateRequest)(nil),    // 26: tess.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 27: tess.v1.SetNodeStateResponse
-	(*RotateKeyRequest)(nil),       // 28: tess.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),      // 29: tess.v1.RotateKeyResponse
-	(Role)(0),                      // 30: tess.v1.Role
+	(*Provider)(nil),               // 9: tess.v1.Provider
+	(*GetProviderRequest)(nil),     // 10: tess.v1.GetProviderRequest
+	(*ExchangeRequest)(nil),        // 11: tess.v1.ExchangeRequest
+	(*Invitation)(nil),             // 12: tess.v1.Invitation
+	(*Key)(nil),                    // 13: tess.v1.Key
+	(*JoinRequest)(nil),            // 14: tess.v1.JoinRequest
+	(*Grant)(nil),                  // 15: tess.v1.Grant
+	(*Identity)(nil),               // 16: tess.v1.Identity
+	(*NodeStatus)(nil),             // 17: tess.v1.NodeStatus
+	(*WatchRequest)(nil),           // 18: tess.v1.WatchRequest
+	(*WatchResponse)(nil),          // 19: tess.v1.WatchResponse
+	(*EnterRequest)(nil),           // 20: tess.v1.EnterRequest
+	(*EnterResponse)(nil),          // 21: tess.v1.EnterResponse
+	(*GetDirectoryRequest)(nil),    // 22: tess.v1.GetDirectoryRequest
+	(*ApplyRequest)(nil),           // 23: tess.v1.ApplyRequest
+	(*ApplyResponse)(nil),          // 24: tess.v1.ApplyResponse
+	(*IssueTokenRequest)(nil),      // 25: tess.v1.IssueTokenRequest
+	(*IssueTokenResponse)(nil),     // 26: tess.v1.IssueTokenResponse
+	(*RevokeRequest)(nil),          // 27: tess.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 28: tess.v1.RevokeResponse
+	(*SetNodeStateRequest)(nil),    // 29: tess.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 30: tess.v1.SetNodeStateResponse
+	(*RotateKeyRequest)(nil),       // 31: tess.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),      // 32: tess.v1.RotateKeyResponse
+	(Role)(0),                      // 33: tess.v1.Role
 }
 var file_api_grid_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
 	3,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	30, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
+	33, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
 	4,  // 3: tess.v1.Layout.regions:type_name -> tess.v1.Region
 	5,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
 	6,  // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
 	7,  // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
 	8,  // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
-	30, // 8: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	30, // 9: tess.v1.Grant.role:type_name -> tess.v1.Role
-	10, // 10: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	1,  // 11: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	12, // 12: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	14, // 13: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	1,  // 14: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	1,  // 15: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	3,  // 16: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	30, // 17: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	0,  // 18: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	11, // 19: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	15, // 20: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	17, // 21: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	19, // 22: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	20, // 23: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	22, // 24: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	24, // 25: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	26, // 26: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	28, // 27: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	12, // 28: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	16, // 29: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	18, // 30: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	1,  // 31: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	21, // 32: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	23, // 33: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	25, // 34: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	27, // 35: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	29, // 36: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	28, // [28:37] is the sub-list for method output_type
-	19, // [19:28] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	9,  // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
+	33, // 9: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	33, // 10: tess.v1.Grant.role:type_name -> tess.v1.Role
+	13, // 11: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	1,  // 12: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	15, // 13: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	17, // 14: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	1,  // 15: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	1,  // 16: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	3,  // 17: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	33, // 18: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	0,  // 19: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	14, // 20: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	18, // 21: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	20, // 22: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	22, // 23: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	23, // 24: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	25, // 25: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	27, // 26: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	29, // 27: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	31, // 28: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	10, // 29: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	11, // 30: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	15, // 31: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	19, // 32: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	21, // 33: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	1,  // 34: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	24, // 35: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	26, // 36: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	28, // 37: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	30, // 38: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	32, // 39: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	9,  // 40: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	26, // 41: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	31, // [31:42] is the sub-list for method output_type
+	20, // [20:31] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }
@@ -2153,7 +2330,7 @@ func file_api_grid_proto_init() {
 		return
 	}
 	file_api_common_proto_init()
-	file_api_grid_proto_msgTypes[23].OneofWrappers = []any{
+	file_api_grid_proto_msgTypes[26].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),
 		(*RevokeRequest_Ban)(nil),
 		(*RevokeRequest_Unban)(nil),
@@ -2164,9 +2341,9 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   3,
 		},
 		GoTypes:           file_api_grid_proto_goTypes,
 		DependencyIndexes: file_api_grid_proto_depIdxs,

@@ -52,8 +52,10 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	members := registry.NewService(m.registry, log)
 	members.Mount(handle)
+	path, h := members.Login()
+	n.Mux.Handle(path, front.leaderOnly(h))
 	view := &overview{log: log, members: members}
-	path, h := api.NewOverviewHandler(view)
+	path, h = api.NewOverviewHandler(view)
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN)
 	n.Metrics.MustRegister(view)
 

@@ -74,7 +74,7 @@ func (s *State) setLayout(given *api.Layout) error {
 			return fmt.Errorf("region %s still has the %s %s; remove that first", n.Region, n.Role.Word(), n.Name)
 		}
 	}
-	return nil
+	return checkProvider(layout.Login)
 }
 
 type named interface {
@@ -101,7 +101,7 @@ func describeChanges(before, after *api.Layout) []string {
 	return slices.Concat(
 		listChanges("region", before.Regions, after.Regions), listChanges("site", before.Sites, after.Sites),
 		listChanges("origin", before.Origins, after.Origins), listChanges("group", before.Groups, after.Groups),
-		fieldChanges("settings", before.Settings, after.Settings))
+		fieldChanges("settings", before.Settings, after.Settings), fieldChanges("login", before.Login, after.Login))
 }
 
 func listChanges[T named](kind string, before, after []T) (lines []string) {
@@ -138,6 +138,13 @@ func fieldChanges(what string, before, after proto.Message) (lines []string) {
 
 // describeField spells a field and its value as grid.yaml does.
 func describeField(f protoreflect.FieldDescriptor, v protoreflect.Value) (name, value string) {
+	if f.IsList() {
+		var words []string
+		for i := range v.List().Len() {
+			words = append(words, v.List().Get(i).String())
+		}
+		return string(f.Name()), "[" + strings.Join(words, ", ") + "]"
+	}
 	if name, ok := strings.CutSuffix(string(f.Name()), "_bytes_per_s"); ok {
 		return name, units.Size(v.Float()).String() + "/s"
 	} else if name, ok := strings.CutSuffix(name, "_bytes"); ok {

@@ -1,0 +1,119 @@
+package cli
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/matchmaker"
+	"example.org/tess/internal/units"
+)
+
+// personLife is the default life of a user's token. Others last until they are revoked: a pilot may wait long in a site's queue.
+const personLife = 365 * units.Day
+
+func newTokenCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "token", Short: "Issue and revoke tokens"}
+	cmd.AddCommand(newIssueCommand(), adminCommand("revoke ID|TOKEN", "Refuse a token from now on, and the sessions made from it", 1,
+		func(cmd *cobra.Command, c *client.Client, args []string) error {
+			id := args[0]
+			if invitation, err := auth.ReadInvitation(id); err == nil {
+				id = invitation.Token
+			}
+			if claims, err := auth.Peek(id); err == nil {
+				id = claims.Id
+			}
+			_, err := c.Admin.Revoke(cmd.Context(), &api.RevokeRequest{What: &api.RevokeRequest_TokenId{TokenId: id}})
+			return err
+		}))
+	return cmd
+}
+
+func newIssueCommand() *cobra.Command {
+	req := new(api.IssueTokenRequest)
+	var life time.Duration
+	var save string
+	cmd := adminCommand("issue ROLE NAME", "Print a token for a user, robot, admin, site, matchmaker, relay, cache, origin or store", 2,
+		func(cmd *cobra.Command, c *client.Client, args []string) error {
+			req.Role, req.Name = api.ParseRole(args[0]), args[1]
+			if args[0] == "robot" {
+				req.Role = api.Role_ROLE_USER
+			} else if req.Role == api.Role_ROLE_USER && !cmd.Flags().Changed("lifetime") {
+				life = personLife
+			}
+			req.LifetimeS = life.Seconds()
+			issued, err := c.Admin.IssueToken(cmd.Context(), req)
+			if err != nil {
+				return err
+			}
+			cfg, err := publicConfig(cmd.Context(), c)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Its id, for `tess admin token revoke`, is %s.\n", issued.Id)
+			text := issued.Token
+			if req.Role != api.Role_ROLE_USER && req.Role != api.Role_ROLE_ADMIN {
+				if text, err = matchmaker.Invite(cfg, issued.Token); err != nil {
+					return err
+				}
+			} else if save != "" {
+				cfg.Token = text
+				return cfg.Save(save)
+			}
+			if save != "" {
+				return renameio.WriteFile(save, []byte(text+"\n"), 0o600)
+			}
+			_, err = fmt.Fprintln(cmd.OutOrStdout(), text)
+			return err
+		})
+	cmd.Long = cmd.Short + `.
+
+A user's, robot's or admin's token goes into client.yaml. A server's goes to its --join, and a site's to the
+--join of its pilots and factory. A server that joins with a new token replaces any earlier one of its name.`
+	f := cmd.Flags()
+	f.StringVar(&req.Region, "region", "", "a relay's or cache's region")
+	f.StringVar(&req.Site, "site", "", "where a store stands; copies go to stores at different sites")
+	f.StringArrayVar(&req.Groups, "group", nil, "a user's group; may repeat, and the first one's weight counts")
+	f.Var((*units.Duration)(&life), "lifetime", "how long it lasts; 0 is until revoked (default 365d for a user, otherwise 0)")
+	f.StringVar(&save, "save", "", "write a private `file` instead of printing: a whole client.yaml, or a token for --join @FILE")
+	return cmd
+}
+
+func newBanCommands() []*cobra.Command {
+	revoke := func(cmd *cobra.Command, c *client.Client, req *api.RevokeRequest) error {
+		_, err := c.Admin.Revoke(cmd.Context(), req)
+		return err
+	}
+	return []*cobra.Command{
+		adminCommand("ban USER", "Refuse all of a user's tokens and logins; `tess cancel` ends their tasks", 1,
+			func(cmd *cobra.Command, c *client.Client, args []string) error {
+				return revoke(cmd, c, &api.RevokeRequest{What: &api.RevokeRequest_Ban{Ban: args[0]}})
+			}),
+		adminCommand("unban USER", "Lift a ban", 1,
+			func(cmd *cobra.Command, c *client.Client, args []string) error {
+				return revoke(cmd, c, &api.RevokeRequest{What: &api.RevokeRequest_Unban{Unban: args[0]}})
+			}),
+	}
+}
+
+func newKeyCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "key", Short: "Change the key that signs tokens, with an overlap"}
+	add := func(use, short string, retire bool, next string) {
+		cmd.AddCommand(adminCommand(use, short, 0, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			resp, err := c.Admin.RotateKey(cmd.Context(), &api.RotateKeyRequest{Retire: retire})
+			if err == nil {
+				fmt.Fprintf(cmd.ErrOrStderr(), "Keys in use, newest first: %v. %s\n", resp.KeyIds, next)
+			}
+			return err
+		}))
+	}
+	add("rotate", "Sign with a new key, and have every server renew its certificate; older tokens stay good", false,
+		"Issue new tokens to admins, users and sites, let running jobs end, then run `tess admin key retire`.")
+	add("retire", "Refuse everything that was signed with an older key", true, "")
+	return cmd
+}

@@ -1,0 +1,113 @@
+package cli
+
+import (
+	"example.org/tess/api"
+	"example.org/tess/internal/units"
+)
+
+// gridFile is grid.yaml.
+type gridFile struct {
+	Version  int            `yaml:"version,omitempty"`
+	Regions  []regionEntry  `yaml:"regions"`
+	Origins  []originEntry  `yaml:"origins,omitempty"`
+	Groups   []groupEntry   `yaml:"groups,omitempty"`
+	Settings settingsEntry  `yaml:"settings"`
+	Login    *providerEntry `yaml:"login,omitempty"`
+}
+
+const gridFileVersion = 1
+
+type regionEntry struct {
+	Name  string     `yaml:"name"`
+	Link  units.Rate `yaml:"link,omitempty"`
+	Sites []string   `yaml:"sites,flow"`
+}
+
+type originEntry struct {
+	Name   string     `yaml:"name"`
+	Egress units.Rate `yaml:"egress"`
+}
+
+type groupEntry struct {
+	Name   string  `yaml:"name"`
+	Weight float64 `yaml:"weight"`
+}
+
+type settingsEntry struct {
+	Lease             units.Duration `yaml:"lease,omitempty"`
+	Policy            string         `yaml:"policy,omitempty"`
+	HalfLife          units.Duration `yaml:"half_life,omitempty"`
+	MaxWait           units.Duration `yaml:"max_wait,omitempty"`
+	MaxQueued         uint64         `yaml:"max_queued,omitempty"`
+	MaxQueuedPerUser  uint64         `yaml:"max_queued_per_user,omitempty"`
+	MaxRunningPerUser uint32         `yaml:"max_running_per_user,omitempty"`
+	OutputQuota       units.Size     `yaml:"output_quota,omitempty"`
+	MaxOutput         units.Size     `yaml:"max_output,omitempty"`
+	MaxLog            units.Size     `yaml:"max_log,omitempty"`
+}
+
+type providerEntry struct {
+	Issuer      string   `yaml:"issuer"`
+	ClientID    string   `yaml:"client_id"`
+	UserClaim   string   `yaml:"user_claim,omitempty"`
+	GroupsClaim string   `yaml:"groups_claim,omitempty"`
+	AllowGroups []string `yaml:"allow_groups,flow"`
+	Scopes      []string `yaml:"scopes,flow,omitempty"`
+}
+
+func (f *gridFile) layout() *api.Layout {
+	s := f.Settings
+	l := &api.Layout{Settings: &api.Settings{
+		LeaseS: s.Lease.Std().Seconds(), Policy: s.Policy, HalfLifeS: s.HalfLife.Std().Seconds(), MaxWaitS: s.MaxWait.Std().Seconds(),
+		MaxQueued: s.MaxQueued, MaxQueuedPerUser: s.MaxQueuedPerUser, MaxRunningPerUser: s.MaxRunningPerUser,
+		OutputQuotaBytes: int64(s.OutputQuota), MaxOutputBytes: int64(s.MaxOutput), MaxLogBytes: int64(s.MaxLog),
+	}}
+	for _, r := range f.Regions {
+		l.Regions = append(l.Regions, &api.Region{Name: r.Name, LinkBytesPerS: float64(r.Link)})
+		for _, site := range r.Sites {
+			l.Sites = append(l.Sites, &api.Site{Name: site, Region: r.Name})
+		}
+	}
+	for _, o := range f.Origins {
+		l.Origins = append(l.Origins, &api.OriginLimit{Name: o.Name, EgressBytesPerS: float64(o.Egress)})
+	}
+	for _, g := range f.Groups {
+		l.Groups = append(l.Groups, &api.Group{Name: g.Name, Weight: g.Weight})
+	}
+	if p := f.Login; p != nil {
+		l.Login = &api.Provider{
+			Issuer: p.Issuer, ClientId: p.ClientID, UserClaim: p.UserClaim, GroupsClaim: p.GroupsClaim,
+			AllowGroups: p.AllowGroups, Scopes: p.Scopes,
+		}
+	}
+	return l
+}
+
+func newGridFile(l *api.Layout) *gridFile {
+	s := l.Settings
+	duration := func(seconds float64) units.Duration { return units.Duration(api.Duration(seconds)) }
+	f := &gridFile{Version: gridFileVersion, Settings: settingsEntry{
+		Lease: duration(s.LeaseS), Policy: s.Policy, HalfLife: duration(s.HalfLifeS), MaxWait: duration(s.MaxWaitS),
+		MaxQueued: s.MaxQueued, MaxQueuedPerUser: s.MaxQueuedPerUser, MaxRunningPerUser: s.MaxRunningPerUser,
+		OutputQuota: units.Size(s.OutputQuotaBytes), MaxOutput: units.Size(s.MaxOutputBytes), MaxLog: units.Size(s.MaxLogBytes),
+	}}
+	for _, r := range l.Regions {
+		entry := regionEntry{Name: r.Name, Link: units.Rate(r.LinkBytesPerS)}
+		for _, site := range l.Sites {
+			if site.Region == r.Name {
+				entry.Sites = append(entry.Sites, site.Name)
+			}
+		}
+		f.Regions = append(f.Regions, entry)
+	}
+	for _, o := range l.Origins {
+		f.Origins = append(f.Origins, originEntry{o.Name, units.Rate(o.EgressBytesPerS)})
+	}
+	for _, g := range l.Groups {
+		f.Groups = append(f.Groups, groupEntry{g.Name, g.Weight})
+	}
+	if p := l.Login; p != nil {
+		f.Login = &providerEntry{p.Issuer, p.ClientId, p.UserClaim, p.GroupsClaim, p.AllowGroups, p.Scopes}
+	}
+	return f
+}

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/coreos/go-oidc/v3/oidc"
+	"github.com/spf13/cobra"
+	"golang.org/x/oauth2"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/auth"
+)
+
+func newLoginCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "login",
+		Short: "Log in at the collaboration's identity provider",
+		Long:  "Log in at the collaboration's identity provider, and save the token in client.yaml. It lasts a day; tasks outlive it.",
+		Args:  cobra.NoArgs,
+	}
+	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+		ctx, path := cmd.Context(), client.ConfigPath(cmd.Flag("config").Value.String())
+		cfg, err := client.LoadConfig(path)
+		if err != nil {
+			return err
+		}
+		if old, _ := auth.Peek(cfg.Token); old.GetRole() == api.Role_ROLE_ADMIN {
+			return fmt.Errorf("%s holds an admin's token, which a login would overwrite; use the file that `tess admin config` prints", path)
+		}
+		login := api.NewLoginClient(c.Connect())
+		provider, err := login.GetProvider(ctx, new(api.GetProviderRequest))
+		if err != nil {
+			return err
+		}
+		idToken, err := deviceFlow(ctx, provider, cmd.ErrOrStderr())
+		if err != nil {
+			return fmt.Errorf("log in at %s: %w", provider.Issuer, err)
+		}
+		issued, err := login.Exchange(ctx, &api.ExchangeRequest{IdToken: idToken})
+		if err != nil {
+			return err
+		}
+		claims, err := auth.Peek(issued.Token)
+		if err != nil {
+			return err
+		}
+		cfg.Token = issued.Token
+		if err := cfg.Save(path); err != nil {
+			return err
+		}
+		fmt.Fprintf(cmd.ErrOrStderr(), "Logged in as %s until %s.\n", claims.Name, time.UnixMilli(claims.ExpiresMs).Format(time.DateTime))
+		return nil
+	})
+}
+
+// deviceFlow has the person approve this terminal in a browser, and returns the provider's ID token.
+func deviceFlow(ctx context.Context, p *api.Provider, prompt io.Writer) (string, error) {
+	provider, err := oidc.NewProvider(ctx, p.Issuer)
+	if err != nil {
+		return "", err
+	}
+	config := oauth2.Config{ClientID: p.ClientId, Endpoint: provider.Endpoint(), Scopes: append([]string{oidc.ScopeOpenID}, p.Scopes...)}
+	config.Endpoint.AuthStyle = oauth2.AuthStyleInParams // a public client has no secret
+	device, err := config.DeviceAuth(ctx)
+	if err != nil {
+		return "", err
+	}
+	fmt.Fprintf(prompt, "Open %s and confirm the code %s\n", cmp.Or(device.VerificationURIComplete, device.VerificationURI), device.UserCode)
+	token, err := config.DeviceAccessToken(ctx, device)
+	if err != nil {
+		return "", err
+	}
+	if idToken, ok := token.Extra("id_token").(string); ok {
+		return idToken, nil
+	}
+	return "", errors.New("it gave no ID token")
+}

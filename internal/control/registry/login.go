@@ -1,0 +1,137 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/coreos/go-oidc/v3/oidc"
+
+	"example.org/tess/api"
+)
+
+const (
+	// LoginLife is how long a login lasts. Tasks are the user's by name, so they outlive it.
+	LoginLife       = 24 * time.Hour
+	maxLoginRequest = 64 << 10
+	providerTimeout = 10 * time.Second
+)
+
+func checkProvider(p *api.Provider) error {
+	if p == nil {
+		return nil
+	}
+	issuer, err := url.Parse(p.Issuer)
+	if err != nil {
+		return fmt.Errorf("login: %w", err)
+	}
+	if ip, _ := netip.ParseAddr(issuer.Hostname()); issuer.Scheme != "https" && (issuer.Scheme != "http" || !ip.IsLoopback()) {
+		return fmt.Errorf("login: the issuer %q must be an https URL", p.Issuer)
+	}
+	if p.ClientId == "" {
+		return errors.New("login: client_id is missing")
+	}
+	if len(p.AllowGroups) == 0 {
+		return errors.New(`login: allow_groups must name the groups that may log in, or "*" for anyone whom the provider knows`)
+	}
+	p.UserClaim, p.GroupsClaim = cmp.Or(p.UserClaim, "sub"), cmp.Or(p.GroupsClaim, "groups")
+	return nil
+}
+
+// login answers the Login service.
+type login struct {
+	machine *Machine
+
+	mu       sync.Mutex
+	issuer   string
+	provider *oidc.Provider // of issuer; it caches that provider's keys
+}
+
+// Login returns the handler of the Login service, which needs no guard.
+func (s *Service) Login() (string, http.Handler) {
+	return api.NewLoginHandler(&login{machine: s.machine}, connect.WithReadMaxBytes(maxLoginRequest))
+}
+
+// GetProvider implements api.LoginHandler.
+func (l *login) GetProvider(context.Context, *api.GetProviderRequest) (*api.Provider, error) {
+	if p := l.machine.State().Directory.Layout.Login; p != nil {
+		return p, nil
+	}
+	return nil, connect.NewError(connect.CodeFailedPrecondition, errors.New("this grid has no login provider; ask an admin for a token"))
+}
+
+// Exchange implements api.LoginHandler.
+func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.IssueTokenResponse, error) {
+	config, err := l.GetProvider(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	provider, err := l.discover(ctx, config.Issuer)
+	if err != nil {
+		return nil, unavailable(fmt.Errorf("the login provider does not answer: %w", err))
+	}
+	var claims map[string]any
+	token, err := provider.Verifier(&oidc.Config{ClientID: config.ClientId}).Verify(ctx, req.IdToken)
+	if err == nil {
+		err = token.Claims(&claims)
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeUnauthenticated, err)
+	}
+	name, _ := claims[config.UserClaim].(string)
+	groups := groupNames(claims[config.GroupsClaim])
+	allowed := func(group string) bool { return group == "*" || slices.Contains(groups, groupName(group)) }
+	state := l.machine.State()
+	switch {
+	case !slices.ContainsFunc(config.AllowGroups, allowed):
+		err = fmt.Errorf("only members of %s may use this grid", strings.Join(config.AllowGroups, " or "))
+	case config.UserClaim == "email" && claims["email_verified"] != true:
+		err = errors.New("the provider has not verified your email address")
+	case slices.Contains(state.Directory.Banned, name):
+		err = fmt.Errorf("an admin has banned %s", name)
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodePermissionDenied, err)
+	}
+	issued, err := state.Issue(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: name, Groups: groups, LifetimeS: LoginLife.Seconds()})
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the provider's claim %q: %w", config.UserClaim, err))
+	}
+	return issued, nil
+}
+
+func (l *login) discover(ctx context.Context, issuer string) (*oidc.Provider, error) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.issuer != issuer {
+		provider, err := oidc.NewProvider(oidc.ClientContext(ctx, &http.Client{Timeout: providerTimeout}), issuer)
+		if err != nil {
+			return nil, err
+		}
+		l.issuer, l.provider = issuer, provider
+	}
+	return l.provider, nil
+}
+
+// groupName turns a provider's path, such as /cms/higgs, into the name cms.higgs.
+func groupName(path string) string { return strings.ReplaceAll(strings.Trim(path, "/"), "/", ".") }
+
+// groupNames reads a claim's list of groups, leaving out any that cannot be a name here.
+func groupNames(claim any) (names []string) {
+	list, _ := claim.([]any)
+	for _, item := range list {
+		if path, _ := item.(string); checkName(groupName(path)) == nil {
+			names = append(names, groupName(path))
+		}
+	}
+	return names
+}
