@@ -135,3 +135,6 @@ func (g *Grid) Settle(nodes ...*node.Node) {
 		}
 	}
 }
+
+// Keyring holds the grid's newest keys.
+func (g *Grid) Keyring() *auth.Keyring { return g.machine.State().Keyring() }
