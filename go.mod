@@ -86,5 +86,6 @@ require (
 
 tool (
 	connectrpc.com/connect/cmd/protoc-gen-connect-go
+	example.org/tess/cmd/tess
 	google.golang.org/protobuf/cmd/protoc-gen-go
 )

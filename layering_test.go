@@ -10,7 +10,7 @@ import (
 // TestLayering holds the import rules of docs/architecture.md. Tests are exempt.
 func TestLayering(t *testing.T) {
 	rules := []struct{ packages, mayNotImport, why string }{
-		{`^internal/control/(queue|catalog|schedule)$`, `^(net|os|math/rand|crypto/rand)(/|$)|^internal/(node|dial|control/(replica|dispatch|desk))$`, "decisions do no I/O and draw no randomness"},
+		{`^internal/control/(queue|catalog|schedule)$`, `^(net|os|crypto/rand)(/|$)|^internal/(node|dial|control/(replica|dispatch|desk))$`, "decisions do no I/O and replay alike from a seed"},
 		{`^internal/data/`, `^internal/(control|site)/`, "the data plane knows nothing of jobs"},
 		{`^internal/site/`, `^internal/control/|^internal/data/(cache|store|origin)$`, "a site reaches servers only through their clients"},
 		{`^internal/control/`, `^internal/site/|^internal/data/(cache|store|origin)$`, "the control plane moves no data"},

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -26,7 +25,7 @@ func newAdminCommand() *cobra.Command {
 // adminCommand makes a command that calls the grid with exactly args arguments.
 func adminCommand(use, short string, args int, run func(*cobra.Command, *client.Client, []string) error) *cobra.Command {
 	cmd := &cobra.Command{Use: use, Short: short, Args: cobra.ExactArgs(args)}
-	return withClient(cmd, run)
+	return onGrid(cmd, func(c *client.Client, args []string) error { return run(cmd, c, args) })
 }
 
 func newInitCommand() *cobra.Command {
@@ -125,15 +124,19 @@ func newNodeCommand() *cobra.Command {
 }
 
 // publicConfig is a client.yaml with no token, naming the matchmakers that the grid has now.
-func publicConfig(ctx context.Context, c *client.Client) (client.Config, error) {
-	d, err := c.Admin.GetDirectory(ctx, new(api.GetDirectoryRequest))
-	return matchmaker.PublicConfig(c.CA(), api.Addresses(d.Servers(api.Role_ROLE_MATCHMAKER, ""))), err
+func publicConfig(cmd *cobra.Command, c *client.Client) (client.Config, error) {
+	own, err := client.LoadConfig(cmd.Flag("config").Value.String())
+	if err != nil {
+		return client.Config{}, err
+	}
+	d, err := c.Admin.GetDirectory(cmd.Context(), new(api.GetDirectoryRequest))
+	return client.Config{Matchmakers: api.Addresses(d.Servers(api.Role_ROLE_MATCHMAKER, "")), CA: own.CA}, err
 }
 
 func newConfigCommand() *cobra.Command {
 	return adminCommand("config", "Print a client.yaml without a token, for people who use `tess login`", 0,
 		func(cmd *cobra.Command, c *client.Client, _ []string) error {
-			cfg, err := publicConfig(cmd.Context(), c)
+			cfg, err := publicConfig(cmd, c)
 			if err != nil {
 				return err
 			}

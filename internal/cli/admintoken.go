@@ -51,7 +51,7 @@ func newIssueCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			cfg, err := publicConfig(cmd.Context(), c)
+			cfg, err := publicConfig(cmd, c)
 			if err != nil {
 				return err
 			}

@@ -24,7 +24,7 @@ func newLoginCommand() *cobra.Command {
 		Long:  "Log in at the collaboration's identity provider, and save the token in client.yaml. It lasts a day; tasks outlive it.",
 		Args:  cobra.NoArgs,
 	}
-	return withClient(cmd, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+	return onGrid(cmd, func(c *client.Client, _ []string) error {
 		ctx, path := cmd.Context(), client.ConfigPath(cmd.Flag("config").Value.String())
 		cfg, err := client.LoadConfig(path)
 		if err != nil {

@@ -41,7 +41,8 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 	}
 	add(groupWork, newWorkCommands()...)
 
-	add(groupOperate, newUpCommand(), newDownCommand())
+	add(groupOperate, newUpCommand(), newDownCommand(), newAdminCommand())
+	add(groupWork, newLoginCommand())
 
 	// Roles.
 	add(groupRoles, newMatchmakerCommand())

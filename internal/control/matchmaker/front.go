@@ -36,7 +36,7 @@ func newFront(n *node.Node, log *replica.Replica) *front {
 func (f *front) leaderOnly(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), leaderWait)
-		leader, self, err := f.log.Leader(ctx)
+		leader, self, tenure, err := f.log.Tenure(ctx)
 		cancel()
 		switch {
 		case err == nil && self:
@@ -44,7 +44,11 @@ func (f *front) leaderOnly(h http.Handler) http.Handler {
 		case err != nil || r.Header.Get(forwardedHeader) != "":
 			f.refuse(w, r, errors.New("the matchmakers have no leader at the moment"))
 		default:
-			f.forward(w, r, leader)
+			// A frozen leader would hold the call until its pings time out.
+			ctx, cancel := context.WithCancel(r.Context())
+			defer cancel()
+			defer context.AfterFunc(tenure, cancel)()
+			f.forward(w, r.WithContext(ctx), leader)
 		}
 	})
 }

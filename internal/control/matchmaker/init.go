@@ -48,14 +48,8 @@ func Init(dir, name, address string, layout *api.Layout) (state *registry.State,
 // AdminConfig is the client.yaml of the grid's first admin.
 func AdminConfig(state *registry.State, matchmakers []string) (client.Config, error) {
 	issued, err := state.Issue(&api.IssueTokenRequest{Role: api.Role_ROLE_ADMIN, Name: "admin"})
-	cfg := PublicConfig(state.CaCertificate, matchmakers)
-	cfg.Token = issued.GetToken()
-	return cfg, err
-}
-
-// PublicConfig is a client.yaml with no token.
-func PublicConfig(ca []byte, matchmakers []string) client.Config {
-	return client.Config{Matchmakers: matchmakers, CA: string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: ca}))}
+	ca := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: state.CaCertificate})
+	return client.Config{Matchmakers: matchmakers, CA: string(ca), Token: issued.GetToken()}, err
 }
 
 // Invite makes a server's or site's token into what `--join` takes, for the grid that cfg names.

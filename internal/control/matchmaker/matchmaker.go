@@ -8,6 +8,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/dial"
@@ -17,16 +19,17 @@ import (
 // machines is the replicated state.
 type machines struct {
 	registry *registry.Machine
+	queue    *queue.Queue
 }
 
 func newMachines() machines {
-	return machines{registry: registry.NewMachine()}
+	return machines{registry: registry.NewMachine(), queue: queue.New()}
 }
 
 func (m machines) config(dir, name, address string) replica.Config {
 	return replica.Config{
 		Dir: filepath.Join(dir, "replica"), Name: name, Address: address,
-		Machines: map[byte]replica.Machine{registry.Tag: m.registry},
+		Machines: map[byte]replica.Machine{registry.Tag: m.registry, catalog.Tag: catalog.New(), queue.Tag: m.queue},
 	}
 }
 
@@ -59,7 +62,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN)
 	n.Metrics.MustRegister(view)
 
-	return n.Serve(ctx,
+	// A leader that is asked to stop goes on serving until another has taken over.
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	defer context.AfterFunc(ctx, func() { log.HandOver(serving); stop() })()
+	return n.Serve(serving,
 		func(ctx context.Context) error { log.Lead(ctx, view.lead); return nil },
 		func(ctx context.Context) error {
 			select {
