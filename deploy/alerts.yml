@@ -1,0 +1,77 @@
+# Prometheus rules for every check of `tess grid --check`. Scrape /metrics on all matchmakers.
+groups:
+  - name: tess
+    rules:
+      - alert: TessNoLeader
+        expr: absent(tess_matchmaker_leader == 1)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: No matchmaker leads.
+          action: >-
+            Running jobs go on and keep their outputs, but nothing starts or commits. Start the stopped
+            matchmakers. If all run, read why they wait in their logs: after a full restart they wait for every
+            member, until you declare one lost (docs/replication.md).
+      - alert: TessQuorumNoMargin
+        expr: max(tess_grid_problems{check="quorum"}) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: One more matchmaker failing stops all commits.
+          action: >-
+            `tess grid` shows which are down. Start them, or replace one by joining a new machine under the same
+            name. Do not restart the others meanwhile.
+      - alert: TessSingleCopy
+        expr: max(tess_grid_problems{check="single_copy"}) > 0
+        for: 15m
+        labels: {severity: critical}
+        annotations:
+          summary: Some outputs have one copy.
+          action: >-
+            Bring the stopped store back, or replace it. The others repair by themselves if two are up and have
+            room. Take no other store down until `tess grid --check` passes.
+      - alert: TessNoCommits
+        expr: max(tess_grid_problems{check="no_commits"}) > 0
+        for: 10m
+        labels: {severity: critical}
+        annotations:
+          summary: Jobs are due to commit and none does.
+          action: >-
+            Check in `tess grid` that two stores are up and not full, and that pilots can reach them. `tess why
+            TASK` explains one task.
+      - alert: TessStoreNearlyFull
+        expr: max(tess_grid_problems{check="store_space"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A store is nearly full.
+          action: >-
+            Add a store or enlarge its disk, or have users `tess rm` finished tasks. With fewer than two stores
+            taking uploads, no new job starts; none loses a try.
+      - alert: TessSiteFailing
+        expr: max(tess_grid_problems{check="site"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A site's pilots fail to start or to work.
+          action: >-
+            `tess grid` gives the factory's last error. Ask the site's admin to run `tess pilot --check` on a
+            worker. The factory backs off and tries again by itself.
+      - alert: TessCertificateExpiring
+        expr: max(tess_grid_problems{check="certificate"}) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: A server's certificate expires within two weeks.
+          action: >-
+            Servers renew their own after 30 of their 90 days, so this one's renewals are failing. Read its log
+            and check its clock; a restart renews at once.
+      - alert: TessServerTrouble
+        expr: max(tess_grid_problems{check="server"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: A server reports a problem, or is down with no other to take its place.
+          action: >-
+            `tess grid --check` names it and the cause. A region with no relay runs nothing; one with no cache,
+            or a grid with no origin, makes jobs wait for data.

@@ -1,0 +1,63 @@
+package matchmaker
+
+import (
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/units"
+)
+
+func TestEachTroubleTripsItsCheck(t *testing.T) {
+	now := time.Now()
+	const store, cache, relay = 0, 1, 3
+	for name, c := range map[string]struct {
+		damage func(*api.GridState, *replica.Status)
+		want   []check
+	}{
+		"healthy":        {func(*api.GridState, *replica.Status) {}, nil},
+		"one cache down": {func(s *api.GridState, _ *replica.Status) { s.Nodes[cache].Up = false }, nil},
+		"only relay":     {func(s *api.GridState, _ *replica.Status) { s.Nodes[relay].Up = false }, []check{checkServer}},
+		"voter down":     {func(_ *api.GridState, g *replica.Status) { g.Members[0].Healthy = false }, []check{checkQuorum}},
+		"store down":     {func(s *api.GridState, _ *replica.Status) { s.Nodes[store].Up = false }, []check{checkSingleCopy}},
+		"one copy":       {func(s *api.GridState, _ *replica.Status) { s.Nodes[store].Status.SingleCopies = 1 }, []check{checkSingleCopy}},
+		"nearly full":    {func(s *api.GridState, _ *replica.Status) { s.Nodes[store].Status.UsedBytes = 950 }, []check{checkStoreSpace}},
+		"stuck":          {func(s *api.GridState, _ *replica.Status) { s.Problems = []string{"x"} }, []check{checkNoCommits}},
+		"site":           {func(s *api.GridState, _ *replica.Status) { s.Sites[0].Problem = "x" }, []check{checkSite}},
+		"certificate": {func(s *api.GridState, _ *replica.Status) {
+			s.Nodes[cache].Status.CertificateExpiresMs = now.Add(units.Day).UnixMilli()
+		}, []check{checkCertificate}},
+	} {
+		state := &api.GridState{Sites: []*api.SiteState{{Name: "s"}}}
+		for _, role := range []string{"store", "cache", "cache", "relay"} {
+			status := &api.NodeStatus{UsedBytes: 50, FreeBytes: 50, CertificateExpiresMs: now.Add(60 * units.Day).UnixMilli()}
+			state.Nodes = append(state.Nodes, &api.NodeState{Node: &api.Node{Role: api.ParseRole(role)}, Up: true, Status: status})
+		}
+		group := replica.Status{Members: slices.Repeat([]replica.Member{{Voter: true, Healthy: true}}, 3)}
+		c.damage(state, &group)
+		var got []check
+		for _, p := range findProblems(state, group, now) {
+			got = append(got, p.check)
+		}
+		if !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %v, want %v", name, got, c.want)
+		}
+	}
+}
+
+func TestEachCheckHasAnAlert(t *testing.T) {
+	rules, err := os.ReadFile("../../../deploy/alerts.yml")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range checks() {
+		if !strings.Contains(string(rules), fmt.Sprintf("tess_grid_problems{check=%q}", c)) {
+			t.Errorf("no alert for %s", c)
+		}
+	}
+}
