@@ -49,7 +49,7 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 
 	add(groupRoles, newRelayCommand())
 
-	// cache
+	add(groupRoles, newCacheCommand())
 
 	add(groupRoles, newOriginCommand())
 	add(groupRoles, newStoreCommand())

@@ -1,0 +1,33 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/blockstore"
+	"example.org/tess/internal/data/cache"
+	"example.org/tess/internal/node"
+	"example.org/tess/internal/units"
+)
+
+func newCacheCommand() *cobra.Command {
+	o := &node.Options{Capacity: int64(10 * units.GiB)}
+	cmd := newRoleCommand(api.Role_ROLE_CACHE, "Keep a region's copies of files, and its jobs' checkpoints", o,
+		func(ctx context.Context, n *node.Node) error {
+			c, err := cache.New(n, o.Capacity)
+			if err != nil {
+				return err
+			}
+			return c.Serve(ctx)
+		})
+	cmd.Flags().Var((*units.Size)(&o.Capacity), "size", "the most that --dir may hold, checkpoints included; at least 4MiB")
+	cmd.PreRunE = func(*cobra.Command, []string) error {
+		if o.Capacity < blockstore.MinCapacity {
+			return usagef("--size must be at least 4MiB")
+		}
+		return nil
+	}
+	return cmd
+}

@@ -1,0 +1,209 @@
+package blockstore
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"os"
+	"time"
+
+	"example.org/tess/internal/data/content"
+)
+
+// The index is a log of entries, each giving some slots of one segment:
+//
+//	version (2 bytes), blocks in a segment (2), slots (2), first block (4), file (8), size (8),
+//	nonce (8), hash (32), the slots (2 each), CRC-32 (4)
+//
+// An entry without slots drops the segment. Every entry stands alone, so damage loses only
+// the entries that it touches.
+const (
+	indexVersion = 0x7e01
+	entryHeader  = 66
+	minLogBytes  = 64 << 10
+)
+
+func entryLen(slots int) int { return entryHeader + 2*slots + 4 }
+
+type index struct {
+	store *Store
+	path  string
+	wake  chan struct{}
+	// pending holds entries not yet written. It is guarded by Store.mu.
+	pending []byte
+
+	out       *os.File
+	length    int64
+	rewriteAt int64
+}
+
+// note logs count slots of seg, or that it was dropped if count is 0. Store.mu must be held.
+func (x *index) note(seg *segment, first, count int64) {
+	x.pending = x.appendEntry(x.pending, seg, first, count)
+	signal(x.wake)
+}
+
+func (x *index) appendEntry(b []byte, seg *segment, first, count int64) []byte {
+	le, start := binary.LittleEndian, len(b)
+	b = le.AppendUint16(b, indexVersion)
+	b = le.AppendUint16(b, uint16(x.store.segmentBlocks))
+	b = le.AppendUint16(b, uint16(count))
+	b = le.AppendUint32(b, uint32(first))
+	b = le.AppendUint64(b, seg.file.id)
+	b = le.AppendUint64(b, uint64(seg.file.Size))
+	b = le.AppendUint64(b, seg.nonce)
+	b = append(b, seg.file.Hash[:]...)
+	for i := range count {
+		b = le.AppendUint16(b, uint16(seg.slot(first+i)))
+	}
+	return le.AppendUint32(b, crc32.ChecksumIEEE(b[start:]))
+}
+
+func (x *index) load() error {
+	in, err := os.Open(x.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return fmt.Errorf("load the cache's index: %w", err)
+	}
+	defer in.Close()
+	le, r := binary.LittleEndian, bufio.NewReaderSize(in, 1<<20)
+	var skipped int64
+	for {
+		b, _ := r.Peek(entryLen(maxSegmentBlocks)) // an error ends the log as its end does
+		if len(b) < entryLen(0) {
+			break
+		}
+		n := entryLen(int(le.Uint16(b[4:])))
+		if le.Uint16(b) != indexVersion || n > len(b) || le.Uint32(b[n-4:]) != crc32.ChecksumIEEE(b[:n-4]) || !x.apply(b[:n-4]) {
+			n = 1
+			skipped++
+		}
+		_, _ = r.Discard(n) // they are in the buffer
+	}
+	if skipped > 0 {
+		x.store.log.Warn("part of the index is damaged, or of another version or cache size; its blocks will be fetched again", "bytes", skipped)
+	}
+	return nil
+}
+
+// apply replays an entry, and reports whether it could be used.
+func (x *index) apply(b []byte) bool {
+	s, le := x.store, binary.LittleEndian
+	segmentBlocks, first := int64(le.Uint16(b[2:])), int64(le.Uint32(b[6:]))
+	id, nonce, slots := le.Uint64(b[10:]), le.Uint64(b[26:]), b[entryHeader:]
+	// A store that has been resized keeps the segments that it began with, while they are small enough.
+	if len(s.files) == 0 && segmentBlocks > 0 && segmentBlocks <= min(2*s.segmentBlocks, maxSegmentBlocks) {
+		s.segmentBlocks = segmentBlocks
+	}
+	if segmentBlocks != s.segmentBlocks {
+		return false
+	}
+	seg := s.segmentAt(id, uint64(first))
+	if seg != nil && (seg.nonce == nonce) == (len(slots) == 0) {
+		s.forget(seg) // dropped, or succeeded by another
+		seg = nil
+	}
+	if len(slots) == 0 {
+		return true
+	}
+	f := s.fileFor(id, content.File{Size: int64(le.Uint64(b[18:])), Hash: content.Hash(b[34:])})
+	if seg == nil || seg.dropped {
+		seg = s.newSegment(f, first/segmentBlocks*segmentBlocks, nonce)
+		seg.unseen = true
+	}
+	for i := range len(slots) / 2 {
+		if to := slot(le.Uint16(slots[2*i:])); to != 0 {
+			s.setSlot(seg, first+int64(i), to)
+		}
+	}
+	return true
+}
+
+// run writes entries as they come. A failure loses only hints, and the next rewrite restores them.
+func (x *index) run() {
+	for stopping := false; ; {
+		var retry <-chan time.Time
+		if err := x.flush(); err != nil {
+			x.store.log.Warn("cannot write the cache's index", "error", err)
+			x.rewriteAt, retry = 0, time.After(time.Second)
+		}
+		x.store.emptyTrash()
+		if stopping {
+			_ = x.out.Close() // nil if it was never written
+			return
+		}
+		wake := x.wake
+		if retry != nil {
+			wake = nil
+		}
+		select {
+		case <-wake:
+		case <-retry:
+		case <-x.store.stop:
+			stopping = true
+		}
+	}
+}
+
+func (x *index) takePending() []byte {
+	x.store.mu.Lock()
+	defer x.store.mu.Unlock()
+	pending := x.pending
+	x.pending = nil
+	return pending
+}
+
+func (x *index) flush() error {
+	pending := x.takePending()
+	if x.length+int64(len(pending)) >= x.rewriteAt {
+		if err := x.rewrite(); err != nil {
+			return err
+		}
+		pending = x.takePending() // replaying what changed meanwhile brings every segment up to date
+	}
+	n, err := x.out.Write(pending)
+	x.length += int64(n)
+	return err
+}
+
+// rewrite replaces the log by one entry a segment.
+func (x *index) rewrite() error {
+	out, err := os.OpenFile(x.path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	var buf bytes.Buffer
+	var length int64
+	write := func() {
+		length += int64(buf.Len())
+		if err == nil {
+			_, err = out.Write(buf.Bytes())
+		}
+		buf.Reset()
+	}
+	x.store.eachFile(func(f *file) {
+		for _, seg := range f.segments {
+			if seg != nil {
+				buf.Write(x.appendEntry(buf.AvailableBuffer(), seg, seg.first, int64(len(seg.slots))))
+			}
+		}
+	}, write)
+	write()
+	if err == nil {
+		err = out.Sync() // or a power cut could swap the whole index for an empty file
+	}
+	if err == nil {
+		err = os.Rename(out.Name(), x.path)
+	}
+	if err != nil {
+		return errors.Join(err, out.Close(), os.Remove(out.Name()))
+	}
+	_ = x.out.Close() // nil the first time
+	x.out, x.length, x.rewriteAt = out, length, 2*length+minLogBytes
+	return nil
+}

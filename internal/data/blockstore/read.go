@@ -1,0 +1,105 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/data/content"
+)
+
+// Read fills buf with the checked records of as many blocks of [first, end) as are held,
+// lie together and fit; buf must fit one. It returns none if first is not held. A block
+// that fails its check is no longer held.
+func (h *Handle) Read(first, end int64, buf []byte) ([]content.Block, error) {
+	s, f := h.store, h.file
+	s.mu.Lock()
+	seg := f.segments[first/s.segmentBlocks]
+	if f.replaced {
+		s.mu.Unlock()
+		return nil, ErrReplaced
+	}
+	if seg == nil || !seg.slot(first).held() {
+		s.mu.Unlock()
+		return nil, nil
+	}
+	end = min(end, s.segmentEnd(first), first+int64(len(buf))/stride(f.Size))
+	count := int64(1)
+	for first+count < end && seg.slot(first+count) == seg.slot(first)+slot(count) {
+		count++
+	}
+	offset, hash, writes := seg.offset(first), f.Hash, seg.writes
+	s.enqueue(seg)
+	s.mu.Unlock()
+
+	if err := h.openSegment(seg); errors.Is(err, unix.ENOENT) {
+		s.discard(seg)
+		return nil, nil
+	} else if err != nil {
+		return nil, fmt.Errorf("open segment %s: %w", seg.name(), err)
+	}
+	n, err := unix.Pread(h.fd, buf[:(count-1)*stride(f.Size)+recordLen(f.Size, first+count-1)], offset)
+	if err != nil {
+		// A sector that cannot be read may not take a write either, so start a new file.
+		s.log.Warn("dropping a segment that cannot be read", "segment", seg.name(), "error", err)
+		s.discard(seg)
+		return nil, nil
+	}
+	var blocks []content.Block
+	for i, rest := first, buf[:n]; i < first+count; i++ {
+		length, proofLen := int(recordLen(f.Size, i)), content.ProofLen(f.Size)
+		if len(rest) < length || !intact(rest[:length], hash, i) {
+			s.dropBlock(seg, i, writes)
+			h.closeSegment() // the name may lead to another file by the next read
+			break
+		}
+		blocks = append(blocks, content.Block{Index: i, Proof: rest[:proofLen], Data: rest[proofLen : length-checksumLen]})
+		rest = rest[length:]
+	}
+	return blocks, nil
+}
+
+func (h *Handle) openSegment(seg *segment) error {
+	if h.open == seg {
+		return nil
+	}
+	h.closeSegment()
+	fd, err := unix.Open(filepath.Join(h.store.segmentDir, seg.name()), unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err == nil {
+		h.open, h.fd = seg, fd
+	}
+	return err
+}
+
+func (h *Handle) closeSegment() {
+	if h.open != nil {
+		_ = unix.Close(h.fd) // nothing was written
+		h.open = nil
+	}
+}
+
+func (s *Store) discard(seg *segment) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !seg.dropped {
+		s.damaged += int64(seg.held)
+		s.drop(seg)
+	}
+}
+
+// dropBlock forgets a block that failed its check, unless the segment has been written
+// since the read began: another reader may have found the damage and had it mended.
+func (s *Store) dropBlock(seg *segment, block int64, writes uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seg.dropped || seg.writes != writes || !seg.slot(block).held() {
+		return
+	}
+	seg.slots[block-seg.first] &^= slotHeld
+	seg.held--
+	s.damaged++
+	s.index.note(seg, block, 1)
+	s.markDirty(seg.file)
+}

@@ -1,0 +1,222 @@
+// Package blockstore keeps verified blocks on one disk, within a size limit.
+//
+// A file is cut into segments of up to 1024 blocks. A segment is one file on disk and the
+// unit of eviction. Its blocks lie in the order in which they were asked for, so a file of
+// which a tenth was read takes a tenth of the room.
+//
+// No block is ever synced. Each stored block carries a checksum that also covers its
+// file's hash and its own number, and is checked on every read; so whatever a crash or a
+// bad disk leaves behind costs a fetch, never a wrong byte. The index is only a hint.
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/bits"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
+)
+
+// MinCapacity is the smallest size limit that a store can work within.
+const MinCapacity = 4 << 20
+
+const (
+	maxSegmentBlocks = 1024
+	minSegments      = 16 // so that eviction frees a small share of a small store
+	diskPage         = 4096
+)
+
+// ErrNoRoom says that nothing more can be evicted for now.
+var ErrNoRoom = errors.New("cache has no room")
+
+// ErrReplaced ends the reads and writes of a file that turned out to have the wrong hash.
+var ErrReplaced = errors.New("cached copy was replaced")
+
+// Store is safe for concurrent use.
+type Store struct {
+	segmentDir    string
+	segmentBlocks int64
+	capacity      int64
+	log           *slog.Logger
+	// allocate claims disk space for a range of a file. Tests replace it to fill the disk.
+	allocate func(f *os.File, offset, length int64) error
+
+	index   *index
+	changed chan struct{}
+	stop    chan struct{}
+	running sync.WaitGroup
+	// emptying is held while evicted segments are removed, so that no write uses their room too soon.
+	emptying sync.Mutex
+
+	mu    sync.Mutex
+	files map[uint64]*file
+	ranks map[uint64]api.Rank
+	// queues holds each rank's segments, least recently used first.
+	queues [api.Rank_RANK_PINNED + 1]segment
+	// used bounds the bytes on disk: every segment's charge, and what Reserve granted.
+	used int64
+	// After the disk refused a write, used is kept under shrunk until shrunkUntil.
+	shrunk      int64
+	shrunkUntil time.Time
+	trash       []string            // evicted and not yet removed
+	dirty       map[uint64]struct{} // files whose blocks changed since the last Changes
+	damaged     int64
+}
+
+// file is in Store.files while it has a segment or a Handle.
+type file struct {
+	id uint64
+	content.File
+	segments []*segment // by number; nil where nothing is stored
+	stored   int32      // segments that are not nil
+	handles  int32
+	told     uint64 // the parts that Changes last returned
+	replaced bool
+}
+
+// Open loads the store in dir, or makes an empty one. It reads the index and no segment.
+func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
+	if capacity < MinCapacity {
+		return nil, fmt.Errorf("a cache of %d bytes is too small: give it at least 4MiB", capacity)
+	}
+	s := &Store{
+		segmentDir:    filepath.Join(dir, "segments"),
+		segmentBlocks: min(int64(1)<<(bits.Len64(uint64(capacity/minSegments/content.BlockSize))-1), maxSegmentBlocks),
+		capacity:      capacity,
+		log:           log,
+		allocate:      allocate,
+		changed:       make(chan struct{}, 1),
+		stop:          make(chan struct{}),
+		files:         map[uint64]*file{},
+		ranks:         map[uint64]api.Rank{},
+		dirty:         map[uint64]struct{}{},
+	}
+	for i := range s.queues {
+		s.queues[i].prev, s.queues[i].next = &s.queues[i], &s.queues[i]
+	}
+	if err := os.MkdirAll(s.segmentDir, 0o700); err != nil {
+		return nil, err
+	}
+	s.index = &index{store: s, path: filepath.Join(dir, "index"), wake: make(chan struct{}, 1)}
+	if err := s.index.load(); err != nil {
+		return nil, err
+	}
+	s.makeRoom(0, true) // the limit may have been lowered
+	s.running.Go(s.index.run)
+	s.running.Go(s.sweep)
+	return s, nil
+}
+
+// Close writes what remains of the index. Every Handle must have been closed.
+func (s *Store) Close() {
+	close(s.stop)
+	s.running.Wait()
+}
+
+// Usage returns the bytes in use, and how many blocks have failed their check.
+func (s *Store) Usage() (used, damaged int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.used, s.damaged
+}
+
+// Handle gives access to one file, which is evicted last while it is open.
+// It may be used by one goroutine at a time.
+type Handle struct {
+	store *Store
+	file  *file
+	// The segment read last stays open, which keeps the kernel's read-ahead going.
+	open *segment
+	fd   int
+}
+
+// File opens catalogue entry id, stored or not. want must come from the catalogue: a copy
+// that disagrees with it is dropped.
+func (s *Store) File(id uint64, want content.File) *Handle {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.fileFor(id, want)
+	f.handles++
+	return &Handle{store: s, file: f}
+}
+
+func (s *Store) fileFor(id uint64, want content.File) *file {
+	f := s.files[id]
+	var told uint64
+	if f != nil && (f.Size != want.Size || !f.Hash.IsZero() && !want.Hash.IsZero() && f.Hash != want.Hash) {
+		for _, seg := range f.segments {
+			if seg != nil {
+				s.drop(seg)
+			}
+		}
+		f.replaced, told, f = true, f.told, nil
+	}
+	if f == nil {
+		segments := (content.Blocks(want.Size) + s.segmentBlocks - 1) / s.segmentBlocks
+		f = &file{id: id, File: want, segments: make([]*segment, segments), told: told}
+		s.files[id] = f
+	}
+	if f.Hash.IsZero() {
+		f.Hash = want.Hash
+	}
+	return f
+}
+
+// Close releases the file.
+func (h *Handle) Close() {
+	h.closeSegment()
+	s := h.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h.file.handles--
+	s.forgetIfEmpty(h.file)
+}
+
+func (s *Store) forgetIfEmpty(f *file) {
+	if f.stored == 0 && f.handles == 0 && !f.replaced {
+		delete(s.files, f.id)
+	}
+}
+
+// Content is the file's size and hash. The hash is known once any block is held.
+func (h *Handle) Content() content.File {
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	return h.file.File
+}
+
+// Missing returns the first run of blocks in [from, end) that are not held, cut at the end
+// of its segment. If all are held it returns (end, 0).
+func (h *Handle) Missing(from, end int64) (first, count int64) {
+	s := h.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for from < end {
+		seg, segmentEnd := h.file.segments[from/s.segmentBlocks], min(s.segmentEnd(from), end)
+		if seg == nil {
+			return from, segmentEnd - from
+		}
+		if !seg.full() {
+			for from < segmentEnd && seg.slot(from).held() {
+				from++
+			}
+			for from+count < segmentEnd && !seg.slot(from+count).held() {
+				count++
+			}
+			if count > 0 {
+				return from, count
+			}
+		}
+		from = segmentEnd
+	}
+	return end, 0
+}
+
+// segmentEnd is the first block of the segment after block's.
+func (s *Store) segmentEnd(block int64) int64 { return (block/s.segmentBlocks + 1) * s.segmentBlocks }

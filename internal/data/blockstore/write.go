@@ -1,0 +1,153 @@
+package blockstore
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/data/content"
+)
+
+// Writer stores one run of blocks. Its segment is not evicted until it is closed.
+type Writer struct {
+	store        *Store
+	seg          *segment
+	first, count int64
+	from, to     int64 // the range of the segment's file that holds the run
+	out          *os.File
+	buf          []byte
+}
+
+// Place finds room for a run that Missing returned, without touching the disk. No other
+// Writer may cover the same blocks. Only an urgent run evicts what is pinned or being read.
+func (h *Handle) Place(first, count int64, urgent bool) (*Writer, error) {
+	s, f := h.store, h.file
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f.replaced {
+		return nil, ErrReplaced
+	}
+	seg := f.segments[first/s.segmentBlocks]
+	if seg == nil {
+		seg = s.newSegment(f, first/s.segmentBlocks*s.segmentBlocks, rand.Uint64())
+	}
+	seg.writers++
+	w := &Writer{store: s, seg: seg, first: first, count: count, from: int64(seg.length)}
+	placed := int64(seg.placed)
+	for i := first; i < first+count; i++ {
+		place := seg.slot(i).place()
+		if place < 0 {
+			place = placed
+			placed++
+		}
+		w.from, w.to = min(w.from, place*stride(f.Size)), max(w.to, place*stride(f.Size)+recordLen(f.Size, i))
+	}
+	if !s.makeRoom(seg.charge(max(w.to, int64(seg.length)))-seg.charge(int64(seg.length)), urgent) {
+		w.release()
+		return nil, ErrNoRoom
+	}
+	for i := first; i < first+count; i++ {
+		if seg.slot(i) == 0 {
+			s.setSlot(seg, i, slot(seg.placed+1))
+		}
+	}
+	s.enqueue(seg)
+	return w, nil
+}
+
+func (s *Store) newSegment(f *file, first int64, nonce uint64) *segment {
+	seg := &segment{file: f, first: first, nonce: nonce, slots: make([]slot, min(s.segmentBlocks, content.Blocks(f.Size)-first))}
+	f.segments[first/s.segmentBlocks] = seg
+	f.stored++
+	s.used += seg.charge(0)
+	s.enqueue(seg)
+	return seg
+}
+
+// setSlot changes a block's slot and everything that is derived from the slots.
+func (s *Store) setSlot(seg *segment, block int64, to slot) {
+	if seg.slot(block).held() {
+		seg.held--
+	}
+	if to.held() {
+		seg.held++
+	}
+	seg.slots[block-seg.first] = to
+	seg.placed = max(seg.placed, int16(to.place()+1))
+	if end := seg.offset(block) + recordLen(seg.file.Size, block); end > int64(seg.length) {
+		s.used += seg.charge(end) - seg.charge(int64(seg.length))
+		seg.length = int32(end)
+	}
+}
+
+// Prepare claims the run's space on disk. Call it before fetching, so that a full disk costs no traffic.
+func (w *Writer) Prepare() (err error) {
+	s := w.store
+	s.emptyTrash()
+	if w.out, err = os.OpenFile(filepath.Join(s.segmentDir, w.seg.name()), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		err = s.allocate(w.out, w.from, w.to-w.from)
+	}
+	return s.checkFull(err)
+}
+
+func allocate(f *os.File, offset, length int64) error {
+	err := unix.Fallocate(int(f.Fd()), 0, offset, length)
+	if errors.Is(err, unix.EOPNOTSUPP) { // ZFS and NFS: a full disk then shows in Put
+		return nil
+	}
+	return os.NewSyscallError("fallocate", err)
+}
+
+// Put stores a block of the run that has been verified against file. Readers see it at once.
+func (w *Writer) Put(file content.File, b content.Block) error {
+	s, seg := w.store, w.seg
+	s.mu.Lock()
+	if seg.file.Hash.IsZero() {
+		seg.file.Hash = file.Hash
+	}
+	known, offset := seg.file.Hash, seg.offset(b.Index)
+	s.mu.Unlock()
+	if known != file.Hash {
+		return fmt.Errorf("got hash %s for a file known as %s: %w", file.Hash, known, content.ErrCorrupt)
+	}
+	w.buf = appendRecord(w.buf[:0], known, b)
+	if _, err := w.out.WriteAt(w.buf, offset); err != nil {
+		return s.checkFull(err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seg.dropped {
+		return ErrReplaced
+	}
+	s.setSlot(seg, b.Index, seg.slot(b.Index)|slotHeld)
+	seg.writes++
+	return nil
+}
+
+// Close ends the run, whether or not all its blocks came.
+func (w *Writer) Close() {
+	if w.out != nil {
+		_ = w.out.Close() // a write that was lost will fail its check
+	}
+	w.store.mu.Lock()
+	defer w.store.mu.Unlock()
+	w.release()
+}
+
+func (w *Writer) release() {
+	s, seg := w.store, w.seg
+	seg.writers--
+	switch {
+	case seg.dropped:
+		s.trash = append(s.trash, seg.name()) // Prepare may have made the file again
+	case seg.held == 0 && seg.writers == 0:
+		s.drop(seg)
+	case w.out != nil:
+		s.index.note(seg, w.first, w.count)
+		s.markDirty(seg.file)
+	}
+}

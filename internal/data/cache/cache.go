@@ -1,0 +1,132 @@
+// Package cache is a region's cache server.
+//
+// Each file has one owner among the region's caches, and only the owner fetches it from
+// outside. Any other cache that is asked for the file reads it from the owner, until it has
+// itself found the owner gone. So a reader with a stale directory or a broken path can ask
+// whichever cache it reaches, and the origin still sends each block once.
+//
+// Readers and the planner's staging orders share one table of runs in flight (fill.go), which
+// wait their turn on the link (link.go).
+package cache
+
+import (
+	"context"
+	"math/rand/v2"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/blockstore"
+	"example.org/tess/internal/data/cacheclient"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/shun"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/node"
+)
+
+// Cache serves blocks on a node.
+type Cache struct {
+	// Blocks is the cache's disk. Whatever else is kept in the node's directory must Reserve its room there.
+	Blocks *blockstore.Store
+
+	node     *node.Node
+	capacity int64
+	// incarnation tells this start of the cache from the others.
+	incarnation uint64
+	members     *members
+	link        *link
+	stager      *stager
+	counters    counters
+	buffers     sync.Pool
+
+	peers, origins, stores upstream
+
+	// life ends when the cache stops. Runs last that long, whatever becomes of their readers.
+	life    context.Context
+	stop    context.CancelFunc
+	filling sync.WaitGroup
+	// diskFailingSince is when writes began to fail, in Unix nanoseconds, or 0.
+	diskFailingSince atomic.Int64
+
+	mu   sync.Mutex
+	runs map[uint64][]*run // by file; they never overlap
+}
+
+// upstream reaches the servers of one role.
+type upstream struct {
+	client *http.Client
+	failed *shun.List
+}
+
+// New opens the cache in the node's directory, which it keeps within capacity, and adds its handlers to n.
+func New(n *node.Node, capacity int64) (*Cache, error) {
+	blocks, err := blockstore.Open(n.Dir, capacity, n.Log)
+	if err != nil {
+		return nil, err
+	}
+	reach := func(role api.Role) upstream {
+		client := dial.WithToken(n.Dialer.Bulk(role), func() string { return n.Token(auth.Data) })
+		return upstream{client, shun.New(client)}
+	}
+	c := &Cache{
+		Blocks: blocks, node: n, capacity: capacity, incarnation: rand.Uint64() | 1, runs: map[uint64][]*run{},
+		peers: reach(api.Role_ROLE_CACHE), origins: reach(api.Role_ROLE_ORIGIN), stores: reach(api.Role_ROLE_STORE),
+		buffers: sync.Pool{New: func() any { return new(readBuffer) }},
+	}
+	c.life, c.stop = context.WithCancel(context.Background())
+	c.members = newMembers(n, c.peers.client, c.diskFailed)
+	c.link = newLink(c.linkCap)
+	c.stager = newStager(c)
+	c.loadCounters()
+	c.registerMetrics()
+	n.SetStatus(c.status)
+	n.Mux.Handle(content.Route, content.Handler(c.serve))
+	n.Handle("POST "+membersPath, c.members, auth.Data, api.Role_ROLE_CACHE)
+	return c, nil
+}
+
+// Serve runs the cache, and any other loops, until ctx ends. It then closes the cache.
+func (c *Cache) Serve(ctx context.Context, loops ...func(context.Context) error) error {
+	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.keepCounters)...)
+	c.stop()
+	c.filling.Wait()
+	for _, u := range []upstream{c.peers, c.origins, c.stores} {
+		u.failed.Close()
+		u.client.CloseIdleConnections()
+	}
+	c.saveCounters(c.stats())
+	c.Blocks.Close()
+	return err
+}
+
+func (c *Cache) patience() time.Duration { return cacheclient.Patience(c.node.Directory()) }
+
+// longestPause bounds the wait between two tries at a block.
+func (c *Cache) longestPause() time.Duration { return min(c.patience()/2, time.Second) }
+
+// linkCap is this cache's share of the operator's cap on the region's link, or 0 if there is none.
+func (c *Cache) linkCap() float64 {
+	limit := c.node.Directory().Region(c.node.Region).GetLinkBytesPerS()
+	if limit == 0 {
+		return 0
+	}
+	return limit * c.members.share()
+}
+
+// noteDisk records the outcome of a write.
+func (c *Cache) noteDisk(err error) {
+	if err == nil {
+		c.diskFailingSince.Store(0)
+	} else if c.diskFailingSince.CompareAndSwap(0, time.Now().UnixNano()) {
+		c.node.Log.Warn("cannot store blocks", "error", err)
+	}
+}
+
+// diskFailed reports whether writes have failed for so long that the other caches should take over.
+func (c *Cache) diskFailed() bool {
+	since := c.diskFailingSince.Load()
+	return since != 0 && time.Since(time.Unix(0, since)) > c.patience()
+}

@@ -1,0 +1,310 @@
+package cache
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/content"
+)
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// Each kind of damage must cost exactly the blocks that it touched, however many readers meet it at once.
+func TestDamagedBlocksAreFetchedAgain(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 1<<30)
+	c := r.caches["c0"]
+	for name, damage := range map[string]struct {
+		blocks int
+		do     func(stored, another []byte) []byte
+	}{
+		"flipped bit":      {1, func(b, _ []byte) []byte { b[len(b)/2+100] ^= 4; return b }},
+		"truncated":        {3, func(b, _ []byte) []byte { return b[:len(b)/8*5+10] }},
+		"never synced":     {8, func(b, _ []byte) []byte { clear(b); return b }},
+		"another's blocks": {8, func(_, another []byte) []byte { return another }},
+		"removed":          {8, func(_, _ []byte) []byte { return nil }},
+		"swapped": {2, func(b, _ []byte) []byte {
+			n := len(b) / 8
+			return slices.Concat(b[n:2*n], b[:n], b[2*n:])
+		}},
+	} {
+		f, another := r.add(8*block), r.add(8*block)
+		r.read(f, another)
+		r.eventually("the fetches to end", c.idle)
+		path := c.segments(f)[0]
+		stored, err := os.ReadFile(path)
+		must(t, err)
+		others, err := os.ReadFile(c.segments(another)[0])
+		must(t, err)
+		if stored = damage.do(stored, others); stored == nil {
+			must(t, os.Remove(path))
+		} else {
+			must(t, os.WriteFile(path, stored, 0o600))
+		}
+		r.crowd(20, f)()
+		t.Log(name)
+		r.wantSent(damage.blocks*block, f)
+	}
+}
+
+// What a cache puts on the wire is checked here, since the client would hide a bad block by asking again.
+func TestNoDamagedBlockLeavesTheCache(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 1<<30)
+	c, f := r.caches["c0"], r.add(8*block)
+	r.read(f)
+	path := c.segments(f)[0]
+	stored, err := os.ReadFile(path)
+	must(t, err)
+	for at := 0; at < len(stored); at += 30011 {
+		stored[at] ^= 1
+	}
+	must(t, os.WriteFile(path, stored, 0o600))
+	if err := r.once(c, f); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// once makes a single request for all of f, with no retry.
+func (r *region) once(c *testCache, f *file) error {
+	fetch, err := content.NewFetch(f.entry, r.Matchmaker.Keys.Input(f.entry, 0).GetCapability())
+	must(r.t, err)
+	fetch.Address, fetch.Count, fetch.Patience = c.node.Address, content.Blocks(f.entry.GetSize()), c.patience()
+	w := &exact{r.t, f.data}
+	return fetch.Do(r.t.Context(), c.peers.client, func(_ content.File, b content.Block) error {
+		_, err := w.Write(b.Data)
+		return err
+	})
+}
+
+// lies sends good proofs with wrong data.
+func (r *region) lies(ctx context.Context, req content.Request, out *content.Sender) error {
+	found, _ := r.files.Load(req.File)
+	f := found.(*file)
+	if err := out.Begin(f.tree.File); err != nil {
+		return err
+	}
+	return out.Block(content.Block{Index: req.First, Proof: make([]byte, content.ProofLen(f.tree.Size)), Data: make([]byte, content.BlockLen(f.tree.Size, req.First))})
+}
+
+func stalls(ctx context.Context, _ content.Request, _ *content.Sender) error {
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestSecondOriginStandsIn(t *testing.T) {
+	for name, fail := range map[string]func(*region, *origin){
+		"down":   func(_ *region, o *origin) { o.stop() },
+		"lies":   func(r *region, o *origin) { o.answer(r.lies) },
+		"stalls": func(_ *region, o *origin) { o.answer(stalls) },
+		"lacks the file": func(_ *region, o *origin) {
+			o.answer(func(context.Context, content.Request, *content.Sender) error { return content.ErrUnavailable })
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRegion(t, shortLease, 2, 1, 64<<20)
+			fail(r, r.origins[0])
+			var waits []func()
+			var files []*file
+			for range 8 {
+				files = append(files, r.add(5*block))
+				waits = append(waits, r.crowd(5, files[len(files)-1]))
+			}
+			for _, wait := range waits {
+				wait()
+			}
+			r.wantSent(0, files...)
+		})
+	}
+}
+
+func TestReadersWaitOutTheOnlyOrigin(t *testing.T) {
+	r := newRegion(t, longLease, 1, 2, 64<<20)
+	f := r.add(20 * block)
+	var asked atomic.Int32
+	r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+		switch n := asked.Add(1); {
+		case n > 30:
+			return r.honest(ctx, req, out)
+		case n%3 == 0:
+			return r.lies(ctx, req, out)
+		default:
+			return errors.New("the archive is not mounted")
+		}
+	})
+	r.crowd(50, f)()
+	r.wantSent(0, f)
+	if len(r.owners(f)[1].segments(f)) > 0 {
+		t.Error("trouble at the origin made a second cache copy the file")
+	}
+}
+
+func TestBrokenTransferResumes(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 1<<30)
+	r.read(r.add(400 * block)) // so that runs are long
+	f := r.add(12 * block)
+	r.origins[0].answer(func(_ context.Context, req content.Request, out *content.Sender) error {
+		f.sent.Add(block)
+		return out.Send(f.tree, bytes.NewReader(f.data[req.First*block:][:block]))
+	})
+	r.crowd(10, f)()
+	r.wantSent(0, f)
+}
+
+func TestReadFailsWithTheReasonWhenNoOriginCanSupply(t *testing.T) {
+	r := newRegion(t, shortLease, 2, 2, 64<<20)
+	missing, wrong := r.add(block), r.add(block)
+	r.files.Delete(missing.entry.GetId())
+	for _, c := range r.caches {
+		err := r.try(t.Context(), r.clientOfOnly(c), missing, 0, block)
+		if !errors.Is(err, content.ErrUnavailable) || !strings.Contains(err.Error(), "origin o1: no such file") {
+			t.Errorf("missing file: %v", err)
+		}
+	}
+	r.origins[0].answer(r.lies)
+	r.origins[1].answer(r.lies)
+	if err := r.try(t.Context(), r.client, wrong, 0, block); !errors.Is(err, content.ErrUnavailable) || !strings.Contains(err.Error(), "does not match") {
+		t.Errorf("lying origins: %v", err)
+	}
+}
+
+// Before the catalogue has a hash, an origin's word is all there is. The catalogue's hash overrules it.
+func TestCatalogueHashReplacesAWrongCopy(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 64<<20)
+	f := r.add(3 * block)
+	forged := makeFile(f.entry.GetId(), 999, 3*block)
+	forged.entry.Hash = nil
+	r.files.Store(f.entry.GetId(), forged)
+	r.read(forged)
+	r.files.Store(f.entry.GetId(), f)
+	r.read(f)
+	r.wantSent(0, f)
+}
+
+func TestNextCacheTakesOver(t *testing.T) {
+	for name, fail := range map[string]func(*testing.T, *testCache){
+		"dies":    func(_ *testing.T, c *testCache) { c.stop() },
+		"freezes": func(t *testing.T, c *testCache) { c.frozen.Lock(); t.Cleanup(c.frozen.Unlock) },
+		"loses its disk": func(t *testing.T, c *testCache) {
+			segments := filepath.Join(c.node.Dir, "segments")
+			must(t, os.RemoveAll(segments))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newRegion(t, shortLease, 1, 3, 64<<20)
+			f := r.add(30 * block)
+			owners := r.owners(f)
+			r.read(f)
+			r.eventually("the fetches to end", owners[0].idle)
+			fail(t, owners[0])
+			var readers sync.WaitGroup
+			readers.Go(r.crowd(30, f))
+			readers.Go(func() { r.readWith(r.clientOfOnly(owners[2]), f) })
+			readers.Wait()
+			r.wantSent(30*block, f)
+		})
+	}
+}
+
+func TestOwnerDiesInMidFill(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 2, 64<<20)
+	f := r.add(60 * block)
+	owner := r.owners(f)[0]
+	halfway, dead := make(chan struct{}), make(chan struct{})
+	reached := sync.OnceFunc(func() { close(halfway) })
+	r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+		if auth.Caller(ctx).GetName() == owner.node.Name && req.First+req.Count > 30 {
+			reached()
+			<-dead
+			return errors.New("too late")
+		}
+		return r.honest(ctx, req, out)
+	})
+	wait := r.crowd(30, f)
+	<-halfway
+	owner.stop()
+	close(dead)
+	wait()
+	if sent := f.sent.Load(); sent > 90*block {
+		t.Errorf("origins sent %d blocks: more than the file and the half that was lost", sent/block)
+	}
+}
+
+func TestShortAbsenceCostsNoFetch(t *testing.T) {
+	r := newRegion(t, longLease, 1, 2, 64<<20)
+	f := r.add(30 * block)
+	owners := r.owners(f)
+	r.read(f)
+	owners[0].stop()
+	wait := r.crowd(10, f)
+	r.eventually("readers to reach the second cache", func() bool { return !owners[1].idle() })
+	r.restart(owners[0])
+	wait()
+	r.wantSent(0, f)
+}
+
+func TestNewOwnerAsksTheOldOne(t *testing.T) {
+	r := newRegion(t, longLease, 1, 2, 64<<20)
+	var files []*file
+	for range 30 {
+		files = append(files, r.add(3*block))
+	}
+	r.read(files...)
+	added := r.startCache(&api.Node{Name: "added", CapacityBytes: 64 << 20}, "")
+	r.settle()
+	r.read(files...)
+	r.wantSent(0, files...)
+	if !slices.ContainsFunc(files, func(f *file) bool { return len(added.segments(f)) > 0 }) {
+		t.Error("the new cache owns nothing")
+	}
+}
+
+// One cache hears of a change that the matchmaker tells no other, while readers ask caches at random.
+func TestCachesThatDisagreeOnMembers(t *testing.T) {
+	r := newRegion(t, longLease, 1, 3, 64<<20)
+	newer := proto.CloneOf(r.Directory())
+	newer.Epoch += 100
+	newer.Node("c1").Draining = true
+	newer.Node("c2").CapacityBytes *= 3
+	r.caches["c0"].members.adopt(newer)
+	var readers sync.WaitGroup
+	var files []*file
+	for range 20 {
+		files = append(files, r.add(4*block))
+	}
+	for _, c := range r.caches {
+		client := r.clientOfOnly(c)
+		for _, f := range files {
+			readers.Go(func() { r.readWith(client, f) })
+		}
+	}
+	readers.Wait()
+	for _, f := range files {
+		if sent := f.sent.Load(); sent > 2*f.entry.GetSize() {
+			t.Errorf("%s: %d bytes sent, over once more for one change of owner", f.entry.GetPath(), sent)
+		}
+	}
+	for _, c := range r.caches {
+		r.eventually("the newer list to spread", func() bool { return c.members.current().list.GetEpoch() == newer.GetEpoch() })
+	}
+	f := r.add(4 * block)
+	for _, c := range r.caches {
+		r.readWith(r.clientOfOnly(c), f)
+	}
+	r.wantSent(0, f)
+}

@@ -1,0 +1,186 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/blockstore"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/dial"
+)
+
+// Between caches there is no link to measure, and runs have a fixed length.
+const (
+	peerRun   = 64
+	peerDepth = 4 * peerRun
+)
+
+var errDisk = errors.New("cache cannot store blocks")
+
+// run is one try at fetching blocks [first, end) of a file. Everyone who wants one of them
+// waits for the same run, and whoever still wants one after it has failed starts another.
+type run struct {
+	entry      *api.File
+	want       content.File
+	first, end int64
+	failures   int // of the runs before it
+	ticket     ticket
+	// launched is closed once the run has had its turn on the link, or needs none.
+	launched chan struct{}
+	launch   func()
+	// stalled is set once the run is waiting for something other than the link.
+	stalled atomic.Bool
+
+	mu       sync.Mutex
+	next     int64 // the blocks before it are stored; written only by the run's goroutine
+	err      error
+	progress chan struct{} // closed when next or err changes; nil if nobody waits
+}
+
+// stride returns the length of a run, and how far ahead of a reader to fetch, in blocks.
+func (c *Cache) stride(entry *api.File) (length, depth int64) {
+	length, depth = peerRun, peerDepth
+	if before, _ := c.members.around(entry.GetId()); before == nil {
+		length, depth = c.link.stride()
+	}
+	most := c.capacity / 8 / content.BlockSize
+	return min(length, most), min(depth, most)
+}
+
+// claim returns the run that fetches the first block of [from, end) that is not held,
+// starting one if there is none. It returns nil if all are held.
+func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64, urgent bool, failures int) (*run, error) {
+	length, _ := c.stride(entry)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	// A run leaves the table only after its blocks are held, so under c.mu a block is never missed in both.
+	first, count := file.Missing(from, end)
+	if count == 0 {
+		return nil, nil
+	}
+	end = first + min(count, length)
+	for _, r := range c.runs[entry.GetId()] {
+		if r.first <= first && first < r.end {
+			if urgent {
+				c.link.hurry(&r.ticket)
+			}
+			return r, nil
+		}
+		if r.first > first {
+			end = min(end, r.first)
+		}
+	}
+	w, err := file.Place(first, end-first, urgent)
+	if err != nil {
+		return nil, err
+	}
+	r := &run{
+		entry: entry, want: file.Content(), first: first, end: end, next: first, failures: failures,
+		ticket: ticket{urgent: urgent}, launched: make(chan struct{}),
+	}
+	r.launch = sync.OnceFunc(func() { close(r.launched) })
+	c.runs[entry.GetId()] = append(c.runs[entry.GetId()], r)
+	c.filling.Go(func() { c.fill(r, w) })
+	return r, nil
+}
+
+func (c *Cache) fill(r *run, w *blockstore.Writer) {
+	err := c.diskError(w.Prepare())
+	if err == nil {
+		err = c.fetch(r, func(file content.File, b content.Block) error {
+			if err := w.Put(file, b); errors.Is(err, content.ErrCorrupt) {
+				return err
+			} else if err := c.diskError(err); err != nil {
+				return err
+			}
+			r.advance(b.Index+1, nil)
+			return nil
+		})
+	}
+	w.Close()
+	r.stalled.Store(err != nil)
+	r.launch()
+	if err != nil && !errors.Is(err, content.ErrUnavailable) {
+		if r.failures%64 == 8 {
+			c.node.Log.Warn("cannot fetch, and will keep trying", "file", r.entry.GetPath(), "error", err)
+		}
+		// Pausing with the run still in the table makes a crowd of readers retry as one.
+		_ = dial.Pause(c.life, r.failures+1, c.longestPause())
+	}
+	c.mu.Lock()
+	id := r.entry.GetId()
+	if c.runs[id] = slices.DeleteFunc(c.runs[id], func(other *run) bool { return other == r }); len(c.runs[id]) == 0 {
+		delete(c.runs, id)
+	}
+	c.mu.Unlock()
+	if err == nil {
+		err = errRunEnded
+	}
+	r.advance(r.next, err)
+}
+
+// errRunEnded is the err of a run that fetched all its blocks.
+var errRunEnded = errors.New("run has ended")
+
+func (c *Cache) diskError(err error) error {
+	if errors.Is(err, blockstore.ErrReplaced) {
+		return err
+	}
+	c.noteDisk(err)
+	if err != nil {
+		return fmt.Errorf("%w: %w", errDisk, err)
+	}
+	return nil
+}
+
+func (r *run) advance(next int64, err error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.next, r.err = next, err
+	if r.progress != nil {
+		close(r.progress)
+		r.progress = nil
+	}
+}
+
+// await returns nil once the run has stored block, or else its error. If the block has been
+// lost again since, it waits for the run to end, so that another can be started.
+func (r *run) await(ctx context.Context, file *blockstore.Handle, block int64) error {
+	lost := func() bool {
+		_, count := file.Missing(block, block+1)
+		return count > 0
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for r.err == nil && (r.next <= block || lost()) {
+		if r.progress == nil {
+			r.progress = make(chan struct{})
+		}
+		progress := r.progress
+		r.mu.Unlock()
+		select {
+		case <-progress:
+		case <-ctx.Done():
+		}
+		r.mu.Lock()
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+	}
+	if r.next > block {
+		return nil
+	}
+	return r.err
+}
+
+// complete reports whether the run has stored all its blocks.
+func (r *run) complete() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.next == r.end
+}

@@ -1,0 +1,217 @@
+package cache
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/tess/internal/data/content"
+)
+
+const (
+	// The window is windowGain times what the link carries in a round trip plus windowSlack.
+	// While the window is what limits the rate, it therefore doubles each round trip; once the
+	// link does, little more than a round trip's worth of bytes waits in the network's queues.
+	windowGain  = 2
+	windowSlack = 10 * time.Millisecond
+	minWindow   = 3 * content.BlockSize
+	maxWindow   = 2 << 30
+	maxRun      = 16 << 20
+	// rateDecay is how far one slow sample may lower the rate.
+	rateDecay    = 0.85
+	maxRoundTrip = time.Second
+)
+
+// link decides when each fetch from outside the region may start. It keeps just enough in
+// flight to fill the link, so that what is asked next, or urgently, is not behind a long queue.
+type link struct {
+	limit func() float64 // bytes a second, or 0 for none
+
+	mu sync.Mutex
+	// Runs that readers wait for have a window of their own. Staging gets what they leave of one.
+	urgent, staging lane
+	roundTrips      map[string]time.Duration // the least seen, by server
+	rate            float64                  // bytes a second, lately
+	sampleStart     time.Time
+	sampleBytes     int64
+	paidUntil       time.Time // under a limit, when the bytes admitted so far will have been earned
+	busySince       time.Time
+	busy            time.Duration
+}
+
+type lane struct {
+	waiting  []*ticket
+	queued   int64 // bytes of the waiting tickets
+	inFlight int64 // bytes still to come for those that are admitted and not parked
+}
+
+// ticket is a run's place on the link. It is guarded by link.mu.
+type ticket struct {
+	urgent   bool
+	state    ticketState
+	bytes    int64
+	admitted chan time.Time // when to start
+}
+
+type ticketState int
+
+const (
+	offLink ticketState = iota
+	waiting
+	flying
+	parked // admitted, but its server is not sending yet
+)
+
+func newLink(limit func() float64) *link {
+	return &link{limit: limit, roundTrips: map[string]time.Duration{}}
+}
+
+func (l *link) roundTrip() time.Duration {
+	var longest time.Duration
+	for _, rtt := range l.roundTrips {
+		longest = max(longest, rtt)
+	}
+	return longest
+}
+
+func (l *link) window() int64 {
+	return int64(min(max(windowGain*l.rate*(l.roundTrip()+windowSlack).Seconds(), minWindow), maxWindow))
+}
+
+// stride returns the length of a run, and how far ahead of a reader to fetch, in blocks.
+func (l *link) stride() (length, depth int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	window := l.window()
+	return content.Blocks(min(window/4, maxRun)), content.Blocks(2 * window)
+}
+
+// change applies edit to t, keeping the lanes' accounts, and admits whoever now fits.
+func (l *link) change(t *ticket, edit func()) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	wasBusy, wasUrgent, was := l.inFlight() > 0, t.urgent, t.state
+	from := l.laneOf(t)
+	from.count(t, -1)
+	edit()
+	l.laneOf(t).count(t, 1)
+	if moved := t.state != was || t.urgent != wasUrgent; moved {
+		if was == waiting {
+			from.waiting = slices.DeleteFunc(from.waiting, func(other *ticket) bool { return other == t })
+		}
+		if t.state == waiting {
+			l.laneOf(t).waiting = append(l.laneOf(t).waiting, t)
+		}
+	}
+	window := l.window()
+	for len(l.urgent.waiting) > 0 && l.urgent.inFlight < window {
+		l.admit(&l.urgent)
+	}
+	for len(l.staging.waiting) > 0 && l.inFlight() < window {
+		l.admit(&l.staging)
+	}
+	switch isBusy := l.inFlight() > 0; {
+	case isBusy && !wasBusy:
+		l.busySince = time.Now()
+		l.sampleStart, l.sampleBytes = l.busySince, 0
+	case wasBusy && !isBusy:
+		l.busy += time.Since(l.busySince)
+	}
+}
+
+func (l *link) inFlight() int64 { return l.urgent.inFlight + l.staging.inFlight }
+
+func (l *link) laneOf(t *ticket) *lane {
+	if t.urgent {
+		return &l.urgent
+	}
+	return &l.staging
+}
+
+func (n *lane) count(t *ticket, sign int64) {
+	switch t.state {
+	case waiting:
+		n.queued += sign * t.bytes
+	case flying:
+		n.inFlight += sign * t.bytes
+	case offLink, parked:
+	}
+}
+
+func (l *link) admit(n *lane) {
+	t := n.waiting[0]
+	n.waiting = n.waiting[1:]
+	n.count(t, -1)
+	t.state = flying
+	n.count(t, 1)
+	start := time.Now()
+	if limit := l.limit(); limit > 0 {
+		if l.paidUntil.After(start) {
+			start = l.paidUntil
+		}
+		l.paidUntil = start.Add(time.Duration(float64(t.bytes) / limit * float64(time.Second)))
+	}
+	t.admitted <- start
+}
+
+// enter waits until t may ask for bytes. leave must follow, whatever it returns.
+func (l *link) enter(ctx context.Context, t *ticket, bytes int64) error {
+	admitted := make(chan time.Time, 1)
+	l.change(t, func() { t.state, t.bytes, t.admitted = waiting, bytes, admitted })
+	select {
+	case start := <-admitted:
+		select {
+		case <-time.After(time.Until(start)):
+		case <-ctx.Done():
+		}
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+func (l *link) leave(t *ticket) { l.change(t, func() { t.state = offLink }) }
+
+// hurry says that a reader now waits for t.
+func (l *link) hurry(t *ticket) { l.change(t, func() { t.urgent = true }) }
+
+// park lends t's share of the window to others, or takes it back.
+func (l *link) park(t *ticket, lend bool) {
+	l.change(t, func() {
+		if t.state = flying; lend {
+			t.state = parked
+		}
+	})
+}
+
+// arrived counts a block of t, and reports whether a reader was waiting for t.
+func (l *link) arrived(t *ticket, bytes int64) (urgent bool) {
+	l.change(t, func() {
+		t.bytes -= content.BlockSize
+		urgent = t.urgent
+		l.sampleBytes += bytes
+		if took := time.Since(l.sampleStart); took >= l.roundTrip()+windowSlack {
+			l.rate = max(float64(l.sampleBytes)/took.Seconds(), l.rate*rateDecay)
+			l.sampleStart, l.sampleBytes = time.Now(), 0
+		}
+	})
+	return urgent
+}
+
+func (l *link) noteRoundTrip(server string, rtt time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if least, ok := l.roundTrips[server]; !ok || rtt < least {
+		l.roundTrips[server] = min(rtt, maxRoundTrip)
+	}
+}
+
+// load returns the time spent with a fetch in flight, the bytes that readers wait for, and the rate.
+func (l *link) load() (busy time.Duration, backlog int64, rate float64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if busy = l.busy; l.inFlight() > 0 {
+		busy += time.Since(l.busySince)
+	}
+	return busy, l.urgent.queued + l.urgent.inFlight, l.rate
+}

@@ -1,0 +1,112 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/blockstore"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/dial"
+)
+
+// reading is one reader's way through blocks [at, end) of a file.
+type reading struct {
+	cache   *Cache
+	entry   *api.File
+	file    *blockstore.Handle
+	at, end int64
+	// ahead is the first block that was neither held nor in flight when last looked at.
+	ahead int64
+	tries tries
+}
+
+func (c *Cache) newReading(entry *api.File, first, count int64) (*reading, error) {
+	if count <= 0 || first < 0 || count > content.Blocks(entry.GetSize())-first {
+		return nil, fmt.Errorf("a file of %d bytes has no %d blocks from block %d: %w", entry.GetSize(), count, first, content.ErrBadRequest)
+	}
+	r := &reading{cache: c, entry: entry, file: c.Blocks.File(entry.GetId(), content.FileOf(entry)), at: first, end: first + count}
+	r.ahead, _ = r.file.Missing(r.at, r.end)
+	return r, nil
+}
+
+func (r *reading) close() { r.file.Close() }
+
+// next returns the next blocks, or none if the caller must await them.
+func (r *reading) next(buf []byte) ([]content.Block, error) {
+	blocks, err := r.file.Read(r.at, r.end, buf)
+	if len(blocks) > 0 {
+		r.at += int64(len(blocks))
+		r.tries = tries{}
+	}
+	return blocks, err
+}
+
+// fetchAhead keeps enough of the rest in flight for one reader to fill the link.
+func (r *reading) fetchAhead() {
+	if r.ahead >= r.end {
+		return
+	}
+	length, depth := r.cache.stride(r.entry)
+	for r.ahead = max(r.ahead, r.at); r.ahead < min(r.end, r.at+depth); {
+		limit := min(r.end, r.at+depth+length)
+		run, err := r.cache.claim(r.file, r.entry, r.ahead, limit, true, 0)
+		switch {
+		case err != nil:
+			return // await will meet it again if it lasts
+		case run == nil:
+			r.ahead = limit
+		default:
+			r.ahead = run.end
+		}
+	}
+}
+
+// await returns when the next block is worth another look. Its error ends the read.
+// Trouble at the origins is waited out here: another cache could do no better.
+func (r *reading) await(ctx context.Context) error {
+	c := r.cache
+	run, err := c.claim(r.file, r.entry, r.at, r.end, true, r.tries.failures)
+	if errors.Is(err, blockstore.ErrNoRoom) { // every segment is being written
+		return dial.Pause(ctx, 1, c.longestPause())
+	}
+	if run == nil || run.first > r.at {
+		return err // the block has come meanwhile
+	}
+	if r.tries.failures == 0 {
+		r.fetchAhead()
+	}
+	if err = run.await(ctx, r.file, r.at); err == nil || ctx.Err() != nil {
+		return err
+	}
+	if errors.Is(err, errDisk) && c.diskFailed() {
+		return err
+	}
+	r.ahead = r.at
+	return r.tries.fail(err, c.patience())
+}
+
+// tries follows the failures in a row to get some blocks.
+type tries struct {
+	failures     int
+	corruptSince time.Time
+}
+
+// fail returns content.ErrUnavailable if it is time to give up, and otherwise nil. Wrong
+// bytes may be an accident, so they count only once every source has kept to them for patience.
+func (t *tries) fail(err error, patience time.Duration) error {
+	t.failures++
+	switch {
+	case errors.Is(err, content.ErrUnavailable):
+		return err
+	case !errors.Is(err, content.ErrCorrupt):
+		t.corruptSince = time.Time{}
+	case t.corruptSince.IsZero():
+		t.corruptSince = time.Now()
+	case t.failures > 3 && time.Since(t.corruptSince) > patience:
+		return fmt.Errorf("%w: %s", content.ErrUnavailable, err.Error())
+	}
+	return nil
+}

@@ -1,0 +1,144 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/blockstore"
+	"example.org/tess/internal/data/content"
+)
+
+// minOriginPatience allows for a slow link, on which a transfer that shares it with many
+// others is silent for a while. Breaking such a transfer would only add to the load.
+const minOriginPatience = 3 * time.Second
+
+var errStalled = errors.New("server is alive but sends no blocks")
+
+type deliverFunc = func(content.File, content.Block) error
+
+// fetch gets a run's blocks from the file's owner or, if that is this cache, from outside.
+func (c *Cache) fetch(r *run, deliver deliverFunc) error {
+	f, err := content.NewFetch(r.entry, "")
+	if err != nil {
+		return err
+	}
+	f.File, f.Patience = r.want, c.patience()
+	view := c.members.current()
+	owner, earlier := c.members.aroundIn(view, r.entry.GetId())
+	if owner != nil {
+		// Caches forward only to one that has the same view and comes earlier in it, and stop
+		// when the view changes. So they never wait for each other in a ring.
+		f.Header.Set(viewHeader, view.id)
+		if err := c.ask(view.ctx, c.peers, owner, f, r, deliver); err != nil {
+			c.members.probeNow(owner)
+			return fmt.Errorf("cache %s: %w", owner.GetName(), err)
+		}
+		return nil
+	}
+	f.Header.Set(viewHeader, heldOnly)
+	for _, former := range earlier {
+		if err := c.ask(c.life, c.peers, former, f, r, deliver); err == nil || local(err) {
+			return err
+		}
+	}
+	f.Header.Del(viewHeader)
+	return c.fetchOutside(f, r, deliver)
+}
+
+// ask requests what remains of a run.
+func (c *Cache) ask(ctx context.Context, u upstream, server *api.Node, f content.Fetch, r *run, deliver deliverFunc) error {
+	f.Address, f.First, f.Count = server.GetAddress(), r.next, r.end-r.next
+	return f.Do(ctx, u.client, deliver)
+}
+
+// local reports whether err arose in this cache, so that another source would not help.
+func local(err error) bool { return errors.Is(err, errDisk) || errors.Is(err, blockstore.ErrReplaced) }
+
+// sources lists the servers that may have a file, best first.
+func (c *Cache) sources(entry *api.File) (u upstream, servers []*api.Node) {
+	u, role := c.origins, api.Role_ROLE_ORIGIN
+	if entry.GetObject() != "" {
+		u, role = c.stores, api.Role_ROLE_STORE
+	}
+	servers = c.node.Directory().Servers(role, "")
+	if holders := entry.GetOrigins(); len(holders) > 0 && role == api.Role_ROLE_ORIGIN {
+		servers = slices.DeleteFunc(servers, func(n *api.Node) bool { return !slices.Contains(holders, n.GetName()) })
+	}
+	// All regions prefer the same origin for a file, so that only one has to hash it.
+	return u, u.failed.Last(content.Owners(entry.GetId(), servers))
+}
+
+// fetchOutside tries each source once. Its error has a class only if every source's had one.
+func (c *Cache) fetchOutside(f content.Fetch, r *run, deliver deliverFunc) error {
+	u, servers := c.sources(r.entry)
+	if len(servers) == 0 {
+		return errors.New("no server that holds it has joined the grid")
+	}
+	lease := c.node.Directory().Lease()
+	f.Patience = max(lease/2, minOriginPatience) << min(r.failures, 2)
+	var reasons []string
+	refused, corrupt := 0, false
+	for _, server := range servers {
+		err := c.cross(u, server, f, r, deliver)
+		switch {
+		case err == nil || local(err):
+			return err
+		case errors.Is(err, content.ErrUnavailable):
+			refused++
+		case errors.Is(err, content.ErrCorrupt):
+			refused, corrupt = refused+1, true
+			u.failed.Add(server.GetAddress(), 4*f.Patience, f.Patience)
+		case errors.Is(err, errStalled):
+			u.failed.Add(server.GetAddress(), 4*f.Patience, f.Patience)
+		default:
+			u.failed.Add(server.GetAddress(), 0, f.Patience)
+		}
+		reasons = append(reasons, fmt.Sprintf("%s %s: %v", server.GetRole().Word(), server.GetName(), err))
+	}
+	why := strings.Join(reasons, "; ")
+	switch {
+	case refused < len(servers):
+		return errors.New(why)
+	case corrupt:
+		return content.FromStatus(content.Status(content.ErrCorrupt), why)
+	default:
+		return content.FromStatus(content.Status(content.ErrUnavailable), why)
+	}
+}
+
+// cross requests what remains of a run over the link, in its turn.
+func (c *Cache) cross(u upstream, server *api.Node, f content.Fetch, r *run, deliver deliverFunc) error {
+	defer c.link.leave(&r.ticket)
+	if err := c.link.enter(c.life, &r.ticket, (r.end-r.next)*content.BlockSize); err != nil {
+		return err
+	}
+	r.launch()
+	ctx, cancel := context.WithCancelCause(c.life)
+	defer cancel(nil)
+	stall := time.AfterFunc(2*f.Patience, func() { cancel(errStalled) })
+	defer stall.Stop()
+	asked, parked := time.Now(), false
+	f.Heard = func(ready bool) {
+		switch {
+		case !ready: // the server is hashing the file, or waiting for its own disk
+			parked = true
+			r.stalled.Store(true)
+			c.link.park(&r.ticket, true)
+		case parked:
+			c.link.park(&r.ticket, false)
+		default:
+			c.link.noteRoundTrip(server.GetName(), time.Since(asked))
+		}
+	}
+	return c.ask(ctx, u, server, f, r, func(file content.File, b content.Block) error {
+		stall.Reset(2 * f.Patience)
+		urgent := c.link.arrived(&r.ticket, int64(len(b.Data)))
+		c.counters.fetched(r.entry, int64(len(b.Data)), urgent)
+		return deliver(file, b)
+	})
+}

@@ -1,0 +1,167 @@
+package cache
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
+)
+
+// maxStaging bounds the files being staged at once. More than one or two are only when
+// files are small beside the link's window, or their origin is hashing them.
+const maxStaging = 128
+
+// stager fetches what the planner orders, in order, one file after another.
+type stager struct {
+	cache *Cache
+	wake  chan struct{}
+
+	mu          sync.Mutex
+	queue       []*order
+	active      int
+	unavailable []*api.Unavailable
+}
+
+// order is guarded by stager.mu, except that tries belongs to the goroutine that stages it.
+type order struct {
+	*api.Stage
+	cancel    context.CancelFunc // set while it is being staged
+	notBefore time.Time
+	tries     tries
+}
+
+func newStager(c *Cache) *stager { return &stager{cache: c, wake: make(chan struct{}, 1)} }
+
+func (s *stager) obey(orders *api.OrdersResponse) {
+	unstage := make(map[uint64]bool, len(orders.GetUnstage()))
+	for _, id := range orders.GetUnstage() {
+		unstage[id] = true
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.queue = slices.DeleteFunc(s.queue, func(o *order) bool {
+		dropped := orders.GetReset_() || unstage[o.GetFile().GetId()]
+		if dropped && o.cancel != nil {
+			o.cancel()
+		}
+		return dropped
+	})
+	for _, stage := range orders.GetStage() {
+		s.queue = append(s.queue, &order{Stage: stage})
+	}
+	signal(s.wake)
+}
+
+// run starts each order as soon as the one before has all its runs on the link, or has stalled.
+func (s *stager) run(ctx context.Context) error {
+	var staging sync.WaitGroup
+	defer staging.Wait()
+	for ctx.Err() == nil {
+		o, orderCtx := s.next(ctx)
+		if o == nil {
+			select {
+			case <-s.wake:
+			case <-ctx.Done():
+			}
+			continue
+		}
+		passed := make(chan struct{})
+		pass := sync.OnceFunc(func() { close(passed) })
+		staging.Go(func() {
+			defer pass()
+			s.finish(o, s.stage(orderCtx, o, pass))
+		})
+		<-passed
+	}
+	return nil
+}
+
+func (s *stager) next(ctx context.Context) (*order, context.Context) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	at := slices.IndexFunc(s.queue, func(o *order) bool { return o.cancel == nil && !now.Before(o.notBefore) })
+	if at < 0 || s.active == maxStaging {
+		return nil, nil
+	}
+	o := s.queue[at]
+	ctx, o.cancel = context.WithCancel(ctx)
+	s.active++
+	return o, ctx
+}
+
+// stage makes one pass over an order's parts, and calls pass once the next order may have the link.
+func (s *stager) stage(ctx context.Context, o *order, pass func()) error {
+	entry := o.GetFile()
+	if entry.GetSize() < 0 || entry.GetSize() > content.MaxFileSize {
+		return fmt.Errorf("%w: its %d bytes are past the limit of 64 TiB", content.ErrUnavailable, entry.GetSize())
+	}
+	file := s.cache.Blocks.File(entry.GetId(), content.FileOf(entry))
+	defer file.Close()
+	var runs []*run
+	drain := func() error {
+		pass()
+		for ; len(runs) > 0; runs = runs[1:] {
+			if err := runs[0].await(ctx, file, runs[0].end-1); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	for parts := o.GetParts(); parts != 0; {
+		var from, count int64
+		from, count, parts = content.FirstParts(entry.GetSize(), parts)
+		for end := from + count; from < end; {
+			r, err := s.cache.claim(file, entry, from, end, false, o.tries.failures)
+			if err != nil {
+				return err
+			} else if r == nil {
+				break
+			}
+			select {
+			case <-r.launched:
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+			from, runs = r.end, append(slices.DeleteFunc(runs, (*run).complete), r)
+			if slices.ContainsFunc(runs, func(r *run) bool { return r.stalled.Load() }) {
+				if err := drain(); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return drain()
+}
+
+// finish removes an order from the queue, or leaves it in its place to be tried again.
+func (s *stager) finish(o *order, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	defer signal(s.wake)
+	o.cancel()
+	o.cancel = nil
+	s.active--
+	if err != nil {
+		if err = o.tries.fail(err, s.cache.patience()); err == nil {
+			pause := min(10*time.Millisecond<<min(o.tries.failures, 10), s.cache.longestPause())
+			o.notBefore = time.Now().Add(pause)
+			time.AfterFunc(pause, func() { signal(s.wake) })
+			return
+		}
+		s.unavailable = append(s.unavailable, &api.Unavailable{File: o.GetFile().GetId(), Reason: err.Error()})
+	}
+	s.queue = slices.DeleteFunc(s.queue, func(other *order) bool { return other == o })
+}
+
+func (s *stager) takeUnavailable() []*api.Unavailable {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	unavailable := s.unavailable
+	s.unavailable = nil
+	return unavailable
+}

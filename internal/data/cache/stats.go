@@ -1,0 +1,108 @@
+package cache
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+)
+
+// countersFile holds an api.CacheStats, so that the counts outlast a restart.
+const countersFile = "counters.v1"
+
+// counters count from the cache's first start.
+type counters struct {
+	origin, staged, store, served atomic.Int64
+	fetchingBefore                float64 // seconds, until this start
+}
+
+func (c *counters) fetched(entry *api.File, bytes int64, urgent bool) {
+	if entry.GetObject() != "" {
+		c.store.Add(bytes)
+		return
+	}
+	c.origin.Add(bytes)
+	if !urgent {
+		c.staged.Add(bytes)
+	}
+}
+
+func (c *Cache) stats() *api.CacheStats {
+	used, _ := c.Blocks.Usage()
+	busy, backlog, _ := c.link.load()
+	return &api.CacheStats{
+		CapacityBytes: c.capacity, UsedBytes: used,
+		OriginBytes: c.counters.origin.Load(), StagedBytes: c.counters.staged.Load(), ServedBytes: c.counters.served.Load(),
+		FetchingS: c.counters.fetchingBefore + busy.Seconds(), DemandBacklogBytes: backlog,
+	}
+}
+
+func (c *Cache) status() *api.NodeStatus {
+	used, _ := c.Blocks.Usage()
+	status := &api.NodeStatus{UsedBytes: used, FreeBytes: c.capacity - used}
+	if c.diskFailed() {
+		status.Problems = []string{"its disk is full or takes no writes, so the region's other caches stand in for it"}
+	}
+	return status
+}
+
+// loadCounters starts from zero if the file is missing or damaged.
+func (c *Cache) loadCounters() {
+	saved := &api.CacheStats{}
+	if raw, err := os.ReadFile(filepath.Join(c.node.Dir, countersFile)); err == nil && proto.Unmarshal(raw, saved) == nil {
+		c.counters.origin.Store(saved.GetOriginBytes())
+		c.counters.staged.Store(saved.GetStagedBytes())
+		c.counters.served.Store(saved.GetServedBytes())
+		c.counters.fetchingBefore = saved.GetFetchingS()
+	}
+}
+
+// saveCounters does not sync or insist: the counts are only reported.
+func (c *Cache) saveCounters(stats *api.CacheStats) {
+	path := filepath.Join(c.node.Dir, countersFile)
+	if raw, err := proto.Marshal(stats); err == nil && os.WriteFile(path+".new", raw, 0o600) == nil {
+		_ = os.Rename(path+".new", path)
+	}
+}
+
+func (c *Cache) keepCounters(ctx context.Context) error {
+	tick := time.NewTicker(time.Second)
+	defer tick.Stop()
+	for saved := c.stats(); ; {
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return nil
+		}
+		if now := c.stats(); differ(now, saved) {
+			c.saveCounters(now)
+			saved = now
+		}
+	}
+}
+
+func (c *Cache) registerMetrics() {
+	counter := func(name, help string, value func() int64) {
+		c.node.Metrics.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: "tess_cache", Name: name, Help: help},
+			func() float64 { return float64(value()) }))
+	}
+	gauge := func(name, help string, value func() int64) {
+		c.node.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tess_cache", Name: name, Help: help},
+			func() float64 { return float64(value()) }))
+	}
+	counter("origin_bytes_total", "Bytes of files fetched from origins.", c.counters.origin.Load)
+	counter("staged_bytes_total", "Of the bytes from origins, those that no reader was waiting for.", c.counters.staged.Load)
+	counter("store_bytes_total", "Bytes of bundles, images and outputs fetched from stores.", c.counters.store.Load)
+	counter("served_bytes_total", "Bytes sent to readers, other caches aside.", c.counters.served.Load)
+	counter("damaged_blocks_total", "Stored blocks that failed their check.", func() int64 { _, n := c.Blocks.Usage(); return n })
+	gauge("used_bytes", "Bytes on disk.", func() int64 { n, _ := c.Blocks.Usage(); return n })
+	gauge("capacity_bytes", "The limit on bytes on disk.", func() int64 { return c.capacity })
+	gauge("backlog_bytes", "Bytes from outside the region that readers wait for.", func() int64 { _, n, _ := c.link.load(); return n })
+	gauge("link_bytes_per_second", "This cache's rate over the link when it last fetched.", func() int64 { _, _, n := c.link.load(); return int64(n) })
+}

@@ -1,0 +1,90 @@
+package cache
+
+import (
+	"context"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/dial"
+)
+
+const (
+	// tellPage is the most files in one message.
+	tellPage = 50_000
+	// statsEvery is how stale the leader's counters may get while they are changing.
+	statsEvery  = 100 * time.Millisecond
+	callTimeout = 10 * time.Second
+)
+
+// tell keeps the leader informed of what this cache holds, one message at a time.
+func (c *Cache) tell(ctx context.Context) error {
+	leader := api.NewWarmthClient(c.node.Control, dial.MatchmakerURL)
+	tick := time.NewTicker(statsEvery)
+	defer tick.Stop()
+	last := &api.TellRequest{}
+	var told time.Time
+	for reset := true; ctx.Err() == nil; {
+		if reset {
+			c.Blocks.Retell()
+		}
+		req := &api.TellRequest{Incarnation: c.incarnation, Seq: last.GetSeq() + 1, Reset_: reset, Unavailable: c.stager.takeUnavailable()}
+		var more bool
+		req.Files, req.Parts, more = c.Blocks.Changes(tellPage)
+		req.Partial, req.Stats = more && (reset || last.GetPartial()), c.stats()
+		news := reset || last.GetPartial() || len(req.GetFiles()) > 0 || len(req.GetUnavailable()) > 0
+		quiet := time.Since(told)
+		if news || quiet > c.node.Directory().Lease()/6 || quiet > statsEvery/2 && differ(req.GetStats(), last.GetStats()) {
+			resp := persist(ctx, c, 0, leader.Tell, req)
+			reset, last, told = resp.GetNeedSnapshot(), req, time.Now()
+		}
+		if !reset && !more {
+			select {
+			case <-c.Blocks.Changed():
+			case <-tick.C:
+			case <-ctx.Done():
+			}
+		}
+	}
+	return nil
+}
+
+func differ(a, b *api.CacheStats) bool {
+	return a.GetServedBytes() != b.GetServedBytes() || a.GetOriginBytes() != b.GetOriginBytes() ||
+		a.GetUsedBytes() != b.GetUsedBytes() || a.GetDemandBacklogBytes() != b.GetDemandBacklogBytes()
+}
+
+// takeOrders obeys the planner. Through an outage the last orders stand.
+func (c *Cache) takeOrders(ctx context.Context) error {
+	leader := api.NewWarmthClient(c.node.Control, dial.MatchmakerURL)
+	for req := (&api.OrdersRequest{Incarnation: c.incarnation}); ; {
+		hold := c.node.Directory().Lease() / 3
+		req.HoldS = hold.Seconds()
+		orders := persist(ctx, c, hold, leader.Orders, req)
+		if orders == nil {
+			return nil
+		}
+		if orders.GetReset_() || orders.GetReign() != req.GetReign() || orders.GetSeq() != req.GetSeq() {
+			c.Blocks.Rank(orders.GetRanks(), orders.GetReset_()) // first, so that staging evicts by the new ranks
+			c.stager.obey(orders)
+		}
+		req.Reign, req.Seq = orders.GetReign(), orders.GetSeq()
+	}
+}
+
+// persist repeats a call until it succeeds. It returns nil only when ctx has ended.
+func persist[Req, Resp any](ctx context.Context, c *Cache, hold time.Duration, call func(context.Context, *Req) (*Resp, error), req *Req) *Resp {
+	for failures := 1; ; failures++ {
+		callCtx, cancel := context.WithTimeout(ctx, hold+callTimeout)
+		resp, err := call(callCtx, req)
+		cancel()
+		if err == nil {
+			return resp
+		}
+		if failures%200 == 40 {
+			c.node.Log.Warn("no answer from the planner", "error", err)
+		}
+		if dial.Pause(ctx, failures, min(c.longestPause(), 250*time.Millisecond)) != nil {
+			return nil
+		}
+	}
+}
