@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/site/pilot"
+	"example.org/tess/internal/units"
+)
+
+// interruptNotice is what a pilot takes to hand its jobs back after Ctrl-C.
+const interruptNotice = 2 * time.Second
+
+type pilotFlags struct {
+	pilot.Config
+	join         string
+	slots        uint32
+	memory, disk units.Size
+	lifetime     time.Duration
+}
+
+func newPilotCommand() *cobra.Command {
+	o := &pilotFlags{Config: pilot.Config{Notice: 30 * time.Second, IdleExit: 10 * time.Minute}}
+	cmd := &cobra.Command{
+		Use:   "pilot --join TOKEN",
+		Short: "Lend this machine to the grid",
+		Long: `Lend this machine to the grid. The pilot only ever calls out.
+
+SIGTERM is notice: the pilot takes no more work, has its jobs save, hands them back and exits within --notice.
+SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_TIME.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return runPilot(cmd, o) },
+	}
+	f := cmd.Flags()
+	f.StringVar(&o.join, "join", "", "a site's `token` from 'tess admin token issue', or @FILE, which keeps it out of the process list")
+	f.StringVar(&o.Dir, "dir", "", "a `folder` on a local disk for the jobs (default: a new one in TMPDIR)")
+	f.StringVar(&o.Name, "name", "", "a `name` that is unique within the site (default: the host's, and the process id)")
+	f.Uint32Var(&o.slots, "slots", 0, "the `cores` to lend (default: all that this process may use)")
+	f.Var(&o.memory, "memory", "the memory to lend (default: 95% of what this process may use)")
+	f.Var(&o.disk, "disk", "the disk space to lend (default: 80% of what is free in --dir)")
+	f.StringArrayVar(&o.Tags, "tag", nil, "a `tag` that jobs can ask for with --require; may repeat")
+	f.StringArrayVar(&o.Mounts, "mount", nil, "a `path` to show to jobs, read-only; may repeat")
+	f.StringArrayVar(&o.Hide, "hide", nil, "a `path` that jobs must not see even inside a --mount; may repeat")
+	f.StringArrayVar(&o.CVMFS, "cvmfs", nil, "a `repository` under /cvmfs to offer; may repeat")
+	f.BoolVar(&o.Reclaimable, "reclaimable", false, "the machine may be taken back at any time, so prefer jobs that save")
+	f.BoolVar(&o.AnyUser, "any-user", false, "serve all users even if the machine forbids the namespaces that keep their jobs apart")
+	f.BoolVar(&o.NoNamespaces, "no-namespaces", false, "do not isolate jobs, as if the machine forbade it")
+	f.Var((*units.Duration)(&o.Notice), "notice", "how long the machine stays after SIGTERM")
+	f.Var((*units.Duration)(&o.lifetime), "lifetime", "leave before this much time has passed (default: no limit)")
+	f.Var((*units.Duration)(&o.IdleExit), "idle-exit", "leave after this long with no work; 0 is never")
+	f.StringVar(&o.Proxy, "proxy", "", "an HTTP proxy's `URL`, for all outgoing connections (default: HTTPS_PROXY)")
+	return cmd
+}
+
+func runPilot(cmd *cobra.Command, o *pilotFlags) error {
+	signals := make(chan os.Signal, 2)
+	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT)
+	defer signal.Stop(signals)
+	if o.join == "" {
+		return usagef("a pilot needs --join, with its site's token")
+	}
+	cfg, err := o.config()
+	if err != nil {
+		return err
+	}
+	if cfg.Dir == "" {
+		if cfg.Dir, err = os.MkdirTemp("", "tess-pilot-"); err != nil {
+			return err
+		}
+		defer os.Remove(cfg.Dir)
+	}
+	p, err := pilot.New(cfg)
+	if err != nil {
+		return err
+	}
+	defer p.Close()
+	if cmd.Context().Err() != nil {
+		return nil //nolint:nilerr // told to leave before it had begun
+	}
+
+	ctx, cancel := context.WithCancel(context.WithoutCancel(cmd.Context()))
+	defer cancel()
+	go func() {
+		for {
+			select {
+			case sig := <-signals:
+				notice := cfg.Notice
+				if sig == syscall.SIGINT {
+					notice = min(notice, interruptNotice)
+				}
+				p.LeaveBy(time.Now().Add(notice), sig.String())
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return p.Run(ctx)
+}
+
+func (o *pilotFlags) config() (cfg pilot.Config, err error) {
+	cfg = o.Config
+	cfg.Lend = &api.Resources{Cores: o.slots, MemoryBytes: int64(o.memory), DiskBytes: int64(o.disk)}
+	if o.join != "" {
+		if cfg.Invitation, err = auth.ReadInvitation(o.join); err != nil {
+			return cfg, err
+		}
+	}
+	if path, ok := strings.CutPrefix(o.join, "@"); ok {
+		cfg.Hide = append(cfg.Hide, path)
+	}
+	host, _ := os.Hostname() // the process id will do
+	host, _, _ = strings.Cut(host, ".")
+	cfg.Name = cmp.Or(cfg.Name, fmt.Sprintf("%.50s-%d", cmp.Or(host, "pilot"), os.Getpid()))
+	if o.lifetime > 0 {
+		cfg.End = time.Now().Add(o.lifetime)
+	}
+	if seconds, err := strconv.ParseInt(os.Getenv("SLURM_JOB_END_TIME"), 10, 64); err == nil {
+		if end := time.Unix(seconds, 0); cfg.End.IsZero() || end.Before(cfg.End) {
+			cfg.End = end
+		}
+	}
+	return cfg, nil
+}

@@ -1,0 +1,35 @@
+package pilot
+
+import (
+	"net/http"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/cacheclient"
+	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/dial"
+)
+
+// dataClients reach the data plane for all of a pilot's jobs.
+type dataClients struct {
+	caches      *cacheclient.Client
+	checkpoints *checkpoint.Client
+	stores      *storeclient.Client
+	close       func()
+}
+
+func newDataClients(dialer *dial.Dialer, region string, directory func() *api.Directory) dataClients {
+	toCaches := &http.Client{Transport: dialer.Bulk(api.Role_ROLE_CACHE)}
+	toStores := &http.Client{Transport: dialer.Bulk(api.Role_ROLE_STORE)}
+	caches := cacheclient.New(dialer, region, directory)
+	return dataClients{
+		caches:      caches,
+		checkpoints: checkpoint.NewClient(toCaches, region, directory),
+		stores:      storeclient.New(toStores, directory),
+		close: func() {
+			caches.Close()
+			toCaches.CloseIdleConnections()
+			toStores.CloseIdleConnections()
+		},
+	}
+}

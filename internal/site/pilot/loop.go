@@ -1,0 +1,214 @@
+package pilot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/dial"
+)
+
+// orphanLeases is how many leases a pilot that may leave by itself keeps its
+// jobs and outputs with no word from the leader: an hour, by default.
+const orphanLeases = 60
+
+// loop is the pilot's state. Only run's goroutine touches it, except the channels.
+type loop struct {
+	*Pilot
+	incarnation uint64
+	slots       map[attemptKey]*slot
+	user        string // whom a one-user pilot serves
+
+	changed  chan struct{} // a slot has something new to say
+	replies  chan reply
+	renewals chan error
+	working  sync.WaitGroup
+
+	seq        uint64 // of the newest request
+	actedOn    uint64 // the newest response's
+	leavingSeq uint64 // of the first request that said so
+	failures   int    // in a row
+	renewing   bool
+	heard      time.Time // from a leader
+	busy       time.Time // when it last held anything
+}
+
+type reply struct {
+	seq  uint64
+	resp *api.SyncResponse
+	err  error
+}
+
+func newLoop(p *Pilot) *loop {
+	return &loop{
+		Pilot: p, incarnation: rand.Uint64() | 1, slots: map[attemptKey]*slot{},
+		changed: make(chan struct{}, 1), replies: make(chan reply), renewals: make(chan error),
+		heard: time.Now(), busy: time.Now(),
+	}
+}
+
+// run keeps one request waiting at a relay, and replaces it whenever there is news.
+func (l *loop) run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer l.working.Wait()
+	defer cancel()
+	notice := l.notice.given
+	for ask := true; ; {
+		if ask {
+			l.ask(ctx)
+		}
+		ask = true
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-notice:
+			notice = nil
+		case <-l.changed:
+		case err := <-l.renewals:
+			if l.renewing, ask = false, err == nil; errors.Is(err, errRefused) {
+				return err
+			}
+		case r := <-l.replies:
+			if r.err == nil {
+				l.obey(ctx, r.resp)
+			}
+			if r.seq != l.seq {
+				ask = false // the newer request's reply will come
+				continue
+			}
+			if l.mayGo(r) {
+				return nil
+			}
+			if err := l.review(ctx, r); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// ask sends the pilot's state. After a failure it first waits a little.
+func (l *loop) ask(ctx context.Context) {
+	select {
+	case <-l.changed: // this request says it all
+	default:
+	}
+	l.seq++
+	lease := l.uplink.lease()
+	req := &api.SyncRequest{
+		Incarnation: l.incarnation, Seq: l.seq, Machine: l.machine, User: l.user,
+		TimeLeftS: l.timeLeft(), Leaving: l.notice.came(), DirectoryEpoch: l.uplink.directory().GetEpoch(),
+	}
+	for _, s := range l.slots {
+		s.describe(req)
+	}
+	// Spread, so that pilots that came together do not renew together.
+	hold := lease/3 - rand.N(lease/12+1)
+	if limit := l.idleLimit(); limit > 0 && len(l.slots) == 0 {
+		hold = min(hold, max(limit-time.Since(l.busy), limit/10))
+	}
+	if req.Leaving {
+		if l.leavingSeq == 0 {
+			l.leavingSeq = l.seq
+		}
+		if len(l.slots) == 0 {
+			hold = min(hold, api.Duration(req.GetTimeLeftS())/4, 100*time.Millisecond)
+		}
+	}
+	req.HoldS = hold.Seconds()
+	failures := l.failures
+	l.working.Go(func() {
+		if failures > 1 { // the first retry goes to another relay, at once
+			_ = dial.Pause(ctx, failures, min(lease/8, 2*time.Second)) // sync sees the end of ctx
+		}
+		resp, err := l.uplink.sync(ctx, req)
+		select {
+		case l.replies <- reply{req.Seq, resp, err}:
+		case <-ctx.Done():
+		}
+	})
+}
+
+// obey does what a response says.
+func (l *loop) obey(ctx context.Context, resp *api.SyncResponse) {
+	if len(l.slots) > 0 {
+		l.busy = time.Now()
+	}
+	if !resp.GetLeaderSilent() {
+		l.heard = time.Now()
+	}
+	// An older response could bring back an attempt that has been settled and forgotten.
+	if resp.GetSeq() < l.actedOn {
+		return
+	}
+	l.actedOn = resp.GetSeq()
+	for _, id := range resp.GetStop() {
+		l.forget(ctx, id, false)
+	}
+	for _, id := range resp.GetSettled() {
+		l.forget(ctx, id, true)
+	}
+	for _, b := range resp.GetBindings() {
+		// A leaving pilot turns a binding down by not listing it.
+		if l.slots[keyOf(b.GetId())] == nil && !l.notice.came() {
+			l.slots[keyOf(b.GetId())] = l.start(ctx, b)
+		}
+	}
+}
+
+// mayGo reports whether a leaving pilot holds nothing and has said so, or cannot.
+func (l *loop) mayGo(r reply) bool {
+	if l.leavingSeq == 0 || len(l.slots) > 0 {
+		return false
+	}
+	return r.err == nil && !r.resp.GetLeaderSilent() || l.failures > 2
+}
+
+// review counts the newest request's outcome, and decides whether to stay.
+func (l *loop) review(ctx context.Context, r reply) error {
+	lease := l.uplink.lease()
+	switch {
+	case r.err == nil && !r.resp.GetLeaderSilent():
+		if l.failures > 2 {
+			l.log.Info("back in touch with the grid")
+		}
+		l.failures = 0
+	case r.err != nil && !l.renewing && l.uplink.needsRenewal(r.err, l.failures):
+		l.renewing = true
+		l.working.Go(func() {
+			select {
+			case l.renewals <- l.uplink.renew(ctx):
+			case <-ctx.Done():
+			}
+		})
+		fallthrough
+	default:
+		if l.failures++; l.failures == 3 {
+			l.log.Warn("out of touch with the grid; jobs go on", "error", r.err)
+		}
+	}
+	limit := l.idleLimit()
+	if limit > 0 && len(l.slots) == 0 && time.Since(l.busy) >= limit {
+		l.LeaveBy(time.Now().Add(max(lease/6, time.Second)), "no work")
+	}
+	if silent := time.Since(l.heard); l.cfg.IdleExit > 0 && silent > max(l.cfg.IdleExit, orphanLeases*lease) {
+		return fmt.Errorf("no word from the grid for %s: giving up %d jobs", silent.Round(time.Second), len(l.slots))
+	}
+	return nil
+}
+
+// idleLimit is how long the pilot stays with nothing to do; 0 is for ever. One
+// that serves one user makes way as soon as that user has no more work.
+func (l *loop) idleLimit() time.Duration {
+	if l.user == "" {
+		return l.cfg.IdleExit
+	}
+	limit := l.uplink.lease() / 6
+	if l.cfg.IdleExit > 0 {
+		return min(limit, l.cfg.IdleExit)
+	}
+	return limit
+}

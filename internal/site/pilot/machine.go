@@ -1,0 +1,86 @@
+package pilot
+
+import (
+	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/site/job"
+	"example.org/tess/internal/site/sandbox"
+)
+
+// inspect finds out what the machine can lend, and whether it can isolate jobs.
+func (p *Pilot) inspect() error {
+	cfg := &p.cfg
+	total := &api.Resources{Cores: cmp.Or(cfg.Lend.GetCores(), uint32(runtime.GOMAXPROCS(0)))}
+	var err error
+	p.cells, err = sandbox.New(sandbox.Config{
+		Dir: filepath.Join(p.dir, "cells"), Mounts: cfg.Mounts, Hide: append([]string{p.dir}, cfg.Hide...),
+		MaxIdle: int(total.Cores), NoNamespaces: cfg.NoNamespaces,
+	})
+	if err != nil {
+		return err
+	}
+	var disk unix.Statfs_t
+	if err := unix.Statfs(p.dir, &disk); err != nil {
+		return fmt.Errorf("measure %s: %w", p.dir, err)
+	}
+	// The rest is for the system, the pilot and the software that it keeps.
+	total.MemoryBytes = cmp.Or(cfg.Lend.GetMemoryBytes(), memoryAllowed()/20*19)
+	total.DiskBytes = cmp.Or(cfg.Lend.GetDiskBytes(), int64(disk.Bavail)*disk.Bsize/10*8)
+
+	tags := append(slices.Clone(cfg.Tags), "arch="+runtime.GOARCH)
+	for _, repo := range cfg.CVMFS {
+		if _, err := job.CVMFSPath(repo); err != nil {
+			return err
+		}
+		tags = append(tags, job.CVMFSTag+repo)
+	}
+	slices.Sort(tags)
+	host, err := os.Hostname()
+	if err != nil {
+		return err
+	}
+	p.machine = &api.Machine{Host: host, Total: total, Tags: slices.Compact(tags), Reclaimable: cfg.Reclaimable}
+	if why := p.cells.Isolation(); why != nil {
+		p.machine.OneUser = !cfg.AnyUser
+		p.log.Warn("jobs are not isolated on this machine", "why", why, "one_user", p.machine.OneUser)
+	}
+	return nil
+}
+
+// memoryAllowed is the machine's memory, or the pilot's control group's if that is less.
+func memoryAllowed() int64 {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info) // it fails only on a bad pointer
+	least := int64(info.Totalram) * int64(info.Unit)
+	groups, _ := os.ReadFile("/proc/self/cgroup") // no groups, no limit
+	for line := range strings.Lines(string(groups)) {
+		fields := strings.SplitN(strings.TrimSpace(line), ":", 3)
+		if len(fields) != 3 || fields[1] != "" && fields[1] != "memory" {
+			continue
+		}
+		file := "memory.max"
+		if fields[1] == "memory" {
+			file = "memory.limit_in_bytes"
+		}
+		for group := fields[2]; ; group = filepath.Dir(group) {
+			text, _ := os.ReadFile(filepath.Join("/sys/fs/cgroup", fields[1], group, file))
+			if limit, err := strconv.ParseInt(strings.TrimSpace(string(text)), 10, 64); err == nil {
+				least = min(least, limit)
+			}
+			if group == filepath.Dir(group) {
+				break
+			}
+		}
+	}
+	return least
+}

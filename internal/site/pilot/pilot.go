@@ -1,0 +1,163 @@
+// Package pilot lends one machine to the grid: it asks for work, runs what is
+// bound to it, stores and reports the results, and leaves in good order.
+//
+// One goroutine, in loop.go, owns what the pilot holds. Every request to a relay
+// is a full statement of that, so a lost, late or repeated message needs no care.
+package pilot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/site/job"
+	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/units"
+)
+
+// Config is how a pilot is started.
+type Config struct {
+	Invitation *api.Invitation
+	Proxy      string
+	// Dir is where the pilot works. It touches only its own subfolder there, and removes that when it leaves.
+	Dir  string
+	Name string
+	// Lend is what jobs may use. Zero fields are taken from the machine.
+	Lend        *api.Resources
+	Tags        []string
+	Mounts      []string
+	Hide        []string // from jobs, besides Dir
+	CVMFS       []string // repositories to offer
+	Apptainer   string   // the program that runs images; empty looks for one
+	Reclaimable bool
+	// AnyUser serves every user even if the machine cannot isolate their jobs.
+	AnyUser bool
+	// NoNamespaces behaves as if the machine forbade namespaces.
+	NoNamespaces bool
+
+	// Notice is how long the machine stays after a notice that names no time.
+	Notice time.Duration
+	// End, if set, is when the machine goes in any case.
+	End time.Time
+	// IdleExit, if set, is how long the pilot stays with nothing to do.
+	IdleExit time.Duration
+}
+
+// Pilot is a checked machine, ready to Run.
+type Pilot struct {
+	cfg     Config
+	log     *slog.Logger
+	dir     string
+	lock    *os.File
+	cells   *sandbox.Host
+	machine *api.Machine
+	notice  *notice
+
+	uplink      *uplink
+	runner      *job.Runner
+	stores      *storeclient.Client
+	checkpoints *checkpoint.Client
+}
+
+// New checks the machine and claims the pilot's folder. The caller must Close it.
+func New(cfg Config) (*Pilot, error) {
+	p := &Pilot{cfg: cfg, log: slog.With("pilot", cfg.Name), dir: filepath.Join(cfg.Dir, "tess-work"), notice: newNotice()}
+	err := os.MkdirAll(p.dir, 0o700)
+	if err != nil {
+		return nil, fmt.Errorf("make the pilot's folder: %w", err)
+	}
+	if p.dir, err = filepath.Abs(p.dir); err != nil {
+		return nil, err
+	}
+	if p.lock, err = os.Open(p.dir); err != nil {
+		return nil, err
+	}
+	// Some shared file systems have no locks, which is no reason not to work there.
+	if err := unix.Flock(int(p.lock.Fd()), unix.LOCK_EX|unix.LOCK_NB); errors.Is(err, unix.EWOULDBLOCK) {
+		p.lock.Close()
+		return nil, fmt.Errorf("another pilot is using %s: give each its own --dir", cfg.Dir)
+	}
+	if err := p.inspect(); err != nil {
+		p.Close()
+		return nil, err
+	}
+	return p, nil
+}
+
+// Close removes the pilot's files.
+func (p *Pilot) Close() {
+	if p.cells != nil {
+		p.cells.Close()
+	}
+	if err := sandbox.RemoveAll(p.dir); err != nil {
+		p.log.Warn("could not clean up", "error", err)
+	}
+	p.lock.Close()
+}
+
+// LeaveBy gives notice that the machine goes at t. The earliest time given holds.
+func (p *Pilot) LeaveBy(t time.Time, why string) {
+	if p.notice.give(t) {
+		p.log.Info("leaving", "why", why, "within", time.Until(t).Round(time.Millisecond))
+	}
+}
+
+// Run works until the pilot has left after a notice, or ctx ends, which kills its jobs.
+func (p *Pilot) Run(ctx context.Context) error {
+	ctx, cancel := p.notice.until(ctx)
+	defer cancel()
+	if !p.cfg.End.IsZero() {
+		drain := time.AfterFunc(time.Until(p.cfg.End)-p.drainTime(), func() { p.LeaveBy(p.cfg.End, "its time is up") })
+		defer drain.Stop()
+	}
+	var err error
+	if p.uplink, err = p.enter(ctx); p.uplink == nil {
+		return err
+	}
+	defer p.uplink.close()
+
+	data := newDataClients(p.uplink.dialer, p.uplink.region, p.uplink.directory)
+	defer data.close()
+	p.stores, p.checkpoints = data.stores, data.checkpoints
+	p.runner, err = job.NewRunner(job.Config{
+		Dir: filepath.Join(p.dir, "jobs"), Cells: p.cells, Source: data.caches, Checkpoints: data.checkpoints,
+		Settings:      func() *api.Settings { return p.uplink.directory().GetLayout().GetSettings() },
+		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer,
+	})
+	if err != nil {
+		return err
+	}
+	defer p.runner.Close()
+	total := p.machine.GetTotal()
+	p.log.Info("asking for work", "region", p.uplink.region, "cores", total.GetCores(),
+		"memory", units.Size(total.GetMemoryBytes()).Human(), "disk", units.Size(total.GetDiskBytes()).Human())
+	return newLoop(p).run(ctx)
+}
+
+// drainTime is how long before its known end a pilot gives itself notice.
+func (p *Pilot) drainTime() time.Duration {
+	return min(max(p.cfg.Notice, 0), p.cfg.End.Sub(p.notice.born)/4)
+}
+
+// timeLeft is how long a job bound now could run, if there is a limit.
+func (p *Pilot) timeLeft() *float64 {
+	var left time.Duration
+	switch {
+	case p.notice.came():
+		left = time.Until(p.notice.deadline())
+	case !p.cfg.End.IsZero():
+		left = time.Until(p.cfg.End) - p.drainTime()
+	default:
+		return nil
+	}
+	return new(max(left, 0).Seconds())
+}

@@ -1,0 +1,171 @@
+package pilot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/site/job"
+)
+
+type attemptKey struct {
+	task         uint64
+	job, attempt uint32
+}
+
+func keyOf(id *api.AttemptID) attemptKey {
+	return attemptKey{id.GetTask(), id.GetJob(), id.GetAttempt()}
+}
+
+// slot is an attempt that the pilot holds, from its binding until its report is settled.
+type slot struct {
+	binding *api.Binding
+	attempt *job.Attempt
+	stop    context.CancelFunc
+	changed chan<- struct{}
+
+	mu     sync.Mutex
+	phase  api.Held_Phase
+	report *api.Report
+	news   *time.Timer // pending word of a change that may not last
+}
+
+func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
+	s := &slot{binding: b, changed: l.changed, phase: api.Held_PHASE_RUNNING}
+	ctx, s.stop = context.WithCancel(ctx)
+	// Most waits for data are brief, and are not worth two requests each.
+	brief := l.uplink.lease() / 100
+	s.attempt = l.runner.NewAttempt(b, job.Options{
+		Notice:   l.notice.forJobs(),
+		Fetching: func(fetching bool) { s.setFetching(fetching, brief) },
+	})
+	if l.machine.GetOneUser() && l.user == "" {
+		l.user = b.GetUser()
+	}
+	if l.machine.GetOneUser() && l.user != b.GetUser() {
+		s.finish(explained(&api.Report{Id: b.GetId()}, errors.New("this machine cannot isolate jobs, and serves another user")))
+		return s
+	}
+	l.working.Go(func() {
+		defer s.attempt.Close()
+		report, result := s.attempt.Run(ctx)
+		if result != nil && ctx.Err() == nil {
+			s.enter(api.Held_PHASE_UPLOADING)
+			l.store(ctx, b, report, result)
+		}
+		if ctx.Err() != nil {
+			return
+		}
+		if report.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+			l.log.Info("attempt ended", "job", fmt.Sprintf("%d.%d", b.GetId().GetTask(), b.GetId().GetJob()),
+				"attempt", b.GetId().GetAttempt(), "reason", report.GetReason())
+		}
+		s.finish(report)
+	})
+	return s
+}
+
+// store uploads an attempt's result and notes that in its report. Outputs are
+// held for as long as the stores are away; a failure's logs only for a lease.
+func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, result *parcel.Parcel) {
+	succeeded := report.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED
+	ctx, cancel := p.notice.forJobs().Before(ctx, 0.1)
+	defer cancel(nil)
+	if !succeeded {
+		defer time.AfterFunc(max(p.uplink.lease(), 10*time.Second), func() { cancel(nil) }).Stop()
+	}
+	stored, err := p.stores.Put(ctx, b.GetOutputCapability(), api.AttemptObject(b.GetId()), result)
+	switch {
+	case err == nil:
+		report.Stored = stored
+	case !succeeded:
+	case ctx.Err() != nil:
+		explained(report, context.Cause(ctx))
+	case errors.Is(err, storeclient.ErrTooLarge):
+		explained(report, err).Outcome = api.Outcome_OUTCOME_FAILED
+	default:
+		explained(report, fmt.Errorf("store the outputs: %w", err))
+	}
+}
+
+func explained(report *api.Report, err error) *api.Report {
+	job.Explain(report, err)
+	return report
+}
+
+// forget drops an attempt, and kills it if it still runs.
+func (l *loop) forget(ctx context.Context, id *api.AttemptID, settled bool) {
+	s := l.slots[keyOf(id)]
+	if s == nil {
+		return
+	}
+	s.stop()
+	delete(l.slots, keyOf(id))
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if settled && s.report.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && s.report.GetUsage().GetSavedS() > 0 {
+		l.working.Go(func() { l.checkpoints.Discard(ctx, s.binding.GetCheckpointCapability(), id) })
+	}
+}
+
+func (s *slot) tell() {
+	select {
+	case s.changed <- struct{}{}:
+	default:
+	}
+}
+
+func (s *slot) enter(phase api.Held_Phase) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.phase = phase
+	s.tell()
+}
+
+func (s *slot) finish(report *api.Report) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.report = report
+	s.tell()
+}
+
+// setFetching shows a wait for data once it has lasted for brief.
+func (s *slot) setFetching(fetching bool, brief time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if fetching {
+		var news *time.Timer
+		news = time.AfterFunc(brief, func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			if s.news == news {
+				s.phase = api.Held_PHASE_FETCHING
+				s.tell()
+			}
+		})
+		s.news = news
+		return
+	}
+	s.news.Stop()
+	s.news = nil
+	if s.phase == api.Held_PHASE_FETCHING {
+		s.phase = api.Held_PHASE_RUNNING
+		s.tell()
+	}
+}
+
+// describe adds the slot to a request.
+func (s *slot) describe(req *api.SyncRequest) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.report != nil {
+		req.Reports = append(req.Reports, s.report)
+	} else {
+		req.Held = append(req.Held, &api.Held{Id: s.binding.GetId(), Phase: s.phase, Usage: s.attempt.Usage()})
+	}
+}

@@ -1,0 +1,197 @@
+package pilot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/dial"
+)
+
+// uplink is a pilot's session and its choice of relay. It is safe for concurrent use.
+type uplink struct {
+	dialer *dial.Dialer
+	name   string
+	region string
+	grid   api.GridClient
+	toGrid *http.Client
+	client *http.Client // to relays
+
+	mu      sync.Mutex
+	session string
+	dir     *api.Directory
+	entered time.Time
+	address string // of the relay in use
+	relay   api.RelayClient
+}
+
+// errRefused ends a pilot whose site's token is no good.
+var errRefused = errors.New("the grid refuses this pilot")
+
+// enter gets the first session. It returns nil and no error if the pilot was told to leave first.
+func (p *Pilot) enter(ctx context.Context) (*uplink, error) {
+	inv := p.cfg.Invitation
+	dialer, err := dial.New(inv.GetCa(), p.cfg.Proxy)
+	if err != nil {
+		return nil, err
+	}
+	u := &uplink{dialer: dialer, name: p.cfg.Name}
+	u.toGrid = dial.WithToken(dialer.Matchmakers(func() []string {
+		if known := u.directory().Servers(api.Role_ROLE_MATCHMAKER, ""); len(known) > 0 {
+			return api.Addresses(known)
+		}
+		return inv.GetMatchmakers()
+	}), inv.GetToken)
+	u.grid = api.NewGridClient(u.toGrid, dial.MatchmakerURL, connect.WithAcceptCompression("gzip", nil, nil))
+
+	ctx, cancel := endingWith(ctx, p.notice.given)
+	defer cancel()
+	for failures := 1; ; failures++ {
+		err := u.renew(ctx)
+		switch {
+		case err == nil:
+			u.client = dial.WithToken(dialer.Control(api.Role_ROLE_RELAY, u.silence()), u.token)
+			return u, nil
+		case ctx.Err() != nil:
+			return nil, nil //nolint:nilerr // leaving is no failure
+		case errors.Is(err, errRefused):
+			return nil, err
+		case p.cfg.IdleExit > 0 && time.Since(p.notice.born) > p.cfg.IdleExit:
+			return nil, fmt.Errorf("could not reach the grid in %s: %w", p.cfg.IdleExit, err)
+		case failures == 5:
+			p.log.Warn("cannot reach a matchmaker; still trying", "error", err)
+		}
+		_ = dial.Pause(ctx, failures, 2*time.Second) // the next call sees the end of ctx
+	}
+}
+
+// renew trades the site's token for a session and a fresh directory.
+func (u *uplink) renew(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	defer u.toGrid.CloseIdleConnections()
+	resp, err := u.grid.Enter(ctx, &api.EnterRequest{Pilot: u.name})
+	if dial.Final(err) {
+		return fmt.Errorf("%w: %w", errRefused, err)
+	}
+	if err != nil {
+		return err
+	}
+	u.learn(resp.GetSession(), resp.GetDirectory())
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if u.entered.IsZero() {
+		u.region = resp.GetRegion()
+	}
+	u.entered = time.Now()
+	return nil
+}
+
+func (u *uplink) learn(session string, dir *api.Directory) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if session != "" {
+		u.session = session
+	}
+	if dir != nil && dir.GetEpoch() >= u.dir.GetEpoch() {
+		u.dir = dir
+	}
+}
+
+func (u *uplink) directory() *api.Directory {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.dir
+}
+
+func (u *uplink) token() string {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.session
+}
+
+func (u *uplink) lease() time.Duration { return u.directory().Lease() }
+
+// silence is how long a relay may ignore pings before the pilot turns to
+// another: well inside a lease, and longer than a busy machine's hiccup.
+func (u *uplink) silence() time.Duration {
+	return min(max(u.lease()/6, 300*time.Millisecond), 6*time.Second)
+}
+
+// choose returns the relay in use, picking one at random if there is none.
+func (u *uplink) choose() (string, api.RelayClient) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if addresses := u.relays(); !slices.Contains(addresses, u.address) {
+		if len(addresses) == 0 {
+			return "", nil
+		}
+		u.use(addresses[rand.IntN(len(addresses))])
+	}
+	return u.address, u.relay
+}
+
+// abandon moves to the next relay, unless the pilot has left that one already.
+func (u *uplink) abandon(address string) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if addresses := u.relays(); address == u.address && len(addresses) > 0 {
+		u.use(addresses[(slices.Index(addresses, address)+1)%len(addresses)])
+	}
+}
+
+// relays lists the region's relays, without the draining ones if there are others.
+func (u *uplink) relays() []string {
+	all := u.dir.Servers(api.Role_ROLE_RELAY, "")
+	if active := slices.DeleteFunc(slices.Clone(all), (*api.Node).GetDraining); len(active) > 0 {
+		return api.Addresses(active)
+	}
+	return api.Addresses(all)
+}
+
+func (u *uplink) use(address string) {
+	u.address = address
+	u.relay = api.NewRelayClient(u.client, "https://"+address, connect.WithAcceptCompression("gzip", nil, nil))
+}
+
+// sync makes one call. After a failure, or word that the relay has lost the
+// leader, the next call goes to another relay.
+func (u *uplink) sync(ctx context.Context, req *api.SyncRequest) (*api.SyncResponse, error) {
+	address, relay := u.choose()
+	if relay == nil {
+		return nil, fmt.Errorf("region %s has no relay", u.region)
+	}
+	ctx, cancel := context.WithTimeout(ctx, api.Duration(req.GetHoldS())+2*u.silence())
+	defer cancel()
+	resp, err := relay.Sync(ctx, req)
+	if err != nil || resp.GetLeaderSilent() {
+		u.abandon(address)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("relay %s: %w", address, err)
+	}
+	u.learn(resp.GetSession(), resp.GetDirectory())
+	return resp, nil
+}
+
+// needsRenewal reports whether a failed call is reason to enter again: the
+// session is refused, or the relays that the pilot knows may all have moved.
+func (u *uplink) needsRenewal(err error, failures int) bool {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	since, lease := time.Since(u.entered), u.dir.Lease()
+	if dial.Final(err) || len(u.relays()) == 0 {
+		return since > min(lease/8, time.Second)
+	}
+	return failures > len(u.relays()) && since > lease
+}
+
+func (u *uplink) close() { u.client.CloseIdleConnections() }
