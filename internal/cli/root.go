@@ -54,7 +54,7 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 	add(groupRoles, newOriginCommand())
 	add(groupRoles, newStoreCommand())
 
-	// pilot
+	add(groupRoles, newPilotCommand())
 
 	// factory
 	return root

@@ -113,7 +113,7 @@ func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
 	if a.b.GetProgram().GetCheckpoint() != "" {
 		share = 0.1
 	}
-	ctx, cancel := a.opts.Notice.before(parent, share)
+	ctx, cancel := a.opts.Notice.Before(parent, share)
 	defer cancel(nil)
 
 	tenant, err := a.tenant()

@@ -19,16 +19,25 @@ func (a *Attempt) tenant() (sandbox.Tenant, error) {
 		if !ok {
 			continue
 		}
-		if strings.Contains(repo, "/") || strings.Trim(repo, ".") == "" {
-			return t, blame("%q is not the name of a CVMFS repository", repo)
+		path, err := CVMFSPath(repo)
+		if err != nil {
+			return t, err
 		}
-		// Looking inside has the automounter bring it.
-		if _, err := os.Stat("/cvmfs/" + repo + "/."); err != nil {
-			return t, fmt.Errorf("CVMFS is broken here: %w", err)
-		}
-		t.Mounts = append(t.Mounts, "/cvmfs/"+repo)
+		t.Mounts = append(t.Mounts, path)
 	}
 	return t, nil
 }
 
 func (a *Attempt) inImage(cmd sandbox.Command) sandbox.Command { return cmd }
+
+// CVMFSPath returns where a repository is, having checked that it can be read.
+func CVMFSPath(repo string) (string, error) {
+	if strings.Contains(repo, "/") || strings.Trim(repo, ".") == "" {
+		return "", blame("%q is not the name of a CVMFS repository", repo)
+	}
+	// Looking inside has the automounter bring it.
+	if _, err := os.Stat("/cvmfs/" + repo + "/."); err != nil {
+		return "", fmt.Errorf("this machine cannot read CVMFS repository %s: %w", repo, err)
+	}
+	return "/cvmfs/" + repo, nil
+}

@@ -22,9 +22,9 @@ func (n Notice) given() bool {
 	}
 }
 
-// before returns a context that ends with ctx or, after a notice, early enough
+// Before returns a context that ends with ctx or, after a notice, early enough
 // to keep a share of its time, at most 5 s, for telling the matchmaker.
-func (n Notice) before(ctx context.Context, share float64) (context.Context, context.CancelCauseFunc) {
+func (n Notice) Before(ctx context.Context, share float64) (context.Context, context.CancelCauseFunc) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	go func() {
 		select {

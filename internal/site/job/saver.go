@@ -100,7 +100,7 @@ func (s *saver) flush(notice Notice) {
 	if s.idle == nil {
 		return
 	}
-	ctx, cancel := notice.before(s.ctx, 0.1)
+	ctx, cancel := notice.Before(s.ctx, 0.1)
 	defer cancel(nil)
 	select {
 	case <-s.idle:

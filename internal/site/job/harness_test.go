@@ -1,0 +1,191 @@
+package job
+
+import (
+	"archive/tar"
+	"bytes"
+	"context"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/sandbox"
+)
+
+// machine is a runner whose caches and checkpoints are in memory.
+type machine struct {
+	t        *testing.T
+	runner   *Runner
+	settings *api.Settings
+
+	mu    sync.Mutex
+	files map[uint64]string
+	reads map[uint64]int
+	saved []byte
+	hash  parcel.Hash
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newMachine(t *testing.T, change ...func(*sandbox.Config, *Config)) *machine {
+	t.Parallel()
+	m := &machine{t: t, files: map[uint64]string{}, reads: map[uint64]int{}, settings: &api.Settings{LeaseS: 60}}
+	box := sandbox.Config{Dir: t.TempDir(), MaxIdle: 4}
+	cfg := Config{Dir: t.TempDir(), Source: m, Checkpoints: m, Settings: func() *api.Settings { return m.settings }, SoftwareBytes: 1 << 20}
+	for _, f := range change {
+		f(&box, &cfg)
+	}
+	var err error
+	cfg.Cells, err = sandbox.New(box)
+	must(t, err)
+	t.Cleanup(cfg.Cells.Close)
+	m.runner, err = NewRunner(cfg)
+	must(t, err)
+	t.Cleanup(m.runner.Close)
+	return m
+}
+
+func (m *machine) input(path, data string) *api.Input {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	id := uint64(len(m.files) + 1)
+	m.files[id] = data
+	return &api.Input{File: &api.File{Id: id, Path: path, Size: int64(len(data))}}
+}
+
+func (m *machine) bundle(files map[string]string) *api.Input {
+	var buf bytes.Buffer
+	w := tar.NewWriter(&buf)
+	for _, name := range slices.Sorted(maps.Keys(files)) {
+		must(m.t, w.WriteHeader(&tar.Header{Name: name, Mode: 0o755, Size: int64(len(files[name]))}))
+		_, err := io.WriteString(w, files[name])
+		must(m.t, err)
+	}
+	must(m.t, w.Close())
+	return m.input("bundle.tar", buf.String())
+}
+
+func (m *machine) Copy(_ context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+	m.mu.Lock()
+	data, ok := m.files[in.GetFile().GetId()]
+	m.reads[in.GetFile().GetId()]++
+	m.mu.Unlock()
+	if !ok {
+		return content.ErrUnavailable
+	}
+	_, err := io.WriteString(w, data[offset:offset+length])
+	return err
+}
+
+func (*machine) Warm(context.Context, *api.AttemptID) {}
+
+func (m *machine) Save(_ context.Context, _ string, _ *api.AttemptID, _ uint64, p *parcel.Parcel) (err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.hash = p.Hash
+	m.saved, err = io.ReadAll(p.Open())
+	return err
+}
+
+func (m *machine) Load(_ context.Context, _ string, _ *api.AttemptID, _ []*api.Resume, dir string) (*checkpoint.Loaded, error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	manifest, err := parcel.ReadManifest(bytes.NewReader(m.saved), m.hash)
+	if err != nil {
+		return nil, checkpoint.ErrNone
+	}
+	must(m.t, os.MkdirAll(dir, 0o700))
+	root, err := os.OpenRoot(dir)
+	must(m.t, err)
+	defer root.Close()
+	return &checkpoint.Loaded{Manifest: manifest}, manifest.Unpack(root, manifest.Files, func(offset int64) (io.Reader, error) {
+		return bytes.NewReader(m.saved[offset:]), nil
+	})
+}
+
+// shell is a job that runs a script, which gets args as $1 and so on.
+func shell(script string, args ...string) *api.Binding {
+	return &api.Binding{
+		Id: &api.AttemptID{Task: 17, Job: 3, Attempt: 1}, User: "ada", Needs: &api.Needs{Resources: &api.Resources{Cores: 2}},
+		Program: &api.Program{Command: append([]string{"sh", "-c", script, "sh"}, args...)},
+	}
+}
+
+type outcome struct {
+	*api.Report
+	t     *testing.T
+	files map[string]string
+}
+
+func (m *machine) run(b *api.Binding) outcome { return m.runWith(b, Options{}) }
+
+func (m *machine) runWith(b *api.Binding, opts Options) outcome {
+	a := m.runner.NewAttempt(b, opts)
+	defer a.Close()
+	ctx, cancel := context.WithTimeout(m.t.Context(), time.Minute)
+	defer cancel()
+	report, result := a.Run(ctx)
+	o := outcome{report, m.t, map[string]string{}}
+	if result != nil {
+		data, err := io.ReadAll(result.Open())
+		must(m.t, err)
+		for _, f := range result.Files {
+			o.files[f.Name] = string(data[f.Offset:][:f.Size])
+		}
+	}
+	return o
+}
+
+// reclaim gives notice once the program has printed the cue, and makes b the next attempt.
+func (m *machine) reclaim(b *api.Binding, cue string, notice time.Duration) outcome {
+	given := make(chan struct{})
+	var deadline time.Time
+	o := m.runWith(b, Options{
+		Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }},
+		Stderr: writerFunc(func(p []byte) (int, error) {
+			if deadline.IsZero() && strings.Contains(string(p), cue) {
+				deadline = time.Now().Add(notice)
+				close(given)
+			}
+			return len(p), nil
+		}),
+	})
+	b.Resume = append(b.Resume, &api.Resume{Attempt: b.GetId().GetAttempt()})
+	b.Id.Attempt++
+	return o
+}
+
+// gives checks for success with exactly these files, leaving aside logs that are not named.
+func (o outcome) gives(want map[string]string) {
+	o.t.Helper()
+	got := maps.Clone(o.files)
+	for _, name := range []string{"stdout", "stderr"} {
+		if _, ok := want[name]; !ok {
+			delete(got, name)
+		}
+	}
+	if o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED || !maps.Equal(got, want) {
+		o.t.Errorf("%v %s\n got %.300q\nwant %.300q", o.GetOutcome(), o.GetReason(), o.files, want)
+	}
+}
+
+// ends checks for a failure that keeps nothing but logs.
+func (o outcome) ends(want api.Outcome, reason string) {
+	o.t.Helper()
+	if o.GetOutcome() != want || !strings.Contains(o.GetReason(), reason) || len(o.files) > 2 {
+		o.t.Errorf("got %v %q with %.200q, want %v with %q", o.GetOutcome(), o.GetReason(), o.files, want, reason)
+	}
+}

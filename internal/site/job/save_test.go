@@ -1,0 +1,79 @@
+package job
+
+import (
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+)
+
+const reclaimedOutcome = api.Outcome_OUTCOME_RECLAIMED
+
+func TestReclaimCostsOneStep(t *testing.T) {
+	m := newMachine(t)
+	b := shell(`x=$(cat $1); echo $x$TESS_ATTEMPT | tee out; if [ $x$TESS_ATTEMPT = C1 ]; then echo cue >&2; sleep 600; fi`, "{input}")
+	b.Inputs = []*api.Input{m.input("a", "A"), m.input("b", "B"), m.input("c", "C"), m.input("d", "D")}
+	b.Program.Outputs, b.Program.Merge = []string{"out"}, []string{"sh", "-c", "cat {parts} > {output}"}
+	m.reclaim(b, "cue", time.Second).ends(reclaimedOutcome, "reclaimed")
+	m.run(b).gives(map[string]string{"out": "A1\nB1\nC2\nD2\n", "stdout": "A1\nB1\nC2\nD2\n", "stderr": ""})
+	if n := m.reads[b.GetInputs()[0].GetFile().GetId()]; n != 1 {
+		t.Errorf("a finished step's input was fetched %d times", n)
+	}
+	m.saved[len(m.saved)-1]++
+	m.run(b).gives(map[string]string{"out": "A2\nB2\nC2\nD2\n"})
+}
+
+func TestJobThatFinishesWithinItsNoticeSucceeds(t *testing.T) {
+	newMachine(t).reclaim(shell("echo cue >&2; sleep 0.2; echo done"), "cue", time.Minute).gives(map[string]string{"stdout": "done\n"})
+}
+
+func saving(script string, every float64) *api.Binding {
+	b := shell(script)
+	b.Program.Checkpoint, b.Program.SaveEveryS, b.Program.Outputs = "ckpt/n", every, []string{"out"}
+	return b
+}
+
+// counter adds one to its state at each SIGTERM, and ends at 3.
+const counter = `trap 'echo $((n+1)) > ckpt/n; touch junk; exit 85' TERM
+n=$(cat ckpt/n 2>/dev/null || echo 0); ls junk 2>/dev/null; echo $n.$TESS_ATTEMPT
+if [ $n -lt 3 ]; then echo cue >&2; sleep 600 & wait; fi; echo $n > out`
+
+func TestSelfCheckpointsAtIntervals(t *testing.T) {
+	o := newMachine(t).run(saving(counter, 0.5))
+	o.gives(map[string]string{"out": "3\n", "stdout": "0.1\n1.1\n2.1\n3.1\n"})
+	if u := o.GetUsage(); u.GetSaves() == 0 || u.GetSavedS() < 0.5 {
+		t.Errorf("usage %v", u)
+	}
+}
+
+func TestSelfCheckpointsOnNotice(t *testing.T) {
+	m, b := newMachine(t), saving(counter, 600)
+	for range 3 {
+		m.reclaim(b, "cue", time.Minute).ends(reclaimedOutcome, "reclaimed")
+	}
+	m.run(b).gives(map[string]string{"out": "3\n", "stdout": "0.1\n1.2\n2.3\n3.4\n"})
+}
+
+func TestStateMayBeAFolderAndSavedUnasked(t *testing.T) {
+	b := saving(`mkdir -p s/sub; n=$(ls s/sub | wc -l); head -c 70000 /dev/zero > s/sub/$n; [ $n = 3 ] || exit 85; cat s/sub/* | wc -c > out`, 600)
+	b.Program.Checkpoint = "s/"
+	newMachine(t).run(b).gives(map[string]string{"out": "280000\n"})
+}
+
+func TestSaveThatChangesNothingFails(t *testing.T) {
+	m := newMachine(t)
+	m.run(saving("exit 85", 600)).ends(failed, "without changing its state")
+	m.run(saving("echo same > ckpt/n; exit 85", 600)).ends(failed, "without changing its state")
+}
+
+func TestExitZeroAfterSignalIsNeverCommitted(t *testing.T) {
+	m := newMachine(t)
+	const partial = `trap 'echo partial > out; exit 0' TERM; echo cue >&2; sleep 600 & wait`
+	m.reclaim(saving(partial, 600), "cue", time.Minute).ends(reclaimedOutcome, "reclaimed")
+	m.run(saving(partial, 0.1)).ends(failed, "after SIGTERM")
+}
+
+func TestSignalThatCrossesTheEndCostsNoTry(t *testing.T) {
+	b := saving(`trap '' TERM; echo once; sleep 1; echo whole > out`, 0.8)
+	newMachine(t).run(b).gives(map[string]string{"out": "whole\n", "stdout": "once\n"})
+}
