@@ -111,8 +111,8 @@ func (m *machine) Load(_ context.Context, _ string, _ *api.AttemptID, _ []*api.R
 	root, err := os.OpenRoot(dir)
 	must(m.t, err)
 	defer root.Close()
-	return &checkpoint.Loaded{Manifest: manifest}, manifest.Unpack(root, manifest.Files, func(offset int64) (io.Reader, error) {
-		return bytes.NewReader(m.saved[offset:]), nil
+	return &checkpoint.Loaded{Manifest: manifest}, manifest.Unpack(root, manifest.Files, func(offset int64) io.Reader {
+		return bytes.NewReader(m.saved[offset:])
 	})
 }
 
