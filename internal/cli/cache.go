@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cache"
+	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/units"
 )
@@ -20,9 +22,13 @@ func newCacheCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return c.Serve(ctx)
+			checkpoints, err := checkpoint.NewServer(n, filepath.Join(n.Dir, "checkpoints"), o.Capacity/4, c.Blocks)
+			if err != nil {
+				return err
+			}
+			return c.Serve(ctx, checkpoints.Run)
 		})
-	cmd.Flags().Var((*units.Size)(&o.Capacity), "size", "the most that --dir may hold, checkpoints included; at least 4MiB")
+	cmd.Flags().Var((*units.Size)(&o.Capacity), "size", "the most that --dir may hold, at least 4MiB; checkpoints may take a quarter of it")
 	cmd.PreRunE = func(*cobra.Command, []string) error {
 		if o.Capacity < blockstore.MinCapacity {
 			return usagef("--size must be at least 4MiB")
