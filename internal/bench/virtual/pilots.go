@@ -21,7 +21,7 @@ func (w *world) move(m scenario.Move) {
 			w.lose(w.stop(p, true))
 		case m.Stops():
 			corpse := w.stop(p, false)
-			w.after(w.Lease, func() { w.lose(corpse) })
+			w.after(w.lease, func() { w.lose(corpse) })
 		case m.Action == scenario.Pause || m.Action == scenario.Partition:
 			w.silence(p, m.Action == scenario.Pause, m.DurationS)
 		}
@@ -37,9 +37,11 @@ func (w *world) join(p *pilot) {
 
 func (w *world) enrol(p *pilot) {
 	w.sched.SetPilot(p.id, schedule.Machine{
-		Region: p.region.name, Host: p.Name, Cores: p.Slots, Memory: p.MemoryMB << 20, Reclaimable: p.reclaimable,
+		Region: p.region.name, Place: p.place(), Cores: p.Slots, Memory: p.MemoryMB << 20, Reclaimable: p.reclaimable,
 	})
 }
+
+func (p *pilot) place() schedule.Place { return schedule.Place{Host: p.Name, Pilot: p.Name} }
 
 // A corpse is what the leader still believes of a pilot that has stopped.
 type corpse struct {
@@ -89,9 +91,9 @@ func (w *world) lose(c corpse) {
 
 // silence cuts a pilot off, or freezes it. Past its lease it loses its jobs, and comes back as good as new.
 func (w *world) silence(p *pilot, freeze bool, d float64) {
-	if d >= w.Lease {
+	if d >= w.lease {
 		c := w.stop(p, false)
-		w.after(w.Lease, func() { w.lose(c) })
+		w.after(w.lease, func() { w.lose(c) })
 		epoch := p.epoch
 		w.after(d, func() {
 			if p.epoch == epoch && p.id == 0 {

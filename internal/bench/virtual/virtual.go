@@ -18,8 +18,6 @@ import (
 // Options say how to run a scenario. Zero fields take the defaults.
 type Options struct {
 	Policy string
-	// Lease is by default a 75th of the mean job's length, as in the real night, and at least a second, as in a replay.
-	Lease float64
 	// Latency is the time from a decision to its effect at a pilot or cache; 50 ms.
 	Latency float64
 	// Sample, if set, is called about a hundred times per lower bound.
@@ -35,6 +33,7 @@ type world struct {
 	sched *schedule.Scheduler
 	now   float64
 	step  float64
+	lease float64
 
 	agenda  agenda
 	tasks   []task
@@ -53,20 +52,16 @@ type world struct {
 
 // Run plays s to its end or its limit.
 func Run(s *scenario.Scenario, o Options) (*Result, error) {
-	mean := s.MeanComputeS()
-	if o.Lease == 0 {
-		o.Lease = max(1, mean/75)
-	}
 	if o.Latency == 0 {
 		o.Latency = 0.05
 	}
-	w := &world{Scenario: s, Options: o, step: mean / stepsPerJob, living: map[uint64]*pilot{}}
+	w := &world{Scenario: s, Options: o, lease: s.LeaseS(), step: s.MeanComputeS() / stepsPerJob, living: map[uint64]*pilot{}}
 	w.loadData()
 	w.loadWork()
 
 	before := heapInUse()
 	var err error
-	if w.sched, err = schedule.New(schedule.Config{Policy: o.Policy, Lease: o.Lease, HalfLife: 1440 * o.Lease}, w); err != nil {
+	if w.sched, err = schedule.New(schedule.Config{Policy: o.Policy, Lease: w.lease, HalfLife: s.HalfLifeS()}, w); err != nil {
 		return nil, err
 	}
 	w.warmCaches()

@@ -21,8 +21,8 @@ type job struct {
 	id      schedule.AttemptID // of the newest attempt, or of the next if it waits
 	inputs  []int32
 	waiting bool
-	failed  []string // hosts
-	saved   float64  // seconds of compute that its checkpoint covers
+	failed  []schedule.Place
+	saved   float64 // seconds of compute that its checkpoint covers
 	savedIn string
 }
 
@@ -66,7 +66,7 @@ func (w *world) loadWork() {
 		first := &w.Jobs[t.Jobs[0]]
 		spec := schedule.Task{
 			ID: uint64(i), User: string(t.User), Jobs: uint32(len(t.Jobs)), Needs: needs(first),
-			Saves: true, Submitted: t.SubmitS,
+			Submitted: t.SubmitS,
 		}
 		for n, at := range t.Jobs {
 			src := &w.Jobs[at]
@@ -75,7 +75,7 @@ func (w *world) loadWork() {
 			for _, name := range src.Inputs {
 				j.inputs = append(j.inputs, int32(index[name]))
 			}
-			spec.Streams, spec.Saves = spec.Streams || src.Fraction < 1, spec.Saves && src.Checkpoints
+			spec.Streams = spec.Streams || src.Streams()
 			spec.Needs.Cores, spec.Needs.Memory = min(spec.Needs.Cores, src.Cores), min(spec.Needs.Memory, src.MemoryMB<<20)
 			if src.Tag != scenario.TagParked {
 				w.left++
@@ -91,7 +91,7 @@ func (w *world) loadWork() {
 	w.pilots = map[string]*pilot{}
 	for _, p := range w.Pilots {
 		site := sites[p.Site]
-		w.pilots[p.Name] = &pilot{Pilot: p, region: w.byName[site.Region], reclaimable: site.Kind != scenario.University}
+		w.pilots[p.Name] = &pilot{Pilot: p, region: w.byName[site.Region], reclaimable: site.Reclaimable()}
 	}
 }
 
@@ -111,7 +111,7 @@ func (w *world) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
 
 // spec is all that the scheduler is told of a job.
 func (w *world) spec(j *job) schedule.Job {
-	spec := schedule.Job{ID: j.id, Needs: needs(j.Job), Estimate: j.EstimateS, Resume: j.savedIn, Done: j.saved, Avoid: j.failed}
+	spec := schedule.Job{ID: j.id, Needs: needs(j.Job), Estimate: j.EstimateS, Saves: j.Checkpoints, Resume: j.savedIn, Done: j.saved, Avoid: j.failed}
 	for _, f := range j.inputs {
 		spec.Inputs = append(spec.Inputs, schedule.Input{File: uint64(f), Size: w.files[f].size})
 	}
@@ -229,7 +229,7 @@ func (w *world) finish(a *attempt) {
 	w.at(r.outbound+w.Latency, func() {
 		if j.Tag == scenario.TagFails {
 			w.sched.End(a.id, nil)
-			if j.failed = append(j.failed, p.Name); len(j.failed) < tries {
+			if j.failed = append(j.failed, p.place()); len(j.failed) < tries {
 				w.requeue(j)
 				return
 			}

@@ -56,11 +56,12 @@ func tagBits(tags []string, steady bool) (bits uint64) {
 // inputs, so they are checked job by job instead of splitting classes.
 type class struct {
 	classKey
-	tags    []string
-	bits    uint64
-	shapes  []*shape // the live shapes that it fits
-	feeds   []*feed
-	starved float64 // since when narrower jobs have been overtaking it; 0 if they have not
+	tags     []string
+	bits     uint64
+	shapes   []*shape // the live shapes that it fits
+	feeds    []*feed
+	cautious *class  // its variant that keeps off reclaimable machines
+	starved  float64 // since when narrower jobs have been overtaking it; 0 if they have not
 }
 
 type classKey struct {

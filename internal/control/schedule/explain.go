@@ -1,5 +1,7 @@
 package schedule
 
+import "slices"
+
 // Wait is what stands between a waiting job and a slot.
 type Wait struct {
 	Pilots int // that take work
@@ -67,4 +69,19 @@ func (s *Scheduler) Explain(spec Job) Wait {
 		}
 	}
 	return w
+}
+
+// Runnable reports whether any waiting job fits a pilot.
+func (s *Scheduler) Runnable() bool {
+	return len(s.feeds) > 0 || slices.ContainsFunc(s.window, func(j *job) bool { return len(j.feed.class.shapes) > 0 })
+}
+
+// Readers lists the jobs in the window that read a file.
+func (s *Scheduler) Readers(file uint64) (jobs []JobID) {
+	if f := s.files[file]; f != nil {
+		for _, rd := range f.readers {
+			jobs = append(jobs, rd.job.id.JobID)
+		}
+	}
+	return jobs
 }

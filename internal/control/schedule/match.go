@@ -4,8 +4,10 @@ import "slices"
 
 // Binding proposes that a pilot run an attempt.
 type Binding struct {
-	ID    AttemptID
-	Pilot uint64
+	ID           AttemptID
+	Pilot        uint64
+	Cores        int
+	Memory, Disk int64
 }
 
 // Match gives free pilots work. The attempts count as running until they are ended, also if the
@@ -70,7 +72,7 @@ func (s *Scheduler) serve(p *pilot, b *board, bound []Binding) []Binding {
 		}
 		s.drop(j)
 		s.start(j, p, s.now)
-		bound = append(bound, Binding{j.id, p.id})
+		bound = append(bound, Binding{j.id, p.id, j.need.cores, j.need.memory, j.need.disk})
 	}
 	return bound
 }
@@ -126,21 +128,26 @@ func (s *Scheduler) unreserve(j *job) {
 	}
 }
 
-// avoids reports whether j failed on p's host and could run on another.
+// avoids reports whether j failed on p, or on its host, and could run elsewhere.
 func (j *job) avoids(p *pilot) bool {
-	if !slices.Contains(j.avoid, p.machine.Host) {
+	if !slices.ContainsFunc(j.avoid, func(at Place) bool { return at.Host == p.machine.Host }) {
 		return false
 	}
+	pilots := 0
 	for _, sh := range j.class.shapes {
-		tried := 0
-		for _, host := range j.avoid {
-			tried += min(sh.hosts[host], 1)
+		if j.spots[sh.region.index].lane == nil {
+			continue
 		}
-		if len(sh.hosts) > tried && j.spots[sh.region.index].lane != nil {
+		tried := 0
+		for _, at := range j.avoid {
+			tried += min(sh.hosts[at.Host], 1)
+		}
+		if len(sh.hosts) > tried {
 			return true
 		}
+		pilots += sh.pilots
 	}
-	return false
+	return pilots > len(j.avoid) && slices.Contains(j.avoid, p.machine.Place)
 }
 
 // place posts j where the policy wants it, in every region.

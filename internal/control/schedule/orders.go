@@ -28,8 +28,9 @@ const (
 
 // Ranked gives a file a new rank.
 type Ranked struct {
-	File uint64
-	Rank Rank
+	Cache string // one that holds the file
+	File  uint64
+	Rank  Rank
 }
 
 // Traffic is a cache's account of itself.

@@ -8,7 +8,8 @@ import (
 
 // Machine describes a pilot. Only Deadline and User may change while it lives.
 type Machine struct {
-	Region, Host string
+	Place
+	Region       string
 	Cores        int
 	Memory, Disk int64
 	Tags         []string
@@ -89,12 +90,16 @@ func (s *Scheduler) RemovePilot(id uint64) {
 	}
 }
 
+// Counts reports whether an attempt is known, and is counted against its pilot if that takes work.
+func (s *Scheduler) Counts(id AttemptID, pilotID uint64) bool {
+	r, p := s.runs[id], s.pilots[pilotID]
+	return r != nil && (p == nil || r.pilot == p)
+}
+
 // Adopt records an attempt that a pilot already has, from an earlier leader or from before its
 // lease ran out. It is age seconds old. The pilot may be one that takes no work.
 func (s *Scheduler) Adopt(pilotID uint64, t Task, spec Job, age float64) {
-	if s.runs[spec.ID] != nil {
-		return
-	}
+	s.End(spec.ID, nil)
 	tk := s.tasks[t.ID]
 	if tk == nil {
 		tk = &task{Task: t, user: s.user(t.User, t.Group)}

@@ -37,12 +37,15 @@ const saveLeases = 5
 
 // risky reports whether a reclaim would cost j more than a save, and a steady machine could run it.
 func (s *Scheduler) risky(j *job) bool {
-	return !j.task.Saves && s.expected(j) > saveLeases*s.cfg.Lease && len(s.steady(j).shapes) > 0
+	return !j.saves && s.expected(j) > saveLeases*s.cfg.Lease && len(s.steady(j).shapes) > 0
 }
 
 func (s *Scheduler) steady(j *job) *class {
 	c := j.feed.class
-	return s.class(c.cores, c.memory, c.tags, true)
+	if c.cautious == nil {
+		c.cautious = s.class(c.cores, c.memory, c.tags, true)
+	}
+	return c.cautious
 }
 
 // setCaution keeps j off reclaimable machines or lets it on them, and reports whether that is a change.

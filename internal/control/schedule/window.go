@@ -10,10 +10,8 @@ type Task struct {
 	ID          uint64
 	User, Group string
 	Jobs        uint32
-	Needs       Needs   // what every one of its jobs needs at least
-	Estimate    float64 // the user's idea of a job's run time; 0 is unknown
-	Streams     bool    // its jobs read only what they ask for
-	Saves       bool    // a reclaim costs its jobs one save at most
+	Needs       Needs // what every one of its jobs needs at least
+	Streams     bool  // its jobs read only what they ask for
 	Submitted   float64
 }
 
@@ -21,12 +19,16 @@ type Task struct {
 type Job struct {
 	ID       AttemptID
 	Needs    Needs
-	Estimate float64 // overrides the task's
+	Estimate float64 // the user's idea of its run time; 0 is unknown
+	Saves    bool    // a reclaim costs it one save at most
 	Inputs   []Input
-	Resume   string   // the region that may hold its checkpoint
-	Done     float64  // run time that the checkpoint covers
-	Avoid    []string // hosts where it failed
+	Resume   string  // the region that may hold its checkpoint
+	Done     float64 // run time that the checkpoint covers
+	Avoid    []Place // where it failed
 }
+
+// Place names a pilot and its machine.
+type Place struct{ Host, Pilot string }
 
 // Input is a file that a job reads.
 type Input struct {
@@ -79,7 +81,8 @@ type job struct {
 	spots    []spot  // by region
 	resume   *region // where its checkpoint is
 	homing   bool    // only that region may take it yet
-	avoid    []string
+	avoid    []Place
+	saves    bool
 	entered  float64
 	reserved *pilot // which is draining for it
 	inWindow int32
@@ -136,7 +139,7 @@ func (s *Scheduler) CloseTask(id uint64) {
 
 // Offer puts a job that waits again straight into the window, in place of any older record of it.
 func (s *Scheduler) Offer(j Job) {
-	if t := s.tasks[j.ID.Task]; t != nil {
+	if t := s.tasks[j.ID.Task]; t != nil && s.runs[j.ID] == nil {
 		s.Withdraw(j.ID.JobID)
 		s.admit(t, s.feed(t.user, j.Needs), j)
 	}
@@ -223,7 +226,9 @@ func (s *Scheduler) fill() (more bool) {
 			if s.jobs[j.ID.JobID] != nil || s.runs[j.ID] != nil {
 				continue
 			}
-			if own := s.feed(f.user, j.Needs); len(own.class.shapes) == 0 {
+			own := s.feed(f.user, j.Needs)
+			crowded := own != f && len(s.window) >= limit && own.windowed >= feedFloor
+			if crowded || len(own.class.shapes) == 0 {
 				s.postpone(own, span{sp.task, j.ID.Job, j.ID.Job + 1})
 			} else {
 				s.admit(sp.task, own, j)
@@ -238,11 +243,8 @@ func (s *Scheduler) newJob(t *task, f *feed, spec Job) *job {
 	j := &job{
 		id: spec.ID, serial: s.serial, task: t, feed: f, class: f.class,
 		need:     size{f.class.cores, spec.Needs.Memory, spec.Needs.Disk, spec.Needs.Time, f.class.bits},
-		estimate: spec.Estimate, done: spec.Done, avoid: spec.Avoid, entered: s.now,
+		estimate: spec.Estimate, done: spec.Done, avoid: spec.Avoid, saves: spec.Saves, entered: s.now,
 		inputs: make([]input, len(spec.Inputs)),
-	}
-	if j.estimate == 0 {
-		j.estimate = t.Estimate
 	}
 	for i, in := range spec.Inputs {
 		f := s.file(in.File)

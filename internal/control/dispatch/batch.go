@@ -1,0 +1,112 @@
+package dispatch
+
+import (
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/dial"
+)
+
+const (
+	// maxOps keeps a command well under the log's limit on size, and maxInFlight bounds what waits for the log.
+	maxOps      = 1000
+	maxInFlight = 16
+)
+
+// A batch is operations on their way to the log.
+type batch struct {
+	ops []*queue.Op
+	// then has, for each operation, nil or what to do once the log has answered. The feed has spoken by then.
+	then   []func(accepted bool)
+	future *replica.Future
+}
+
+func (r *reign) log(op *queue.Op, then func(accepted bool)) {
+	r.pending.ops, r.pending.then = append(r.pending.ops, op), append(r.pending.then, then)
+}
+
+// flush submits the pending operations, in order, as far as the log keeps up.
+func (r *reign) flush() {
+	for len(r.pending.ops) > 0 && len(r.inFlight) < maxInFlight {
+		n := min(len(r.pending.ops), maxOps)
+		b := batch{ops: slices.Clip(r.pending.ops[:n]), then: slices.Clip(r.pending.then[:n])}
+		if r.pending.ops, r.pending.then = r.pending.ops[n:], r.pending.then[n:]; len(r.pending.ops) == 0 {
+			r.pending = batch{}
+		}
+		cmd, err := queue.EncodeBatch(b.ops, r.settings)
+		if !r.check(err) {
+			return
+		}
+		b.future = r.Log.Submit(r.ctx, queue.Tag, cmd)
+		r.inFlight <- b
+	}
+}
+
+func (r *reign) awaitBatches() {
+	failures := 0
+	for b := range r.inFlight {
+		result, err := b.future.Wait(r.ctx)
+		verdicts := make([]queue.Verdict, 0)
+		if err == nil {
+			failures, verdicts = 0, result.(queue.Result).Verdicts
+		} else { // the log is busy, or this reign is about to end
+			failures++
+			_ = dial.Pause(r.ctx, failures, dial.MatchmakerSilence/10) // once the reign has ended, nothing reads the inbox
+		}
+		r.post(func() {
+			for i, then := range b.then {
+				if then != nil {
+					then(i < len(verdicts) && verdicts[i] == queue.Accepted)
+				}
+			}
+		})
+	}
+}
+
+// propose logs a binding. If the job's last attempt is an orphan, this is the moment at which it is given up.
+func (r *reign) propose(b schedule.Binding) {
+	p := r.pilots[b.Pilot]
+	if old := r.orphans[b.ID.JobID]; old != nil {
+		r.lose(old, "its pilot fell silent")
+	}
+	a := r.track(b.ID, r.tasks[b.ID.Task], p)
+	r.log(&queue.Op{Bind: &queue.Run{
+		Attempt:     &api.Attempt{Id: wireID(b.ID), Region: p.region, Site: p.site.name, Pilot: p.name, Host: p.request.GetMachine().GetHost()},
+		Incarnation: p.id,
+		Resources:   &api.Resources{Cores: uint32(b.Cores), MemoryBytes: b.Memory, DiskBytes: b.Disk},
+	}}, func(accepted bool) {
+		if accepted || a.logged {
+			r.metrics.bound.Inc()
+			return
+		}
+		r.untrack(a)
+		r.offer(a.id.JobID)
+	})
+}
+
+// end logs the end of a live attempt. Its slot is free at once, so the next binding shares the same write to the log.
+func (r *reign) end(a *attempt, op *queue.Op) {
+	if a.ending {
+		return
+	}
+	a.ending = true
+	r.reprieve(a)
+	var finished *schedule.Usage
+	if u := op.GetReport().GetUsage(); op.GetReport().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
+		finished = &schedule.Usage{Computed: u.GetWallS() - u.GetStalledS(), Read: u.GetReadBytes(), Missed: u.GetMissedBytes(), Parts: u.GetPartsRead()}
+	}
+	r.sched.End(a.id, finished)
+	r.log(op, func(bool) {
+		if r.attempts[a.id] == a { // the log was busy
+			a.ending = false
+			r.end(a, op)
+		}
+	})
+}
+
+func (r *reign) lose(a *attempt, reason string) {
+	r.end(a, &queue.Op{Report: &api.Report{Id: wireID(a.id), Outcome: api.Outcome_OUTCOME_LOST, Reason: reason, Usage: a.usage}})
+}

@@ -1,0 +1,206 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/data/content"
+)
+
+const (
+	// warmthGrace is how many seconds a new leader waits for the caches' snapshots before it binds anything.
+	warmthGrace = 1.0
+	// cacheLeases is how long a cache may be silent before what it held counts as lost.
+	cacheLeases = 2
+)
+
+// A cache is what one cache has told this reign, and the orders that it has yet to confirm.
+type cache struct {
+	name, region string
+	incarnation  uint64
+	seq          uint64
+	complete     bool // its snapshot has arrived in full
+	down         bool // it must start again with a snapshot
+	heard        float64
+	stats        *api.CacheStats
+	rate         float64 // of origin bytes, lately
+	rateFrom     struct{ at, bytes float64 }
+
+	sent    *api.OrdersResponse // not yet known to be obeyed
+	next    *api.OrdersResponse
+	orders  uint64 // the seq of the newest that was sent
+	waiting chan *api.OrdersResponse
+}
+
+// Tell implements api.WarmthHandler.
+func (s *Service) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResponse, error) {
+	if len(req.GetFiles()) != len(req.GetParts()) {
+		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("files and parts differ in length"))
+	}
+	return ask(ctx, s, func(r *reign) *api.TellResponse {
+		return &api.TellResponse{NeedSnapshot: !r.tell(r.cache(auth.Caller(ctx)), req)}
+	})
+}
+
+func (r *reign) cache(caller *api.Claims) *cache {
+	c := r.caches[caller.GetName()]
+	if c == nil {
+		c = &cache{name: caller.GetName(), region: caller.GetRegion(), down: true}
+		r.caches[c.name] = c
+	}
+	return c
+}
+
+// tell applies a cache's changes, or returns false if it has missed earlier ones.
+func (r *reign) tell(c *cache, req *api.TellRequest) bool {
+	known := !c.down && c.incarnation == req.GetIncarnation()
+	switch {
+	case known && req.GetSeq() <= c.seq && (req.GetSeq() == c.seq || !req.GetReset_()):
+		return true // a repeat
+	case req.GetReset_():
+		r.sched.AddCache(c.name, c.region)
+		c.incarnation, c.down, c.stats = req.GetIncarnation(), false, nil
+		c.sent, c.next = nil, &api.OrdersResponse{Reset_: true}
+	case !known || req.GetSeq() != c.seq+1:
+		return false
+	}
+	c.seq, c.heard, c.complete = req.GetSeq(), r.now, !req.GetPartial()
+	for i, file := range req.GetFiles() {
+		r.sched.SetWarmth(c.name, file, req.GetParts()[i])
+	}
+	if stats := req.GetStats(); stats != nil {
+		traffic := schedule.Traffic{Capacity: stats.GetCapacityBytes(), Backlog: stats.GetDemandBacklogBytes()}
+		if c.stats == nil {
+			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(stats.GetOriginBytes())
+		} else {
+			traffic.Fetched = max(0, stats.GetOriginBytes()-c.stats.GetOriginBytes())
+		}
+		if dt := r.now - c.rateFrom.at; dt >= min(r.lease(), 5) {
+			c.rate = max(0, float64(stats.GetOriginBytes())-c.rateFrom.bytes) / dt
+			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(stats.GetOriginBytes())
+		}
+		c.stats = stats
+		r.sched.SetTraffic(c.name, traffic)
+	}
+	for _, u := range req.GetUnavailable() {
+		for _, id := range r.sched.Readers(u.GetFile()) {
+			r.sched.Withdraw(id)
+			r.log(&queue.Op{Fail: &queue.Fail{Task: id.Task, Job: id.Job, Reason: u.GetReason()}}, func(bool) { r.offer(id) })
+		}
+	}
+	c.deliver(r.id)
+	return true
+}
+
+// warmthKnown reports whether binding may begin: right after an election, unknown is not cold.
+func (r *reign) warmthKnown() bool {
+	if r.now >= warmthGrace {
+		return true
+	}
+	for _, n := range r.dir.Servers(api.Role_ROLE_CACHE, "") {
+		if c := r.caches[n.GetName()]; c == nil || !c.complete {
+			return false
+		}
+	}
+	return true
+}
+
+func (r *reign) sweepCaches() {
+	for name, c := range r.caches {
+		gone := r.dir.Node(name) == nil
+		if !c.down && (gone || r.now > max(c.heard+cacheLeases*r.lease(), r.graceUntil)) {
+			c.down, c.rate = true, 0
+			r.sched.RemoveCache(name)
+		}
+	}
+}
+
+// order passes the planner's orders to the caches concerned.
+func (r *reign) order(all []schedule.Orders) {
+	for _, o := range all {
+		members := r.dir.Servers(api.Role_ROLE_CACHE, o.Region)
+		owner := func(file uint64) *api.OrdersResponse {
+			for _, n := range content.Owners(file, members) {
+				if c := r.caches[n.GetName()]; c != nil && !c.down {
+					return c.pending()
+				}
+			}
+			return &api.OrdersResponse{}
+		}
+		for _, file := range o.Unstage {
+			to := owner(file)
+			to.Unstage = append(to.Unstage, file)
+		}
+		for _, st := range o.Stage {
+			if file, err := catalog.File(r.db, st.File); r.check(err) {
+				to := owner(st.File)
+				to.Stage = append(to.Stage, &api.Stage{File: file, Parts: st.Parts})
+			}
+		}
+		for _, rk := range o.Ranks {
+			to := r.caches[rk.Cache].pending()
+			to.Ranks = append(to.Ranks, &api.Ranked{File: rk.File, Rank: api.Rank(rk.Rank)})
+		}
+		for _, n := range members {
+			if c := r.caches[n.GetName()]; c != nil {
+				c.deliver(r.id)
+			}
+		}
+	}
+}
+
+func (c *cache) pending() *api.OrdersResponse {
+	if c.next == nil {
+		c.next = &api.OrdersResponse{}
+	}
+	return c.next
+}
+
+// deliver answers a waiting call with the orders that the cache has not confirmed, or else with the next.
+func (c *cache) deliver(reign uint64) {
+	if c.waiting == nil || c.down {
+		return
+	}
+	if c.sent == nil && c.next != nil {
+		c.orders++
+		c.sent, c.next = c.next, nil
+		c.sent.Reign, c.sent.Seq = reign, c.orders
+	}
+	if c.sent != nil {
+		c.waiting <- c.sent
+		c.waiting = nil
+	}
+}
+
+// Orders implements api.WarmthHandler.
+func (s *Service) Orders(ctx context.Context, req *api.OrdersRequest) (*api.OrdersResponse, error) {
+	r, err := s.leading()
+	if err != nil {
+		return nil, err
+	}
+	call := make(chan *api.OrdersResponse, 1)
+	r.post(func() {
+		c := r.cache(auth.Caller(ctx))
+		if req.GetReign() == r.id && req.GetSeq() == c.sent.GetSeq() {
+			c.sent = nil
+		}
+		c.waiting = call
+		c.deliver(r.id)
+	})
+	// Orders that go to a call which has ended stay unconfirmed, and so are sent again.
+	held, cancel := context.WithDeadline(ctx, time.Now().Add(s.hold(req.GetHoldS())))
+	defer cancel()
+	resp, err := await(held, r, call)
+	if err != nil && r.ctx.Err() == nil {
+		return &api.OrdersResponse{Reign: req.GetReign(), Seq: req.GetSeq()}, nil
+	}
+	return resp, err
+}

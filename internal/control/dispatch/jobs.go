@@ -1,0 +1,205 @@
+package dispatch
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/schedule"
+)
+
+// An attempt is proposed or live. It is in reign.attempts and in its pilot's list until the log has ended or refused it.
+type attempt struct {
+	id     schedule.AttemptID
+	task   *queue.Task
+	pilot  *pilot
+	cores  uint32
+	bound  float64 // when
+	logged bool
+	ending bool // its end is on its way to the log
+	seen   bool // its pilot has listed it
+	listed bool // in the pilot's newest request
+
+	phase   api.Held_Phase
+	usage   *api.Usage
+	stalled bool // it mostly waited for input between its pilot's last two requests
+}
+
+func attemptID(id *api.AttemptID) schedule.AttemptID {
+	return schedule.AttemptID{JobID: schedule.JobID{Task: id.GetTask(), Job: id.GetJob()}, Attempt: id.GetAttempt()}
+}
+
+func wireID(id schedule.AttemptID) *api.AttemptID {
+	return &api.AttemptID{Task: id.Task, Job: id.Job, Attempt: id.Attempt}
+}
+
+// follow takes the queue's changes.
+func (r *reign) follow(changes []queue.Change) {
+	for _, c := range changes {
+		id := schedule.JobID{Task: c.Task.ID, Job: c.Job}
+		switch c.Kind {
+		case queue.TaskRunnable:
+			if len(r.attempts) == 0 && !r.sched.Runnable() {
+				r.lastProgress = r.now // nothing was due until now
+			}
+			r.tasks[id.Task] = c.Task
+			r.sched.CloseTask(id.Task)
+			r.sched.OpenTask(r.taskSpec(c.Task))
+		case queue.TaskStopped, queue.TaskEnded:
+			delete(r.tasks, id.Task)
+			r.sched.CloseTask(id.Task)
+		case queue.JobWaiting:
+			r.offer(id)
+		case queue.JobWithdrawn:
+			r.sched.Withdraw(id)
+		case queue.AttemptBound:
+			r.bound(c.Task, c.Run)
+		case queue.AttemptEnded:
+			r.ended(c.Run, c.Blamed)
+		}
+	}
+}
+
+func (r *reign) bound(t *queue.Task, run *queue.Run) {
+	id := attemptID(run.GetAttempt().GetId())
+	a := r.attempts[id]
+	if a == nil { // an earlier leader bound it
+		at := run.GetAttempt()
+		p := r.pilot(run.GetIncarnation(), &api.Claims{Name: at.GetPilot(), Site: at.GetSite(), Region: at.GetRegion()})
+		a = r.track(id, t, p)
+		a.bound = float64(at.GetStartedMs()-r.began.UnixMilli()) / 1000
+	}
+	a.logged, a.cores = true, run.GetResources().GetCores()
+	r.touch(a.pilot)
+}
+
+func (r *reign) track(id schedule.AttemptID, t *queue.Task, p *pilot) *attempt {
+	a := &attempt{id: id, task: t, pilot: p, bound: r.now}
+	r.attempts[id], p.attempts = a, append(p.attempts, a)
+	return a
+}
+
+func (r *reign) untrack(a *attempt) {
+	delete(r.attempts, a.id)
+	a.pilot.attempts = slices.DeleteFunc(a.pilot.attempts, func(other *attempt) bool { return other == a })
+	r.sched.End(a.id, nil)
+	r.reprieve(a)
+}
+
+func (r *reign) ended(run *queue.Run, blamed []*queue.Run) {
+	outcome := run.GetAttempt().GetOutcome()
+	r.metrics.ended.WithLabelValues(outcome.String()).Inc()
+	if outcome == api.Outcome_OUTCOME_SUCCEEDED {
+		r.lastProgress = r.now
+	}
+	for _, earlier := range blamed {
+		if p := r.pilots[earlier.GetIncarnation()]; p != nil && queue.CostsTry(earlier.GetAttempt().GetOutcome()) {
+			r.strike(p, "jobs that failed on it succeeded elsewhere")
+		}
+	}
+	if a := r.attempts[attemptID(run.GetAttempt().GetId())]; a != nil {
+		r.untrack(a)
+		a.pilot.over = append(a.pilot.over, a.id)
+		r.judge(a.pilot, run.GetAttempt())
+		r.touch(a.pilot)
+	}
+}
+
+// offer gives the scheduler a job as it is now, if it waits.
+func (r *reign) offer(id schedule.JobID) {
+	if j := r.job(id); j != nil && j.Waiting {
+		r.sched.Offer(jobSpec(id.Task, j))
+	}
+}
+
+// check notes a failure to read the database, which ends the reign, and reports whether the record was there.
+func (r *reign) check(err error) bool {
+	if !errors.Is(err, record.ErrNotFound) {
+		r.broken = cmp.Or(r.broken, err)
+	}
+	return err == nil
+}
+
+// view reads a task, or returns nil if it has been removed.
+func (r *reign) view(task uint64) *queue.View {
+	v := r.views[task]
+	if v == nil {
+		var err error
+		if v, err = queue.Read(r.db, task); !r.check(err) {
+			return nil
+		}
+		r.views[task] = v
+	}
+	return v
+}
+
+func (r *reign) job(id schedule.JobID) *queue.Job {
+	if v := r.view(id.Task); v != nil {
+		if j, err := v.Job(id.Job); r.check(err) {
+			return j
+		}
+	}
+	return nil
+}
+
+// Waiting implements schedule.Source.
+func (r *reign) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
+	v := r.view(task)
+	for n := from; v != nil && n < to; n++ {
+		if state, err := v.State(n); r.check(err) && state == queue.Queued {
+			if j, err := v.Job(n); r.check(err) && j.Waiting {
+				jobs = append(jobs, jobSpec(task, j))
+			}
+		}
+	}
+	return jobs
+}
+
+func (r *reign) taskSpec(t *queue.Task) schedule.Task {
+	return schedule.Task{
+		ID: t.ID, User: t.User, Group: t.Group, Jobs: t.Jobs, Needs: needs(t.Needs),
+		Streams: t.Stream, Submitted: t.Submitted.Sub(r.began).Seconds(),
+	}
+}
+
+func needs(n *api.Needs) schedule.Needs {
+	res := n.GetResources()
+	return schedule.Needs{Cores: int(res.GetCores()), Memory: res.GetMemoryBytes(), Disk: res.GetDiskBytes(), Time: n.GetTimeS(), Tags: n.GetTags()}
+}
+
+func jobSpec(task uint64, j *queue.Job) schedule.Job {
+	spec := schedule.Job{
+		ID:    schedule.AttemptID{JobID: schedule.JobID{Task: task, Job: j.Number}, Attempt: j.NextAttempt},
+		Needs: needs(j.Needs), Estimate: cmp.Or(j.Needs.GetEstimateS(), j.Needs.GetTimeS()), Saves: j.Saves,
+		Inputs: inputs(j.Files, j.Sizes), Done: j.History.GetSavedS(),
+	}
+	spec.Needs.Disk += j.Room
+	if j.Saves {
+		spec.Needs.Time = 0 // it can carry on elsewhere
+	}
+	for _, run := range j.Earlier {
+		a := run.GetAttempt()
+		if j.Saves && (run.Live() || a.GetUsage().GetSaves() > 0) {
+			spec.Resume = a.GetRegion()
+		}
+		if queue.CostsTry(a.GetOutcome()) || a.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT {
+			spec.Avoid = append(spec.Avoid, place(a.GetSite(), a.GetHost(), a.GetPilot()))
+		}
+	}
+	return spec
+}
+
+func place(site, host, pilot string) schedule.Place {
+	return schedule.Place{Host: site + "/" + host, Pilot: pilot}
+}
+
+func inputs(files []uint64, sizes []int64) []schedule.Input {
+	in := make([]schedule.Input, len(files))
+	for i, f := range files {
+		in[i] = schedule.Input{File: f, Size: sizes[i]}
+	}
+	return in
+}

@@ -1,0 +1,119 @@
+package dispatch
+
+import (
+	"maps"
+	"slices"
+
+	"example.org/tess/internal/control/queue"
+)
+
+const (
+	// silentLeases is how long a pilot's lease lasts while its relay is silent too, as when its whole region is cut off.
+	silentLeases = 5
+	// hangupLeases is how long it lasts after its connection broke. A pilot that lives is back long before that.
+	hangupLeases = 1.0 / 2
+	// orphanLeases is how long after a pilot was last heard its attempts are given up even if nobody else has taken them.
+	orphanLeases = 5
+)
+
+// A site keeps the account of what it has lent.
+type site struct {
+	name  string
+	lent  float64 // core-seconds that have yet to be logged
+	fault string  // why one of its pilots was last rested, unless a job has succeeded there since
+}
+
+func (r *reign) site(name string) *site {
+	if r.sites[name] == nil {
+		r.sites[name] = &site{name: name}
+	}
+	return r.sites[name]
+}
+
+func (r *reign) sweepLeases() {
+	if len(r.tasks) == 0 && len(r.attempts) == 0 {
+		r.lastProgress = r.now
+	}
+	dt := r.now - r.lastSweep
+	r.lastSweep = r.now
+	for _, p := range r.pilots {
+		switch {
+		case !p.expired && r.now >= r.deadline(p):
+			r.expire(p)
+		case !p.expired:
+			p.site.lent += dt * float64(p.request.GetMachine().GetTotal().GetCores())
+		case len(p.attempts) == 0:
+			delete(r.pilots, p.id)
+		case r.now >= max(p.heard+orphanLeases*r.lease(), r.graceUntil):
+			for _, a := range p.attempts {
+				if a.logged {
+					r.lose(a, "its pilot fell silent")
+				}
+			}
+		default:
+			r.orphan(p) // bindings that were on their way to the log when the lease ran out
+		}
+	}
+	if r.now >= r.nextLent {
+		r.nextLent = r.now + r.lease()
+		for _, name := range slices.Sorted(maps.Keys(r.sites)) {
+			if s := r.sites[name]; s.lent > 0 {
+				r.log(&queue.Op{Lent: &queue.Lent{Site: name, CoreS: s.lent}}, nil)
+				s.lent = 0
+			}
+		}
+	}
+}
+
+// deadline is when p's lease runs out. It is early by one sweep, so that no job waits longer than a lease.
+func (r *reign) deadline(p *pilot) float64 {
+	lease := r.lease()
+	end := p.heard + lease*(1-1.0/sweepsPerLease)
+	switch rel := p.relay; {
+	case p.hungUp > 0:
+		end = min(end, p.hungUp+hangupLeases*lease)
+	case rel == nil:
+		if !r.regionHeard(p.region) {
+			end = p.heard + silentLeases*lease
+		}
+	case r.now-rel.heard > lease/2:
+		end = p.heard + silentLeases*lease
+	case rel.back > p.heard:
+		end = min(rel.back+lease, p.heard+silentLeases*lease)
+	}
+	return max(end, r.graceUntil)
+}
+
+func (r *reign) expire(p *pilot) {
+	p.expired, p.open = true, false
+	r.disenrol(p)
+	if len(p.attempts) > 0 {
+		r.metrics.expired.Inc()
+	}
+	r.orphan(p)
+}
+
+// orphan makes an expired pilot's jobs eligible again, but logs nothing: if the pilot returns before they are
+// bound elsewhere, it carries on.
+func (r *reign) orphan(p *pilot) {
+	for _, a := range p.attempts {
+		if !a.logged || a.ending || r.orphans[a.id.JobID] == a {
+			continue
+		}
+		r.sched.End(a.id, nil)
+		r.orphans[a.id.JobID] = a
+		if j := r.job(a.id.JobID); j != nil && j.State == queue.Running {
+			spec := jobSpec(a.id.Task, j)
+			spec.Done = max(spec.Done, a.usage.GetSavedS())
+			r.sched.Offer(spec)
+		}
+	}
+}
+
+// reprieve takes back the offer of an orphan's job.
+func (r *reign) reprieve(a *attempt) {
+	if r.orphans[a.id.JobID] == a {
+		delete(r.orphans, a.id.JobID)
+		r.sched.Withdraw(a.id.JobID)
+	}
+}

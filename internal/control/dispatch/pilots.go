@@ -1,0 +1,232 @@
+package dispatch
+
+import (
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/schedule"
+)
+
+// A pilot is one incarnation of a pilot process.
+type pilot struct {
+	id           uint64
+	name, region string
+	site         *site
+	request      *api.SyncRequest // its newest; nil if this reign has had none
+	relay        *relay           // that holds the request
+	open         bool             // the request has had no answer
+	fresh        bool             // the request has yet to be acted on
+	touched      bool             // it is in reign.changed
+	heard        float64
+	hungUp       float64 // when its connection broke; 0 if it has not
+	expired      bool
+	enrolled     bool // the scheduler gives it work
+
+	attempts []*attempt
+	over     []schedule.AttemptID // known to be stale or settled, and perhaps still mentioned by it
+	doubting bool                 // it mentions attempts of which the log is being asked
+
+	strikes   int
+	restUntil float64
+}
+
+func (r *reign) pilot(id uint64, claims *api.Claims) *pilot {
+	p := r.pilots[id]
+	if p == nil {
+		p = &pilot{id: id, name: claims.GetName(), region: claims.GetRegion(), site: r.site(claims.GetSite()), heard: r.now}
+		r.pilots[id] = p
+	}
+	return p
+}
+
+func (r *reign) touch(p *pilot) {
+	if !p.touched {
+		p.touched = true
+		r.changed = append(r.changed, p)
+	}
+}
+
+// hear takes a pilot's request. A repeat of the newest is answered again.
+func (r *reign) hear(rel *relay, ask *api.Ask) {
+	req := ask.GetRequest()
+	p := r.pilot(req.GetIncarnation(), ask.GetPilot())
+	if p.name != ask.GetPilot().GetName() || p.site.name != ask.GetPilot().GetSite() || req.GetSeq() < p.request.GetSeq() {
+		return
+	}
+	p.request, p.relay, p.open, p.fresh = req, rel, true, true
+	p.heard, p.hungUp, p.expired = r.now, 0, false
+	r.touch(p)
+}
+
+// reconcile compares what p last said with what the log says, logs what follows, and answers p if there is news.
+func (r *reign) reconcile(p *pilot) {
+	p.touched = false
+	if p.request == nil || p.expired {
+		return
+	}
+	if p.fresh {
+		p.fresh = false
+		r.takeRequest(p)
+	}
+	reply := answer{incarnation: p.id, response: &api.SyncResponse{Seq: p.request.GetSeq()}}
+	for _, a := range p.attempts {
+		switch {
+		case a.listed || !a.logged || a.ending:
+		case a.seen:
+			r.lose(a, "its pilot dropped it without a report")
+		case p.request.GetLeaving():
+			r.end(a, &queue.Op{Undo: wireID(a.id)})
+		default:
+			reply.bind = append(reply.bind, a.id)
+		}
+	}
+	for _, h := range p.request.GetHeld() {
+		if r.isOver(p, h.GetId()) {
+			reply.response.Stop = append(reply.response.Stop, h.GetId())
+		}
+	}
+	for _, report := range p.request.GetReports() {
+		if r.isOver(p, report.GetId()) {
+			reply.response.Settled = append(reply.response.Settled, report.GetId())
+		}
+	}
+	if p.open && len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled) > 0 {
+		p.open = false
+		p.relay.outbox = append(p.relay.outbox, reply)
+	}
+}
+
+// own returns p's logged attempt with the id, or nil.
+func (r *reign) own(p *pilot, id *api.AttemptID) *attempt {
+	if a := r.attempts[attemptID(id)]; a != nil && a.pilot == p && a.logged {
+		return a
+	}
+	return nil
+}
+
+// isOver reports whether p may forget an attempt. One that this reign has never heard of may have been bound
+// by a newer leader, so it is over only once a write to the log has shown that this member still leads.
+func (r *reign) isOver(p *pilot, id *api.AttemptID) bool {
+	if r.own(p, id) != nil {
+		return false
+	}
+	if slices.Contains(p.over, attemptID(id)) {
+		return true
+	}
+	if !p.doubting {
+		p.doubting = true
+		asked := mentioned(p.request)
+		r.log(&queue.Op{}, func(accepted bool) {
+			if p.doubting = false; accepted {
+				p.over = append(p.over, slices.DeleteFunc(asked, func(id schedule.AttemptID) bool { return r.own(p, wireID(id)) != nil })...)
+			}
+			r.touch(p)
+		})
+	}
+	return false
+}
+
+func mentioned(req *api.SyncRequest) (ids []schedule.AttemptID) {
+	for _, h := range req.GetHeld() {
+		ids = append(ids, attemptID(h.GetId()))
+	}
+	for _, report := range req.GetReports() {
+		ids = append(ids, attemptID(report.GetId()))
+	}
+	return ids
+}
+
+func (r *reign) takeRequest(p *pilot) {
+	if len(p.over) > 0 {
+		ids := mentioned(p.request)
+		p.over = slices.DeleteFunc(p.over, func(id schedule.AttemptID) bool { return !slices.Contains(ids, id) })
+	}
+	for _, a := range p.attempts {
+		a.listed = false
+	}
+	for _, report := range p.request.GetReports() {
+		if a := r.own(p, report.GetId()); a != nil {
+			a.seen, a.listed = true, true
+			r.end(a, &queue.Op{Report: report})
+		}
+	}
+	r.enrol(p)
+	for _, h := range p.request.GetHeld() {
+		a := r.own(p, h.GetId())
+		if a == nil {
+			continue
+		}
+		if dt := h.GetUsage().GetWallS() - a.usage.GetWallS(); dt > 0 {
+			a.stalled = h.GetUsage().GetStalledS()-a.usage.GetStalledS() > dt/2
+		}
+		a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
+		if a.phase == api.Held_PHASE_UPLOADING {
+			r.sched.Release(a.id)
+		} else if a.phase == api.Held_PHASE_RUNNING && !a.stalled {
+			r.lastProgress = r.now
+		}
+	}
+}
+
+// enrol tells the scheduler whether p takes work, and of any attempts on it that the scheduler does not know.
+func (r *reign) enrol(p *pilot) {
+	req := p.request
+	takesWork := !req.GetLeaving() && p.hungUp == 0 && r.now >= p.restUntil
+	if takesWork {
+		m := req.GetMachine()
+		machine := schedule.Machine{
+			Place: place(p.site.name, m.GetHost(), p.name), Region: p.region,
+			Cores: int(m.GetTotal().GetCores()), Memory: m.GetTotal().GetMemoryBytes(), Disk: m.GetTotal().GetDiskBytes(),
+			Tags: m.GetTags(), Reclaimable: m.GetReclaimable(), OneUser: m.GetOneUser(), User: req.GetUser(),
+		}
+		if req.TimeLeftS != nil {
+			machine.Deadline = p.heard + req.GetTimeLeftS()
+		}
+		r.sched.SetPilot(p.id, machine)
+		p.enrolled = true
+	} else {
+		r.disenrol(p)
+	}
+	for _, a := range p.attempts {
+		if a.ending || r.sched.Counts(a.id, p.id) {
+			continue
+		}
+		r.reprieve(a)
+		if j := r.job(a.id.JobID); j != nil {
+			spec := jobSpec(a.id.Task, j)
+			spec.ID = a.id
+			r.sched.Adopt(p.id, r.taskSpec(a.task), spec, r.now-a.bound)
+		}
+	}
+}
+
+func (r *reign) disenrol(p *pilot) {
+	p.enrolled = false
+	r.sched.RemovePilot(p.id)
+}
+
+// strikesToRest is how many jobs in a row a pilot may spoil before it is rested.
+const strikesToRest = 3
+
+// judge counts an ended attempt for or against its pilot. A program's own failure says nothing yet.
+func (r *reign) judge(p *pilot, a *api.Attempt) {
+	switch a.GetOutcome() {
+	case api.Outcome_OUTCOME_SUCCEEDED:
+		p.strikes, p.site.fault = 0, ""
+	case api.Outcome_OUTCOME_SYSTEM_FAULT:
+		r.strike(p, a.GetReason())
+	default:
+	}
+}
+
+// strike rests a pilot that keeps spoiling jobs, for longer each time, so that it cannot eat the queue.
+func (r *reign) strike(p *pilot, reason string) {
+	if p.strikes++; p.strikes < strikesToRest || r.now < p.restUntil {
+		return
+	}
+	rest := r.lease() * float64(int(1)<<min(p.strikes-strikesToRest, 6)) / 4
+	p.restUntil, p.site.fault = r.now+rest, "pilot "+p.name+" spoils its jobs: "+reason
+	r.disenrol(p)
+	r.Node.Log.Warn("resting a pilot", "site", p.site.name, "pilot", p.name, "seconds", rest, "reason", reason)
+}

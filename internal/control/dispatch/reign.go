@@ -1,0 +1,195 @@
+package dispatch
+
+import (
+	"context"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/dial"
+)
+
+// A reign is the dispatcher's state during one leadership. One goroutine owns all of it but the inbox.
+// Times are in seconds since it began.
+type reign struct {
+	Config
+	ctx     context.Context
+	metrics *metrics
+	id      uint64
+	began   time.Time
+
+	mu    sync.Mutex
+	inbox []func()
+	wake  chan struct{}
+
+	now      float64
+	dir      *api.Directory
+	settings *api.Settings
+	sched    *schedule.Scheduler
+	db       pebble.Reader // this turn's snapshot, which is at least as new as the feed
+	views    map[uint64]*queue.View
+	broken   error // the first failure to read it
+
+	tasks    map[uint64]*queue.Task // those whose jobs may be bound
+	attempts map[schedule.AttemptID]*attempt
+	orphans  map[schedule.JobID]*attempt // live in the log, but their pilots' leases have run out
+	pilots   map[uint64]*pilot           // by incarnation
+	changed  []*pilot                    // to be reconciled at the end of the turn
+	relays   map[string]*relay           // by session
+	caches   map[string]*cache
+	sites    map[string]*site
+
+	pending  batch
+	inFlight chan batch
+
+	lastSweep, nextSweep, nextLent float64
+	graceUntil                     float64 // no lease runs out before this
+	storesFull                     bool
+	lastProgress                   float64 // when a job last committed or computed, or none was due to
+}
+
+// sweepsPerLease sets how often leases are checked.
+const sweepsPerLease = 12
+
+func newReign(ctx context.Context, cfg Config, m *metrics) (*reign, error) {
+	r := &reign{
+		Config: cfg, ctx: ctx, metrics: m, id: rand.Uint64() | 1, began: time.Now(),
+		wake: make(chan struct{}, 1), dir: cfg.Node.Directory(), inFlight: make(chan batch, maxInFlight),
+		views: map[uint64]*queue.View{}, tasks: map[uint64]*queue.Task{},
+		attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
+		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, caches: map[string]*cache{}, sites: map[string]*site{},
+	}
+	r.settings = r.dir.GetLayout().GetSettings()
+	// Relays may need this long to notice that the last leader has gone.
+	r.graceUntil = r.lease() + dial.MatchmakerSilence.Seconds()
+	var err error
+	r.sched, err = schedule.New(r.scheduleConfig(), r)
+	return r, err
+}
+
+func (r *reign) lease() float64 { return r.settings.GetLeaseS() }
+
+func (r *reign) scheduleConfig() schedule.Config {
+	cfg := schedule.Config{
+		Policy: r.settings.GetPolicy(), Lease: r.lease(), HalfLife: r.settings.GetHalfLifeS(),
+		MaxRunning: int(r.settings.GetMaxRunningPerUser()), GroupWeights: map[string]float64{},
+	}
+	for _, g := range r.dir.GetLayout().GetGroups() {
+		cfg.GroupWeights[g.GetName()] = g.GetWeight()
+	}
+	return cfg
+}
+
+// post has the loop call fn. It never blocks; callers bound the inbox by waiting for their results.
+func (r *reign) post(fn func()) {
+	r.mu.Lock()
+	r.inbox = append(r.inbox, fn)
+	r.mu.Unlock()
+	r.again()
+}
+
+// again has the loop take another turn at once.
+func (r *reign) again() {
+	select {
+	case r.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (r *reign) run() error {
+	go r.awaitBatches()
+	defer close(r.inFlight)
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	for {
+		select {
+		case <-r.ctx.Done():
+			return r.ctx.Err()
+		case <-r.wake:
+		case <-timer.C:
+		}
+		r.mu.Lock()
+		inbox := r.inbox
+		r.inbox = nil
+		r.mu.Unlock()
+		began := time.Now()
+		err := r.Log.View(func(db pebble.Reader) error {
+			r.db = db
+			defer clear(r.views)
+			r.turn(inbox)
+			return r.broken
+		})
+		if err != nil {
+			return err
+		}
+		r.metrics.turns.Observe(time.Since(began).Seconds())
+		timer.Reset(api.Duration(min(r.nextSweep, r.sched.Due())) - time.Since(r.began))
+	}
+}
+
+// turn handles all that has arrived. Nothing waits for a batch to fill: under load, turns simply get larger.
+func (r *reign) turn(inbox []func()) {
+	now := time.Since(r.began).Seconds()
+	if now-r.now > r.lease()/2 { // this process stood still, and the pilots are not to blame
+		r.graceUntil = max(r.graceUntil, now+r.lease()/2)
+	}
+	r.now = now
+	if dir := r.Node.Directory(); dir.GetEpoch() != r.dir.GetEpoch() {
+		r.redirect(dir)
+	}
+	r.sched.Advance(now)
+	for _, fn := range inbox {
+		fn()
+	}
+	if now >= r.nextSweep {
+		r.nextSweep = now + min(r.lease()/sweepsPerLease, warmthGrace/2)
+		r.sweep()
+	}
+	for _, p := range r.changed {
+		r.reconcile(p)
+	}
+	clear(r.changed)
+	r.changed = r.changed[:0]
+	if !r.storesFull && len(r.pending.ops) < maxOps && r.warmthKnown() {
+		bound, more := r.sched.Match()
+		for _, b := range bound {
+			r.propose(b)
+		}
+		r.order(r.sched.Plan())
+		if more {
+			r.again()
+		}
+	}
+	r.flush()
+	for _, rel := range r.relays {
+		rel.deliver()
+	}
+}
+
+func (r *reign) redirect(dir *api.Directory) {
+	r.dir, r.settings = dir, dir.GetLayout().GetSettings()
+	if err := r.sched.Configure(r.scheduleConfig()); err != nil {
+		r.Node.Log.Error("the scheduler keeps its old settings", "err", err)
+	}
+}
+
+func (r *reign) sweep() {
+	r.sweepLeases()
+	r.sweepRelays()
+	r.sweepCaches()
+	stores, full := 0, 0
+	for _, n := range r.Nodes() {
+		if n.GetNode().GetRole() == api.Role_ROLE_STORE {
+			stores++
+			if n.GetStatus().GetFull() {
+				full++
+			}
+		}
+	}
+	r.storesFull = full > 0 && stores-full < 2
+}

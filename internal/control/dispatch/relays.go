@@ -1,0 +1,181 @@
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/binding"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/schedule"
+)
+
+// A relay is one run of a relay process.
+type relay struct {
+	region string
+	heard  float64
+	back   float64 // when it was last heard after a silence
+	outbox []answer
+	pulls  []chan []answer // calls that wait, oldest first; each gets one value
+}
+
+// An answer is a response whose bindings have yet to be read, which happens outside the loop.
+type answer struct {
+	incarnation uint64
+	response    *api.SyncResponse
+	bind        []schedule.AttemptID
+}
+
+const (
+	maxAnswers = 500
+	maxReason  = 1024
+)
+
+func (r *reign) relay(caller *api.Claims, session string) *relay {
+	key := caller.GetName() + "/" + session
+	rel := r.relays[key]
+	if rel == nil {
+		rel = &relay{region: caller.GetRegion(), heard: r.now}
+		r.relays[key] = rel
+	}
+	if r.now-rel.heard > r.lease()/2 {
+		rel.back = r.now
+	}
+	rel.heard = r.now
+	return rel
+}
+
+func (r *reign) regionHeard(region string) bool {
+	for _, rel := range r.relays {
+		if rel.region == region {
+			return true
+		}
+	}
+	return false
+}
+
+func (r *reign) sweepRelays() {
+	for key, rel := range r.relays {
+		if r.now-rel.heard > 2*silentLeases*r.lease() {
+			delete(r.relays, key)
+		}
+	}
+}
+
+func (rel *relay) deliver() {
+	for len(rel.outbox) > 0 && len(rel.pulls) > 0 {
+		n := min(len(rel.outbox), maxAnswers)
+		rel.pulls[0] <- slices.Clip(rel.outbox[:n])
+		if rel.pulls, rel.outbox = rel.pulls[1:], rel.outbox[n:]; len(rel.outbox) == 0 {
+			rel.outbox = nil
+		}
+	}
+}
+
+// Push implements api.DispatchHandler.
+func (s *Service) Push(ctx context.Context, req *api.PushRequest) (*api.PushResponse, error) {
+	for _, a := range req.GetAsks() {
+		for _, report := range a.GetRequest().GetReports() {
+			s.vet(report)
+		}
+	}
+	return ask(ctx, s, func(r *reign) *api.PushResponse {
+		rel := r.relay(auth.Caller(ctx), req.GetRelaySession())
+		for _, a := range req.GetAsks() {
+			r.hear(rel, a)
+		}
+		for _, h := range req.GetHangups() {
+			if p := r.pilots[h.GetIncarnation()]; p != nil && p.relay == rel && p.request.GetSeq() == h.GetSeq() {
+				p.hungUp, p.open = r.now, false
+				r.disenrol(p)
+			}
+		}
+		return &api.PushResponse{}
+	})
+}
+
+// vet makes a report fit for the log: small, and naming an object only if two stores vouch for it.
+func (s *Service) vet(report *api.Report) {
+	if runes := []rune(report.GetReason()); len(runes) > maxReason {
+		report.Reason = string(runes[:maxReason])
+	}
+	var stored *api.Stored
+	if claimed := report.GetStored(); claimed != nil {
+		if err := s.cfg.Node.Keys.CheckStored(claimed, api.AttemptObject(report.GetId())); err == nil {
+			stored = &api.Stored{Object: claimed.GetObject(), ManifestHash: claimed.GetManifestHash(), Size: claimed.GetSize()}
+		} else if report.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
+			report.Outcome, report.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, "its output is not proven to be stored: "+err.Error()
+		}
+	}
+	report.Stored = stored
+}
+
+// Pull implements api.DispatchHandler.
+func (s *Service) Pull(ctx context.Context, req *api.PullRequest) (*api.PullResponse, error) {
+	r, err := s.leading()
+	if err != nil {
+		return nil, err
+	}
+	resp := &api.PullResponse{Reign: r.id}
+	if req.GetReign() != r.id {
+		return resp, nil
+	}
+	var rel *relay
+	pull := make(chan []answer, 1)
+	r.post(func() {
+		rel = r.relay(auth.Caller(ctx), req.GetRelaySession())
+		rel.pulls = append(rel.pulls, pull)
+	})
+	giveUp := func() {
+		r.post(func() {
+			if i := slices.Index(rel.pulls, pull); i >= 0 {
+				rel.pulls = slices.Delete(rel.pulls, i, i+1)
+				pull <- nil
+			}
+		})
+	}
+	defer time.AfterFunc(s.hold(req.GetHoldS()), giveUp).Stop()
+	answers, err := await(ctx, r, pull)
+	if err != nil {
+		giveUp() // the relay repeats its requests after a failed pull, so answers may be dropped
+		return nil, err
+	}
+	if resp.Answers, err = s.reveal(answers); err != nil {
+		return nil, unavailable(err)
+	}
+	return resp, nil
+}
+
+// reveal completes answers with their bindings.
+func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
+	if len(answers) == 0 {
+		return nil, nil
+	}
+	err = s.cfg.Log.View(func(db pebble.Reader) error {
+		builder := binding.NewBuilder(db, s.cfg.Node.Keys, s.cfg.Node.Directory())
+		for _, a := range answers {
+			for _, id := range a.bind {
+				b, err := builder.Build(wireID(id))
+				if errors.Is(err, record.ErrNotFound) { // its task has been cancelled and removed since
+					continue
+				} else if err != nil {
+					return err
+				}
+				a.response.Bindings = append(a.response.Bindings, b)
+			}
+			out = append(out, &api.Answer{Incarnation: a.incarnation, Response: a.response})
+		}
+		return nil
+	})
+	return out, err
+}
+
+// hold bounds the time for which a caller asks to wait.
+func (s *Service) hold(seconds float64) time.Duration {
+	return api.Duration(min(seconds, s.cfg.Node.Directory().Lease().Seconds()))
+}

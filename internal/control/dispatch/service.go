@@ -1,0 +1,113 @@
+// Package dispatch is the leader's loop. It keeps the pilots' leases, tells the scheduler what the queue,
+// the pilots and the caches say, logs the scheduler's proposals, and reveals them once they are logged.
+//
+// Nothing here is durable. Each leadership starts a new reign from the queue's state, with fresh leases,
+// and relays and caches repeat what they last said when they see the reign change.
+package dispatch
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"sync/atomic"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/node"
+)
+
+// Config names the parts of the matchmaker that the dispatcher uses.
+type Config struct {
+	Node  *node.Node
+	Log   *replica.Replica
+	Queue *queue.Queue
+	Nodes func() []*api.NodeState // what the servers last said of themselves
+}
+
+// Service implements the Dispatch and Warmth services.
+type Service struct {
+	cfg     Config
+	metrics *metrics
+	current atomic.Pointer[reign]
+}
+
+// maxRequest bounds a relay's or a cache's request, in bytes.
+const maxRequest = 64 << 20
+
+// New returns a dispatcher that refuses calls except while Lead runs.
+func New(cfg Config) *Service {
+	return &Service{cfg: cfg, metrics: newMetrics(cfg.Node.Metrics)}
+}
+
+// Mount calls handle for each of the service's paths, with the roles that may use it.
+func (s *Service) Mount(handle func(pattern string, h http.Handler, roles ...api.Role)) {
+	options := connect.WithHandlerOptions(connect.WithReadMaxBytes(maxRequest), connect.WithCompressMinBytes(maxRequest))
+	path, h := api.NewDispatchHandler(s, options)
+	handle(path, h, api.Role_ROLE_RELAY)
+	path, h = api.NewWarmthHandler(s, options)
+	handle(path, h, api.Role_ROLE_CACHE)
+}
+
+// Lead dispatches until ctx, which must end with this member's leadership, does.
+func (s *Service) Lead(ctx context.Context) {
+	for failures := 1; ; failures++ {
+		err := s.reign(ctx)
+		if ctx.Err() != nil {
+			return
+		}
+		s.cfg.Node.Log.Error("the dispatcher starts again", "err", err)
+		if dial.Pause(ctx, failures, dial.MatchmakerSilence) != nil {
+			return
+		}
+	}
+}
+
+func (s *Service) reign(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r, err := newReign(ctx, s.cfg, s.metrics)
+	if err != nil {
+		return err
+	}
+	defer s.cfg.Queue.Follow(func(changes []queue.Change) { r.post(func() { r.follow(changes) }) })()
+	s.current.Store(r)
+	defer s.current.CompareAndSwap(r, nil)
+	return r.run()
+}
+
+var errNotLeading = errors.New("this matchmaker does not lead")
+
+func (s *Service) leading() (*reign, error) {
+	if r := s.current.Load(); r != nil {
+		return r, nil
+	}
+	return nil, unavailable(errNotLeading)
+}
+
+func unavailable(err error) error { return connect.NewError(connect.CodeUnavailable, err) }
+
+// ask runs fn in the loop, and returns its result.
+func ask[T any](ctx context.Context, s *Service, fn func(*reign) T) (none T, err error) {
+	r, err := s.leading()
+	if err != nil {
+		return none, err
+	}
+	result := make(chan T, 1)
+	r.post(func() { result <- fn(r) })
+	return await(ctx, r, result)
+}
+
+func await[T any](ctx context.Context, r *reign, result <-chan T) (none T, err error) {
+	select {
+	case v := <-result:
+		return v, nil
+	case <-r.ctx.Done():
+		return none, unavailable(errNotLeading)
+	case <-ctx.Done():
+		return none, unavailable(ctx.Err())
+	}
+}

@@ -1,0 +1,98 @@
+package dispatch
+
+import (
+	"context"
+	"fmt"
+	"strings"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/units"
+)
+
+// WhyWaiting says, in a user's words, what a waiting or running job is waiting for. It says nothing of other jobs.
+func (s *Service) WhyWaiting(ctx context.Context, task uint64, job uint32) []string {
+	lines, err := ask(ctx, s, func(r *reign) []string {
+		j := r.job(schedule.JobID{Task: task, Job: job})
+		switch {
+		case j == nil:
+			return nil
+		case j.Waiting:
+			return r.whyWaiting(task, j)
+		}
+		var lines []string
+		for _, run := range j.Earlier {
+			if a := r.attempts[attemptID(run.GetAttempt().GetId())]; a != nil {
+				lines = append(lines, r.whyRunning(a))
+			}
+		}
+		return lines
+	})
+	if err != nil {
+		return []string{"the matchmakers are choosing a new leader; ask again in a moment"}
+	}
+	return lines
+}
+
+func (r *reign) whyRunning(a *attempt) string {
+	p := a.pilot
+	where := fmt.Sprintf("pilot %s at %s", p.name, p.site.name)
+	switch {
+	case p.expired:
+		return fmt.Sprintf("%s has been silent for %s; the job goes to the next free slot unless that pilot returns first", where, human(r.now-p.heard))
+	case a.phase == api.Held_PHASE_UPLOADING:
+		return "it has ended on " + where + ", which is storing its output"
+	case a.phase == api.Held_PHASE_FETCHING || a.stalled:
+		return fmt.Sprintf("on %s it is waiting for its inputs to reach region %s", where, p.region)
+	}
+	return fmt.Sprintf("it has been computing on %s for %s", where, human(r.now-a.bound))
+}
+
+func (r *reign) whyWaiting(task uint64, j *queue.Job) (lines []string) {
+	spec := jobSpec(task, j)
+	w, n := r.sched.Explain(spec), spec.Needs
+	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	if r.storesFull {
+		say("the stores are full, so no job starts until an admin frees space")
+	}
+	if w.Pilots == 0 {
+		say("no pilot takes work at the moment; it starts when a site lends a machine")
+		return lines
+	}
+	for _, lack := range []struct {
+		pilots     int
+		what, help string
+	}{
+		{w.LackTags, "lack a tag (it requires " + strings.Join(n.Tags, ", ") + ")", "check --require"},
+		{w.LackCores, fmt.Sprintf("have too few cores (it needs %d)", n.Cores), "ask for fewer --cores"},
+		{w.LackMemory, "lack memory (it needs " + units.Size(n.Memory).Human() + ")", "ask for less --memory"},
+		{w.LackDisk, "lack disk (it needs " + units.Size(n.Disk).Human() + " with its inputs)", "use less --disk, fewer files per job, or --stream"},
+		{w.LackTime, "have too little time left (it needs " + human(n.Time) + ")", "ask for less --time, or let it save with --checkpoint"},
+		{w.OtherUser, "serve another user", "they leave when that user has no more work"},
+		{w.Reclaimable, "may be reclaimed, and it cannot save its progress", "use --checkpoint or {input}"},
+	} {
+		if lack.pilots > 0 && w.Fit == 0 {
+			say("%d of %d pilots %s: %s", lack.pilots, w.Pilots, lack.what, lack.help)
+		} else if lack.pilots > 0 {
+			say("%d of %d pilots %s", lack.pilots, w.Pilots, lack.what)
+		}
+	}
+	switch {
+	case w.Fit == 0:
+		say("no pilot fits it; it waits for one that does")
+		return lines
+	case w.Capped:
+		say("you are running %d jobs, which is the most that one user may", r.settings.GetMaxRunningPerUser())
+	case w.Draining:
+		say("a pilot is letting its other jobs finish to make room for it")
+	case w.FitFree == 0:
+		say("%d pilots fit it, and all are busy; %d users come before you in fair share", w.Fit, w.Ahead)
+	default:
+		say("%d pilots fit it, and %d have room", w.Fit, w.FitFree)
+	}
+	if w.Missing > 0 {
+		say("it is closest to ready in region %s, which lacks %s of its %s of inputs", w.Region, units.Size(w.Missing).Human(), units.Size(w.Bytes).Human())
+	}
+	return lines
+}
