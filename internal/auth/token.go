@@ -160,3 +160,12 @@ func mac(key, data []byte) []byte {
 	h.Write(data)
 	return h.Sum(nil)
 }
+
+// KeyID names the key that signed a token, or is 0 for what is no token.
+func KeyID(token string) uint32 {
+	signed, _, _, err := split(token)
+	if err != nil {
+		return 0
+	}
+	return binary.BigEndian.Uint32(signed)
+}

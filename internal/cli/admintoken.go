@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -105,6 +106,11 @@ func newKeyCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "key", Short: "Change the key that signs tokens, with an overlap"}
 	add := func(use, short string, retire bool, next string) {
 		cmd.AddCommand(adminCommand(use, short, 0, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			if retire {
+				if err := checkOwnKey(cmd, c); err != nil {
+					return err
+				}
+			}
 			resp, err := c.Admin.RotateKey(cmd.Context(), &api.RotateKeyRequest{Retire: retire})
 			if err == nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Keys in use, newest first: %v. %s\n", resp.KeyIds, next)
@@ -116,4 +122,17 @@ func newKeyCommand() *cobra.Command {
 		"Issue new tokens to admins, users and sites, let running jobs end, then run `tess admin key retire`.")
 	add("retire", "Refuse everything that was signed with an older key", true, "")
 	return cmd
+}
+
+// checkOwnKey keeps an admin from locking themselves out.
+func checkOwnKey(cmd *cobra.Command, c *client.Client) error {
+	own, err := client.LoadConfig(cmd.Flag("config").Value.String())
+	if err != nil {
+		return err
+	}
+	d, err := c.Admin.GetDirectory(cmd.Context(), new(api.GetDirectoryRequest))
+	if err == nil && auth.KeyID(own.Token) != d.KeyIds[0] {
+		err = errors.New("your own token would stop working; first run `tess admin token issue admin NAME --save FILE` and use that file")
+	}
+	return err
 }

@@ -1,0 +1,88 @@
+package e2e
+
+import (
+	"crypto/rand"
+	"crypto/rsa"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/go-jose/go-jose/v4"
+
+	"example.org/tess/client"
+	"example.org/tess/internal/localgrid/gridtest"
+)
+
+// startProvider runs an OpenID provider with the device flow of RFC 8628, which approves every login with the current claims.
+func startProvider(t *testing.T, claims *atomic.Pointer[map[string]any]) string {
+	t.Helper()
+	key := must(rsa.GenerateKey(rand.Reader, 2048))
+	signer := must(jose.NewSigner(jose.SigningKey{Algorithm: jose.RS256, Key: key}, nil))
+	mux := http.NewServeMux()
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	answer := func(pattern string, body func() any) {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Content-Type", "application/json")
+			_ = json.NewEncoder(w).Encode(body())
+		})
+	}
+	url := server.URL
+	answer("GET /.well-known/openid-configuration", func() any {
+		return map[string]any{"issuer": url, "jwks_uri": url + "/keys", "token_endpoint": url + "/token", "device_authorization_endpoint": url + "/device"}
+	})
+	answer("GET /keys", func() any { return jose.JSONWebKeySet{Keys: []jose.JSONWebKey{{Key: key.Public()}}} })
+	answer("POST /device", func() any {
+		return map[string]any{"device_code": "d", "user_code": "WDJB-MJHT", "verification_uri": url + "/confirm", "expires_in": 60, "interval": 1}
+	})
+	answer("POST /token", func() any {
+		payload := map[string]any{"iss": url, "aud": "tess", "exp": time.Now().Add(time.Hour).Unix()}
+		for name, value := range *claims.Load() {
+			payload[name] = value
+		}
+		signed := must(must(signer.Sign(must(json.Marshal(payload)))).CompactSerialize())
+		return map[string]any{"access_token": "a", "token_type": "Bearer", "id_token": signed}
+	})
+	return url
+}
+
+func TestLogin(t *testing.T) {
+	g := gridtest.Start(t, gridtest.Small())
+	var claims atomic.Pointer[map[string]any]
+	layout := fmt.Sprintf("%s\nlogin: {issuer: %q, client_id: tess, allow_groups: [/cms]}\n", g.Run("admin", "layout"), startProvider(t, &claims))
+	g.Write(g.Work, "grid.yaml", []byte(layout))
+	g.Run("admin", "apply", "grid.yaml")
+	g.Write(g.Work, "mine.yaml", []byte(g.Run("admin", "config")))
+	g.Run("admin", "ban", "mallory")
+
+	member := []string{"/cms", "/cms/higgs"}
+	for want, c := range map[string]map[string]any{
+		"only members of /cms": {"sub": "eve", "groups": []string{"/atlas"}},
+		"banned":               {"sub": "mallory", "groups": member},
+		"audience":             {"sub": "alice", "groups": member, "aud": "another-service"},
+		"expired":              {"sub": "alice", "groups": member, "exp": 1},
+	} {
+		claims.Store(&c)
+		if _, stderr, code := g.Try("login", "--config", "mine.yaml"); code != 1 || !strings.Contains(stderr, want) {
+			t.Errorf("exit code %d, %q; want a refusal with %q", code, stderr, want)
+		}
+	}
+
+	claims.Store(&map[string]any{"sub": "alice", "groups": member})
+	if _, stderr, code := g.Try("login", "--config", "mine.yaml"); code != 0 || !strings.Contains(stderr, "WDJB-MJHT") {
+		t.Fatalf("exit code %d, %q", code, stderr)
+	}
+	task := g.Run("submit", "--config", "mine.yaml", "--count", "3", "--", "sleep", "1")
+	g.Run("admin", "token", "revoke", must(client.LoadConfig(filepath.Join(g.Work, "mine.yaml"))).Token)
+	g.Eventually("the login is refused", func() bool { _, _, code := g.Try("status", "--config", "mine.yaml"); return code == 1 })
+	g.Run("wait", task)
+	if user := status(t, g, task).User; user != "alice" {
+		t.Errorf("the task is %s's", user)
+	}
+}
