@@ -9,6 +9,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/dispatch"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
@@ -57,9 +58,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	members.Mount(handle)
 	path, h := members.Login()
 	n.Mux.Handle(path, front.leaderOnly(h))
-	view := &overview{log: log, members: members}
+	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes})
+	dispatcher.Mount(handle)
+	view := &overview{log: log, members: members, live: dispatcher.Live}
 	path, h = api.NewOverviewHandler(view)
-	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN)
+	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)
 	n.Metrics.MustRegister(view)
 
 	// A leader that is asked to stop goes on serving until another has taken over.
@@ -67,7 +70,13 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer stop()
 	defer context.AfterFunc(ctx, func() { log.HandOver(serving); stop() })()
 	return n.Serve(serving,
-		func(ctx context.Context) error { log.Lead(ctx, view.lead); return nil },
+		func(ctx context.Context) error {
+			log.Lead(ctx, func(ctx context.Context) {
+				view.lead()
+				dispatcher.Lead(ctx)
+			})
+			return nil
+		},
 		func(ctx context.Context) error {
 			select {
 			case <-log.Done():

@@ -23,7 +23,7 @@ type overview struct {
 	leadingSince atomic.Int64 // Unix nanoseconds
 }
 
-func (o *overview) lead(context.Context) { o.leadingSince.Store(time.Now().UnixNano()) }
+func (o *overview) lead() { o.leadingSince.Store(time.Now().UnixNano()) }
 
 // Grid implements api.OverviewHandler.
 func (o *overview) Grid(ctx context.Context, _ *api.GridRequest) (*api.GridState, error) {
@@ -46,12 +46,9 @@ func (o *overview) inspect(ctx context.Context) (*api.GridState, []problem, erro
 	if err := o.members.AwaitReports(ctx, time.Unix(0, o.leadingSince.Load())); err != nil {
 		return nil, nil, err
 	}
-	state := new(api.GridState)
-	if o.live != nil {
-		var err error
-		if state, err = o.live(ctx); err != nil {
-			return nil, nil, err
-		}
+	state, err := o.live(ctx)
+	if err != nil {
+		return nil, nil, err
 	}
 	group := o.log.Status()
 	state.Leader, state.Nodes = group.Leader, o.members.Nodes()

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/units"
 )
 
@@ -58,6 +59,9 @@ func (s *State) setLayout(given *api.Layout) error {
 	}
 	if d.Lease() < MinLease {
 		return fmt.Errorf("the lease must be at least %s, not %s", MinLease, d.Lease())
+	}
+	if policy := layout.Settings.Policy; policy != "" && !slices.Contains(schedule.Policies(), policy) {
+		return fmt.Errorf("there is no policy %q; choose one of %s", policy, strings.Join(schedule.Policies(), ", "))
 	}
 	for _, site := range layout.Sites {
 		if d.Region(site.Region) == nil {
