@@ -1,6 +1,7 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"net"
@@ -29,7 +30,10 @@ func FreeAddresses(n int) ([]string, error) {
 }
 
 func advertised(address string, listening *net.TCPAddr) (string, error) {
-	if address == "" && !listening.IP.IsUnspecified() {
+	if listening.Port == 0 {
+		return "", errors.New("a server needs a fixed port to listen on")
+	}
+	if address == "" && listening.IP != nil && !listening.IP.IsUnspecified() {
 		return listening.String(), nil
 	}
 	if address == "" {

@@ -64,7 +64,7 @@ type credentials struct {
 	changed     chan struct{}
 }
 
-// Start listens and joins the grid, waiting for the matchmakers only if Dir has no identity yet.
+// Start joins the grid and listens, waiting for the matchmakers only if Dir has no identity yet.
 // The caller adds its handlers, calls Serve, and finally Close.
 func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 	n := &Node{
@@ -82,13 +82,18 @@ func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 	if n.lock, err = LockDir(o.Dir); err != nil {
 		return nil, err
 	}
-	if n.Listener, err = new(net.ListenConfig).Listen(ctx, "tcp", o.Listen); err != nil {
+	listen, err := net.ResolveTCPAddr("tcp", o.Listen)
+	if err != nil {
 		return nil, err
 	}
-	if n.Address, err = advertised(o.Advertise, n.Listener.Addr().(*net.TCPAddr)); err != nil {
+	if n.Address, err = advertised(o.Advertise, listen); err != nil {
 		return nil, err
 	}
 	if err := n.establish(ctx, o); err != nil {
+		return nil, err
+	}
+	// Listening only now means that callers are refused at once while this node waits to join, and try another.
+	if n.Listener, err = new(net.ListenConfig).Listen(ctx, "tcp", o.Listen); err != nil {
 		return nil, err
 	}
 	grant := n.current.Load().identity.Grant

@@ -58,7 +58,7 @@ func TestRemovedServerStopsAndStaysOut(t *testing.T) {
 	if err := <-ended; connect.CodeOf(err) != connect.CodePermissionDenied {
 		t.Errorf("Serve ended with %v", err)
 	}
-	_, err := node.Start(t.Context(), api.Role_ROLE_CACHE, node.Options{Dir: t.TempDir(), Listen: "127.0.0.1:0", Join: g.Invitation(cache("a"))})
+	_, err := node.Start(t.Context(), api.Role_ROLE_CACHE, node.Options{Dir: t.TempDir(), Listen: "127.0.0.1:1", Join: g.Invitation(cache("a"))})
 	if connect.CodeOf(err) != connect.CodePermissionDenied || g.Directory().Node("a") != nil {
 		t.Errorf("joining again gave %v", err)
 	}
@@ -68,7 +68,7 @@ func TestFolderServesOneNode(t *testing.T) {
 	g := nodetest.New(t, nil)
 	a, stop := serve(g, cache("a"), "")
 	start := func(who *api.Node) error {
-		_, err := node.Start(t.Context(), api.Role_ROLE_CACHE, node.Options{Dir: a.Dir, Listen: "127.0.0.1:0", Join: g.Invitation(who)})
+		_, err := node.Start(t.Context(), api.Role_ROLE_CACHE, node.Options{Dir: a.Dir, Listen: "127.0.0.1:1", Join: g.Invitation(who)})
 		return err
 	}
 	if err := start(cache("a")); err == nil || !strings.Contains(err.Error(), "another tess process") {
