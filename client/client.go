@@ -68,15 +68,21 @@ func New(cfg Config) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	c := Over(dialer, func() []string { return cfg.Matchmakers })
+	c.ca = ca
+	return c.As(cfg.Token), nil
+}
+
+// Over makes a client with no token for one of the grid's own servers, which has a dialer already.
+func Over(dialer *dial.Dialer, matchmakers func() []string) *Client {
 	shared := &connections{
-		ca:          ca,
 		dialer:      dialer,
-		matchmakers: dialer.Matchmakers(func() []string { return cfg.Matchmakers }),
+		matchmakers: dialer.Matchmakers(matchmakers),
 		bulk:        dialer.Bulk(api.Role_ROLE_STORE),
 	}
 	shared.stores = storeclient.New(&http.Client{Transport: shared.bulk}, shared.directory.Load)
 	shared.stores.GiveUpAfter = DefaultPatience
-	return shared.client(cfg.Token, DefaultPatience), nil
+	return shared.client("", DefaultPatience)
 }
 
 // As returns a client for another token that shares c's connections.

@@ -16,7 +16,8 @@ import (
 func newWorkCommands() []*cobra.Command {
 	return append(newControlCommands(),
 		newDatasetCommand(), newSubmitCommand(), newMergeCommand(), newStatusCommand(), newJobsCommand(), newWaitCommand(),
-		newGetCommand(), newShowCommand(), newLogsCommand(), newWhyCommand(), newGridCommand())
+		newGetCommand(), newShowCommand(), newLogsCommand(), newWhyCommand(), newGridCommand(),
+		newWebCommand(), newDemoCommand(), newDemoJobCommand())
 }
 
 // clientFlag adds --config to a command, and returns the function that opens the grid it names.

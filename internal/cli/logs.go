@@ -7,7 +7,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/tess/api"
 	"example.org/tess/client"
 )
 
@@ -40,7 +39,7 @@ For a task, print those of every job that has some, each under a heading.`,
 				return err
 			}
 			name := target{t.task, job.GetJob(), true}
-			attempt, err := loggedAttempt(job, name, int(*number))
+			attempt, err := job.Logged(int(*number))
 			if several && (err != nil || job.GetRemoved()) {
 				continue
 			} else if err != nil {
@@ -60,23 +59,4 @@ For a task, print those of every job that has some, each under a heading.`,
 		}
 		return nil
 	})
-}
-
-// loggedAttempt picks the attempt with that number or, for 0, the most telling one that has logs.
-func loggedAttempt(job client.Job, name target, number int) (*api.Attempt, error) {
-	attempts := job.GetAttempts()
-	switch {
-	case number > len(attempts):
-		return nil, fmt.Errorf("job %s has had %s", name, counted(len(attempts), "attempt"))
-	case number > 0:
-		attempts = attempts[number-1 : number]
-	case job.Result() != nil:
-		return job.Result(), nil
-	}
-	for i := len(attempts) - 1; i >= 0; i-- {
-		if attempts[i].GetStored() != nil {
-			return attempts[i], nil
-		}
-	}
-	return nil, fmt.Errorf("job %s is %s and no logs were kept; see tess show %s", name, job.GetState(), name)
 }

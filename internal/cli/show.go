@@ -161,10 +161,7 @@ func describeAttempts(out *table, task uint64, jobs []client.Job) {
 	out.row("JOB", "ATTEMPT", "OUTCOME", "EXIT", "HOST", "SITE", "REGION", "STARTED", "WALL", "CPU", "STALLED", "MEMORY", "READ", "REASON")
 	for _, job := range jobs {
 		for i, a := range job.GetAttempts() {
-			outcome, exit, used := enumWord(a.GetOutcome().String()), "-", a.GetUsage()
-			if outcome == "" {
-				outcome = client.Running
-			}
+			outcome, exit, used := client.OutcomeWord(a), "-", a.GetUsage()
 			if a.GetStored() != nil || a.GetExitCode() != 0 {
 				exit = fmt.Sprint(a.GetExitCode())
 			}

@@ -11,6 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/site/job"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -120,7 +121,7 @@ func showPlan(cmd *cobra.Command, c *client.Client, spec *api.TaskSpec, asJSON b
 		out.row("Largest job", counted(plan.GetMostFiles(), "file")+", "+humanBytes(plan.GetMostBytes()))
 		out.row("Warm", describeWarmth(plan.GetWarmBytes(), plan.GetBytes()))
 	}
-	out.row("Job 0 runs", commandLine(plan.GetFirst().GetProgram().GetCommand()))
+	out.row("Job 0 runs", commandLine(job.FirstCommand(plan.GetFirst())))
 	out.row("Job 0 needs", describeNeeds(plan.GetFirst().GetNeeds()))
 	out.pair("A reclaim", plan.GetReclaim())
 	for _, warning := range plan.GetWarnings() {

@@ -1,0 +1,91 @@
+package web
+
+import (
+	"fmt"
+	"html/template"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/site/job"
+	"example.org/tess/internal/units"
+)
+
+func templateFuncs() template.FuncMap {
+	return template.FuncMap{
+		"n":         func(n uint32) string { return grouped(int64(n)) },
+		"n64":       func(n uint64) string { return grouped(int64(n)) },
+		"grouped":   grouped,
+		"bytes":     func(n int64) string { return units.Size(n).Human() },
+		"rate":      func(n float64) string { return units.Size(n).Human() + "/s" },
+		"seconds":   func(s float64) string { return units.Duration(api.Duration(s)).Human() },
+		"ago":       func(ms int64) string { return humanize.Time(time.UnixMilli(ms)) },
+		"share":     share,
+		"heat":      func(part, whole int64) int64 { return min(5, (5*part+whole-1)/max(whole, 1)) },
+		"command":   func(words []string) string { return strings.Join(readable(words), " ") },
+		"versioned": client.Versioned,
+		"outcome":   client.OutcomeWord,
+		"inc":       func(i int) int { return i + 1 },
+		"counts":    counts,
+		"finish":    finish,
+	}
+}
+
+func grouped(n int64) string { return humanize.Comma(n) }
+
+func share(part, whole int64) string {
+	if whole == 0 {
+		return "–"
+	}
+	// Rounded down, so that 100% means all.
+	return humanize.FtoaWithDigits(100*float64(part)/float64(whole), 1) + "%"
+}
+
+// readable quotes the words that have spaces.
+func readable(words []string) []string {
+	quoted := make([]string, len(words))
+	for i, word := range words {
+		if quoted[i] = word; word == "" || strings.ContainsAny(word, " \t\n'") {
+			quoted[i] = job.Quote([]string{word})
+		}
+	}
+	return quoted
+}
+
+// count is the jobs in one state, and their stretch of a bar 100 wide.
+type count struct {
+	State    string
+	Jobs     uint32
+	X, Width string
+}
+
+func counts(s *api.TaskStatus) []count {
+	all := []count{
+		{State: client.Committed, Jobs: s.GetCommitted()}, {State: client.Failed, Jobs: s.GetFailed()},
+		{State: client.Cancelled, Jobs: s.GetCancelled()}, {State: client.Running, Jobs: s.GetRunning()},
+		{State: client.Held, Jobs: s.GetHeld()}, {State: client.Queued, Jobs: s.GetQueued()},
+	}
+	x := 0.0
+	for i, c := range all {
+		width := 100 * float64(c.Jobs) / float64(max(s.GetTotal(), 1))
+		if c.Jobs > 0 {
+			width = max(width, 0.5) // one failure in a million still shows
+		}
+		all[i].X, all[i].Width = fmt.Sprintf("%.2f", min(x, 100-width)), fmt.Sprintf("%.2f", width)
+		x += width
+	}
+	return all
+}
+
+func finish(s *api.TaskStatus) string {
+	if s.GetEndedMs() != 0 {
+		return "took " + units.Duration(time.Duration(s.GetEndedMs()-s.GetSubmittedMs())*time.Millisecond).Human()
+	}
+	if left, known := timeLeft(s); known {
+		return "in about " + units.Duration(max(left, time.Second).Round(time.Second)).Human()
+	}
+	return "not known yet"
+}
