@@ -36,7 +36,6 @@ func openS3(base *url.URL, cfg Config) (Archive, error) {
 	if err != nil || cfg.Credentials == "" {
 		return s3{s, bucket, prefix}, err
 	}
-	signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
 	s.authorize = func(req *http.Request) error {
 		words, err := readWords(cfg.Credentials, 2, 3, "an access key and a secret key, and may add a session token")
 		if err != nil {
@@ -44,6 +43,8 @@ func openS3(base *url.URL, cfg Config) (Archive, error) {
 		}
 		keys := aws.Credentials{AccessKeyID: words[0], SecretAccessKey: words[1], SessionToken: strings.Join(words[2:], "")}
 		req.Header.Set("X-Amz-Content-Sha256", emptyPayload)
+		// A signer remembers keys by access key alone, and would go on using a secret that has been corrected.
+		signer := v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true })
 		return signer.SignHTTP(req.Context(), keys, req, emptyPayload, "s3", region, time.Now())
 	}
 	return s3{s, bucket, prefix}, s.authorize(&http.Request{URL: s.url("."), Header: http.Header{}})

@@ -54,13 +54,12 @@ type davEntry struct {
 	Folder []struct{} `xml:"propstat>prop>resourcetype>collection"`
 }
 
-// path is unescaped, unless the server did not escape it.
-func (e davEntry) path() string {
+func (e davEntry) path(escaped bool) string {
 	href := strings.TrimSpace(e.Href)
 	if _, rest, ok := strings.Cut(href, "://"); ok && !strings.HasPrefix(href, "/") {
 		_, href, _ = strings.Cut(rest, "/")
 	}
-	if plain, err := url.PathUnescape(href); err == nil {
+	if plain, err := url.PathUnescape(href); escaped && err == nil {
 		href = plain
 	}
 	return path.Clean("/" + href)
@@ -98,10 +97,12 @@ func (d webDAV) list(ctx context.Context, name string, u *url.URL, found func(st
 	if err := xml.NewDecoder(resp.Body).Decode(&listing); err != nil {
 		return fmt.Errorf("read the listing of %q from %s: %w", name, d.base.Host, err)
 	}
+	// XRootD lists names as they are, so that its "a%20b" is not "a b".
+	escaped := !strings.HasPrefix(strings.ToLower(resp.Header.Get("Server")), "xrootd")
 	self := path.Clean(resp.Request.URL.Path)
 	for _, e := range listing.Entries {
 		child := name
-		if p := e.path(); path.Dir(p) == self && p != self {
+		if p := e.path(escaped); path.Dir(p) == self && p != self {
 			child = path.Join(name, path.Base(p))
 		} else if p != self {
 			return fmt.Errorf("%q %w: %s lists %q in it", name, ErrInvalid, d.base.Host, p)

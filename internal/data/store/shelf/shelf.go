@@ -17,6 +17,7 @@ import (
 	"path/filepath"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -64,8 +65,7 @@ type Config struct {
 
 // Shelf is safe for concurrent use.
 type Shelf struct {
-	cfg  Config
-	lock io.Closer
+	cfg Config
 
 	// life is held for reading around every use of index, and for writing to
 	// close or rebuild it. It is taken before mu.
@@ -87,7 +87,7 @@ type Shelf struct {
 	queue   []*write // the first one's goroutine is committing, or about to
 }
 
-// Open opens the shelf in cfg.Dir, creating it if need be.
+// Open opens the shelf in cfg.Dir, creating it if need be. The caller keeps other processes out.
 func Open(cfg Config) (*Shelf, error) {
 	if cfg.Sync == nil {
 		cfg.Sync = (*os.File).Sync
@@ -97,9 +97,6 @@ func Open(cfg Config) (*Shelf, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.lock, err = vfs.Default.Lock(s.path("lock")); err != nil {
-		return nil, fmt.Errorf("lock %s (is another store using it?): %w", cfg.Dir, err)
-	}
 	err = errors.Join(os.RemoveAll(s.path("incoming")), os.Mkdir(s.path("incoming"), 0o700),
 		s.syncPath(cfg.Dir), s.syncPath(filepath.Dir(cfg.Dir)))
 	if err == nil {
@@ -108,21 +105,26 @@ func Open(cfg Config) (*Shelf, error) {
 		}
 	}
 	if err != nil {
-		return nil, errors.Join(err, s.lock.Close())
+		return nil, err
 	}
 	return s, nil
 }
 
-// Close waits for the writes under way and releases the directory.
+// Close waits for the writes under way.
 func (s *Shelf) Close() error {
 	s.life.Lock()
 	defer s.life.Unlock()
 	s.closePack()
 	if s.index == nil {
-		return s.lock.Close()
+		return nil
 	}
-	_, flushErr := s.index.AsyncFlush() // a flush that is cut short only lengthens the next start
-	err := errors.Join(flushErr, s.index.Close(), s.lock.Close())
+	if flushed, err := s.index.AsyncFlush(); err == nil {
+		select {
+		case <-flushed:
+		case <-time.After(5 * time.Second): // a full disk, say; this only lengthens the next start
+		}
+	}
+	err := s.index.Close()
 	s.index = nil
 	return err
 }

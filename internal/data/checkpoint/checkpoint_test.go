@@ -1,0 +1,209 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/node"
+	"example.org/tess/internal/node/nodetest"
+)
+
+const limit = 1 << 20
+
+type testCache struct {
+	*node.Node
+	reserved atomic.Int64
+	stop     func()
+}
+
+func (c *testCache) Reserve(bytes int64) error { c.reserved.Add(bytes); return nil }
+func (c *testCache) Release(bytes int64)       { c.reserved.Add(-bytes) }
+
+type region struct {
+	*nodetest.Grid
+	t      testing.TB
+	caches map[string]*testCache
+	client *Client
+}
+
+func newRegion(t testing.TB, caches int) *region {
+	r := &region{Grid: nodetest.New(t, &api.Settings{LeaseS: 2}), t: t, caches: map[string]*testCache{}}
+	for i := range caches {
+		r.start(&testCache{Node: &node.Node{Name: fmt.Sprint("cache-", i)}})
+	}
+	client := &http.Client{Transport: r.Matchmaker.Dialer.Bulk(api.Role_ROLE_CACHE)}
+	t.Cleanup(client.CloseIdleConnections)
+	r.client = NewClient(client, "r0", r.Directory)
+	return r
+}
+
+func (r *region) start(c *testCache) {
+	n := r.Join(&api.Node{Name: c.Name, Role: api.Role_ROLE_CACHE, Region: "r0", Address: c.Address, CapacityBytes: 4 * limit}, c.Dir)
+	c.reserved.Store(0)
+	s, err := NewServer(n, n.Dir+"/checkpoints", limit, c)
+	r.check(err)
+	c.Node, c.stop, r.caches[n.Name] = n, r.Run(n, func(ctx context.Context) error { return n.Serve(ctx, s.Run) }), c
+}
+
+func (r *region) check(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+func attempt(job, n uint32) *api.AttemptID { return &api.AttemptID{Task: 1, Job: job, Attempt: n} }
+
+func (r *region) capability(id *api.AttemptID) string {
+	return r.Matchmaker.Keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id})
+}
+
+func state(id *api.AttemptID, serial uint64) parceltest.Files {
+	seed := fmt.Sprint(id.Job, id.Attempt, serial)
+	return parceltest.Files{"state": parceltest.Noise(seed, 50_000), "step-" + fmt.Sprint(serial) + "/out": []byte(seed)}
+}
+
+func (r *region) keeper(job uint32, i int) *testCache {
+	return r.caches[keepers(attempt(job, 1), r.Directory().Servers(api.Role_ROLE_CACHE, "r0"))[i].Name]
+}
+
+// save returns once the given caches have the checkpoint, since Save may leave one to the background.
+func (r *region) save(id *api.AttemptID, serial uint64, on ...*testCache) {
+	r.t.Helper()
+	p := state(id, serial).Parcel(r.t)
+	r.check(r.client.Save(r.t.Context(), r.capability(id), id, serial, p))
+	for _, c := range on {
+		nodetest.Await(r.t, "a copy on "+c.Name, func() bool {
+			_, err := os.Stat((&vault{dir: c.Dir + "/checkpoints"}).path(job{id.Task, id.Job}, Version{id.Attempt, serial, p.Hash}))
+			return err == nil
+		})
+	}
+}
+
+// mustResume loads from the attempts, newest first, and wants the given save; attempt 0 wants none.
+func (r *region) mustResume(job uint32, from []uint32, wantAttempt uint32, wantSerial uint64) {
+	r.t.Helper()
+	var resume []*api.Resume
+	for _, n := range from {
+		resume = append(resume, &api.Resume{Attempt: n, Caches: r.Directory().Servers(api.Role_ROLE_CACHE, "r0")})
+	}
+	id, dir := attempt(job, 99), r.t.TempDir()
+	loaded, err := r.client.Load(r.t.Context(), r.capability(id), id, resume, dir)
+	if wantAttempt == 0 && errors.Is(err, ErrNone) {
+		parceltest.Files{}.MustBeIn(r.t, dir)
+		return
+	}
+	if err != nil || loaded.Attempt != wantAttempt || loaded.Serial != wantSerial {
+		r.t.Fatalf("loaded %+v (%v), want save %d of attempt %d", loaded, err, wantSerial, wantAttempt)
+	}
+	state(attempt(job, wantAttempt), wantSerial).MustBeIn(r.t, dir)
+}
+
+func TestTheNewestSaveOfTheNamedAttemptsIsResumed(t *testing.T) {
+	r := newRegion(t, 3)
+	both := []*testCache{r.keeper(0, 0), r.keeper(0, 1)}
+	r.mustResume(0, []uint32{1}, 0, 0)
+	r.save(attempt(0, 1), 1, both...)
+	r.save(attempt(0, 1), 3, both...)
+	r.save(attempt(0, 1), 3, both...)
+	r.save(attempt(0, 1), 2) // overtaken on the way
+	r.save(attempt(0, 2), 1, both...)
+	r.mustResume(0, []uint32{1}, 1, 3)
+	r.mustResume(0, []uint32{3, 2, 1}, 2, 1)
+
+	r.client.Discard(t.Context(), r.capability(attempt(0, 1)), attempt(0, 1))
+	r.mustResume(0, []uint32{2, 1}, 2, 1)
+	r.client.Discard(t.Context(), r.capability(attempt(0, 2)), attempt(0, 2))
+	r.mustResume(0, []uint32{2}, 0, 0)
+}
+
+func TestALostOrDamagedCopyMeansTheOtherOrAnOlderOne(t *testing.T) {
+	r := newRegion(t, 3)
+	first, second, third := r.keeper(0, 0), r.keeper(0, 1), r.keeper(0, 2)
+	r.save(attempt(0, 1), 1, first, second)
+	first.stop()
+	r.mustResume(0, []uint32{1}, 1, 1)
+	r.save(attempt(0, 1), 2, second, third)
+	r.start(first)
+	r.mustResume(0, []uint32{1}, 1, 2)
+	parceltest.Flip(t, second.Dir, state(attempt(0, 1), 2)["state"])
+	r.mustResume(0, []uint32{1}, 1, 2)
+	parceltest.Flip(t, third.Dir, state(attempt(0, 1), 2)["state"])
+	r.mustResume(0, []uint32{1}, 1, 1)
+	parceltest.Flip(t, first.Dir, state(attempt(0, 1), 1)["state"])
+	r.mustResume(0, []uint32{1}, 0, 0)
+}
+
+func TestACacheThatNeverAnswersDelaysNoSave(t *testing.T) {
+	r := newRegion(t, 1)
+	r.Join(&api.Node{Name: "frozen", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 400 * limit}, "") // listens, and no more
+	r.save(attempt(0, 1), 1)
+	if r.client.targets(attempt(0, 1))[0].Name != "frozen" {
+		t.Fatal("Save waited until the frozen cache was given up on")
+	}
+	r.mustResume(0, []uint32{1}, 1, 1)
+}
+
+func TestSpaceIsBoundedAndTheOldestGo(t *testing.T) {
+	r := newRegion(t, 1)
+	c := r.keeper(0, 0)
+	for job := range uint32(50) {
+		r.save(attempt(job, 1), 1)
+		if c.reserved.Load() > limit {
+			t.Fatalf("%d bytes are reserved, past the limit", c.reserved.Load())
+		}
+	}
+	before := c.reserved.Load()
+	c.stop()
+	r.start(c)
+	if c.reserved.Load() != before {
+		t.Fatalf("%d bytes are reserved after a restart, and were %d", c.reserved.Load(), before)
+	}
+	r.mustResume(0, []uint32{1}, 0, 0)
+	r.mustResume(49, []uint32{1}, 1, 1)
+	id := attempt(49, 1)
+	if r.client.Save(t.Context(), r.capability(id), id, 2, parceltest.Files{"f": make([]byte, limit)}.Parcel(t)) == nil {
+		t.Fatal("a save past the limit was taken")
+	}
+	r.mustResume(49, []uint32{1}, 1, 1)
+}
+
+func TestACapabilityReachesOnlyItsOwnJobAndAttempt(t *testing.T) {
+	r := newRegion(t, 1)
+	id := attempt(0, 2)
+	r.save(id, 1)
+	resume := []*api.Resume{{Attempt: 2, Caches: r.Directory().Servers(api.Role_ROLE_CACHE, "r0")}}
+	for _, token := range []string{"", r.capability(nil), r.capability(attempt(1, 2))} {
+		if _, err := r.client.Load(t.Context(), token, id, resume, t.TempDir()); !errors.Is(err, ErrNone) {
+			t.Errorf("a load with a wrong token gave %v", err)
+		}
+		r.client.Discard(t.Context(), token, id)
+	}
+	for _, token := range []string{"", r.capability(attempt(1, 2)), r.capability(attempt(0, 1))} {
+		if r.client.Save(t.Context(), token, id, 2, state(id, 2).Parcel(t)) == nil {
+			t.Error("a save with a wrong token was taken")
+		}
+	}
+	r.mustResume(0, []uint32{2}, 2, 1)
+}
+
+func BenchmarkSave(b *testing.B) {
+	for _, size := range []int{256, 400 << 10} {
+		b.Run(fmt.Sprint(size), func(b *testing.B) {
+			r, id := newRegion(b, 2), attempt(0, 1)
+			files, token := parceltest.Files{"state": parceltest.Noise("", size)}, r.capability(id)
+			r.client.Warm(b.Context(), id)
+			for serial := uint64(1); b.Loop(); serial++ {
+				r.check(r.client.Save(b.Context(), token, id, serial, files.Parcel(b)))
+			}
+		})
+	}
+}

@@ -1,0 +1,74 @@
+package archive
+
+import (
+	"bytes"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/aws/aws-sdk-go-v2/aws"
+	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"example.org/tess/internal/node"
+	"example.org/tess/internal/node/nodetest"
+)
+
+// XRootD cannot be told to listen on loopback alone, so this test does not start one.
+func TestRealWebDAV(t *testing.T) {
+	location, dir := os.Getenv("TESS_TEST_WEBDAV_URL"), os.Getenv("TESS_TEST_WEBDAV_DIR")
+	if location == "" {
+		t.Skip("set TESS_TEST_WEBDAV_URL to a server, such as XRootD, that exports the empty folder TESS_TEST_WEBDAV_DIR (and TESS_TEST_WEBDAV_CA for https)")
+	}
+	writeSample(t, dir)
+	conforms(t, open(t, Config{Location: location, CA: os.Getenv("TESS_TEST_WEBDAV_CA")}))
+}
+
+func TestRealS3(t *testing.T) {
+	if _, err := exec.LookPath("weed"); err != nil {
+		t.Skip("needs SeaweedFS's weed on PATH")
+	}
+	dir := t.TempDir()
+	check(t, os.WriteFile(dir+"/s3.json", []byte(`{"identities": [
+		{"name": "writer", "credentials": [{"accessKey": "writer", "secretKey": "w"}], "actions": ["Admin"]},
+		{"name": "reader", "credentials": [{"accessKey": "reader", "secretKey": "r"}], "actions": ["Read", "List"]}]}`), 0o600))
+	addresses, err := node.FreeAddresses(8)
+	check(t, err)
+	args := []string{"server", "-ip=127.0.0.1", "-dir=" + dir, "-master.volumeSizeLimitMB=64", "-volume.minFreeSpace=0", "-master.telemetry=false", "-s3", "-s3.config=" + dir + "/s3.json",
+		"-s3.port.iceberg=0", "-filer.localSocket=" + dir + "/f", "-s3.localSocket=" + dir + "/s"}
+	for i, flag := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
+		_, port, _ := net.SplitHostPort(addresses[i])
+		args = append(args, "-"+flag+"="+port)
+	}
+	weed := exec.CommandContext(t.Context(), "weed", args...)
+	weed.Dir, weed.Env = dir, []string{"HOME=" + dir, "TMPDIR=" + dir}
+	check(t, weed.Start())
+	t.Cleanup(func() { _ = weed.Wait() })
+
+	writer := &server{base: url.URL{Scheme: "http", Host: addresses[0]}}
+	put := func(name string, data []byte) bool {
+		req, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, writer.url(name).String(), bytes.NewReader(data))
+		req.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+		check(t, v4.NewSigner().SignHTTP(t.Context(), aws.Credentials{AccessKeyID: "writer", SecretAccessKey: "w"}, req, "UNSIGNED-PAYLOAD", "s3", "us-east-1",
+			time.Now(), func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }))
+		resp, err := http.DefaultClient.Do(req)
+		return err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
+	}
+	nodetest.Await(t, "the bucket", func() bool { return put("bucket", nil) })
+	for name, data := range sample() {
+		nodetest.Await(t, name, func() bool { return put("bucket/pre fix/"+name, data) })
+	}
+
+	cfg := Config{Location: fmt.Sprintf("s3+http://%s/bucket/pre%%20fix", addresses[0]), Credentials: dir + "/keys"}
+	check(t, os.WriteFile(cfg.Credentials, []byte("reader\nwrong\n"), 0o600))
+	a := open(t, cfg)
+	if _, _, err := read(t, a, "run2", 0, 1); err == nil {
+		t.Fatal("the server checks no signatures, so this test would prove nothing of them")
+	}
+	check(t, os.WriteFile(cfg.Credentials, []byte("reader\nr\n"), 0o600))
+	conforms(t, a)
+}

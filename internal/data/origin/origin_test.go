@@ -1,0 +1,275 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"hash/adler32"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/zeebo/blake3"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/origin/archive"
+	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/node"
+	"example.org/tess/internal/node/nodetest"
+)
+
+// site is an origin over one file, and the catalogue's hashes.
+type site struct {
+	*nodetest.Grid
+	api.UnimplementedCustodyHandler
+	t         *testing.T
+	dir, log  string
+	data      []byte
+	entry     *api.File
+	origin    *node.Node
+	stop      func()
+	location  string
+	client    *http.Client
+	hashes    sync.Map
+	setHashes atomic.Int64
+	gate      sync.RWMutex // held while the log is down
+}
+
+// newSite serves the archive through front, if there is one.
+func newSite(t *testing.T, front func(files http.Handler, w http.ResponseWriter, r *http.Request)) *site {
+	s := &site{Grid: nodetest.New(t, &api.Settings{LeaseS: 0.4}), t: t, dir: t.TempDir(), log: t.TempDir() + "/access",
+		data: parceltest.Noise("file", 9*content.BlockSize+5), origin: &node.Node{}}
+	s.entry, s.location = &api.File{Id: 1, Path: "file", Size: int64(len(s.data))}, s.dir
+	s.write(s.data)
+	if front != nil {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { front(http.FileServer(http.Dir(s.dir)), w, r) }))
+		t.Cleanup(server.Close)
+		s.location = server.URL
+	}
+	path, custody := api.NewCustodyHandler(s)
+	s.Matchmaker.Handle(path, custody, auth.Control, api.Role_ROLE_ORIGIN)
+	s.start()
+	s.client = &http.Client{Transport: s.Matchmaker.Dialer.Bulk(api.Role_ROLE_ORIGIN)}
+	t.Cleanup(s.client.CloseIdleConnections)
+	return s
+}
+
+func (s *site) start() {
+	a, err := archive.Open(archive.Config{Location: s.location})
+	s.check(err)
+	n := s.Join(&api.Node{Name: "origin", Role: api.Role_ROLE_ORIGIN, Address: s.origin.Address}, s.origin.Dir)
+	s.origin, s.stop = n, s.Run(n, func(ctx context.Context) error { return Run(ctx, n, Config{a, s.log}) })
+}
+
+func (s *site) check(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *site) write(data []byte) { s.check(os.WriteFile(filepath.Join(s.dir, "file"), data, 0o600)) }
+
+func (s *site) SetHash(_ context.Context, req *api.SetHashRequest) (*api.SetHashResponse, error) {
+	s.setHashes.Add(1)
+	s.gate.RLock()
+	defer s.gate.RUnlock()
+	hash, _ := s.hashes.LoadOrStore(req.File, req.Hash)
+	return &api.SetHashResponse{Hash: hash.([]byte)}, nil
+}
+
+func (s *site) token(role api.Role) string {
+	return s.Matchmaker.Keys.Sign(auth.Data, &api.Claims{Role: role, Region: "r1"})
+}
+
+// read fetches the whole file, and fails the test if a wrong byte arrives, whatever else happens.
+func (s *site) read() error {
+	f, _ := content.NewFetch(s.entry, s.token(api.Role_ROLE_CACHE))
+	f.Address, f.Count, f.Patience = s.origin.Address, content.Blocks(s.entry.Size), time.Minute
+	return f.Do(s.t.Context(), s.client, func(file content.File, b content.Block) error {
+		logged, _ := s.hashes.Load(s.entry.Id)
+		if hash, _ := logged.([]byte); !bytes.Equal(hash, file.Hash[:]) || !bytes.HasPrefix(s.data[b.Index*content.BlockSize:], b.Data) {
+			s.t.Errorf("block %d is wrong, or came before its hash was logged", b.Index)
+		}
+		return nil
+	})
+}
+
+// outcome reads as a cache would, until it succeeds or is told to go elsewhere.
+func (s *site) outcome() (err error) {
+	nodetest.Await(s.t, "a final answer", func() bool { err = s.read(); return err == nil || content.Permanent(err) })
+	return err
+}
+
+func (s *site) mustBeSetAside(reason string) {
+	s.t.Helper()
+	if err := s.outcome(); !errors.Is(err, content.ErrUnavailable) || !strings.Contains(err.Error(), reason) {
+		s.t.Fatalf("got %v, want it set aside for its %s", err, reason)
+	}
+	nodetest.Await(s.t, "the report", func() bool { return strings.Contains(strings.Join(s.Status("origin").GetProblems(), ""), reason) })
+}
+
+func TestACrowdCostsOneHashingAndEveryByteIsCounted(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, nil)
+	s.entry.Adler32 = new(adler32.Checksum(s.data))
+	s.gate.Lock()
+	var wg sync.WaitGroup
+	for range 20 {
+		wg.Go(func() {
+			if err := s.read(); err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	nodetest.Await(t, "the hash", func() bool { return s.setHashes.Load() > 0 })
+	s.gate.Unlock()
+	wg.Wait()
+	s.stop()
+	s.start()
+	s.check(s.outcome())
+	logged, _ := s.hashes.Load(s.entry.Id)
+	if want := blake3.Sum256(s.data); !bytes.Equal(logged.([]byte), want[:]) || s.setHashes.Load() != 1 {
+		t.Fatalf("logged %x in %d calls, want %x in one", logged, s.setHashes.Load(), want)
+	}
+	s.stop()
+	log, _ := os.ReadFile(s.log)
+	if n := bytes.Count(log, []byte(`"region":"r1","path":"file","offset":0,"length":589829}`)); n != 21 {
+		t.Fatalf("%d of 21 reads are in the access log:\n%s", n, log)
+	}
+}
+
+func TestAReplicaThatIsNotTheCataloguesIsSetAside(t *testing.T) {
+	t.Parallel()
+	for reason, spoil := range map[string]func(*site){
+		"bytes":   func(s *site) { s.write(s.data[:1000]) },
+		"adler32": func(s *site) { s.entry.Adler32 = new(adler32.Checksum(s.data)); parceltest.Flip(t, s.dir, s.data) },
+		"BLAKE3":  func(s *site) { s.check(s.read()); parceltest.Flip(t, s.dir, s.data) },
+	} {
+		t.Run(reason, func(t *testing.T) {
+			t.Parallel()
+			s := newSite(t, nil)
+			spoil(s)
+			s.mustBeSetAside(reason)
+			s.write(s.data)
+			nodetest.Await(t, "the mended replica", func() bool { return s.read() == nil })
+			nodetest.Await(t, "the report to end", func() bool { return len(s.Status("origin").GetProblems()) == 0 })
+		})
+	}
+}
+
+func TestAChangedFileIsCaughtEvenByAnOriginThatLostItsDisk(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, nil)
+	s.check(s.read())
+	s.stop()
+	s.check(os.RemoveAll(s.origin.Dir))
+	parceltest.Flip(t, s.dir, s.data)
+	s.start()
+	s.mustBeSetAside("BLAKE3")
+}
+
+func TestADamagedTreeIsMadeAgain(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, nil)
+	s.check(s.read())
+	path := (&trees{dir: s.origin.Dir + "/trees"}).path(s.entry)
+	good, err := os.ReadFile(path)
+	s.check(err)
+	for at := 0; at < len(good); at += 13 {
+		bad := bytes.Clone(good)
+		bad[at] ^= 1
+		for _, damaged := range [][]byte{bad, good[:at]} {
+			s.check(os.WriteFile(path, damaged, 0o600))
+			s.check(s.outcome())
+		}
+	}
+}
+
+func TestAServerThatMisbehavesForAWhileOnlyDelaysReads(t *testing.T) {
+	t.Parallel()
+	var faults sync.Map // by the number of the request
+	var requests atomic.Int64
+	s := newSite(t, func(files http.Handler, w http.ResponseWriter, r *http.Request) {
+		fault, _ := faults.Load(requests.Add(1))
+		good := httptest.NewRecorder()
+		files.ServeHTTP(good, r)
+		w.Header().Set("Content-Range", good.Header().Get("Content-Range"))
+		switch body := good.Body.Bytes(); fault {
+		case "down":
+			good.Code = http.StatusServiceUnavailable
+		case "token expired":
+			good.Code = http.StatusForbidden
+		case "other range":
+			w.Header().Set("Content-Range", "bytes 1-589828/589829")
+		case "cut short":
+			good.Body.Truncate(len(body) / 2)
+		case "flipped":
+			body[len(body)/2] ^= 1
+		}
+		w.WriteHeader(good.Code)
+		_, _ = good.Body.WriteTo(w)
+	})
+	s.entry.Adler32 = new(adler32.Checksum(s.data))
+	for _, fault := range []string{"down", "token expired", "other range", "cut short", "flipped"} {
+		for _, when := range []int64{1, 2} { // while hashing, and while sending
+			s.entry.Id++
+			faults.Store(requests.Load()+when, fault)
+			if err := s.outcome(); err != nil {
+				t.Fatalf("%s at request %d: %v", fault, when, err)
+			}
+		}
+	}
+}
+
+func TestOnlyTheArchivesFilesAreServedAndOnlyToCaches(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, nil)
+	s.check(os.Symlink(s.log, s.dir+"/link"))
+	for _, entry := range []*api.File{{Path: "absent"}, {Path: "../file"}, {Path: s.log}, {Path: "link"}, {Path: "."}, {Id: 1},
+		{Path: "file", Size: s.entry.Size, Origins: []string{"another"}}} {
+		s.entry = entry
+		if err := s.read(); !errors.Is(err, content.ErrUnavailable) {
+			t.Errorf("%v: got %v", entry, err)
+		}
+	}
+	f, _ := content.NewFetch(&api.File{Path: "file", Size: int64(len(s.data))}, s.token(api.Role_ROLE_CAPABILITY))
+	f.Address, f.Patience = s.origin.Address, time.Minute
+	if err := f.Do(t.Context(), s.client, nil); !errors.Is(err, content.ErrDenied) {
+		t.Errorf("a capability went around the caches: %v", err)
+	}
+}
+
+func TestListNamesWhatIsWrong(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, nil)
+	client := api.NewArchiveClient(dial.WithToken(s.client.Transport, func() string { return s.token(api.Role_ROLE_MATCHMAKER) }), "https://"+s.origin.Address)
+	list := func(req *api.ListRequest) (last *api.ListResponse, err error) {
+		stream, err := client.List(t.Context(), req)
+		s.check(err)
+		defer stream.Close()
+		for stream.Receive() {
+			last = stream.Msg()
+		}
+		return last, stream.Err()
+	}
+	got, err := list(&api.ListRequest{Paths: []string{"./", "absent/"}, AllowMissing: true})
+	if err != nil || len(got.Files) != 1 || got.Files[0].Path != "file" || got.Files[0].Size != s.entry.Size || got.Missing[0] != "absent/" {
+		t.Fatalf("got %v, %v", got, err)
+	}
+	for path, want := range map[string]connect.Code{"absent": connect.CodeNotFound, "a/../../b": connect.CodeInvalidArgument} {
+		if _, err := list(&api.ListRequest{Paths: []string{path}}); connect.CodeOf(err) != want || !strings.Contains(err.Error(), path) {
+			t.Errorf("%s: got %v, want %v", path, err, want)
+		}
+	}
+}

@@ -1,0 +1,192 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/node"
+	"example.org/tess/internal/node/nodetest"
+)
+
+// grid is some stores, a log of tombstones and a client.
+type grid struct {
+	*nodetest.Grid
+	api.UnimplementedCustodyHandler
+	t      testing.TB
+	cfg    Config
+	stores []*testStore
+	client *storeclient.Client
+	raw    *pulse.Client
+
+	mu         sync.Mutex
+	tombstones []string
+}
+
+type testStore struct {
+	*node.Node
+	stop   func()
+	frozen sync.RWMutex // held for writing while no byte may move
+}
+
+func newGrid(t testing.TB, cfg Config, sites ...string) *grid {
+	g := &grid{Grid: nodetest.New(t, &api.Settings{LeaseS: 0.4}), t: t, cfg: cfg}
+	path, custody := api.NewCustodyHandler(g)
+	g.Matchmaker.Handle(path, custody, auth.Control, api.Role_ROLE_STORE)
+	var nodes []*node.Node
+	for i, site := range sites {
+		s := &testStore{Node: &node.Node{Name: fmt.Sprint("store-", i), Site: site}}
+		g.start(s)
+		g.stores, nodes = append(g.stores, s), append(nodes, s.Node)
+	}
+	g.Settle(nodes...)
+	client := &http.Client{Transport: g.Matchmaker.Dialer.Bulk(api.Role_ROLE_STORE)}
+	t.Cleanup(client.CloseIdleConnections)
+	g.client, g.raw = storeclient.New(client, g.Directory), pulse.NewClient(client)
+	g.client.GiveUpAfter = 20 * time.Second
+	return g
+}
+
+func (g *grid) start(s *testStore) {
+	n := g.Join(&api.Node{Name: s.Name, Role: api.Role_ROLE_STORE, Site: s.Site, Address: s.Address}, s.Dir)
+	n.Listener = freezer{n.Listener, &s.frozen}
+	s.Node, s.stop = n, g.Run(n, func(ctx context.Context) error { return Run(ctx, n, g.cfg) })
+}
+
+func (g *grid) wipe(s *testStore) {
+	s.stop()
+	check(g.t, os.RemoveAll(s.Dir))
+}
+
+type freezer struct {
+	net.Listener
+	frozen *sync.RWMutex
+}
+
+func (f freezer) Accept() (net.Conn, error) {
+	conn, err := f.Listener.Accept()
+	return freezingConn{conn, f.frozen}, err
+}
+
+type freezingConn struct {
+	net.Conn
+	frozen *sync.RWMutex
+}
+
+func (c freezingConn) Write(p []byte) (int, error) {
+	c.frozen.RLock()
+	defer c.frozen.RUnlock()
+	return c.Conn.Write(p)
+}
+
+func (g *grid) Tombstones(ctx context.Context, req *api.TombstonesRequest) (*api.TombstonesResponse, error) {
+	for {
+		g.mu.Lock()
+		news := slices.Clone(g.tombstones[req.After:])
+		g.mu.Unlock()
+		if len(news) > 0 || ctx.Err() != nil {
+			return &api.TombstonesResponse{Prefixes: news, Last: req.After + uint64(len(news))}, ctx.Err()
+		}
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func (g *grid) bury(prefix string) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.tombstones = append(g.tombstones, prefix)
+}
+
+func (g *grid) capability(c *api.Claims) string {
+	c.Role = api.Role_ROLE_CAPABILITY
+	return g.Matchmaker.Keys.Sign(auth.Store, c)
+}
+
+func (g *grid) reader() string { return g.capability(&api.Claims{ReadPrefix: "task/"}) }
+
+func (g *grid) put(object string, p *parcel.Parcel) (*api.Stored, error) {
+	stored, err := g.client.Put(g.t.Context(), g.capability(&api.Claims{WriteObject: object}), object, p)
+	if err == nil {
+		err = g.Matchmaker.Keys.CheckStored(stored, object)
+	}
+	return stored, err
+}
+
+// output is what the test stores under a name. About one in 32 is too large to share a pack.
+func output(object string) parceltest.Files {
+	size := 1000
+	if parceltest.Noise(object, 1)[0] < 8 {
+		size = 600_000
+	}
+	return parceltest.Files{"result": parceltest.Noise(object, size), "stdout": nil}
+}
+
+func (g *grid) putMany(task, n int) (all []*api.Stored) {
+	for job := range n {
+		object := fmt.Sprintf("task/%d/%d/1/", task, job)
+		stored, err := g.put(object, output(object).Parcel(g.t))
+		check(g.t, err)
+		all = append(all, stored)
+	}
+	return all
+}
+
+// holders lists the stores that give a whole copy.
+func (g *grid) holders(stored *api.Stored) (holders []*testStore) {
+	hash := parcel.HashFrom(stored.ManifestHash)
+	for _, s := range g.stores {
+		body, err := g.raw.Call(g.t.Context(), pulse.Request{Method: http.MethodGet, Address: s.Address, Token: g.reader(),
+			Path: storeclient.ObjectPath + storeclient.Query(stored.Object, hash)}, 10*time.Second)
+		if err == nil {
+			if parcel.Verify(body, hash) == nil {
+				holders = append(holders, s)
+			}
+			body.Close()
+		}
+	}
+	return holders
+}
+
+// awaitSites waits until each object is whole on two stores, at that many sites.
+func (g *grid) awaitSites(sites int, all []*api.Stored) {
+	g.t.Helper()
+	for _, stored := range all {
+		nodetest.Await(g.t, "copies of "+stored.Object, func() bool {
+			holders, at := g.holders(stored), map[string]bool{}
+			for _, s := range holders {
+				at[s.Site] = true
+			}
+			return len(holders) >= 2 && len(at) >= sites
+		})
+	}
+}
+
+func (g *grid) mustRead(all []*api.Stored) {
+	g.t.Helper()
+	parent := g.t.TempDir()
+	for _, stored := range all {
+		dir := parent + "/" + stored.Object
+		_, err := g.client.Extract(g.t.Context(), g.reader(), stored, dir)
+		check(g.t, err)
+		output(stored.Object).MustBeIn(g.t, dir)
+	}
+}
+
+func check(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
