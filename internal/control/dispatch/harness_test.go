@@ -1,0 +1,206 @@
+package dispatch_test
+
+import (
+	"context"
+	"net/http"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/dispatch"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/relay"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/control/replica/replicatest"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/node"
+	"example.org/tess/internal/node/nodetest"
+)
+
+// grid is a real log, queue, dispatcher and relay. The test plays the pilots and caches.
+type grid struct {
+	*nodetest.Grid
+	*dispatch.Service
+	t          *testing.T
+	log        *replica.Replica
+	relay      *node.Node
+	stopRelay  func()
+	depose     func()
+	storesFull atomic.Bool
+	pilots     uint64
+}
+
+func start(t *testing.T, settings *api.Settings) *grid {
+	t.Parallel()
+	q := queue.New()
+	g := &grid{Grid: nodetest.New(t, settings), t: t}
+	g.log = replicatest.Start(t, map[byte]replica.Machine{queue.Tag: q, catalog.Tag: catalog.New()})
+	g.Service = dispatch.New(dispatch.Config{Node: g.Matchmaker, Log: g.log, Queue: q, Nodes: func() []*api.NodeState {
+		return []*api.NodeState{{Node: &api.Node{Role: api.Role_ROLE_STORE}, Status: &api.NodeStatus{Full: g.storesFull.Load()}}}
+	}})
+	g.Mount(func(pattern string, h http.Handler, roles ...api.Role) {
+		g.Matchmaker.Handle(pattern, h, auth.Control, roles...)
+	})
+	g.elect()
+	t.Cleanup(func() { g.depose() })
+	g.relay = g.Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
+	g.stopRelay = g.Run(g.relay, func(ctx context.Context) error { return relay.Serve(ctx, g.relay) })
+	g.Settle(g.relay)
+	return g
+}
+
+// elect starts a new reign.
+func (g *grid) elect() {
+	ctx, cancel := context.WithCancel(context.Background())
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		g.log.Lead(ctx, g.Lead)
+	}()
+	g.depose = func() { cancel(); <-done }
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+func (g *grid) command(c *queue.Command) queue.Result {
+	result := must(g.log.Propose(g.t.Context(), queue.Tag, must(queue.Encode(c)))).(queue.Result)
+	if result.Err != nil {
+		g.t.Fatal(result.Err)
+	}
+	return result
+}
+
+const fileSize = 1 << 20
+
+// submit queues a task of one job, with the catalogue's given files as its inputs.
+func (g *grid) submit(memory int64, files ...uint64) uint64 {
+	plan := &queue.Plan{Files: files}
+	for range files {
+		plan.Sizes = append(plan.Sizes, fileSize)
+	}
+	var pages queue.Pager
+	if err := pages.Add(plan); err != nil {
+		g.t.Fatal(err)
+	}
+	spec := &api.TaskSpec{
+		Program: &api.Program{Command: []string{"true"}, Checkpoint: "state"},
+		Needs:   &api.Needs{Resources: &api.Resources{Cores: 1, MemoryBytes: memory}},
+	}
+	return g.command(&queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{
+		Info: &queue.Info{User: "ada", Spec: spec, Span: 1, Total: 1}, Pages: pages.Take(), Seal: &queue.Seal{},
+		MaxQueued: 100, MaxQueuedPerUser: 100,
+	}}}).ID
+}
+
+// register puts files with the ids 1, 2 and so on into the catalogue.
+func (g *grid) register(paths ...string) {
+	add := &catalog.Append{Owner: "ada", Key: "k", Name: "set", Seal: &catalog.Seal{}}
+	for _, path := range paths {
+		add.Files = append(add.Files, &api.File{Path: path, Size: fileSize})
+	}
+	must(g.log.Propose(g.t.Context(), catalog.Tag, must(catalog.Encode(&catalog.Command{Kind: &catalog.Command_Append{Append: add}}))))
+}
+
+func (g *grid) job(task uint64) (j *queue.Job) {
+	if err := g.log.View(func(r pebble.Reader) (err error) {
+		j, err = must(queue.Read(r, task)).Job(0)
+		return err
+	}); err != nil {
+		g.t.Fatal(err)
+	}
+	return j
+}
+
+func (g *grid) eventually(what string, done func() bool) {
+	g.t.Helper()
+	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			g.t.Fatalf("gave up waiting until %s", what)
+		}
+	}
+}
+
+type pilot struct {
+	g      *grid
+	client api.RelayClient
+	id     uint64
+	seq    uint64
+}
+
+func (g *grid) pilot(name string) *pilot {
+	g.pilots++
+	session := g.Keyring().Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_PILOT, Name: name, Site: "s0", Region: "r0"})
+	transport := g.Matchmaker.Dialer.Control(api.Role_ROLE_RELAY, 10*time.Second)
+	g.t.Cleanup(transport.CloseIdleConnections)
+	client := dial.WithToken(transport, func() string { return session })
+	return &pilot{g: g, id: g.pilots, client: api.NewRelayClient(client, "https://"+g.relay.Address)}
+}
+
+func (p *pilot) request(req *api.SyncRequest) *api.SyncRequest {
+	p.seq++
+	return &api.SyncRequest{
+		Incarnation: p.id, Seq: p.seq, HoldS: 0.05, DirectoryEpoch: p.g.Directory().GetEpoch(),
+		Machine: &api.Machine{Total: &api.Resources{Cores: 1, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}},
+		Held:    req.GetHeld(), Reports: req.GetReports(), Leaving: req.GetLeaving(),
+	}
+}
+
+func (p *pilot) sync(req *api.SyncRequest) *api.SyncResponse {
+	return must(p.client.Sync(p.g.t.Context(), p.request(req)))
+}
+
+// until repeats a request until a response passes.
+func (p *pilot) until(what string, req *api.SyncRequest, pass func(*api.SyncResponse) bool) (resp *api.SyncResponse) {
+	p.g.t.Helper()
+	p.g.eventually(what, func() bool {
+		resp = p.sync(req)
+		return pass(resp)
+	})
+	return resp
+}
+
+func (p *pilot) take() *api.Binding {
+	p.g.t.Helper()
+	return p.until("a job is bound", nil, func(r *api.SyncResponse) bool { return len(r.Bindings) > 0 }).Bindings[0]
+}
+
+func holding(b *api.Binding) *api.SyncRequest {
+	return &api.SyncRequest{Held: []*api.Held{{Id: b.Id, Phase: api.Held_PHASE_RUNNING}}}
+}
+
+// succeed reports a success that the named stores vouch for, until it is settled.
+func (p *pilot) succeed(b *api.Binding, stores ...string) {
+	p.g.t.Helper()
+	stored := &api.Stored{Object: api.AttemptObject(b.Id), ManifestHash: []byte{1}}
+	for _, store := range stores {
+		stored.Receipts = append(stored.Receipts, p.g.Keyring().Receipt(store, stored))
+	}
+	req := &api.SyncRequest{Reports: []*api.Report{{Id: b.Id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored}}}
+	p.until("the report is settled", req, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
+}
+
+func (g *grid) expectCommitted(task uint64, attempt uint32) {
+	g.t.Helper()
+	want := api.AttemptObject(&api.AttemptID{Task: task, Attempt: attempt})
+	if j := g.job(task); j.State != queue.Committed || j.Output().GetObject() != want {
+		g.t.Fatalf("the job is %s with output %q, want %q", j.State, j.Output().GetObject(), want)
+	}
+}
+
+// cache returns the client of a new cache in region r0.
+func (g *grid) cache() api.WarmthClient {
+	n := g.Join(&api.Node{Name: "cache", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 1 << 30}, "")
+	g.Run(n, func(ctx context.Context) error { return n.Serve(ctx) })
+	g.Settle(n, g.relay)
+	return api.NewWarmthClient(n.Control, dial.MatchmakerURL)
+}

@@ -1,0 +1,185 @@
+package schedule
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"testing"
+)
+
+const (
+	gib   = 1 << 30
+	lease = 60
+)
+
+// grid is a queue and some pilots around a Scheduler.
+type grid struct {
+	*Scheduler
+	t       testing.TB
+	waiting map[JobID]Job
+	running []Binding
+	reads   int // jobs that the scheduler has read
+	nextID  uint64
+}
+
+func newGrid(t testing.TB, cfg Config) *grid {
+	g := &grid{t: t, waiting: map[JobID]Job{}}
+	cfg.Lease, cfg.HalfLife = lease, 86400
+	var err error
+	if g.Scheduler, err = New(cfg, g); err != nil {
+		t.Fatal(err)
+	}
+	g.Advance(1)
+	return g
+}
+
+func (g *grid) Waiting(task uint64, from, to uint32) (jobs []Job) {
+	for n := from; n < to; n++ {
+		if j, ok := g.waiting[JobID{task, n}]; ok {
+			jobs = append(jobs, j)
+			g.reads++
+		}
+	}
+	return jobs
+}
+
+// submit opens a task of jobs, which need what the first needs.
+func (g *grid) submit(t Task, jobs ...Job) uint64 {
+	g.nextID++
+	t.ID, t.Jobs, t.Needs, t.Submitted = g.nextID, uint32(len(jobs)), jobs[0].Needs, g.now
+	for n, j := range jobs {
+		j.ID = AttemptID{JobID{t.ID, uint32(n)}, 1}
+		g.waiting[j.ID.JobID] = j
+	}
+	g.OpenTask(t)
+	return t.ID
+}
+
+func many(n int, j Job) []Job { return slices.Repeat([]Job{j}, n) }
+
+func reading(files ...uint64) Job {
+	j := Job{Saves: true, Estimate: 1000}
+	for _, f := range files {
+		j.Inputs = append(j.Inputs, Input{f, gib})
+	}
+	return j
+}
+
+func (g *grid) join(m Machine) uint64 {
+	g.nextID++
+	if m.Pilot = fmt.Sprint("p", g.nextID); m.Host == "" {
+		g.SetPilot(g.nextID, withHost(m))
+	} else {
+		g.SetPilot(g.nextID, m)
+	}
+	return g.nextID
+}
+
+func withHost(m Machine) Machine {
+	m.Host = m.Pilot
+	return m
+}
+
+// hold gives a region's one cache the whole of some files.
+func (g *grid) hold(region string, files ...uint64) {
+	if g.caches[region] == nil {
+		g.AddCache(region, region)
+		g.SetTraffic(region, Traffic{Capacity: 1000 * gib})
+	}
+	for _, f := range files {
+		g.SetWarmth(region, f, Whole)
+	}
+}
+
+func (g *grid) match() (bound []Binding) {
+	for more := true; more; {
+		var next []Binding
+		next, more = g.Match()
+		bound = append(bound, next...)
+	}
+	for _, b := range bound {
+		if _, ok := g.waiting[b.ID.JobID]; !ok {
+			g.t.Fatalf("job %v was bound while it did not wait", b.ID)
+		}
+		delete(g.waiting, b.ID.JobID)
+	}
+	g.running = append(g.running, bound...)
+	return bound
+}
+
+// expect matches, and checks which tasks got which pilots.
+func (g *grid) expect(want ...[2]uint64) {
+	g.t.Helper()
+	var got [][2]uint64
+	for _, b := range g.match() {
+		got = append(got, [2]uint64{b.ID.Task, b.Pilot})
+	}
+	if !slices.Equal(got, want) {
+		g.t.Fatalf("bound (task, pilot) %v, want %v", got, want)
+	}
+}
+
+// finish ends the oldest running attempt.
+func (g *grid) finish(after float64) Binding {
+	b := g.running[0]
+	g.running = g.running[1:]
+	g.End(b.ID, &Usage{Computed: after})
+	return b
+}
+
+// audit recomputes every index and summary, and compares.
+func (g *grid) audit() {
+	g.t.Helper()
+	posted := 0
+	for _, j := range g.window {
+		for i, r := range g.regions {
+			var missing int64
+			for _, in := range j.inputs {
+				missing += in.file.bytes(^in.file.parts(r))
+				if g.files[in.file.id] != in.file || in.file.readers[in.reader].job != j {
+					g.t.Fatalf("job %v is not indexed under file %d", j.id, in.file.id)
+				}
+			}
+			sp := j.spots[i]
+			if sp.missing != missing {
+				g.t.Fatalf("job %v lacks %d bytes in %s, but the index says %d", j.id, missing, r.name, sp.missing)
+			}
+			if sp.lane != nil {
+				if posted++; sp.lane.posts[sp.pos].job != j {
+					g.t.Fatalf("job %v is not where it says it is", j.id)
+				}
+			}
+		}
+	}
+	for _, r := range g.regions {
+		for t := range r.boards {
+			posted -= g.auditSeat(r.boards[t].root, math.Inf(-1), math.Inf(1))
+		}
+	}
+	if posted != 0 {
+		g.t.Fatalf("jobs and boards differ by %d posts", posted)
+	}
+	for _, p := range g.pilots {
+		if p.free.cores < 0 || p.free.memory < 0 || p.free.disk < 0 {
+			g.t.Fatalf("pilot %d is overcommitted: %+v", p.id, p.free)
+		}
+	}
+}
+
+func (g *grid) auditSeat(st *seat, low, high float64) (posts int) {
+	if st == nil {
+		return 0
+	}
+	if below := st.below; st.share < low || st.share > high || below != st.sum().below {
+		g.t.Fatalf("the seat of %s is out of order or has a wrong summary", st.user.name)
+	}
+	for _, l := range st.lanes {
+		for i, p := range l.posts {
+			if p.before(l.posts[max(i-1, 0)/2]) || st.own.least(p.job.need) != st.own {
+				g.t.Fatalf("a lane of %s is out of order or hides job %v", st.user.name, p.job.id)
+			}
+		}
+		posts += len(l.posts)
+	}
+	return posts + g.auditSeat(st.left, low, st.share) + g.auditSeat(st.right, st.share, high)
+}

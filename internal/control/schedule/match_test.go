@@ -1,0 +1,275 @@
+package schedule
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"testing"
+)
+
+func eachPolicy(t *testing.T, test func(t *testing.T, g *grid)) {
+	for _, policy := range Policies() {
+		t.Run(policy, func(t *testing.T) { test(t, newGrid(t, Config{Policy: policy})) })
+	}
+}
+
+func TestWarmFirstTakesTheWarmestAndThenAny(t *testing.T) {
+	g := newGrid(t, Config{Policy: "warm-first"})
+	g.hold("a", 1, 2)
+	cold := g.submit(Task{User: "u"}, reading(8, 9))
+	half := g.submit(Task{User: "u"}, reading(1, 9))
+	warm := g.submit(Task{User: "v"}, reading(1, 2))
+	p := g.join(Machine{Region: "a", Cores: 3})
+	g.expect([2]uint64{warm, p}, [2]uint64{half, p}, [2]uint64{cold, p})
+}
+
+func TestAJobGoesToTheIdleRegionThatHoldsItsInputs(t *testing.T) {
+	g := newGrid(t, Config{Policy: "warm-first"})
+	g.join(Machine{Region: "a", Cores: 1})
+	b := g.join(Machine{Region: "b", Cores: 1})
+	g.hold("b", 1)
+	g.expect()
+	g.expect([2]uint64{g.submit(Task{User: "u"}, reading(1)), b})
+}
+
+func TestEachNeedRulesOutAPilot(t *testing.T) {
+	needs := Needs{Cores: 2, Memory: 4 * gib, Disk: 9 * gib, Time: 500, Tags: []string{"gpu", "el9"}}
+	good := Machine{Region: "a", Cores: 2, Memory: 4 * gib, Disk: 9 * gib, Deadline: 600, Tags: []string{"el9", "x", "gpu"}}
+	eachPolicy(t, func(t *testing.T, g *grid) {
+		g.hold("a")
+		task := g.submit(Task{User: "u"}, Job{Needs: needs})
+		for _, spoil := range []func(*Machine){
+			func(m *Machine) { m.Cores-- },
+			func(m *Machine) { m.Memory-- },
+			func(m *Machine) { m.Disk-- },
+			func(m *Machine) { m.Deadline = 400 },
+			func(m *Machine) { m.Tags = m.Tags[:2] },
+			func(m *Machine) { m.OneUser, m.User = true, "v" },
+		} {
+			m := good
+			spoil(&m)
+			g.join(m)
+			g.expect()
+		}
+		w := g.Explain(g.waiting[JobID{task, 0}])
+		if w.Fit != 0 || [...]int{w.LackCores, w.LackMemory, w.LackDisk, w.LackTime, w.LackTags, w.OtherUser} != [...]int{1, 1, 1, 1, 1, 1} {
+			t.Errorf("explained as %+v", w)
+		}
+		g.expect([2]uint64{task, g.join(good)})
+	})
+}
+
+func TestJobsThatFitNoPilotStayOutOfTheWindow(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *grid) {
+		p := g.join(Machine{Region: "a", Cores: 1, Memory: gib})
+		parked := g.submit(Task{User: "u"}, many(100_000, Job{Needs: Needs{Memory: 9 * gib}})...)
+		g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), p})
+		if g.reads != 1 {
+			t.Errorf("read %d jobs to bind one", g.reads)
+		}
+		g.expect([2]uint64{parked, g.join(Machine{Region: "a", Cores: 1, Memory: 9 * gib})})
+		if len(g.window) > defaultWindow+chunk {
+			t.Errorf("the window holds %d jobs", len(g.window))
+		}
+	})
+}
+
+func TestASmallTaskOvertakesItsUsersFullWindow(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *grid) {
+		p := g.join(Machine{Region: "a", Cores: 1})
+		g.submit(Task{User: "u"}, many(2*defaultWindow, Job{})...)
+		g.match()
+		small := g.submit(Task{User: "u"}, Job{})
+		g.finish(10)
+		g.expect([2]uint64{small, p})
+	})
+}
+
+func TestSlotTimeFollowsWeights(t *testing.T) {
+	for _, policy := range Policies() {
+		g := newGrid(t, Config{Policy: policy, GroupWeights: map[string]float64{"higgs": 4}})
+		g.join(Machine{Region: "a", Cores: 60})
+		lengths := map[uint64]float64{}
+		for i, user := range []Task{{User: "short"}, {User: "long"}, {User: "h1", Group: "higgs"}, {User: "h2", Group: "higgs"}} {
+			length := 100 * float64(1+i%2*3)
+			lengths[g.submit(user, many(6000, Job{Saves: true, Estimate: length})...)] = length
+		}
+		used, ends := map[uint64]float64{}, map[AttemptID]float64{}
+		for now := 10.0; now < 10_000; now += 10 {
+			g.Advance(now)
+			g.running = slices.DeleteFunc(g.running, func(b Binding) bool {
+				if used[b.ID.Task] += 10; ends[b.ID] <= now {
+					g.End(b.ID, &Usage{Computed: lengths[b.ID.Task]})
+				}
+				return ends[b.ID] <= now
+			})
+			for _, b := range g.match() {
+				ends[b.ID] = now + lengths[b.ID.Task]
+			}
+		}
+		for i, task := range slices.Sorted(maps.Keys(used)) {
+			if want := 100_000 * float64(1+i/2); math.Abs(used[task]/want-1) > 0.05 {
+				t.Errorf("%s: user %d had %.0f slot-seconds, want %.0f", policy, i, used[task], want)
+			}
+		}
+	}
+}
+
+func TestAUserRunsNoMoreThanTheLimit(t *testing.T) {
+	g := newGrid(t, Config{MaxRunning: 2})
+	p := g.join(Machine{Region: "a", Cores: 8})
+	task := g.submit(Task{User: "u"}, many(5, Job{})...)
+	g.expect([2]uint64{task, p}, [2]uint64{task, p})
+	g.finish(1)
+	g.expect([2]uint64{task, p})
+}
+
+func TestNarrowJobsDoNotStarveAWideOne(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *grid) {
+		g.join(Machine{Region: "a", Cores: 4})
+		g.submit(Task{User: "narrow"}, many(1000, Job{Saves: true})...)
+		g.match()
+		wide := g.submit(Task{User: "wide"}, Job{Saves: true, Needs: Needs{Cores: 4}})
+		for range 16 { // one slot comes free at a time
+			g.Advance(g.now + 25)
+			g.finish(100)
+			if bound := g.match(); len(bound) > 0 && bound[0].ID.Task == wide {
+				return
+			}
+		}
+		t.Error("the wide job never started")
+	})
+}
+
+func TestAnInterruptedJobWaitsBrieflyForItsCheckpointsRegion(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *grid) {
+		g.join(Machine{Region: "home", Cores: 1})
+		task := g.submit(Task{User: "u"}, Job{Saves: true}, Job{Saves: true})
+		g.match()
+		away := g.join(Machine{Region: "away", Cores: 1})
+		g.Offer(Job{ID: AttemptID{JobID{task, 1}, 2}, Saves: true, Resume: "home"})
+		g.expect()
+		if g.Due() > g.now+2 {
+			t.Fatalf("the wait lasts %g s", g.Due()-g.now)
+		}
+		g.Advance(g.now + 2)
+		g.expect([2]uint64{task, away})
+	})
+}
+
+func TestAFailedJobTriesAnotherMachineIfThereIsOne(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *grid) {
+		bad := g.join(Machine{Region: "a", Cores: 1})
+		failed := Job{Avoid: []Place{g.pilots[bad].machine.Place}}
+		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), bad})
+		g.finish(1)
+		other := g.join(Machine{Region: "a", Cores: 1})
+		g.expect([2]uint64{g.submit(Task{User: "u"}, failed, failed), other})
+	})
+}
+
+func TestALongJobThatCannotSaveKeepsOffReclaimableMachines(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *grid) {
+		spot := g.join(Machine{Region: "a", Cores: 1, Reclaimable: true})
+		steady := g.join(Machine{Region: "a", Cores: 1})
+		task := g.submit(Task{User: "u"}, many(2, Job{Estimate: 7200})...)
+		g.expect([2]uint64{task, steady})
+		g.Advance(g.now + lease)
+		g.expect()
+		g.RemovePilot(steady)
+		g.Advance(g.now + lease)
+		g.expect([2]uint64{task, spot})
+	})
+}
+
+// churn does random things to a scheduler, checking it after each, and returns what it decided.
+func churn(t *testing.T, policy string, seed uint64) (decided []string) {
+	rng := rand.New(rand.NewPCG(seed, 0))
+	g := newGrid(t, Config{Policy: policy, Window: 60})
+	region := func() string { return fmt.Sprint("r", rng.IntN(3)) }
+	var pilots []uint64
+	for range 600 {
+		switch rng.IntN(9) {
+		case 0:
+			needs := Needs{Cores: 1 + rng.IntN(3), Memory: int64(rng.IntN(5)), Tags: []string{"a"}[:rng.IntN(4)/3]}
+			jobs := make([]Job, 1+rng.IntN(30))
+			for i := range jobs {
+				jobs[i] = reading(rng.Uint64N(20), rng.Uint64N(20))
+				jobs[i].Needs, jobs[i].Saves = needs, rng.IntN(5) > 0
+				jobs[i].Needs.Disk = int64(rng.IntN(5))
+			}
+			g.submit(Task{User: fmt.Sprint("u", rng.IntN(12)), Streams: rng.IntN(4) == 0}, jobs...)
+		case 1:
+			pilots = append(pilots, g.join(Machine{
+				Region: region(), Cores: 1 + rng.IntN(4), Memory: int64(rng.IntN(9)), Disk: int64(rng.IntN(9)),
+				Tags: []string{"a"}[:rng.IntN(2)], Reclaimable: rng.IntN(2) == 0,
+			}))
+		case 2:
+			if len(pilots) > 8 {
+				g.RemovePilot(pilots[rng.IntN(len(pilots))])
+			}
+		case 3, 4:
+			r := region()
+			g.hold(r)
+			g.SetWarmth(r, rng.Uint64N(20), []uint64{0, Whole, Whole, rng.Uint64()}[rng.IntN(4)])
+		case 5:
+			if task := rng.Uint64N(g.nextID + 1); rng.IntN(3) == 0 {
+				g.CloseTask(task)
+				maps.DeleteFunc(g.waiting, func(id JobID, _ Job) bool { return id.Task == task })
+			} else if rng.IntN(8) == 0 {
+				g.RemoveCache(region())
+			}
+		default:
+			if len(g.running) > 0 {
+				g.finish(500)
+			}
+		}
+		g.Advance(g.now + 10*rng.Float64())
+		decided = append(decided, fmt.Sprint(g.match(), g.Plan()))
+		g.audit()
+	}
+	return decided
+}
+
+func TestRandomHistoriesKeepTheIndexesRightAndRepeatExactly(t *testing.T) {
+	for _, policy := range Policies() {
+		for seed := range uint64(15) {
+			t.Run(fmt.Sprint(policy, "/", seed), func(t *testing.T) {
+				if !slices.Equal(churn(t, policy, seed), churn(t, policy, seed)) {
+					t.Error("the same history gave other decisions")
+				}
+			})
+		}
+	}
+}
+
+// BenchmarkMatch ends and starts one job at a time, under 400,000 jobs of 4,000 users and 500 shapes.
+func BenchmarkMatch(b *testing.B) {
+	rng := rand.New(rand.NewPCG(1, 0))
+	g := newGrid(b, Config{})
+	for f := range uint64(100_000) {
+		g.hold(fmt.Sprint("r", f/100%12), f)
+	}
+	for i := range 20_000 {
+		g.join(Machine{Region: fmt.Sprint("r", i%12), Cores: 1, Memory: 1000})
+	}
+	for len(g.waiting) < 400_000+b.N {
+		jobs, first := make([]Job, 50), rng.Uint64N(1000)*100
+		needs := Needs{Cores: 1, Memory: int64(rng.IntN(500))}
+		for i := range jobs {
+			jobs[i] = reading(first+2*uint64(i), first+2*uint64(i)+1)
+			jobs[i].Needs = needs
+		}
+		g.submit(Task{User: fmt.Sprint("u", rng.IntN(4000))}, jobs...)
+	}
+	g.match()
+	b.ResetTimer()
+	for range b.N {
+		g.Advance(g.now + 1e-4)
+		g.finish(1000)
+		g.match()
+		g.Plan()
+	}
+}
