@@ -181,6 +181,7 @@ func TestTheRelayRefusesAnotherPilotsIncarnationAndSendsTheDirectory(t *testing.
 	req = p.request(nil)
 	req.HoldS = 20
 	go func() { _, _ = p.client.Sync(t.Context(), req) }()
+	g.eventually("the request waits", func() bool { return g.waitingAtRelay() == 1 })
 	twin.id = p.id
 	g.eventually("the twin is refused", func() bool {
 		_, err := twin.client.Sync(t.Context(), twin.request(nil))

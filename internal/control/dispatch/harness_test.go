@@ -204,3 +204,12 @@ func (g *grid) cache() api.WarmthClient {
 	g.Settle(n, g.relay)
 	return api.NewWarmthClient(n.Control, dial.MatchmakerURL)
 }
+
+func (g *grid) waitingAtRelay() float64 {
+	for _, family := range must(g.relay.Metrics.Gather()) {
+		if family.GetName() == "tess_relay_pilots" {
+			return family.GetMetric()[0].GetGauge().GetValue()
+		}
+	}
+	return 0
+}

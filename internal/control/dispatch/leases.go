@@ -1,9 +1,6 @@
 package dispatch
 
 import (
-	"maps"
-	"slices"
-
 	"example.org/tess/internal/control/queue"
 )
 
@@ -15,20 +12,6 @@ const (
 	// orphanLeases is how long after a pilot was last heard its attempts are given up even if nobody else has taken them.
 	orphanLeases = 5
 )
-
-// A site keeps the account of what it has lent.
-type site struct {
-	name  string
-	lent  float64 // core-seconds that have yet to be logged
-	fault string  // why one of its pilots was last rested, unless a job has succeeded there since
-}
-
-func (r *reign) site(name string) *site {
-	if r.sites[name] == nil {
-		r.sites[name] = &site{name: name}
-	}
-	return r.sites[name]
-}
 
 func (r *reign) sweepLeases() {
 	if len(r.tasks) == 0 && len(r.attempts) == 0 {
@@ -52,15 +35,6 @@ func (r *reign) sweepLeases() {
 			}
 		default:
 			r.orphan(p) // bindings that were on their way to the log when the lease ran out
-		}
-	}
-	if r.now >= r.nextLent {
-		r.nextLent = r.now + r.lease()
-		for _, name := range slices.Sorted(maps.Keys(r.sites)) {
-			if s := r.sites[name]; s.lent > 0 {
-				r.log(&queue.Op{Lent: &queue.Lent{Site: name, CoreS: s.lent}}, nil)
-				s.lent = 0
-			}
 		}
 	}
 }

@@ -24,7 +24,7 @@ func (r *reign) live() *api.GridState {
 		state.Regions = append(state.Regions, regions[region.GetName()])
 	}
 	for _, site := range r.dir.GetLayout().GetSites() {
-		sites[site.GetName()] = &api.SiteState{Name: site.GetName(), Region: site.GetRegion(), Problem: r.site(site.GetName()).fault}
+		sites[site.GetName()] = &api.SiteState{Name: site.GetName(), Region: site.GetRegion(), Problem: r.site(site.GetName()).problem()}
 		state.Sites = append(state.Sites, sites[site.GetName()])
 	}
 	for _, c := range r.caches {

@@ -174,16 +174,12 @@ func (r *reign) enrol(p *pilot) {
 	req := p.request
 	takesWork := !req.GetLeaving() && p.hungUp == 0 && r.now >= p.restUntil
 	if takesWork {
-		m := req.GetMachine()
-		machine := schedule.Machine{
-			Place: place(p.site.name, m.GetHost(), p.name), Region: p.region,
-			Cores: int(m.GetTotal().GetCores()), Memory: m.GetTotal().GetMemoryBytes(), Disk: m.GetTotal().GetDiskBytes(),
-			Tags: m.GetTags(), Reclaimable: m.GetReclaimable(), OneUser: m.GetOneUser(), User: req.GetUser(),
-		}
+		m := machine(req.GetMachine(), p.region)
+		m.Place, m.User = place(p.site.name, req.GetMachine().GetHost(), p.name), req.GetUser()
 		if req.TimeLeftS != nil {
-			machine.Deadline = p.heard + req.GetTimeLeftS()
+			m.Deadline = p.heard + req.GetTimeLeftS()
 		}
-		r.sched.SetPilot(p.id, machine)
+		r.sched.SetPilot(p.id, m)
 		p.enrolled = true
 	} else {
 		r.disenrol(p)
@@ -198,6 +194,13 @@ func (r *reign) enrol(p *pilot) {
 			spec.ID = a.id
 			r.sched.Adopt(p.id, r.taskSpec(a.task), spec, r.now-a.bound)
 		}
+	}
+}
+
+func machine(m *api.Machine, region string) schedule.Machine {
+	return schedule.Machine{
+		Region: region, Cores: int(m.GetTotal().GetCores()), Memory: m.GetTotal().GetMemoryBytes(), Disk: m.GetTotal().GetDiskBytes(),
+		Tags: m.GetTags(), Reclaimable: m.GetReclaimable(), OneUser: m.GetOneUser(),
 	}
 }
 

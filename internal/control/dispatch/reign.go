@@ -180,6 +180,7 @@ func (r *reign) redirect(dir *api.Directory) {
 
 func (r *reign) sweep() {
 	r.sweepLeases()
+	r.sweepSites()
 	r.sweepRelays()
 	r.sweepCaches()
 	stores, full := 0, 0

@@ -28,7 +28,7 @@ type Config struct {
 	Nodes func() []*api.NodeState // what the servers last said of themselves
 }
 
-// Service implements the Dispatch and Warmth services.
+// Service implements the Dispatch, Warmth and Demand services.
 type Service struct {
 	cfg     Config
 	metrics *metrics
@@ -50,6 +50,8 @@ func (s *Service) Mount(handle func(pattern string, h http.Handler, roles ...api
 	handle(path, h, api.Role_ROLE_RELAY)
 	path, h = api.NewWarmthHandler(s, options)
 	handle(path, h, api.Role_ROLE_CACHE)
+	path, h = api.NewDemandHandler(s, connect.WithReadMaxBytes(1<<20))
+	handle(path, h, api.Role_ROLE_SITE)
 }
 
 // Lead dispatches until ctx, which must end with this member's leadership, does.

@@ -58,7 +58,7 @@ type class struct {
 	classKey
 	tags     []string
 	bits     uint64
-	shapes   []*shape // the live shapes that it fits
+	shapes   []*shape // that it fits
 	feeds    []*feed
 	cautious *class  // its variant that keeps off reclaimable machines
 	starved  float64 // since when narrower jobs have been overtaking it; 0 if they have not
@@ -108,16 +108,18 @@ func (c *class) taggedBy(sh *shape) bool {
 
 // fitsIn reports whether some pilot of r could run the class.
 func (c *class) fitsIn(r *region) bool {
-	return slices.ContainsFunc(c.shapes, func(sh *shape) bool { return sh.region == r })
+	return slices.ContainsFunc(c.shapes, func(sh *shape) bool { return sh.region == r && sh.pilots > 0 })
 }
 
 // A shape is the pilots of one region that have the same cores, memory and tags.
 type shape struct {
 	shapeKey
-	tags   []string
-	bits   uint64
-	pilots int
-	hosts  map[string]int
+	tags     []string
+	bits     uint64
+	pilots   int
+	lendable int // pilots that factories could start
+	loans    int // those factories
+	hosts    map[string]int
 }
 
 type shapeKey struct {
@@ -125,7 +127,7 @@ type shapeKey struct {
 	classKey
 }
 
-func (s *Scheduler) joinShape(r *region, m Machine) *shape {
+func (s *Scheduler) shape(r *region, m Machine) *shape {
 	key := shapeKey{r, classKey{m.Cores, m.Memory, tagKey(m.Tags), !m.Reclaimable}}
 	sh := r.shapeByKey[key]
 	if sh == nil {
@@ -139,6 +141,11 @@ func (s *Scheduler) joinShape(r *region, m Machine) *shape {
 			}
 		}
 	}
+	return sh
+}
+
+func (s *Scheduler) joinShape(r *region, m Machine) *shape {
+	sh := s.shape(r, m)
 	sh.pilots++
 	sh.hosts[m.Host]++
 	r.cores += sh.cores
@@ -153,9 +160,16 @@ func (s *Scheduler) leaveShape(sh *shape, host string) {
 	if sh.hosts[host]--; sh.hosts[host] == 0 {
 		delete(sh.hosts, host)
 	}
-	if sh.pilots--; sh.pilots > 0 {
+	sh.pilots--
+	s.retire(sh)
+}
+
+// retire forgets a shape if it has no pilots and none could be started.
+func (s *Scheduler) retire(sh *shape) {
+	if sh.pilots+sh.lendable > 0 {
 		return
 	}
+	r := sh.region
 	delete(r.shapeByKey, sh.shapeKey)
 	r.shapes = without(r.shapes, sh)
 	for _, c := range s.classList {

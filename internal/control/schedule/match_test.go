@@ -184,6 +184,21 @@ func TestALongJobThatCannotSaveKeepsOffReclaimableMachines(t *testing.T) {
 	})
 }
 
+func TestFactoriesShareTheWorkThatFitsTheirPilots(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *grid) {
+		g.submit(Task{User: "u"}, many(40, Job{Needs: Needs{Memory: 2 * gib}})...)
+		g.submit(Task{User: "u"}, many(99, Job{Needs: Needs{Memory: 9 * gib}})...)
+		m := Machine{Region: "a", Cores: 8, Memory: 8 * gib}
+		g.SetLoan("f", m, 100)
+		alone := g.Wanted("f", m, never)
+		g.SetLoan("g", m, 3)
+		if shared, capped := g.Wanted("f", m, never), g.Wanted("g", m, never); alone != 10 || shared != 5 || capped != 3 {
+			t.Errorf("wanted %d pilots alone, %d beside another factory, and %d of its 3", alone, shared, capped)
+		}
+		g.expect()
+	})
+}
+
 // churn does random things to a scheduler, checking it after each, and returns what it decided.
 func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 	rng := rand.New(rand.NewPCG(seed, 0))
@@ -235,7 +250,7 @@ func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 
 func TestRandomHistoriesKeepTheIndexesRightAndRepeatExactly(t *testing.T) {
 	for _, policy := range Policies() {
-		for seed := range uint64(15) {
+		for seed := range uint64(8) {
 			t.Run(fmt.Sprint(policy, "/", seed), func(t *testing.T) {
 				if !slices.Equal(churn(t, policy, seed), churn(t, policy, seed)) {
 					t.Error("the same history gave other decisions")

@@ -37,7 +37,8 @@ const saveLeases = 5
 
 // risky reports whether a reclaim would cost j more than a save, and a steady machine could run it.
 func (s *Scheduler) risky(j *job) bool {
-	return !j.saves && s.expected(j) > saveLeases*s.cfg.Lease && len(s.steady(j).shapes) > 0
+	return !j.saves && s.expected(j) > saveLeases*s.cfg.Lease &&
+		slices.ContainsFunc(s.steady(j).shapes, func(sh *shape) bool { return sh.pilots > 0 })
 }
 
 func (s *Scheduler) steady(j *job) *class {

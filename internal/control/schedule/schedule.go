@@ -65,7 +65,8 @@ type Scheduler struct {
 
 	pilots map[uint64]*pilot
 	runs   map[AttemptID]*run
-	cores  int // of pilots that take work
+	loans  map[string]loan // by factory
+	cores  int             // of pilots that take work
 }
 
 // New returns an empty Scheduler that reads waiting jobs from source.
@@ -79,6 +80,7 @@ func New(cfg Config, source Source) (*Scheduler, error) {
 		tasks:   map[uint64]*task{},
 		jobs:    map[JobID]*job{},
 		pilots:  map[uint64]*pilot{},
+		loans:   map[string]loan{},
 		runs:    map[AttemptID]*run{},
 	}
 	return s, s.Configure(cfg)

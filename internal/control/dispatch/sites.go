@@ -1,0 +1,53 @@
+package dispatch
+
+import (
+	"maps"
+	"slices"
+
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/schedule"
+)
+
+// A site keeps the account of what it has lent, and of what it could.
+type site struct {
+	name      string
+	lent      float64 // core-seconds that have yet to be logged
+	fault     string  // why one of its pilots was last rested, unless a job has succeeded there since
+	factories map[string]factory
+}
+
+func (r *reign) site(name string) *site {
+	if r.sites[name] == nil {
+		r.sites[name] = &site{name: name, factories: map[string]factory{}}
+	}
+	return r.sites[name]
+}
+
+// problem says why the site is failing, if it is.
+func (s *site) problem() string {
+	for _, key := range slices.Sorted(maps.Keys(s.factories)) {
+		if problem := s.factories[key].problem; problem != "" {
+			return problem
+		}
+	}
+	return s.fault
+}
+
+func (r *reign) sweepSites() {
+	logLent := r.now >= r.nextLent
+	if logLent {
+		r.nextLent = r.now + r.lease()
+	}
+	for _, s := range r.sites {
+		if logLent && s.lent > 0 {
+			r.log(&queue.Op{Lent: &queue.Lent{Site: s.name, CoreS: s.lent}}, nil)
+			s.lent = 0
+		}
+		for key, f := range s.factories {
+			if r.now > f.until {
+				delete(s.factories, key)
+				r.sched.SetLoan(key, schedule.Machine{}, 0)
+			}
+		}
+	}
+}
