@@ -34,7 +34,7 @@ func ReadInvitation(text string) (*api.Invitation, error) {
 	raw, err := base64.RawURLEncoding.DecodeString(text)
 	inv := new(api.Invitation)
 	if !ok || err != nil || proto.Unmarshal(raw, inv) != nil || inv.Token == "" {
-		return nil, errors.New("that is not a whole join token; `tess admin token issue` prints one, starting with " + invitationPrefix)
+		return nil, errors.New("that is not a whole join token; `tess admin token issue` prints one, as a long word that starts with tessjoin")
 	}
 	return inv, nil
 }

@@ -49,7 +49,7 @@ func (n *Node) loadIdentity() (*api.Identity, error) {
 		return nil, err
 	}
 	identity := new(api.Identity)
-	if err := proto.Unmarshal(raw, identity); err != nil || identity.Grant.GetDirectory() == nil {
+	if whole := proto.Unmarshal(raw, identity) == nil && identity.Grant.GetDirectory() != nil; !whole {
 		n.Log.Warn("the identity file is damaged; joining again", "path", path)
 		return nil, nil
 	}

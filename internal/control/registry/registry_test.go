@@ -144,7 +144,9 @@ func TestStoresAreNotRemovedUnsafely(t *testing.T) {
 	for _, name := range []string{"a", "b", "c"} {
 		serve(g, &api.Node{Name: name, Role: api.Role_ROLE_STORE}, "")
 	}
-	eventually(t, "all report", func() bool { return !slices.ContainsFunc(g.Registry.Nodes(), func(n *api.NodeState) bool { return !n.Up }) })
+	eventually(t, "all report", func() bool {
+		return !slices.ContainsFunc(g.Registry.Nodes(), func(n *api.NodeState) bool { return !n.Up })
+	})
 	set := func(name string, state api.SetNodeStateRequest_State) error {
 		_, err := g.Registry.SetNodeState(t.Context(), &api.SetNodeStateRequest{Name: name, State: state})
 		return err
