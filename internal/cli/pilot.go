@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -15,6 +16,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
+	"example.org/tess/internal/site/cloud"
 	"example.org/tess/internal/site/pilot"
 	"example.org/tess/internal/units"
 )
@@ -24,10 +26,12 @@ const interruptNotice = 2 * time.Second
 
 type pilotFlags struct {
 	pilot.Config
-	join         string
-	slots        uint32
-	memory, disk units.Size
-	lifetime     time.Duration
+	join                string
+	slots               uint32
+	memory, disk        units.Size
+	lifetime            time.Duration
+	cloud, cloudAddress string
+	check               bool
 }
 
 func newPilotCommand() *cobra.Command {
@@ -40,8 +44,9 @@ func newPilotCommand() *cobra.Command {
 SIGTERM is notice: the pilot takes no more work, has its jobs save, hands them back and exits within --notice.
 SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_TIME.`,
 		Args: cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error { return runPilot(cmd, o) },
 	}
+	asJSON := jsonFlag(cmd)
+	cmd.RunE = func(cmd *cobra.Command, _ []string) error { return runPilot(cmd, o, *asJSON) }
 	f := cmd.Flags()
 	f.StringVar(&o.join, "join", "", "a site's `token` from 'tess admin token issue', or @FILE, which keeps it out of the process list")
 	f.StringVar(&o.Dir, "dir", "", "a `folder` on a local disk for the jobs (default: a new one in TMPDIR)")
@@ -59,15 +64,19 @@ SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_
 	f.Var((*units.Duration)(&o.Notice), "notice", "how long the machine stays after SIGTERM")
 	f.Var((*units.Duration)(&o.lifetime), "lifetime", "leave before this much time has passed (default: no limit)")
 	f.Var((*units.Duration)(&o.IdleExit), "idle-exit", "leave after this long with no work; 0 is never")
+	f.StringVar(&o.Apptainer, "apptainer", "", "the `program` that runs jobs' images (default: apptainer on PATH, or in the bin of a --mount)")
+	f.StringVar(&o.cloud, "cloud", "", "watch the metadata service of this `vendor` for notice: aws, gcp or azure (default: none)")
+	f.StringVar(&o.cloudAddress, "cloud-address", "", "that service's `URL` (default: the vendor's usual one)")
+	f.BoolVar(&o.check, "check", false, "say whether this machine will do, and exit; with --join, also whether it reaches the grid")
 	f.StringVar(&o.Proxy, "proxy", "", "an HTTP proxy's `URL`, for all outgoing connections (default: HTTPS_PROXY)")
 	return cmd
 }
 
-func runPilot(cmd *cobra.Command, o *pilotFlags) error {
+func runPilot(cmd *cobra.Command, o *pilotFlags, asJSON bool) error {
 	signals := make(chan os.Signal, 2)
 	signal.Notify(signals, syscall.SIGTERM, syscall.SIGINT)
 	defer signal.Stop(signals)
-	if o.join == "" {
+	if o.join == "" && !o.check {
 		return usagef("a pilot needs --join, with its site's token")
 	}
 	cfg, err := o.config()
@@ -85,6 +94,9 @@ func runPilot(cmd *cobra.Command, o *pilotFlags) error {
 		return err
 	}
 	defer p.Close()
+	if o.check {
+		return printCheck(cmd, p.Check(cmd.Context()), asJSON)
+	}
 	if cmd.Context().Err() != nil {
 		return nil //nolint:nilerr // told to leave before it had begun
 	}
@@ -108,6 +120,20 @@ func runPilot(cmd *cobra.Command, o *pilotFlags) error {
 	return p.Run(ctx)
 }
 
+func printCheck(cmd *cobra.Command, findings []pilot.Finding, asJSON bool) (verdict error) {
+	for _, f := range findings {
+		if f.Status == pilot.Bad {
+			verdict = errors.New("this machine will not do")
+		}
+		if !asJSON {
+			fmt.Fprintf(cmd.OutOrStdout(), "%-8s %-10s %s\n", f.Status, f.What, f.Detail)
+		} else if err := printJSON(cmd.OutOrStdout(), f); err != nil {
+			return err
+		}
+	}
+	return verdict
+}
+
 func (o *pilotFlags) config() (cfg pilot.Config, err error) {
 	cfg = o.Config
 	cfg.Lend = &api.Resources{Cores: o.slots, MemoryBytes: int64(o.memory), DiskBytes: int64(o.disk)}
@@ -118,6 +144,11 @@ func (o *pilotFlags) config() (cfg pilot.Config, err error) {
 	}
 	if path, ok := strings.CutPrefix(o.join, "@"); ok {
 		cfg.Hide = append(cfg.Hide, path)
+	}
+	if o.cloud != "" || o.cloudAddress != "" {
+		if cfg.Cloud, err = cloud.New(o.cloud, o.cloudAddress); err != nil {
+			return cfg, usagef("--cloud: %w", err)
+		}
 	}
 	host, _ := os.Hostname() // the process id will do
 	host, _, _ = strings.Cut(host, ".")

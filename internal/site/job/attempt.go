@@ -39,8 +39,8 @@ type Attempt struct {
 
 	cell   *sandbox.Cell
 	inputs *inputs
-	bundle string // the tar file's path, if there is one
-	image  string // the image's path as programs see it, if there is one
+	bundle string  // the tar file's path, if there is one
+	held   []*item // software to release at the end
 	sent   map[string]bool
 	saver  *saver
 	progress
@@ -116,20 +116,10 @@ func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
 	ctx, cancel := a.opts.Notice.Before(parent, share)
 	defer cancel(nil)
 
-	tenant, err := a.tenant()
-	if err != nil {
-		return nil, err
-	}
-	if a.cell, err = a.runner.cfg.Cells.Acquire(tenant); err != nil {
-		return nil, err
-	}
-	defer a.runner.cfg.Cells.Release(a.cell)
 	a.saver = newSaver(parent, a)
 	defer a.saver.stop()
-
-	release, err := a.prepare(ctx)
-	defer release()
-	if err == nil {
+	defer a.vacate()
+	if err = a.prepare(ctx); err == nil {
 		outputs, err = a.runSteps(ctx)
 	}
 	if err == nil {
@@ -142,34 +132,57 @@ func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
 	return nil, err
 }
 
-// prepare brings what every step needs. release is never nil.
-func (a *Attempt) prepare(ctx context.Context) (release func(), err error) {
-	var undo []func()
-	release = func() {
-		for _, f := range undo {
-			f()
-		}
+// prepare brings what every step needs.
+func (a *Attempt) prepare(ctx context.Context) error {
+	tenant, err := a.tenant()
+	if err != nil {
+		return err
 	}
 	if a.b.GetBundle() != nil || a.b.GetImage() != nil || a.saves() && len(a.b.GetResume()) > 0 {
-		err = a.waitFor(ctx, func(ctx context.Context) error {
-			if in := a.b.GetBundle(); in != nil {
-				held, err := a.runner.software.get(ctx, in, a.runner.cfg.Source)
-				if err != nil {
-					return err
-				}
-				a.bundle, undo = held.path, append(undo, held.release)
+		err = a.waitFor(ctx, func(ctx context.Context) (err error) {
+			if a.bundle, err = a.bring(ctx, a.b.GetBundle(), nil); err != nil {
+				return err
+			}
+			if tenant.Image, err = a.bring(ctx, a.b.GetImage(), func(it *item) error { return a.unpackImage(ctx, tenant, it) }); err != nil {
+				return err
 			}
 			return a.resume(ctx)
 		})
 		if err != nil {
-			return release, err
+			return err
 		}
 	}
-	if a.inputs, err = a.openInputs(ctx); err != nil {
-		return release, err
+	if a.cell, err = a.runner.cfg.Cells.Acquire(tenant); err != nil {
+		return err
 	}
-	undo = append(undo, a.inputs.close)
-	return release, nil
+	a.inputs, err = a.openInputs(ctx)
+	return err
+}
+
+// bring returns where a bundle or image is on this machine, or nothing if in is nil.
+func (a *Attempt) bring(ctx context.Context, in *api.Input, unpack func(*item) error) (string, error) {
+	if in == nil {
+		return "", nil
+	}
+	it, err := a.runner.software.get(ctx, in, a.runner.cfg.Source, unpack)
+	if err != nil {
+		return "", err
+	}
+	a.held = append(a.held, it)
+	return it.path, nil
+}
+
+// vacate undoes as much of prepare as was done.
+func (a *Attempt) vacate() {
+	if a.inputs != nil {
+		a.inputs.close()
+	}
+	if a.cell != nil {
+		a.runner.cfg.Cells.Release(a.cell)
+	}
+	for _, it := range a.held {
+		it.release()
+	}
 }
 
 // waitFor runs a wait for data. Nothing is lost by leaving then, so a notice ends it at once.

@@ -1,34 +1,23 @@
 package job
 
 import (
+	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
+	"slices"
 	"strings"
 
 	"example.org/tess/internal/site/sandbox"
 )
 
-// CVMFSTag starts the tag by which a machine offers a CVMFS repository and a job asks for it.
-const CVMFSTag = "cvmfs="
-
-// tenant says what the attempt's cell must show.
-func (a *Attempt) tenant() (sandbox.Tenant, error) {
-	t := sandbox.Tenant{User: a.b.GetUser()}
-	for _, tag := range a.b.GetNeeds().GetTags() {
-		repo, ok := strings.CutPrefix(tag, CVMFSTag)
-		if !ok {
-			continue
-		}
-		path, err := CVMFSPath(repo)
-		if err != nil {
-			return t, err
-		}
-		t.Mounts = append(t.Mounts, path)
-	}
-	return t, nil
-}
-
-func (a *Attempt) inImage(cmd sandbox.Command) sandbox.Command { return cmd }
+// Tags by which a machine offers software and a job asks for it.
+const (
+	CVMFSTag     = "cvmfs=" // followed by a repository's name
+	ApptainerTag = "apptainer"
+)
 
 // CVMFSPath returns where a repository is, having checked that it can be read.
 func CVMFSPath(repo string) (string, error) {
@@ -40,4 +29,130 @@ func CVMFSPath(repo string) (string, error) {
 		return "", fmt.Errorf("this machine cannot read CVMFS repository %s: %w", repo, err)
 	}
 	return "/cvmfs/" + repo, nil
+}
+
+// tenant says what the attempt's cell must show, apart from its image.
+func (a *Attempt) tenant() (sandbox.Tenant, error) {
+	t := sandbox.Tenant{User: a.b.GetUser()}
+	for _, tag := range a.b.GetNeeds().GetTags() {
+		if repo, ok := strings.CutPrefix(tag, CVMFSTag); ok {
+			path, err := CVMFSPath(repo)
+			if err != nil {
+				return t, err
+			}
+			t.Mounts = append(t.Mounts, path)
+		}
+	}
+	if a.hasImage() {
+		if a.runner.cfg.Apptainer == "" {
+			return t, errors.New("this machine has no Apptainer, which --image needs")
+		}
+		t.Mounts = append(t.Mounts, a.runner.apptainerHome()...)
+	}
+	return t, nil
+}
+
+func (a *Attempt) hasImage() bool {
+	return a.b.GetImage() != nil || a.b.GetProgram().GetImagePath() != ""
+}
+
+// apptainerHome lists what must be shown for Apptainer to work, beyond the system's files.
+func (r *Runner) apptainerHome() []string {
+	if prefix := filepath.Dir(filepath.Dir(r.cfg.Apptainer)); prefix != "/" && !strings.HasPrefix(prefix+"/", "/usr/") {
+		return []string{prefix}
+	}
+	if _, err := os.Stat("/var/lib/apptainer"); err == nil {
+		return []string{"/var/lib/apptainer"}
+	}
+	return nil
+}
+
+// unpackImage replaces an image's file by its tree, once for all the jobs that
+// use it here. A tree needs neither FUSE nor unpacking at each start.
+func (a *Attempt) unpackImage(ctx context.Context, t sandbox.Tenant, it *item) error {
+	t.Image = it.path
+	cells := a.runner.cfg.Cells
+	cell, err := cells.Acquire(t)
+	if err != nil {
+		return err
+	}
+	defer cells.Discard(cell)
+	if strings.HasSuffix(a.b.GetImage().GetFile().GetPath(), ".tar") {
+		err = untarImage(cell, it.path)
+	} else {
+		err = a.unpackSIF(ctx, cell)
+	}
+	if err != nil {
+		return err
+	}
+	it.size = cell.DiskUsed()
+	if err := os.Remove(it.path); err != nil {
+		return err
+	}
+	tree := filepath.Join(cell.Work(), "tree")
+	if info, err := os.Lstat(tree); err != nil || !info.IsDir() {
+		return blame("the image does not unpack to a folder")
+	}
+	return os.Rename(tree, it.path)
+}
+
+func untarImage(cell *sandbox.Cell, file string) error {
+	work, err := openWork(cell)
+	if err != nil {
+		return err
+	}
+	defer work.Close()
+	if err := work.mkdirs("tree"); err != nil {
+		return err
+	}
+	tree, err := work.OpenRoot("tree")
+	if err != nil {
+		return err
+	}
+	defer tree.Close()
+	_, err = workdir{tree, cell}.unpack(file)
+	return err
+}
+
+// unpackSIF has Apptainer read the user's file inside the cell, never in the pilot.
+func (a *Attempt) unpackSIF(ctx context.Context, cell *sandbox.Cell) error {
+	var complaint bytes.Buffer
+	result, err := cell.Run(ctx, sandbox.Command{
+		Args:   []string{a.runner.cfg.Apptainer, "--silent", "build", "--sandbox", "--fix-perms", "tree", cell.Image()},
+		Env:    []string{"PATH=" + filepath.Dir(a.runner.cfg.Apptainer) + ":/usr/sbin:/usr/bin:/sbin:/bin"},
+		Stdout: writerFunc(func(p []byte) (int, error) { return len(p), nil }),
+		Stderr: writerFunc(func(p []byte) (int, error) { return complaint.Write(p[:min(len(p), 4096-complaint.Len())]) }),
+	})
+	switch {
+	case err != nil || ctx.Err() != nil:
+		return errors.Join(err, ctx.Err())
+	case result.StartError != "":
+		return errors.New(result.StartError)
+	case result.ExitCode != 0:
+		return blame("Apptainer cannot unpack the image: %s", strings.TrimSpace(complaint.String()))
+	}
+	return nil
+}
+
+// inImage has Apptainer run the command, if the job has an image. Apptainer
+// passes on the environment, signals and the exit code.
+func (a *Attempt) inImage(cmd sandbox.Command) sandbox.Command {
+	if !a.hasImage() {
+		return cmd
+	}
+	image := a.b.GetProgram().GetImagePath()
+	if image == "" {
+		image = a.cell.Image()
+	}
+	args := []string{a.runner.cfg.Apptainer, "--silent", "exec", "--userns", "--no-eval", "--home", a.cell.Home(), "--pwd", a.cell.Inside(a.cell.Work())}
+	for _, path := range a.cell.Shown() {
+		args = append(args, "--bind", path)
+	}
+	cmd.Args = slices.Concat(args, []string{image}, cmd.Args)
+	// Said this way, the task's own settings also win over the image's.
+	cmd.Env = slices.Clone(cmd.Env)
+	for name, value := range a.b.GetProgram().GetEnv() {
+		cmd.Env = append(cmd.Env, "APPTAINERENV_"+name+"="+value)
+	}
+	return cmd
 }

@@ -46,6 +46,10 @@ func (l *log) Write(p []byte) (int, error) {
 	if l.echo != nil {
 		_, _ = l.echo.Write(p) // a closed terminal does not fail the job
 	}
+	return l.keep(p)
+}
+
+func (l *log) keep(p []byte) (int, error) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.written += int64(len(p))

@@ -99,7 +99,7 @@ func (a *Attempt) resume(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		_, err = io.Copy(a.log(source.Name), r)
+		_, err = io.Copy(writerFunc(a.log(source.Name).keep), r)
 		if err := errors.Join(err, r.Close()); err != nil {
 			return err
 		}

@@ -36,7 +36,7 @@ type Config struct {
 	Settings func() *api.Settings
 	// SoftwareBytes bounds the bundles and images kept for later jobs.
 	SoftwareBytes int64
-	// Apptainer is the program that runs images, as jobs see it.
+	// Apptainer is the full path of the program that runs images, if there is one.
 	Apptainer string
 }
 

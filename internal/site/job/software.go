@@ -42,9 +42,10 @@ func newSoftware(dir string, limit int64) *software {
 	return &software{dir: dir, limit: limit, items: map[uint64]*item{}}
 }
 
-// get returns the item for in, which the caller must release. If the job that
-// is fetching it goes away, the next one to want it starts again.
-func (s *software) get(ctx context.Context, in *api.Input, source stream.Source) (*item, error) {
+// get returns the item for in, which the caller must release. unpack, if set,
+// transforms it once it is fetched. If the job that is doing either goes away,
+// the next one to want it starts again.
+func (s *software) get(ctx context.Context, in *api.Input, source stream.Source, unpack func(*item) error) (*item, error) {
 	it := s.hold(in.GetFile().GetId())
 	err := it.exclusively(ctx, func() error {
 		if it.ready {
@@ -62,8 +63,11 @@ func (s *software) get(ctx context.Context, in *api.Input, source stream.Source)
 		if err != nil {
 			return readFailure(in, err)
 		}
-		it.ready, it.size = true, in.GetFile().GetSize()
-		return nil
+		if it.size = in.GetFile().GetSize(); unpack != nil {
+			err = unpack(it)
+		}
+		it.ready = err == nil
+		return err
 	})
 	if err != nil {
 		it.release()

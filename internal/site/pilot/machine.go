@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -44,6 +45,15 @@ func (p *Pilot) inspect() error {
 		}
 		tags = append(tags, job.CVMFSTag+repo)
 	}
+	if cfg.Apptainer, err = findApptainer(cfg.Apptainer, cfg.Mounts); err != nil {
+		return err
+	}
+	if p.cells.Isolation() != nil {
+		cfg.Apptainer = "" // it needs user namespaces too
+	}
+	if cfg.Apptainer != "" {
+		tags = append(tags, job.ApptainerTag)
+	}
 	slices.Sort(tags)
 	host, err := os.Hostname()
 	if err != nil {
@@ -55,6 +65,28 @@ func (p *Pilot) inspect() error {
 		p.log.Warn("jobs are not isolated on this machine", "why", why, "one_user", p.machine.OneUser)
 	}
 	return nil
+}
+
+// findApptainer returns the full path of the named program or, if none is
+// named, of one on the PATH or in a mounted folder's bin, or nothing.
+func findApptainer(named string, mounts []string) (string, error) {
+	candidates := []string{cmp.Or(named, "apptainer")}
+	for _, dir := range mounts {
+		candidates = append(candidates, filepath.Join(dir, "bin", "apptainer"))
+	}
+	for _, name := range candidates {
+		path, err := exec.LookPath(name)
+		if err != nil && named != "" {
+			return "", fmt.Errorf("--apptainer: %w", err)
+		}
+		if err == nil {
+			if path, err = filepath.Abs(path); err != nil {
+				return "", err
+			}
+			return filepath.EvalSymlinks(path)
+		}
+	}
+	return "", nil
 }
 
 // memoryAllowed is the machine's memory, or the pilot's control group's if that is less.

@@ -19,8 +19,10 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/site/cloud"
 	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/stream"
 	"example.org/tess/internal/units"
 )
 
@@ -48,6 +50,8 @@ type Config struct {
 	Notice time.Duration
 	// End, if set, is when the machine goes in any case.
 	End time.Time
+	// Cloud, if set, is watched for notice.
+	Cloud *cloud.Watcher
 	// IdleExit, if set, is how long the pilot stays with nothing to do.
 	IdleExit time.Duration
 }
@@ -119,6 +123,13 @@ func (p *Pilot) Run(ctx context.Context) error {
 		drain := time.AfterFunc(time.Until(p.cfg.End)-p.drainTime(), func() { p.LeaveBy(p.cfg.End, "its time is up") })
 		defer drain.Stop()
 	}
+	if p.cfg.Cloud != nil {
+		go func() {
+			if t, err := p.cfg.Cloud.Wait(ctx); err == nil {
+				p.LeaveBy(t, "the cloud is taking the machine back")
+			}
+		}()
+	}
 	var err error
 	if p.uplink, err = p.enter(ctx); p.uplink == nil {
 		return err
@@ -128,12 +139,7 @@ func (p *Pilot) Run(ctx context.Context) error {
 	data := newDataClients(p.uplink.dialer, p.uplink.region, p.uplink.directory)
 	defer data.close()
 	p.stores, p.checkpoints = data.stores, data.checkpoints
-	p.runner, err = job.NewRunner(job.Config{
-		Dir: filepath.Join(p.dir, "jobs"), Cells: p.cells, Source: data.caches, Checkpoints: data.checkpoints,
-		Settings:      func() *api.Settings { return p.uplink.directory().GetLayout().GetSettings() },
-		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer,
-	})
-	if err != nil {
+	if p.runner, err = p.newRunner(data.caches, data.checkpoints, p.uplink.directory); err != nil {
 		return err
 	}
 	defer p.runner.Close()
@@ -141,6 +147,14 @@ func (p *Pilot) Run(ctx context.Context) error {
 	p.log.Info("asking for work", "region", p.uplink.region, "cores", total.GetCores(),
 		"memory", units.Size(total.GetMemoryBytes()).Human(), "disk", units.Size(total.GetDiskBytes()).Human())
 	return newLoop(p).run(ctx)
+}
+
+func (p *Pilot) newRunner(source stream.Source, checkpoints job.Checkpoints, directory func() *api.Directory) (*job.Runner, error) {
+	return job.NewRunner(job.Config{
+		Dir: filepath.Join(p.dir, "jobs"), Cells: p.cells, Source: source, Checkpoints: checkpoints,
+		Settings:      func() *api.Settings { return directory().GetLayout().GetSettings() },
+		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer,
+	})
 }
 
 // drainTime is how long before its known end a pilot gives itself notice.

@@ -36,14 +36,14 @@ type uplink struct {
 // errRefused ends a pilot whose site's token is no good.
 var errRefused = errors.New("the grid refuses this pilot")
 
-// enter gets the first session. It returns nil and no error if the pilot was told to leave first.
-func (p *Pilot) enter(ctx context.Context) (*uplink, error) {
-	inv := p.cfg.Invitation
-	dialer, err := dial.New(inv.GetCa(), p.cfg.Proxy)
+// newUplink returns an uplink that has yet to renew.
+func newUplink(cfg Config) (*uplink, error) {
+	inv := cfg.Invitation
+	dialer, err := dial.New(inv.GetCa(), cfg.Proxy)
 	if err != nil {
 		return nil, err
 	}
-	u := &uplink{dialer: dialer, name: p.cfg.Name}
+	u := &uplink{dialer: dialer, name: cfg.Name}
 	u.toGrid = dial.WithToken(dialer.Matchmakers(func() []string {
 		if known := u.directory().Servers(api.Role_ROLE_MATCHMAKER, ""); len(known) > 0 {
 			return api.Addresses(known)
@@ -51,14 +51,22 @@ func (p *Pilot) enter(ctx context.Context) (*uplink, error) {
 		return inv.GetMatchmakers()
 	}), inv.GetToken)
 	u.grid = api.NewGridClient(u.toGrid, dial.MatchmakerURL, connect.WithAcceptCompression("gzip", nil, nil))
+	return u, nil
+}
 
+// enter gets the first session. It returns nil and no error if the pilot was told to leave first.
+func (p *Pilot) enter(ctx context.Context) (*uplink, error) {
+	u, err := newUplink(p.cfg)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := endingWith(ctx, p.notice.given)
 	defer cancel()
 	for failures := 1; ; failures++ {
 		err := u.renew(ctx)
 		switch {
 		case err == nil:
-			u.client = dial.WithToken(dialer.Control(api.Role_ROLE_RELAY, u.silence()), u.token)
+			u.client = dial.WithToken(u.dialer.Control(api.Role_ROLE_RELAY, u.silence()), u.token)
 			return u, nil
 		case ctx.Err() != nil:
 			return nil, nil //nolint:nilerr // leaving is no failure

@@ -23,6 +23,7 @@ type Cell struct {
 	isolated bool
 	chown    bool // programs run as nobody
 	scratch  []string
+	shown    []string
 	keep     map[string]bool // mount points inside scratch, and the folders above them
 	keeper   *exec.Cmd
 	link     *link
@@ -37,6 +38,20 @@ func (c *Cell) Work() string { return c.dir + "/work" }
 // Inputs is a directory, on the host, that programs can read but not change.
 // Clear leaves it alone.
 func (c *Cell) Inputs() string { return c.dir + "/in" }
+
+// Home is the programs' home directory, as they know it.
+func (c *Cell) Home() string { return c.Inside(c.dir + "/home") }
+
+// Image is the name by which programs know the tenant's image.
+func (c *Cell) Image() string {
+	if !c.isolated {
+		return c.tenant.Image
+	}
+	return imageRoot
+}
+
+// Shown lists what programs see besides the system's files and the image.
+func (c *Cell) Shown() []string { return c.shown }
 
 // Inside returns the name by which programs know path, which lies in Work or Inputs.
 func (c *Cell) Inside(path string) string {
@@ -83,7 +98,16 @@ func (h *Host) build(t Tenant) (*Cell, error) {
 	c.chown = c.isolated && h.who.Demote
 	plan := slices.Clone(h.mounts)
 	for _, path := range t.Mounts {
-		plan = append(plan, mount{Source: path, Target: path})
+		plan = append(plan, mount{Source: path, Target: path, Shared: true})
+	}
+	c.shown = []string{c.Inside(c.dir)}
+	for _, m := range plan {
+		if m.Shared && !slices.Contains(c.shown, m.Target) {
+			c.shown = append(c.shown, m.Target)
+		}
+	}
+	if t.Image != "" {
+		plan = append(plan, mount{Source: t.Image, Target: imageRoot})
 	}
 	plan, err := c.makeDirs(plan)
 	if err == nil {

@@ -81,12 +81,10 @@ func New(cfg Config) (*Host, error) {
 	if h.who.Demote && len(cfg.Mounts) > 0 {
 		h.lender, _ = rootAsNobody() // where this fails, so does the probe
 	}
-	probe, err := h.build(Tenant{})
-	if err != nil {
-		h.isolation = err
-		return h, nil
+	var probe *Cell
+	if probe, h.isolation = h.build(Tenant{}); probe != nil {
+		probe.destroy()
 	}
-	probe.destroy()
 	return h, nil
 }
 
@@ -98,9 +96,13 @@ type Tenant struct {
 	User string
 	// Mounts are shown read-only in addition to the host's.
 	Mounts []string
+	// Image, if set, is shown read-only as Cell.Image.
+	Image string
 }
 
-func (t Tenant) equal(o Tenant) bool { return t.User == o.User && slices.Equal(t.Mounts, o.Mounts) }
+func (t Tenant) equal(o Tenant) bool {
+	return t.User == o.User && t.Image == o.Image && slices.Equal(t.Mounts, o.Mounts)
+}
 
 // Acquire returns an empty cell, which the caller must Release.
 func (h *Host) Acquire(t Tenant) (*Cell, error) {
@@ -142,6 +144,9 @@ func (h *Host) Release(c *Cell) {
 		h.retire(0)
 	}
 }
+
+// Discard is Release for a cell that no other job will want.
+func (h *Host) Discard(c *Cell) { c.destroy() }
 
 func (h *Host) retire(i int) {
 	c := h.idle[i]

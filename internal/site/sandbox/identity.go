@@ -11,21 +11,17 @@ import (
 
 const nobody = 65534
 
-// identity says whom programs run as.
+// identity says whom programs run as. They always see themselves as nobody,
+// whom every machine's /etc/passwd knows.
 type identity struct {
-	// Demote is set for a real root, whose programs run as nobody: uid 0 owns
-	// too much of a machine even with no capability.
+	// Demote is set for a real root, whose programs are nobody to the machine
+	// too: uid 0 owns too much of it even with no capability.
 	Demote bool
-	// UID and GID are the program's, as it sees them.
-	UID, GID int
 }
 
 func currentIdentity() identity {
-	if os.Geteuid() != 0 {
-		return identity{UID: os.Geteuid(), GID: os.Getegid()}
-	}
 	// The root of a one-id user namespace is an ordinary user to the machine.
-	return identity{Demote: mapped("/proc/self/uid_map") && mapped("/proc/self/gid_map"), UID: nobody, GID: nobody}
+	return identity{Demote: os.Geteuid() == 0 && mapped("/proc/self/uid_map") && mapped("/proc/self/gid_map")}
 }
 
 // mapped reports whether the id map in file includes nobody.
@@ -53,8 +49,8 @@ func (id identity) namespaces() *syscall.SysProcAttr {
 		attr.GidMappingsEnableSetgroups = true
 		return attr
 	}
-	attr.UidMappings = []syscall.SysProcIDMap{{ContainerID: id.UID, HostID: os.Geteuid(), Size: 1}}
-	attr.GidMappings = []syscall.SysProcIDMap{{ContainerID: id.GID, HostID: os.Getegid(), Size: 1}}
+	attr.UidMappings = []syscall.SysProcIDMap{{ContainerID: nobody, HostID: os.Geteuid(), Size: 1}}
+	attr.GidMappings = []syscall.SysProcIDMap{{ContainerID: nobody, HostID: os.Getegid(), Size: 1}}
 	attr.AmbientCaps = []uintptr{unix.CAP_SYS_ADMIN}
 	return attr
 }

@@ -11,8 +11,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// jobRoot is where an isolated program finds its own directories.
-const jobRoot = "/job"
+// Where an isolated program finds its own directories, and its image.
+const (
+	jobRoot   = "/job"
+	imageRoot = "/job-image"
+)
 
 type mountKind int
 

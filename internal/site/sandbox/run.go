@@ -47,7 +47,7 @@ type Result struct {
 // Cancelling ctx kills them. An error means that the cell failed, not the program.
 func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
 	c.dirty = true
-	cmd.Env = append([]string{"HOME=" + c.Inside(c.dir+"/home"), "TMPDIR=" + c.Inside(c.dir+"/tmp")}, cmd.Env...)
+	cmd.Env = append([]string{"HOME=" + c.Home(), "TMPDIR=" + c.Inside(c.dir+"/tmp")}, cmd.Env...)
 	var copying sync.WaitGroup
 	var reading, writing []*os.File
 	var err error

@@ -1,0 +1,113 @@
+// Package cloud waits for a cloud's word that it is taking this machine back.
+//
+// Each vendor publishes that on a metadata service that only the machine can
+// reach. Nothing here is asked unless the operator has named the vendor.
+package cloud
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/url"
+	"strings"
+	"time"
+)
+
+// pollEvery is the pause between questions. Azure asks for about this, since it gives only 30 s.
+const pollEvery = time.Second
+
+// Watcher watches one vendor's metadata service.
+type Watcher struct {
+	base   string
+	client *http.Client
+	vendor vendor
+	pause  time.Duration
+}
+
+type vendor interface {
+	// look returns how long the machine has left, if it has been given notice.
+	look(ctx context.Context, w *Watcher) (left time.Duration, noticed bool, err error)
+}
+
+// New returns a watcher for "aws", "gcp" or "azure". An empty address is the vendor's usual one.
+func New(name, address string) (*Watcher, error) {
+	// The service is reached directly, whatever proxy the rest of the pilot uses.
+	w := &Watcher{base: "http://169.254.169.254", client: &http.Client{Transport: &http.Transport{}}, pause: pollEvery}
+	switch name {
+	case "aws":
+		w.vendor = &aws{}
+	case "gcp":
+		w.vendor, w.base = &gcp{}, "http://metadata.google.internal"
+	case "azure":
+		w.vendor = &azure{}
+	default:
+		return nil, fmt.Errorf("unknown cloud %q: use aws, gcp or azure", name)
+	}
+	w.base = strings.TrimSuffix(cmp.Or(address, w.base), "/")
+	if u, err := url.Parse(w.base); err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" {
+		return nil, fmt.Errorf("the metadata address %q is not of the form http://HOST[:PORT]", address)
+	}
+	return w, nil
+}
+
+// Wait returns the time at which the machine will be taken, once that is known, or ctx's error.
+func (w *Watcher) Wait(ctx context.Context) (time.Time, error) {
+	defer w.client.CloseIdleConnections()
+	for failing := false; ; {
+		left, noticed, err := w.vendor.look(ctx, w)
+		if noticed {
+			return time.Now().Add(left), nil
+		}
+		if err != nil && !failing && ctx.Err() == nil {
+			slog.Warn("cannot watch for the cloud's notice; still trying", "error", err)
+		}
+		failing = err != nil
+		select {
+		case <-time.After(w.pause):
+		case <-ctx.Done():
+			return time.Time{}, ctx.Err()
+		}
+	}
+}
+
+type answer struct {
+	status int
+	header http.Header
+	body   []byte
+}
+
+// ask makes one request with one header. Any status but 200 comes with an error.
+func (w *Watcher) ask(ctx context.Context, timeout time.Duration, method, path, header, value string) (answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	req, err := http.NewRequestWithContext(ctx, method, w.base+path, nil)
+	if err != nil {
+		return answer{}, err
+	}
+	req.Header.Set(header, value)
+	resp, err := w.client.Do(req)
+	if err != nil {
+		return answer{}, err
+	}
+	defer resp.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(resp.Body, 1<<20))
+	if err == nil && resp.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s answered %s", req.URL, resp.Status)
+	}
+	return answer{resp.StatusCode, resp.Header, body}, err
+}
+
+// until is the time to t by the service's own clock, in case this machine's is wrong.
+// Dates are cut to seconds, so up to a second of it may have passed already.
+func (a answer) until(t time.Time) time.Duration {
+	if now, err := http.ParseTime(a.header.Get("Date")); err == nil {
+		return max(t.Sub(now)-time.Second, leastNotice)
+	}
+	return max(time.Until(t), leastNotice)
+}
+
+// leastNotice is what a pilot takes when its notice came late or names no time.
+const leastNotice = 2 * time.Second

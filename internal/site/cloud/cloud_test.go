@@ -1,0 +1,90 @@
+package cloud
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync/atomic"
+	"testing"
+	"time"
+)
+
+// watch runs a watcher against a mock, which is told how many requests came before each one.
+func watch(t *testing.T, vendor string, want time.Duration, mock func(w http.ResponseWriter, r *http.Request, n int64)) {
+	var requests atomic.Int64
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { mock(w, r, requests.Add(1)-1) }))
+	defer server.Close()
+	w, err := New(vendor, server.URL)
+	if err != nil {
+		t.Fatal(err)
+	}
+	w.pause = time.Millisecond
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	by, err := w.Wait(ctx)
+	if left := time.Until(by); err != nil || left > want || left < want-10*time.Second {
+		t.Errorf("%v left after %d requests, want %v: %v", left, requests.Load(), want, err)
+	}
+}
+
+func TestAWSRenewsItsTokenAndIgnoresThisMachinesClock(t *testing.T) {
+	theirs := time.Now().Add(-time.Hour).UTC()
+	watch(t, "aws", 2*time.Minute, func(w http.ResponseWriter, r *http.Request, n int64) {
+		token := fmt.Sprint("token", min(n/4, 1))
+		w.Header().Set("Date", theirs.Format(http.TimeFormat))
+		switch {
+		case r.Method == http.MethodPut && r.URL.Path == "/latest/api/token" && r.Header.Get("X-aws-ec2-metadata-token-ttl-seconds") != "":
+			fmt.Fprint(w, token)
+		case r.Header.Get("X-aws-ec2-metadata-token") != token:
+			w.WriteHeader(http.StatusUnauthorized)
+		case n < 9 || r.URL.Path != "/latest/meta-data/spot/instance-action":
+			http.NotFound(w, r)
+		default:
+			fmt.Fprintf(w, `{"action": "terminate", "time": %q}`, theirs.Add(2*time.Minute).Format(time.RFC3339))
+		}
+	})
+}
+
+func TestGCPWaitsForTheChangeThroughAnOutage(t *testing.T) {
+	watch(t, "gcp", 30*time.Second, func(w http.ResponseWriter, r *http.Request, n int64) {
+		switch query := r.URL.Query(); {
+		case r.Header.Get("Metadata-Flavor") != "Google" || r.URL.Path != "/computeMetadata/v1/instance/preempted":
+			w.WriteHeader(http.StatusForbidden)
+		case n == 1:
+			w.WriteHeader(http.StatusServiceUnavailable)
+		case n > 2 && query.Get("wait_for_change") == "true" && query.Get("last_etag") == "e1":
+			fmt.Fprint(w, "TRUE")
+		default:
+			w.Header().Set("ETag", "e1")
+			fmt.Fprint(w, "FALSE")
+		}
+	})
+}
+
+func TestAzureHeedsOnlyThisMachinesPreemption(t *testing.T) {
+	event := func(kind, machine string, in time.Duration) string {
+		return fmt.Sprintf(`{"EventType": %q, "Resources": [%q], "NotBefore": %q}`, kind, machine, time.Now().Add(in).UTC().Format(http.TimeFormat))
+	}
+	watch(t, "azure", 30*time.Second, func(w http.ResponseWriter, r *http.Request, n int64) {
+		others := event("Preempt", "pool_2", time.Hour) + "," + event("Freeze", "pool_1", time.Hour)
+		switch {
+		case r.Header.Get("Metadata") != "true" || !r.URL.Query().Has("api-version"):
+			w.WriteHeader(http.StatusBadRequest)
+		case r.URL.Path == "/metadata/instance/compute/name":
+			fmt.Fprint(w, "pool_1")
+		case n < 4:
+			fmt.Fprintf(w, `{"DocumentIncarnation": 1, "Events": [%s]}`, others)
+		default:
+			fmt.Fprintf(w, `{"DocumentIncarnation": 2, "Events": [%s,%s]}`, others, event("Preempt", "pool_1", 30*time.Second))
+		}
+	})
+}
+
+func TestBadSettingsAreRefused(t *testing.T) {
+	for vendor, address := range map[string]string{"ibm": "http://127.0.0.1:1", "aws": "127.0.0.1:1"} {
+		if _, err := New(vendor, address); err == nil {
+			t.Errorf("%s at %s was accepted", vendor, address)
+		}
+	}
+}

@@ -1,0 +1,63 @@
+package job
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"example.org/tess/internal/site/sandbox"
+)
+
+// smallTree makes a root file system with a shell, a few tools and a file that the host lacks.
+const smallTree = `set -e; mkdir -p tree/bin tree/etc tree/.singularity.d/env
+for tool in sh cat sleep ls; do
+	path=$(command -v $tool); cp -L $path tree/bin/
+	for lib in $(ldd $path | grep -o '/[^ ]*'); do cp -L --parents $lib tree; done
+done
+echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost' > tree/.singularity.d/env/95-test.sh
+tar -C tree -cf image.tar .`
+
+func TestImagesWithRealApptainer(t *testing.T) {
+	apptainer, err := exec.LookPath("apptainer")
+	if err != nil {
+		t.Skip("needs apptainer")
+	}
+	dir, shared := t.TempDir(), t.TempDir()
+	must(t, os.WriteFile(shared+"/lib", []byte("shared\n"), 0o644))
+	build := exec.Command("sh", "-c", smallTree+"; apptainer --silent build image.sif tree")
+	build.Dir, build.Env = dir, append(os.Environ(), "HOME="+dir)
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, out)
+	}
+	m := newMachine(t, func(box *sandbox.Config, cfg *Config) {
+		box.Mounts, cfg.SoftwareBytes = []string{shared}, 1<<30
+		cfg.Apptainer, _ = filepath.EvalSymlinks(apptainer)
+	})
+	if err := m.runner.cfg.Cells.Isolation(); err != nil {
+		t.Skip(err)
+	}
+	for _, name := range []string{"image.sif", "image.tar"} {
+		data, err := os.ReadFile(filepath.Join(dir, name))
+		must(t, err)
+		image := m.input(name, string(data))
+		b := shell(`cat /marker "$1" sent `+shared+`/lib > out; echo $FROM_IMAGE $MINE $TESS_JOB $HOME $TMPDIR "$2"; echo > /marker || echo sealed`, "{input}", "$x `y`")
+		b.Image, b.Bundle, b.Inputs = image, m.bundle(map[string]string{"sent": "sent\n"}), append(b.Inputs, m.input("a", "data\n"))
+		b.Program.Outputs, b.Program.Env = []string{"out"}, map[string]string{"MINE": "$kept"}
+		m.run(b).gives(map[string]string{"out": "inside\ndata\nsent\nshared\n", "stdout": "yes $kept 3 /job/home /job/tmp $x `y`\nsealed\n"})
+
+		b = saving(counter, 600)
+		b.Image = image
+		m.reclaim(b, "cue", time.Minute).ends(reclaimedOutcome, "reclaimed")
+		if o := m.reclaim(b, "cue", time.Minute); o.GetUsage().GetSaves() != 1 {
+			t.Errorf("SIGTERM and exit 85 did not cross Apptainer: %v", o.Report)
+		}
+		if n := m.reads[image.GetFile().GetId()]; n != 1 {
+			t.Errorf("%s was fetched %d times", name, n)
+		}
+	}
+	b := shell("true")
+	b.Image = m.input("image.sif", "not an image")
+	m.run(b).ends(failed, "cannot unpack the image")
+}

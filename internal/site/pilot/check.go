@@ -1,0 +1,134 @@
+package pilot
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/site/job"
+	"example.org/tess/internal/units"
+)
+
+// checkTime bounds each of a check's calls to the grid.
+const checkTime = 5 * time.Second
+
+// Finding is one line of a machine's check.
+type Finding struct {
+	What   string `json:"what"`
+	Status string `json:"status"` // Good, Limited or Bad
+	Detail string `json:"detail"`
+}
+
+// What a check can say.
+const (
+	Good    = "ok"
+	Limited = "limited"
+	Bad     = "bad" // a pilot here could do no work
+)
+
+func finding(what string, err error, format string, args ...any) Finding {
+	if err != nil {
+		return Finding{what, Bad, err.Error()}
+	}
+	return Finding{what, Good, fmt.Sprintf(format, args...)}
+}
+
+// Check says whether the machine will do. It runs a job of its own and, given
+// an invitation, calls the servers that a pilot needs. It takes no work.
+func (p *Pilot) Check(ctx context.Context) []Finding {
+	total := p.machine.GetTotal()
+	found := []Finding{
+		finding("lends", nil, "%d cores, %s of memory, %s of disk", total.GetCores(),
+			units.Size(total.GetMemoryBytes()).Human(), units.Size(total.GetDiskBytes()).Human()),
+		finding("tags", nil, "%s", strings.Join(p.machine.GetTags(), " ")),
+		finding("isolation", nil, "user, mount, process and IPC namespaces"),
+		finding("images", nil, "with %s", p.cfg.Apptainer),
+		finding("test job", p.tryJob(ctx), "a program in the job's folder ran and wrote its output"),
+	}
+	if total.GetMemoryBytes() < int64(units.GiB) || total.GetDiskBytes() < int64(units.GiB) {
+		found[0] = Finding{"lends", Limited, found[0].Detail + ": too little for a job with the default needs"}
+	}
+	if why := p.cells.Isolation(); why != nil {
+		found[2] = Finding{"isolation", Limited, fmt.Sprintf("none (%v): a pilot serves one user, whose jobs can read all that it can", why)}
+	}
+	if p.cfg.Apptainer == "" {
+		found[3] = Finding{"images", Limited, "jobs with --image need Apptainer and namespaces, and will go elsewhere"}
+	}
+	if p.cfg.Invitation == nil {
+		return append(found, Finding{"grid", Limited, "not tried: add --join"})
+	}
+	return append(found, p.checkGrid(ctx)...)
+}
+
+func (p *Pilot) tryJob(ctx context.Context) error {
+	runner, err := p.newRunner(nil, nil, func() *api.Directory { return nil })
+	if err != nil {
+		return err
+	}
+	defer runner.Close()
+	attempt := runner.NewAttempt(&api.Binding{Program: &api.Program{
+		Command: []string{"sh", "-c", `printf '#!/bin/sh\necho >out\n' >run && chmod +x run && ./run`}, Outputs: []string{"out"},
+	}}, job.Options{})
+	defer attempt.Close()
+	if report, _ := attempt.Run(ctx); report.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+		return fmt.Errorf("%s; is %s on a file system that lets programs run?", report.GetReason(), p.cfg.Dir)
+	}
+	return nil
+}
+
+func (p *Pilot) checkGrid(ctx context.Context) []Finding {
+	u, err := newUplink(p.cfg)
+	if err == nil {
+		call, cancel := context.WithTimeout(ctx, 3*checkTime)
+		defer cancel()
+		err = u.renew(call)
+	}
+	if err != nil {
+		return []Finding{finding("grid", err, "")}
+	}
+	found := []Finding{finding("grid", nil, "the token is good for region %s", u.region)}
+	for _, role := range []api.Role{api.Role_ROLE_RELAY, api.Role_ROLE_CACHE, api.Role_ROLE_STORE} {
+		found = append(found, reachAll(ctx, u.dialer, role, u.directory().Servers(role, "")))
+	}
+	return found
+}
+
+func reachAll(ctx context.Context, dialer *dial.Dialer, role api.Role, servers []*api.Node) Finding {
+	ctx, cancel := context.WithTimeout(ctx, checkTime)
+	defer cancel()
+	results := make(chan error)
+	for _, server := range servers {
+		go func() { results <- reach(ctx, dialer, role, server) }()
+	}
+	var failures []error
+	for range servers {
+		if err := <-results; err != nil {
+			failures = append(failures, err)
+		}
+	}
+	f := finding(role.Word()+"s", nil, "%d of %d answer", len(servers)-len(failures), len(servers))
+	if len(failures) > 0 {
+		f.Status, f.Detail = Limited, f.Detail+"; "+strings.ReplaceAll(errors.Join(failures...).Error(), "\n", "; ")
+	}
+	if len(failures) == len(servers) {
+		f.Status = Bad
+	}
+	return f
+}
+
+func reach(ctx context.Context, dialer *dial.Dialer, role api.Role, server *api.Node) error {
+	conn, err := dialer.DialContext(ctx, "tcp", server.GetAddress())
+	if err == nil {
+		defer conn.Close()
+		err = tls.Client(conn, dialer.TLS(role)).HandshakeContext(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", server.GetName(), err)
+	}
+	return nil
+}

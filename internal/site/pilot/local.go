@@ -1,0 +1,73 @@
+package pilot
+
+import (
+	"context"
+	"io"
+	"os"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/cacheclient"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/site/job"
+)
+
+// Rehearsal is a job to run on this machine, outside the grid.
+type Rehearsal struct {
+	Dialer *dial.Dialer
+	Job    *api.RehearseResponse
+	// Dir gets the outputs, stdout and stderr.
+	Dir string
+	// Mounts are shown to the job, as a site's would be.
+	Mounts         []string
+	Stdout, Stderr io.Writer
+}
+
+// RunLocal runs a job from its start just as a pilot would, reading through the
+// region's caches. It saves and commits nothing. The report says how the job ended.
+func RunLocal(ctx context.Context, r Rehearsal) (*api.Report, error) {
+	if err := os.MkdirAll(r.Dir, 0o777); err != nil {
+		return nil, err
+	}
+	scratch, err := os.MkdirTemp(r.Dir, ".tess-run-")
+	if err != nil {
+		return nil, err
+	}
+	defer os.Remove(scratch)
+	p, err := New(Config{Dir: scratch, Name: "local", Mounts: r.Mounts, AnyUser: true})
+	if err != nil {
+		return nil, err
+	}
+	defer p.Close()
+	caches := cacheclient.New(r.Dialer, r.Job.GetRegion(), r.Job.GetDirectory)
+	caches.GiveUp = 30 * time.Second
+	defer caches.Close()
+	runner, err := p.newRunner(caches, nil, r.Job.GetDirectory)
+	if err != nil {
+		return nil, err
+	}
+	defer runner.Close()
+	attempt := runner.NewAttempt(r.Job.GetBinding(), job.Options{Stdout: r.Stdout, Stderr: r.Stderr})
+	defer attempt.Close()
+	report, result := attempt.Run(ctx)
+	if result == nil {
+		return report, ctx.Err()
+	}
+	return report, extract(result, r.Dir)
+}
+
+func extract(result *parcel.Parcel, dir string) error {
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return err
+	}
+	defer root.Close()
+	whole := result.Open()
+	defer whole.Close()
+	rest := &io.LimitedReader{R: whole, N: result.Size}
+	return result.Unpack(root, result.Files, func(offset int64) io.Reader {
+		_, _ = io.CopyN(io.Discard, rest, offset-(result.Size-rest.N)) // a short skip fails the file's hash
+		return rest
+	})
+}
