@@ -647,6 +647,7 @@ type Program struct {
 	KeepSteps     bool                   `protobuf:"varint,7,opt,name=keep_steps,json=keepSteps,proto3" json:"keep_steps,omitempty"`
 	Checkpoint    string                 `protobuf:"bytes,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	SaveEveryS    float64                `protobuf:"fixed64,9,opt,name=save_every_s,json=saveEveryS,proto3" json:"save_every_s,omitempty"`
+	ImagePath     string                 `protobuf:"bytes,12,opt,name=image_path,json=imagePath,proto3" json:"image_path,omitempty"` // an image that is already on the machine, under /cvmfs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -742,6 +743,13 @@ func (x *Program) GetSaveEveryS() float64 {
 		return x.SaveEveryS
 	}
 	return 0
+}
+
+func (x *Program) GetImagePath() string {
+	if x != nil {
+		return x.ImagePath
+	}
+	return ""
 }
 
 // Claims is the signed content of every token.
@@ -935,7 +943,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12#\n" +
 	"\rmanifest_hash\x18\x02 \x01(\fR\fmanifestHash\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1a\n" +
-	"\breceipts\x18\x04 \x03(\tR\breceipts\"\xc9\x02\n" +
+	"\breceipts\x18\x04 \x03(\tR\breceipts\"\xe8\x02\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -949,7 +957,9 @@ const file_api_common_proto_rawDesc = "" +
 	"checkpoint\x18\b \x01(\tR\n" +
 	"checkpoint\x12 \n" +
 	"\fsave_every_s\x18\t \x01(\x01R\n" +
-	"saveEveryS\x1a6\n" +
+	"saveEveryS\x12\x1d\n" +
+	"\n" +
+	"image_path\x18\f \x01(\tR\timagePath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x03\n" +

@@ -16,7 +16,7 @@ for tool in sh cat sleep ls; do
 	path=$(command -v $tool); cp -L $path tree/bin/
 	for lib in $(ldd $path | grep -o '/[^ ]*'); do cp -L --parents $lib tree; done
 done
-echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost' > tree/.singularity.d/env/95-test.sh
+echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost' > tree/.singularity.d/env/90-environment.sh
 tar -C tree -cf image.tar .`
 
 func TestImagesWithRealApptainer(t *testing.T) {

@@ -115,7 +115,7 @@ func systemMounts() []mount {
 	for name, to := range map[string]string{"fd": "", "stdin": "/0", "stdout": "/1", "stderr": "/2"} {
 		plan = append(plan, mount{Kind: symlink, Source: "/proc/self/fd" + to, Target: "/dev/" + name})
 	}
-	return plan
+	return append(plan, mount{Kind: symlink, Source: "pts/ptmx", Target: "/dev/ptmx"})
 }
 
 // enterRoot builds the planned tree on the empty directory root and makes it
@@ -146,6 +146,12 @@ func enterRoot(root string, plan []mount) error {
 	}
 	if err := unix.Mount("proc", root+"/proc", "proc", unix.MS_NOSUID|unix.MS_NODEV|unix.MS_NOEXEC, ""); err != nil {
 		return fmt.Errorf("mount /proc: %w", err)
+	}
+	if err := os.Mkdir(root+"/dev/pts", 0o755); err != nil {
+		return err
+	}
+	if err := unix.Mount("devpts", root+"/dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "newinstance,ptmxmode=0666,max=64"); err != nil {
+		return fmt.Errorf("mount /dev/pts: %w", err)
 	}
 	for _, path := range sealed {
 		if err := restrict(path, 0, unix.MOUNT_ATTR_RDONLY); err != nil {
