@@ -17,7 +17,7 @@ for tool in sh cat sleep ls; do
 	for lib in $(ldd $path | grep -o '/[^ ]*'); do cp -L --parents $lib tree; done
 done
 echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost' > tree/.singularity.d/env/90-environment.sh
-tar -C tree -cf image.tar .`
+apptainer --silent build image.sif tree; apptainer --silent build --sandbox folder tree; tar -C folder -cf image.tar .`
 
 func TestImagesWithRealApptainer(t *testing.T) {
 	apptainer, err := exec.LookPath("apptainer")
@@ -26,7 +26,7 @@ func TestImagesWithRealApptainer(t *testing.T) {
 	}
 	dir, shared := t.TempDir(), t.TempDir()
 	must(t, os.WriteFile(shared+"/lib", []byte("shared\n"), 0o644))
-	build := exec.Command("sh", "-c", smallTree+"; apptainer --silent build image.sif tree")
+	build := exec.Command("sh", "-c", smallTree)
 	build.Dir, build.Env = dir, append(os.Environ(), "HOME="+dir)
 	if out, err := build.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, out)
