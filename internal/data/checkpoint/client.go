@@ -119,7 +119,7 @@ func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID,
 	first := <-results
 	if first == nil {
 		select {
-		case <-results:
+		case <-results: //nolint:errcheck // one copy is a success
 		case <-time.After(max(time.Since(began), 10*time.Millisecond)):
 		}
 		return nil

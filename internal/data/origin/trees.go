@@ -97,7 +97,7 @@ func (t *trees) make(file *api.File) (*content.Tree, error) {
 		case fault == "":
 			t.trouble.acquit(file)
 			if err := t.save(file, tree); err != nil {
-				t.trouble.note(fmt.Errorf("cannot keep trees, so it hashes a file for every read: %w", err))
+				_ = t.trouble.note(fmt.Errorf("cannot keep trees, so it hashes a file for every read: %w", err))
 			}
 			return tree, nil
 		case first.IsZero():
