@@ -71,7 +71,7 @@ func (r *Replica) receiveMessages(in *bufio.Reader) error {
 	for {
 		env, err := readEnvelope(in)
 		switch {
-		case err == io.EOF:
+		case errors.Is(err, io.EOF):
 			return nil
 		case err != nil:
 			return err

@@ -110,6 +110,10 @@ func (c *Core) Tick() {
 	c.tickGate()
 	switch {
 	case c.node == nil:
+	case c.role == raft.StateLeader && !c.hearsQuorum():
+		// Raft's own check can take two timeouts, during which a leader that can
+		// send but not hear keeps its followers from electing another.
+		c.restart(c.id(), c.ballot.Term, c.ballot.Vote)
 	case c.role == raft.StateLeader:
 		c.silence = 0
 		c.node.Tick()
@@ -152,10 +156,14 @@ func (c *Core) Unreachable(address string) {
 		case m.Id == c.lead:
 			// A killed leader is noticed without waiting out the timeout. If it
 			// is alive after all, the members that still hear it ignore us.
-			_ = c.node.ForgetLeader()
-			c.campaignSoon()
+			c.forgetLeader()
 		}
 	}
+}
+
+func (c *Core) forgetLeader() {
+	_ = c.node.ForgetLeader() // cannot fail
+	c.campaignSoon()
 }
 
 func (c *Core) id() uint64 { return c.ballot.GetId() }

@@ -54,12 +54,12 @@ func (c *Core) startGate() {
 			c.gate.seeds[address] = true
 		}
 	}
+	c.newRound()
 	if c.cfg.Ungated && c.isMember() {
 		c.gate.shut = false
 		c.restart(c.id(), c.ballot.Term, c.ballot.Vote)
 		return
 	}
-	c.newRound()
 	c.probe()
 	c.judge()
 }
@@ -178,9 +178,9 @@ func (c *Core) judge() {
 	if !c.behind() || !c.isMember() || len(c.unheard()) > 0 {
 		return
 	}
-	// A disk from before the group grew lists nobody to ask, so the seeds get a
+	// A disk from before the group grew lists too few to ask, so the seeds get a
 	// moment to object.
-	if len(c.known.Members) == 1 && len(g.seeds) > 0 {
+	if len(g.seeds) > 0 {
 		return
 	}
 	term, floor, lives := c.ballot.Term, &Position{}, map[string]uint64{}

@@ -110,6 +110,16 @@ func (c *Core) active(id uint64) bool {
 	return id == c.id() || c.peers[id] != nil && c.peers[id].active > c.ticks
 }
 
+func (c *Core) hearsQuorum() bool {
+	heard := 0
+	for _, m := range c.applied.Membership.Members {
+		if m.Voter && c.active(m.Id) {
+			heard++
+		}
+	}
+	return heard > c.applied.Membership.voters()/2
+}
+
 // sound reports whether id is active and past its gate.
 func (c *Core) sound(id uint64) bool { return id == c.id() || c.active(id) && !c.peers[id].behind }
 

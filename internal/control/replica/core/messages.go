@@ -84,6 +84,9 @@ func (c *Core) addressedToUs(env *Envelope, data []byte) *pb.Message {
 }
 
 func (c *Core) stepPeer(m *pb.Message) {
+	if m.GetType() == pb.MsgPreVote && m.GetFrom() == c.lead && m.GetTerm() > c.ballot.Term {
+		c.forgetLeader() // it has stepped down
+	}
 	c.step(m)
 	if t := m.GetType(); (t == pb.MsgApp || t == pb.MsgHeartbeat) && c.node.BasicStatus().GetTerm() == m.GetTerm() {
 		c.silence = 0

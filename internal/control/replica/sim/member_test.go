@@ -1,0 +1,209 @@
+package sim
+
+import (
+	"bytes"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	pb "go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/replica/core"
+	"example.org/tess/internal/control/replica/disk"
+)
+
+// A member is a machine: a disk, a clock, and at times a running process.
+type member struct {
+	*world
+	number  int
+	name    string // also its address
+	fs      *vfs.MemFS
+	images  []*vfs.MemFS // earlier states of the disk
+	life    *life        // nil while it is down
+	refuses bool         // while down, peers learn so at once
+	skew    time.Duration
+	slow    bool // its disk takes up to seconds
+
+	// A member that has lost data is harmed until it votes again and has applied up to owes.
+	harmed bool
+	owes   uint64
+}
+
+// A life is one run of a member's process. It does what package replica does, with events for goroutines.
+type life struct {
+	*member
+	core        *core.Core
+	disk        *disk.Disk
+	pausedUntil time.Duration
+	staged      bool
+	lastNow     int64
+	clients     []func() // tell them that the connection broke
+}
+
+func (m *member) openDisk() *disk.Disk {
+	d, err := disk.Open(disk.Config{
+		FS: m.fs, Dir: "db", Machines: map[byte]disk.Machine{queue.Tag: queue.New()},
+		Logger: slog.New(slog.DiscardHandler), Memory: 4 << 20, Fatal: must,
+	})
+	must(err)
+	return d
+}
+
+func (m *member) clock() time.Time { return time.Unix(1_800_000_000, 0).Add(m.now + m.skew) }
+
+func (m *member) found() {
+	d := m.openDisk()
+	_, err := d.Found(1, &core.Member{Id: 1, Name: m.name, Address: m.name, Voter: true}, false, &core.Batch{})
+	must(err)
+	must(d.Close())
+}
+
+func (m *member) start() {
+	if m.life != nil {
+		return
+	}
+	m.note("%s starts", m.name)
+	l := &life{member: m, disk: m.openDisk()}
+	m.life = l
+	saved, err := l.disk.Load()
+	must(err)
+	l.core = core.New(core.Config{
+		Name: m.name, Address: m.name, Seeds: func() []string { return []string{"m0", "m1", "m2"} }, KeepLog: m.keepLog,
+		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler), Ungated: m.ungated,
+	}, saved)
+	var beat func()
+	beat = func() {
+		l.core.Tick()
+		l.later(tick-time.Millisecond+m.upTo(4*time.Millisecond), beat)
+	}
+	l.do(func() { l.later(m.upTo(tick), beat) })
+}
+
+// stop ends the process. Without power, the disk keeps only what was synced.
+func (m *member) stop(power bool) {
+	l := m.life
+	if l == nil {
+		return
+	}
+	m.note("%s stops, power %v", m.name, power)
+	m.life, m.refuses = nil, power
+	if !power {
+		m.fs = m.fs.CrashClone(vfs.CrashCloneCfg{})
+	}
+	must(l.disk.Close())
+	for _, broken := range l.clients {
+		broken()
+	}
+}
+
+func (l *life) later(d time.Duration, event func()) { l.after(d, func() { l.do(event) }) }
+
+// do gives the core an event, unless this life is over, and starts the I/O that follows.
+func (l *life) do(event func()) {
+	switch {
+	case l.life != l:
+		return
+	case l.now < l.pausedUntil:
+		l.later(l.pausedUntil-l.now, event)
+		return
+	}
+	l.core.SetClock(l.clock())
+	event()
+	out := l.core.Flush()
+	must(l.core.Err())
+	for _, o := range out.Send {
+		l.send(o)
+	}
+	if out.Write != nil {
+		l.write(out.Write)
+	}
+	if out.Apply != nil {
+		l.apply(out.Apply)
+	}
+	if _, term := l.core.Leader(); term != 0 {
+		if other, ok := l.leaders[term]; ok && other != l.number {
+			violate("m%d and %s both led term %d", other, l.name, term)
+		}
+		l.leaders[term] = l.number
+	}
+}
+
+func (l *life) diskTime() time.Duration {
+	if l.slow {
+		return l.upTo(4 * time.Second)
+	}
+	return l.upTo(20 * time.Millisecond)
+}
+
+func (l *life) write(w *core.Write) {
+	l.later(l.diskTime(), func() {
+		must(l.disk.Write(w))
+		l.later(l.upTo(time.Millisecond), func() {
+			l.core.Wrote()
+			if w.Install != nil {
+				l.note("%s installed %d", l.name, w.Install.Position.Index)
+				l.staged = false
+				l.tally["snapshots"]++
+			}
+		})
+	})
+}
+
+func (l *life) apply(a *core.Apply) {
+	l.later(l.diskTime()/4, func() {
+		for _, e := range a.Entries {
+			l.checkEntry(e)
+		}
+		state, outcomes, err := l.disk.Apply(a)
+		must(err)
+		if state.Now < l.lastNow {
+			violate("time went back on %s", l.name)
+		}
+		l.lastNow = state.Now
+		l.later(l.upTo(time.Millisecond), func() { l.core.Applied(state, outcomes) })
+	})
+}
+
+// checkEntry demands that all members apply the same entries. Without the gate it
+// stands back, so that the clients' history has to show the damage.
+func (l *life) checkEntry(e *pb.Entry) {
+	entry := fmt.Sprint(e.GetTerm(), " ") + string(e.Data)
+	if first, ok := l.applied[e.GetIndex()]; ok && first != entry && !l.ungated {
+		violate("%s applied another entry %d than the rest", l.name, e.GetIndex())
+	}
+	l.applied[e.GetIndex()], l.maxApplied = entry, max(l.maxApplied, e.GetIndex())
+}
+
+func (l *life) send(o core.Outgoing) {
+	to := l.byName(o.Address)
+	if l.verbose {
+		m := &pb.Message{}
+		must(proto.Unmarshal(o.Envelope.GetRaft(), m))
+		entries := len(m.Entries)
+		m.Entries, m.From, m.To = nil, nil, nil
+		fmt.Printf("%12v   %s>%s %v +%d %v%v\n", l.now, l.name, to.name, m, entries, o.Envelope.GetProbe(), o.Envelope.GetReport().GetLast())
+	}
+	if o.SnapshotFor == 0 {
+		l.carry(l.member, to, func(peer *life) { peer.core.Receive(o.Envelope) })
+		return
+	}
+	l.later(l.upTo(50*time.Millisecond), func() {
+		var state bytes.Buffer
+		snapshot := l.disk.Snapshot()
+		must(disk.Export(snapshot, &state))
+		must(snapshot.Close())
+		arrived := false
+		l.carry(l.member, to, func(peer *life) {
+			if !peer.staged {
+				staged, err := peer.disk.Stage(bytes.NewReader(state.Bytes()))
+				must(err)
+				arrived, peer.staged = true, peer.core.ReceiveSnapshot(o.Envelope, staged)
+			}
+		})
+		l.later(l.upTo(500*time.Millisecond), func() { l.core.SnapshotSent(o.SnapshotFor, arrived) })
+	})
+}

@@ -1,0 +1,253 @@
+package sim
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"os"
+	"runtime"
+	"runtime/debug"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/internal/control/replica/disk"
+)
+
+// play starts the members, runs a story, lets the group recover, and returns the first violation.
+func (w *world) play(story func()) (problem string) {
+	defer func() {
+		switch p := recover().(type) {
+		case nil:
+		case violation:
+			problem = fmt.Sprintf("at %v: %s", w.now, p)
+		default:
+			problem = fmt.Sprintf("at %v: panic: %v\n%s", w.now, p, debug.Stack())
+		}
+		for _, m := range w.members {
+			if m.life != nil {
+				_ = m.life.disk.Close() // a panic may have left it in use
+			}
+		}
+	}()
+	w.members[0].found()
+	for _, m := range w.members {
+		m.start()
+	}
+	story()
+	w.checkHistory()
+	w.endFaults()
+	w.runFor(9 * time.Second) // until every pause and held message is over
+	w.awaitWhole()
+	for key := range w.tasks {
+		if w.ask(request{kind: read, key: key}) == nil {
+			violate("a read got no answer after the faults had ended")
+		}
+	}
+	w.checkHistory()
+	w.checkStates()
+	return ""
+}
+
+func (w *world) awaitWhole() {
+	if w.runUntil(30*time.Second, w.whole) {
+		return
+	}
+	var statuses strings.Builder
+	for _, m := range w.members {
+		fmt.Fprintf(&statuses, "\n%s: %+v", m.name, m.life.core.Status())
+	}
+	violate("the group did not recover:%s", &statuses)
+}
+
+// ask sends one request to the leader, and returns the answer if one came.
+func (w *world) ask(r request) any {
+	if w.leader() == nil && !w.runUntil(10*time.Second, func() bool { return w.leader() != nil }) {
+		return nil
+	}
+	done := false
+	w.leader().life.call(r, func() { done = true })
+	w.runUntil(time.Minute, func() bool { return done })
+	if answer := w.history[len(w.history)-1].Output; answer != (refused{}) {
+		return answer
+	}
+	return nil
+}
+
+// checkStates demands that all members hold the same bytes, and a bounded log.
+func (w *world) checkStates() {
+	w.runFor(time.Second)
+	var first []byte
+	for _, m := range w.members {
+		var state bytes.Buffer
+		snapshot := m.life.disk.Snapshot()
+		must(disk.Export(snapshot, &state))
+		must(snapshot.Close())
+		if first == nil {
+			first = state.Bytes()
+		}
+		if !bytes.Equal(first, state.Bytes()) {
+			violate("%s ended with another state than m0", m.name)
+		}
+		if size := m.life.core.Status().LogBytes; size > 16*w.keepLog {
+			violate("%s keeps %d bytes of log, over 16 times %d", m.name, size, w.keepLog)
+		}
+	}
+	w.trace.Write(first)
+}
+
+func simulate(seed uint64, ungated bool) (*world, string) {
+	w := newWorld(seed, 3+2*int(seed%2), ungated)
+	return w, w.play(func() {
+		if w.chance(0.8) { // otherwise the faults hit a group that is still growing
+			w.awaitWhole()
+		}
+		w.injectFaults()
+		for range 4 {
+			w.runClient()
+		}
+		w.runFor(40 * time.Second)
+	})
+}
+
+// eachSeed simulates the seeds in TESS_SIM_SEEDS, or a few, and reports to judge one at a time.
+func eachSeed(t *testing.T, quick string, ungated bool, judge func(seed uint64, w *world, problem string)) {
+	from, to, _ := strings.Cut(cmp.Or(os.Getenv("TESS_SIM_SEEDS"), quick), "-")
+	first, err1 := strconv.ParseUint(from, 10, 64)
+	last, err2 := strconv.ParseUint(cmp.Or(to, from), 10, 64)
+	if err1 != nil || err2 != nil {
+		t.Fatal("TESS_SIM_SEEDS must be a seed or a range, such as 1-5000")
+	}
+	var mu sync.Mutex
+	var runs errgroup.Group
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := first; seed <= last; seed++ {
+		runs.Go(func() error {
+			w, problem := simulate(seed, ungated)
+			mu.Lock()
+			defer mu.Unlock()
+			judge(seed, w, problem)
+			return nil
+		})
+	}
+	_ = runs.Wait() // none fails
+}
+
+func TestSeeds(t *testing.T) {
+	total := map[string]int{}
+	eachSeed(t, "1-60", false, func(seed uint64, w *world, problem string) {
+		if problem != "" {
+			t.Errorf("seed %d: %s", seed, problem)
+		}
+		for what, n := range w.tally {
+			total[what] += n
+		}
+		total["terms with a leader"] += len(w.leaders)
+	})
+	t.Log(total)
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	eachSeed(t, "1-6", false, func(seed uint64, w *world, _ string) {
+		if again, _ := simulate(seed, false); again.trace.Sum64() != w.trace.Sum64() {
+			t.Errorf("seed %d ran differently the second time", seed)
+		}
+	})
+}
+
+func TestRandomFaultsFindTheLossWithoutTheGate(t *testing.T) {
+	runs, broken, wrong := 0, 0, 0
+	eachSeed(t, "1-60", true, func(_ uint64, _ *world, problem string) {
+		if runs++; problem != "" {
+			broken++
+		}
+		if strings.Contains(problem, notLinearizable) {
+			wrong++
+		}
+	})
+	t.Logf("%d of %d seeds fail, %d by giving clients wrong answers", broken, runs, wrong)
+	if wrong == 0 {
+		t.Error("the simulation did not notice that the gate was off")
+	}
+}
+
+// An entry is on two of three members. One returns without it, and the other is down.
+func TestEntryOnTwoOfThreeSurvivesAnOldDisk(t *testing.T) {
+	for _, ungated := range []bool{false, true} {
+		w := newWorld(1, 3, ungated)
+		problem := w.play(func() {
+			w.awaitWhole()
+			w.runFor(time.Second)
+			holder := w.leader()
+			forgetful, absent := w.members[(holder.number+1)%3], w.members[(holder.number+2)%3]
+			image := forgetful.fs.CrashClone(vfs.CrashCloneCfg{})
+			absent.stop(true)
+			w.tasks = []uint64{0}
+			if w.ask(request{kind: submit}) == nil {
+				violate("two of three did not commit")
+			}
+			holder.stop(false)
+			forgetful.replaceDisk(image)
+			forgetful.start()
+			absent.start()
+			w.ask(request{kind: read})
+		})
+		if ungated && !strings.Contains(problem, notLinearizable) || !ungated && problem != "" {
+			t.Errorf("with the gate off: %v; the simulation found: %q", ungated, problem)
+		}
+	}
+}
+
+func TestOneWrongClockDoesNotMoveTheLogsTime(t *testing.T) {
+	for _, skew := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
+		w := newWorld(1, 3, false)
+		problem := w.play(func() {
+			w.awaitWhole()
+			w.runFor(time.Minute)
+			leader := w.leader()
+			leader.skew, w.tasks = skew, []uint64{0}
+			w.ask(request{kind: submit})
+			if off := leader.clock().Add(-skew).Sub(time.Unix(0, leader.life.lastNow)); off.Abs() > time.Second {
+				violate("the command was stamped %v before the true time", off)
+			}
+		})
+		if problem != "" {
+			t.Errorf("leader's clock off by %v: %s", skew, problem)
+		}
+	}
+}
+
+// However the leader is lost, commits resume within two and a half election timeouts.
+func TestCommitsResumeAfterLosingTheLeader(t *testing.T) {
+	others := func(m *member, cut func(other int)) {
+		for other := range m.members {
+			cut(other)
+		}
+	}
+	for name, fault := range map[string]func(*member){
+		"killed":      func(m *member) { m.stop(true) },
+		"power cut":   func(m *member) { m.stop(false) },
+		"cannot send": func(m *member) { others(m, func(o int) { m.sever(m.number, o, time.Hour) }) },
+		"cannot hear": func(m *member) { others(m, func(o int) { m.sever(o, m.number, time.Hour) }) },
+	} {
+		for seed := range uint64(10) {
+			w := newWorld(seed, 3+2*int(seed%2), false)
+			problem := w.play(func() {
+				w.awaitWhole()
+				old := w.leader()
+				fault(old)
+				if !w.runUntil(2500*time.Millisecond, func() bool { return w.leader() != nil && w.leader() != old }) {
+					violate("no new leader")
+				}
+			})
+			if problem != "" {
+				t.Errorf("%s, seed %d: %s", name, seed, problem)
+			}
+		}
+	}
+}
