@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -65,6 +66,15 @@ func (r *Replica) Backup(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	return r.View(func(state pebble.Reader) error { return disk.Export(state, w) })
+}
+
+// Salvage writes a backup from the disk of a member that is not running, for when
+// no leader can be elected. It lacks whatever had not reached that member.
+func Salvage(cfg Config, w io.Writer) error {
+	if _, err := os.Stat(cfg.Dir); err != nil {
+		return fmt.Errorf("no matchmaker's state: %w", err)
+	}
+	return offline(cfg, func(d *disk.Disk) error { return d.Salvage(w) })
 }
 
 // CheckBackup reads a backup to its end, and returns the time of its last command.

@@ -348,6 +348,11 @@ func TestRestoreMakesANewGroupFromABackup(t *testing.T) {
 	first, second := g.members[0], g.members[1]
 	first.halt()
 	second.halt()
+	var salvaged bytes.Buffer
+	check(t, Salvage(second.cfg, &salvaged))
+	if _, err := CheckBackup(&salvaged); err != nil || second.journal.length.Load() < length {
+		t.Errorf("salvaged %d of %d commands: %v", second.journal.length.Load(), length, err)
+	}
 	if _, err := Restore(first.cfg, bytes.NewReader(backup.Bytes())); err == nil {
 		t.Error("restored over a member's state")
 	}

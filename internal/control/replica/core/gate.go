@@ -1,6 +1,7 @@
 package core
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -146,10 +147,26 @@ func (c *Core) learn(m *Membership) {
 		return
 	}
 	c.known = m
-	if c.applied != nil && slices.Contains(m.Removed, c.cfg.Name) {
+	switch outgrown := c.alone() && m != c.applied.Membership; {
+	case c.applied != nil && slices.Contains(m.Removed, c.cfg.Name):
 		c.err = ErrRemoved
+	case outgrown && !c.gate.shut:
+		c.err = errOutgrown
+	case outgrown:
+		// Any earlier start from this disk may have logged a history of its own.
+		c.cfg.Logger.Warn("this disk is from before the group grew; discarding it")
+		c.applied, c.ballot = nil, &Ballot{}
+		c.log.Reset(nil)
+		c.work.last, c.work.lastChange = c.log.last(), 0
 	}
 }
+
+var errOutgrown = errors.New("this matchmaker's disk is from before the others joined, and it has been running apart from them; " +
+	"what it accepted meanwhile is lost; start it again to rejoin")
+
+// alone reports whether, by this disk, the group has no other member. Nobody else
+// can then have changed the membership.
+func (c *Core) alone() bool { return len(c.applied.GetMembership().GetMembers()) == 1 }
 
 // DeclareLost stops this life of the member from waiting for the named one. If
 // this member's disk is old too, what only those two had acknowledged is gone.
@@ -175,7 +192,8 @@ func (c *Core) unheard() (names []string) {
 // judge closes the round if it is complete, and opens the gate or lowers the floor.
 func (c *Core) judge() {
 	g := &c.gate
-	if !c.behind() || !c.isMember() || len(c.unheard()) > 0 {
+	seat := c.known.byName(c.cfg.Name)
+	if !c.behind() || seat == nil || len(c.unheard()) > 0 {
 		return
 	}
 	// A disk from before the group grew lists too few to ask, so the seeds get a
@@ -183,13 +201,16 @@ func (c *Core) judge() {
 	if len(g.seeds) > 0 {
 		return
 	}
-	term, floor, lives := c.ballot.Term, &Position{}, map[string]uint64{}
+	term, floor, lives, intact := c.ballot.Term, &Position{}, map[string]uint64{}, 0
 	for name, r := range g.reports {
 		if c.known.byName(name) == nil {
 			continue
 		}
 		lives[name] = r.Life
 		term = max(term, r.Term)
+		if c.known.isVoter(r.id) {
+			intact++
+		}
 		// A learner's log commits nothing and could never win an election, unless
 		// it has been promoted by a change that we cannot see yet.
 		if (c.known.isVoter(r.id) || r.LastChange > c.known.Since.Index) && floor.before(r.Last) {
@@ -204,6 +225,13 @@ func (c *Core) judge() {
 		c.judge()
 	case !steady:
 		c.probe()
+	case g.shut && !c.isMember():
+		// Half of the voters cannot elect a leader to admit us, yet every quorum
+		// included one of them. So we take our name's seat, as the oldest of disks.
+		if seat.Voter && seat.Address == c.cfg.Address && 2*intact == c.known.voters() {
+			c.group, g.shut, g.floor = c.known.Group, false, floor
+			c.restart(seat.Id, term, seat.Id)
+		}
 	case g.shut:
 		vote := c.ballot.Vote
 		if term > c.ballot.Term || vote == 0 {

@@ -46,6 +46,10 @@ func (c *Core) Receive(env *Envelope) {
 	case *Envelope_Report:
 		c.receiveReport(env)
 	case *Envelope_Raft:
+		if c.alone() && c.work.lastChange <= c.applied.Position.Index {
+			c.probe() // to learn whether the group has grown without this disk
+			return
+		}
 		if m := c.addressedToUs(env, body.Raft); m != nil && c.admit(m) {
 			p.active = c.ticks + ElectionTicks
 			c.stepPeer(m)
@@ -97,7 +101,7 @@ func (c *Core) stepPeer(m *pb.Message) {
 // ReceiveSnapshot offers state that the driver has staged. If it returns true,
 // a later Write installs that state; otherwise the driver discards it.
 func (c *Core) ReceiveSnapshot(env *Envelope, state *Applied) bool {
-	if c.work.snapshot != nil || env.Group != state.GetMembership().GetGroup() || c.group != 0 && env.Group != c.group {
+	if c.work.snapshot != nil || c.alone() || env.Group != state.GetMembership().GetGroup() || c.group != 0 && env.Group != c.group {
 		return false
 	}
 	c.hear(env)

@@ -1,8 +1,10 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"io"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,19 +18,51 @@ import (
 func (d *Disk) Apply(a *core.Apply) (*core.Applied, []core.Outcome, error) {
 	b := d.db.NewIndexedBatch()
 	defer b.Close()
+	state, outcomes, err := d.applyTo(b, a)
+	if err != nil {
+		return nil, nil, err
+	}
+	// A change of membership is synced, so that whom a member has admitted survives a crash.
+	return state, outcomes, d.commit(b, state, state.Membership != a.After.Membership)
+}
+
+// Salvage exports the state of a member that is not running, with every entry of
+// its log applied, since any of them may have been acknowledged. The disk is not changed.
+func (d *Disk) Salvage(w io.Writer) error {
+	saved, err := d.Load()
+	if err != nil || saved.Applied == nil {
+		return cmp.Or(err, fmt.Errorf("%s holds no matchmaker's state", d.cfg.Dir))
+	}
+	rest := &core.Apply{After: saved.Applied}
+	if err := d.scan(saved.Applied.Position.Index+1, 1<<63, func(e *pb.Entry) { rest.Entries = append(rest.Entries, e) }); err != nil {
+		return err
+	}
+	b := d.db.NewIndexedBatch()
+	defer b.Close()
+	if len(rest.Entries) > 0 {
+		state, _, err := d.applyTo(b, rest)
+		if err != nil {
+			return err
+		}
+		if err := d.flush(b, state); err != nil {
+			return err
+		}
+	}
+	return Export(b, w)
+}
+
+func (d *Disk) applyTo(b *pebble.Batch, a *core.Apply) (*core.Applied, []core.Outcome, error) {
 	last := a.Entries[len(a.Entries)-1]
 	state := &core.Applied{
 		Position: &core.Position{Term: last.GetTerm(), Index: last.GetIndex()},
 		Now:      a.After.Now, Membership: a.After.Membership,
 	}
-	outcomes, sync := make([]core.Outcome, 0, len(a.Entries)), false
+	outcomes := make([]core.Outcome, 0, len(a.Entries))
 	for _, e := range a.Entries {
 		var err error
 		switch {
 		case e.GetType() == pb.EntryConfChange:
-			// Synced, so that a member reports whom it has admitted even after a crash.
 			state.Membership, err = core.MembershipAfter(e)
-			sync = true
 		case len(e.Data) > 0:
 			batch := &core.Batch{}
 			if err = proto.Unmarshal(e.Data, batch); err != nil {
@@ -42,7 +76,7 @@ func (d *Disk) Apply(a *core.Apply) (*core.Applied, []core.Outcome, error) {
 			return nil, nil, fmt.Errorf("apply entry %d: %w", e.GetIndex(), err)
 		}
 	}
-	return state, outcomes, d.commit(b, state, sync)
+	return state, outcomes, nil
 }
 
 func (d *Disk) run(b *pebble.Batch, state *core.Applied, batch *core.Batch) ([]any, error) {
@@ -61,14 +95,18 @@ func (d *Disk) run(b *pebble.Batch, state *core.Applied, batch *core.Batch) ([]a
 	return results, nil
 }
 
-func (d *Disk) commit(b *pebble.Batch, state *core.Applied, sync bool) error {
+func (d *Disk) flush(b *pebble.Batch, state *core.Applied) error {
 	err := put(b, []byte(appliedKey), state)
 	for _, tag := range d.tags {
 		if f, ok := d.cfg.Machines[tag].(Flusher); ok {
 			err = errors.Join(err, f.Flush(b))
 		}
 	}
-	if err != nil {
+	return err
+}
+
+func (d *Disk) commit(b *pebble.Batch, state *core.Applied, sync bool) error {
+	if err := d.flush(b, state); err != nil {
 		return err
 	}
 	if err := b.Commit(&pebble.WriteOptions{Sync: sync}); err != nil {

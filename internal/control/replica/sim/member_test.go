@@ -72,7 +72,7 @@ func (m *member) start() {
 	saved, err := l.disk.Load()
 	must(err)
 	l.core = core.New(core.Config{
-		Name: m.name, Address: m.name, Seeds: func() []string { return []string{"m0", "m1", "m2"} }, KeepLog: m.keepLog,
+		Name: m.name, Address: m.name, Seeds: func() []string { return []string{"m0", "m1", "m2"}[:min(3, len(m.members))] }, KeepLog: m.keepLog,
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler), Ungated: m.ungated,
 	}, saved)
 	var beat func()

@@ -203,6 +203,38 @@ func TestEntryOnTwoOfThreeSurvivesAnOldDisk(t *testing.T) {
 	}
 }
 
+// The first member's disk, copied before the others joined, says that it is a quorum by itself.
+func TestDiskFromBeforeTheGroupGrewIsDiscarded(t *testing.T) {
+	w := newWorld(1, 3, false)
+	first := w.members[0]
+	problem := w.play(func() {
+		image := first.fs.CrashClone(vfs.CrashCloneCfg{})
+		w.awaitWhole()
+		w.tasks = []uint64{0}
+		w.ask(request{kind: submit})
+		first.replaceDisk(image)
+		first.start()
+		w.ask(request{kind: read})
+	})
+	if problem != "" {
+		t.Error(problem)
+	}
+}
+
+// With two voters, as while a third joins, the loss of one disk leaves nobody to admit its successor.
+func TestEmptyDiskTakesItsSeatWhenHalfTheVotersRemain(t *testing.T) {
+	w := newWorld(1, 2, false)
+	problem := w.play(func() {
+		w.awaitWhole()
+		w.tasks = []uint64{0}
+		w.ask(request{kind: submit})
+		w.leader().replaceDisk(vfs.NewCrashableMem())
+	})
+	if problem != "" {
+		t.Error(problem)
+	}
+}
+
 func TestOneWrongClockDoesNotMoveTheLogsTime(t *testing.T) {
 	for _, skew := range []time.Duration{-24 * time.Hour, 24 * time.Hour} {
 		w := newWorld(1, 3, false)
