@@ -1,12 +1,10 @@
 package replica
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -60,20 +58,15 @@ func offline(cfg Config, use func(*disk.Disk) error) error {
 	return <-result
 }
 
-// Backup streams the machines' state, with every command acknowledged before the call.
-func (r *Replica) Backup(ctx context.Context, w io.Writer) error {
-	if err := r.Barrier(ctx); err != nil {
-		return err
-	}
+// Export streams the machines' state. After a Barrier, that is a backup with every
+// command acknowledged before.
+func (r *Replica) Export(w io.Writer) error {
 	return r.View(func(state pebble.Reader) error { return disk.Export(state, w) })
 }
 
 // Salvage writes a backup from the disk of a member that is not running, for when
 // no leader can be elected. It lacks whatever had not reached that member.
 func Salvage(cfg Config, w io.Writer) error {
-	if _, err := os.Stat(cfg.Dir); err != nil {
-		return fmt.Errorf("no matchmaker's state: %w", err)
-	}
 	return offline(cfg, func(d *disk.Disk) error { return d.Salvage(w) })
 }
 

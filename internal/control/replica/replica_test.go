@@ -336,7 +336,7 @@ func TestRestoreMakesANewGroupFromABackup(t *testing.T) {
 	g := newGroup(t, 2, nil)
 	length := g.append(200)
 	var backup bytes.Buffer
-	eventually(t, "a backup is made", func() bool { return g.leader().Backup(t.Context(), &backup) == nil })
+	check(t, g.leader().Export(&backup))
 
 	flipped := bytes.Clone(backup.Bytes())
 	flipped[len(flipped)/2] ^= 1

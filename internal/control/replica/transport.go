@@ -9,11 +9,9 @@ import (
 	"net/http"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"example.org/tess/internal/control/replica/core"
-	"example.org/tess/internal/control/replica/disk"
 )
 
 // Messages go one way, as length-prefixed envelopes in the body of a long POST.
@@ -166,7 +164,7 @@ func (r *Replica) sendSnapshot(o core.Outgoing) {
 		if _, err := protodelim.MarshalTo(w, o.Envelope); err != nil {
 			return err
 		}
-		return r.View(func(state pebble.Reader) error { return disk.Export(state, w) })
+		return r.Export(w)
 	})
 	if err != nil {
 		r.cfg.Logger.Warn("could not send a snapshot", "address", o.Address, "error", err)

@@ -133,8 +133,12 @@ func (w *world) checkHistory() {
 			byKey[r.key] = append(byKey[r.key], op)
 		}
 	}
+	patience := time.Minute
+	if w.ungated {
+		patience = time.Second // ruling out every order of a wrong history can take very long
+	}
 	for key, ops := range byKey {
-		switch porcupine.CheckOperationsTimeout(model, ops, time.Minute) {
+		switch porcupine.CheckOperationsTimeout(model, ops, patience) {
 		case porcupine.Illegal:
 			violate("%s for key %d", notLinearizable, key)
 		case porcupine.Unknown:

@@ -1,0 +1,134 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/google/renameio/v2"
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/control/matchmaker"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/dial"
+)
+
+// newRecoveryCommands lists the admin's commands for when matchmakers fail.
+func newRecoveryCommands() []*cobra.Command {
+	return []*cobra.Command{newBackupCommand(), newRestoreCommand(), newQuorumCommand()}
+}
+
+func newBackupCommand() *cobra.Command {
+	var dir string
+	cmd := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the queue, the catalogue and the grid's secrets to a file",
+		Long: "Save the queue, the catalogue and the grid's secrets to a file, while the grid runs.\n" +
+			"Outputs stay in the stores. Whoever reads the file can act as an admin.",
+		Args: wantArgs(1, 1),
+	}
+	open := clientFlag(cmd)
+	cmd.Flags().StringVar(&dir, "dir", "", "read this stopped matchmaker's `folder` instead of asking the leader")
+	cmd.RunE = func(cmd *cobra.Command, args []string) error {
+		if dir != "" {
+			return saveBackup(cmd, args[0], func(w io.Writer) error { return matchmaker.Salvage(dir, w) })
+		}
+		c, err := open()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		return downloadBackup(cmd, c, args[0])
+	}
+	return cmd
+}
+
+func downloadBackup(cmd *cobra.Command, c *client.Client, path string) error {
+	for tries := 1; ; tries++ {
+		// This call waits for a leader, and words a refusal.
+		if _, err := c.Admin.GetDirectory(cmd.Context(), new(api.GetDirectoryRequest)); err != nil {
+			return err
+		}
+		err := saveBackup(cmd, path, func(w io.Writer) error { return matchmaker.Download(cmd.Context(), c, w) })
+		if connect.CodeOf(err) != connect.CodeUnavailable || tries == 5 || dial.Pause(cmd.Context(), tries, time.Second) != nil {
+			return err
+		}
+	}
+}
+
+// saveBackup replaces path only with a backup that is whole and has been read back.
+func saveBackup(cmd *cobra.Command, path string, write func(io.Writer) error) error {
+	f, err := renameio.NewPendingFile(path, renameio.WithStaticPermissions(0o600), renameio.WithTempDir(filepath.Dir(path)))
+	if err != nil {
+		return fmt.Errorf("cannot write %s: %w", path, err)
+	}
+	defer func() { _ = f.Cleanup() }() // nothing is left to clean after success
+	if err := write(f); err != nil {
+		return err
+	}
+	size, err := f.Seek(0, io.SeekCurrent)
+	if err != nil {
+		return err
+	}
+	changed, err := replica.CheckBackup(io.NewSectionReader(f, 0, size))
+	if err != nil {
+		return err
+	}
+	if err := f.CloseAtomicallyReplace(); err != nil {
+		return err
+	}
+	note(cmd, "Saved %s to %s; the last change was at %s. It holds the grid's secrets: keep it safe.",
+		humanBytes(size), path, humanTime(changed.UnixMilli()))
+	return nil
+}
+
+func newRestoreCommand() *cobra.Command {
+	var dir, name, address, out string
+	cmd := &cobra.Command{
+		Use:   "restore FILE --dir DIR --address HOST:PORT",
+		Short: "Make a first matchmaker's folder from a backup",
+		Long: "Make a first matchmaker's folder from a backup. Stop every old matchmaker first.\n" +
+			"The others then join with empty folders. Stores, caches and pilots may keep running.",
+		Args: wantArgs(1, 1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if _, err := os.Stat(out); out != "" && !errors.Is(err, fs.ErrNotExist) {
+				return fmt.Errorf("%s exists; give --save a new name", out)
+			}
+			backup, err := os.Open(args[0])
+			if err != nil {
+				return err
+			}
+			defer backup.Close()
+			state, err := matchmaker.Restore(dir, name, address, backup)
+			if err != nil {
+				return fmt.Errorf("restore %s: %w", args[0], err)
+			}
+			if out != "" {
+				cfg, err := matchmaker.AdminConfig(state, api.Addresses(state.Directory.Servers(api.Role_ROLE_MATCHMAKER, "")))
+				if err != nil {
+					return err
+				}
+				if err := cfg.Save(out); err != nil {
+					return err
+				}
+			}
+			fmt.Fprintf(cmd.ErrOrStderr(), "Restored. Next:\n  tess matchmaker --dir %s --advertise %s\n"+
+				"and then start the other matchmakers with empty folders.\n", dir, address)
+			return nil
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&dir, "dir", "", "the matchmaker's new `folder`")
+	f.StringVar(&address, "address", "", "the `HOST:PORT` at which others will reach it; running nodes know only the old matchmakers'")
+	f.StringVar(&name, "name", "matchmaker-0", "its name")
+	f.StringVar(&out, "save", "", "also write a new admin's configuration to this `file`; old ones stay valid")
+	cobra.CheckErr(errors.Join(cmd.MarkFlagRequired("dir"), cmd.MarkFlagRequired("address")))
+	return cmd
+}

@@ -1,0 +1,96 @@
+package matchmaker
+
+import (
+	"context"
+	"errors"
+	"net/http"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/registry"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/node"
+)
+
+// quorum answers what must work while there is no leader.
+type quorum struct {
+	node     *node.Node
+	log      *replica.Replica
+	registry *registry.Machine
+}
+
+// mount adds the calls that repair a group, and the backup.
+func (q quorum) mount(front *front, members *registry.Service) {
+	n := q.node
+	path, h := api.NewQuorumHandler(q)
+	n.Handle(path, h, auth.Control, api.Role_ROLE_ADMIN)
+	n.Mux.Handle("GET "+backupPath, front.leaderOnly(n.Guard(serveBackup(q.log), auth.Control, api.Role_ROLE_ADMIN)))
+
+	limit := connect.WithReadMaxBytes(1 << 20)
+	_, logged := api.NewGridHandler(members, limit)
+	logged = front.leaderOnly(n.Guard(logged, auth.Control, registry.Servers()...))
+	local := n.Guard(connect.NewUnaryHandlerSimple(api.GridJoinProcedure, q.readmit, limit), auth.Control, api.Role_ROLE_MATCHMAKER)
+	n.Mux.HandleFunc(api.GridJoinProcedure, func(w http.ResponseWriter, r *http.Request) {
+		claims, _ := n.Keys.Verify(auth.Control, auth.Bearer(r))
+		if claims.GetRole() == api.Role_ROLE_MATCHMAKER && q.log.Status().Leader == "" {
+			local.ServeHTTP(w, r)
+		} else {
+			logged.ServeHTTP(w, r)
+		}
+	})
+
+	for name, gauge := range map[string]struct {
+		help  string
+		value func(replica.Status) uint64
+	}{
+		"term":      {"Raft term; it rises with each election.", func(s replica.Status) uint64 { return s.Term }},
+		"applied":   {"Index of the last entry in this member's state.", func(s replica.Status) uint64 { return s.Applied }},
+		"log_bytes": {"Size of the log that this member keeps.", func(s replica.Status) uint64 { return s.LogBytes }},
+	} {
+		n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tess_matchmaker_" + name, Help: gauge.help},
+			func() float64 { return float64(gauge.value(q.log.Status())) }))
+	}
+}
+
+// readmit gives a matchmaker whose folder was emptied its certificate and keys. Without
+// them it cannot answer the others, who may be waiting for that answer to elect a leader.
+func (q quorum) readmit(ctx context.Context, req *api.JoinRequest) (*api.Grant, error) {
+	state, caller := q.registry.State(), auth.Caller(ctx)
+	if state.GetDirectory().GetEpoch() < q.node.Directory().Epoch || !state.Readmits(caller, req) {
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("the matchmakers have no leader at the moment"))
+	}
+	return state.Grant(caller, req)
+}
+
+// Standing implements api.QuorumHandler.
+func (q quorum) Standing(context.Context, *api.StandingRequest) (*api.MemberStanding, error) {
+	s := q.log.Status()
+	standing := &api.MemberStanding{
+		Name: q.node.Name, Address: q.node.Address, State: "follower", Detail: s.Waiting,
+		Term: s.Term, Applied: s.Applied, LogBytes: s.LogBytes, Peers: map[string]string{},
+	}
+	switch {
+	case s.Leading:
+		standing.State = "leader"
+	case s.Waiting != "":
+		standing.State = "waiting"
+	case s.Leader == "":
+		standing.Detail = "it knows of no leader"
+	}
+	for _, m := range s.Members {
+		standing.Peers[m.Name] = m.Address
+	}
+	return standing, nil
+}
+
+// DeclareLost implements api.QuorumHandler.
+func (q quorum) DeclareLost(ctx context.Context, req *api.DeclareLostRequest) (*api.DeclareLostResponse, error) {
+	if err := q.log.DeclareLost(ctx, req.Name); err != nil {
+		return nil, connect.NewError(connect.CodeNotFound, err)
+	}
+	q.node.Log.Warn("an admin has declared a matchmaker lost", "name", req.Name, "admin", auth.Caller(ctx).Name)
+	return new(api.DeclareLostResponse), nil
+}

@@ -1,0 +1,45 @@
+package registry
+
+import (
+	"errors"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+)
+
+// A Restorer stands in for a Machine while a backup is restored, and is never part
+// of a log. Its one command, which is empty, enrols the new group's first member.
+type Restorer struct {
+	*Machine
+	Dir, Name, Address string
+}
+
+// Apply implements replica.Machine.
+func (r Restorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
+	next := proto.CloneOf(r.State())
+	if next.GetDirectory() == nil {
+		return nil, errors.New("the backup describes no grid")
+	}
+	// Running nodes may hold directories newer than the backup, and the higher epoch wins.
+	next.Directory.Epoch = max(next.Directory.Epoch+1, uint64(now.UnixMilli()))
+	if _, err := next.Enrol(r.Dir, r.Name, r.Address); err != nil {
+		return nil, err
+	}
+	raw, err := proto.Marshal(next)
+	if err != nil {
+		return nil, err
+	}
+	r.publish(next)
+	return nil, b.Set([]byte(stateKey), raw, nil)
+}
+
+// Readmits reports whether claims and req are those of a matchmaker exactly as the
+// state records it, so that granting them changes nothing and needs no leader.
+func (s *State) Readmits(claims *api.Claims, req *api.JoinRequest) bool {
+	n := s.GetDirectory().Node(claims.Name)
+	return n.GetRole() == api.Role_ROLE_MATCHMAKER && claims.Role == n.Role && req.Role == n.Role &&
+		req.Address == n.Address && s.NodeTokens[n.Name] == claims.Id && !s.Directory.Refuses(claims)
+}
