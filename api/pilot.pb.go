@@ -237,6 +237,7 @@ type SyncRequest struct {
 	DirectoryEpoch uint64                 `protobuf:"varint,8,opt,name=directory_epoch,json=directoryEpoch,proto3" json:"directory_epoch,omitempty"`
 	HoldS          float64                `protobuf:"fixed64,9,opt,name=hold_s,json=holdS,proto3" json:"hold_s,omitempty"` // at most a third of the lease
 	User           string                 `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`                 // whom a one_user pilot serves
+	Peeked         []*Peeked              `protobuf:"bytes,20,rep,name=peeked,proto3" json:"peeked,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -339,6 +340,13 @@ func (x *SyncRequest) GetUser() string {
 		return x.User
 	}
 	return ""
+}
+
+func (x *SyncRequest) GetPeeked() []*Peeked {
+	if x != nil {
+		return x.Peeked
+	}
+	return nil
 }
 
 type Held struct {
@@ -603,6 +611,7 @@ type SyncResponse struct {
 	Directory     *Directory             `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`                            // if newer than the pilot's
 	Session       string                 `protobuf:"bytes,6,opt,name=session,proto3" json:"session,omitempty"`                                // a renewed one
 	LeaderSilent  bool                   `protobuf:"varint,7,opt,name=leader_silent,json=leaderSilent,proto3" json:"leader_silent,omitempty"` // the relay has not heard from a leader lately
+	Peeks         []*Peek                `protobuf:"bytes,20,rep,name=peeks,proto3" json:"peeks,omitempty"`                                   // to answer in the next request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -684,6 +693,13 @@ func (x *SyncResponse) GetLeaderSilent() bool {
 		return x.LeaderSilent
 	}
 	return false
+}
+
+func (x *SyncResponse) GetPeeks() []*Peek {
+	if x != nil {
+		return x.Peeks
+	}
+	return nil
 }
 
 type Binding struct {
@@ -1248,13 +1264,13 @@ var File_api_pilot_proto protoreflect.FileDescriptor
 
 const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/pilot.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\"\x98\x01\n" +
+	"\x0fapi/pilot.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0eapi/peek.proto\"\x98\x01\n" +
 	"\aMachine\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12(\n" +
 	"\x05total\x18\x02 \x01(\v2\x12.tess.v1.ResourcesR\x05total\x12\x12\n" +
 	"\x04tags\x18\x03 \x03(\tR\x04tags\x12 \n" +
 	"\vreclaimable\x18\x04 \x01(\bR\vreclaimable\x12\x19\n" +
-	"\bone_user\x18\x05 \x01(\bR\aoneUser\"\xde\x02\n" +
+	"\bone_user\x18\x05 \x01(\bR\aoneUser\"\x87\x03\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12*\n" +
@@ -1266,7 +1282,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x0fdirectory_epoch\x18\b \x01(\x04R\x0edirectoryEpoch\x12\x15\n" +
 	"\x06hold_s\x18\t \x01(\x01R\x05holdS\x12\x12\n" +
 	"\x04user\x18\n" +
-	" \x01(\tR\x04userB\x0e\n" +
+	" \x01(\tR\x04user\x12'\n" +
+	"\x06peeked\x18\x14 \x03(\v2\x0f.tess.v1.PeekedR\x06peekedB\x0e\n" +
 	"\f_time_left_s\"\xd7\x01\n" +
 	"\x04Held\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12)\n" +
@@ -1295,7 +1312,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x06stored\x18\x03 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12$\n" +
-	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\"\x95\x02\n" +
+	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\"\xba\x02\n" +
 	"\fSyncResponse\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
 	"\bbindings\x18\x02 \x03(\v2\x10.tess.v1.BindingR\bbindings\x12&\n" +
@@ -1303,7 +1320,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x03(\v2\x12.tess.v1.AttemptIDR\asettled\x120\n" +
 	"\tdirectory\x18\x05 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x18\n" +
 	"\asession\x18\x06 \x01(\tR\asession\x12#\n" +
-	"\rleader_silent\x18\a \x01(\bR\fleaderSilent\"\xb3\x04\n" +
+	"\rleader_silent\x18\a \x01(\bR\fleaderSilent\x12#\n" +
+	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\"\xb3\x04\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -1399,57 +1417,61 @@ var file_api_pilot_proto_goTypes = []any{
 	(*Answer)(nil),       // 16: tess.v1.Answer
 	nil,                  // 17: tess.v1.Binding.LabelsEntry
 	(*Resources)(nil),    // 18: tess.v1.Resources
-	(*AttemptID)(nil),    // 19: tess.v1.AttemptID
-	(*Stored)(nil),       // 20: tess.v1.Stored
-	(*Directory)(nil),    // 21: tess.v1.Directory
-	(*Program)(nil),      // 22: tess.v1.Program
-	(*Needs)(nil),        // 23: tess.v1.Needs
-	(*Input)(nil),        // 24: tess.v1.Input
-	(*Node)(nil),         // 25: tess.v1.Node
-	(*Claims)(nil),       // 26: tess.v1.Claims
+	(*Peeked)(nil),       // 19: tess.v1.Peeked
+	(*AttemptID)(nil),    // 20: tess.v1.AttemptID
+	(*Stored)(nil),       // 21: tess.v1.Stored
+	(*Directory)(nil),    // 22: tess.v1.Directory
+	(*Peek)(nil),         // 23: tess.v1.Peek
+	(*Program)(nil),      // 24: tess.v1.Program
+	(*Needs)(nil),        // 25: tess.v1.Needs
+	(*Input)(nil),        // 26: tess.v1.Input
+	(*Node)(nil),         // 27: tess.v1.Node
+	(*Claims)(nil),       // 28: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
 	18, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	2,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	4,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	6,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	19, // 4: tess.v1.Held.id:type_name -> tess.v1.AttemptID
-	1,  // 5: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
-	5,  // 6: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	19, // 7: tess.v1.Report.id:type_name -> tess.v1.AttemptID
-	0,  // 8: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	20, // 9: tess.v1.Report.stored:type_name -> tess.v1.Stored
-	5,  // 10: tess.v1.Report.usage:type_name -> tess.v1.Usage
-	8,  // 11: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	19, // 12: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	19, // 13: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	21, // 14: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	19, // 15: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	22, // 16: tess.v1.Binding.program:type_name -> tess.v1.Program
-	23, // 17: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	24, // 18: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	24, // 19: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	9,  // 20: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	17, // 21: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	24, // 22: tess.v1.Binding.image:type_name -> tess.v1.Input
-	25, // 23: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	12, // 24: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	11, // 25: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	26, // 26: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	3,  // 27: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	16, // 28: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	7,  // 29: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	3,  // 30: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
-	10, // 31: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	14, // 32: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	7,  // 33: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
-	13, // 34: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	15, // 35: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	33, // [33:36] is the sub-list for method output_type
-	30, // [30:33] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	19, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	20, // 5: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	1,  // 6: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
+	5,  // 7: tess.v1.Held.usage:type_name -> tess.v1.Usage
+	20, // 8: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	0,  // 9: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
+	21, // 10: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	5,  // 11: tess.v1.Report.usage:type_name -> tess.v1.Usage
+	8,  // 12: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
+	20, // 13: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	20, // 14: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	22, // 15: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	23, // 16: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	20, // 17: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	24, // 18: tess.v1.Binding.program:type_name -> tess.v1.Program
+	25, // 19: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	26, // 20: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	26, // 21: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	9,  // 22: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	17, // 23: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	26, // 24: tess.v1.Binding.image:type_name -> tess.v1.Input
+	27, // 25: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	12, // 26: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	11, // 27: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	28, // 28: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	3,  // 29: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	16, // 30: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	7,  // 31: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	3,  // 32: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
+	10, // 33: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	14, // 34: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	7,  // 35: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
+	13, // 36: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	15, // 37: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	35, // [35:38] is the sub-list for method output_type
+	32, // [32:35] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -1459,6 +1481,7 @@ func file_api_pilot_proto_init() {
 	}
 	file_api_common_proto_init()
 	file_api_grid_proto_init()
+	file_api_peek_proto_init()
 	file_api_pilot_proto_msgTypes[1].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -23,6 +23,7 @@ type pilot struct {
 	expired      bool
 	enrolled     bool // the scheduler gives it work
 
+	peeks    []*peek
 	attempts []*attempt
 	over     []schedule.AttemptID // known to be stale or settled, and perhaps still mentioned by it
 	doubting bool                 // it mentions attempts of which the log is being asked
@@ -69,7 +70,7 @@ func (r *reign) reconcile(p *pilot) {
 		p.fresh = false
 		r.takeRequest(p)
 	}
-	reply := answer{incarnation: p.id, response: &api.SyncResponse{Seq: p.request.GetSeq()}}
+	reply := answer{incarnation: p.id, response: &api.SyncResponse{Seq: p.request.GetSeq(), Peeks: p.settlePeeks()}}
 	for _, a := range p.attempts {
 		switch {
 		case a.listed || !a.logged || a.ending:
@@ -91,7 +92,7 @@ func (r *reign) reconcile(p *pilot) {
 			reply.response.Settled = append(reply.response.Settled, report.GetId())
 		}
 	}
-	if p.open && len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled) > 0 {
+	if p.open && len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks) > 0 {
 		p.open = false
 		p.relay.outbox = append(p.relay.outbox, reply)
 	}

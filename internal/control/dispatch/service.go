@@ -50,6 +50,8 @@ func (s *Service) Mount(handle func(pattern string, h http.Handler, roles ...api
 	handle(path, h, api.Role_ROLE_RELAY)
 	path, h = api.NewWarmthHandler(s, options)
 	handle(path, h, api.Role_ROLE_CACHE)
+	path, h = api.NewLiveHandler(s, connect.WithReadMaxBytes(1<<16))
+	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN)
 	path, h = api.NewDemandHandler(s, connect.WithReadMaxBytes(1<<20))
 	handle(path, h, api.Role_ROLE_SITE)
 }

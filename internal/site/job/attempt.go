@@ -25,7 +25,7 @@ type Options struct {
 	Stdout, Stderr io.Writer
 }
 
-// Attempt is one run of a job. Usage and Tail may be called at any time; Run once, and then Close.
+// Attempt is one run of a job. Usage and Peek may be called at any time; Run once, and then Close.
 type Attempt struct {
 	runner *Runner
 	b      *api.Binding
@@ -58,6 +58,11 @@ func (r *Runner) NewAttempt(b *api.Binding, opts Options) *Attempt {
 
 // Usage is what the attempt has used so far.
 func (a *Attempt) Usage() *api.Usage { return a.meter.usage() }
+
+// Peek answers a question about what the job has printed so far.
+func (a *Attempt) Peek(q *api.Peek) *api.Peeked {
+	return &api.Peeked{Serial: q.GetSerial(), Stdout: a.stdout.piece(q.GetStdoutFrom()), Stderr: a.stderr.piece(q.GetStderrFrom())}
+}
 
 // Run runs the job until it ends, the machine is reclaimed or ctx ends. It
 // returns the report, which lacks only Stored, and what should be stored, which

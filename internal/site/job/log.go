@@ -9,6 +9,7 @@ import (
 	"slices"
 	"sync"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 )
 
@@ -119,6 +120,22 @@ func (l *log) snapshot() parcel.Source {
 	return parcel.Source{Name: l.name, Open: func() (io.ReadCloser, error) {
 		return io.NopCloser(io.MultiReader(io.NewSectionReader(head, 0, length), bytes.NewReader(end))), nil
 	}}
+}
+
+// piece returns some of what follows the offset from, skipping what has been left out.
+func (l *log) piece(from int64) *api.LogPiece {
+	const most = 128 << 10
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if from = min(max(from, 0), l.written); from < l.head {
+		data := make([]byte, min(l.head-from, most))
+		n, _ := l.headReader().ReadAt(data, from) // the attempt may have just been closed
+		return &api.LogPiece{Data: data[:n], Next: from + int64(n)}
+	}
+	data := l.keptTail()
+	data = data[max(int64(len(data))-(l.written-from), 0):]
+	n := min(len(data), most)
+	return &api.LogPiece{Data: slices.Clone(data[:n]), Next: l.written - int64(len(data)-n)}
 }
 
 func (l *log) mark() logMark {

@@ -23,6 +23,8 @@ type loop struct {
 	slots       map[attemptKey]*slot
 	user        string // whom a one-user pilot serves
 
+	peeks []*api.Peek // to answer in the next request
+
 	changed  chan struct{} // a slot has something new to say
 	replies  chan reply
 	renewals chan error
@@ -105,6 +107,14 @@ func (l *loop) ask(ctx context.Context) {
 	for _, s := range l.slots {
 		s.describe(req)
 	}
+	for _, q := range l.peeks {
+		answer := &api.Peeked{Serial: q.GetSerial(), Stdout: &api.LogPiece{Next: q.GetStdoutFrom()}, Stderr: &api.LogPiece{Next: q.GetStderrFrom()}}
+		if s := l.slots[keyOf(q.GetId())]; s != nil {
+			answer = s.attempt.Peek(q)
+		}
+		req.Peeked = append(req.Peeked, answer)
+	}
+	l.peeks = nil
 	// Spread, so that pilots that came together do not renew together.
 	hold := lease/3 - rand.N(lease/12+1)
 	if limit := l.idleLimit(); limit > 0 && len(l.slots) == 0 {
@@ -144,7 +154,7 @@ func (l *loop) obey(ctx context.Context, resp *api.SyncResponse) {
 	if resp.GetSeq() < l.actedOn {
 		return
 	}
-	l.actedOn = resp.GetSeq()
+	l.actedOn, l.peeks = resp.GetSeq(), resp.GetPeeks()
 	for _, id := range resp.GetStop() {
 		l.forget(ctx, id, false)
 	}
