@@ -4,6 +4,7 @@ package check
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.org/tess/internal/bench/history"
@@ -123,6 +124,8 @@ func (n *Night) add(e *history.Entry, named func(scenario.Label) *job) {
 		j.fetches = append(j.fetches, e.Fetch)
 	case e.Execution != nil:
 		j := named(e.Execution.Job)
+		// A later record of an attempt includes the earlier ones.
+		j.executions = slices.DeleteFunc(j.executions, func(o *history.Execution) bool { return o.Attempt == e.Execution.Attempt })
 		j.executions = append(j.executions, e.Execution)
 	case e.Read != nil:
 		n.reads = append(n.reads, e.Read)

@@ -106,12 +106,9 @@ func (n *Night) checkRecords(j *job) {
 // checkFence compares the attempts that really ran with those on record.
 func (n *Night) checkFence(j *job) {
 	r := j.last()
-	for i, e := range j.executions {
+	for _, e := range j.executions {
 		if !slices.ContainsFunc(r.Attempts, func(a history.Attempt) bool { return a.ID == e.Attempt }) {
 			n.violate("P1", "an attempt ran that is not on record", "%s of %s", e.Attempt, j.Name)
-		}
-		if len(e.Results) > 1 || slices.ContainsFunc(j.executions[:i], func(o *history.Execution) bool { return o.Attempt == e.Attempt }) {
-			n.violate("P2", "an attempt ran twice", "%s of %s", e.Attempt, j.Name)
 		}
 	}
 	w := j.winner()

@@ -60,7 +60,7 @@ type Spread struct {
 	P99  float64 `json:"p99"`
 }
 
-// RoleUse is what the processes of one kind used, jobs apart.
+// RoleUse is what the processes of one kind used. A pilot's CPU time includes that of its ended jobs.
 type RoleUse struct {
 	CPUS        float64 `json:"cpu_s"`
 	MaxRSSBytes int64   `json:"max_rss_bytes"`

@@ -156,7 +156,7 @@ type Execution struct {
 // Sent is a line of an origin's access log, from after the caches were warm.
 type Sent struct {
 	Region string `json:"region"`
-	File   string `json:"path"`
+	File   string `json:"file"`
 	Offset int64  `json:"offset"`
 	Length int64  `json:"length"`
 }

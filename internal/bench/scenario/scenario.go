@@ -6,6 +6,7 @@ package scenario
 import (
 	"fmt"
 	"math"
+	"strings"
 	"time"
 )
 
@@ -98,6 +99,9 @@ type File struct {
 	Origin      string `json:"origin"`
 	ContentSeed Label  `json:"content_seed"`
 }
+
+// Path is where the file lies in its origin's archive.
+func (f *File) Path() string { return strings.TrimLeft(f.Name, "/") }
 
 // Warm is a line of warm.jsonl: a whole file that a region holds at time 0.
 type Warm struct {

@@ -20,3 +20,6 @@ func (j *Job) Streams() bool { return j.Fraction < 1 }
 
 // Reclaimable reports whether the site's admin would say that its machines can be taken back.
 func (s Site) Reclaimable() bool { return s.Kind != University }
+
+// MB is the unit of memory_mb.
+const MB = 1 << 20

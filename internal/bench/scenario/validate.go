@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
 // names is the set of names in use, by kind.
@@ -13,7 +14,7 @@ type names map[[2]string]bool
 func (n names) add(kind, name string) error {
 	key := [2]string{kind, name}
 	switch {
-	case !filepath.IsLocal(name):
+	case !filepath.IsLocal(strings.TrimLeft(name, "/")):
 		return fmt.Errorf("%s %q: a name must be usable as a relative path", kind, name)
 	case n[key]:
 		return fmt.Errorf("%s %q is listed twice", kind, name)

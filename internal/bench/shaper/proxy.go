@@ -73,8 +73,8 @@ func (p *Proxy) connect(ctx context.Context, w http.ResponseWriter, r *http.Requ
 		return
 	}
 	time.Sleep(there.delay + back.delay) // TCP's own handshake
-	limited := len(there.pacers) > 0 && !p.network.now.Load().unlimited
-	server, err := dial(r.Context(), r.Host, len(there.pacers) > 0)
+	limited := len(there.pacers) > 0
+	server, err := dial(r.Context(), r.Host, limited)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadGateway)
 		return

@@ -1,0 +1,35 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Summary is the report for a terminal.
+func (r *Report) Summary() string {
+	var b strings.Builder
+	finish := "not finished"
+	if r.FinishS != nil {
+		finish = fmt.Sprintf("finished in %.1f s, %.3f times the bound", *r.FinishS, *r.FinishOverBound)
+	}
+	if r.Finish90S != nil {
+		finish += fmt.Sprintf("; 90%% at %.1f s", *r.Finish90S)
+	}
+	fmt.Fprintf(&b, "%s: %d committed, %d failed, %d still queued; %s\n", r.Policy, r.Committed, r.Failed, r.StillQueued, finish)
+	fmt.Fprintf(&b, "slot-seconds: %.0f computing, %.0f stalled (%.1f%% of bound), %.0f idle (%.0f of it overhead), %.0f redone\n",
+		r.SlotS.Computing, r.SlotS.Stalled, 100*r.StalledShare, r.SlotS.Idle, r.OverheadSlotS, r.SlotS.Redone)
+	fmt.Fprintf(&b, "links: %.0f MB in, %.2f%% of bytes read; worst refetch ratio %.3f\n", float64(r.InboundBytes)/1e6, 100*r.InboundOverRead, r.WorstRefetchRatio)
+	fmt.Fprintf(&b, "p99: slot wait %.3f s, small task's extra %.1f s; redone intervals %.2f (p99 %.2f); control gap %.2f s\n",
+		r.SlotWaitP99S, r.SmallTaskExtraP99S, r.RedoIntervals.Mean, r.RedoIntervals.P99, r.ControlGapS)
+	if len(r.Machines) == 1 {
+		m := r.Machines[0]
+		fmt.Fprintf(&b, "machine: %.0f%% of %d cores busy, %.1f cores for the replay itself\n", 100*m.Busy, m.Cores, m.OwnCores)
+	}
+	for _, w := range r.Warnings {
+		fmt.Fprintln(&b, "warning:", w)
+	}
+	for _, v := range r.Violations {
+		fmt.Fprintln(&b, "VIOLATION", v)
+	}
+	return b.String()
+}

@@ -1,0 +1,94 @@
+package replay
+
+import (
+	"fmt"
+	"path/filepath"
+	"strconv"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/bench/shaper"
+	"example.org/tess/internal/localgrid"
+)
+
+// matchmakers is as in production, so that a scenario may have two down at once.
+const matchmakers = 5
+
+func matchmakerName(i int) string { return fmt.Sprintf("matchmaker-%d", i) }
+
+// A node is one process of a scenario's grid, wherever it runs.
+type node struct {
+	shaper.Host
+	args []string
+}
+
+// workDir is the layout of a machine's scratch folder.
+type workDir string
+
+func (w workDir) path(parts ...string) string { return filepath.Join(string(w), filepath.Join(parts...)) }
+func (w workDir) grid() string                { return w.path("grid") }
+func (w workDir) archive(origin string) string { return w.path("archive", origin) }
+func (w workDir) accessLog(origin string) string { return w.path("archive", origin+".access.jsonl") }
+func (w workDir) snapshot(node string) string { return w.path("time-0", node) }
+
+// nodes lists the scenario's processes. Jobs are shown the program at jobProgram.
+func nodes(t *scenario.Topology, work workDir, jobProgram string) (all []node) {
+	add := func(kind, name, region, site string, args ...string) {
+		all = append(all, node{shaper.Host{Name: name, Kind: kind, Region: region, Site: site}, args})
+	}
+	for i := range matchmakers {
+		add(scenario.KindControl, matchmakerName(i), "", "")
+	}
+	for _, o := range t.Origins {
+		add(scenario.KindOrigin, o.Name, "", "", "--archive", work.archive(o.Name), "--access-log", work.accessLog(o.Name))
+	}
+	for i := range scenario.Stores {
+		add(scenario.KindStore, scenario.StoreName(i), "", fmt.Sprintf("central-%d", i))
+	}
+	for _, r := range t.Regions {
+		for _, c := range r.CacheNodes {
+			add(scenario.KindCache, c.Name, r.Name, "", "--size", strconv.FormatInt(c.Bytes, 10)+"B")
+		}
+		for i := range scenario.RelaysPerRegion {
+			add(scenario.KindRelay, scenario.RelayName(r.Name, i), r.Name, "")
+		}
+	}
+	sites := map[string]scenario.Site{}
+	for _, s := range t.Sites {
+		sites[s.Name] = s
+	}
+	for _, p := range t.Pilots {
+		args := []string{
+			"--slots", strconv.Itoa(p.Slots), "--memory", strconv.FormatInt(p.MemoryMB*scenario.MB, 10) + "B",
+			"--notice", scenario.Seconds(t.NoticeS).String(), "--mount", filepath.Dir(jobProgram),
+		}
+		if sites[p.Site].Reclaimable() {
+			args = append(args, "--reclaimable")
+		}
+		add(scenario.KindPilot, p.Name, sites[p.Site].Region, p.Site, args...)
+	}
+	return all
+}
+
+// layout is what the scenario's operator would write in grid.yaml.
+func layout(t *scenario.Topology, policy string) *api.Layout {
+	l := &api.Layout{Settings: &api.Settings{LeaseS: t.LeaseS(), HalfLifeS: t.HalfLifeS(), Policy: policy}}
+	for _, r := range t.Regions {
+		l.Regions = append(l.Regions, &api.Region{Name: r.Name, LinkBytesPerS: r.LinkBytesPerS})
+	}
+	for _, s := range t.Sites {
+		l.Sites = append(l.Sites, &api.Site{Name: s.Name, Region: s.Region})
+	}
+	for _, o := range t.Origins {
+		l.Origins = append(l.Origins, &api.OriginLimit{Name: o.Name, EgressBytesPerS: o.EgressBytesPerS})
+	}
+	return l
+}
+
+func (n node) spec() localgrid.Node {
+	role := n.Kind
+	if n.Kind == scenario.KindControl {
+		role = api.Role_ROLE_MATCHMAKER.Word()
+	}
+	return localgrid.Node{Name: n.Name, Role: role, Region: n.Region, Site: n.Site, Args: n.args}
+}

@@ -1,0 +1,116 @@
+package replay
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"runtime"
+	"slices"
+	"syscall"
+	"time"
+
+	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/bench/users"
+)
+
+const (
+	sampleEvery = 500 * time.Millisecond
+	diskEvery   = 2 * time.Second
+	wakeEvery   = 20 * time.Millisecond
+)
+
+func (m *machine) watchLinks(ctx context.Context) {
+	for running := true; ; running = users.Sleep(ctx, sampleEvery) == nil {
+		if m.network != nil {
+			m.log.Add(history.Entry{Links: m.network.Counts()})
+		}
+		if m.log.Flush(); !running {
+			return
+		}
+	}
+}
+
+func (m *machine) watchDisks(ctx context.Context) {
+	peaks := map[string]int64{}
+	for users.Sleep(ctx, diskEvery) == nil {
+		for name, p := range m.processes {
+			if p.Kind == scenario.KindCache {
+				var used int64
+				eachFile(p.dir(), func(_ string, _, allocated int64) { used += allocated })
+				peaks[name] = max(peaks[name], used)
+			}
+		}
+	}
+	for name, peak := range peaks {
+		m.log.Add(history.Entry{Disk: &history.Disk{Cache: name, Bytes: peak}})
+	}
+}
+
+// ticks are the machine's CPU times so far.
+func ticks() (busy, all float64) {
+	text, _ := os.ReadFile("/proc/stat")
+	var user, nice, system, idle, wait, irq, soft, steal float64
+	_, _ = fmt.Sscanf(string(text), "cpu %f %f %f %f %f %f %f %f", &user, &nice, &system, &idle, &wait, &irq, &soft, &steal)
+	busy = user + nice + system + irq + soft + steal
+	return busy, busy + idle + wait
+}
+
+func ownCPU() time.Duration {
+	var use syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &use)
+	return time.Duration(use.Utime.Nano() + use.Stime.Nano())
+}
+
+// watchLoad finds out whether this machine, rather than the scenario, set the pace.
+func (m *machine) watchLoad(ctx context.Context) {
+	began, cpu := time.Now(), ownCPU()
+	firstBusy, firstAll := ticks()
+	busy, all := firstBusy, firstAll
+	var samples, saturated float64
+	late := []float64{0}
+	for before := time.Now(); users.Sleep(ctx, wakeEvery) == nil; before = time.Now() {
+		if late = append(late, (time.Since(before) - wakeEvery).Seconds()); len(late)%int(sampleEvery/wakeEvery) == 0 {
+			nowBusy, nowAll := ticks()
+			if samples++; nowBusy-busy > 0.9*(nowAll-all) {
+				saturated++
+			}
+			busy, all = nowBusy, nowAll
+		}
+	}
+	slices.Sort(late)
+	load := &history.Machine{
+		Name: m.name, Cores: runtime.NumCPU(), OwnCores: (ownCPU() - cpu).Seconds() / time.Since(began).Seconds(),
+		Busy: (busy - firstBusy) / max(1, all-firstAll), Saturated: saturated / max(1, samples), WakeP99S: late[len(late)*99/100],
+	}
+	load.Bottleneck = load.Saturated > 0.1 || load.WakeP99S > 0.05
+	m.log.Add(history.Entry{Machine: load})
+}
+
+// copyAccessLogs puts what this machine's origins sent after `from` into the history.
+func (m *machine) copyAccessLogs(from time.Time) error {
+	names := map[string]string{}
+	for _, f := range m.scenario.Files {
+		names[f.Path()] = f.Name
+	}
+	type line struct {
+		history.Sent
+		TimeNs int64  `json:"time_ns"`
+		Path   string `json:"path"`
+	}
+	for _, o := range m.scenario.Origins {
+		var lines []line
+		if err := scenario.ReadLines(m.work.accessLog(o.Name), line{}, &lines); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, l := range lines {
+			if at := time.Unix(0, l.TimeNs); at.After(from) {
+				l.File = names[l.Path]
+				m.log.Later(at, func() history.Entry { return history.Entry{Sent: &l.Sent} })
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,199 @@
+// Package replay runs a scenario on real processes and writes its history.
+//
+// [Run] does so on one machine, with the links shaped by a proxy. [Spread] and
+// [RunShare] do so on many, over whatever network they have.
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/bench/shaper"
+	"example.org/tess/internal/bench/users"
+	"example.org/tess/internal/bench/witness"
+	"example.org/tess/internal/localgrid"
+)
+
+// HistoryFile is the history's name in the output folder.
+const HistoryFile = "history.jsonl"
+
+// AsTess is the first argument with which the running binary must act as tess.
+const AsTess = "tess"
+
+const (
+	setUpLimit = 10 * time.Minute
+	loadLimit  = 3 * time.Minute
+)
+
+// Options say how to replay.
+type Options struct {
+	Out      string
+	Work     string // where to make the scratch folder; by default the system's
+	Policy   string
+	Tess     string // the build to run; by default this binary's own
+	Keep     bool   // leave the scratch folder
+	Progress io.Writer
+}
+
+// newMachine makes the scratch folder and the history. The caller must call the function that it returns.
+func newMachine(s *scenario.Scenario, o Options) (m *machine, cleanUp func() error, err error) {
+	parent, err := filepath.Abs(cmp.Or(o.Work, os.TempDir()))
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := errors.Join(os.MkdirAll(o.Out, 0o755), os.MkdirAll(parent, 0o755)); err != nil {
+		return nil, nil, err
+	}
+	work, err := os.MkdirTemp(parent, "tessbench-")
+	if err != nil {
+		return nil, nil, err
+	}
+	cleanUp = func() error {
+		if o.Keep {
+			return nil
+		}
+		return os.RemoveAll(work)
+	}
+	m = &machine{scenario: s, moves: s.Timeline(), work: workDir(work), out: o.Out, progress: o.Progress}
+	m.name, _ = os.Hostname()
+	if m.log, err = history.Create(filepath.Join(o.Out, HistoryFile)); err != nil {
+		return nil, nil, errors.Join(err, cleanUp())
+	}
+	return m, cleanUp, nil
+}
+
+// install copies the running binary to path: `go run` and rebuilds take the original away.
+func install(path string) error {
+	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), copyFile("/proc/self/exe", path))
+}
+
+func (o Options) program(self string) ([]string, error) {
+	if o.Tess == "" {
+		return []string{self, AsTess}, nil
+	}
+	path, err := filepath.Abs(o.Tess)
+	return []string{path}, err
+}
+
+// Run replays the whole scenario here. It leaves the history, the results and the processes' logs in o.Out.
+func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
+	m, cleanUp, err := newMachine(s, o)
+	if err != nil {
+		return err
+	}
+	var warmed time.Time
+	defer func() { err = errors.Join(err, m.close(warmed), cleanUp()) }()
+	results := filepath.Join(o.Out, "results")
+	if err := errors.Join(os.RemoveAll(results), os.Mkdir(results, 0o755)); err != nil {
+		return err
+	}
+
+	setUp, crashed := context.WithCancelCause(ctx)
+	defer crashed(nil)
+	setUp, cancel := context.WithTimeout(setUp, setUpLimit)
+	defer cancel()
+	m.crashed = crashed
+	u, err := m.setUpAlone(ctx, setUp, o)
+	if err == nil {
+		m.network.Freeze()
+		warmed = time.Now()
+		m.say("loading jobs")
+		err = errors.Join(m.all(m.offline, (*process).kill), u.Load(setUp, loadLimit), m.snapshot())
+	}
+	if err != nil {
+		return cmp.Or(context.Cause(setUp), err)
+	}
+
+	zero := time.Now()
+	m.log.SetZero(zero)
+	m.network.Start()
+	m.say("time 0; the bound is %.0f s and the limit %.0f s", s.Bounds.FinishS, s.LimitS)
+	var atLimit bool
+	m.night(ctx, zero, func() { atLimit = m.drive(ctx, u, zero, o.Policy) })
+	m.network.Lift()
+	if !atLimit {
+		m.settle(ctx)
+	}
+	m.say("collecting results")
+	if err := errors.Join(ctx.Err(), m.all(isPilot, (*process).kill)); err != nil {
+		return err
+	}
+	m.probe(ctx)
+	return errors.Join(u.Collect(ctx, results), ctx.Err())
+}
+
+// setUpAlone starts the grid behind the proxy and warms its caches.
+func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.Users, error) {
+	self, socket := m.work.path("bin", "tessbench"), "@"+filepath.Base(string(m.work))
+	program, err := o.program(self)
+	if err := errors.Join(err, install(self)); err != nil {
+		return nil, err
+	}
+	m.nodes = nodes(&m.scenario.Topology, m.work, self)
+	m.adopt(func(node) bool { return true })
+	m.network = shaper.New(&m.scenario.Topology)
+	if m.proxy, err = shaper.Listen(ctx, m.network); err != nil {
+		return nil, err
+	}
+	spec := localgrid.Spec{Layout: layout(&m.scenario.Topology, o.Policy), Program: program}
+	for _, n := range m.nodes {
+		ns := n.spec()
+		ns.Proxy = m.proxy.URL(n.Name)
+		spec.Nodes = append(spec.Nodes, ns)
+	}
+	if err := m.open(ctx, spec, socket); err != nil {
+		return nil, err
+	}
+	for _, n := range m.nodes {
+		m.network.Attach(n.Host, m.grid.Process(n.Name).Address)
+	}
+	m.say("starting the grid in %s", m.work)
+	if err := m.startServers(setUp); err != nil {
+		return nil, fmt.Errorf("start the grid: %w", err)
+	}
+	u, err := users.New(setUp, m.scenario, m.admin, m.log, self, socket)
+	if err != nil {
+		return nil, err
+	}
+	if err := u.Register(setUp); err != nil {
+		return nil, err
+	}
+	m.say("warming the caches")
+	return u, m.warm(setUp)
+}
+
+// open prepares the grid's folder, and what a machine needs in order to talk to the grid and its jobs.
+func (m *machine) open(ctx context.Context, spec localgrid.Spec, socket string) (err error) {
+	if m.grid, err = localgrid.Prepare(m.work.grid(), spec); err != nil {
+		m.grid = nil
+		return err
+	}
+	if m.admin, err = m.client(""); err != nil {
+		return err
+	}
+	m.witness, err = witness.Listen(ctx, socket, m.scenario, m.log)
+	return err
+}
+
+// drive plays the users from time 0 until their tasks have ended or the limit has come.
+func (m *machine) drive(ctx context.Context, u *users.Users, zero time.Time, policy string) (atLimit bool) {
+	m.log.Add(history.Entry{Start: &history.Start{Version: history.Version, Zero: zero, Policy: policy, LeaseS: m.scenario.LeaseS()}})
+	ctx, cancel := context.WithDeadline(ctx, zero.Add(scenario.Seconds(m.scenario.LimitS)))
+	defer cancel()
+	m.background.Go(func() {
+		for users.Sleep(ctx, 10*time.Second) == nil {
+			m.say("%4.0f s: %d of %d committed, %d programs running here", time.Since(zero).Seconds(), u.Committed(), m.scenario.Bounds.MustCommit, m.witness.Running())
+		}
+	})
+	u.Run(ctx, zero)
+	m.log.Add(history.Entry{End: &history.End{AtLimit: ctx.Err() != nil}})
+	return ctx.Err() != nil
+}

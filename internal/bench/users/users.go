@@ -1,0 +1,244 @@
+// Package users plays a scenario's physicists. They use only the public API, and
+// everything they send and get back goes into the history.
+package users
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/job"
+	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/dial"
+)
+
+const (
+	parallel       = 32
+	filesPerUpload = 20_000
+)
+
+// A batch is one submission: the jobs of a task that arrive together and run the same way.
+type batch struct {
+	key    string
+	user   *client.Client // tries each call once
+	jobs   []*scenario.Job
+	parked int
+
+	task     uint64
+	status   history.Status
+	recorded map[uint32]string // a digest of each job's last record
+}
+
+// Users are all of a scenario's users.
+type Users struct {
+	scenario *scenario.Scenario
+	admin    *client.Client
+	log      *history.Writer
+	command  []string
+	files    map[string]int
+	batches  []*batch
+
+	committed  atomic.Int64
+	storesOnce sync.Once
+	stores     *storeclient.Client
+}
+
+// plainName keeps a name that the grid is sure to accept, and replaces any other.
+func plainName(label scenario.Label) string {
+	if ok, _ := regexp.MatchString(`^[a-z][a-z0-9-]{0,40}$`, string(label)); ok {
+		return string(label)
+	}
+	return fmt.Sprintf("x%.8x", sha256.Sum256([]byte(label)))
+}
+
+// New gets each user a token. program and socket are those of the job program.
+func New(ctx context.Context, s *scenario.Scenario, admin *client.Client, log *history.Writer, program, socket string) (*Users, error) {
+	u := &Users{scenario: s, admin: admin, log: log, files: s.FileIndex(), command: []string{program, job.Command, socket, "{name}", "{inputs}"}}
+	byUser := map[scenario.Label][]*batch{}
+	for _, t := range s.Tasks() {
+		type way struct {
+			at             float64
+			saves, streams bool
+		}
+		ways := map[way]*batch{}
+		for _, i := range t.Jobs {
+			j := &s.Jobs[i]
+			w := way{j.SubmitS, j.Checkpoints, j.Streams()}
+			if ways[w] == nil {
+				ways[w] = &batch{key: fmt.Sprintf("%s-%d", plainName(t.Name), len(u.batches)), recorded: map[uint32]string{}}
+				u.batches, byUser[t.User] = append(u.batches, ways[w]), append(byUser[t.User], ways[w])
+			}
+			ways[w].jobs = append(ways[w].jobs, j)
+			if j.Tag == scenario.TagParked {
+				ways[w].parked++
+			}
+		}
+	}
+	return u, each(ctx, slices.Collect(maps.Keys(byUser)), func(ctx context.Context, user scenario.Label) error {
+		issued, err := admin.Admin.IssueToken(ctx, &api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: plainName(user)})
+		if err != nil {
+			return fmt.Errorf("issue a token to %s: %w", user, err)
+		}
+		c := admin.As(issued.Token).WithPatience(0)
+		for _, b := range byUser[user] {
+			b.user = c
+		}
+		return nil
+	})
+}
+
+func each[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallel)
+	for _, item := range items {
+		group.Go(func() error { return do(ctx, item) })
+	}
+	return group.Wait()
+}
+
+// Register adds the scenario's datasets to the catalogue.
+func (u *Users) Register(ctx context.Context) error {
+	datasets := map[scenario.Label][]*api.File{}
+	var order []scenario.Label
+	for _, f := range u.scenario.Files {
+		if datasets[f.Dataset] == nil {
+			order = append(order, f.Dataset)
+		}
+		datasets[f.Dataset] = append(datasets[f.Dataset], &api.File{Path: f.Path(), Size: f.Size, Origins: []string{f.Origin}})
+	}
+	return each(ctx, order, func(ctx context.Context, label scenario.Label) error {
+		files := datasets[label]
+		slices.SortFunc(files, func(a, b *api.File) int { return strings.Compare(a.Path, b.Path) })
+		req := &api.AddDatasetRequest{Name: plainName(label), Key: plainName(label)}
+		for req.Files = range slices.Chunk(files, filesPerUpload) {
+			req.More = int(req.Offset)+len(req.Files) < len(files)
+			if _, err := u.admin.Datasets.AddDataset(ctx, req); err != nil {
+				return fmt.Errorf("add the dataset %s: %w", label, err)
+			}
+			req.Offset += uint64(len(req.Files))
+		}
+		return nil
+	})
+}
+
+// spec is what the batch's user could know of it: not its jobs' lengths, nor their tags.
+func (u *Users) spec(b *batch) *api.TaskSpec {
+	first := b.jobs[0]
+	spec := &api.TaskSpec{Name: plainName(first.Task), NoHold: true, Program: &api.Program{
+		Command: u.command, Env: map[string]string{"GOMAXPROCS": "1"}, Outputs: []string{job.ResultFile}, Stream: first.Streams(),
+	}}
+	if first.Checkpoints {
+		spec.Program.Checkpoint, spec.Program.SaveEveryS = job.StateFile, u.scenario.CheckpointIntervalS
+	}
+	needs := func(j *scenario.Job) *api.Needs {
+		return &api.Needs{Resources: &api.Resources{Cores: uint32(j.Cores), MemoryBytes: max(1, j.MemoryMB) * scenario.MB}, EstimateS: j.EstimateS}
+	}
+	spec.Needs = needs(first)
+	for _, j := range b.jobs {
+		js := &api.JobSpec{Labels: map[string]string{"name": string(j.Name)}}
+		if j.Cores != first.Cores || j.MemoryMB != first.MemoryMB || j.EstimateS != first.EstimateS {
+			js.Needs = needs(j)
+		}
+		for _, name := range j.Inputs {
+			js.Inputs = append(js.Inputs, u.scenario.Files[u.files[name]].Path())
+		}
+		spec.Jobs = append(spec.Jobs, js)
+	}
+	return spec
+}
+
+// call describes a request's fate. Only an entry given to history.Writer.Later may use it.
+func (u *Users) call(sent time.Time, err error) history.Call {
+	c := history.Call{SentS: u.log.Seconds(sent)}
+	if err != nil {
+		after, _ := client.RetryAfter(err)
+		c.Code, c.Error, c.RetryAfterS = connect.CodeOf(err).String(), err.Error(), after.Seconds()
+	}
+	return c
+}
+
+// submit tries until the batch is accepted or rejected for good.
+func (u *Users) submit(ctx context.Context, b *batch) error {
+	req := &api.SubmitRequest{Key: b.key, Spec: u.spec(b)}
+	for failures := 1; ; failures++ {
+		sent := time.Now()
+		resp, err := b.user.Tasks.Submit(ctx, req)
+		if ctx.Err() != nil && err != nil {
+			return ctx.Err()
+		}
+		u.log.Later(time.Now(), func() history.Entry {
+			return history.Entry{Submit: &history.Submit{Call: u.call(sent, err), Key: b.key, Jobs: len(b.jobs), Task: resp.GetTask()}}
+		})
+		if err == nil {
+			if b.task == 0 {
+				b.task = resp.Task
+			}
+			return nil
+		} else if dial.Final(err) {
+			return fmt.Errorf("submit task %s: %w", b.jobs[0].Task, err)
+		}
+		after, _ := client.RetryAfter(err)
+		if err := errors.Join(Sleep(ctx, after), dial.Pause(ctx, failures, 200*time.Millisecond)); err != nil {
+			return err
+		}
+	}
+}
+
+// Load submits the jobs whose submit_s is 0. Any that the grid has not taken
+// when patience runs out are left for Run.
+func (u *Users) Load(ctx context.Context, patience time.Duration) error {
+	loading, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	err := each(loading, u.batches, func(ctx context.Context, b *batch) error {
+		if b.jobs[0].SubmitS > 0 {
+			return nil
+		}
+		return u.submit(ctx, b)
+	})
+	if loading.Err() != nil {
+		return ctx.Err()
+	}
+	return err
+}
+
+// Run submits the rest on time and follows every task. It returns when all jobs
+// that can end have ended, or ctx does.
+func (u *Users) Run(ctx context.Context, zero time.Time) {
+	var all sync.WaitGroup
+	for _, b := range u.batches {
+		all.Go(func() {
+			if b.task == 0 && (Sleep(ctx, time.Until(zero.Add(scenario.Seconds(b.jobs[0].SubmitS)))) != nil || u.submit(ctx, b) != nil) {
+				return // the history has the reason
+			}
+			u.follow(ctx, b)
+		})
+	}
+	all.Wait()
+}
+
+// Committed is how many commits the users have seen.
+func (u *Users) Committed() int { return int(u.committed.Load()) }
+
+// Sleep waits for d, or returns ctx's error.
+func Sleep(ctx context.Context, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}

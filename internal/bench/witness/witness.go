@@ -1,0 +1,202 @@
+// Package witness is the other end of the job program's socket. It tells each
+// job what to do, and records what the jobs on this machine really did.
+package witness
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"maps"
+	"net"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/job"
+	"example.org/tess/internal/bench/scenario"
+)
+
+// shortS is the length below which a stall or a gap in computing is left out of the plot. Totals are exact.
+const shortS = 0.03
+
+// A Witness listens to one machine's jobs.
+type Witness struct {
+	scenario *scenario.Scenario
+	jobs     map[scenario.Label]*scenario.Job
+	files    map[string]int
+	log      *history.Writer
+	listener net.Listener
+	running  atomic.Int64
+	serving  sync.WaitGroup
+
+	mu       sync.Mutex
+	attempts map[string]*history.Execution
+	unlogged map[string]bool
+}
+
+// Listen serves the socket until Close. Time 0 must be set before a job calls.
+func Listen(ctx context.Context, socket string, s *scenario.Scenario, log *history.Writer) (*Witness, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "unix", socket)
+	if err != nil {
+		return nil, err
+	}
+	w := &Witness{
+		scenario: s, jobs: map[scenario.Label]*scenario.Job{}, files: s.FileIndex(), log: log, listener: listener,
+		attempts: map[string]*history.Execution{}, unlogged: map[string]bool{},
+	}
+	for i := range s.Jobs {
+		w.jobs[s.Jobs[i].Name] = &s.Jobs[i]
+	}
+	w.serving.Go(func() {
+		for {
+			conn, err := listener.Accept()
+			if err != nil {
+				return
+			}
+			w.serving.Go(func() { w.serve(conn) })
+		}
+	})
+	return w, nil
+}
+
+// Running is the number of job programs that are alive.
+func (w *Witness) Running() int { return int(w.running.Load()) }
+
+// Close waits for the programs to have ended, and records the attempts that were cut short.
+// It fails if some program is still alive after wait.
+func (w *Witness) Close(wait time.Duration) (err error) {
+	_ = w.listener.Close()
+	ended := make(chan struct{})
+	go func() { w.serving.Wait(); close(ended) }()
+	select {
+	case <-ended:
+	case <-time.After(wait):
+		err = fmt.Errorf("%d job processes outlived their pilots", w.Running())
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, attempt := range slices.Sorted(maps.Keys(w.unlogged)) {
+		w.record(w.attempts[attempt])
+	}
+	return err
+}
+
+func (w *Witness) brief(j *scenario.Job) job.Brief {
+	b := job.Brief{Compute: scenario.Seconds(j.ComputeS), Fails: j.Tag == scenario.TagFails, OutputBytes: int(w.scenario.OutputBytes)}
+	if j.Checkpoints {
+		b.CheckpointBytes = max(1, int(w.scenario.CheckpointBytes))
+	}
+	for _, name := range j.Inputs {
+		offset, length := j.Span(w.scenario.Files[w.files[name]].Size)
+		b.Spans = append(b.Spans, [2]int64{offset, length})
+	}
+	return b
+}
+
+type message struct {
+	what, detail string
+	atS, sleptS  float64
+}
+
+func nanoseconds(text string) float64 {
+	ns, _ := strconv.ParseInt(text, 10, 64)
+	return time.Duration(ns).Seconds()
+}
+
+// serve follows one run of the program, from its start to its exit or death.
+func (w *Witness) serve(conn net.Conn) {
+	defer conn.Close()
+	w.running.Add(1)
+	defer w.running.Add(-1)
+	lines := bufio.NewScanner(conn)
+	next := func() (m message, ok bool) {
+		if ok = lines.Scan(); ok {
+			var slept string
+			m.what, slept, _ = strings.Cut(lines.Text(), " ")
+			slept, m.detail, _ = strings.Cut(slept, " ")
+			m.sleptS = nanoseconds(slept)
+		}
+		m.atS = w.log.Seconds(time.Now())
+		return m, ok
+	}
+	last, _ := next()
+	attempt, name, _ := strings.Cut(last.detail, " ")
+	j := w.jobs[scenario.Label(name)]
+	if last.what != job.Hello || j == nil {
+		return
+	}
+	_, _ = fmt.Fprintln(conn, w.brief(j))
+	run := history.Execution{Job: j.Name, Attempt: attempt, FromS: last.atS, ResumedS: last.sleptS}
+	for alive := true; alive; {
+		var m message
+		if m, alive = next(); !alive {
+			m.sleptS = last.sleptS
+			if last.what == job.Work { // it was killed in its sleep
+				m.sleptS = max(last.sleptS, min(last.sleptS+m.atS-last.atS, nanoseconds(last.detail)))
+			}
+		}
+		account(&run, last, m)
+		last = m
+	}
+	w.merge(&run)
+}
+
+// account adds the time between two messages to the run.
+func account(run *history.Execution, last, m message) {
+	run.ToS, run.ReachedS = m.atS, m.sleptS
+	if slept := m.sleptS - last.sleptS; slept > 0 {
+		run.SleptS += slept
+		run.Busy = append(run.Busy, scenario.Span{From: last.atS, To: last.atS + slept})
+	}
+	if took := m.atS - last.atS; last.what == job.Read {
+		run.ReadingS += took
+		if took > shortS {
+			run.Stalls = append(run.Stalls, scenario.Span{From: last.atS, To: m.atS})
+		}
+	}
+	switch m.what {
+	case job.Saved:
+		run.Saves++
+	case job.Done:
+		run.Results = append(run.Results, m.detail)
+	case job.Fail:
+		run.Failure = m.detail
+	}
+}
+
+func (w *Witness) merge(run *history.Execution) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	e := w.attempts[run.Attempt]
+	if e == nil {
+		e, w.attempts[run.Attempt] = run, run
+	} else {
+		e.FromS, e.ToS = min(e.FromS, run.FromS), max(e.ToS, run.ToS)
+		e.ResumedS, e.ReachedS = min(e.ResumedS, run.ResumedS), max(e.ReachedS, run.ReachedS)
+		e.SleptS, e.ReadingS, e.Saves = e.SleptS+run.SleptS, e.ReadingS+run.ReadingS, e.Saves+run.Saves
+		e.Busy, e.Stalls, e.Results = append(e.Busy, run.Busy...), append(e.Stalls, run.Stalls...), append(e.Results, run.Results...)
+		e.Failure = run.Failure
+	}
+	w.unlogged[e.Attempt] = true
+	if len(run.Results) > 0 { // written now, in case this machine does not live to Close
+		w.record(e)
+	}
+}
+
+func (w *Witness) record(e *history.Execution) {
+	var busy []scenario.Span
+	for _, s := range scenario.Union(e.Busy) {
+		if k := len(busy) - 1; k >= 0 && s.From-busy[k].To < shortS {
+			busy[k].To = s.To
+		} else {
+			busy = append(busy, s)
+		}
+	}
+	e.Busy = busy
+	delete(w.unlogged, e.Attempt)
+	w.log.Add(history.Entry{Execution: e})
+}
