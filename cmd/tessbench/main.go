@@ -9,6 +9,9 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"example.org/tess/internal/bench/replay"
+	"example.org/tess/internal/cli"
 )
 
 func newRootCommand() *cobra.Command {
@@ -20,7 +23,7 @@ func newRootCommand() *cobra.Command {
 	}
 	root.AddCommand(newGenerateCommand())
 
-	// replay, check, plot
+	root.AddCommand(newReplayCommand(), newCheckCommand(), newPlotCommand(), newSpreadCommand(), newShareCommand())
 
 	// control
 
@@ -33,6 +36,9 @@ func newRootCommand() *cobra.Command {
 }
 
 func main() {
+	if len(os.Args) > 1 && os.Args[1] == replay.AsTess {
+		os.Exit(cli.Main(os.Args[2:], os.Stdout, os.Stderr))
+	}
 	ctx, stop := signal.NotifyContext(context.Background(), syscall.SIGINT, syscall.SIGTERM)
 	err := newRootCommand().ExecuteContext(ctx)
 	stop()

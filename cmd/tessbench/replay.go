@@ -25,8 +25,11 @@ func replayFlags(cmd *cobra.Command, o *replay.Options) {
 	f.StringVar(&o.Out, "out", "", "the `folder` for the history, results, report and logs")
 	f.StringVar(&o.Work, "work", "", "where to keep the archive and the nodes' disks meanwhile (default: the temporary `folder`)")
 	f.StringVar(&o.Tess, "tess", "", "the `path` of the tess binary to run (default: the tess built into this one)")
-	f.BoolVar(&o.Keep, "keep", false, "leave the nodes' disks behind")
 	_ = cmd.MarkFlagRequired("out")
+}
+
+func policyFlag(cmd *cobra.Command, policy *string) {
+	cmd.Flags().StringVar(policy, "policy", "", "the scheduling policy's `name`, such as blind or warm-first (default: the grid's)")
 }
 
 func newReplayCommand() *cobra.Command {
@@ -55,7 +58,8 @@ func newReplayCommand() *cobra.Command {
 		},
 	}
 	replayFlags(cmd, &o)
-	cmd.Flags().StringVar(&o.Policy, "policy", "", "the scheduling policy's `name`, such as blind or warm-first (default: the grid's)")
+	policyFlag(cmd, &o.Policy)
+	cmd.Flags().BoolVar(&o.Keep, "keep", false, "leave the nodes' disks behind")
 	cmd.Flags().Float64Var(&limit, "limit", 0, "give up after so many `seconds` (default: the scenario's limit_s)")
 	return cmd
 }

@@ -130,6 +130,10 @@ func (n *Night) add(e *history.Entry, named func(scenario.Label) *job) {
 	case e.Read != nil:
 		n.reads = append(n.reads, e.Read)
 	case e.Sent != nil && e.T <= n.endS:
+		// A machine that was started twice records its origin's log twice.
+		if k := len(n.sent) - 1; k >= 0 && n.sent[k].t == e.T && *n.sent[k].v == *e.Sent {
+			return
+		}
 		n.sent = append(n.sent, timed[history.Sent]{e.T, e.Sent})
 	case e.Links != nil:
 		n.links = append(n.links, timed[map[string]shaper.Counts]{e.T, &e.Links})

@@ -40,6 +40,11 @@ type Report struct {
 	ControlGapS        float64            `json:"control_gap_s"`
 	WorkShare          map[string]float64 `json:"work_share"`
 
+	// LongestWaitS is from a submission to the first binding, of any job that must commit.
+	LongestWaitS float64 `json:"longest_wait_s"`
+	// UserShare is each user's part of the computing in the first half of the bound, for those above 1%.
+	UserShare map[scenario.Label]float64 `json:"user_share"`
+
 	Reclaims Reclaims              `json:"reclaims"`
 	Regions  map[string]RegionData `json:"regions"`
 	Roles    map[string]RoleUse    `json:"roles"`
@@ -99,6 +104,7 @@ func (n *Night) Judge() *Report {
 	n.measureCommits(r)
 	n.measureSlots(r)
 	n.measureReclaims(r)
+	n.measureFairness(r)
 	r.SlotWaitP99S = spread(n.slotWaits()).P99
 	r.SmallTaskExtraP99S = spread(n.smallTaskExtras()).P99
 	if n.Bounds.ReadBytes > 0 {
@@ -172,6 +178,30 @@ func (n *Night) smallTaskExtras() (extras []float64) {
 	return extras
 }
 
+func (n *Night) measureFairness(r *Report) {
+	r.UserShare = map[scenario.Label]float64{}
+	early, total := scenario.Span{To: n.Bounds.FinishS / 2}, 0.0
+	for _, j := range n.jobs {
+		if !j.Commits() {
+			continue
+		}
+		first := n.endS
+		if attempts := j.last().Attempts; len(attempts) > 0 {
+			first = attempts[0].BoundS
+		}
+		r.LongestWaitS = max(r.LongestWaitS, first-j.SubmitS)
+		for _, e := range j.executions {
+			used := float64(j.Cores) * scenario.Length(early.Clip(e.Busy))
+			r.UserShare[j.User], total = r.UserShare[j.User]+used, total+used
+		}
+	}
+	for user := range r.UserShare {
+		if r.UserShare[user] /= cmp.Or(total, 1); r.UserShare[user] < 0.01 {
+			delete(r.UserShare, user)
+		}
+	}
+}
+
 // describeRun notes what a reader needs in order to trust the figures.
 func (n *Night) describeRun(r *Report) {
 	warn := func(format string, args ...any) {
@@ -189,7 +219,7 @@ func (n *Night) describeRun(r *Report) {
 	for _, e := range n.exits {
 		use := r.Roles[e.v.Kind]
 		r.Roles[e.v.Kind] = RoleUse{use.CPUS + e.v.CPUS, max(use.MaxRSSBytes, e.v.RSSBytes)}
-		if e.v.Unasked != "" {
+		if e.v.Unasked != "" && e.t < n.endS {
 			warn("%s ended by itself at %.1f s: %s", e.v.Node, e.t, e.v.Unasked)
 		}
 	}

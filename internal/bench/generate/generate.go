@@ -64,6 +64,15 @@ func recipes() map[string]func(*builder) {
 		"reclaim-wave": (*builder).reclaimWave,
 		"deep-queue":   (*builder).deepQueue,
 		"faults":       (*builder).faults,
+		"ordeal":       (*builder).ordeal,
+
+		"small-caches":    (*builder).smallCaches,
+		"cold-work":       (*builder).coldWork,
+		"split-inputs":    (*builder).splitInputs,
+		"rare-shape":      (*builder).rareShape,
+		"slow-links":      (*builder).slowLinks,
+		"wrong-estimates": (*builder).wrongEstimates,
+		"equal-users":     (*builder).equalUsers,
 	}
 }
 

@@ -58,20 +58,25 @@ func (b *builder) reclaimWave() {
 	for _, i := range site {
 		b.Pilots[i].Site = b.Sites[0].Name
 	}
-	minute := b.jobS / 75
 	for _, begin := range []float64{b.between(0.15, 0.25), b.between(0.4, 0.5), b.between(0.65, 0.75)} {
-		for k, i := range shuffled(b, site)[:int(math.Ceil(0.3*float64(len(site))))] {
-			at, name := begin*b.nightS+b.between(0, minute), b.Pilots[i].Name
-			away := b.between(0.3, 0.8) * b.jobS
-			action := []string{scenario.Pause, scenario.Reclaim, scenario.Kill, scenario.Reclaim, scenario.Partition, scenario.Pause}[k%6]
-			if e := b.event(at, action, scenario.KindPilot, name); e.Stops() {
-				b.event(at+away, scenario.Join, scenario.KindPilot, name)
-			} else {
-				e.DurationS = ms(away)
-			}
-		}
+		b.wave(site, begin*b.nightS)
 	}
 	b.usualLoad(nightUsers, demand{work: b.nightWork()})
+}
+
+// wave takes 30% of the pilots in a scaled minute, and brings them back later.
+func (b *builder) wave(site []int, begin float64) {
+	minute := b.jobS / 75
+	for k, i := range shuffled(b, site)[:int(math.Ceil(0.3*float64(len(site))))] {
+		at, name := begin+b.between(0, minute), b.Pilots[i].Name
+		away := b.between(0.3, 0.8) * b.jobS
+		action := []string{scenario.Pause, scenario.Reclaim, scenario.Kill, scenario.Reclaim, scenario.Partition, scenario.Pause}[k%6]
+		if e := b.event(at, action, scenario.KindPilot, name); e.Stops() {
+			b.event(at+away, scenario.Join, scenario.KindPilot, name)
+		} else {
+			e.DurationS = ms(away)
+		}
+	}
 }
 
 // deepQueue runs a night under 400,000 queued jobs of 4,000 users.

@@ -279,7 +279,7 @@ func (w *Writer) Close() error {
 func Load(paths ...string) ([]Entry, error) {
 	var entries []Entry
 	for _, path := range paths {
-		if err := scenario.ReadLines(path, Entry{}, &entries); err != nil {
+		if err := scenario.ReadLines(path, Entry{}, &entries); err != nil && !errors.Is(err, scenario.ErrCutShort) { // its machine may have died
 			return nil, err
 		}
 	}

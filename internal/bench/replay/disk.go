@@ -44,6 +44,9 @@ func (m *machine) writeArchives(ctx context.Context) error {
 			if err := errors.Join(ctx.Err(), os.MkdirAll(filepath.Dir(path), 0o755)); err != nil {
 				return err
 			}
+			if info, err := os.Stat(path); err == nil && info.Size() == f.Size {
+				return nil // from before a restart
+			}
 			if read[f.Name] {
 				return os.WriteFile(path, f.Content(0, f.Size), 0o644)
 			}
@@ -123,7 +126,7 @@ func copyFile(from, to string) error {
 	if err != nil {
 		return err
 	}
-	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_EXCL, info.Mode())
+	target, err := os.OpenFile(to, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, info.Mode())
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,9 @@ func (m *machine) play(ctx context.Context, zero time.Time) {
 		}
 	}
 	// Finding the leader may take an election, so the control has a lane of its own.
-	playing.Go(func() { run(control, (&targets{m: m, ctx: ctx, down: map[string][]string{}, away: map[string]time.Time{}}).resolve) })
+	playing.Go(func() {
+		run(control, (&targets{m: m, ctx: ctx, down: map[string][]string{}, away: map[string]time.Time{}}).resolve)
+	})
 	run(others, func(*scenario.Move, time.Time) (bool, error) { return false, nil })
 	playing.Wait()
 }

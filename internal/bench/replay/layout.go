@@ -25,11 +25,13 @@ type node struct {
 // workDir is the layout of a machine's scratch folder.
 type workDir string
 
-func (w workDir) path(parts ...string) string { return filepath.Join(string(w), filepath.Join(parts...)) }
-func (w workDir) grid() string                { return w.path("grid") }
-func (w workDir) archive(origin string) string { return w.path("archive", origin) }
+func (w workDir) path(parts ...string) string {
+	return filepath.Join(string(w), filepath.Join(parts...))
+}
+func (w workDir) grid() string                   { return w.path("grid") }
+func (w workDir) archive(origin string) string   { return w.path("archive", origin) }
 func (w workDir) accessLog(origin string) string { return w.path("archive", origin+".access.jsonl") }
-func (w workDir) snapshot(node string) string { return w.path("time-0", node) }
+func (w workDir) snapshot(node string) string    { return w.path("time-0", node) }
 
 // nodes lists the scenario's processes. Jobs are shown the program at jobProgram.
 func nodes(t *scenario.Topology, work workDir, jobProgram string) (all []node) {
@@ -61,9 +63,7 @@ func nodes(t *scenario.Topology, work workDir, jobProgram string) (all []node) {
 		args := []string{
 			"--slots", strconv.Itoa(p.Slots), "--memory", strconv.FormatInt(p.MemoryMB*scenario.MB, 10) + "B",
 			"--notice", scenario.Seconds(t.NoticeS).String(), "--mount", filepath.Dir(jobProgram),
-		}
-		if sites[p.Site].Reclaimable() {
-			args = append(args, "--reclaimable")
+			"--reclaimable=" + strconv.FormatBool(sites[p.Site].Reclaimable()),
 		}
 		add(scenario.KindPilot, p.Name, sites[p.Site].Region, p.Site, args...)
 	}

@@ -201,7 +201,7 @@ func (m *machine) night(ctx context.Context, zero time.Time, work func()) {
 // settle gives attempts that were paused or cut off the time to finish and try to commit.
 func (m *machine) settle(ctx context.Context) {
 	lease := scenario.Seconds(m.scenario.LeaseS())
-	for deadline := time.Now().Add(10 * lease); m.witness.Running() > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
+	for deadline := time.Now().Add(10 * lease); m.witness != nil && m.witness.Running() > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
 		time.Sleep(lease / 20)
 	}
 	_ = users.Sleep(ctx, lease)
@@ -213,7 +213,7 @@ func (m *machine) close(warmed time.Time) error {
 	if m.grid != nil {
 		errs = append(errs, m.all(isPilot, (*process).kill), m.all(func(node) bool { return true }, (*process).kill))
 		logs := filepath.Join(m.out, "logs")
-		errs = append(errs, os.RemoveAll(logs), os.MkdirAll(logs, 0o755))
+		errs = append(errs, os.MkdirAll(logs, 0o755))
 		for name := range m.processes {
 			if info, err := os.Stat(m.grid.LogPath(name)); err == nil && info.Size() > 0 {
 				errs = append(errs, copyFile(m.grid.LogPath(name), filepath.Join(logs, name+".log")))

@@ -7,6 +7,7 @@ package replay
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -43,31 +44,14 @@ type Options struct {
 	Progress io.Writer
 }
 
-// newMachine makes the scratch folder and the history. The caller must call the function that it returns.
-func newMachine(s *scenario.Scenario, o Options) (m *machine, cleanUp func() error, err error) {
-	parent, err := filepath.Abs(cmp.Or(o.Work, os.TempDir()))
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := errors.Join(os.MkdirAll(o.Out, 0o755), os.MkdirAll(parent, 0o755)); err != nil {
-		return nil, nil, err
-	}
-	work, err := os.MkdirTemp(parent, "tessbench-")
-	if err != nil {
-		return nil, nil, err
-	}
-	cleanUp = func() error {
-		if o.Keep {
-			return nil
-		}
-		return os.RemoveAll(work)
+func newMachine(s *scenario.Scenario, o Options, work, historyFile string) (m *machine, err error) {
+	if err := errors.Join(os.MkdirAll(o.Out, 0o755), os.MkdirAll(work, 0o755)); err != nil {
+		return nil, err
 	}
 	m = &machine{scenario: s, moves: s.Timeline(), work: workDir(work), out: o.Out, progress: o.Progress}
 	m.name, _ = os.Hostname()
-	if m.log, err = history.Create(filepath.Join(o.Out, HistoryFile)); err != nil {
-		return nil, nil, errors.Join(err, cleanUp())
-	}
-	return m, cleanUp, nil
+	m.log, err = history.Create(filepath.Join(o.Out, historyFile))
+	return m, err
 }
 
 // install copies the running binary to path: `go run` and rebuilds take the original away.
@@ -85,14 +69,21 @@ func (o Options) program(self string) ([]string, error) {
 
 // Run replays the whole scenario here. It leaves the history, the results and the processes' logs in o.Out.
 func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
-	m, cleanUp, err := newMachine(s, o)
+	work, err := filepath.Abs(filepath.Join(cmp.Or(o.Work, os.TempDir()), "tessbench-"+rand.Text()[:8]))
+	if err != nil {
+		return err
+	}
+	if !o.Keep {
+		defer func() { err = errors.Join(err, os.RemoveAll(work)) }()
+	}
+	m, err := newMachine(s, o, work, HistoryFile)
 	if err != nil {
 		return err
 	}
 	var warmed time.Time
-	defer func() { err = errors.Join(err, m.close(warmed), cleanUp()) }()
+	defer func() { err = errors.Join(err, m.close(warmed)) }()
 	results := filepath.Join(o.Out, "results")
-	if err := errors.Join(os.RemoveAll(results), os.Mkdir(results, 0o755)); err != nil {
+	if err := errors.Join(os.RemoveAll(results), os.RemoveAll(filepath.Join(o.Out, "logs")), os.Mkdir(results, 0o755)); err != nil {
 		return err
 	}
 
@@ -179,7 +170,9 @@ func (m *machine) open(ctx context.Context, spec localgrid.Spec, socket string) 
 	if m.admin, err = m.client(""); err != nil {
 		return err
 	}
-	m.witness, err = witness.Listen(ctx, socket, m.scenario, m.log)
+	if m.hosts(scenario.KindPilot) {
+		m.witness, err = witness.Listen(ctx, socket, m.scenario, m.log)
+	}
 	return err
 }
 
@@ -190,7 +183,7 @@ func (m *machine) drive(ctx context.Context, u *users.Users, zero time.Time, pol
 	defer cancel()
 	m.background.Go(func() {
 		for users.Sleep(ctx, 10*time.Second) == nil {
-			m.say("%4.0f s: %d of %d committed, %d programs running here", time.Since(zero).Seconds(), u.Committed(), m.scenario.Bounds.MustCommit, m.witness.Running())
+			m.say("%4.0f s: %d of %d committed", time.Since(zero).Seconds(), u.Committed(), m.scenario.Bounds.MustCommit)
 		}
 	})
 	u.Run(ctx, zero)

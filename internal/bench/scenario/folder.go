@@ -93,6 +93,9 @@ func ReadJSON(path string, v any) error {
 	return nil
 }
 
+// ErrCutShort says that all of a file was read but its last line, which is unfinished.
+var ErrCutShort = errors.New("the file ends in the middle of a line")
+
 // ReadLines appends a file's JSON objects, one a line, to out. Keys that a line
 // leaves out keep their value in defaults.
 func ReadLines[T any](path string, defaults T, out *[]T) error {
@@ -108,6 +111,9 @@ func ReadLines[T any](path string, defaults T, out *[]T) error {
 		}
 		v := defaults
 		if err := json.Unmarshal(line, &v); err != nil {
+			if !bytes.HasSuffix(line, []byte("\n")) {
+				err = fmt.Errorf("%w: %w", ErrCutShort, err)
+			}
 			return fmt.Errorf("%s, line %d: %w", path, n, err)
 		}
 		*out = append(*out, v)

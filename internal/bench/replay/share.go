@@ -1,0 +1,182 @@
+package replay
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/bench/users"
+)
+
+const (
+	// lingering is how long after the limit a machine keeps its servers for the users' last look.
+	lingering      = 10 * time.Minute
+	shareLookAhead = 300 * time.Millisecond
+)
+
+// A Share is one machine's part in a replay on many.
+type Share struct {
+	Plan    string // the folder that Spread made
+	Machine string
+	Zero    time.Time
+}
+
+// loadTime is how long before time 0 the first jobs are submitted. No proxy holds
+// the links still here, so it is short, and what crosses them in it is counted.
+func loadTime(s *scenario.Scenario) time.Duration {
+	return time.Second + time.Duration(len(s.Jobs))*30*time.Microsecond
+}
+
+// RunShare runs one machine's processes and events. The users' machine returns
+// when it has collected the results; the others when ctx ends, or well after the limit.
+//
+// The machine's disks stay in o.Work, so a share that lost its power can be run
+// again: it starts what should be up by now. Each run writes a history of its own.
+func RunShare(ctx context.Context, s *scenario.Scenario, share Share, o Options) (err error) {
+	var p plan
+	if err := scenario.ReadJSON(filepath.Join(share.Plan, planFile), &p); err != nil {
+		return err
+	} else if p.Version != planVersion {
+		return fmt.Errorf("the plan has version %d, and this tessbench reads version %d", p.Version, planVersion)
+	}
+	work, err := filepath.Abs(filepath.Join(cmp.Or(o.Work, os.TempDir()), p.Socket[1:]+"-"+share.Machine))
+	if err != nil {
+		return err
+	}
+	m, err := newMachine(s, o, work, fmt.Sprintf("history-%s-%d.jsonl", share.Machine, time.Now().Unix()))
+	if err != nil {
+		return err
+	}
+	m.name, m.lookAhead, m.crashed = share.Machine, shareLookAhead, func(error) {}
+	m.log.SetZero(share.Zero)
+	loading := share.Zero.Add(-loadTime(s))
+	defer func() { err = errors.Join(err, m.close(loading)) }()
+
+	self, err := os.Executable() // jobs name it, so it must lie at one path on all machines
+	if err != nil {
+		return err
+	}
+	program, err := o.program(self)
+	if err != nil {
+		return err
+	}
+	m.nodes = nodes(&s.Topology, m.work, self)
+	m.adopt(func(n node) bool { return p.Machines[n.Name] == share.Machine })
+	if _, err := os.Stat(m.work.grid()); err != nil {
+		if err := copyDisk(workDir(filepath.Clean(share.Plan)).grid(), m.work.grid()); err != nil {
+			return err
+		}
+	}
+	if err := m.open(ctx, p.spec(s, m.nodes, program), p.Socket); err != nil {
+		return err
+	}
+	if p.Users == share.Machine {
+		return m.leadShare(ctx, &p, self, share.Zero)
+	}
+	if time.Now().After(share.Zero) {
+		err = m.catchUp(ctx, share.Zero)
+	} else {
+		err = m.setUpShare(ctx, share.Zero, func(context.Context) error { return nil })
+	}
+	if err == nil {
+		err = users.Sleep(ctx, time.Until(share.Zero))
+	}
+	if err == nil {
+		m.night(ctx, share.Zero, func() { _ = users.Sleep(ctx, time.Until(share.Zero)+scenario.Seconds(s.LimitS)+lingering) })
+	}
+	return err
+}
+
+// setUpShare does what must be done before the jobs are loaded. register runs once the grid is up.
+func (m *machine) setUpShare(ctx context.Context, zero time.Time, register func(context.Context) error) error {
+	ctx, cancel := context.WithDeadline(ctx, zero.Add(-loadTime(m.scenario)))
+	defer cancel()
+	err := m.startServers(ctx)
+	if err == nil {
+		err = register(ctx)
+	}
+	if err == nil && m.hosts(scenario.KindCache) {
+		m.awaitDatasets(ctx)
+		err = m.warm(ctx)
+	}
+	if err != nil {
+		return fmt.Errorf("this machine was not ready in time; allow longer before the start: %w", err)
+	}
+	m.say("ready, %.0f s before time 0", time.Until(zero).Seconds())
+	<-ctx.Done() // another machine may be warming this one's caches
+	return errors.Join(m.all(m.offline, (*process).kill), m.snapshot())
+}
+
+func (m *machine) awaitDatasets(ctx context.Context) {
+	names := map[scenario.Label]bool{}
+	for _, f := range m.scenario.Files {
+		names[f.Dataset] = true
+	}
+	for {
+		list, _ := m.admin.Datasets.ListDatasets(ctx, new(api.ListDatasetsRequest))
+		if len(list.GetDatasets()) >= len(names) || users.Sleep(ctx, 200*time.Millisecond) != nil {
+			return
+		}
+	}
+}
+
+// catchUp starts the processes that past events would have left running, and drops those events.
+func (m *machine) catchUp(ctx context.Context, zero time.Time) error {
+	up := map[string]bool{}
+	for _, n := range m.nodes {
+		up[n.Name] = !isPilot(n) && !m.offline(n)
+	}
+	now := time.Since(zero).Seconds()
+	m.moves = slices.DeleteFunc(m.moves, func(move scenario.Move) bool {
+		for _, name := range move.Nodes {
+			if move.TimeS < now && (move.Stops() || move.Action == scenario.Join) {
+				up[name] = !move.Stops()
+			}
+		}
+		return move.TimeS < now
+	})
+	if err := m.writeArchives(ctx); err != nil {
+		return err
+	}
+	return m.all(func(n node) bool { return up[n.Name] }, func(p *process) error {
+		if isPilot(p.node) {
+			return errors.Join(m.discard(p.dir()), p.start())
+		}
+		return p.start()
+	})
+}
+
+// leadShare is the share of the machine that plays the users.
+func (m *machine) leadShare(ctx context.Context, p *plan, self string, zero time.Time) error {
+	var u *users.Users
+	err := m.setUpShare(ctx, zero, func(ctx context.Context) (err error) {
+		if u, err = users.New(ctx, m.scenario, m.admin, m.log, self, p.Socket); err != nil {
+			return err
+		}
+		return u.Register(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(u.Load(ctx, time.Until(zero)), users.Sleep(ctx, time.Until(zero))); err != nil {
+		return err
+	}
+	m.night(ctx, zero, func() { m.drive(ctx, u, zero, p.Policy) })
+	// Pauses on other machines end at their own times.
+	back := 0.0
+	for _, move := range m.moves {
+		if move.TimeS < time.Since(zero).Seconds() {
+			back = max(back, move.TimeS+move.DurationS)
+		}
+	}
+	_ = users.Sleep(ctx, max(0, time.Until(zero.Add(scenario.Seconds(back))))+scenario.Seconds(3*m.scenario.LeaseS()))
+	m.say("collecting results")
+	return errors.Join(u.Collect(ctx, filepath.Join(m.out, "results")), ctx.Err())
+}
