@@ -8,7 +8,10 @@ import (
 	"example.org/tess/internal/bench/scenario"
 )
 
-const memoryPerSlotMB = 3000
+const (
+	memoryPerSlotMB = 3000
+	smallestCache   = 10e6 // a tiny scenario gets fewer nodes instead
+)
 
 // unevenShares draws each region's share of the slots.
 func (b *builder) unevenShares(n int) []float64 {
@@ -37,7 +40,7 @@ func (b *builder) layOut(shares []float64) {
 			Name: fmt.Sprintf("r%d", i), OnlineAtStart: true, LinkBytesPerS: b.link,
 			RTTMs: map[string]float64{"origin-a": math.Round(b.between(3, 16)), "origin-b": math.Round(b.between(3, 16))},
 		}
-		nodes := pick(b, 2, 2, 3)
+		nodes := max(1, min(pick(b, 2, 2, 3), int(b.cacheBytes/smallestCache)))
 		for c := range nodes {
 			r.CacheNodes = append(r.CacheNodes, scenario.CacheNode{Name: fmt.Sprintf("%s-c%d", r.Name, c), Bytes: int64(b.cacheBytes) / int64(nodes)})
 		}

@@ -10,7 +10,10 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
+	"strconv"
+	"strings"
 )
 
 // A Label is a name or seed, which a folder may write as a string or a number.
@@ -81,13 +84,28 @@ func readText(path string) ([]byte, error) {
 	return bytes.TrimPrefix(b, []byte("\ufeff")), err
 }
 
+// decode is json.Unmarshal, but takes a whole number however it is written: 5e8 or 4.0.
+func decode(b []byte, v any) error {
+	err := json.Unmarshal(b, v)
+	if wrong, ok := errors.AsType[*json.UnmarshalTypeError](err); !ok || !strings.HasPrefix(wrong.Value, "number ") {
+		return err
+	}
+	plain := regexp.MustCompile(`"(\\.|[^"\\])*"|\d+(\.\d+)?([eE][-+]?\d+)?`).ReplaceAllFunc(b, func(token []byte) []byte {
+		if f, err := strconv.ParseFloat(string(token), 64); err == nil && bytes.ContainsAny(token, ".eE") {
+			return strconv.AppendFloat(nil, f, 'f', -1, 64)
+		}
+		return token
+	})
+	return json.Unmarshal(plain, v)
+}
+
 // ReadJSON reads a file that holds one JSON value.
 func ReadJSON(path string, v any) error {
 	b, err := readText(path)
 	if err != nil {
 		return err
 	}
-	if err := json.Unmarshal(b, v); err != nil {
+	if err := decode(b, v); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
 	return nil
@@ -110,7 +128,7 @@ func ReadLines[T any](path string, defaults T, out *[]T) error {
 			continue
 		}
 		v := defaults
-		if err := json.Unmarshal(line, &v); err != nil {
+		if err := decode(line, &v); err != nil {
 			if !bytes.HasSuffix(line, []byte("\n")) {
 				err = fmt.Errorf("%w: %w", ErrCutShort, err)
 			}

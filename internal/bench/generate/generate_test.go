@@ -1,0 +1,87 @@
+package generate
+
+import (
+	"math"
+	"reflect"
+	"testing"
+
+	"example.org/tess/internal/bench/scenario"
+)
+
+func TestMainScenariosKeepTheRatios(t *testing.T) {
+	for _, name := range []string{"night", "stampede", "reclaim-wave", "deep-queue", "faults"} {
+		s, err := Generate(name, 7, Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		r := Measure(s)
+		for _, pair := range [][2]float64{
+			{r.ReadOverLinks, 40}, {r.DistinctOverRegion, 6}, {r.DistinctOverCaches, 0.5}, {r.JobOverNotice, 150}, {r.JobOverInterval, 15}, {r.NightOverJob, 8},
+		} {
+			if math.Abs(pair[0]/pair[1]-1) > 0.2 {
+				t.Errorf("%s: %v", name, r)
+			}
+		}
+		if s.LimitS < 7*s.Bounds.FinishS || len(s.Regions) != 12 || len(s.Sites) != 40 {
+			t.Errorf("%s: limit %g for bound %g, %d regions, %d sites", name, s.LimitS, s.Bounds.FinishS, len(s.Regions), len(s.Sites))
+		}
+	}
+}
+
+func TestEveryScenarioIsRepeatableAndSurvivesItsFolder(t *testing.T) {
+	for _, name := range Names() {
+		o := Options{Scale: 0.03, Length: 0.15}
+		s, err := Generate(name, 3, o)
+		if err != nil {
+			t.Fatal(name, err)
+		}
+		dir := t.TempDir()
+		if err := s.Save(dir); err != nil {
+			t.Fatal(err)
+		}
+		loaded, err := scenario.Load(dir)
+		again, _ := Generate(name, 3, o)
+		if err != nil || !reflect.DeepEqual(loaded, again) {
+			t.Errorf("%s differs from itself: %v", name, err)
+		}
+		presence := s.Presence()
+		for i := range s.Jobs {
+			fits := false
+			for _, p := range s.Pilots {
+				fits = fits || len(presence[p.Name]) > 0 && p.Fits(&s.Jobs[i])
+			}
+			if fits == (s.Jobs[i].Tag == scenario.TagParked) {
+				t.Fatalf("%s: does a pilot fit %+v? %v", name, s.Jobs[i], fits)
+			}
+		}
+	}
+}
+
+func TestBoundIsTheLargestArgument(t *testing.T) {
+	job := func(submit, compute float64, inputs ...string) scenario.Job {
+		return scenario.Job{SubmitS: submit, ComputeS: compute, Cores: 1, Fraction: 0.5, Inputs: inputs}
+	}
+	for name, c := range map[string]struct {
+		jobs []scenario.Job
+		want float64
+	}{
+		"a late job":                 {[]scenario.Job{job(0, 1), job(7, 2)}, 9},
+		"slots, less a pause":        {[]scenario.Job{job(0, 4), job(0, 4), job(0, 4)}, 7},
+		"no slots saved for a burst": {[]scenario.Job{job(10, 2), job(10, 2), job(10, 2)}, 13},
+		"cold bytes, counted once":   {[]scenario.Job{job(0, 1, "f"), job(0, 1, "f")}, 50},
+	} {
+		s := &scenario.Scenario{
+			Topology: scenario.Topology{
+				LimitS: 100, Origins: []scenario.Origin{{Name: "o", EgressBytesPerS: 10}},
+				Regions: []scenario.Region{{Name: "r", OnlineAtStart: true, LinkBytesPerS: 20}},
+				Sites:   []scenario.Site{{Name: "s", Region: "r"}},
+				Pilots:  []scenario.Pilot{{Name: "p", Site: "s", Slots: 2, OnlineAtStart: true}},
+			},
+			Files: []scenario.File{{Name: "f", Size: 1000, Origin: "o"}}, Jobs: c.jobs,
+			Events: []scenario.Event{{TimeS: 2, Action: scenario.Pause, Kind: scenario.KindSite, Target: "s", DurationS: 1}},
+		}
+		if got := Bounds(s).FinishS; got != c.want {
+			t.Errorf("%s: %g, want %g", name, got, c.want)
+		}
+	}
+}

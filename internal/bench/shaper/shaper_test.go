@@ -1,0 +1,156 @@
+package shaper
+
+import (
+	"bufio"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/tess/internal/bench/scenario"
+)
+
+const rate = 400_000
+
+// These tests bound times from below only, so a slow machine cannot fail them.
+type fixture struct {
+	*Network
+	t       *testing.T
+	proxy   *Proxy
+	servers map[string]net.Listener
+}
+
+func newFixture(t *testing.T) *fixture {
+	rtt := map[string]float64{"origin": 40}
+	f := &fixture{t: t, servers: map[string]net.Listener{}, Network: New(&scenario.Topology{
+		ControlAt: "origin", Origins: []scenario.Origin{{Name: "origin", EgressBytesPerS: rate}},
+		Regions: []scenario.Region{{Name: "a", LinkBytesPerS: rate, RTTMs: rtt}, {Name: "b", LinkBytesPerS: rate, RTTMs: rtt}},
+	})}
+	var err error
+	if f.proxy, err = Listen(t.Context(), f.Network); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { f.proxy.Close() })
+	for _, h := range []Host{
+		{Name: "origin", Kind: scenario.KindOrigin}, {Name: "control", Kind: scenario.KindControl}, {Name: "store", Kind: scenario.KindStore},
+		{Name: "a0", Kind: scenario.KindCache, Region: "a"}, {Name: "a1", Kind: scenario.KindCache, Region: "a"}, {Name: "b0", Kind: scenario.KindCache, Region: "b"},
+	} {
+		l, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		if err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { l.Close() })
+		f.servers[h.Name] = l
+		f.Attach(h, l.Addr().String())
+	}
+	f.Start()
+	return f
+}
+
+func (f *fixture) tunnel(from, address string) (net.Conn, int) {
+	conn, err := new(net.Dialer).DialContext(context.Background(), "tcp", f.proxy.address)
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.t.Cleanup(func() { conn.Close() })
+	fmt.Fprintf(conn, "CONNECT %s HTTP/1.1\r\nHost: %[1]s\r\nProxy-Authorization: Basic %s\r\n\r\n", address, base64.StdEncoding.EncodeToString([]byte(from+":")))
+	resp, err := http.ReadResponse(bufio.NewReader(conn), &http.Request{Method: http.MethodConnect}) //nolint:bodyclose // The body is the tunnel.
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	return conn, resp.StatusCode
+}
+
+func (f *fixture) connect(from, to string) (client, server net.Conn) {
+	client, _ = f.tunnel(from, f.servers[to].Addr().String())
+	server, err := f.servers[to].Accept()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+	f.t.Cleanup(func() { server.Close() })
+	return client, server
+}
+
+// download has each client fetch n bytes from its server, all at once, and returns how long that took.
+func (f *fixture) download(n int, pairs ...[2]string) time.Duration {
+	var all sync.WaitGroup
+	began := time.Now()
+	for _, pair := range pairs {
+		client, server := f.connect(pair[0], pair[1])
+		all.Go(func() { _, _ = server.Write(make([]byte, n)); server.Close() })
+		all.Go(func() {
+			if got, err := io.Copy(io.Discard, client); got != int64(n) || err != nil {
+				f.t.Errorf("%s got %d of %d bytes: %v", pair[0], got, n, err)
+			}
+		})
+	}
+	all.Wait()
+	return time.Since(began)
+}
+
+func TestSharedLimitsAndCounts(t *testing.T) {
+	const n = rate / 4
+	for name, c := range map[string]struct {
+		pairs [][2]string
+		a, b  Counts
+	}{
+		"a region's link":    {[][2]string{{"a0", "store"}, {"a1", "b0"}}, Counts{In: 2 * n}, Counts{Out: n}},
+		"an origin's egress": {[][2]string{{"a0", "origin"}, {"b0", "origin"}}, Counts{In: n, FromOrigin: n}, Counts{In: n, FromOrigin: n}},
+	} {
+		f := newFixture(t)
+		if took := f.download(n, c.pairs...); took < 480*time.Millisecond {
+			t.Errorf("%s carried half a second's bytes in %v", name, took)
+		}
+		if got := f.Counts(); got["a"] != c.a || got["b"] != c.b {
+			t.Errorf("%s: counted %+v", name, got)
+		}
+	}
+}
+
+func TestControlAndLocalTrafficAreNotLimited(t *testing.T) {
+	f := newFixture(t)
+	f.Throttle("a", 0) // a limited byte would now take a second
+	const n = 1 << 20
+	if took := f.download(n, [2]string{"a0", "control"}, [2]string{"a0", "a1"}); took < 60*time.Millisecond {
+		t.Errorf("a handshake and a reply over a 40 ms round trip took %v", took)
+	}
+	if got := f.Counts()["a"]; got != (Counts{Control: n}) {
+		t.Errorf("counted %+v", got)
+	}
+}
+
+func TestOneWayCutHoldsOnlyWhatItSends(t *testing.T) {
+	f := newFixture(t)
+	client, server := f.connect("a0", "a1")
+	heal := f.Cut([]string{"a0"}, true)
+	b := []byte{1}
+	_, _ = client.Write(b)
+	_, _ = server.Write(b)
+	if _, err := client.Read(b); err != nil {
+		t.Fatal(err)
+	}
+	_ = server.SetReadDeadline(time.Now().Add(100 * time.Millisecond))
+	if _, err := server.Read(b); !os.IsTimeout(err) {
+		t.Fatalf("a byte crossed the cut: %v", err)
+	}
+	heal()
+	_ = server.SetReadDeadline(time.Time{})
+	if _, err := server.Read(b); err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestOnlyAttachedHostsAreConnected(t *testing.T) {
+	f := newFixture(t)
+	for from, address := range map[string]string{"stranger": f.servers["a0"].Addr().String(), "a0": f.proxy.address} {
+		if _, status := f.tunnel(from, address); status != http.StatusForbidden {
+			t.Errorf("%s to %s: status %d", from, address, status)
+		}
+	}
+}
