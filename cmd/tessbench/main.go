@@ -27,7 +27,7 @@ func newRootCommand() *cobra.Command {
 
 	// control
 
-	// cache
+	root.AddCommand(newCacheCommand())
 
 	root.AddCommand(newSimulateCommand())
 

@@ -1,0 +1,67 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.org/tess/internal/bench/cachebench"
+	"example.org/tess/internal/units"
+)
+
+func newCacheCommand() *cobra.Command {
+	o := cachebench.Options{Duration: 3 * time.Second, DataBytes: 2 << 30, LargeBytes: 20e9}
+	cmd := &cobra.Command{
+		Use:   "cache [PART...]",
+		Short: "Measure the cache, beside XCache and nginx",
+		Long: `Measure the cache. The parts are:
+
+  serve  whole files and ranges from memory, beside the peers (the default)
+  fill   one reader of a cold file, over a link with a 150 ms round trip
+  disk   files that are not in memory, beside the disk's own speed
+  start  the restart of a cache that holds many files
+  crowd  2,000 readers of one file
+  large  a job on one large file, staged and streamed; needs curl, and twice the file's size on disk
+
+The peers' scripts install what they lack; set XROOTD_PREFIX and NGINX_BIN to use what is there.`,
+	}
+	f := cmd.Flags()
+	f.StringSliceVar(&o.Servers, "servers", cachebench.Servers(), "the caches that serve compares")
+	f.StringVar(&o.Scripts, "scripts", "peers", "the `folder` with the peers' scripts")
+	f.StringVar(&o.Tess, "tess", "", "the tess `binary` (default: built from this checkout)")
+	f.StringVar(&o.Dir, "dir", os.TempDir(), "a `folder` on the disk to measure, which any user can enter")
+	f.IntVar(&o.Cores, "cores", 4, "cores for each server; the load gets the others")
+	f.IntVar(&o.Readers, "readers", 64, "readers at once, in serve")
+	f.IntVar(&o.Repeats, "repeats", 3, "runs of each measurement")
+	f.Var((*units.Duration)(&o.Duration), "duration", "the length of a run, in serve and crowd")
+	f.Var((*units.Size)(&o.DataBytes), "data", "the size of the data, in serve and disk")
+	f.Float64SliceVar(&o.LinkRates, "link-rates", []float64{1e6, 125e6}, "the links of fill, in bytes a second")
+	f.IntVar(&o.Files, "files", 1_000_000, "files in the cache, in start")
+	f.Var((*units.Size)(&o.LargeBytes), "large", "the size of the file, in large")
+	asJSON := f.Bool("json", false, "print each figure as a line of JSON")
+	cmd.RunE = func(cmd *cobra.Command, parts []string) (err error) {
+		if o.Parts = parts; len(parts) == 0 {
+			o.Parts = []string{"serve"}
+		}
+		if o.Tess == "" {
+			out, err := exec.CommandContext(cmd.Context(), "go", "tool", "-n", "example.org/tess/cmd/tess").Output()
+			if err != nil {
+				return fmt.Errorf("build tess, or pass --tess: %w", err)
+			}
+			o.Tess = strings.TrimSpace(string(out))
+		}
+		return cachebench.Run(cmd.Context(), o, func(figure cachebench.Figure) {
+			if *asJSON {
+				_ = json.NewEncoder(cmd.OutOrStdout()).Encode(figure) // a closed output ends the process
+			} else {
+				fmt.Fprintln(cmd.OutOrStdout(), figure)
+			}
+		})
+	}
+	return cmd
+}

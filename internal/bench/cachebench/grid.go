@@ -1,0 +1,99 @@
+package cachebench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"strconv"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/data/cacheclient"
+	"example.org/tess/internal/localgrid"
+)
+
+const (
+	region     = "r0"
+	originName = "origin"
+	dataset    = "bench"
+)
+
+func cacheName(i int) string { return fmt.Sprint("cache-", i) }
+
+// grid is a running tess grid, with the bench's archive as its one dataset.
+type grid struct {
+	*localgrid.Grid
+	admin     *client.Client
+	caches    *cacheclient.Client
+	inputs    []*api.Input
+	directory *api.Directory
+}
+
+// spec is the least grid that reads files: a matchmaker, an origin and caches.
+func (b *bench) spec(caches int, size int64) localgrid.Spec {
+	spec := localgrid.Spec{
+		Program: []string{b.Tess},
+		Layout:  &api.Layout{Regions: []*api.Region{{Name: region}}, Sites: []*api.Site{{Name: "s0", Region: region}}},
+		Nodes: []localgrid.Node{
+			{Name: "matchmaker", Role: "matchmaker"},
+			{Name: originName, Role: "origin", Args: []string{"--archive", b.archive()}},
+		},
+	}
+	for i := range caches {
+		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: cacheName(i), Role: "cache", Region: region, Args: []string{"--size", strconv.FormatInt(size, 10)}})
+	}
+	return spec
+}
+
+// withGrid runs use on a new grid whose archive has so many files.
+func (b *bench) withGrid(ctx context.Context, name string, spec localgrid.Spec, files int, prepared func(*localgrid.Grid), use func(*grid) error) (err error) {
+	g := &grid{}
+	if g.Grid, err = localgrid.Prepare(filepath.Join(b.dir, name), spec); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, g.Stop()) }()
+	if prepared != nil {
+		prepared(g.Grid)
+	}
+	if err := g.StartAll(ctx); err != nil {
+		return err
+	}
+	if g.admin, err = client.New(g.Config); err != nil {
+		return err
+	}
+	defer g.admin.Close()
+	paths := make([]string, files)
+	for i := range paths {
+		paths[i] = fileName(i)
+	}
+	if _, err := g.admin.AddDataset(ctx, dataset, paths...); err != nil {
+		return err
+	}
+	for _, path := range paths {
+		opened, err := g.admin.Datasets.Open(ctx, &api.OpenRequest{Dataset: dataset, Path: path, Region: region})
+		if err != nil {
+			return err
+		}
+		g.inputs, g.directory = append(g.inputs, opened.GetInput()), opened.GetDirectory()
+	}
+	g.caches = g.newClient()
+	defer g.caches.Close()
+	return use(g)
+}
+
+func (g *grid) newClient() *cacheclient.Client {
+	return cacheclient.New(g.admin.Dialer(), region, func() *api.Directory { return g.directory })
+}
+
+func (g *grid) read(ctx context.Context, w io.Writer, file int, offset, length int64) error {
+	return g.caches.Copy(ctx, w, g.inputs[file], offset, length)
+}
+
+// readAll reads every file once.
+func (g *grid) readAll(ctx context.Context, readers int) error {
+	return inParallel(len(g.inputs), readers, func(i int) error {
+		return g.read(ctx, io.Discard, i, 0, g.inputs[i].GetFile().GetSize())
+	})
+}
