@@ -105,7 +105,7 @@ func TestFiguresOfAGoodNight(t *testing.T) {
 		"finish": {*r.FinishS, 10}, "finish 90": {*r.Finish90S, 10}, "inbound": {float64(r.InboundBytes), fileSize + 5000},
 		"refetch": {r.WorstRefetchRatio, 1}, "computing": {r.SlotS.Computing, 10}, "stalled": {r.SlotS.Stalled, 6},
 		"redone": {r.SlotS.Redone, 0.5}, "idle": {r.SlotS.Idle, 3.5}, "slot wait": {r.SlotWaitP99S, 0.5},
-		"small extra": {r.SmallTaskExtraP99S, 1}, "redo": {r.RedoIntervals.Mean, 0.5}, "share": {r.WorkShare["r"], 1},
+		"small extra": {r.SmallTaskExtraP99S, 4}, "redo": {r.RedoIntervals.Mean, 0.5}, "share": {r.WorkShare["r"], 1},
 	} {
 		if math.Abs(pair[0]-pair[1]) > 1e-9 {
 			t.Errorf("%s is %g, want %g", name, pair[0], pair[1])

@@ -48,7 +48,7 @@ func (t *Topology) Members(kind, target string) []string {
 //
 // The join of a site or region starts its servers, the pilots that went down
 // with a site or region, and those that have never run. Of the last it leaves
-// out any with a narrower join of their own, and any that fit a parked job.
+// out any whose own first event, or whose site's, is a join, and any that fit a parked job.
 func (s *Scenario) Timeline() []Move {
 	absent := s.absentPilots()
 	offline := map[string]bool{}
@@ -102,11 +102,9 @@ func (e Event) Stops() bool {
 // absentPilots maps each pilot that a wider join must not start to the widest
 // kind of join that may.
 func (s *Scenario) absentPilots() map[string]string {
-	joins := map[[2]string]bool{}
-	for _, e := range s.Events {
-		if e.Action == Join {
-			joins[[2]string{e.Kind, e.Target}] = true
-		}
+	joins := map[[2]string]bool{} // whether a target's first event is a join
+	for _, e := range slices.Backward(s.Events) {
+		joins[[2]string{e.Kind, e.Target}] = e.Action == Join
 	}
 	var parked []Job
 	for _, j := range s.Jobs {
