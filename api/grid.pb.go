@@ -1368,7 +1368,8 @@ func (x *WatchResponse) GetDirectory() *Directory {
 
 type EnterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pilot         string                 `protobuf:"bytes,1,opt,name=pilot,proto3" json:"pilot,omitempty"` // unique within the site
+	Pilot         string                 `protobuf:"bytes,1,opt,name=pilot,proto3" json:"pilot,omitempty"`                           // unique within the site
+	AllCaches     bool                   `protobuf:"varint,2,opt,name=all_caches,json=allCaches,proto3" json:"all_caches,omitempty"` // for a gateway: list other regions' caches too, since checkpoints follow their jobs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1408,6 +1409,13 @@ func (x *EnterRequest) GetPilot() string {
 		return x.Pilot
 	}
 	return ""
+}
+
+func (x *EnterRequest) GetAllCaches() bool {
+	if x != nil {
+		return x.AllCaches
+	}
+	return false
 }
 
 type EnterResponse struct {
@@ -2164,9 +2172,11 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x06status\x18\x02 \x01(\v2\x13.tess.v1.NodeStatusR\x06status\x12\x15\n" +
 	"\x06hold_s\x18\x03 \x01(\x01R\x05holdS\"A\n" +
 	"\rWatchResponse\x120\n" +
-	"\tdirectory\x18\x01 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"$\n" +
+	"\tdirectory\x18\x01 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"C\n" +
 	"\fEnterRequest\x12\x14\n" +
-	"\x05pilot\x18\x01 \x01(\tR\x05pilot\"\x87\x01\n" +
+	"\x05pilot\x18\x01 \x01(\tR\x05pilot\x12\x1d\n" +
+	"\n" +
+	"all_caches\x18\x02 \x01(\bR\tallCaches\"\x87\x01\n" +
 	"\rEnterResponse\x12\x18\n" +
 	"\asession\x18\x01 \x01(\tR\asession\x12\x12\n" +
 	"\x04site\x18\x02 \x01(\tR\x04site\x12\x16\n" +

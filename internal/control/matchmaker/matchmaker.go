@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
+	"example.org/tess/internal/web"
 )
 
 // machines is the replicated state.
@@ -56,6 +57,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	members := registry.NewService(m.registry, log)
 	members.Mount(handle)
+	quorum{n, log, m.registry}.mount(front, members)
 	path, h := members.Login()
 	n.Mux.Handle(path, front.leaderOnly(h))
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes})
@@ -69,7 +71,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
 	defer context.AfterFunc(ctx, func() { log.HandOver(serving); stop() })()
-	return n.Serve(serving,
+	return n.Serve(serving, web.Mount(n),
 		func(ctx context.Context) error {
 			log.Lead(ctx, func(ctx context.Context) {
 				view.lead()

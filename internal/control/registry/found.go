@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
@@ -25,6 +27,9 @@ func (s *State) Enrol(dir, name, address string) (token string, err error) {
 	if err != nil {
 		return "", err
 	}
+	if id := s.NodeTokens[name]; id != "" && !slices.Contains(s.Directory.Revoked, id) {
+		claims.Id = id // a restored member's own join token stays good
+	}
 	private, public, err := auth.NewKey()
 	if err != nil {
 		return "", err
@@ -37,5 +42,5 @@ func (s *State) Enrol(dir, name, address string) (token string, err error) {
 	if err != nil {
 		return "", err
 	}
-	return issued.Token, node.SaveIdentity(dir, &api.Identity{Ca: s.CaCertificate, PrivateKey: private, Grant: grant})
+	return grant.Token, node.SaveIdentity(dir, &api.Identity{Ca: s.CaCertificate, PrivateKey: private, Grant: grant})
 }

@@ -146,7 +146,13 @@ func (s *Service) Enter(ctx context.Context, req *api.EnterRequest) (*api.EnterR
 		Role: api.Role_ROLE_PILOT, Name: req.Pilot, Site: site.Name, Region: site.Region,
 		Id: caller.Id, ExpiresMs: time.Now().Add(SessionLife).UnixMilli(),
 	})
-	return &api.EnterResponse{Session: session, Site: site.Name, Region: site.Region, Directory: state.Directory.ForRegion(site.Region)}, nil
+	d := state.Directory.ForRegion(site.Region)
+	for _, cache := range state.Directory.Servers(api.Role_ROLE_CACHE, "") {
+		if req.AllCaches && cache.Region != site.Region {
+			d.Nodes = append(d.Nodes, cache)
+		}
+	}
+	return &api.EnterResponse{Session: session, Site: site.Name, Region: site.Region, Directory: d}, nil
 }
 
 // Silence is how long a server may go unheard before it counts as down.
