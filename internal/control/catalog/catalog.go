@@ -5,6 +5,7 @@
 package catalog
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -104,8 +105,8 @@ func Register(tx *record.Txn, files ...*api.File) []uint64 {
 	for i, f := range files {
 		old, err := Lookup(tx.Batch, f.GetObject(), f.GetPath())
 		tx.Check(err)
-		if old != nil && old.GetSize() == f.GetSize() && (old.Adler32 == nil || f.Adler32 == nil || old.GetAdler32() == f.GetAdler32()) {
-			if learn(old, f) {
+		if old != nil && SameContent(old, f) {
+			if Learn(old, f) {
 				tx.Put(fileKey(old.GetId()), old)
 			}
 			ids[i] = old.GetId()
@@ -120,8 +121,13 @@ func Register(tx *record.Txn, files ...*api.File) []uint64 {
 	return ids
 }
 
-// learn adds to an entry what a second listing of the same file tells, and reports whether it was anything.
-func learn(entry, f *api.File) bool {
+// SameContent reports whether nothing tells two listings of a path apart.
+func SameContent(a, b *api.File) bool {
+	return a.GetSize() == b.GetSize() && (a.Adler32 == nil || b.Adler32 == nil || a.GetAdler32() == b.GetAdler32())
+}
+
+// Learn adds to an entry what a second listing of the same file tells, and reports whether it was anything.
+func Learn(entry, f *api.File) bool {
 	changed := entry.Adler32 == nil && f.Adler32 != nil
 	if changed {
 		entry.Adler32 = f.Adler32
@@ -176,7 +182,10 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append) (*api.Dataset, error)
 		return nil, err
 	}
 	if a.GetSeal() != nil {
-		if d.Version, err = nextVersion(tx, a); err != nil {
+		if d.Version, err = NextVersion(tx.Batch, a.GetName(), a.GetOwner(), a.GetSeal().GetAdmin()); err != nil {
+			if !errors.Is(err, record.ErrDenied) {
+				tx.Check(err)
+			}
 			return nil, err
 		}
 	}
@@ -218,11 +227,11 @@ func checkOrder(last string, a *Append) (string, error) {
 	return last, nil
 }
 
-func nextVersion(tx *record.Txn, a *Append) (uint32, error) {
-	newest, err := newest(tx.Batch, a.GetName())
-	tx.Check(err)
-	if owner := newest.GetDataset().GetOwner(); newest != nil && owner != a.GetOwner() && !a.GetSeal().GetAdmin() {
-		return 0, record.Refuse(record.ErrDenied, "the dataset %s belongs to %s: choose another name", a.GetName(), owner)
+// NextVersion is the version that a user's next dataset of a name would get. A name belongs to whoever added it last.
+func NextVersion(r pebble.Reader, name, user string, admin bool) (uint32, error) {
+	newest, err := newest(r, name)
+	if owner := newest.GetDataset().GetOwner(); newest != nil && owner != user && !admin {
+		return 0, record.Refuse(record.ErrDenied, "the dataset %s belongs to %s: choose another name", name, owner)
 	}
-	return newest.GetDataset().GetVersion() + 1, nil
+	return newest.GetDataset().GetVersion() + 1, err
 }

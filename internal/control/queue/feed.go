@@ -52,7 +52,7 @@ type Change struct {
 
 // News is what the services that wait on the queue need to hear.
 type News struct {
-	Settled []uint64 // tasks that have ended, or will not without a release
+	Settled []uint64 // tasks that have ended, or will not without a release, and those that they retry
 	Trees   []uint64 // tasks whose blocked jobs may now be able to run
 	Buried  bool     // there are new tombstones
 }

@@ -150,6 +150,9 @@ func NewJob(info *Info, plan *Plan, h *History) *Job {
 			j.Room += size
 		}
 	}
+	if info.GetMerges() != "" {
+		j.Room *= 2 // the result may be as large as its parts
+	}
 	return j
 }
 

@@ -795,8 +795,8 @@ type Plan struct {
 	Needs         *api.Needs             `protobuf:"bytes,6,opt,name=needs,proto3" json:"needs,omitempty"`
 	Labels        map[string]string      `protobuf:"bytes,7,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Env           map[string]string      `protobuf:"bytes,8,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	FirstPart     uint32                 `protobuf:"varint,9,opt,name=first_part,json=firstPart,proto3" json:"first_part,omitempty"` // a merge's inner job reads the outputs of `parts` jobs from this one on
-	Parts         uint32                 `protobuf:"varint,10,opt,name=parts,proto3" json:"parts,omitempty"`
+	Parts         []uint32               `protobuf:"varint,9,rep,packed,name=parts,proto3" json:"parts,omitempty"` // in a merge: the jobs whose outputs it reads
+	Leaf          bool                   `protobuf:"varint,10,opt,name=leaf,proto3" json:"leaf,omitempty"`         // those are jobs of the merged task, not of this one
 	Intermediate  bool                   `protobuf:"varint,11,opt,name=intermediate,proto3" json:"intermediate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -888,18 +888,18 @@ func (x *Plan) GetEnv() map[string]string {
 	return nil
 }
 
-func (x *Plan) GetFirstPart() uint32 {
-	if x != nil {
-		return x.FirstPart
-	}
-	return 0
-}
-
-func (x *Plan) GetParts() uint32 {
+func (x *Plan) GetParts() []uint32 {
 	if x != nil {
 		return x.Parts
 	}
-	return 0
+	return nil
+}
+
+func (x *Plan) GetLeaf() bool {
+	if x != nil {
+		return x.Leaf
+	}
+	return false
 }
 
 func (x *Plan) GetIntermediate() bool {
@@ -922,10 +922,11 @@ type Info struct {
 	Sources        []uint64               `protobuf:"varint,9,rep,packed,name=sources,proto3" json:"sources,omitempty"` // tasks whose outputs it reads
 	RetryOf        uint64                 `protobuf:"varint,10,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
 	EarlierRetries uint32                 `protobuf:"varint,11,opt,name=earlier_retries,json=earlierRetries,proto3" json:"earlier_retries,omitempty"` // how many the original had when this one was planned
-	Tree           bool                   `protobuf:"varint,12,opt,name=tree,proto3" json:"tree,omitempty"`
+	Merges         string                 `protobuf:"bytes,12,opt,name=merges,proto3" json:"merges,omitempty"`                                        // if set, the task is a tree that merges the outputs of this name of its one source
 	SubmittedMs    int64                  `protobuf:"varint,13,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
 	Bundle         uint64                 `protobuf:"varint,14,opt,name=bundle,proto3" json:"bundle,omitempty"` // file ids
 	Image          uint64                 `protobuf:"varint,15,opt,name=image,proto3" json:"image,omitempty"`
+	Submitter      string                 `protobuf:"bytes,16,opt,name=submitter,proto3" json:"submitter,omitempty"` // whose key it is, in a retry, which an admin may make for the user
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1030,11 +1031,11 @@ func (x *Info) GetEarlierRetries() uint32 {
 	return 0
 }
 
-func (x *Info) GetTree() bool {
+func (x *Info) GetMerges() string {
 	if x != nil {
-		return x.Tree
+		return x.Merges
 	}
-	return false
+	return ""
 }
 
 func (x *Info) GetSubmittedMs() int64 {
@@ -1056,6 +1057,13 @@ func (x *Info) GetImage() uint64 {
 		return x.Image
 	}
 	return 0
+}
+
+func (x *Info) GetSubmitter() string {
+	if x != nil {
+		return x.Submitter
+	}
+	return ""
 }
 
 // Progress is the part of a task that changes.
@@ -1082,6 +1090,8 @@ type Progress struct {
 	Name           string                 `protobuf:"bytes,19,opt,name=name,proto3" json:"name,omitempty"`                                      // these repeat Info, so that a listing reads one record
 	User           string                 `protobuf:"bytes,20,opt,name=user,proto3" json:"user,omitempty"`
 	RetryOf        uint64                 `protobuf:"varint,21,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	SubmittedMs    int64                  `protobuf:"varint,22,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
+	Readers        []string               `protobuf:"bytes,23,rep,name=readers,proto3" json:"readers,omitempty"` // the groups that may see it
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1261,6 +1271,20 @@ func (x *Progress) GetRetryOf() uint64 {
 		return x.RetryOf
 	}
 	return 0
+}
+
+func (x *Progress) GetSubmittedMs() int64 {
+	if x != nil {
+		return x.SubmittedMs
+	}
+	return 0
+}
+
+func (x *Progress) GetReaders() []string {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
 }
 
 // Cause counts jobs that failed alike.
@@ -1739,7 +1763,7 @@ func (x *Keep) GetObject() string {
 	return ""
 }
 
-// Unblock gives a merge's inner job its inputs, or fails it if `failure` is set.
+// Unblock gives a merge's job its inputs, or fails it if `failure` is set.
 type Unblock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -2215,7 +2239,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05plans\x18\x02 \x01(\fR\x05plans\"8\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\fR\x06absent\x12\x18\n" +
-	"\ablocked\x18\x02 \x01(\fR\ablocked\"\xcd\x03\n" +
+	"\ablocked\x18\x02 \x01(\fR\ablocked\"\xc2\x03\n" +
 	"\x04Plan\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05files\x12\x14\n" +
@@ -2224,18 +2248,17 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04args\x18\x05 \x03(\tR\x04args\x12$\n" +
 	"\x05needs\x18\x06 \x01(\v2\x0e.tess.v1.NeedsR\x05needs\x127\n" +
 	"\x06labels\x18\a \x03(\v2\x1f.tess.queue.v1.Plan.LabelsEntryR\x06labels\x12.\n" +
-	"\x03env\x18\b \x03(\v2\x1c.tess.queue.v1.Plan.EnvEntryR\x03env\x12\x1d\n" +
-	"\n" +
-	"first_part\x18\t \x01(\rR\tfirstPart\x12\x14\n" +
-	"\x05parts\x18\n" +
-	" \x01(\rR\x05parts\x12\"\n" +
+	"\x03env\x18\b \x03(\v2\x1c.tess.queue.v1.Plan.EnvEntryR\x03env\x12\x14\n" +
+	"\x05parts\x18\t \x03(\rR\x05parts\x12\x12\n" +
+	"\x04leaf\x18\n" +
+	" \x01(\bR\x04leaf\x12\"\n" +
 	"\fintermediate\x18\v \x01(\bR\fintermediate\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf0\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x03\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -2247,11 +2270,12 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\asources\x18\t \x03(\x04R\asources\x12\x19\n" +
 	"\bretry_of\x18\n" +
 	" \x01(\x04R\aretryOf\x12'\n" +
-	"\x0fearlier_retries\x18\v \x01(\rR\x0eearlierRetries\x12\x12\n" +
-	"\x04tree\x18\f \x01(\bR\x04tree\x12!\n" +
+	"\x0fearlier_retries\x18\v \x01(\rR\x0eearlierRetries\x12\x16\n" +
+	"\x06merges\x18\f \x01(\tR\x06merges\x12!\n" +
 	"\fsubmitted_ms\x18\r \x01(\x03R\vsubmittedMs\x12\x16\n" +
 	"\x06bundle\x18\x0e \x01(\x04R\x06bundle\x12\x14\n" +
-	"\x05image\x18\x0f \x01(\x04R\x05image\"\xe2\x04\n" +
+	"\x05image\x18\x0f \x01(\x04R\x05image\x12\x1c\n" +
+	"\tsubmitter\x18\x10 \x01(\tR\tsubmitter\"\x9f\x05\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -2274,7 +2298,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\btimer_ms\x18\x12 \x01(\x03R\atimerMs\x12\x12\n" +
 	"\x04name\x18\x13 \x01(\tR\x04name\x12\x12\n" +
 	"\x04user\x18\x14 \x01(\tR\x04user\x12\x19\n" +
-	"\bretry_of\x18\x15 \x01(\x04R\aretryOf\"\x96\x01\n" +
+	"\bretry_of\x18\x15 \x01(\x04R\aretryOf\x12!\n" +
+	"\fsubmitted_ms\x18\x16 \x01(\x03R\vsubmittedMs\x12\x18\n" +
+	"\areaders\x18\x17 \x03(\tR\areaders\"\x96\x01\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x12\n" +

@@ -59,9 +59,13 @@ func (s *step) dropDraft(id uint64, info *Info) {
 	s.DeleteAll(plansKey(id))
 }
 
+func (info *Info) keyed() record.Key {
+	return keyedKey(cmp.Or(info.GetSubmitter(), info.GetUser()), info.GetKey())
+}
+
 func (s *step) earlier(info *Info) Result {
 	var k Keyed
-	if info.GetKey() == "" || !s.Get(keyedKey(info.GetUser(), info.GetKey()), &k) {
+	if info.GetKey() == "" || !s.Get(info.keyed(), &k) {
 		return Result{}
 	}
 	return k.answer(info.GetKey(), info.GetDigest())
@@ -77,7 +81,7 @@ func (k *Keyed) answer(key string, digest []byte) Result {
 // checkNamed refuses a task that names anything removed, so that clean-up cannot race a submission.
 func (s *step) checkNamed(info *Info) error {
 	for _, upload := range info.uploads() {
-		if _, _, err := s.reservation(info.GetUser(), upload.GetStored().GetObject(), info.GetRetryOf() != 0 || info.GetTree()); err != nil {
+		if _, _, err := s.reservation(info.GetUser(), upload.GetStored().GetObject(), info.GetRetryOf() != 0 || info.GetMerges() != ""); err != nil {
 			return err
 		}
 	}
@@ -108,6 +112,13 @@ func (q *Queue) CheckRoom(user string, jobs uint32, s *api.Settings) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	return q.checkRoom(&Info{User: user, Total: jobs}, s.GetMaxQueued(), s.GetMaxQueuedPerUser())
+}
+
+// Unended counts the jobs that have not ended.
+func (q *Queue) Unended() uint64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.unended
 }
 
 func (q *Queue) checkRoom(info *Info, all, perUser uint64) error {
@@ -163,15 +174,18 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 	s.Set(userTasksKey(info.GetUser()).U64(^id), nil)
 	s.Set(waitTimer.key(s.now, id), nil)
 	if info.GetKey() != "" {
-		s.Put(keyedKey(info.GetUser(), info.GetKey()), &Keyed{Task: id, Digest: info.GetDigest(), Total: info.GetTotal()})
+		s.Put(info.keyed(), &Keyed{Task: id, Digest: info.GetDigest(), Total: info.GetTotal()})
 	}
 	if info.GetRetryOf() != 0 {
 		s.change(info.GetRetryOf(), func(p *Progress) { p.Retries = append(p.Retries, id) })
 	}
 	t := s.admit(id, info, &Progress{
 		Waiting: info.GetTotal(), SinceMs: s.now, TimerMs: s.now, Trusted: spec.GetNoHold(),
-		Name: spec.GetName(), User: info.GetUser(), RetryOf: info.GetRetryOf(),
+		Name: spec.GetName(), User: info.GetUser(), RetryOf: info.GetRetryOf(), SubmittedMs: s.now,
 	})
+	if !spec.GetPrivate() {
+		t.progress.Readers = info.GetGroups()
+	}
 	for job := range min(uint32(len(seal.GetAbsent()))*8, info.GetSpan()) {
 		if Bits(seal.GetAbsent()).has(job) {
 			t.states[job] = state(absent)

@@ -53,7 +53,7 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 			Stream: spec.GetProgram().GetStream(), Submitted: time.UnixMilli(info.GetSubmittedMs()),
 		},
 		owner: q.user(info.GetUser()), progress: p, states: make([]state, info.GetSpan()),
-		sources: info.GetSources(), tree: info.GetTree(),
+		sources: info.GetSources(), tree: info.GetMerges() != "",
 	}
 	if groups := info.GetGroups(); len(groups) > 0 {
 		t.Group = groups[0]
@@ -179,7 +179,7 @@ func (s *step) save(t *task) {
 	}
 	s.Put(progressKey(t.ID), p)
 	if p.unended() == 0 || p.Stalled() {
-		s.feed.news.Settled = append(s.feed.news.Settled, t.ID)
+		s.feed.news.Settled = append(s.feed.news.Settled, t.ID, p.GetRetryOf())
 	}
 	if t.tree && p.GetBlocked() > 0 {
 		s.feed.news.Trees = append(s.feed.news.Trees, t.ID)

@@ -1,0 +1,123 @@
+package queue
+
+import (
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
+
+// Done is the state of a task whose jobs have all committed.
+const Done = "done"
+
+// A Chain is a task followed by its retries. Each job counts as it is in the last of them that has it.
+type Chain []*View
+
+// ReadChain opens views of a task and its retries. A retry's own id gives a chain of one.
+func ReadChain(r pebble.Reader, task uint64) (Chain, error) {
+	first, err := Read(r, task)
+	if err != nil {
+		return nil, err
+	}
+	chain := Chain{first}
+	for _, id := range first.Progress.GetRetries() {
+		v, err := Read(r, id)
+		if err != nil {
+			return nil, err
+		}
+		chain = append(chain, v)
+	}
+	return chain, nil
+}
+
+// Find returns the view in which a job counts, and its state there, which is empty if there is no such job.
+func (c Chain) Find(job uint32) (*View, string, error) {
+	for _, v := range slices.Backward(c) {
+		if state, err := v.State(job); state != "" || err != nil {
+			return v, state, err
+		}
+	}
+	return c[0], "", nil
+}
+
+// Job reads a job where it counts.
+func (c Chain) Job(job uint32) (*Job, error) {
+	v, state, err := c.Find(job)
+	if err != nil {
+		return nil, err
+	}
+	if state == "" {
+		return nil, record.Refuse(record.ErrNotFound, "task %d has no job %d; jobs count from 0", v.ID, job)
+	}
+	return v.Job(job)
+}
+
+// Each calls fn with the jobs from `from` on that are in a state, or in any if that is empty, until it returns false.
+func (c Chain) Each(from uint32, state string, fn func(v *View, job uint32) (bool, error)) error {
+	for job := from; job < c[0].Info.GetSpan(); job++ {
+		v, is, err := c.Find(job)
+		if err != nil {
+			return err
+		}
+		if is == "" || state != "" && is != state {
+			continue
+		}
+		if more, err := fn(v, job); !more || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Status sums up a task and its retries, given its progress.
+func Status(r pebble.Reader, task uint64, first *Progress) (*api.TaskStatus, error) {
+	s := &api.TaskStatus{
+		Task: task, Name: first.GetName(), User: first.GetUser(), Total: first.total(), SubmittedMs: first.GetSubmittedMs(),
+		FirstStartMs: first.GetFirstStartMs(), Retries: first.GetRetries(), RetryOf: first.GetRetryOf(),
+	}
+	stalled := false
+	add := func(p *Progress) {
+		s.Queued += p.GetWaiting() + p.GetBlocked()
+		s.Running += p.GetRunning()
+		s.Held += p.GetHeld()
+		s.Committed += p.GetCommitted()
+		s.Failed += p.GetFailed()
+		s.Cancelled += p.GetCancelled()
+		s.StoredBytes += p.GetStoredBytes()
+		s.CommittedWallS += p.GetCommittedWallS()
+		s.EndedMs = max(s.GetEndedMs(), p.GetEndedMs())
+		if p.Stalled() {
+			stalled, s.Reason = true, p.GetHold()
+		}
+	}
+	add(first)
+	for _, id := range first.GetRetries() {
+		p, err := ReadProgress(r, id)
+		if err != nil {
+			return nil, err
+		}
+		s.Failed -= p.total()
+		add(p)
+	}
+	switch {
+	case stalled:
+		s.State, s.EndedMs = Held, 0
+	case s.GetRunning() > 0:
+		s.State, s.EndedMs = Running, 0
+	case s.GetQueued() > 0:
+		s.State, s.EndedMs = Queued, 0
+	case s.GetCancelled() > 0:
+		s.State = Cancelled
+	case s.GetFailed() > 0:
+		s.State = Failed
+	default:
+		s.State = Done
+	}
+	return s, nil
+}
+
+func (p *Progress) total() uint32 {
+	return p.unended() + p.GetCommitted() + p.GetFailed() + p.GetCancelled()
+}

@@ -1,0 +1,213 @@
+package split
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+)
+
+// errEnough stops a split that has reached the task's max_jobs.
+var errEnough = errors.New("enough jobs")
+
+type splitter struct {
+	r      pebble.Reader
+	spec   *api.TaskSpec
+	emit   func(*queue.Plan) error
+	jobs   uint32
+	widest int // the most inputs that checkJob has passed for a job without arguments; -1 at first
+}
+
+// Jobs calls emit with the plan of each job of a checked spec, in order. datasets are those that it names.
+// A plan lasts only for the call.
+func Jobs(r pebble.Reader, spec *api.TaskSpec, datasets []*catalog.Header, emit func(*queue.Plan) error) error {
+	s := &splitter{r: r, spec: spec, emit: emit, widest: -1}
+	jobs := float64(max(int(spec.GetCount()), len(spec.GetJobs()), 1))
+	for _, sweep := range spec.GetEach() {
+		jobs *= float64(len(sweep.GetValues()))
+	}
+	if jobs > MaxJobs && (spec.GetMaxJobs() == 0 || spec.GetMaxJobs() > MaxJobs) {
+		return tooMany()
+	}
+	err := s.listed()
+	empty := &queue.Plan{}
+	for i := uint32(0); i < spec.GetCount() && err == nil; i++ {
+		err = s.job(empty)
+	}
+	for i := 0; i < len(datasets) && err == nil; i++ {
+		name := datasets[i].GetDataset().GetName()
+		for j, other := range datasets {
+			if j != i && other.GetId() == datasets[i].GetId() {
+				return invalid("the dataset %s is given twice", other.Ref())
+			} else if j != i && other.GetDataset().GetName() == name {
+				name = datasets[i].Ref()
+			}
+		}
+		err = s.dataset(datasets[i], name)
+	}
+	if errors.Is(err, errEnough) {
+		return nil
+	}
+	return err
+}
+
+func tooMany() error {
+	return invalid("the task would have more than %d jobs: give each more to do, or split the task", MaxJobs)
+}
+
+// job emits a job once for each combination of the sweeps.
+func (s *splitter) job(plan *queue.Plan) error {
+	if inputs := len(plan.GetFiles()); inputs > s.widest || len(s.spec.GetJobs()) > 0 {
+		if err := checkJob(s.spec.GetProgram(), plan.GetArgs(), inputs); err != nil {
+			return err
+		}
+		s.widest = inputs
+	}
+	if len(s.spec.GetEach()) == 0 {
+		return s.vary(plan, nil)
+	}
+	own := plan.GetLabels()
+	defer func() { plan.Labels = own }()
+	plan.Labels = make(map[string]string, len(own)+len(s.spec.GetEach()))
+	maps.Copy(plan.GetLabels(), own)
+	for _, sweep := range s.spec.GetEach() {
+		if _, taken := own[sweep.GetName()]; taken {
+			return invalid("the jobs already have a label %s, which --each would overwrite: choose another name", sweep.GetName())
+		}
+	}
+	return s.vary(plan, s.spec.GetEach())
+}
+
+func (s *splitter) vary(plan *queue.Plan, sweeps []*api.Sweep) error {
+	if len(sweeps) > 0 {
+		for _, value := range sweeps[0].GetValues() {
+			plan.Labels[sweeps[0].GetName()] = value
+			if err := s.vary(plan, sweeps[1:]); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	if s.jobs == MaxJobs {
+		return tooMany()
+	}
+	plan.Job = s.jobs
+	if err := s.emit(plan); err != nil {
+		return err
+	}
+	if s.jobs++; s.jobs == s.spec.GetMaxJobs() {
+		return errEnough
+	}
+	return nil
+}
+
+func (s *splitter) listed() error {
+	known := map[string]catalog.Member{}
+	for i, job := range s.spec.GetJobs() {
+		plan, err := s.listedJob(job, known)
+		if err == nil {
+			err = s.job(plan)
+		}
+		if err != nil {
+			return fmt.Errorf("job %d: %w", i, err)
+		}
+	}
+	return nil
+}
+
+func (s *splitter) listedJob(job *api.JobSpec, known map[string]catalog.Member) (*queue.Plan, error) {
+	plan := &queue.Plan{Args: job.GetArgs(), Needs: job.GetNeeds(), Labels: job.GetLabels(), Env: job.GetEnv()}
+	if proto.Size(plan) > maxSpecBytes || uses(job.GetArgs(), "\x00") {
+		return nil, invalid("its arguments are longer than %d bytes, or have a zero byte", maxSpecBytes)
+	}
+	err := cmp.Or(CheckNeeds(job.GetNeeds()), checkEnv(job.GetEnv()))
+	for name := range job.GetLabels() {
+		err = cmp.Or(err, checkLabel(name))
+	}
+	if err != nil {
+		return nil, err
+	}
+	for _, input := range job.GetInputs() {
+		m, ok := known[input]
+		if !ok {
+			if m, err = s.lookup(input); err != nil {
+				return nil, err
+			}
+			known[input] = m
+		}
+		plan.Files, plan.Sizes = append(plan.Files, m.File), append(plan.Sizes, m.Size)
+	}
+	return plan, nil
+}
+
+func (s *splitter) lookup(input string) (catalog.Member, error) {
+	path, err := CleanPath(input)
+	if err != nil {
+		return catalog.Member{}, err
+	}
+	f, err := catalog.Lookup(s.r, "", path)
+	if f == nil && err == nil {
+		err = invalid("its input %q is in no dataset: add it with `tess dataset add`", input)
+	}
+	return catalog.Member{File: f.GetId(), Size: f.GetSize()}, err
+}
+
+// filling is a job that may take more files.
+type filling struct {
+	plan  queue.Plan
+	bytes int64
+}
+
+// dataset fills jobs with files in order. A dataset made of outputs may hold several variants, and a job takes only one.
+func (s *splitter) dataset(h *catalog.Header, name string) error {
+	files, size := int(s.spec.GetFilesPerJob()), s.spec.GetSizePerJob()
+	if files == 0 && size == 0 {
+		files = 1
+	}
+	variants := h.GetSeal().GetVariants()
+	mixed := slices.ContainsFunc(variants, func(v *catalog.Variant) bool { return v.GetDataset() != variants[0].GetDataset() })
+	open := make([]filling, max(len(variants), 1))
+	for i := range open {
+		open[i].plan.Dataset = name
+		if len(variants) > 0 {
+			open[i].plan.Labels = variants[i].GetLabels()
+		}
+		if mixed {
+			open[i].plan.Dataset = variants[i].GetDataset()
+		}
+	}
+	err := h.Members(s.r, 0, func(m catalog.Member) (bool, error) {
+		f := &open[m.Variant]
+		if size > 0 && f.bytes+m.Size > size {
+			if err := s.finish(f); err != nil {
+				return false, err
+			}
+		}
+		f.plan.Files, f.plan.Sizes, f.bytes = append(f.plan.Files, m.File), append(f.plan.Sizes, m.Size), f.bytes+m.Size
+		if n := len(f.plan.GetFiles()); n == files || n > MaxJobInputs {
+			return true, s.finish(f)
+		}
+		return true, nil
+	})
+	for i := 0; i < len(open) && err == nil; i++ {
+		err = s.finish(&open[i])
+	}
+	return err
+}
+
+func (s *splitter) finish(f *filling) error {
+	if len(f.plan.GetFiles()) == 0 {
+		return nil
+	}
+	err := s.job(&f.plan)
+	f.plan.Files, f.plan.Sizes, f.bytes = f.plan.GetFiles()[:0], f.plan.GetSizes()[:0], 0
+	return err
+}
