@@ -5,10 +5,12 @@ import (
 	"context"
 	"net/http"
 	"path/filepath"
+	"sync"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/desk"
 	"example.org/tess/internal/control/dispatch"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
@@ -62,6 +64,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Mux.Handle(path, front.leaderOnly(h))
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes})
 	dispatcher.Mount(handle)
+	frontDesk := desk.New(desk.Config{
+		Node: n, Log: log, Queue: m.queue, Live: dispatcher,
+		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
+	})
+	frontDesk.Mount(handle)
 	view := &overview{log: log, members: members, live: dispatcher.Live}
 	path, h = api.NewOverviewHandler(view)
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)
@@ -75,6 +82,9 @@ func Run(ctx context.Context, n *node.Node) error {
 		func(ctx context.Context) error {
 			log.Lead(ctx, func(ctx context.Context) {
 				view.lead()
+				var chores sync.WaitGroup
+				defer chores.Wait()
+				chores.Go(func() { frontDesk.Lead(ctx) })
 				dispatcher.Lead(ctx)
 			})
 			return nil

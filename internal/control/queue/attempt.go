@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/units"
 )
@@ -33,7 +35,6 @@ const (
 	alikeFailures = 5
 
 	maxRuns   = 64
-	maxCauses = 12
 	maxReason = 1024
 )
 
@@ -157,7 +158,7 @@ func (s *step) report(r *api.Report, started bool) Verdict {
 	case reason == "":
 		s.settle(t, job, h, waiting)
 	default:
-		s.failJob(t, job, h, &Cause{Outcome: a.GetOutcome(), ExitCode: a.GetExitCode(), Reason: reason})
+		s.failJob(t, job, h, &Cause{Outcome: a.GetOutcome(), ExitCode: a.GetExitCode()}, reason)
 	}
 	return Accepted
 }
@@ -183,7 +184,7 @@ func CostsTry(o api.Outcome) bool {
 // count charges the job for the end of its i-th run, and says why it must fail, if it must.
 func (h *History) count(i int, progressed bool) (reason string) {
 	a := h.GetRuns()[i].GetAttempt()
-	what := cmp.Or(a.GetReason(), Describe(a.GetOutcome(), a.GetExitCode()))
+	what := Describe(a)
 	switch {
 	case a.GetOutcome() == api.Outcome_OUTCOME_INPUT_UNAVAILABLE:
 		return what
@@ -216,15 +217,15 @@ func (h *History) raise(o api.Outcome) {
 	}
 }
 
-// Describe puts an outcome in a user's words.
-func Describe(o api.Outcome, exitCode int32) string {
+// Describe says how an attempt ended, in a user's words.
+func Describe(a *api.Attempt) string {
 	switch {
-	case o == api.Outcome_OUTCOME_FAILED && exitCode != 0:
-		return fmt.Sprintf("exit code %d", exitCode)
-	case o == api.Outcome_OUTCOME_UNSPECIFIED:
-		return "waited too long"
+	case a.GetReason() != "":
+		return a.GetReason()
+	case a.GetOutcome() == api.Outcome_OUTCOME_FAILED && a.GetExitCode() != 0:
+		return fmt.Sprintf("exit code %d", a.GetExitCode())
 	}
-	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(o.String(), "OUTCOME_")), "_", " ")
+	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(a.GetOutcome().String(), "OUTCOME_")), "_", " ")
 }
 
 // end gives a live attempt its outcome. Its object is either recorded or buried, in the same step, so clean-up
@@ -281,37 +282,23 @@ func (s *step) fail(f *Fail) Verdict {
 	if at.ended() {
 		return Stale
 	}
-	s.failJob(t, f.GetJob(), s.history(t, f.GetJob()), &Cause{Outcome: api.Outcome_OUTCOME_INPUT_UNAVAILABLE, Reason: clip(f.GetReason())})
+	s.failJob(t, f.GetJob(), s.history(t, f.GetJob()), &Cause{Outcome: api.Outcome_OUTCOME_INPUT_UNAVAILABLE}, clip(f.GetReason()))
 	return Accepted
 }
 
-func (s *step) failJob(t *task, job uint32, h *History, cause *Cause) {
-	s.stopRuns(t, h, cause.GetReason())
-	h.Reason = cause.GetReason()
+func (s *step) failJob(t *task, job uint32, h *History, cause *Cause, reason string) {
+	s.stopRuns(t, h, reason)
+	h.Cause, h.Reason = cause, reason
 	s.settle(t, job, h, failed)
-	cause.Example, cause.Jobs = job, 1
 	p := t.progress
-	alike := p.blame(cause)
-	if alike == alikeFailures && alike == p.GetFailed() && p.GetCommitted() == 0 && p.GetWaiting() > 0 &&
+	if p.FirstCause = cmp.Or(p.GetFirstCause(), cause); proto.Equal(p.GetFirstCause(), cause) {
+		p.Alike++
+	}
+	if p.GetAlike() == alikeFailures && p.GetFailed() == alikeFailures && p.GetCommitted() == 0 && p.GetWaiting() > 0 &&
 		!p.GetTrusted() && CostsTry(cause.GetOutcome()) {
-		first := p.GetCauses()[0]
 		s.holdAll(t, fmt.Sprintf("its first %d jobs all failed alike: %s; see `tess logs %d.%d`, then cancel or release it",
-			alike, first.GetReason(), cmp.Or(p.GetRetryOf(), t.ID), first.GetExample()))
+			alikeFailures, reason, cmp.Or(p.GetRetryOf(), t.ID), job))
 	}
-}
-
-// blame adds failed jobs to those with the same cause, and returns how many that makes.
-func (p *Progress) blame(cause *Cause) uint32 {
-	for _, c := range p.GetCauses() {
-		if c.GetOutcome() == cause.GetOutcome() && c.GetExitCode() == cause.GetExitCode() {
-			c.Jobs += cause.GetJobs()
-			return c.GetJobs()
-		}
-	}
-	if len(p.GetCauses()) < maxCauses {
-		p.Causes = append(p.Causes, cause)
-	}
-	return cause.GetJobs()
 }
 
 func (s *step) unblock(u *Unblock) {
@@ -321,7 +308,7 @@ func (s *step) unblock(u *Unblock) {
 	}
 	h := s.history(t, u.GetJob())
 	if u.GetFailure() != "" {
-		s.failJob(t, u.GetJob(), h, &Cause{Outcome: api.Outcome_OUTCOME_INPUT_UNAVAILABLE, Reason: clip(u.GetFailure())})
+		s.failJob(t, u.GetJob(), h, &Cause{Outcome: api.Outcome_OUTCOME_INPUT_UNAVAILABLE}, clip(u.GetFailure()))
 		return
 	}
 	h.Files = s.register(u.GetFiles()...)

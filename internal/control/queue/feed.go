@@ -12,8 +12,9 @@ import (
 type Task struct {
 	ID        uint64
 	User      string
-	Group     string // the user's first, or empty
-	Jobs      uint32
+	Group     string     // the user's first, or empty
+	Jobs      uint32     // job numbers are below this; a retry does not use them all
+	Mixed     bool       // some job has resources or tags of its own
 	Needs     *api.Needs // of jobs that have none of their own
 	Stream    bool
 	Submitted time.Time

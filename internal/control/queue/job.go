@@ -30,6 +30,7 @@ func (p phase) word() string {
 
 // A Job is one job as it was in a snapshot.
 type Job struct {
+	Task        *View
 	Number      uint32
 	State       string
 	Waiting     bool // may be bound
@@ -111,6 +112,7 @@ func (v *View) Job(number uint32) (*Job, error) {
 		return nil, err
 	}
 	j := NewJob(v.Info, plan, h)
+	j.Task = v
 	j.State, j.Waiting, j.Blocked = st.phase().word(), st.phase() == waiting, st.phase() == blocked
 	j.NextAttempt, j.Reason = nextAttempt(v.Progress, h), v.reason(st.phase(), h)
 	j.Since = time.UnixMilli(max(h.GetSinceMs(), v.Progress.GetSinceMs()))
@@ -128,7 +130,7 @@ func (v *View) reason(at phase, h *History) string {
 		}
 		return "its task was cancelled"
 	case failed:
-		return cmp.Or(h.GetReason(), "waited or was held for too long")
+		return cmp.Or(h.GetReason(), waitedTooLong)
 	default:
 		return ""
 	}

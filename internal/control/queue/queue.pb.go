@@ -927,6 +927,7 @@ type Info struct {
 	Bundle         uint64                 `protobuf:"varint,14,opt,name=bundle,proto3" json:"bundle,omitempty"` // file ids
 	Image          uint64                 `protobuf:"varint,15,opt,name=image,proto3" json:"image,omitempty"`
 	Submitter      string                 `protobuf:"bytes,16,opt,name=submitter,proto3" json:"submitter,omitempty"` // whose key it is, in a retry, which an admin may make for the user
+	Mixed          bool                   `protobuf:"varint,17,opt,name=mixed,proto3" json:"mixed,omitempty"`        // some job has resources or tags of its own
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1066,6 +1067,13 @@ func (x *Info) GetSubmitter() string {
 	return ""
 }
 
+func (x *Info) GetMixed() bool {
+	if x != nil {
+		return x.Mixed
+	}
+	return false
+}
+
 // Progress is the part of a task that changes.
 type Progress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1083,7 +1091,8 @@ type Progress struct {
 	StoredBytes    int64                  `protobuf:"varint,12,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	CommittedWallS float64                `protobuf:"fixed64,13,opt,name=committed_wall_s,json=committedWallS,proto3" json:"committed_wall_s,omitempty"`
 	Retries        []uint64               `protobuf:"varint,14,rep,packed,name=retries,proto3" json:"retries,omitempty"`
-	Causes         []*Cause               `protobuf:"bytes,15,rep,name=causes,proto3" json:"causes,omitempty"`
+	FirstCause     *Cause                 `protobuf:"bytes,15,opt,name=first_cause,json=firstCause,proto3" json:"first_cause,omitempty"`
+	Alike          uint32                 `protobuf:"varint,24,opt,name=alike,proto3" json:"alike,omitempty"`                                   // jobs that failed with the outcome and exit code of the first
 	Trusted        bool                   `protobuf:"varint,16,opt,name=trusted,proto3" json:"trusted,omitempty"`                               // is never held for failing
 	AttemptFloor   uint32                 `protobuf:"varint,17,opt,name=attempt_floor,json=attemptFloor,proto3" json:"attempt_floor,omitempty"` // new attempts are numbered above this
 	TimerMs        int64                  `protobuf:"varint,18,opt,name=timer_ms,json=timerMs,proto3" json:"timer_ms,omitempty"`                // none of its jobs has waited since before this
@@ -1224,11 +1233,18 @@ func (x *Progress) GetRetries() []uint64 {
 	return nil
 }
 
-func (x *Progress) GetCauses() []*Cause {
+func (x *Progress) GetFirstCause() *Cause {
 	if x != nil {
-		return x.Causes
+		return x.FirstCause
 	}
 	return nil
+}
+
+func (x *Progress) GetAlike() uint32 {
+	if x != nil {
+		return x.Alike
+	}
+	return 0
 }
 
 func (x *Progress) GetTrusted() bool {
@@ -1287,14 +1303,11 @@ func (x *Progress) GetReaders() []string {
 	return nil
 }
 
-// Cause counts jobs that failed alike.
+// Cause is why a job failed.
 type Cause struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Outcome       api.Outcome            `protobuf:"varint,1,opt,name=outcome,proto3,enum=tess.v1.Outcome" json:"outcome,omitempty"`
 	ExitCode      int32                  `protobuf:"varint,2,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
-	Jobs          uint32                 `protobuf:"varint,3,opt,name=jobs,proto3" json:"jobs,omitempty"`
-	Example       uint32                 `protobuf:"varint,4,opt,name=example,proto3" json:"example,omitempty"`
-	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"` // the example's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1343,27 +1356,6 @@ func (x *Cause) GetExitCode() int32 {
 	return 0
 }
 
-func (x *Cause) GetJobs() uint32 {
-	if x != nil {
-		return x.Jobs
-	}
-	return 0
-}
-
-func (x *Cause) GetExample() uint32 {
-	if x != nil {
-		return x.Example
-	}
-	return 0
-}
-
-func (x *Cause) GetReason() string {
-	if x != nil {
-		return x.Reason
-	}
-	return ""
-}
-
 // History appears when a job is first bound or changed by itself.
 type History struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1381,6 +1373,7 @@ type History struct {
 	Files         []uint64               `protobuf:"varint,12,rep,packed,name=files,proto3" json:"files,omitempty"`             // of an unblocked job
 	Sizes         []int64                `protobuf:"varint,13,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	Removed       bool                   `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
+	Cause         *Cause                 `protobuf:"bytes,15,opt,name=cause,proto3" json:"cause,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1511,6 +1504,13 @@ func (x *History) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
+}
+
+func (x *History) GetCause() *Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return nil
 }
 
 type Control struct {
@@ -2258,7 +2258,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa8\x03\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -2275,7 +2275,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\fsubmitted_ms\x18\r \x01(\x03R\vsubmittedMs\x12\x16\n" +
 	"\x06bundle\x18\x0e \x01(\x04R\x06bundle\x12\x14\n" +
 	"\x05image\x18\x0f \x01(\x04R\x05image\x12\x1c\n" +
-	"\tsubmitter\x18\x10 \x01(\tR\tsubmitter\"\x9f\x05\n" +
+	"\tsubmitter\x18\x10 \x01(\tR\tsubmitter\x12\x14\n" +
+	"\x05mixed\x18\x11 \x01(\bR\x05mixed\"\xbe\x05\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -2291,8 +2292,10 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x0efirst_start_ms\x18\v \x01(\x03R\ffirstStartMs\x12!\n" +
 	"\fstored_bytes\x18\f \x01(\x03R\vstoredBytes\x12(\n" +
 	"\x10committed_wall_s\x18\r \x01(\x01R\x0ecommittedWallS\x12\x18\n" +
-	"\aretries\x18\x0e \x03(\x04R\aretries\x12,\n" +
-	"\x06causes\x18\x0f \x03(\v2\x14.tess.queue.v1.CauseR\x06causes\x12\x18\n" +
+	"\aretries\x18\x0e \x03(\x04R\aretries\x125\n" +
+	"\vfirst_cause\x18\x0f \x01(\v2\x14.tess.queue.v1.CauseR\n" +
+	"firstCause\x12\x14\n" +
+	"\x05alike\x18\x18 \x01(\rR\x05alike\x12\x18\n" +
 	"\atrusted\x18\x10 \x01(\bR\atrusted\x12#\n" +
 	"\rattempt_floor\x18\x11 \x01(\rR\fattemptFloor\x12\x19\n" +
 	"\btimer_ms\x18\x12 \x01(\x03R\atimerMs\x12\x12\n" +
@@ -2300,13 +2303,10 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04user\x18\x14 \x01(\tR\x04user\x12\x19\n" +
 	"\bretry_of\x18\x15 \x01(\x04R\aretryOf\x12!\n" +
 	"\fsubmitted_ms\x18\x16 \x01(\x03R\vsubmittedMs\x12\x18\n" +
-	"\areaders\x18\x17 \x03(\tR\areaders\"\x96\x01\n" +
+	"\areaders\x18\x17 \x03(\tR\areaders\"P\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
-	"\texit_code\x18\x02 \x01(\x05R\bexitCode\x12\x12\n" +
-	"\x04jobs\x18\x03 \x01(\rR\x04jobs\x12\x18\n" +
-	"\aexample\x18\x04 \x01(\rR\aexample\x12\x16\n" +
-	"\x06reason\x18\x05 \x01(\tR\x06reason\"\x9c\x03\n" +
+	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xc8\x03\n" +
 	"\aHistory\x12&\n" +
 	"\x04runs\x18\x01 \x03(\v2\x12.tess.queue.v1.RunR\x04runs\x12!\n" +
 	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x14\n" +
@@ -2325,7 +2325,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\bsince_ms\x18\v \x01(\x03R\asinceMs\x12\x14\n" +
 	"\x05files\x18\f \x03(\x04R\x05files\x12\x14\n" +
 	"\x05sizes\x18\r \x03(\x03R\x05sizes\x12\x18\n" +
-	"\aremoved\x18\x0e \x01(\bR\aremoved\"\xe5\x01\n" +
+	"\aremoved\x18\x0e \x01(\bR\aremoved\x12*\n" +
+	"\x05cause\x18\x0f \x01(\v2\x14.tess.queue.v1.CauseR\x05cause\"\xe5\x01\n" +
 	"\aControl\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tess.queue.v1.Control.ActionR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -2457,16 +2458,17 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	26, // 20: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
 	27, // 21: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
 	33, // 22: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	13, // 23: tess.queue.v1.Progress.causes:type_name -> tess.queue.v1.Cause
+	13, // 23: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
 	34, // 24: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
 	6,  // 25: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	0,  // 26: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	35, // 27: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	28, // [28:28] is the sub-list for method output_type
-	28, // [28:28] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	13, // 26: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	0,  // 27: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	35, // 28: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	29, // [29:29] is the sub-list for method output_type
+	29, // [29:29] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }

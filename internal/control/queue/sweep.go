@@ -11,7 +11,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/record"
-	"example.org/tess/internal/units"
 )
 
 const (
@@ -19,6 +18,8 @@ const (
 	UploadLife = 24 * time.Hour
 	draftLife  = time.Hour
 	sweepSize  = 256 // timers of each kind that one command acts on
+
+	waitedTooLong = "it waited or was held for longer than the grid allows"
 )
 
 // due lists the timers of one kind that have run out.
@@ -64,8 +65,7 @@ func (s *step) sweep(c *Sweep) {
 // expire fails the jobs that have waited or been held for too long, and sets the timer for the next that will have.
 func (s *step) expire(t *task, maxWaitMs int64) {
 	p := t.progress
-	cause := &Cause{Reason: "waited or was held for " + units.Duration(time.Duration(maxWaitMs)*time.Millisecond).Human()}
-	oldest := s.now
+	oldest, failedBefore := s.now, p.GetFailed()
 	for job, st := range t.states {
 		if st.phase() != waiting && st.phase() != held {
 			continue
@@ -80,17 +80,13 @@ func (s *step) expire(t *task, maxWaitMs int64) {
 			oldest = min(oldest, since)
 			continue
 		}
-		if cause.Jobs++; cause.GetJobs() == 1 {
-			cause.Example = uint32(job)
-		}
 		s.move(t, uint32(job), failed)
 		if h != nil {
-			h.Reason = cause.GetReason()
+			h.Reason = waitedTooLong
 			s.Put(jobsKey(t.ID).U32(uint32(job)), h)
 		}
 	}
-	if cause.GetJobs() > 0 {
-		p.blame(cause)
+	if p.GetFailed() > failedBefore {
 		s.feed.add(Change{Kind: TaskRunnable, Task: t.Task, Waiting: p.GetWaiting()})
 	}
 	s.Delete(waitTimer.key(p.GetTimerMs(), t.ID))

@@ -49,7 +49,7 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 	spec := info.GetSpec()
 	t := &task{
 		Task: &Task{
-			ID: id, User: info.GetUser(), Jobs: info.GetTotal(), Needs: spec.GetNeeds(),
+			ID: id, User: info.GetUser(), Jobs: info.GetSpan(), Mixed: info.GetMixed(), Needs: spec.GetNeeds(),
 			Stream: spec.GetProgram().GetStream(), Submitted: time.UnixMilli(info.GetSubmittedMs()),
 		},
 		owner: q.user(info.GetUser()), progress: p, states: make([]state, info.GetSpan()),

@@ -52,6 +52,9 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 	}
 	name := path.Base(req.GetOutput())
 	program := &api.Program{Outputs: []string{name}}
+	if req.GetImage() == nil {
+		program.ImagePath = source.GetProgram().GetImagePath()
+	}
 	proto.Merge(program, &api.Program{Env: source.GetProgram().GetEnv()})
 	proto.Merge(program, &api.Program{Env: req.GetEnv()})
 	fill := strings.NewReplacer("{parts}", "{inputs}", "{output}", name)

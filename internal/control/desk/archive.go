@@ -1,0 +1,95 @@
+package desk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/split"
+)
+
+// maxListed bounds the memory of one listing. A longer list comes from the user in parts.
+const maxListed = 2_000_000
+
+// originListing is what one origin has of the paths asked for.
+type originListing struct {
+	files   []*api.File
+	missing map[string]bool
+}
+
+// listArchive asks every origin, and fails if one does not answer: a dataset must not silently lack its files.
+func (d *Desk) listArchive(ctx context.Context, paths []string) (files []*api.File, err error) {
+	for i, path := range paths {
+		if paths[i], err = split.CleanPath(path); err != nil {
+			return nil, err
+		}
+	}
+	origins := d.Directory().Servers(api.Role_ROLE_ORIGIN, "")
+	if len(origins) == 0 {
+		return nil, record.Refuse(record.ErrTooEarly, "the grid has no origin, and so no archive")
+	}
+	listings := make([]originListing, len(origins))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, origin := range origins {
+		group.Go(func() error { return originError(origin, d.listOrigin(ctx, origin, paths, &listings[i])) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, err
+	}
+	for _, path := range paths {
+		if !slices.ContainsFunc(listings, func(l originListing) bool { return !l.missing[path] }) {
+			return nil, record.Refuse(record.ErrNotFound, "the archive has no %q; paths are relative to its root", path)
+		}
+	}
+	for _, l := range listings {
+		files = append(files, l.files...)
+	}
+	files, err = distinct(files)
+	for _, f := range files {
+		// What every origin has, one that joins later is presumed to have too.
+		if len(f.GetOrigins()) == len(origins) {
+			f.Origins = nil
+		}
+	}
+	return files, err
+}
+
+func originError(origin *api.Node, err error) error {
+	refusal, fromOrigin := errors.AsType[*connect.Error](err)
+	if !fromOrigin {
+		return err
+	}
+	switch refusal.Code() {
+	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeFailedPrecondition, connect.CodeUnimplemented:
+		return invalid("%s", refusal.Message())
+	default:
+		return fmt.Errorf("the origin %s cannot list the archive: %s", origin.GetName(), refusal.Message())
+	}
+}
+
+func (d *Desk) listOrigin(ctx context.Context, origin *api.Node, paths []string, l *originListing) error {
+	stream, err := api.NewArchiveClient(d.origins, "https://"+origin.GetAddress()).List(ctx, &api.ListRequest{Paths: paths, AllowMissing: true})
+	if err != nil {
+		return err
+	}
+	defer stream.Close()
+	l.missing = map[string]bool{}
+	for stream.Receive() {
+		for _, path := range stream.Msg().GetMissing() {
+			l.missing[path] = true
+		}
+		for _, f := range stream.Msg().GetFiles() {
+			l.files = append(l.files, &api.File{Path: f.GetPath(), Size: f.GetSize(), Adler32: f.Adler32, Origins: []string{origin.GetName()}})
+		}
+		if len(l.files) > maxListed {
+			return invalid("those paths hold more than %d files: add them from a list, with --from", maxListed)
+		}
+	}
+	return stream.Err()
+}

@@ -1,0 +1,229 @@
+package desk
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/split"
+)
+
+// A listing is some or all of the files of a new dataset, in order.
+type listing struct {
+	files    []*api.File
+	names    []string // these two are empty for files that go by their paths
+	variants []uint32
+	seal     *catalog.Seal
+}
+
+// AddDataset implements api.DatasetsHandler.
+func (d *Desk) AddDataset(ctx context.Context, req *api.AddDatasetRequest) (*api.Dataset, error) {
+	if err := cmp.Or(checkAdd(req), d.checkDisk()); err != nil {
+		return nil, err
+	}
+	// The log checks this too, but only once the files are registered and an upload is kept for good.
+	caller := auth.Caller(ctx)
+	_, err := read(ctx, d, func(r pebble.Reader) (uint32, error) {
+		return catalog.NextVersion(r, req.GetName(), caller.GetName(), isAdmin(caller))
+	})
+	if err != nil {
+		return nil, err
+	}
+	if len(req.GetPaths()) > 0 || req.GetFromTask() != 0 {
+		leave, err := d.gate.enterLarge(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defer leave()
+	}
+	l := &listing{seal: &catalog.Seal{Admin: isAdmin(caller)}}
+	switch {
+	case len(req.GetPaths()) > 0:
+		l.files, err = d.listArchive(ctx, req.GetPaths())
+	case req.GetFromTask() != 0:
+		err = d.listOutputs(ctx, req, l)
+	case req.GetUpload() != nil:
+		err = d.listUpload(ctx, req, l)
+	default:
+		l.files, err = d.listTrusted(req.GetFiles())
+	}
+	if err != nil {
+		return nil, err
+	}
+	return d.appendListing(ctx, req, l)
+}
+
+func checkAdd(req *api.AddDatasetRequest) error {
+	chunked, sources := req.GetMore() || req.GetOffset() > 0, 0
+	for _, given := range []bool{len(req.GetPaths()) > 0, len(req.GetFiles()) > 0 || chunked, req.GetFromTask() != 0, req.GetUpload() != nil} {
+		if given {
+			sources++
+		}
+	}
+	switch {
+	case sources > 1:
+		return invalid("a dataset comes from only one of paths, a list of files, a task and an upload")
+	case len(req.GetKey()) > maxKey || chunked && req.GetKey() == "":
+		return invalid("a list sent in parts needs a key, and a key may have at most %d bytes", maxKey)
+	}
+	return split.CheckDatasetName(req.GetName())
+}
+
+// appendListing logs a page at a time, so that commits go on between them.
+func (d *Desk) appendListing(ctx context.Context, req *api.AddDatasetRequest, l *listing) (*api.Dataset, error) {
+	owner, key := auth.Caller(ctx).GetName(), cmp.Or(req.GetKey(), rand.Text())
+	for from := 0; ; from += catalog.PageSize {
+		to := min(from+catalog.PageSize, len(l.files))
+		a := &catalog.Append{Owner: owner, Key: key, Name: req.GetName(), Offset: req.GetOffset() + uint64(from), Files: l.files[from:to]}
+		if len(l.names) > 0 {
+			a.Names, a.Variants = l.names[from:to], l.variants[from:to]
+		}
+		last := to == len(l.files)
+		if last && !req.GetMore() {
+			a.Seal = l.seal
+		}
+		result, err := d.proposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Append{Append: a}})
+		if last || err != nil {
+			return cmp.Or(result.Dataset, &api.Dataset{}), err
+		}
+	}
+}
+
+// listTrusted takes a user's word for what the archive holds. An origin checks each file when it is first read.
+func (d *Desk) listTrusted(files []*api.File) ([]*api.File, error) {
+	directory := d.Directory()
+	for _, f := range files {
+		var err error
+		if f.Path, err = split.CleanPath(f.GetPath()); err != nil {
+			return nil, err
+		}
+		if f.GetSize() < 0 || f.GetSize() > 1<<50 || f.GetPath() == "." {
+			return nil, invalid("%q with a size of %d is not a file", f.GetPath(), f.GetSize())
+		}
+		for _, origin := range f.GetOrigins() {
+			if directory.Node(origin).GetRole() != api.Role_ROLE_ORIGIN {
+				return nil, invalid("%q is said to be at %q, which is not an origin: see `tess grid`", f.GetPath(), origin)
+			}
+		}
+		f.Id, f.Hash, f.Object = 0, nil, ""
+	}
+	return distinct(files)
+}
+
+// distinct sorts files by path, and makes one entry of the replicas of each.
+func distinct(files []*api.File) ([]*api.File, error) {
+	slices.SortStableFunc(files, func(a, b *api.File) int { return cmp.Compare(a.GetPath(), b.GetPath()) })
+	out := files[:0]
+	for _, f := range files {
+		if len(out) == 0 || out[len(out)-1].GetPath() != f.GetPath() {
+			out = append(out, f)
+			continue
+		}
+		first := out[len(out)-1]
+		if !catalog.SameContent(first, f) {
+			return nil, invalid("%q is listed with two sizes or checksums: %d bytes at %v, and %d bytes at %v",
+				f.GetPath(), first.GetSize(), first.GetOrigins(), f.GetSize(), f.GetOrigins())
+		}
+		catalog.Learn(first, f)
+	}
+	return out, nil
+}
+
+func (d *Desk) listUpload(ctx context.Context, req *api.AddDatasetRequest, l *listing) error {
+	u, caller := req.GetUpload(), auth.Caller(ctx)
+	if err := d.checkUpload(u); err != nil {
+		return err
+	}
+	for _, m := range u.GetManifest().GetMembers() {
+		l.files = append(l.files, queue.MemberFile(u.GetStored(), m))
+	}
+	if l.seal.Restricted = true; !req.GetPrivate() {
+		l.seal.Groups = caller.GetGroups()
+	}
+	_, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Keep{Keep: &queue.Keep{User: caller.GetName(), Object: u.GetStored().GetObject()}}})
+	return err
+}
+
+func maySee(ctx context.Context, h *catalog.Header) bool {
+	return !h.GetSeal().GetRestricted() || mayRead(auth.Caller(ctx), h.GetDataset().GetOwner(), h.GetSeal().GetGroups())
+}
+
+// findDataset reads a dataset that the caller may use.
+func findDataset(ctx context.Context, r pebble.Reader, ref string) (*catalog.Header, error) {
+	h, err := catalog.Find(r, ref)
+	if err == nil && !maySee(ctx, h) {
+		return nil, record.Refuse(record.ErrDenied, "the dataset %s is another user's, and is not shared with a group of yours", ref)
+	}
+	return h, err
+}
+
+// ListDatasets implements api.DatasetsHandler.
+func (d *Desk) ListDatasets(ctx context.Context, _ *api.ListDatasetsRequest) (*api.ListDatasetsResponse, error) {
+	return read(ctx, d, func(r pebble.Reader) (*api.ListDatasetsResponse, error) {
+		resp := &api.ListDatasetsResponse{}
+		return resp, catalog.List(r, func(h *catalog.Header) {
+			if maySee(ctx, h) {
+				resp.Datasets = append(resp.Datasets, h.GetDataset())
+			}
+		})
+	})
+}
+
+// ShowDataset implements api.DatasetsHandler. Only the first page says how warm it is.
+func (d *Desk) ShowDataset(ctx context.Context, req *api.ShowDatasetRequest) (*api.ShowDatasetResponse, error) {
+	return read(ctx, d, func(r pebble.Reader) (*api.ShowDatasetResponse, error) {
+		h, err := findDataset(ctx, r, req.GetName())
+		if err != nil {
+			return nil, err
+		}
+		resp, warmth := &api.ShowDatasetResponse{Dataset: h.GetDataset()}, d.newWarmth()
+		limit, first := int(min(req.GetLimit(), largestPage)), req.GetFrom() == 0
+		err = h.Members(r, req.GetFrom(), func(m catalog.Member) (bool, error) {
+			if first {
+				warmth.add(ctx, m.File, m.Size)
+			}
+			if len(resp.GetFiles()) == limit {
+				return first, nil
+			}
+			f, err := catalog.File(r, m.File)
+			if err == nil {
+				f.Path = cmp.Or(m.Name, f.GetPath())
+				resp.Files = append(resp.Files, f)
+			}
+			return true, err
+		})
+		if first {
+			resp.WarmBytes = warmth.total(ctx)
+		}
+		return resp, err
+	})
+}
+
+// Open implements api.DatasetsHandler.
+func (d *Desk) Open(ctx context.Context, req *api.OpenRequest) (*api.OpenResponse, error) {
+	directory := d.Directory()
+	region, regionErr := pickRegion(directory, req.GetRegion())
+	path, err := split.CleanPath(req.GetPath())
+	if err = cmp.Or(regionErr, err); err != nil {
+		return nil, err
+	}
+	return read(ctx, d, func(r pebble.Reader) (*api.OpenResponse, error) {
+		h, err := findDataset(ctx, r, req.GetDataset())
+		if err != nil {
+			return nil, err
+		}
+		f, err := h.Search(r, path)
+		if err != nil {
+			return nil, err
+		}
+		return &api.OpenResponse{Input: d.input(f), Directory: directory.ForRegion(region)}, nil
+	})
+}

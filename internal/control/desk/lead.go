@@ -1,0 +1,195 @@
+package desk
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+)
+
+// Lead does the leader's chores until ctx, that of one leadership, ends: it runs the queue's timers, and gives
+// the jobs of merges their inputs. Both are worked out from the queue's state, so a new leader just carries on.
+func (d *Desk) Lead(ctx context.Context) {
+	// Long polls learn from their next read that this member no longer leads.
+	defer d.settled.wakeAll()
+	defer d.buried.wakeAll()
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	chores.Go(func() { d.growTrees(ctx) })
+	for {
+		d.trees.add(d.Queue.BlockedTasks())
+		d.note(ctx, "run the queue's timers", d.sweep(ctx))
+		select {
+		case <-time.After(min(max(d.Directory().Lease()/4, 100*time.Millisecond), 15*time.Second)):
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (d *Desk) note(ctx context.Context, what string, err error) {
+	if err != nil && ctx.Err() == nil {
+		d.Node.Log.Warn("could not "+what+"; will try again", "error", err)
+	}
+}
+
+func (d *Desk) sweep(ctx context.Context) error {
+	sweep := &queue.Sweep{MaxWaitMs: api.Duration(d.settings().GetMaxWaitS()).Milliseconds()}
+	// The log's clock is never behind this member's, so what is due here is due there, and the loop ends.
+	for {
+		due := false
+		err := d.Log.View(func(r pebble.Reader) (err error) {
+			due, err = sweep.Due(r, time.Now())
+			return err
+		})
+		if !due {
+			return err
+		}
+		if _, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Sweep{Sweep: sweep}}); err != nil {
+			return err
+		}
+	}
+}
+
+// treeWork is the set of merges to look at.
+type treeWork struct {
+	mu    sync.Mutex
+	tasks map[uint64]bool
+	ready chan struct{}
+}
+
+func newTreeWork() *treeWork {
+	return &treeWork{tasks: map[uint64]bool{}, ready: make(chan struct{}, 1)}
+}
+
+func (w *treeWork) add(tasks []uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, id := range tasks {
+		w.tasks[id] = true
+		signal(w.ready)
+	}
+}
+
+func (w *treeWork) take() []uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	defer clear(w.tasks)
+	return slices.Sorted(maps.Keys(w.tasks))
+}
+
+func (d *Desk) growTrees(ctx context.Context) {
+	for {
+		select {
+		case <-d.trees.ready:
+		case <-ctx.Done():
+			return
+		}
+		for _, task := range d.trees.take() {
+			if err := d.grow(ctx, task); !errors.Is(err, record.ErrNotFound) {
+				d.note(ctx, fmt.Sprintf("find the parts for task %d", task), err)
+			}
+		}
+	}
+}
+
+// A joint is a blocked job whose parts have all ended.
+type joint struct {
+	job     uint32
+	name    string
+	parts   []*output
+	failure string
+}
+
+func (d *Desk) grow(ctx context.Context, task uint64) error {
+	var joints []joint
+	err := d.Log.View(func(r pebble.Reader) (err error) {
+		joints, err = readJoints(r, task)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(4)
+	for _, j := range joints {
+		group.Go(func() (err error) {
+			u := &queue.Unblock{Task: task, Job: j.job, Failure: j.failure}
+			if j.failure == "" {
+				u.Files, err = d.fetchParts(ctx, j.parts, j.name)
+			}
+			if errors.Is(err, record.ErrInvalid) || errors.Is(err, record.ErrTooEarly) {
+				u.Files, u.Failure = nil, err.Error()
+			} else if err != nil {
+				return err
+			}
+			_, err = d.propose(ctx, &queue.Command{Kind: &queue.Command_Unblock{Unblock: u}})
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// readJoints returns some of a merge's joints. Unblocking them brings the merge up again, for the rest.
+func readJoints(r pebble.Reader, task uint64) (joints []joint, err error) {
+	const most = 256
+	v, err := queue.Read(r, task)
+	if err != nil {
+		return nil, err
+	}
+	own, ownErr := queue.ReadChain(r, cmp.Or(v.Info.GetRetryOf(), task))
+	source, sourceErr := queue.ReadChain(r, v.Info.GetSources()[0])
+	blocked, err := v.Blocked()
+	if err = cmp.Or(err, ownErr, sourceErr); err != nil {
+		return nil, err
+	}
+	for i := 0; i < len(blocked) && len(joints) < most; i++ {
+		plan, err := v.Plan(blocked[i])
+		if err != nil {
+			return nil, err
+		}
+		j, from := joint{job: blocked[i], name: path.Base(v.Info.GetMerges())}, own
+		if plan.GetLeaf() {
+			j.name, from = v.Info.GetMerges(), source
+		}
+		if ready, err := j.read(from, plan.GetParts()); err != nil {
+			return nil, err
+		} else if ready {
+			joints = append(joints, j)
+		}
+	}
+	return joints, nil
+}
+
+func (j *joint) read(from queue.Chain, parts []uint32) (ready bool, err error) {
+	for _, part := range parts {
+		_, state, err := from.Find(part)
+		if state == queue.Failed || state == queue.Cancelled {
+			j.failure = cmp.Or(j.failure, fmt.Sprintf("it merges the output of job %d.%d, which is %s", from[0].ID, part, state))
+		} else if state != queue.Committed || err != nil {
+			return false, err
+		}
+	}
+	for i := 0; i < len(parts) && j.failure == ""; i++ {
+		o, err := readOutput(from, parts[i])
+		if errors.Is(err, record.ErrTooEarly) {
+			j.failure = err.Error()
+		} else if err != nil {
+			return false, err
+		}
+		j.parts = append(j.parts, o)
+	}
+	return true, nil
+}

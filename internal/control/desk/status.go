@@ -1,0 +1,206 @@
+package desk
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/binding"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+)
+
+const (
+	defaultPage   = 1000
+	largestPage   = 10_000
+	inputsPerPage = 50_000
+	// readLife is how long a user's right to read lasts: enough for the longest download.
+	readLife = 7 * 24 * time.Hour
+)
+
+func pageSize(limit uint32) int { return int(min(cmp.Or(limit, defaultPage), largestPage)) }
+
+func readStatus(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskStatus, error) {
+	p, err := queue.ReadProgress(r, task)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReader(ctx, task, p); err != nil {
+		return nil, err
+	}
+	return queue.Status(r, task, p)
+}
+
+// Status implements api.TasksHandler.
+func (d *Desk) Status(ctx context.Context, req *api.StatusRequest) (*api.TaskStatus, error) {
+	return poll(ctx, &d.settled, req.GetTask(), req.GetWaitS(), func() (*api.TaskStatus, bool, error) {
+		s, err := read(ctx, d, func(r pebble.Reader) (*api.TaskStatus, error) { return readStatus(ctx, r, req.GetTask()) })
+		return s, s.GetState() != queue.Queued && s.GetState() != queue.Running, err
+	})
+}
+
+// ListTasks implements api.TasksHandler.
+func (d *Desk) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*api.ListTasksResponse, error) {
+	caller := auth.Caller(ctx)
+	user := caller.GetName()
+	if req.GetAllUsers() {
+		if user = ""; !isAdmin(caller) {
+			return nil, record.Refuse(record.ErrDenied, "only an admin may list every user's tasks")
+		}
+	}
+	return read(ctx, d, func(r pebble.Reader) (*api.ListTasksResponse, error) {
+		resp := &api.ListTasksResponse{}
+		return resp, queue.List(r, user, req.GetBefore(), func(id uint64, p *queue.Progress) (bool, error) {
+			if len(resp.GetTasks()) == pageSize(req.GetLimit()) {
+				resp.NextBefore = id + 1
+				return false, nil
+			}
+			s, err := queue.Status(r, id, p)
+			resp.Tasks = append(resp.Tasks, s)
+			return true, err
+		})
+	})
+}
+
+// Show implements api.TasksHandler.
+func (d *Desk) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowResponse, error) {
+	return read(ctx, d, func(r pebble.Reader) (*api.ShowResponse, error) {
+		chain, err := readChain(ctx, r, req.GetTask())
+		if err != nil {
+			return nil, err
+		}
+		status, err := queue.Status(r, req.GetTask(), chain[0].Progress)
+		return &api.ShowResponse{Status: status, Spec: chain[0].Info.GetSpec()}, err
+	})
+}
+
+func (d *Desk) readCapability(task uint64) string {
+	return d.Node.Keys.Sign(auth.Store, &api.Claims{
+		Role: api.Role_ROLE_CAPABILITY, ReadPrefix: api.TaskObjects(task), ExpiresMs: time.Now().Add(readLife).UnixMilli(),
+	})
+}
+
+// Jobs implements api.TasksHandler.
+func (d *Desk) Jobs(ctx context.Context, req *api.JobsRequest) (*api.JobsResponse, error) {
+	if !slices.Contains([]string{"", queue.Queued, queue.Running, queue.Held, queue.Committed, queue.Failed, queue.Cancelled}, req.GetState()) {
+		return nil, invalid("%.40q is not a job's state: use queued, running, held, committed, failed or cancelled", req.GetState())
+	}
+	return read(ctx, d, func(r pebble.Reader) (*api.JobsResponse, error) {
+		chain, err := readChain(ctx, r, req.GetTask())
+		if err != nil {
+			return nil, err
+		}
+		resp := &api.JobsResponse{Stores: d.Directory().Servers(api.Role_ROLE_STORE, ""), Capabilities: map[uint64]string{}}
+		for _, v := range chain {
+			resp.Capabilities[v.ID] = d.readCapability(v.ID)
+		}
+		inputs := 0
+		return resp, chain.Each(req.GetFrom(), req.GetState(), func(_ *queue.View, number uint32) (bool, error) {
+			if len(resp.GetJobs()) == pageSize(req.GetLimit()) || inputs > inputsPerPage {
+				resp.Next = &number
+				return false, nil
+			}
+			job, err := describeJob(r, chain, number, !req.GetWithoutInputs())
+			resp.Jobs, inputs = append(resp.Jobs, job), inputs+len(job.GetInputs())+len(job.GetArgs())
+			return true, err
+		})
+	})
+}
+
+// describeJob gives a job as it counts now, with its attempts in every task of the chain.
+func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs bool) (*api.Job, error) {
+	var job *queue.Job
+	var attempts []*api.Attempt
+	for _, v := range chain {
+		state, err := v.State(number)
+		if state != "" && err == nil {
+			job, err = v.Job(number)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if state == "" {
+			continue
+		}
+		for _, run := range job.Earlier {
+			if attempts = append(attempts, run.GetAttempt()); job.History.GetRemoved() {
+				run.Attempt.Stored = nil
+			}
+		}
+	}
+	plan := job.Plan
+	out := &api.Job{
+		Job: number, State: job.State, Reason: job.Reason, Attempts: attempts, Removed: job.History.GetRemoved(),
+		Dataset: plan.GetDataset(), Labels: plan.GetLabels(), Args: plan.GetArgs(), Intermediate: plan.GetIntermediate(),
+	}
+	for i := 0; withInputs && i < len(job.Files); i++ {
+		f, err := catalog.File(r, job.Files[i])
+		if err != nil {
+			return nil, err
+		}
+		out.Inputs = append(out.Inputs, f.GetObject()+f.GetPath())
+	}
+	return out, nil
+}
+
+// Rehearse implements api.TasksHandler.
+func (d *Desk) Rehearse(ctx context.Context, req *api.RehearseRequest) (*api.RehearseResponse, error) {
+	return read(ctx, d, func(r pebble.Reader) (*api.RehearseResponse, error) {
+		chain, err := readChain(ctx, r, req.GetTask())
+		if err != nil {
+			return nil, err
+		}
+		job, err := chain.Job(req.GetJob())
+		if err != nil {
+			return nil, err
+		}
+		if len(job.Plan.GetParts()) > 0 && len(job.Files) == 0 {
+			return nil, record.Refuse(record.ErrTooEarly, "job %d.%d has no inputs yet: they are the outputs of other jobs", req.GetTask(), req.GetJob())
+		}
+		// A group that may see the task need not be one that may read the dataset.
+		for _, ref := range job.Task.Info.GetSpec().GetDatasets() {
+			if _, err := findDataset(ctx, r, ref); err != nil {
+				return nil, err
+			}
+		}
+		directory := d.Directory()
+		b, err := binding.NewBuilder(r, nil, directory).Describe(job.Task.Info, job)
+		if err != nil {
+			return nil, err
+		}
+		for _, in := range append([]*api.Input{b.GetBundle(), b.GetImage()}, b.GetInputs()...) {
+			if in != nil {
+				in.Capability = d.input(in.GetFile()).GetCapability()
+			}
+		}
+		b.Id = &api.AttemptID{Task: job.Task.ID, Job: req.GetJob(), Attempt: job.NextAttempt}
+		region := req.GetRegion()
+		if n := len(job.Earlier); region == "" && n > 0 {
+			region = directory.Region(job.Earlier[n-1].GetAttempt().GetRegion()).GetName()
+		}
+		region, err = pickRegion(directory, region)
+		return &api.RehearseResponse{Binding: b, Region: region, Directory: directory.ForRegion(region)}, err
+	})
+}
+
+func (d *Desk) input(f *api.File) *api.Input {
+	return d.Node.Keys.Input(f, time.Now().Add(readLife).UnixMilli())
+}
+
+// pickRegion checks a region's name, or chooses one that has a cache.
+func pickRegion(directory *api.Directory, region string) (string, error) {
+	if region != "" && directory.Region(region) == nil {
+		return "", record.Refuse(record.ErrNotFound, "there is no region %q: see `tess grid`", region)
+	}
+	caches := directory.Servers(api.Role_ROLE_CACHE, region)
+	if len(caches) == 0 {
+		return "", record.Refuse(record.ErrTooEarly, "there is no cache to read through: see `tess grid`")
+	}
+	return caches[0].GetRegion(), nil
+}

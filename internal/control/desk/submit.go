@@ -1,0 +1,209 @@
+package desk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/split"
+	"example.org/tess/internal/units"
+)
+
+const (
+	// chunkSize bounds how long one command of a large task holds up the commands behind it.
+	chunkSize = 1 << 20
+	maxKey    = 200
+	maxUpload = 1 << 40
+)
+
+// Reserve implements api.TasksHandler.
+func (d *Desk) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reservation, error) {
+	if req.GetSize() < 0 || req.GetSize() > maxUpload {
+		return nil, invalid("an upload may have at most %s", units.Size(maxUpload).Human())
+	}
+	result, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Reserve{Reserve: &queue.Reserve{
+		User: auth.Caller(ctx).GetName(), Size: req.GetSize(), OutputQuotaBytes: d.settings().GetOutputQuotaBytes(),
+	}}})
+	if err != nil {
+		return nil, err
+	}
+	object := api.UploadObject(result.ID)
+	capability := d.Node.Keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: object, MaxBytes: max(req.GetSize(), 1)})
+	return &api.Reservation{Object: object, Capability: capability, Stores: d.Directory().Servers(api.Role_ROLE_STORE, "")}, nil
+}
+
+// checkUpload makes sure that two stores hold what the manifest says.
+func (d *Desk) checkUpload(u *api.Upload) error {
+	if err := d.Node.Keys.CheckStored(u.GetStored(), u.GetStored().GetObject()); errors.Is(err, auth.ErrNewerKey) {
+		return err
+	} else if err != nil {
+		return invalid("the upload is not proved to be stored: %v", err)
+	}
+	if !bytes.Equal(u.GetManifest().Hash(), u.GetStored().GetManifestHash()) {
+		return invalid("the manifest is not that of the upload %s", u.GetStored().GetObject())
+	}
+	return nil
+}
+
+// identify checks those of a request's bundle and image that are given, and returns a digest that tells the
+// request from any other. An upload counts by its content, since each try makes a new object.
+func (d *Desk) identify(request proto.Message, software ...*api.Upload) ([]byte, error) {
+	for _, u := range software {
+		if u == nil {
+			continue
+		}
+		if len(u.GetManifest().GetMembers()) != 1 {
+			return nil, invalid("a bundle or an image must be an upload of one file")
+		}
+		if err := d.checkUpload(u); err != nil {
+			return nil, err
+		}
+		defer func(stored *api.Stored) { u.Stored = stored }(u.GetStored())
+		u.Stored = nil
+	}
+	encoded, err := record.Encode(request)
+	sum := sha256.Sum256(append(encoded, request.ProtoReflect().Descriptor().Name()...))
+	return sum[:], err
+}
+
+// A draft is a task that has been planned and not yet logged.
+type draft struct {
+	info  *queue.Info
+	seal  queue.Seal
+	pager queue.Pager
+	enter func() (leave func(), err error)
+	leave func() // set once it has a turn to be large
+}
+
+// add appends a job. Jobs come in order, and a retry skips some.
+func (t *draft) add(plan *queue.Plan) (err error) {
+	for ; t.info.GetSpan() < plan.GetJob(); t.info.Span++ {
+		(*queue.Bits)(&t.seal.Absent).Add(t.info.GetSpan())
+	}
+	if len(plan.GetParts()) > 0 {
+		(*queue.Bits)(&t.seal.Blocked).Add(plan.GetJob())
+	}
+	t.info.Span++
+	t.info.Total++
+	t.info.Mixed = t.info.GetMixed() || plan.GetNeeds().GetResources() != nil || len(plan.GetNeeds().GetTags()) > 0
+	if t.pager.Size() > split.MaxPlanBytes {
+		return invalid("the jobs' inputs and arguments take more than %s: split the task", units.Size(split.MaxPlanBytes).Human())
+	}
+	if t.pager.Size() > chunkSize && t.leave == nil {
+		if t.leave, err = t.enter(); err != nil {
+			return err
+		}
+	}
+	return t.pager.Add(plan)
+}
+
+// submit is the path of every new task. plan fills in the draft from a snapshot, unless the key already has a task.
+func (d *Desk) submit(ctx context.Context, key string, digest []byte, plan func(pebble.Reader, *draft) error) (queue.Result, error) {
+	if len(key) > maxKey {
+		return queue.Result{}, invalid("a key may have at most %d bytes", maxKey)
+	}
+	caller := auth.Caller(ctx)
+	t := &draft{
+		info:  &queue.Info{User: caller.GetName(), Groups: caller.GetGroups(), Key: key, Digest: digest},
+		enter: func() (func(), error) { return d.gate.enterLarge(ctx) },
+	}
+	defer func() {
+		if t.leave != nil {
+			t.leave()
+		}
+	}()
+	settings := d.settings()
+	earlier, err := read(ctx, d, func(r pebble.Reader) (queue.Result, error) {
+		earlier, err := queue.Earlier(r, caller.GetName(), key, digest)
+		if err != nil || earlier.Err != nil || earlier.Repeat {
+			return earlier, cmp.Or(err, earlier.Err)
+		}
+		// Under overload a refusal costs neither planning nor the log.
+		if err := cmp.Or(d.Queue.CheckRoom(caller.GetName(), 1, settings), d.checkDisk()); err != nil {
+			return earlier, err
+		}
+		if err := plan(r, t); err != nil {
+			return earlier, err
+		}
+		return earlier, d.Queue.CheckRoom(t.info.GetUser(), t.info.GetTotal(), settings)
+	})
+	if err != nil || earlier.Repeat {
+		return earlier, err
+	}
+	return d.logDraft(ctx, t, settings)
+}
+
+// logDraft proposes a draft in chunks, of which the last seals it.
+func (d *Desk) logDraft(ctx context.Context, t *draft, settings *api.Settings) (result queue.Result, err error) {
+	var id uint64
+	sealed := false
+	for pages := t.pager.Take(); err == nil && !sealed && !result.Repeat; {
+		c := &queue.Submit{Draft: id, MaxQueued: settings.GetMaxQueued(), MaxQueuedPerUser: settings.GetMaxQueuedPerUser()}
+		if id == 0 {
+			c.Info = t.info
+		}
+		for size := 0; len(pages) > 0 && size < chunkSize; pages = pages[1:] {
+			c.Pages, size = append(c.Pages, pages[0]), size+len(pages[0].GetPlans())
+		}
+		if sealed = len(pages) == 0; sealed {
+			c.Seal = &t.seal
+		}
+		if result, err = d.propose(ctx, &queue.Command{Kind: &queue.Command_Submit{Submit: c}}); !sealed && !result.Repeat {
+			id = cmp.Or(id, result.ID)
+		}
+	}
+	if id != 0 && (err != nil || result.Repeat) {
+		// This is refused if the seal did take effect, and if it is lost the draft expires.
+		_, _ = d.propose(ctx, &queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{Draft: id, Abandon: true}}})
+	}
+	return result, err
+}
+
+// Submit implements api.TasksHandler.
+func (d *Desk) Submit(ctx context.Context, req *api.SubmitRequest) (*api.SubmitResponse, error) {
+	spec := req.GetSpec()
+	frozen, err := split.Freeze(spec)
+	if err != nil {
+		return nil, err
+	}
+	digest, err := d.identify(spec, spec.GetBundle(), spec.GetImage())
+	if err != nil {
+		return nil, err
+	}
+	risk := &risk{spec: frozen}
+	result, err := d.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
+		t.info.Spec = frozen
+		return splitTask(ctx, r, spec, t.info, func(plan *queue.Plan) error {
+			risk.add(plan)
+			return t.add(plan)
+		})
+	})
+	return &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: risk.warnings()}, err
+}
+
+// splitTask freezes a spec's datasets into info, and calls emit with each job.
+func splitTask(ctx context.Context, r pebble.Reader, spec *api.TaskSpec, info *queue.Info, emit func(*queue.Plan) error) error {
+	datasets := make([]*catalog.Header, len(spec.GetDatasets()))
+	for i, ref := range spec.GetDatasets() {
+		h, err := findDataset(ctx, r, ref)
+		if err != nil {
+			return err
+		}
+		datasets[i], info.Spec.Datasets[i] = h, h.Ref()
+		if source := h.GetSeal().GetSourceTask(); source != 0 && !slices.Contains(info.GetSources(), source) {
+			info.Sources = append(info.Sources, source)
+		}
+	}
+	return split.Jobs(r, spec, datasets, emit)
+}
