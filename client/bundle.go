@@ -4,6 +4,7 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -197,31 +198,35 @@ func (t *tree) writeTar(w io.Writer) error {
 	return errors.Join(archive.Close(), buffered.Flush())
 }
 
-// software lists a task's bundle and image, each as the one member of its upload, or nil.
-func software(send []File, imagePath string) (bundle, image []parcel.Source, err error) {
+// software is what a task brings with it. The bundle and the image are each the one member of an upload.
+type software struct {
+	bundle, image []parcel.Source
+	arch          string
+}
+
+func gatherSoftware(send []File, imagePath string) (s software, err error) {
 	if len(send) > 0 {
 		t := &tree{maxBytes: MaxSendBytes, maxFiles: MaxSendFiles, links: keepInnerLinks}
 		if err := t.addAll(send); err != nil {
-			return nil, nil, err
+			return s, err
 		}
-		bundle = append(bundle, t.asTar("bundle.tar"))
+		s.bundle, s.arch = []parcel.Source{t.asTar("bundle.tar")}, t.arch()
 	}
 	if imagePath != "" {
 		t := &tree{maxBytes: MaxImageBytes, maxFiles: maxImageFiles, links: keepAllLinks}
 		if err := t.addAll([]File{{Path: imagePath, Name: "."}}); err != nil {
-			return nil, nil, err
+			return s, err
 		}
+		s.image, s.arch = []parcel.Source{t.asTar("image.tar")}, cmp.Or(t.arch(), s.arch)
 		if file, isFile := t.entries["."]; isFile {
-			image = append(image, parcel.Source{Name: "image.sif", Open: file.open})
-		} else {
-			image = append(image, t.asTar("image.tar"))
+			s.image = []parcel.Source{{Name: "image.sif", Open: file.open}}
 		}
 	}
-	return bundle, image, nil
+	return s, nil
 }
 
-// Check reports what Submit would find wrong with the local files, without reading or sending them.
+// Check reports what Submit would find wrong with the local files, without sending them.
 func (s Submission) Check() error {
-	_, _, err := software(s.Send, s.Image)
+	_, err := gatherSoftware(s.Send, s.Image)
 	return err
 }

@@ -47,15 +47,22 @@ func (c *Client) upload(ctx context.Context, files []parcel.Source) (*api.Upload
 	return &api.Upload{Stored: stored, Manifest: p.Proto()}, nil
 }
 
-func (c *Client) uploadSoftware(ctx context.Context, send []File, imagePath string) (bundle, image *api.Upload, err error) {
-	bundleFiles, imageFiles, err := software(send, imagePath)
+// uploaded is software in the stores. What was not given is nil.
+type uploaded struct {
+	bundle, image *api.Upload
+	arch          string
+}
+
+func (c *Client) uploadSoftware(ctx context.Context, send []File, imagePath string) (uploaded, error) {
+	s, err := gatherSoftware(send, imagePath)
+	u := uploaded{arch: s.arch}
 	if err == nil {
-		bundle, err = c.upload(ctx, bundleFiles)
+		u.bundle, err = c.upload(ctx, s.bundle)
 	}
 	if err == nil {
-		image, err = c.upload(ctx, imageFiles)
+		u.image, err = c.upload(ctx, s.image)
 	}
-	return bundle, image, err
+	return u, err
 }
 
 // ErrNothingStored means that an attempt is still running, or lost its machine before it stored anything.

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -65,19 +66,21 @@ func keyed[R any](key string, call func(key string) (R, error)) (R, error) {
 }
 
 // Submit uploads the submission's files and submits it. Once it returns nil, the task is durable.
+// If it sends binaries or an image for one CPU architecture, its jobs run only on that.
 func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse, error) {
 	spec := s.Spec
 	if len(s.Send) > 0 || s.Image != "" {
 		spec = proto.CloneOf(spec)
-		bundle, image, err := c.uploadSoftware(ctx, s.Send, s.Image)
+		u, err := c.uploadSoftware(ctx, s.Send, s.Image)
 		if err != nil {
 			return nil, err
 		}
-		if bundle != nil {
-			spec.Bundle = bundle
-		}
-		if image != nil {
-			spec.Image = image
+		spec.Bundle, spec.Image = cmp.Or(u.bundle, spec.GetBundle()), cmp.Or(u.image, spec.GetImage())
+		spec.Needs = withArch(spec.GetNeeds(), u.arch)
+		for _, job := range spec.GetJobs() {
+			if len(job.GetNeeds().GetTags()) > 0 { // they replace the task's
+				job.Needs = withArch(job.GetNeeds(), u.arch)
+			}
 		}
 	}
 	return keyed(s.Key, func(key string) (*api.SubmitResponse, error) {
@@ -89,10 +92,11 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 // variation. Without send and image, the merge uses those of that task.
 func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
 	req = proto.CloneOf(req)
-	var err error
-	if req.Bundle, req.Image, err = c.uploadSoftware(ctx, send, image); err != nil {
+	u, err := c.uploadSoftware(ctx, send, image)
+	if err != nil {
 		return nil, err
 	}
+	req.Bundle, req.Image, req.Needs = u.bundle, u.image, withArch(req.GetNeeds(), u.arch)
 	return keyed(req.GetKey(), func(key string) (*api.SubmitResponse, error) {
 		req.Key = key
 		return c.Tasks.Merge(ctx, req)
@@ -103,13 +107,11 @@ func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, 
 // For a retry, send replaces the files that were sent.
 func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []File) (*api.ControlResponse, error) {
 	req = proto.CloneOf(req)
-	var err error
-	if req.Bundle, _, err = c.uploadSoftware(ctx, send, ""); err != nil {
+	u, err := c.uploadSoftware(ctx, send, "")
+	if err != nil {
 		return nil, err
 	}
-	if req.GetKey() == "" {
-		req.Key = NewKey()
-	}
+	req.Bundle, req.Key = u.bundle, cmp.Or(req.GetKey(), NewKey())
 	return c.Tasks.Control(ctx, req)
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/units"
 )
 
@@ -123,14 +124,14 @@ func (o *needOptions) needs() (*api.Needs, error) {
 	}
 	tags := slices.Clone(o.Require)
 	for _, repo := range o.CVMFS {
-		tags = append(tags, "cvmfs="+strings.Trim(strings.TrimPrefix(repo, "/cvmfs/"), "/"))
+		tags = append(tags, job.CVMFSTag+strings.Trim(strings.TrimPrefix(repo, "/cvmfs/"), "/"))
 	}
 	if o.Arch != "" {
 		arch := strings.NewReplacer("x86_64", "amd64", "aarch64", "arm64").Replace(strings.ToLower(o.Arch))
 		if !slices.Contains([]string{"amd64", "arm64", "ppc64le", "riscv64"}, arch) {
 			return nil, fmt.Errorf("unknown architecture %q: it may be amd64, arm64, ppc64le or riscv64", o.Arch)
 		}
-		tags = append(tags, "arch="+arch)
+		tags = append(tags, client.ArchTag+arch)
 	}
 	if len(tags) == 0 && o.Cores == 0 && o.Memory == 0 && o.Disk == 0 && o.Time == 0 && o.Estimate == 0 {
 		return nil, nil

@@ -1,0 +1,45 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/localgrid/gridtest"
+)
+
+// TestTutorial runs the tutorial's commands exactly as its page prints them.
+func TestTutorial(t *testing.T) {
+	if err := exec.Command("python3", "-c", "import uproot").Run(); err != nil {
+		t.Skip("needs a python3 with uproot on PATH")
+	}
+	var script strings.Builder
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(must(os.ReadFile("../../docs/tutorial.md")), -1) {
+		script.Write(block[1])
+	}
+	dir, bin := t.TempDir(), t.TempDir()
+	if err := os.CopyFS(dir, os.DirFS("../../examples/tutorial")); err != nil {
+		t.Fatal(err)
+	}
+	if err := os.Symlink(gridtest.Build(t), filepath.Join(bin, "tess")); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = localgrid.Down(filepath.Join(dir, "grid")) }) // in case the script stops early
+	cmd := exec.CommandContext(t.Context(), "bash", "-eu", "-c", script.String())
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
+	out, err := cmd.CombinedOutput()
+	t.Logf("%s", out)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if n := strings.Count(string(out), ": identical"); n != 6 {
+		t.Errorf("%d histograms are identical, want 6", n)
+	}
+	if !strings.Contains(string(out), " reclaimed ") {
+		t.Error("no attempt was reclaimed")
+	}
+}
