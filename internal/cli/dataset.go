@@ -4,7 +4,6 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"slices"
@@ -64,7 +63,7 @@ replica dump. No data is read, and a list with sizes is taken on trust until eac
 }
 
 func addFromList(cmd *cobra.Command, c *client.Client, name, path string) (*api.Dataset, error) {
-	var r io.Reader = cmd.InOrStdin()
+	r := cmd.InOrStdin()
 	if path != "-" {
 		f, err := os.Open(path)
 		if err != nil {

@@ -40,7 +40,7 @@ func TestQueueFormsAndMacros(t *testing.T) {
 		"d/b.dat": "", "d/a.dat": "", "d/c.dat/x": "", "rows": "\ufeff1, x y\r\n\r\n# no\r\n2 z\r\n", "more": "extra = 9\n",
 	}
 	for text, want := range map[string]string{
-		"arguments = $(Process)\nqueue 3":                                                                    "0|1|2",
+		"arguments = $(Process)\nqueue 2*2 - 1":                                                              "0|1|2",
 		"arguments = $(Item) $(Step) $(ItemIndex)\nQueue 2 in (p, q)":                                        "p,0,0|p,1,0|q,0,1|q,1,1",
 		"arguments = $(v)\nqueue v in [1::2] a b c d":                                                        "b|d",
 		"arguments = $(v)\nqueue v in [-1:] (\n a\n b\n)":                                                    "b",

@@ -34,7 +34,7 @@ type Job struct {
 	listsOutputs   bool // otherwise every new file is kept
 	remaps         map[string]string
 	batch          string
-	note           string
+	notes          []string
 }
 
 type setter func(j *Job, value string) error
@@ -65,7 +65,8 @@ func keywords() map[string]setter {
 		"output":      func(j *Job, v string) error { j.stdout = v; return nil },
 		"error":       func(j *Job, v string) error { j.stderr = v; return nil },
 		"batch_name":  func(j *Job, v string) error { j.batch = strings.Trim(v, `"`); return nil },
-		"log":         func(j *Job, _ string) error { j.note = logNote; return nil },
+		"log":         noted("log: no event log is written; tess show lists each attempt"),
+		"max_retries": noted("max_retries: a job that fails always gets 3 tries; tess retry gives it more"),
 		"arguments":   setArguments,
 		"environment": setEnvironment,
 
@@ -78,6 +79,7 @@ func keywords() map[string]setter {
 		"universe":                oneOf("jobs are plain programs", "vanilla", "container"),
 		"notification":            oneOf("tess sends no mail; see tess wait", "never"),
 		"getenv":                  oneOf("name the variables under environment, with $ENV(NAME)", "false", "no"),
+		"request_gpus":            oneOf("ask for such machines with --require TAG", "0"),
 
 		"request_cpus": func(j *Job, v string) error {
 			n, err := strconv.ParseUint(v, 10, 32)
@@ -97,7 +99,10 @@ func keywords() map[string]setter {
 	}
 }
 
-const logNote = "log: no event log is written; tess show lists each attempt"
+// noted accepts a keyword whose purpose tess serves in another way, and says so.
+func noted(note string) setter {
+	return func(j *Job, _ string) error { j.notes = append(j.notes, note); return nil }
+}
 
 func (p *parser) addJob(known map[string]setter) error {
 	job := Job{dir: p.dir}
@@ -123,8 +128,10 @@ func (p *parser) addJob(known map[string]setter) error {
 	if (job.executable == "") == (job.shell == "") && len(p.refusals) == 0 {
 		return errors.New("set either executable or shell before queue")
 	}
-	if job.note != "" && !slices.Contains(p.file.Notes, job.note) {
-		p.file.Notes = append(p.file.Notes, job.note)
+	for _, note := range job.notes {
+		if !slices.Contains(p.file.Notes, note) {
+			p.file.Notes = append(p.file.Notes, note)
+		}
 	}
 	p.file.Name = strings.ReplaceAll(job.batch, cluster, "")
 	p.file.Jobs = append(p.file.Jobs, job)

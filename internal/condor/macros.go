@@ -132,8 +132,7 @@ func (m *macros) call(function, argument, ref string) (string, error) {
 	if format = strings.TrimSpace(format); !hasFormat {
 		format = "%d"
 	}
-	expr, err := goparser.ParseExpr(subject)
-	if n, ok := evaluate(expr); err == nil && ok && intFormat.MatchString(format) {
+	if n, ok := arithmetic(subject); ok && intFormat.MatchString(format) {
 		return fmt.Sprintf(format, n), nil
 	}
 	return "", fmt.Errorf("only whole numbers with + - * / %% and formats like %%04d are supported")
@@ -149,6 +148,13 @@ func pathParts(path, letters string) string {
 		}
 	}
 	return out
+}
+
+// arithmetic works out an expression of whole numbers, which HTCondor writes as Go does.
+func arithmetic(text string) (int64, bool) {
+	expr, err := goparser.ParseExpr(text)
+	n, ok := evaluate(expr)
+	return n, ok && err == nil
 }
 
 func evaluate(expr ast.Expr) (int64, bool) {

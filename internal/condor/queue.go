@@ -14,7 +14,7 @@ import (
 )
 
 var queueStatement = regexp.MustCompile(
-	`(?i)^(\d+)?\s*(?:([\w\s,]*?)\s*\b(in|from|matching(?:\s+(?:files|dirs)\b)?)\b\s*(\[[-\d\s:]*\])?\s*(.*))?$`)
+	`(?i)^(\d[-+*/\d\s]*)?\s*(?:([\w\s,]*?)\s*\b(in|from|matching(?:\s+(?:files|dirs)\b)?)\b\s*(\[[-\d\s:]*\])?\s*(.*))?$`)
 
 // queue adds the jobs of: queue [N] [VARIABLES in|from|matching [SLICE] ITEMS].
 func (p *parser) queue(text string, src *source) error {
@@ -28,7 +28,10 @@ func (p *parser) queue(text string, src *source) error {
 	}
 	repeats := 1
 	if m[1] != "" {
-		repeats, _ = strconv.Atoi(m[1]) // saturates, and the limit below refuses that
+		n, ok := arithmetic(m[1])
+		if repeats = int(n); !ok || n < 0 {
+			return fmt.Errorf("%s is not a number of jobs up to the limit of %d", m[1], MaxJobs)
+		}
 	}
 	names, form := splitList(m[2]), strings.Fields(strings.ToLower(m[3]))
 	if len(names) == 0 {
