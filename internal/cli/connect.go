@@ -17,7 +17,7 @@ func newWorkCommands() []*cobra.Command {
 	return append(newControlCommands(),
 		newDatasetCommand(), newSubmitCommand(), newMergeCommand(), newStatusCommand(), newJobsCommand(), newWaitCommand(),
 		newGetCommand(), newShowCommand(), newLogsCommand(), newWhyCommand(), newGridCommand(),
-		newWebCommand(), newDemoCommand(), newDemoJobCommand())
+		newRunLocalCommand(), newWebCommand(), newDemoCommand(), newDemoJobCommand())
 }
 
 // clientFlag adds --config to a command, and returns the function that opens the grid it names.

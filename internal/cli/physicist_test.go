@@ -1,8 +1,10 @@
 package cli_test
 
 import (
+	"bufio"
 	"encoding/json"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"reflect"
@@ -33,7 +35,7 @@ func TestPhysicistsCommands(t *testing.T) {
 	for name, test := range map[string]func(user){
 		"day": aDay, "bad-input": badInput, "keys": keys, "task-file": taskFile, "failure": failureAndRetry,
 		"hold": holdAndCancel, "get": getResumes, "chain": sweepAndChain, "datasets": datasets, "condor": condorFile,
-		"privacy": privacy, "grid": gridAndCompletion,
+		"privacy": privacy, "follow": followAndRunLocal, "grid": gridAndCompletion,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -325,4 +327,24 @@ func gridAndCompletion(u user) {
 	u.contains(u.Run("__complete", "wait", ""), task+"\tdone tabbed")
 	u.contains(u.Run("__complete", "submit", "--dataset", ""), "letters\n")
 	u.contains(u.Run("completion", "bash"), "__start_tess")
+}
+
+func followAndRunLocal(u user) {
+	endless := u.Run("submit", "--", "sh", "-c", "echo begun; sleep 600")
+	follow := u.Command(u.t.Context(), "logs", "--follow", endless+".0")
+	pipe, err := follow.StdoutPipe()
+	if err != nil || follow.Start() != nil {
+		u.t.Fatal("cannot start tess logs", err)
+	}
+	line, _ := bufio.NewReader(pipe).ReadString('\n')
+	u.equal(line, "begun\n")
+	u.Run("cancel", endless)
+	rest, _ := io.ReadAll(pipe)
+	u.equal([]any{string(rest), follow.Wait() != nil}, []any{"", true})
+
+	task := u.Run("submit", "--dataset", "letters", "--max-jobs", "2", "--output", "copy", "--",
+		"sh", "-c", "cp {input} copy; echo one; sleep 1; echo two")
+	u.equal(u.Run("logs", "--follow", task+".1"), "one\ntwo")
+	u.equal(u.Run("run-local", task+".1", "--dir", "here"), "one\ntwo")
+	u.equal(u.read("here/copy"), "B\n")
 }

@@ -97,6 +97,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 	out.row("Needs", describeNeeds(spec.GetNeeds()))
 	out.pair("Sent", describeUpload(spec.GetBundle()))
 	out.pair("Image", describeUpload(spec.GetImage()))
+	out.pair("Image", program.GetImagePath())
 	var options []string
 	for name, on := range map[string]bool{
 		"--stream": program.GetStream(), "--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--private": spec.GetPrivate(),

@@ -167,6 +167,9 @@ for each dataset and variation, and tess get fetches only those. The task's file
 		if err != nil {
 			return usageError{err}
 		}
+		if s.Spec.GetProgram().GetImagePath() != "" {
+			return usagef("a merge can use an image under /cvmfs only if its task did; then leave --image out")
+		}
 		req.Task, req.Command, req.Key, req.Name = t.task, command, o.Key, o.Name
 		req.Needs, req.Env = s.Spec.GetNeeds(), s.Spec.GetProgram().GetEnv()
 		task, err := c.Merge(cmd.Context(), req, s.Send, s.Image)

@@ -90,7 +90,7 @@ func (o *needOptions) addFlags(f *pflag.FlagSet, defaults bool) {
 func (o *taskOptions) addSoftwareFlags(f *pflag.FlagSet) {
 	f.Var(&o.Send, "send", fmt.Sprintf("put this file or folder in each step's directory, under the last element of its `PATH`; may repeat (at most %s in %d files)",
 		units.Size(client.MaxSendBytes), client.MaxSendFiles))
-	f.StringVar(&o.Image, "image", "", fmt.Sprintf("run in this Apptainer file or root directory, a `PATH` here (at most %s)", units.Size(client.MaxImageBytes)))
+	f.StringVar(&o.Image, "image", "", fmt.Sprintf("run in this Apptainer file or root directory, a `PATH` here (at most %s) or under /cvmfs", units.Size(client.MaxImageBytes)))
 	f.Var((*list)(&o.Env), "env", "set `K=V` for the program; may repeat")
 	o.needOptions.addFlags(f, true)
 	f.StringVar(&o.Name, "name", "", "a `LABEL` for listings")
@@ -133,7 +133,8 @@ func (o *needOptions) needs() (*api.Needs, error) {
 		}
 		tags = append(tags, client.ArchTag+arch)
 	}
-	if len(tags) == 0 && o.Cores == 0 && o.Memory == 0 && o.Disk == 0 && o.Time == 0 && o.Estimate == 0 {
+	slices.Sort(tags)
+	if tags = slices.Compact(tags); len(tags) == 0 && o.Cores == 0 && o.Memory == 0 && o.Disk == 0 && o.Time == 0 && o.Estimate == 0 {
 		return nil, nil
 	}
 	return &api.Needs{
@@ -146,6 +147,10 @@ func (o *needOptions) needs() (*api.Needs, error) {
 
 // submission checks what only this machine can check, and leaves the rules of a task to the grid.
 func (o *taskOptions) submission() (client.Submission, error) {
+	if rest, ok := strings.CutPrefix(o.Image, "/cvmfs/"); ok {
+		repo, _, _ := strings.Cut(rest, "/")
+		o.CVMFS = append(o.CVMFS, repo)
+	}
 	needs, needsErr := o.needs()
 	env, envErr := o.Env.byName("env")
 	sweeps, sweepErr := o.sweeps()
@@ -170,6 +175,9 @@ func (o *taskOptions) submission() (client.Submission, error) {
 		spec.Count = max(o.Count, 1)
 	}
 	s := client.Submission{Spec: spec, Key: o.Key, Image: o.Image, Send: append(sendFiles(o.Send, o.mentions()), o.files...)}
+	if strings.HasPrefix(o.Image, "/cvmfs/") { // the machines have it, so it is not sent
+		spec.Program.ImagePath, s.Image = o.Image, ""
+	}
 	err := errors.Join(needsErr, envErr, sweepErr, s.Check())
 	if len(o.Command) == 0 {
 		err = errors.New("there is no command: put it after --, as in tess submit --count 3 -- echo hello")
