@@ -61,6 +61,9 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 	}
 	err := cmp.Or(checkSource(spec), checkProgram(spec.GetProgram()), CheckNeeds(spec.GetNeeds()), checkSweeps(spec))
 	frozen.Needs = withDefaults(frozen.GetNeeds())
+	if (spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "") && !slices.Contains(frozen.GetNeeds().GetTags(), queue.ImageTag) {
+		frozen.Needs.Tags = append(frozen.Needs.Tags, queue.ImageTag)
+	}
 	return frozen, err
 }
 

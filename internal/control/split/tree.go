@@ -61,9 +61,7 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 	for _, word := range req.GetCommand() {
 		program.Command = append(program.Command, fill.Replace(word))
 	}
-	// The source's tags say where its software runs, so they always apply.
-	needs := queue.Override(&api.Needs{}, cmp.Or(req.GetNeeds(), &api.Needs{}))
-	needs.Tags = append(needs.Tags, source.GetNeeds().GetTags()...)
+	needs := queue.Override(&api.Needs{Tags: source.GetNeeds().GetTags()}, req.GetNeeds())
 	spec, err := Freeze(&api.TaskSpec{
 		Name:    cmp.Or(req.GetName(), fmt.Sprintf("merge of %d", req.GetTask())),
 		Program: program, Needs: needs, Count: 1, Private: source.GetPrivate(), NoHold: true,
