@@ -12,7 +12,7 @@ def pairs(path: str) -> dict[str, np.ndarray]:
         events = file["Events"].arrays(["Muon_pt", "Muon_eta", "Muon_phi", "Muon_charge"])
     events = events[(ak.num(events.Muon_pt) == 2) & (ak.sum(events.Muon_charge, axis=1) == 0)]
     return {
-        f"{name}{muon + 1}": np.asarray(events[f"Muon_{name}"][:, muon], dtype=np.float64)
+        f"{name}{muon + 1}": events[f"Muon_{name}"][:, muon].to_numpy().astype(np.float64)
         for name in ("pt", "eta", "phi")
         for muon in (0, 1)
     }

@@ -123,7 +123,7 @@ func aDay(u user) {
 		u.equal(status[key], want)
 	}
 	u.equal(u.lines("jobs", task, "--state", "committed")[2], map[string]any{
-		"job": 2.0, "state": "committed", "attempts": 1.0, "region": "r0", "inputs": []any{"letters/e.txt"}, "reason": "", "dataset": "letters@1",
+		"job": 2.0, "state": "committed", "attempts": 1.0, "region": "r0", "inputs": []any{"letters/e.txt"}, "reason": "", "dataset": "letters",
 	})
 	u.equal(u.Run("logs", task+".2"), "read e.txt a,b\ncareful")
 	u.contains(u.Run("logs", task, "--stdout"), "==> "+task+".1 committed <==\nread c.txt a,b\nread d.txt")
@@ -267,7 +267,7 @@ func sweepAndChain(u user) {
 		got[job.Dataset+" "+job.Labels["v"]] = u.read(fmt.Sprintf("merged/%d/o", job.Job))
 	}
 	u.equal(got, map[string]string{
-		"letters@1 x": "xA\nxB\nxC\nxD\nxE\n", "letters@1 y": "yA\nyB\nyC\nyD\nyE\n", "digits@1 x": "x1\n", "digits@1 y": "y1\n",
+		"letters x": "xA\nxB\nxC\nxD\nxE\n", "letters y": "yA\nyB\nyC\nyD\nyE\n", "digits x": "x1\n", "digits y": "y1\n",
 	})
 	folders, _ := filepath.Glob(filepath.Join(u.Work, "merged/[0-9]*"))
 	u.equal(len(folders), 4)

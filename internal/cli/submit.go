@@ -125,7 +125,9 @@ func showPlan(cmd *cobra.Command, c *client.Client, spec *api.TaskSpec, asJSON b
 	out.row("Job 0 needs", describeNeeds(plan.GetFirst().GetNeeds()))
 	out.pair("A reclaim", plan.GetReclaim())
 	for _, warning := range plan.GetWarnings() {
-		defer note(cmd, "warning: %s", warning)
+		if warning != plan.GetReclaim() {
+			out.row("Warning", warning)
+		}
 	}
 	return out.flush()
 }

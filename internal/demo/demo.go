@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -27,7 +28,7 @@ const (
 	files         = 36
 	eventsPerFile = 50_000
 	output        = "hist.json"
-	// A step is stretched to this, so that the reclaim wave finds jobs at work.
+	// A step is stretched to about this, so that the reclaim wave finds jobs at work.
 	stepTime = 500 * time.Millisecond
 )
 
@@ -39,7 +40,7 @@ func Job(args []string) error {
 	switch {
 	case len(args) == 3 && args[0] == "fill":
 		cut, err := strconv.ParseFloat(args[1], 64)
-		time.Sleep(stepTime)
+		time.Sleep(stepTime/2 + rand.N(stepTime))
 		return errors.Join(err, h.fill(args[2], cut), h.save(output))
 	case len(args) > 2 && args[0] == "add":
 		for _, part := range args[2:] {
