@@ -7,59 +7,64 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
 )
 
 // Read fills buf with the checked records of as many blocks of [first, end) as are held,
-// lie together and fit; buf must fit one. It returns none if first is not held. A block
-// that fails its check is no longer held.
-func (h *Handle) Read(first, end int64, buf []byte) ([]content.Block, error) {
+// lie together and fit; buf must fit one. It returns them and their number, which is 0 if first
+// is not held. A block that fails its check is no longer held.
+func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int64, err error) {
 	s, f := h.store, h.file
 	s.mu.Lock()
 	seg := f.segments[first/s.segmentBlocks]
 	if f.replaced {
 		s.mu.Unlock()
-		return nil, ErrReplaced
+		return nil, 0, ErrReplaced
 	}
 	if seg == nil || !seg.slot(first).held() {
 		s.mu.Unlock()
-		return nil, nil
+		return nil, 0, nil
 	}
 	end = min(end, s.segmentEnd(first), first+int64(len(buf))/stride(f.Size))
 	count := int64(1)
 	for first+count < end && seg.slot(first+count) == seg.slot(first)+slot(count) {
 		count++
 	}
-	offset, hash, writes := seg.offset(first), f.Hash, seg.writes
+	offset, known, writes := seg.offset(first), f.File, seg.writes
 	s.enqueue(seg)
 	s.mu.Unlock()
 
 	if err := h.openSegment(seg); errors.Is(err, unix.ENOENT) {
 		s.discard(seg)
-		return nil, nil
+		return nil, 0, nil
 	} else if err != nil {
-		return nil, fmt.Errorf("open segment %s: %w", seg.name(), err)
+		return nil, 0, fmt.Errorf("open segment %s: %w", seg.name(), err)
 	}
 	n, err := unix.Pread(h.fd, buf[:(count-1)*stride(f.Size)+recordLen(f.Size, first+count-1)], offset)
 	if err != nil {
 		// A sector that cannot be read may not take a write either, so start a new file.
 		s.log.Warn("dropping a segment that cannot be read", "segment", seg.name(), "error", err)
 		s.discard(seg)
-		return nil, nil
+		return nil, 0, nil
 	}
-	var blocks []content.Block
-	for i, rest := first, buf[:n]; i < first+count; i++ {
-		length, proofLen := int(recordLen(f.Size, i)), content.ProofLen(f.Size)
-		if len(rest) < length || !intact(rest[:length], hash, i) {
-			s.dropBlock(seg, i, writes)
+	if h.key == (sealed.Key{}) {
+		h.key = sealed.FileKey(s.secret, known)
+	}
+	var good int64
+	for ; blocks < count; blocks++ {
+		end := good + recordLen(f.Size, first+blocks)
+		if end > int64(n) || !h.key.Intact(buf[good:end], first+blocks) {
+			s.dropBlock(seg, first+blocks, writes)
 			h.closeSegment() // the name may lead to another file by the next read
 			break
 		}
-		blocks = append(blocks, content.Block{Index: i, Proof: rest[:proofLen], Data: rest[proofLen : length-checksumLen]})
-		rest = rest[length:]
+		good = end
 	}
-	return blocks, nil
+	return buf[:good], blocks, nil
 }
+
+// Key opens the records that Read has returned.
+func (h *Handle) Key() sealed.Key { return h.key }
 
 func (h *Handle) openSegment(seg *segment) error {
 	if h.open == seg {

@@ -1,11 +1,9 @@
 package blockstore
 
 import (
-	"encoding/binary"
 	"fmt"
-	"hash/crc32"
 
-	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
 )
 
 // slot says where in its segment a block lies, and whether it has been written there.
@@ -51,30 +49,7 @@ func (g *segment) charge(length int64) int64 {
 	return (length+diskPage-1)/diskPage*diskPage + 128 + 3*int64(entryLen(len(g.slots)))
 }
 
-// A record is a block's proof, its data and a CRC-32C.
-const checksumLen = 4
+// stride is the distance between places. Only a file's last block can be shorter.
+func stride(size int64) int64 { return recordLen(size, 0) }
 
-// MaxRecordLen is the length of the longest record.
-const MaxRecordLen = content.MaxProofLen + content.BlockSize + checksumLen
-
-func stride(size int64) int64 { return int64(content.ProofLen(size) + content.BlockSize + checksumLen) }
-
-func recordLen(size, block int64) int64 {
-	return stride(size) - int64(content.BlockSize-content.BlockLen(size, block))
-}
-
-// checksum starts from the hash and the block's number, so a whole record in the wrong place fails too.
-func checksum(hash content.Hash, block int64, payload []byte) uint32 {
-	table := crc32.MakeTable(crc32.Castagnoli)
-	return crc32.Update(binary.LittleEndian.Uint32(hash[:])^uint32(block), table, payload)
-}
-
-func appendRecord(buf []byte, hash content.Hash, b content.Block) []byte {
-	buf = append(append(buf, b.Proof...), b.Data...)
-	return binary.LittleEndian.AppendUint32(buf, checksum(hash, b.Index, buf))
-}
-
-func intact(record []byte, hash content.Hash, block int64) bool {
-	payload := record[:len(record)-checksumLen]
-	return binary.LittleEndian.Uint32(record[len(payload):]) == checksum(hash, block, payload)
-}
+func recordLen(size, block int64) int64 { return int64(sealed.RecordLen(size, block)) }

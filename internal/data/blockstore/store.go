@@ -4,8 +4,8 @@
 // unit of eviction. Its blocks lie in the order in which they were asked for, so a file of
 // which a tenth was read takes a tenth of the room.
 //
-// No block is ever synced. Each stored block carries a checksum that also covers its
-// file's hash and its own number, and is checked on every read; so whatever a crash or a
+// No block is ever synced. Each is stored as a sealed record, whose checksum also covers
+// its file and its own number, and is checked on every read; so whatever a crash or a
 // bad disk leaves behind costs a fetch, never a wrong byte. The index is only a hint.
 package blockstore
 
@@ -21,6 +21,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
 )
 
 // MinCapacity is the smallest size limit that a store can work within.
@@ -43,6 +44,7 @@ type Store struct {
 	segmentDir    string
 	segmentBlocks int64
 	capacity      int64
+	secret        []byte
 	log           *slog.Logger
 	// allocate claims disk space for a range of a file. Tests replace it to fill the disk.
 	allocate func(f *os.File, offset, length int64) error
@@ -104,6 +106,10 @@ func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 		return nil, err
 	}
 	s.index = &index{store: s, path: filepath.Join(dir, "index"), wake: make(chan struct{}, 1)}
+	var err error
+	if s.secret, err = loadSecret(dir, s.index.path); err != nil {
+		return nil, err
+	}
 	if err := s.index.load(); err != nil {
 		return nil, err
 	}
@@ -134,6 +140,7 @@ type Handle struct {
 	// The segment read last stays open, which keeps the kernel's read-ahead going.
 	open *segment
 	fd   int
+	key  sealed.Key // set by the first read
 }
 
 // File opens catalogue entry id, stored or not. want must come from the catalogue: a copy

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
 )
 
 // Writer stores one run of blocks. Its segment is not evicted until it is closed.
@@ -20,6 +21,7 @@ type Writer struct {
 	from, to     int64 // the range of the segment's file that holds the run
 	out          *os.File
 	buf          []byte
+	cipher       sealed.Cipher // made with buf
 }
 
 // Place finds room for a run that Missing returned, without touching the disk. No other
@@ -114,8 +116,10 @@ func (w *Writer) Put(file content.File, b content.Block) error {
 	if known != file.Hash {
 		return fmt.Errorf("got hash %s for a file known as %s: %w", file.Hash, known, content.ErrCorrupt)
 	}
-	w.buf = appendRecord(w.buf[:0], known, b)
-	if _, err := w.out.WriteAt(w.buf, offset); err != nil {
+	if w.buf == nil {
+		w.buf, w.cipher = make([]byte, stride(file.Size)), sealed.FileKey(s.secret, file).Cipher()
+	}
+	if _, err := w.out.WriteAt(w.cipher.Seal(w.buf, b), offset); err != nil {
 		return s.checkFull(err)
 	}
 	s.mu.Lock()

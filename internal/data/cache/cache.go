@@ -21,7 +21,7 @@ import (
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cacheclient"
-	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/data/shun"
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
@@ -39,10 +39,12 @@ type Cache struct {
 	members     *members
 	link        *link
 	stager      *stager
+	demand      demand
 	counters    counters
 	buffers     sync.Pool
 
-	peers, origins, stores upstream
+	peers           *sealed.Client
+	origins, stores upstream
 
 	// life ends when the cache stops. Runs last that long, whatever becomes of their readers.
 	life    context.Context
@@ -67,23 +69,26 @@ func New(n *node.Node, capacity int64) (*Cache, error) {
 	if err != nil {
 		return nil, err
 	}
+	clientOf := func(role api.Role) *http.Client {
+		return dial.WithToken(n.Dialer.Bulk(role), func() string { return n.Token(auth.Data) })
+	}
 	reach := func(role api.Role) upstream {
-		client := dial.WithToken(n.Dialer.Bulk(role), func() string { return n.Token(auth.Data) })
+		client := clientOf(role)
 		return upstream{client, shun.New(client)}
 	}
 	c := &Cache{
 		Blocks: blocks, node: n, capacity: capacity, incarnation: rand.Uint64() | 1, runs: map[uint64][]*run{},
-		peers: reach(api.Role_ROLE_CACHE), origins: reach(api.Role_ROLE_ORIGIN), stores: reach(api.Role_ROLE_STORE),
+		peers: sealed.NewClient(n.Dialer), origins: reach(api.Role_ROLE_ORIGIN), stores: reach(api.Role_ROLE_STORE),
 		buffers: sync.Pool{New: func() any { return new(readBuffer) }},
 	}
 	c.life, c.stop = context.WithCancel(context.Background())
-	c.members = newMembers(n, c.peers.client, c.diskFailed)
+	c.members = newMembers(n, clientOf(api.Role_ROLE_CACHE), c.diskFailed)
 	c.link = newLink(c.linkCap)
 	c.stager = newStager(c)
 	c.loadCounters()
 	c.registerMetrics()
 	n.SetStatus(c.status)
-	n.Mux.Handle(content.Route, content.Handler(c.serve))
+	n.Mux.Handle(sealed.Route, sealed.Handler(c.serve))
 	n.Handle("POST "+membersPath, c.members, auth.Data, api.Role_ROLE_CACHE)
 	return c, nil
 }
@@ -93,7 +98,9 @@ func (c *Cache) Serve(ctx context.Context, loops ...func(context.Context) error)
 	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.keepCounters)...)
 	c.stop()
 	c.filling.Wait()
-	for _, u := range []upstream{c.peers, c.origins, c.stores} {
+	c.peers.Close()
+	c.members.client.CloseIdleConnections()
+	for _, u := range []upstream{c.origins, c.stores} {
 		u.failed.Close()
 		u.client.CloseIdleConnections()
 	}

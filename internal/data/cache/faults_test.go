@@ -17,6 +17,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
 )
 
 func must(t *testing.T, err error) {
@@ -82,11 +83,10 @@ func TestNoDamagedBlockLeavesTheCache(t *testing.T) {
 
 // once makes a single request for all of f, with no retry.
 func (r *region) once(c *testCache, f *file) error {
-	fetch, err := content.NewFetch(f.entry, r.Matchmaker.Keys.Input(f.entry, 0).GetCapability())
-	must(r.t, err)
-	fetch.Address, fetch.Count, fetch.Patience = c.node.Address, content.Blocks(f.entry.GetSize()), c.patience()
+	req := &api.ReadRequest{Input: r.Matchmaker.Keys.Input(f.entry, 0), Count: content.Blocks(f.entry.GetSize())}
+	fetch := sealed.Fetch{Address: c.node.Address, Request: req, File: f.tree.File, Patience: c.patience()}
 	w := &exact{r.t, f.data}
-	return fetch.Do(r.t.Context(), c.peers.client, func(_ content.File, b content.Block) error {
+	return c.peers.Do(r.t.Context(), fetch, func(_ content.File, b content.Block) error {
 		_, err := w.Write(b.Data)
 		return err
 	})

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -24,10 +23,6 @@ const (
 	// membersPath takes a cache's list of members as an api.Directory, and answers with the newer of two.
 	membersPath    = "/v1/members"
 	maxMembersSize = 1 << 20
-	// viewHeader, on a request from another cache, is the id of its view, or else heldOnly.
-	viewHeader = "Tess-View"
-	// heldOnly asks a former owner for what it has, and forbids it to fetch.
-	heldOnly = "held"
 	// formerOwners is how many of the caches after the owner are asked before an origin.
 	formerOwners = 2
 )
@@ -50,7 +45,7 @@ type members struct {
 // view is an immutable list of members.
 type view struct {
 	list *api.Directory
-	id   string // equal for lists that give the same owners
+	id   uint64 // equal for lists that give the same owners
 	// ctx ends when a view with another id is adopted.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -89,7 +84,7 @@ func (m *members) adopt(d *api.Directory) {
 	for _, n := range next.list.GetNodes() {
 		fmt.Fprintf(&text, "%q %d %t\n", n.GetName(), n.GetCapacityBytes(), n.GetDraining())
 	}
-	next.id = strconv.FormatUint(content.Key(text.String()), 16)
+	next.id = content.Key(text.String())
 	if m.view != nil && m.view.id == next.id {
 		next.ctx, next.cancel = m.view.ctx, m.view.cancel
 	} else {

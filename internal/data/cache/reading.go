@@ -24,6 +24,9 @@ type reading struct {
 }
 
 func (c *Cache) newReading(entry *api.File, first, count int64) (*reading, error) {
+	if err := checkSize(entry); err != nil {
+		return nil, err
+	}
 	if count <= 0 || first < 0 || count > content.Blocks(entry.GetSize())-first {
 		return nil, fmt.Errorf("a file of %d bytes has no %d blocks from block %d: %w", entry.GetSize(), count, first, content.ErrBadRequest)
 	}
@@ -34,14 +37,14 @@ func (c *Cache) newReading(entry *api.File, first, count int64) (*reading, error
 
 func (r *reading) close() { r.file.Close() }
 
-// next returns the next blocks, or none if the caller must await them.
-func (r *reading) next(buf []byte) ([]content.Block, error) {
-	blocks, err := r.file.Read(r.at, r.end, buf)
-	if len(blocks) > 0 {
-		r.at += int64(len(blocks))
+// next returns the records of the next blocks, or none if the caller must await them.
+func (r *reading) next(buf []byte) ([]byte, error) {
+	records, blocks, err := r.file.Read(r.at, r.end, buf)
+	if blocks > 0 {
+		r.at += blocks
 		r.tries = tries{}
 	}
-	return blocks, err
+	return records, err
 }
 
 // fetchAhead keeps enough of the rest in flight for one reader to fill the link.

@@ -10,79 +10,88 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
-	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
 )
 
 // readBuffer is small enough to stay in a core's own cache between the read, the check and the send.
-type readBuffer [4 * blockstore.MaxRecordLen]byte
+type readBuffer [4 * sealed.MaxRecordLen]byte
 
 var errNotHeld = errors.New("block is not held here")
 
-// authorize checks that token may read entry, and reports whether it is another cache's.
-func (c *Cache) authorize(token string, entry *api.File) (peer bool, err error) {
-	claims, err := c.node.Authorize(token, auth.Data, api.Role_ROLE_CAPABILITY, api.Role_ROLE_CACHE)
+// authorize checks that the input's token may read its file, and reports whether it is another cache's.
+func (c *Cache) authorize(in *api.Input) (peer bool, err error) {
+	claims, err := c.node.Authorize(in.GetCapability(), auth.Data, api.Role_ROLE_CAPABILITY, api.Role_ROLE_CACHE)
 	switch {
-	case connect.CodeOf(err) == connect.CodeUnavailable:
+	case err != nil && connect.CodeOf(err) == connect.CodeUnavailable:
 		return false, err
 	case err != nil:
 		return false, fmt.Errorf("%w: %w", content.ErrDenied, errors.Unwrap(err))
-	case entry.GetSize() < 0 || entry.GetSize() > content.MaxFileSize:
-		return false, fmt.Errorf("%w: its %d bytes are past the limit of 64 TiB", content.ErrUnavailable, entry.GetSize())
 	case claims.GetRole() == api.Role_ROLE_CACHE && claims.GetRegion() == c.node.Region:
 		return true, nil
-	case !bytes.Equal(claims.GetFileDigest(), entry.Digest()):
-		return false, fmt.Errorf("%w: the token is not for file %d", content.ErrDenied, entry.GetId())
+	case !bytes.Equal(claims.GetFileDigest(), in.GetFile().Digest()):
+		return false, fmt.Errorf("%w: the token is not for file %d", content.ErrDenied, in.GetFile().GetId())
 	}
 	return false, nil
 }
 
-func (c *Cache) serve(ctx context.Context, req content.Request, out *content.Sender) error {
-	entry, err := content.Entry(req)
+func checkSize(entry *api.File) error {
+	if entry.GetSize() < 0 || entry.GetSize() > content.MaxFileSize {
+		return fmt.Errorf("%w: its %d bytes are past the limit of 64 TiB", content.ErrUnavailable, entry.GetSize())
+	}
+	return nil
+}
+
+func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.Reply) error {
+	peer, err := c.authorize(req.GetInput())
 	if err != nil {
 		return err
 	}
-	peer, err := c.authorize(auth.Bearer(req.HTTP), entry)
-	if err != nil {
-		return err
-	}
-	view := req.HTTP.Header.Get(viewHeader)
-	if peer && view != heldOnly && view != c.members.current().id {
+	if peer && !req.GetHeldOnly() && req.GetView() != c.members.current().id {
 		return errOtherView
 	}
-	r, err := c.newReading(entry, req.First, req.Count)
+	entry := req.GetInput().GetFile()
+	r, err := c.newReading(entry, req.GetFirst(), req.GetCount())
 	if err != nil {
 		return err
 	}
 	defer r.close()
+	// A reader that has to wait for the link would gain nothing from another cache.
+	if req.GetMayRefer() && r.ahead > r.at && c.demand.hot(entry.GetId(), reply.Reader, req.GetCount()) {
+		return sealed.ErrBusy
+	}
 	for r.at < r.end {
-		buf := c.buffers.Get().(*readBuffer)
-		blocks, err := r.next(buf[:])
-		if len(blocks) > 0 && blocks[0].Index == req.First {
-			err = out.Begin(r.file.Content())
-		}
-		for _, b := range blocks {
-			if err == nil {
-				err = out.Block(b)
-			}
-			if err == nil && !peer {
-				c.counters.served.Add(int64(len(b.Data)))
-			}
-		}
-		c.buffers.Put(buf)
-		switch {
-		case err != nil:
+		from := r.at
+		if err := c.sendHeld(r, reply, from == req.GetFirst()); err != nil {
 			return err
-		case view == heldOnly && len(blocks) == 0:
+		}
+		if !peer {
+			c.counters.served.Add(min(r.at*content.BlockSize, entry.GetSize()) - from*content.BlockSize)
+		}
+		switch {
+		case r.at == from && req.GetHeldOnly():
 			return errNotHeld
-		case view == heldOnly:
-		case len(blocks) == 0:
-			if err := r.await(ctx); err != nil {
+		case r.at == from:
+			if err := r.await(reply.Waiting(ctx)); err != nil {
 				return err
 			}
-		default:
+		case !req.GetHeldOnly():
 			r.fetchAhead()
 		}
 	}
 	return nil
+}
+
+// sendHeld sends the next few blocks, if they are held.
+func (c *Cache) sendHeld(r *reading, reply *sealed.Reply, begin bool) error {
+	buf := c.buffers.Get().(*readBuffer)
+	defer c.buffers.Put(buf)
+	records, err := r.next(buf[:])
+	if len(records) == 0 {
+		return err
+	}
+	if begin {
+		reply.Begin(r.file.Content(), r.file.Key())
+	}
+	return reply.Send(records)
 }

@@ -9,8 +9,10 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
 )
 
 // minOriginPatience allows for a slow link, on which a transfer that shares it with many
@@ -23,37 +25,29 @@ type deliverFunc = func(content.File, content.Block) error
 
 // fetch gets a run's blocks from the file's owner or, if that is this cache, from outside.
 func (c *Cache) fetch(r *run, deliver deliverFunc) error {
-	f, err := content.NewFetch(r.entry, "")
-	if err != nil {
-		return err
-	}
-	f.File, f.Patience = r.want, c.patience()
 	view := c.members.current()
 	owner, earlier := c.members.aroundIn(view, r.entry.GetId())
 	if owner != nil {
 		// Caches forward only to one that has the same view and comes earlier in it, and stop
 		// when the view changes. So they never wait for each other in a ring.
-		f.Header.Set(viewHeader, view.id)
-		if err := c.ask(view.ctx, c.peers, owner, f, r, deliver); err != nil {
+		if err := c.askPeer(view.ctx, owner, &api.ReadRequest{View: view.id}, r, deliver); err != nil {
 			c.members.probeNow(owner)
 			return fmt.Errorf("cache %s: %w", owner.GetName(), err)
 		}
 		return nil
 	}
-	f.Header.Set(viewHeader, heldOnly)
 	for _, former := range earlier {
-		if err := c.ask(c.life, c.peers, former, f, r, deliver); err == nil || local(err) {
+		if err := c.askPeer(c.life, former, &api.ReadRequest{HeldOnly: true}, r, deliver); err == nil || local(err) {
 			return err
 		}
 	}
-	f.Header.Del(viewHeader)
-	return c.fetchOutside(f, r, deliver)
+	return c.fetchOutside(r, deliver)
 }
 
-// ask requests what remains of a run.
-func (c *Cache) ask(ctx context.Context, u upstream, server *api.Node, f content.Fetch, r *run, deliver deliverFunc) error {
-	f.Address, f.First, f.Count = server.GetAddress(), r.next, r.end-r.next
-	return f.Do(ctx, u.client, deliver)
+// askPeer requests what remains of a run from another cache.
+func (c *Cache) askPeer(ctx context.Context, peer *api.Node, req *api.ReadRequest, r *run, deliver deliverFunc) error {
+	req.Input, req.First, req.Count = &api.Input{File: r.entry, Capability: c.node.Token(auth.Data)}, r.next, r.end-r.next
+	return c.peers.Do(ctx, sealed.Fetch{Address: peer.GetAddress(), Request: req, File: r.want, Patience: c.patience()}, deliver)
 }
 
 // local reports whether err arose in this cache, so that another source would not help.
@@ -74,13 +68,16 @@ func (c *Cache) sources(entry *api.File) (u upstream, servers []*api.Node) {
 }
 
 // fetchOutside tries each source once. Its error has a class only if every source's had one.
-func (c *Cache) fetchOutside(f content.Fetch, r *run, deliver deliverFunc) error {
+func (c *Cache) fetchOutside(r *run, deliver deliverFunc) error {
 	u, servers := c.sources(r.entry)
 	if len(servers) == 0 {
 		return errors.New("no server that holds it has joined the grid")
 	}
-	lease := c.node.Directory().Lease()
-	f.Patience = max(lease/2, minOriginPatience) << min(r.failures, 2)
+	f, err := content.NewFetch(r.entry, "")
+	if err != nil {
+		return err
+	}
+	f.File, f.Patience = r.want, max(c.node.Directory().Lease()/2, minOriginPatience)<<min(r.failures, 2)
 	var reasons []string
 	refused, corrupt := 0, false
 	for _, server := range servers {
@@ -135,7 +132,8 @@ func (c *Cache) cross(u upstream, server *api.Node, f content.Fetch, r *run, del
 			c.link.noteRoundTrip(server.GetName(), time.Since(asked))
 		}
 	}
-	return c.ask(ctx, u, server, f, r, func(file content.File, b content.Block) error {
+	f.Address, f.First, f.Count = server.GetAddress(), r.next, r.end-r.next
+	return f.Do(ctx, u.client, func(file content.File, b content.Block) error {
 		stall.Reset(2 * f.Patience)
 		urgent := c.link.arrived(&r.ticket, int64(len(b.Data)))
 		c.counters.fetched(r.entry, int64(len(b.Data)), urgent)

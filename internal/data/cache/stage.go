@@ -2,7 +2,6 @@ package cache
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
@@ -97,8 +96,8 @@ func (s *stager) next(ctx context.Context) (*order, context.Context) {
 // stage makes one pass over an order's parts, and calls pass once the next order may have the link.
 func (s *stager) stage(ctx context.Context, o *order, pass func()) error {
 	entry := o.GetFile()
-	if entry.GetSize() < 0 || entry.GetSize() > content.MaxFileSize {
-		return fmt.Errorf("%w: its %d bytes are past the limit of 64 TiB", content.ErrUnavailable, entry.GetSize())
+	if err := checkSize(entry); err != nil {
+		return err
 	}
 	file := s.cache.Blocks.File(entry.GetId(), content.FileOf(entry))
 	defer file.Close()

@@ -11,6 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/data/shun"
 	"example.org/tess/internal/dial"
 )
@@ -28,23 +29,28 @@ type Client struct {
 
 	region    string
 	directory func() *api.Directory
-	http      *http.Client
+	caches    *sealed.Client
+	probes    *http.Client
 	failed    *shun.List
+	referrals referrals
 }
 
 // ErrUnreachable is the error of a read that reached Client.GiveUp.
 var ErrUnreachable = errors.New("no cache answers")
 
+var errNoCache = errors.New("the region has no cache")
+
 // New returns a client of the caches that the newest directory lists for region.
 func New(dialer *dial.Dialer, region string, directory func() *api.Directory) *Client {
-	client := &http.Client{Transport: dialer.Bulk(api.Role_ROLE_CACHE)}
-	return &Client{region: region, directory: directory, http: client, failed: shun.New(client)}
+	probes := &http.Client{Transport: dialer.Bulk(api.Role_ROLE_CACHE)}
+	return &Client{region: region, directory: directory, caches: sealed.NewClient(dialer), probes: probes, failed: shun.New(probes)}
 }
 
 // Close drops the client's connections.
 func (c *Client) Close() {
 	c.failed.Close()
-	c.http.CloseIdleConnections()
+	c.probes.CloseIdleConnections()
+	c.caches.Close()
 }
 
 // Copy writes length bytes of a file, from offset, to w. Only verified bytes are written,
@@ -55,15 +61,11 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, l
 	if offset < 0 || length < 0 || length > entry.GetSize()-offset {
 		return fmt.Errorf("%s has %d bytes, so not %d from offset %d: %w", entry.GetPath(), entry.GetSize(), length, offset, content.ErrBadRequest)
 	}
-	fetch, err := content.NewFetch(entry, in.GetCapability())
-	if err != nil {
-		return err
-	}
-	r := &read{fetch: fetch, w: w, at: offset, end: offset + length}
+	r := &read{fetch: sealed.Fetch{Request: &api.ReadRequest{Input: in}, File: content.FileOf(entry)}, w: w, at: offset, end: offset + length}
 	corrupt, lastGood := 0, time.Now()
 	for failures := 0; r.at < r.end; failures++ {
 		before := r.at
-		switch err = c.round(ctx, r); {
+		switch err := c.round(ctx, r); {
 		case r.writeErr != nil:
 			return r.writeErr
 		case err == nil:
@@ -94,12 +96,22 @@ func final(err error) bool { return content.Permanent(err) && !errors.Is(err, co
 // the next cache reads from the owner for as long as it finds it alive.
 func (c *Client) round(ctx context.Context, r *read) error {
 	d := c.directory()
-	err := errors.New("it has no cache")
-	for _, cache := range c.failed.Last(content.Owners(r.fetch.ID, d.Servers(api.Role_ROLE_CACHE, c.region))) {
+	req := r.fetch.Request
+	id := req.GetInput().GetFile().GetId()
+	caches := content.Owners(id, d.Servers(api.Role_ROLE_CACHE, c.region))
+	referred := c.referrals.reorder(id, caches)
+	err := errNoCache
+	for i, cache := range c.failed.Last(caches) {
 		before := r.at
 		r.fetch.Address, r.fetch.Patience = cache.GetAddress(), Patience(d)
-		r.fetch.First, r.fetch.Count = content.Span(r.at, r.end-r.at)
-		if err = r.fetch.Do(ctx, c.http, r.deliver); err == nil || r.writeErr != nil || ctx.Err() != nil || final(err) {
+		req.First, req.Count = content.Span(r.at, r.end-r.at)
+		req.MayRefer = !referred && i == 0 && len(caches) > 1
+		err = c.caches.Do(ctx, r.fetch, r.deliver)
+		if errors.Is(err, sealed.ErrBusy) && req.GetMayRefer() {
+			c.referrals.add(id)
+			return c.round(ctx, r)
+		}
+		if err == nil || r.writeErr != nil || ctx.Err() != nil || final(err) {
 			break
 		}
 		err = fmt.Errorf("cache %s: %w", cache.GetName(), err)
@@ -115,7 +127,7 @@ func (c *Client) round(ctx context.Context, r *read) error {
 
 // read is one Copy, with the bytes [at, end) still to come.
 type read struct {
-	fetch    content.Fetch
+	fetch    sealed.Fetch
 	w        io.Writer
 	at, end  int64
 	writeErr error

@@ -11,6 +11,14 @@ type File struct {
 	Hash Hash
 }
 
+// Admits returns ErrCorrupt unless what a server says that it has may be this file.
+func (f File) Admits(served File) error {
+	if served.Size != f.Size || !f.Hash.IsZero() && served.Hash != f.Hash {
+		return fmt.Errorf("server has %d bytes with hash %s, want %d bytes with hash %s: %w", served.Size, served.Hash, f.Size, f.Hash, ErrCorrupt)
+	}
+	return nil
+}
+
 // Block is a piece of a file with what proves it.
 type Block struct {
 	Index int64

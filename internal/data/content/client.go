@@ -69,8 +69,8 @@ func (f Fetch) receive(r io.Reader, deliver func(File, Block) error) error {
 		return err
 	}
 	file := File{int64(binary.BigEndian.Uint64(head[:])), Hash(head[8:])}
-	if file.Size != f.File.Size || (!f.File.Hash.IsZero() && file.Hash != f.File.Hash) {
-		return fmt.Errorf("server has %d bytes with hash %s, want %d bytes with hash %s: %w", file.Size, file.Hash, f.File.Size, f.File.Hash, ErrCorrupt)
+	if err := f.File.Admits(file); err != nil {
+		return err
 	}
 	proof, buf := make([]byte, ProofLen(file.Size)), make([]byte, min(file.Size, BlockSize))
 	for i := f.First; i < f.First+f.Count; i++ {

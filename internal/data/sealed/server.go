@@ -1,0 +1,161 @@
+package sealed
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
+)
+
+const minBeat = 5 * time.Millisecond
+
+// ErrBusy answers a request with may_refer: the file is in such demand that any of the region's caches should be asked.
+var ErrBusy = errors.New("file is in high demand")
+
+// Handler upgrades connections, and calls serve for each request on them. serve must authorise
+// the request, and then call Begin and send every record, or return an error.
+func Handler(serve func(context.Context, *api.ReadRequest, *Reply) error) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Upgrade") != protocol || r.ProtoMajor != 1 || r.TLS == nil {
+			w.Header().Set("Upgrade", protocol)
+			http.Error(w, "this cache speaks "+protocol+", as an upgrade of HTTP/1.1", http.StatusUpgradeRequired)
+			return
+		}
+		hijacked, _, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			return
+		}
+		secure := hijacked.(*tls.Conn)
+		// Closing the TLS side would put an alert among the records.
+		conn := secure.NetConn()
+		defer conn.Close()
+		defer context.AfterFunc(r.Context(), func() { conn.Close() })()
+		reply := &Reply{Reader: rand.Uint64(), conn: conn}
+		if reply.messages, err = newMessages(secure); err != nil {
+			return
+		}
+		_, err = io.WriteString(secure, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
+		for buf := []byte(nil); err == nil; {
+			var req *api.ReadRequest
+			reply.extendDeadline()
+			if req, err = readRequest(secure, &buf); err == nil {
+				reply.beat = max(time.Duration(req.GetBeatMs())*time.Millisecond, minBeat)
+				err = reply.end(serve(r.Context(), req, reply))
+			}
+		}
+	})
+}
+
+// Reply answers the requests of one connection, one at a time.
+type Reply struct {
+	// Reader tells this connection from others.
+	Reader uint64
+
+	conn     net.Conn
+	beat     time.Duration
+	extended time.Time
+	// waiting is what Waiting returned during this request, if it was called.
+	waiting     context.Context
+	stopWaiting context.CancelFunc
+
+	mu       sync.Mutex // orders heartbeats and the rest
+	messages *messages
+	unsent   []byte // messages that go out with the next write
+	err      error  // of a write, after which the connection is of no use
+}
+
+// Begin names the file and its key. It goes out together with the first records.
+func (r *Reply) Begin(f content.File, key Key) {
+	message := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), kindFile), uint64(f.Size))
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unsent = r.messages.seal(r.unsent, append(append(message, f.Hash[:]...), key[:]...))
+}
+
+// Send sends the next whole records.
+func (r *Reply) Send(records []byte) error {
+	r.extendDeadline()
+	return r.write(nil, records)
+}
+
+// extendDeadline moves the deadline only now and then, since doing so costs as much as a small read.
+func (r *Reply) extendDeadline() {
+	if time.Since(r.extended) > idleLimit/8 {
+		r.extended = time.Now()
+		_ = r.conn.SetDeadline(r.extended.Add(idleLimit)) // fails only once closed, as the next use will
+	}
+}
+
+func (r *Reply) write(message, records []byte) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.writeLocked(message, records)
+}
+
+func (r *Reply) writeLocked(message, records []byte) error {
+	if message != nil {
+		r.unsent = r.messages.seal(r.unsent, message)
+	}
+	if r.err == nil {
+		buffers := net.Buffers{r.unsent, records}
+		_, r.err = buffers.WriteTo(r.conn)
+	}
+	r.unsent = r.unsent[:0]
+	return r.err
+}
+
+// Waiting sends heartbeats for the rest of this request. The context that it returns ends when the client has gone.
+func (r *Reply) Waiting(ctx context.Context) context.Context {
+	if r.waiting != nil {
+		return r.waiting
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	r.waiting, r.stopWaiting = ctx, cancel
+	tick := time.NewTicker(r.beat)
+	go func() {
+		defer cancel()
+		defer tick.Stop()
+		for {
+			select {
+			case <-tick.C:
+			case <-ctx.Done():
+			}
+			if !r.heartbeat(ctx) {
+				return
+			}
+		}
+	}()
+	return ctx
+}
+
+func (r *Reply) heartbeat(ctx context.Context) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return ctx.Err() == nil && r.conn.SetDeadline(time.Now().Add(idleLimit)) == nil && r.writeLocked([]byte{kindBeat}, nil) == nil
+}
+
+// end finishes a reply with serve's error, and returns an error if the connection is spent.
+// A last heartbeat may trail a reply; the client skips it at the start of the next.
+func (r *Reply) end(err error) error {
+	if r.waiting != nil {
+		r.stopWaiting()
+		r.waiting = nil
+	}
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, ErrBusy):
+		return r.write([]byte{kindBusy}, nil)
+	default:
+		return r.write(content.AppendError([]byte{kindError}, err), nil)
+	}
+}
