@@ -115,7 +115,7 @@ func (r *reign) offer(id schedule.JobID) {
 	}
 }
 
-// check notes a failure to read the database, which ends the reign, and reports whether the record was there.
+// check reports whether err is nil. Any error but a missing record ends the reign.
 func (r *reign) check(err error) bool {
 	if !errors.Is(err, record.ErrNotFound) {
 		r.broken = cmp.Or(r.broken, err)

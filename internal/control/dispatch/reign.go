@@ -33,7 +33,7 @@ type reign struct {
 	sched    *schedule.Scheduler
 	db       pebble.Reader // this turn's snapshot, which is at least as new as the feed
 	views    map[uint64]*queue.View
-	broken   error // the first failure to read it
+	broken   error // what ends the reign: a failure to read the database, or another policy
 
 	tasks    map[uint64]*queue.Task // those whose jobs may be bound
 	attempts map[schedule.AttemptID]*attempt
@@ -173,9 +173,7 @@ func (r *reign) turn(inbox []func()) {
 
 func (r *reign) redirect(dir *api.Directory) {
 	r.dir, r.settings = dir, dir.GetLayout().GetSettings()
-	if err := r.sched.Configure(r.scheduleConfig()); err != nil {
-		r.Node.Log.Error("the scheduler keeps its old settings", "err", err)
-	}
+	r.check(r.sched.Configure(r.scheduleConfig()))
 }
 
 func (r *reign) sweep() {

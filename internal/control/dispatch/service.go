@@ -63,7 +63,7 @@ func (s *Service) Lead(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		s.cfg.Node.Log.Error("the dispatcher starts again", "err", err)
+		s.cfg.Node.Log.Warn("the dispatcher starts again", "reason", err)
 		if dial.Pause(ctx, failures, dial.MatchmakerSilence) != nil {
 			return
 		}

@@ -11,7 +11,7 @@ type Binding struct {
 }
 
 // Match gives free pilots work. The attempts count as running until they are ended, also if the
-// queue refuses them. If more is true, the window is still filling and Match should be called again.
+// queue refuses them. If more is true, Match should be called again at once.
 //
 // Every region is served at one tier before any is served at the next, so a job that is warm in one
 // region does not go to a free slot in another.
@@ -30,6 +30,7 @@ func (s *Scheduler) Match() (bound []Binding, more bool) {
 		}
 		clear(r.fresh)
 		r.fresh = r.fresh[:0]
+		more = more || slices.Contains(r.stirred[:], true)
 	}
 	return bound, more || len(bound) > 0 && len(s.feeds) > 0
 }
@@ -81,13 +82,12 @@ func (s *Scheduler) serve(p *pilot, b *board, bound []Binding) []Binding {
 //
 // Narrow jobs would fill every gap and keep a wide one waiting for ever. So when the job that is first
 // in line for the whole machine does not fit its free part, and its class has been overtaken like that
-// for a while, the pilot is reserved for it and takes nothing else.
+// for a while, the pilot is reserved for it and takes nothing else. Any other pilot may still take the job.
 func (s *Scheduler) choose(p *pilot, b *board) *job {
 	p.free.time = s.timeLeft(p)
 	if j := p.reserved; j != nil {
 		if j.need.time > p.free.time {
 			s.unreserve(j)
-			s.place(j)
 		} else if j.need.fits(p.free) && !j.task.user.capped {
 			return j
 		}
@@ -96,25 +96,23 @@ func (s *Scheduler) choose(p *pilot, b *board) *job {
 	if b.root == nil {
 		return nil
 	}
-	q := query{free: p.free, shape: p.shape, user: p.only, takes: func(j *job) bool { return !j.avoids(p) }}
-	fitting := b.first(&q)
-	if fitting == nil {
-		return nil
-	}
+	q := query{free: p.free, shape: p.shape, user: p.only}
 	q.free.cores, q.free.memory, q.free.disk = p.machine.Cores, p.machine.Memory, p.machine.Disk
+	q.takes = func(j *job) bool { return (j.reserved == nil || j.need.fits(p.free)) && !j.avoids(p) }
 	first := b.first(&q)
 	switch {
-	case first.need.fits(p.free):
+	case first == nil || first.need.fits(p.free):
+		return first
 	case first.class.starved == 0:
 		first.class.starved = s.now
 	case s.now-first.class.starved >= s.patience():
-		s.unpost(first)
 		p.reserved, first.reserved = first, p
 		s.charge(first.task.user, 0, first.need.cores)
 		s.leaveOffer(p)
 		return nil
 	}
-	return fitting
+	q.free = p.free
+	return b.first(&q)
 }
 
 // patience is how long a class may be overtaken before pilots drain for it.
@@ -125,6 +123,9 @@ func (s *Scheduler) unreserve(j *job) {
 		p.reserved, j.reserved = nil, nil
 		s.charge(j.task.user, 0, -j.need.cores)
 		s.refresh(p)
+		if !p.gone {
+			p.shape.region.stir() // in case Match has already passed the pilot by
+		}
 	}
 }
 
@@ -159,7 +160,7 @@ func (s *Scheduler) place(j *job) {
 
 func (s *Scheduler) placeIn(j *job, r *region) {
 	t, rank := unposted, 0.0
-	if j.reserved == nil && (!j.homing || r == j.resume) {
+	if !j.homing || r == j.resume {
 		t, rank = s.policy.post(j, r)
 	}
 	sp := &j.spots[r.index]
@@ -172,6 +173,9 @@ func (s *Scheduler) placeIn(j *job, r *region) {
 			return
 		}
 		l.remove(j)
+		if p := j.reserved; p != nil && p.shape.region == r && (t == unposted || l.class != j.class) {
+			s.unreserve(j)
+		}
 	}
 	if t != unposted {
 		r.boards[t].add(j, r.index, rank)

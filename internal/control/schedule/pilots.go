@@ -86,7 +86,6 @@ func (s *Scheduler) RemovePilot(id uint64) {
 	s.leaveShape(p.shape, p.machine.Host)
 	if j := p.reserved; j != nil {
 		s.unreserve(j)
-		s.place(j)
 	}
 }
 

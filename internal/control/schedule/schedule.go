@@ -11,6 +11,7 @@
 package schedule
 
 import (
+	"errors"
 	"fmt"
 	"math"
 )
@@ -86,6 +87,9 @@ func New(cfg Config, source Source) (*Scheduler, error) {
 	return s, s.Configure(cfg)
 }
 
+// ErrOtherPolicy means that the settings need a new Scheduler.
+var ErrOtherPolicy = errors.New("the policy has changed")
+
 // Configure replaces the settings. It changes nothing if it returns an error.
 func (s *Scheduler) Configure(cfg Config) error {
 	if !(cfg.Lease > 0 && cfg.HalfLife > 0) {
@@ -94,7 +98,9 @@ func (s *Scheduler) Configure(cfg Config) error {
 	if cfg.Window == 0 {
 		cfg.Window = defaultWindow
 	}
-	if s.policy == nil || cfg.Policy != s.cfg.Policy {
+	if s.policy != nil && cfg.Policy != s.cfg.Policy {
+		return ErrOtherPolicy
+	} else if s.policy == nil {
 		p, err := newPolicy(cfg.Policy, s)
 		if err != nil {
 			return err
@@ -102,9 +108,6 @@ func (s *Scheduler) Configure(cfg Config) error {
 		s.policy = p
 	}
 	s.cfg, s.review = cfg, s.now
-	for _, j := range s.window {
-		s.place(j)
-	}
 	return nil
 }
 
