@@ -159,10 +159,11 @@ func (r *reign) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
 }
 
 func (r *reign) taskSpec(t *queue.Task) schedule.Task {
-	return schedule.Task{
-		ID: t.ID, User: t.User, Group: t.Group, Jobs: t.Jobs, Needs: needs(t.Needs),
-		Streams: t.Stream, Submitted: t.Submitted.Sub(r.began).Seconds(),
+	spec := schedule.Task{ID: t.ID, User: t.User, Group: t.Group, Jobs: t.Jobs, Streams: t.Stream, Submitted: t.Submitted.Sub(r.began).Seconds()}
+	if !t.Mixed {
+		spec.Needs = needs(t.Needs)
 	}
+	return spec
 }
 
 func needs(n *api.Needs) schedule.Needs {
