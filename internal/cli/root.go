@@ -57,7 +57,7 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 
 	add(groupRoles, newPilotCommand())
 
-	// factory
+	add(groupRoles, newFactoryCommand(), newGatewayCommand())
 	return root
 }
 

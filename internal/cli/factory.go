@@ -1,0 +1,54 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"example.org/tess/internal/site/factory"
+)
+
+func newFactoryCommand() *cobra.Command {
+	var dryRun bool
+	var path string
+	cmd := &cobra.Command{
+		Use:   "factory --config site.yaml",
+		Short: "Keep pilots coming at a site, within its limits",
+		Long: `Keep as many pilots coming at a site as the grid can feed there. The site's file has these keys:
+
+  join         the site's token, or @FILE
+  backend      local, slurm, ec2 or commands
+  max_pilots, max_cores    the most that may exist, waiting or running; one is needed
+  max_pending  the most that may be waiting to join (no limit)
+  budget       limit, pilot_hour, per: day or month (all time); needed for ec2
+  pilot        cores, memory, disk, time, idle (4 cycles), notice (30s), tags, reclaimable (true),
+               program (this one), token_file, proxy, setup, args
+  slurm        account, partition, qos, min_time, options
+  ec2          region, endpoint, credentials, image, instance_type, subnet, security_groups, launch_template
+  commands     start, list, stop, lag (the timeout)
+  name (the backend), dir (tess-factory), proxy, cycle (30s), timeout (1m), join_within (10m)
+
+When the factory stops, local pilots stop too. Others carry on, and end themselves once idle.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if path == "" {
+				return usagef("a factory needs --config, with its site's file")
+			}
+			cfg, err := factory.Load(path)
+			if err != nil {
+				return usagef("%w", err)
+			}
+			f, err := factory.New(cmd.Context(), cfg, slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), nil)))
+			if err != nil {
+				return err
+			}
+			if dryRun {
+				return f.DryRun(cmd.Context(), cmd.OutOrStdout())
+			}
+			return f.Run(cmd.Context())
+		},
+	}
+	cmd.Flags().StringVar(&path, "config", "", "the site's `file`")
+	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print what one cycle would submit, and exit")
+	return cmd
+}

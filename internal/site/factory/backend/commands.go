@@ -1,0 +1,76 @@
+package backend
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"time"
+
+	"example.org/tess/internal/units"
+)
+
+// CommandsConfig is the commands section of a site's file. Each command is run by
+// /bin/sh, and is told everything through its environment, never by substitution.
+type CommandsConfig struct {
+	Start string         `yaml:"start"` // gets the pilot's script on standard input
+	List  string         `yaml:"list"`  // prints NAME STATE [ID] for each pilot
+	Stop  string         `yaml:"stop"`
+	Lag   units.Duration `yaml:"lag"` // how long list may omit a pilot after start
+}
+
+// Commands drives any system through the admin's commands.
+type Commands struct {
+	Job
+	Config CommandsConfig
+}
+
+func (c Commands) environment(p Pilot) []string {
+	return []string{"TESS_PREFIX=" + c.Prefix, "TESS_PILOT=" + p.Name, "TESS_ID=" + p.ID, "TESS_LOG=" + c.Log(p.Name),
+		fmt.Sprint("TESS_CORES=", c.Cores), fmt.Sprint("TESS_MEMORY_MB=", (c.Memory+1<<20-1)>>20),
+		fmt.Sprint("TESS_DISK_MB=", (c.Disk+1<<20-1)>>20), "TESS_MINUTES=" + minutes(c.Time)}
+}
+
+func (c Commands) run(ctx context.Context, which, command, stdin string, p Pilot) (string, error) {
+	out, err := run(ctx, stdin, c.environment(p), "/bin/sh", "-ec", command)
+	if err != nil {
+		return "", fmt.Errorf("the %s command: %w", which, err)
+	}
+	return out, nil
+}
+
+// Start implements Backend.
+func (c Commands) Start(ctx context.Context, name string) error {
+	_, err := c.run(ctx, "start", c.Config.Start, c.script(name, "", "exec"), Pilot{Name: name})
+	return err
+}
+
+// List implements Backend.
+func (c Commands) List(ctx context.Context) (pilots []Pilot, err error) {
+	out, err := c.run(ctx, "list", c.Config.List, "", Pilot{})
+	for line := range strings.Lines(out) {
+		f := append(strings.Fields(line), "", "", "")
+		p := Pilot{Name: f[0], ID: f[2], State: Pending}
+		if strings.EqualFold(f[1], "running") {
+			p.State = Running
+		}
+		if strings.HasPrefix(p.Name, c.Prefix) && !strings.EqualFold(f[1], "ended") {
+			pilots = append(pilots, p)
+		}
+	}
+	return pilots, err
+}
+
+// Stop implements Backend.
+func (c Commands) Stop(ctx context.Context, p Pilot) error {
+	_, err := c.run(ctx, "stop", c.Config.Stop, "", p)
+	return err
+}
+
+// Lag implements Backend.
+func (c Commands) Lag() time.Duration { return c.Config.Lag.Std() }
+
+// Describe implements Backend.
+func (c Commands) Describe(name string) string {
+	return fmt.Sprintf("env %s %s <<'SCRIPT'\n%sSCRIPT\n", quote(c.environment(Pilot{Name: name})),
+		quote([]string{"/bin/sh", "-ec", c.Config.Start}), c.redacted().script(name, "", "exec"))
+}

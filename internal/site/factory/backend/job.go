@@ -1,0 +1,74 @@
+package backend
+
+import (
+	"fmt"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+)
+
+// Job is what each of a factory's pilots is to be.
+type Job struct {
+	Prefix  string // of every pilot's name, and of nothing else in the back end
+	Logs    string // the folder for pilots' output, where the back end can put it there
+	Program string // tess, on the worker
+	Args    []string
+	Setup   string // shell commands that run first
+
+	// The site's token is read from TokenFile on the worker, or else carried in the script.
+	Token, TokenFile string
+
+	Cores        int
+	Memory, Disk int64         // 0 leaves it to the machine
+	Time         time.Duration // 0 is no limit
+}
+
+// Log is the file for a pilot's output.
+func (j Job) Log(name string) string { return filepath.Join(j.Logs, name+".log") }
+
+// script is a shell script that ends by running the pilot after the words of launcher.
+// The token goes to its standard input, so it is in no process list and no file on the worker.
+func (j Job) script(name, preamble, launcher string) string {
+	join, input := "@"+j.TokenFile, ""
+	if j.TokenFile == "" {
+		join, input = "@/dev/stdin", " <<'TOKEN'\n"+j.Token+"\nTOKEN"
+	}
+	words := []string{j.Program, "pilot", "--join", join, "--name", name, "--slots", strconv.Itoa(j.Cores)}
+	if j.Memory > 0 {
+		words = append(words, "--memory", strconv.FormatInt(j.Memory, 10)+"B")
+	}
+	if j.Disk > 0 {
+		words = append(words, "--disk", strconv.FormatInt(j.Disk, 10)+"B")
+	}
+	if j.Time > 0 {
+		words = append(words, "--lifetime", j.Time.String())
+	}
+	lines := []string{"#!/bin/sh", "set -e"}
+	for _, part := range []string{preamble, strings.TrimSpace(j.Setup)} {
+		if part != "" {
+			lines = append(lines, part)
+		}
+	}
+	return fmt.Sprintf("%s\n%s %s%s\n", strings.Join(lines, "\n"), launcher, quote(append(words, j.Args...)), input)
+}
+
+// redacted is the job as it may be shown.
+func (j Job) redacted() Job {
+	j.Token = "(the site's token)"
+	return j
+}
+
+// quote makes each word one word to a shell.
+func quote(words []string) string {
+	const plain = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_=./:@,+%"
+	quoted := make([]string, len(words))
+	for i, word := range words {
+		if quoted[i] = word; word == "" || strings.Trim(word, plain) != "" {
+			quoted[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+		}
+	}
+	return strings.Join(quoted, " ")
+}
+
+func minutes(d time.Duration) string { return fmt.Sprint(int64((d + time.Minute - 1) / time.Minute)) }

@@ -1,0 +1,277 @@
+// Package factory keeps as many pilots coming at one site as the grid can feed there.
+//
+// Each cycle it lists its pilots, offers the matchmaker what the site could
+// still lend, and starts or stops pilots by the answer. The back end's list is
+// the truth about what exists; the ledger covers what it cannot show yet.
+package factory
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/node"
+	"example.org/tess/internal/site/factory/backend"
+)
+
+// parallelCalls keeps a ramp quick without flooding a batch system.
+const parallelCalls = 8
+
+// Factory runs one site's file.
+type Factory struct {
+	policy
+	log     *slog.Logger
+	job     backend.Job
+	backend backend.Backend
+	demand  api.DemandClient
+
+	saved       []byte // the ledger as it is on disk
+	listFailure string // why the last two or more lists failed
+	listFailed  bool
+}
+
+// New prepares a factory. It calls nothing and writes nothing.
+func New(ctx context.Context, cfg *Config, log *slog.Logger) (*Factory, error) {
+	f := &Factory{policy: policy{cfg: cfg}, log: log}
+	dialer, err := dial.New(cfg.invitation.GetCa(), cfg.Proxy)
+	if err != nil {
+		return nil, err
+	}
+	f.demand = api.NewDemandClient(dial.WithToken(dialer.Matchmakers(cfg.invitation.GetMatchmakers), cfg.invitation.GetToken), dial.MatchmakerURL)
+	if f.job, err = cfg.job(); err != nil {
+		return nil, err
+	}
+	f.backend, err = cfg.backend(ctx, f.job)
+	return f, err
+}
+
+// Run cycles until ctx ends. Pilots on other machines then carry on, and end themselves when idle.
+func (f *Factory) Run(ctx context.Context) error {
+	lock, err := node.LockDir(f.cfg.Dir)
+	if err != nil {
+		return err
+	}
+	defer lock.Close()
+	if f.ledger, err = loadLedger(f.cfg.Dir); err != nil {
+		return err
+	}
+	if err := os.MkdirAll(f.job.Logs, 0o700); err != nil {
+		return err
+	}
+	for _, e := range f.Pilots {
+		e.connected = e.Joined // until the matchmaker says otherwise
+	}
+	f.log.Info("lending", "factory", f.cfg.id(), "backend", f.cfg.Backend, "pilots", f.cfg.limit(), "cores_each", f.cfg.Pilot.Cores)
+	tick := time.NewTicker(f.cfg.Cycle.Std())
+	defer tick.Stop()
+	for said := ""; ; {
+		if err := f.cycle(ctx); err == nil {
+			said = ""
+		} else if ctx.Err() == nil && err.Error() != said {
+			said = err.Error()
+			f.log.Warn(said)
+		}
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+			return f.retire(context.WithoutCancel(ctx))
+		}
+	}
+}
+
+func (f *Factory) cycle(ctx context.Context) error {
+	now := time.Now()
+	listed, err := f.list(ctx)
+	if err != nil {
+		// Nothing is started while it is unknown what exists.
+		if f.listFailed {
+			f.listFailure = "its pilots cannot be listed: " + err.Error()
+		}
+		f.listFailed = true
+		_, _ = f.offer(ctx, 0, f.listFailure)
+		return err
+	}
+	f.listFailed, f.listFailure = false, ""
+	for _, e := range f.observe(now, listed) {
+		f.bury(now, e)
+	}
+	var starts int
+	answer, offerErr := f.offer(ctx, f.lendable(now), f.problem())
+	if offerErr == nil {
+		f.connect(answer.GetConnected())
+		wanted := int(answer.GetWanted())
+		f.abandon(now)
+		f.withdraw(now, wanted)
+		starts = f.starts(now, wanted)
+	}
+	return errors.Join(offerErr, f.stop(ctx, f.stops(now)), f.start(ctx, starts), f.save())
+}
+
+func (f *Factory) list(ctx context.Context) ([]backend.Pilot, error) {
+	ctx, cancel := context.WithTimeout(ctx, f.cfg.Timeout.Std())
+	defer cancel()
+	return f.backend.List(ctx)
+}
+
+func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api.OfferResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(f.cfg.Cycle.Std(), 5*time.Second))
+	defer cancel()
+	p := f.cfg.Pilot
+	answer, err := dial.Retry(ctx, time.Second, f.demand.Offer, &api.OfferRequest{
+		Factory: f.cfg.id(), TimeS: p.Time.Std().Seconds(), CycleS: f.cfg.Cycle.Std().Seconds(), Lendable: uint32(lendable),
+		Problem: strings.ToValidUTF8(problem, "?"),
+		Machine: &api.Machine{Tags: p.Tags, Reclaimable: p.Reclaimable,
+			Total: &api.Resources{Cores: uint32(p.Cores), MemoryBytes: int64(p.Memory), DiskBytes: int64(p.Disk)}},
+	})
+	if err != nil {
+		return nil, fmt.Errorf("ask the matchmaker: %w", err)
+	}
+	return answer, nil
+}
+
+// bury keeps the log of the last pilot that failed, and no other.
+func (f *Factory) bury(now time.Time, e ending) {
+	if !e.failed {
+		_ = os.Remove(f.job.Log(e.name))
+		return
+	}
+	cause, kept := "a pilot ended or vanished before it joined", filepath.Join(f.cfg.Dir, "last-failure.log")
+	if os.Rename(f.job.Log(e.name), kept) == nil {
+		text, _ := os.ReadFile(kept)
+		cause += fmt.Sprintf(", saying %q", bytes.TrimSpace(text[max(len(text)-300, 0):]))
+	}
+	f.log.Warn(cause, "pilot", e.name)
+	f.fail(now, cause)
+}
+
+func (f *Factory) save() error {
+	text := f.encode()
+	if bytes.Equal(text, f.saved) {
+		return nil
+	}
+	if err := saveLedger(f.cfg.Dir, text); err != nil {
+		return fmt.Errorf("save the ledger: %w", err)
+	}
+	f.saved = text
+	return nil
+}
+
+func (f *Factory) newName() string { return f.job.Prefix + strings.ToLower(rand.Text()[:10]) }
+
+// start asks for up to n pilots. It begins no call after one has failed or the timeout
+// has passed, so whatever a crash leaves in doubt is settled within two timeouts.
+func (f *Factory) start(ctx context.Context, n int) error {
+	if n == 0 {
+		return nil
+	}
+	now, timeout := time.Now(), f.cfg.Timeout.Std()
+	names := make([]string, n)
+	for i := range names {
+		names[i] = f.newName()
+		f.ask(names[i], now, now.Add(2*timeout+f.backend.Lag()))
+	}
+	saveErr := f.save()
+	var mu sync.Mutex
+	var failure error
+	var g errgroup.Group
+	g.SetLimit(parallelCalls)
+	for _, name := range names {
+		g.Go(func() error {
+			mu.Lock()
+			skip := saveErr != nil || failure != nil || ctx.Err() != nil || time.Since(now) > timeout
+			mu.Unlock()
+			var err error
+			if !skip {
+				call, cancel := context.WithTimeout(ctx, timeout)
+				defer cancel()
+				err = f.backend.Start(call, name)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if skip {
+				delete(f.Pilots, name)
+			} else if err == nil {
+				f.Pilots[name].DueBy = time.Now().Add(f.backend.Lag())
+			} else { // if it turns up after all, it is stopped
+				f.Pilots[name].Doomed, failure = true, err
+			}
+			return nil
+		})
+	}
+	_ = g.Wait()
+	if failure != nil && ctx.Err() == nil {
+		f.fail(time.Now(), failure.Error())
+	} else if saveErr == nil {
+		f.log.Info("asked for pilots", "count", n, "total", len(f.Pilots))
+	}
+	return errors.Join(saveErr, failure)
+}
+
+func (f *Factory) stop(ctx context.Context, pilots []backend.Pilot) error {
+	ctx, cancel := context.WithTimeout(ctx, f.cfg.Timeout.Std())
+	defer cancel()
+	var g errgroup.Group
+	g.SetLimit(parallelCalls)
+	for _, p := range pilots {
+		g.Go(func() error { return f.backend.Stop(ctx, p) })
+	}
+	return g.Wait()
+}
+
+// retire withdraws the offer, and stops the pilots that are this machine's own.
+func (f *Factory) retire(ctx context.Context) error {
+	withdrawal, cancel := context.WithTimeout(ctx, 500*time.Millisecond)
+	defer cancel()
+	_, _ = f.offer(withdrawal, 0, "") // it would lapse anyway
+	if _, local := f.backend.(backend.Local); !local {
+		return nil
+	}
+	pilots, err := f.list(ctx)
+	for _, p := range pilots {
+		if e := f.Pilots[p.Name]; e != nil {
+			e.Doomed = true
+		}
+	}
+	err = errors.Join(err, f.stop(ctx, pilots), f.save())
+	for deadline := time.Now().Add(f.cfg.Pilot.Notice.Std()); err == nil && len(pilots) > 0 && time.Now().Before(deadline); {
+		time.Sleep(20 * time.Millisecond)
+		pilots, err = f.list(ctx)
+	}
+	return err
+}
+
+// DryRun writes what one cycle would submit. It starts and stops nothing, and
+// leaves the ledger alone; the offer that it makes lapses in three cycles.
+func (f *Factory) DryRun(ctx context.Context, w io.Writer) (err error) {
+	if f.ledger, err = loadLedger(f.cfg.Dir); err != nil {
+		return err
+	}
+	fmt.Fprintf(w, "Each pilot is submitted as:\n\n%s\n", f.backend.Describe(f.newName()))
+	now := time.Now()
+	listed, err := f.list(ctx)
+	if err != nil {
+		return err
+	}
+	f.observe(now, listed)
+	answer, err := f.offer(ctx, f.lendable(now), f.problem())
+	if err != nil {
+		return err
+	}
+	f.connect(answer.GetConnected())
+	fmt.Fprintf(w, "The site has %d of at most %d pilots, and there is work for %d more. This cycle would start %d and stop %d.\n",
+		len(f.Pilots), f.cfg.limit(), answer.GetWanted(), f.starts(now, int(answer.GetWanted())), len(f.stops(now)))
+	return nil
+}

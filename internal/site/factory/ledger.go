@@ -1,0 +1,89 @@
+package factory
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"example.org/tess/internal/site/factory/backend"
+)
+
+const (
+	ledgerFile    = "ledger.json"
+	ledgerVersion = 1
+)
+
+// ledger is all that a factory remembers. A pilot is in it, durably, before it
+// is asked for, so no crash can hide one from the limits or the budget.
+type ledger struct {
+	Version int               `json:"version"`
+	Pilots  map[string]*entry `json:"pilots"`
+
+	Period string  `json:"period,omitempty"` // of Spent
+	Spent  float64 `json:"spent,omitempty"`  // on pilots that have ended
+
+	Failures  int       `json:"failures,omitempty"` // cycles with a failure since a pilot last joined
+	Cause     string    `json:"cause,omitempty"`
+	NotBefore time.Time `json:"not_before,omitzero"` // of the next start
+
+	Surplus time.Time `json:"surplus,omitzero"` // since when more pilots have been coming than are wanted
+}
+
+type entry struct {
+	Asked time.Time `json:"asked"`
+	// DueBy is when a pilot that has never been listed can no longer turn up.
+	DueBy   time.Time `json:"due_by,omitzero"`
+	Running time.Time `json:"running,omitzero"` // since
+	Joined  bool      `json:"joined,omitempty"`
+	Doomed  bool      `json:"doomed,omitempty"` // to be stopped, or already counted as a failure
+
+	// These are fixed when it is asked for, whatever the site's file says later.
+	Cores    int     `json:"cores"`
+	Hourly   float64 `json:"hourly,omitempty"`
+	SetAside float64 `json:"set_aside,omitempty"`
+
+	listed    []backend.Pilot // more than one if the back end ran it twice
+	connected bool
+}
+
+func loadLedger(dir string) (*ledger, error) {
+	path := filepath.Join(dir, ledgerFile)
+	l := &ledger{Version: ledgerVersion, Pilots: map[string]*entry{}}
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return l, nil
+	}
+	if err == nil {
+		err = json.Unmarshal(text, l)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w; removing it forgets what was spent, and nothing else", path, err)
+	}
+	if l.Version != ledgerVersion {
+		return nil, fmt.Errorf("%s has format %d, and this tess reads format %d", path, l.Version, ledgerVersion)
+	}
+	return l, nil
+}
+
+func (l *ledger) encode() []byte {
+	text, _ := json.Marshal(l) // its numbers are finite, so this cannot fail
+	return text
+}
+
+func saveLedger(dir string, text []byte) error {
+	if err := renameio.WriteFile(filepath.Join(dir, ledgerFile), text, 0o600, renameio.WithTempDir(dir)); err != nil {
+		return err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	return folder.Sync()
+}

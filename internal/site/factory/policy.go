@@ -1,0 +1,214 @@
+package factory
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"example.org/tess/internal/site/factory/backend"
+)
+
+// The pause after a failure doubles from one cycle up to 2^this.
+const maxDoublings = 5
+
+// policy makes every decision. It has no clock and does no I/O.
+type policy struct {
+	*ledger
+	cfg *Config
+}
+
+func (p policy) names() []string { return slices.Sorted(maps.Keys(p.Pilots)) }
+
+// ask enters a pilot that is about to be asked for.
+func (p policy) ask(name string, now, dueBy time.Time) {
+	p.Pilots[name] = &entry{Asked: now, DueBy: dueBy, Cores: p.cfg.Pilot.Cores, Hourly: p.cfg.Budget.PilotHour, SetAside: p.cfg.fullCost()}
+}
+
+// ending is a pilot that has left the ledger.
+type ending struct {
+	name   string
+	failed bool // it never joined, and nobody stopped it
+}
+
+// observe reconciles the ledger with the back end's list, taken after the time now.
+//
+// A pilot that still holds a lease stays, listed or not: a batch system that
+// has lost its state forgets jobs that are running.
+func (p policy) observe(now time.Time, listed []backend.Pilot) (ended []ending) {
+	// A later period only: a clock that steps back must not renew the budget.
+	if period := now.UTC().Format(map[string]string{"day": "2006-01-02", "month": "2006-01"}[p.cfg.Budget.Per]); len(period) != len(p.Period) {
+		p.Period = period
+	} else if period > p.Period {
+		p.Period, p.Spent = period, 0
+	}
+	for _, e := range p.Pilots {
+		e.listed = nil
+	}
+	for _, pilot := range listed {
+		if p.Pilots[pilot.Name] == nil { // the ledger was lost, or this one turned up very late
+			p.ask(pilot.Name, now, now)
+		}
+		e := p.Pilots[pilot.Name]
+		e.listed, e.DueBy = append(e.listed, pilot), time.Time{}
+		if pilot.State == backend.Running && e.Running.IsZero() {
+			e.Running = now
+		}
+	}
+	for _, name := range p.names() {
+		if e := p.Pilots[name]; e.listed == nil && !e.connected && now.After(e.DueBy) {
+			p.Spent += min(e.SetAside, e.Hourly*max(now.Sub(e.Asked), time.Minute).Hours())
+			delete(p.Pilots, name)
+			ended = append(ended, ending{name, !e.Joined && !e.Doomed})
+		}
+	}
+	return ended
+}
+
+// connect records which pilots hold a lease. A new one proves that the site works.
+func (p policy) connect(names []string) {
+	for _, e := range p.Pilots {
+		e.connected = false
+	}
+	for _, name := range names {
+		if e := p.Pilots[name]; e != nil {
+			if !e.Joined {
+				p.Failures, p.Cause, p.NotBefore = 0, "", time.Time{}
+			}
+			e.connected, e.Joined = true, true
+		}
+	}
+}
+
+// fail backs off. Failures during a pause are of pilots asked for before it, and do not lengthen it.
+func (p policy) fail(now time.Time, cause string) {
+	if p.Cause = cause; !now.Before(p.NotBefore) {
+		p.NotBefore = now.Add(p.cfg.Cycle.Std() << min(p.Failures, maxDoublings))
+		p.Failures++
+	}
+}
+
+// coming lists the pilots that may yet join, newest first.
+func (p policy) coming() []*entry {
+	var coming []*entry
+	for _, name := range p.names() {
+		if e := p.Pilots[name]; !e.Joined && !e.Doomed {
+			coming = append(coming, e)
+		}
+	}
+	slices.SortStableFunc(coming, func(a, b *entry) int { return b.Asked.Compare(a.Asked) })
+	return coming
+}
+
+func (e *entry) copies() int { return max(len(e.listed), 1) }
+
+// room is how many more pilots the limits allow. It is negative if they are passed.
+func (p policy) room(counts func(*entry) bool) int {
+	pilots, cores := 0, 0
+	for _, e := range p.Pilots {
+		if counts(e) {
+			pilots, cores = pilots+e.copies(), cores+e.copies()*e.Cores
+		}
+	}
+	room := p.cfg.limit() - pilots
+	if p.cfg.MaxCores > 0 {
+		room = min(room, int(math.Floor(float64(p.cfg.MaxCores-cores)/float64(p.cfg.Pilot.Cores))))
+	}
+	return room
+}
+
+// affordable is how many more pilots could run their whole time within the budget.
+func (p policy) affordable() int {
+	if p.cfg.Budget.Limit == 0 {
+		return math.MaxInt32
+	}
+	left := p.cfg.Budget.Limit - p.Spent
+	for _, name := range p.names() {
+		left -= p.Pilots[name].SetAside
+	}
+	return int(min(max(left/p.cfg.fullCost(), 0), math.MaxInt32))
+}
+
+// startable counts every pilot against the limits, those that are leaving too.
+func (p policy) startable(now time.Time) int {
+	n := max(min(p.room(func(*entry) bool { return true }), p.affordable()), 0)
+	switch {
+	case now.Before(p.NotBefore):
+		return 0
+	case p.Failures > 1: // one at a time, until one joins
+		return min(n, max(1-len(p.coming()), 0))
+	}
+	return n
+}
+
+func (p policy) lendable(now time.Time) int { return len(p.coming()) + p.startable(now) }
+
+func (p policy) problem() string {
+	switch {
+	case p.Failures > 1:
+		return fmt.Sprintf("no pilot has joined in %d tries: %s", p.Failures, p.Cause)
+	case p.affordable() == 0 && len(p.Pilots) == 0:
+		return fmt.Sprintf("its budget is used up: %.2f of %.2f", p.Spent, p.cfg.Budget.Limit)
+	}
+	return ""
+}
+
+// starts is how many pilots to ask for, when wanted of those lendable would find work.
+func (p policy) starts(now time.Time, wanted int) int {
+	coming := len(p.coming())
+	unmet := wanted - coming
+	// The pilots that are here go on taking the same work, so some of it will be gone before
+	// new ones join. That cannot matter when there is more than the site could take.
+	if wanted < p.lendable(now) {
+		unmet = (3*unmet + 3) / 4
+	}
+	return max(min(unmet, p.startable(now), cmp.Or(p.cfg.MaxPending, math.MaxInt32)-coming), 0)
+}
+
+// withdraw dooms the waiting pilots that have had no work in sight for as long as a running one would wait.
+func (p policy) withdraw(now time.Time, wanted int) {
+	coming := p.coming()
+	if surplus := len(coming) - wanted; surplus <= 0 {
+		p.Surplus = time.Time{}
+	} else if p.Surplus.IsZero() {
+		p.Surplus = now
+	} else if now.Sub(p.Surplus) >= p.cfg.Pilot.Idle.Std() {
+		for _, e := range coming[:surplus] {
+			e.Doomed = e.Running.IsZero() && e.listed != nil
+		}
+	}
+}
+
+// abandon dooms the pilots that run and do not join. It is only for cycles in which the matchmaker answered.
+func (p policy) abandon(now time.Time) {
+	for _, e := range p.coming() {
+		if !e.Running.IsZero() && now.Sub(e.Running) > p.cfg.JoinWithin.Std() {
+			e.Doomed = true
+			p.fail(now, fmt.Sprintf("a pilot ran for %s without reaching the grid", p.cfg.JoinWithin.Human()))
+		}
+	}
+}
+
+// stops dooms the pilots that are past their time or the limits, and returns all doomed ones that are still listed.
+func (p policy) stops(now time.Time) (stops []backend.Pilot) {
+	names := p.names()
+	slices.SortStableFunc(names, func(a, b string) int { return p.Pilots[b].Asked.Compare(p.Pilots[a].Asked) })
+	staying := func(e *entry) bool { return !e.Doomed && e.listed != nil }
+	over := p.room(staying) < 0
+	for _, name := range names {
+		e, life := p.Pilots[name], p.cfg.Pilot.Time.Std()
+		if over && staying(e) {
+			e.Doomed = true
+			over = p.room(staying) < 0
+		}
+		if life > 0 && !e.Running.IsZero() && now.Sub(e.Running) > life+overtime/2 {
+			e.Doomed = true
+		}
+		if e.Doomed {
+			stops = append(stops, e.listed...)
+		}
+	}
+	return stops
+}

@@ -1,0 +1,138 @@
+// Package gateway lets workers with no way out reach the grid through an edge node.
+//
+// It is an HTTP CONNECT proxy that connects only to the grid's own servers. TLS
+// runs through it from pilot to server, so it sees no token and no data.
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/dial"
+)
+
+const (
+	refreshEvery = time.Minute
+	// A request for an unknown address may be for a new server, but costs the matchmakers no more than this.
+	refreshAtMost = time.Second
+)
+
+type gateway struct {
+	invitation *api.Invitation
+	dialer     *dial.Dialer
+	grid       api.GridClient
+	log        *slog.Logger
+	known      atomic.Pointer[[]string]
+
+	refreshing sync.Mutex
+	refreshed  time.Time
+}
+
+// Serve relays connections from listener until ctx ends. The invitation is a site's,
+// and proxy is this machine's own way out, as dial.New takes it.
+func Serve(ctx context.Context, listener net.Listener, invitation *api.Invitation, proxy string, log *slog.Logger) error {
+	defer listener.Close()
+	dialer, err := dial.New(invitation.GetCa(), proxy)
+	if err != nil {
+		return err
+	}
+	g := &gateway{invitation: invitation, dialer: dialer, log: log}
+	g.known.Store(&invitation.Matchmakers)
+	client := dial.WithToken(dialer.Matchmakers(invitation.GetMatchmakers), invitation.GetToken)
+	defer client.CloseIdleConnections()
+	g.grid = api.NewGridClient(client, dial.MatchmakerURL)
+	if err := g.refresh(ctx); dial.Final(err) {
+		return fmt.Errorf("the grid refuses this gateway, which needs a site's token: %w", err)
+	}
+	server := &http.Server{Handler: g, ReadHeaderTimeout: time.Minute, BaseContext: func(net.Listener) context.Context { return ctx }}
+	defer server.Close()
+	stopped := make(chan error, 1)
+	go func() { stopped <- server.Serve(listener) }()
+	log.Info("serving", "role", "gateway", "address", listener.Addr())
+	for {
+		select {
+		case err := <-stopped:
+			return err
+		case <-ctx.Done():
+			return nil
+		case <-time.After(refreshEvery):
+			_ = g.refresh(ctx) // the last list serves through an outage
+		}
+	}
+}
+
+func (g *gateway) refresh(ctx context.Context) error {
+	g.refreshing.Lock()
+	defer g.refreshing.Unlock()
+	if time.Since(g.refreshed) < refreshAtMost {
+		return nil
+	}
+	defer func() { g.refreshed = time.Now() }()
+	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
+	defer cancel()
+	entered, err := g.grid.Enter(ctx, &api.EnterRequest{Pilot: "gateway", AllCaches: true})
+	if err != nil {
+		g.log.Warn("cannot learn the grid's servers", "error", err)
+		return err
+	}
+	known := append(api.Addresses(entered.GetDirectory().GetNodes()), g.invitation.GetMatchmakers()...)
+	g.known.Store(&known)
+	return nil
+}
+
+func (g *gateway) allows(ctx context.Context, address string) bool {
+	if !slices.Contains(*g.known.Load(), address) {
+		_ = g.refresh(ctx)
+	}
+	return slices.Contains(*g.known.Load(), address)
+}
+
+func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	switch {
+	case r.Method == http.MethodGet && r.RequestURI == "/healthz":
+		fmt.Fprintln(w, "ok")
+	case r.Method != http.MethodConnect || !g.allows(r.Context(), r.Host):
+		http.Error(w, "this gateway only connects to the servers of its tess grid", http.StatusForbidden)
+	default:
+		if err := g.tunnel(w, r); err != nil {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+		}
+	}
+}
+
+func (g *gateway) tunnel(w http.ResponseWriter, r *http.Request) error {
+	server, err := g.dialer.DialContext(r.Context(), "tcp", r.Host)
+	if err != nil {
+		return err
+	}
+	defer server.Close()
+	worker, buffered, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return err
+	}
+	defer worker.Close()
+	early, _ := buffered.Peek(buffered.Reader.Buffered())
+	_, toServer := server.Write(early)
+	_, toWorker := io.WriteString(worker, "HTTP/1.1 200 OK\r\n\r\n")
+	if errors.Join(toServer, toWorker) == nil {
+		// Between two TCP connections io.Copy splices, so the bytes stay in the kernel.
+		ended := make(chan struct{}, 2)
+		go func() { _, _ = io.Copy(server, worker); ended <- struct{}{} }()
+		go func() { _, _ = io.Copy(worker, server); ended <- struct{}{} }()
+		select {
+		case <-ended:
+		case <-r.Context().Done():
+		}
+	}
+	return nil
+}
