@@ -35,7 +35,7 @@ func (b *builder) addDataset(bytes float64) *dataset {
 // fillArchive makes datasets with Zipf popularity, to half the size of all caches.
 // A share of their bytes is new tonight, starting with the second most popular.
 func (b *builder) fillArchive(coldShare float64) {
-	total := 0.5 * b.cacheBytes * float64(b.Options.Regions)
+	total := 0.5 * b.cacheBytes * float64(b.regions)
 	typical := min(b.cacheBytes/10, total/12)
 	for made := 0.0; made < total; {
 		d := b.addDataset(typical * min(2.5, max(0.3, b.spread(0.5))))
@@ -75,7 +75,7 @@ func (b *builder) warmUp(regions []int, runBytes float64) {
 			runs, yesterday = append(runs, r), append(yesterday, popularity)
 		}
 	}
-	room := make([]float64, b.Options.Regions)
+	room := make([]float64, b.regions)
 	for _, i := range regions {
 		room[i] = 0.8 * float64(b.region(i).CacheBytes())
 	}
@@ -106,7 +106,7 @@ func (b *builder) warmUp(regions []int, runBytes float64) {
 // warmAll warms the regions that are online at the start, mostly with whole datasets.
 func (b *builder) warmAll() {
 	var online []int
-	for i, r := range b.Topology.Regions {
+	for i, r := range b.Regions {
 		if r.OnlineAtStart {
 			online = append(online, i)
 		}

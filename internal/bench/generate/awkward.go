@@ -11,7 +11,7 @@ import (
 
 // plainGrid has steady reclaims, and slots that stay in their regions.
 func (b *builder) plainGrid() {
-	b.layOut(b.unevenShares(b.Options.Regions))
+	b.layOut(b.unevenShares(b.regions))
 	b.steadyReclaims(nil)
 }
 
@@ -21,12 +21,12 @@ func (b *builder) smallCaches() {
 	b.cacheBytes *= 0.8
 	b.plainGrid()
 	b.fillArchive(newDataShare)
-	for _, r := range b.Topology.Regions {
+	for _, r := range b.Regions {
 		for i := range r.CacheNodes {
 			r.CacheNodes[i].Bytes = r.CacheNodes[i].Bytes * 5 / 12
 		}
 	}
-	b.warmUp(b.rng.Perm(b.Options.Regions), b.cacheBytes/20)
+	b.warmUp(b.rng.Perm(b.regions), b.cacheBytes/20)
 	b.addUsers(nightUsers)
 	b.addDemand(demand{work: b.nightWork()})
 	b.addSmallAndBroken()
@@ -37,7 +37,7 @@ func (b *builder) smallCaches() {
 func (b *builder) coldWork() {
 	b.plainGrid()
 	b.usualLoad(nightUsers, demand{work: 0.98 * b.nightWork()})
-	for range 4 * b.Options.Regions {
+	for range 4 * b.regions {
 		t := b.drawTask(0, b.addDataset(0.1*b.link*b.nightS), false)
 		t.Start, t.Fraction, t.stride, t.friend = 0, 1, t.width, nil
 		t.jobs = (len(t.data.files) + t.width - 1) / t.width
@@ -50,7 +50,7 @@ func (b *builder) coldWork() {
 func (b *builder) splitInputs() {
 	b.plainGrid()
 	b.fillArchive(newDataShare)
-	b.warmUp(b.rng.Perm(b.Options.Regions), 12*b.fileBytes)
+	b.warmUp(b.rng.Perm(b.regions), 12*b.fileBytes)
 	b.addUsers(nightUsers)
 	b.addDemand(demand{work: b.nightWork()})
 	b.addSmallAndBroken()
@@ -59,7 +59,7 @@ func (b *builder) splitInputs() {
 // rareShape has jobs whose memory only region 0's pilots have, on data that only
 // other regions hold. They need half of that region's night, and half of its link's.
 func (b *builder) rareShape() {
-	share := 1 / float64(b.Options.Regions)
+	share := 1 / float64(b.regions)
 	b.layOut(b.withFirst(share))
 	b.steadyReclaims(nil)
 	const rareMB = 9 * memoryPerSlotMB
@@ -78,7 +78,7 @@ func (b *builder) rareShape() {
 // slowLinks is the night, but a third of the links drop to a quarter of their rate in the middle of it, unannounced.
 func (b *builder) slowLinks() {
 	b.night()
-	for _, i := range b.rng.Perm(b.Options.Regions)[:max(1, b.Options.Regions/3)] {
+	for _, i := range b.rng.Perm(b.regions)[:max(1, b.regions/3)] {
 		b.event(b.between(0.3, 0.5)*b.nightS, scenario.Throttle, scenario.KindRegion, b.region(i).Name).Factor = 0.25
 	}
 }
@@ -133,5 +133,5 @@ func (b *builder) ordeal() {
 	cache := b.region(1).CacheNodes[0].Name
 	b.event(0.55*b.nightS, scenario.Wipe, scenario.KindCache, cache)
 	b.event(0.57*b.nightS, scenario.Join, scenario.KindCache, cache)
-	b.event(0.7*b.nightS, scenario.Partition, scenario.KindRegion, b.region(b.Options.Regions-1).Name).DurationS = ms(0.05 * b.nightS)
+	b.event(0.7*b.nightS, scenario.Partition, scenario.KindRegion, b.region(b.regions-1).Name).DurationS = ms(0.05 * b.nightS)
 }

@@ -45,8 +45,8 @@ func (b *builder) lane(faults []fault) {
 // fail independently, so their faults overlap; within a kind they take turns,
 // because the promises cover the loss of one disk or site at a time.
 func (b *builder) faults() {
-	b.layOut(b.unevenShares(b.Options.Regions))
-	anyRegion := func() scenario.Region { return pick(b, b.Topology.Regions...) }
+	b.layOut(b.unevenShares(b.regions))
+	anyRegion := func() scenario.Region { return pick(b, b.Regions...) }
 	disk := []string{scenario.Wipe, scenario.Rollback, scenario.Corrupt}
 
 	member := func() string { return pick(b, scenario.Leader, scenario.Leader, scenario.Follower) }

@@ -41,9 +41,10 @@ const (
 // A builder holds a scenario while it is being drawn.
 type builder struct {
 	*scenario.Scenario
-	Options
-	rng  *rand.Rand
-	seed uint64
+	size    Options
+	regions int
+	rng     *rand.Rand
+	seed    uint64
 
 	slots      float64 // online at the same time
 	jobS       float64 // the mean job's length
@@ -92,7 +93,7 @@ func Generate(name string, seed uint64, o Options) (*scenario.Scenario, error) {
 	}
 	stream := fnv.New64a()
 	_, _ = stream.Write([]byte(name))
-	b := &builder{Scenario: &scenario.Scenario{}, Options: o, seed: seed, rng: rand.New(rand.NewPCG(seed, stream.Sum64()))}
+	b := &builder{Scenario: &scenario.Scenario{}, size: o, regions: o.Regions, seed: seed, rng: rand.New(rand.NewPCG(seed, stream.Sum64()))}
 	b.slots, b.jobS = baseSlots*o.Scale, baseJobS*o.Length
 	b.nightS = jobsPerNight * b.jobS
 	b.link = math.Round(linkPerSlot * b.slots / float64(o.Regions))

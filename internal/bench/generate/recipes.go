@@ -25,7 +25,7 @@ func (b *builder) usualLoad(users int, d demand) {
 }
 
 func (b *builder) night() {
-	b.layOut(b.unevenShares(b.Options.Regions))
+	b.layOut(b.unevenShares(b.regions))
 	b.steadyReclaims(b.moveSlots())
 	b.usualLoad(nightUsers, demand{work: b.nightWork()})
 }
@@ -53,7 +53,7 @@ func (b *builder) stampede() {
 // reclaimWave takes 30% of one large site in a scaled minute, three times. Each
 // wave mixes notice, no notice, and pauses or cuts that outlast a lease.
 func (b *builder) reclaimWave() {
-	b.layOut(b.withFirst(max(0.25, 1/float64(b.Options.Regions))))
+	b.layOut(b.withFirst(max(0.25, 1/float64(b.regions))))
 	site := b.pilotsIn(0)
 	for _, i := range site {
 		b.Pilots[i].Site = b.Sites[0].Name
@@ -81,8 +81,8 @@ func (b *builder) wave(site []int, begin float64) {
 
 // deepQueue runs a night under 400,000 queued jobs of 4,000 users.
 func (b *builder) deepQueue() {
-	b.layOut(b.unevenShares(b.Options.Regions))
+	b.layOut(b.unevenShares(b.regions))
 	b.steadyReclaims(nil)
 	b.usualLoad(allUsers, demand{work: b.nightWork(), shapes: true})
-	b.addParked(int(400_000 * min(1, b.Scale)))
+	b.addParked(int(400_000 * min(1, b.size.Scale)))
 }

@@ -24,14 +24,14 @@ func (b *builder) unevenShares(n int) []float64 {
 
 // withFirst gives region 0 a fixed share and the others uneven ones.
 func (b *builder) withFirst(share float64) []float64 {
-	rest := b.unevenShares(b.Options.Regions - 1)
+	rest := b.unevenShares(b.regions - 1)
 	return append([]float64{sum(rest) * share / (1 - share)}, rest...)
 }
 
 // layOut makes the origins, regions, sites and the pilots that start online.
 func (b *builder) layOut(shares []float64) {
 	b.NoticeS, b.CheckpointIntervalS = ms(b.jobS/150), ms(b.jobS/15)
-	b.CheckpointBytes, b.OutputBytes = 256, max(128, int64(32768*b.Length))
+	b.CheckpointBytes, b.OutputBytes = 256, max(128, int64(32768*b.size.Length))
 	b.ControlAt, b.RTTBetweenRegionsMs = "origin-a", 12
 	egress := math.Round(b.link * max(2, float64(len(shares))*5/12))
 	b.Origins = []scenario.Origin{{Name: "origin-a", EgressBytesPerS: egress}, {Name: "origin-b", EgressBytesPerS: egress}}
@@ -44,7 +44,7 @@ func (b *builder) layOut(shares []float64) {
 		for c := range nodes {
 			r.CacheNodes = append(r.CacheNodes, scenario.CacheNode{Name: fmt.Sprintf("%s-c%d", r.Name, c), Bytes: int64(b.cacheBytes) / int64(nodes)})
 		}
-		b.Topology.Regions = append(b.Topology.Regions, r)
+		b.Regions = append(b.Regions, r)
 
 		kinds := []string{scenario.Cloud, scenario.University, scenario.Backfill}
 		weights := []float64{b.between(2, 4), b.between(2, 4), b.between(0.5, 2)}
@@ -73,7 +73,7 @@ func (b *builder) addPilot(site string, slots int, online bool) string {
 	return name
 }
 
-func (b *builder) region(i int) *scenario.Region { return &b.Topology.Regions[i] }
+func (b *builder) region(i int) *scenario.Region { return &b.Regions[i] }
 
 // pilotsIn returns the positions of a region's pilots.
 func (b *builder) pilotsIn(region int) (in []int) {
@@ -100,7 +100,7 @@ func (b *builder) event(at float64, action, kind, target string) *scenario.Event
 // life of each pilot that it touched.
 func (b *builder) moveSlots() map[string]scenario.Span {
 	lives := map[string]scenario.Span{}
-	order := b.rng.Perm(b.Options.Regions)
+	order := b.rng.Perm(b.regions)
 	n := max(1, len(order)/3)
 	for k := range n {
 		from, to := order[k], b.region(order[n+k]).Name

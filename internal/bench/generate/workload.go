@@ -28,10 +28,10 @@ type demand struct {
 }
 
 func (b *builder) addUsers(n int) {
-	if b.full {
+	if b.size.full {
 		n = allUsers
 	}
-	for i := range max(8, int(float64(n)*min(1, b.Scale))) {
+	for i := range max(8, int(float64(n)*min(1, b.size.Scale))) {
 		b.users = append(b.users, math.Pow(float64(i+1), -1.3))
 	}
 }
@@ -67,7 +67,7 @@ func (b *builder) drawTask(at float64, d *dataset, shapes bool) task {
 	t.EstimateS = ms(t.ComputeS * b.spread(0.3))
 	// The constant makes up for sparse, wide and narrow-dataset tasks, which read less.
 	bytes := 1.4 * readOverLinks * linkPerSlot * t.ComputeS * math.Sqrt(float64(t.Cores)) * b.spread(0.35)
-	t.width = min(len(d.files), 16, max(1, int(math.Round(bytes/(baseFileBytes*b.Length)))))
+	t.width = min(len(d.files), 16, max(1, int(math.Round(bytes/(baseFileBytes*b.size.Length)))))
 	t.stride = t.width
 	switch {
 	case b.chance(0.18):
@@ -146,7 +146,7 @@ func (b *builder) addDemand(d demand) {
 // addSmallAndBroken adds the small tasks of occasional users, all night long and
 // on any dataset, and a few programs that always fail.
 func (b *builder) addSmallAndBroken() {
-	for range max(4, int(120*b.Scale)) {
+	for range max(4, int(120*b.size.Scale)) {
 		at := b.between(0.02, 0.75) * b.nightS
 		t := b.drawTask(at, pick(b, b.popular(at), pick(b, b.datasets...)), false)
 		t.User = userName(len(b.users)/4 + b.rng.IntN(len(b.users)*3/4))
@@ -156,7 +156,7 @@ func (b *builder) addSmallAndBroken() {
 		t.EstimateS = ms(t.ComputeS * b.spread(0.3))
 		b.addTask(t)
 	}
-	for range max(1, int(8*b.Scale)) {
+	for range max(1, int(8*b.size.Scale)) {
 		at := b.between(0, 0.5) * b.nightS
 		t := b.drawTask(at, b.popular(at), false)
 		t.Tag, t.jobs, t.ComputeS = scenario.TagFails, min(t.jobs, 6), b.between(0.02, 0.1)*b.jobS

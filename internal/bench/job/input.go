@@ -4,9 +4,9 @@ import (
 	"bufio"
 	"fmt"
 	"io"
-	"net"
 	"os"
 	"strings"
+	"syscall"
 )
 
 // readData fills part from offset `at` of the job's data, which is its inputs' spans end to end.
@@ -37,11 +37,25 @@ func readFile(path string, offset int64, into []byte) error {
 	return err
 }
 
-// readURL speaks HTTP/1.0 itself: importing net/http would put most of the
-// binary's initialisation before every start of this program.
+func dial(family int, address syscall.Sockaddr) (*os.File, error) {
+	fd, err := syscall.Socket(family, syscall.SOCK_STREAM, 0)
+	if err == nil {
+		err = syscall.Connect(fd, address)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("connect: %w", err) // the process is about to end, and fd with it
+	}
+	return os.NewFile(uintptr(fd), "socket"), nil
+}
+
+// readURL asks the pilot's loopback server, in HTTP/1.0.
 func readURL(url string, offset int64, into []byte) error {
 	host, path, _ := strings.Cut(strings.TrimPrefix(url, "http://"), "/")
-	conn, err := net.Dial("tcp", host) //nolint:noctx // The process ends to cancel it.
+	var to syscall.SockaddrInet4
+	if _, err := fmt.Sscanf(host, "%d.%d.%d.%d:%d", &to.Addr[0], &to.Addr[1], &to.Addr[2], &to.Addr[3], &to.Port); err != nil {
+		return fmt.Errorf("%s is not an IPv4 address and port: %w", host, err)
+	}
+	conn, err := dial(syscall.AF_INET, &to)
 	if err != nil {
 		return err
 	}

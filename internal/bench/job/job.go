@@ -5,23 +5,23 @@
 // it will fail. Over the same socket it reports its progress, which lets the
 // replay account for slot time without trusting the grid.
 //
-// A replay starts it about a thousand times a second, so it imports little.
+// A replay starts it about a thousand times a second, so it imports little: Go
+// initialises a package as soon as its imports are done, and `net` alone would
+// put most of the binary's initialisation, some 4 ms, before every start.
 package job
 
 import (
 	"bufio"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"os/signal"
 	"strings"
 	"syscall"
 	"time"
-
-	"example.org/tess/internal/bench/scenario"
 )
 
 const (
@@ -32,6 +32,7 @@ const (
 	StateFile  = "state"
 	ResultFile = "result"
 
+	steps     = 16
 	exitSaved = 85
 	// A tick that takes longer than maxTick counts as maxTick, so a pause stops progress.
 	tick    = 45 * time.Millisecond
@@ -89,7 +90,7 @@ type program struct {
 	state
 	attempt string
 	inputs  []string
-	replay  net.Conn
+	replay  *os.File
 	term    chan os.Signal
 }
 
@@ -136,7 +137,7 @@ func (p *program) start(socket, name string) error {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("read the checkpoint: %w", err)
 	}
-	conn, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: socket, Net: "unix"})
+	conn, err := dial(syscall.AF_UNIX, &syscall.SockaddrUnix{Name: socket})
 	if err != nil {
 		return err
 	}
@@ -162,8 +163,8 @@ func (p *program) run() error {
 	for _, span := range p.Spans {
 		size += span[1]
 	}
-	part := make([]byte, size/scenario.Steps)
-	for ; p.step < scenario.Steps; p.step++ {
+	part := make([]byte, size/steps)
+	for ; p.step < steps; p.step++ {
 		p.report(Read, "")
 		read := make(chan error, 1)
 		go func(at int64) { read <- readData(p.inputs, p.Spans, at, part) }(int64(p.step * len(part)))
@@ -175,10 +176,13 @@ func (p *program) run() error {
 				return err
 			}
 		}
-		if err := p.sleepUntil(p.Compute * time.Duration(p.step+1) / scenario.Steps); err != nil {
+		if err := p.sleepUntil(p.Compute * time.Duration(p.step+1) / steps); err != nil {
 			return err
 		}
-		p.hash = scenario.Step(p.hash, part) // last, so that a step cut short by a save is hashed only once
+		sum := sha256.New() // last, so that a step cut short by a save is hashed only once
+		sum.Write(p.hash)
+		sum.Write(part)
+		p.hash = sum.Sum(nil)
 	}
 	id := fmt.Sprintf("%s-%08x", p.attempt, rand.Uint32()) //nolint:gosec // It only has to differ between runs.
 	if err := os.WriteFile(ResultFile, pad(hex.EncodeToString(p.hash)+" "+id+"\n", p.OutputBytes), 0o644); err != nil {

@@ -25,20 +25,15 @@ func (f *File) Content(offset, length int64) []byte {
 	return b[skip:]
 }
 
-// Step advances a job's hash over one part of its data. The hash starts as the
-// job's name and is a raw digest from then on.
-func Step(h, part []byte) []byte {
-	sum := sha256.New()
-	sum.Write(h)
-	sum.Write(part)
-	return sum.Sum(nil)
-}
-
-// Answer is the final hash of the named job over its data.
+// Answer is the final hash of the named job over its data. The hash starts as
+// the job's name and is a raw digest from then on.
 func Answer(job Label, data []byte) []byte {
 	h, n := []byte(job), len(data)/Steps
 	for i := range Steps {
-		h = Step(h, data[i*n:(i+1)*n])
+		sum := sha256.New()
+		sum.Write(h)
+		sum.Write(data[i*n : (i+1)*n])
+		h = sum.Sum(nil)
 	}
 	return h
 }
