@@ -1,6 +1,7 @@
 package replay
 
 import (
+	"context"
 	"fmt"
 	"path/filepath"
 	"strconv"
@@ -70,19 +71,30 @@ func nodes(t *scenario.Topology, work workDir, jobProgram string) (all []node) {
 	return all
 }
 
-// layout is what the scenario's operator would write in grid.yaml.
+// layout is what the scenario's operator would write in grid.yaml, less the caps,
+// which would make warming the caches take as long as several nights.
 func layout(t *scenario.Topology, policy string) *api.Layout {
 	l := &api.Layout{Settings: &api.Settings{LeaseS: t.LeaseS(), HalfLifeS: t.HalfLifeS(), Policy: policy}}
 	for _, r := range t.Regions {
-		l.Regions = append(l.Regions, &api.Region{Name: r.Name, LinkBytesPerS: r.LinkBytesPerS})
+		l.Regions = append(l.Regions, &api.Region{Name: r.Name})
 	}
 	for _, s := range t.Sites {
 		l.Sites = append(l.Sites, &api.Site{Name: s.Name, Region: s.Region})
 	}
-	for _, o := range t.Origins {
+	return l
+}
+
+// applyCaps tells the grid the rates of its links and origins.
+func (m *machine) applyCaps(ctx context.Context, policy string) error {
+	l := layout(&m.scenario.Topology, policy)
+	for i, r := range m.scenario.Regions {
+		l.Regions[i].LinkBytesPerS = r.LinkBytesPerS
+	}
+	for _, o := range m.scenario.Origins {
 		l.Origins = append(l.Origins, &api.OriginLimit{Name: o.Name, EgressBytesPerS: o.EgressBytesPerS})
 	}
-	return l
+	_, err := m.admin.Admin.Apply(ctx, &api.ApplyRequest{Layout: l})
+	return err
 }
 
 func (n node) spec() localgrid.Node {

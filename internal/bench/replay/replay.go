@@ -97,7 +97,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 		m.network.Freeze()
 		warmed = time.Now()
 		m.say("loading jobs")
-		err = errors.Join(m.all(m.offline, (*process).kill), u.Load(setUp, loadLimit), m.snapshot())
+		err = errors.Join(m.applyCaps(setUp, o.Policy), m.all(m.offline, (*process).kill), u.Load(setUp, loadLimit), m.snapshot())
 	}
 	if err != nil {
 		return cmp.Or(context.Cause(setUp), err)
