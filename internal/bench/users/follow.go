@@ -152,7 +152,7 @@ func (u *Users) Collect(ctx context.Context, dir string) error {
 	var saving errgroup.Group
 	saving.SetLimit(parallel)
 	accepted := slices.DeleteFunc(slices.Clone(u.batches), func(b *batch) bool { return b.task == 0 })
-	_ = each(ctx, accepted, func(ctx context.Context, b *batch) error {
+	_ = each(ctx, accepted, func(_ context.Context, b *batch) error { // fetches outlive this loop
 		c := b.user.WithPatience(client.DefaultPatience)
 		if _, err := u.status(ctx, b, c, 0, true); err != nil || b.status.Queued == b.parked && b.parked == len(b.jobs) {
 			return nil //nolint:nilerr // It is in the history.
