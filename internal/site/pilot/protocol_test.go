@@ -1,0 +1,152 @@
+package pilot_test
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/site/pilot"
+)
+
+func TestRepeatedLostAndLateMessagesChangeNothing(t *testing.T) {
+	s := newScript(t, 60, pilot.Config{AnyUser: true})
+	s.startStores(s.next())
+	b := s.binding(0, "ada", "echo $$ $(date +%N)")
+	first := s.next()
+	first.bind(b, b)
+	s.after(first).bind(b)
+
+	lost := s.report()
+	lost.answer <- nil
+	again := s.expect("repeating the report", func(c *call) bool { return c.GetSeq() > lost.GetSeq() })
+	if r := again.GetReports(); len(r) != 1 || len(again.GetHeld()) != 0 || r[0].GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED ||
+		string(r[0].GetStored().GetManifestHash()) != string(lost.GetReports()[0].GetStored().GetManifestHash()) {
+		t.Fatalf("after a lost reply the pilot says %v", again.SyncRequest)
+	}
+	again.answer <- &api.SyncResponse{Seq: again.GetSeq(), Settled: []*api.AttemptID{b.GetId()}}
+
+	late := s.after(again)
+	late.answer <- &api.SyncResponse{Seq: first.GetSeq(), Bindings: []*api.Binding{b}}
+	if c := s.after(late); len(c.GetHeld())+len(c.GetReports()) != 0 {
+		t.Errorf("a late response brought a settled attempt back: %v", c.SyncRequest)
+	}
+}
+
+func TestOutputsAreHeldUntilThereAreStores(t *testing.T) {
+	s := newScript(t, 1, pilot.Config{AnyUser: true})
+	s.next().bind(s.binding(0, "ada", "echo result"))
+	uploading := func(c *call) bool {
+		return len(c.GetHeld()) == 1 && c.GetHeld()[0].GetPhase() == api.Held_PHASE_UPLOADING
+	}
+	s.startStores(s.expect("after two leases of uploading", func(c *call) bool { return uploading(c) && c.GetHeld()[0].GetUsage().GetWallS() > 2 }))
+	if r := s.report().GetReports()[0]; r.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED || r.GetStored().GetSize() != 7 {
+		t.Errorf("got %v", r)
+	}
+}
+
+// sleeping reports whether a process sleeps for the given, unusual time.
+func sleeping(seconds string) bool {
+	files, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, file := range files {
+		if args, _ := os.ReadFile(file); string(args) == "sleep\x00"+seconds+"\x00" {
+			return true
+		}
+	}
+	return false
+}
+
+func TestStoppedAttemptIsKilledAndCanBeWatchedUntilThen(t *testing.T) {
+	s := newScript(t, 60, pilot.Config{AnyUser: true})
+	mark := fmt.Sprint("801.", os.Getpid())
+	b := s.binding(0, "ada", "echo hello; exec sleep "+mark)
+	s.next().bind(b)
+	c := s.expect("while the job runs", func(*call) bool { return sleeping(mark) })
+	for len(c.GetPeeked()) == 0 || c.GetPeeked()[0].GetStdout().GetNext() != 6 {
+		c.answer <- &api.SyncResponse{Seq: c.GetSeq(), Peeks: []*api.Peek{{Id: b.GetId(), StdoutFrom: 1}}}
+		c = s.after(c)
+	}
+	if got := string(c.GetPeeked()[0].GetStdout().GetData()); got != "ello\n" {
+		t.Errorf("peeked %q", got)
+	}
+	c.answer <- &api.SyncResponse{Seq: c.GetSeq(), Stop: []*api.AttemptID{b.GetId()}}
+	if c := s.expect("after the job is killed", func(*call) bool { return !sleeping(mark) }); len(c.GetHeld())+len(c.GetReports()) != 0 {
+		t.Errorf("a stopped attempt is still listed: %v", c.SyncRequest)
+	}
+}
+
+func TestPilotDrainsBeforeItsEnd(t *testing.T) {
+	end := time.Now().Add(8 * time.Second)
+	s := newScript(t, 60, pilot.Config{AnyUser: true, End: end, Notice: time.Minute})
+	c := s.next()
+	if left := c.GetTimeLeftS(); left <= 0 || left > 6.5 {
+		t.Errorf("offers %v s of 8, which leaves no time to drain", left)
+	}
+	b := s.binding(0, "ada", "sleep 600")
+	c.bind(b)
+	s.expect("saying that it leaves", (*call).GetLeaving).bind(s.binding(1, "ada", "true"))
+	c = s.report()
+	if r := c.GetReports(); len(r) != 1 || len(c.GetHeld()) != 0 || r[0].GetOutcome() != api.Outcome_OUTCOME_RECLAIMED {
+		t.Errorf("its last word is %v", c.SyncRequest)
+	}
+	c.answer <- &api.SyncResponse{Seq: c.GetSeq(), Settled: []*api.AttemptID{b.GetId()}}
+	must(t, s.gone())
+}
+
+func TestUnisolatedPilotServesOneUserAndLeaves(t *testing.T) {
+	s := newScript(t, 3, pilot.Config{NoNamespaces: true})
+	s.startStores(s.next())
+	ada, bob := s.binding(0, "ada", "true"), s.binding(1, "bob", "true")
+	s.next().bind(ada, bob)
+	c := s.expect("with both reports", func(c *call) bool { return len(c.GetReports()) == 2 })
+	for _, r := range c.GetReports() {
+		if ran := r.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED; ran != (r.GetId().GetJob() == 0) || c.GetUser() != "ada" || !c.GetMachine().GetOneUser() {
+			t.Errorf("got %v", c.SyncRequest)
+		}
+	}
+	c.answer <- &api.SyncResponse{Seq: c.GetSeq(), Settled: []*api.AttemptID{ada.GetId(), bob.GetId()}}
+	must(t, s.gone())
+}
+
+func TestIdlePilotSaysGoodbye(t *testing.T) {
+	s := newScript(t, 60, pilot.Config{AnyUser: true, IdleExit: 2 * time.Second})
+	c := s.expect("saying that it leaves", (*call).GetLeaving)
+	c.answer <- &api.SyncResponse{}
+	must(t, s.gone())
+}
+
+func TestOrphanEndsItselfAndItsJobs(t *testing.T) {
+	s := newScript(t, 0.05, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
+	mark := fmt.Sprint("802.", os.Getpid())
+	for c := s.next(); !sleeping(mark); c = s.next() {
+		c.bind(s.binding(0, "ada", "exec sleep "+mark))
+	}
+	for {
+		select {
+		case c := <-s.calls:
+			c.answer <- &api.SyncResponse{LeaderSilent: true}
+		case err := <-s.left:
+			if err == nil || !strings.Contains(err.Error(), "no word from the grid") || sleeping(mark) {
+				t.Errorf("left with %v", err)
+			}
+			return
+		}
+	}
+}
+
+func TestTwoPilotsMayNotShareAFolder(t *testing.T) {
+	cfg := pilot.Config{Dir: t.TempDir()}
+	must(t, os.WriteFile(cfg.Dir+"/notes", nil, 0o600))
+	first, err := pilot.New(cfg)
+	must(t, err)
+	if _, err := pilot.New(cfg); err == nil || !strings.Contains(err.Error(), "another pilot") {
+		t.Errorf("got %v", err)
+	}
+	first.Close()
+	if entries, _ := os.ReadDir(cfg.Dir); len(entries) != 1 || entries[0].Name() != "notes" {
+		t.Errorf("the folder holds %v", entries)
+	}
+}
