@@ -119,7 +119,7 @@ func TestIdlePilotSaysGoodbye(t *testing.T) {
 }
 
 func TestOrphanEndsItselfAndItsJobs(t *testing.T) {
-	s := newScript(t, 0.05, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
+	s := newScript(t, 0.2, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
 	mark := fmt.Sprint("802.", os.Getpid())
 	for c := s.next(); !sleeping(mark); c = s.next() {
 		c.bind(s.binding(0, "ada", "exec sleep "+mark))

@@ -1,0 +1,125 @@
+package pilot_test
+
+import (
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/localgrid/gridtest"
+)
+
+// lossyProxy is a site's gateway that breaks connections after passing a request on, in place of its reply.
+type lossyProxy struct {
+	mu     sync.Mutex
+	random *rand.Rand
+	broken atomic.Int64
+}
+
+func (p *lossyProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	server, err := net.Dial("tcp", r.Host)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadGateway)
+		return
+	}
+	defer server.Close()
+	client, _, err := http.NewResponseController(w).Hijack()
+	if err != nil {
+		return
+	}
+	defer client.Close()
+	_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
+	go func() {
+		_, _ = io.Copy(server, client)
+		server.Close()
+	}()
+	for buf := make([]byte, 32<<10); ; {
+		n, err := server.Read(buf)
+		p.mu.Lock()
+		lose := p.random.IntN(20) == 0
+		p.mu.Unlock()
+		if lose {
+			p.broken.Add(1)
+			return
+		}
+		if _, writeErr := client.Write(buf[:n]); err != nil || writeErr != nil {
+			return
+		}
+	}
+}
+
+// checkEach checks that every job of a task printed its own number, and ended as said.
+func checkEach(t *testing.T, g *gridtest.Grid, task string, jobs int, want func(outcomes string) bool) {
+	t.Helper()
+	g.Run("wait", task, "--timeout", "2m")
+	g.Run("get", task, task)
+	for job := range jobs {
+		got, _ := os.ReadFile(g.Work + "/" + task + "/" + strconv.Itoa(job) + "/stdout")
+		if how := outcomes(attempts(t, g, task, uint32(job))); string(got) != strconv.Itoa(job)+"\n" || !want(how) {
+			t.Errorf("job %d printed %q after %s", job, got, how)
+		}
+	}
+}
+
+func once(outcomes string) bool { return outcomes == "SUCCEEDED" }
+
+func TestLostRepliesRunNoJobTwice(t *testing.T) {
+	t.Parallel()
+	g := startGrid(t, 0)
+	proxy := &lossyProxy{random: rand.New(rand.NewPCG(1, 2))}
+	gateway := httptest.NewServer(proxy)
+	t.Cleanup(gateway.Close)
+	startPilot(t, g, "lossy", "--proxy", gateway.URL)
+	checkEach(t, g, g.Run("submit", "--count", "200", "--", "echo", "{job}"), 200, once)
+	if proxy.broken.Load() < 20 {
+		t.Errorf("only %d replies were lost", proxy.broken.Load())
+	}
+}
+
+func TestFrozenRelayCostsNoLease(t *testing.T) {
+	t.Parallel()
+	g := startGrid(t, 2)
+	for _, relay := range []string{"r0-relay-0", "r0-relay-1"} {
+		// The jobs outlast a lease, so they are lost unless their pilots renew elsewhere.
+		g.Signal(relay, syscall.SIGSTOP)
+		checkEach(t, g, g.Run("submit", "--count", "8", "--", "sh", "-c", "sleep 7; echo {job}"), 8, once)
+		g.Signal(relay, syscall.SIGCONT)
+	}
+}
+
+func TestRegionThatIsCutOffKeepsItsWork(t *testing.T) {
+	t.Parallel()
+	g := startGrid(t, 2)
+	mark := "3.00" + strconv.Itoa(os.Getpid())
+	task := g.Run("submit", "--count", "8", "--", "sh", "-c", "sleep "+mark+"; echo {job}")
+	g.Eventually("all jobs run", func() bool { return len(attempts(t, g, task, 7)) > 0 && sleeping(mark) })
+	g.Kill("r0-relay-0")
+	g.Kill("r0-relay-1")
+	time.Sleep(9 * time.Second) // the outage: a lease and a half
+	must(t, g.Start("r0-relay-1"))
+	checkEach(t, g, task, 8, once)
+}
+
+func TestMachineThatFailsEveryJobFailsNoTask(t *testing.T) {
+	t.Parallel()
+	// Jobs need a file that only the good machine shows.
+	software := t.TempDir()
+	must(t, os.WriteFile(software+"/lib", nil, 0o644))
+	g := startGrid(t, 1, software)
+	startPilot(t, g, "bad")
+	g.Eventually("the bad machine has joined", func() bool {
+		state, err := g.Admin.Overview.Grid(t.Context(), &api.GridRequest{})
+		return err == nil && state.GetRegions()[0].GetPilots() == 2
+	})
+	task := g.Run("submit", "--count", "100", "--", "sh", "-c", "cat "+software+"/lib && sleep 0.1 && echo {job}")
+	checkEach(t, g, task, 100, func(string) bool { return true })
+}
