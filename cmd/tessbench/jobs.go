@@ -1,0 +1,56 @@
+package main
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"example.org/tess/internal/bench/jobsbench"
+)
+
+func newJobsCommand() *cobra.Command {
+	var o jobsbench.Options
+	cmd := &cobra.Command{
+		Use:   "jobs",
+		Short: "Measure trivial jobs through tess submit and tess wait, beside Slurm",
+		Long: `Measure the rate of /bin/true jobs, the time from submission to start and an idle pilot's memory, on a local grid
+with everything on: TLS, fsync, three matchmakers, two copies of each output, isolation. Use taskset to choose the cores.`,
+		Args: cobra.NoArgs,
+	}
+	f := cmd.Flags()
+	f.StringVar(&o.Tess, "tess", "", "the tess `binary` (default: built from this checkout)")
+	f.StringVar(&o.Dir, "dir", os.TempDir(), "a `folder` on the disk to measure, which any user can enter")
+	f.IntVar(&o.Jobs, "jobs", 20_000, "jobs in a run")
+	f.IntVar(&o.Pilots, "pilots", 4, "pilots")
+	f.IntVar(&o.Slots, "slots", 16, "slots of each pilot")
+	f.IntVar(&o.Repeats, "repeats", 3, "runs of each measurement")
+	f.StringVar(&o.Slurm, "slurm", "", "also measure Slurm with this `script`, peers/slurm.sh")
+	f.BoolVar(&o.Reclaim, "reclaim", false, "also measure what a reclaim costs a job with 100 MB of state; takes minutes")
+	asJSON := f.Bool("json", false, "print one object, with each figure's values")
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if o.Tess, err = tessBinary(cmd.Context(), o.Tess); err != nil {
+			return err
+		}
+		var names []string
+		values := map[string][]float64{}
+		if err := jobsbench.Run(cmd.Context(), o, func(name string, value float64) {
+			if values[name] = append(values[name], value); len(values[name]) == 1 {
+				names = append(names, name)
+			}
+		}); err != nil {
+			return err
+		}
+		if *asJSON {
+			return json.NewEncoder(cmd.OutOrStdout()).Encode(values)
+		}
+		for _, name := range names {
+			v := slices.Sorted(slices.Values(values[name]))
+			fmt.Fprintf(cmd.OutOrStdout(), "%-26s %8.4g  (%.4g to %.4g)\n", name, v[len(v)/2], v[0], v[len(v)-1])
+		}
+		return nil
+	}
+	return cmd
+}
