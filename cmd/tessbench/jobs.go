@@ -1,10 +1,13 @@
 package main
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"os"
+	"os/exec"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -53,4 +56,16 @@ with everything on: TLS, fsync, three matchmakers, two copies of each output, is
 		return nil
 	}
 	return cmd
+}
+
+// tessBinary returns the named binary, or else builds this checkout's.
+func tessBinary(ctx context.Context, named string) (string, error) {
+	if named != "" {
+		return named, nil
+	}
+	out, err := exec.CommandContext(ctx, "go", "tool", "-n", "example.org/tess/cmd/tess").Output()
+	if err != nil {
+		return "", fmt.Errorf("build tess, or pass --tess: %w", err)
+	}
+	return strings.TrimSpace(string(out)), nil
 }

@@ -31,6 +31,8 @@ func newRootCommand() *cobra.Command {
 
 	root.AddCommand(newSimulateCommand())
 
+	root.AddCommand(newJobsCommand())
+
 	// others
 	return root
 }

@@ -98,7 +98,7 @@ func TestFailuresKeepTheirLogs(t *testing.T) {
 	b := shell("echo said; echo why >&2; touch out; exit 7")
 	b.Program.Outputs = []string{"out"}
 	o := m.run(b)
-	o.ends(failed, "exited with code 7")
+	o.ends(failed, "exited with code 7: why")
 	if o.GetExitCode() != 7 || o.files["stdout"] != "said\n" || o.files["stderr"] != "why\n" {
 		t.Errorf("%v %q", o.Report, o.files)
 	}

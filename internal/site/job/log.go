@@ -7,7 +7,9 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"unicode"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
@@ -136,6 +138,23 @@ func (l *log) piece(from int64) *api.LogPiece {
 	data = data[max(int64(len(data))-(l.written-from), 0):]
 	n := min(len(data), most)
 	return &api.LogPiece{Data: slices.Clone(data[:n]), Next: l.written - int64(len(data)-n)}
+}
+
+// lastLine returns the start of the last line, not blank, written after the offset, with nothing in it that could steer a terminal.
+func (l *log) lastLine(after int64) string {
+	const lookBack, most = 4096, 200
+	end := l.mark().written
+	var text []byte
+	for from := max(after, end-lookBack); from < end; {
+		piece := l.piece(from)
+		if len(piece.GetData()) == 0 {
+			break
+		}
+		text, from = append(text, piece.GetData()...), piece.GetNext()
+	}
+	text = bytes.TrimSpace(text)
+	line := slices.DeleteFunc(bytes.Runes(text[bytes.LastIndexAny(text, "\r\n")+1:]), func(r rune) bool { return !unicode.IsPrint(r) })
+	return strings.TrimSpace(string(line[:min(len(line), most)]))
 }
 
 func (l *log) mark() logMark {

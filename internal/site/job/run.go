@@ -23,6 +23,7 @@ const signalSkew = 250 * time.Millisecond
 type ending struct {
 	sandbox.Result
 	afterSignal time.Duration // how long it ran on after our SIGTERM
+	lastWords   string        // the last line on its stderr
 }
 
 // code is the exit code as a shell would give it.
@@ -48,6 +49,8 @@ func (e ending) failure() error {
 	f := blame("the program %s", e.how())
 	if e.StartError != "" {
 		f.reason = e.StartError
+	} else if e.lastWords != "" {
+		f.reason += ": " + e.lastWords
 	}
 	f.exitCode = e.code()
 	return f
@@ -69,6 +72,7 @@ func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duratio
 			kill(err)
 		}
 	})
+	before := a.stderr.mark().written
 	var watching sync.WaitGroup
 	watching.Go(w.loop)
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()
@@ -79,7 +83,7 @@ func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duratio
 	watching.Wait()
 	endReads()
 	a.meter.ran(result)
-	end := ending{Result: result, afterSignal: w.afterSignal}
+	end := ending{Result: result, afterSignal: w.afterSignal, lastWords: a.stderr.lastLine(before)}
 	switch {
 	case ctx.Err() != nil:
 		return end, context.Cause(ctx)

@@ -68,7 +68,7 @@ func TestROOTReadsAWideFileOverHTTP(t *testing.T) {
 	info, err := os.Stat(g.Archive + "/wide.root")
 	must(t, err)
 	g.Run("dataset", "add", "wide", "wide.root")
-	for reader, setting := range map[string]string{"TDavixFile": "", "TCurlFile": "Curl.ReplaceDavix: yes"} {
+	for reader, setting := range map[string]string{"TDavixFile": "", "TWebFile": "Davix.UseOldClient: yes"} {
 		g.Write(g.Work, ".rootrc", []byte(setting+"\n"))
 		task := g.Run("submit", "--wait", "--dataset", "wide", "--stream", "--send", testdata(t, "sum.C"), "--send", ".rootrc",
 			"--env", "PATH="+prefix+"/bin:/usr/bin:/bin", "--", "root", "-l", "-b", "-q", `sum.C("{input}")`)

@@ -28,6 +28,10 @@ type slot struct {
 	attempt *job.Attempt
 	stop    context.CancelFunc
 	changed chan<- struct{}
+	began   time.Time
+	// Every job waits for its data for a moment. A wait shorter than brief is
+	// not worth two requests, and usage over less says nothing of the job.
+	brief time.Duration
 
 	mu     sync.Mutex
 	phase  api.Held_Phase
@@ -36,14 +40,9 @@ type slot struct {
 }
 
 func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
-	s := &slot{binding: b, changed: l.changed, phase: api.Held_PHASE_RUNNING}
+	s := &slot{binding: b, changed: l.changed, began: time.Now(), brief: l.uplink.lease() / 100, phase: api.Held_PHASE_RUNNING}
 	ctx, s.stop = context.WithCancel(ctx)
-	// Most waits for data are brief, and are not worth two requests each.
-	brief := l.uplink.lease() / 100
-	s.attempt = l.runner.NewAttempt(b, job.Options{
-		Notice:   l.notice.forJobs(),
-		Fetching: func(fetching bool) { s.setFetching(fetching, brief) },
-	})
+	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: l.notice.forJobs(), Fetching: s.setFetching})
 	if l.machine.GetOneUser() && l.user == "" {
 		l.user = b.GetUser()
 	}
@@ -135,12 +134,12 @@ func (s *slot) finish(report *api.Report) {
 }
 
 // setFetching shows a wait for data once it has lasted for brief.
-func (s *slot) setFetching(fetching bool, brief time.Duration) {
+func (s *slot) setFetching(fetching bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if fetching {
 		var news *time.Timer
-		news = time.AfterFunc(brief, func() {
+		news = time.AfterFunc(s.brief, func() {
 			s.mu.Lock()
 			defer s.mu.Unlock()
 			if s.news == news {
@@ -165,7 +164,11 @@ func (s *slot) describe(req *api.SyncRequest) {
 	defer s.mu.Unlock()
 	if s.report != nil {
 		req.Reports = append(req.Reports, s.report)
-	} else {
-		req.Held = append(req.Held, &api.Held{Id: s.binding.GetId(), Phase: s.phase, Usage: s.attempt.Usage()})
+		return
 	}
+	held := &api.Held{Id: s.binding.GetId(), Phase: s.phase}
+	if time.Since(s.began) >= s.brief {
+		held.Usage = s.attempt.Usage()
+	}
+	req.Held = append(req.Held, held)
 }
