@@ -33,12 +33,14 @@ func doors(t *testing.T) map[string]door {
 	services := map[string]door{
 		"Grid": central(servers), "Grid.Enter": central("site"), "Admin": central("admin"),
 		"Overview": central("user admin matchmaker"), "Tasks": central("user admin"), "Datasets": central("user admin"),
-		"Accounts": central("user admin site"), "Custody.SetHash": central("origin store"), "Custody.Tombstones": central("store"),
+		"Accounts": central("user admin site"), "Custody.SetHash": central("origin"), "Custody.Tombstones": central("store"),
+		"Live": central("user admin"), "Demand": central("site"), "Quorum": central("admin"),
 		"Dispatch": central("relay"), "Warmth": central("cache"),
 		"Relay": {"r0-relay-0", auth.Relay, "pilot"}, "Archive": {"origin-0", auth.Data, "matchmaker"},
 	}
 	all := map[string]door{
 		"POST /replica/messages":        central("matchmaker"),
+		"GET /v1/backup":                central("admin"),
 		"PUT /v1/object":                {"store-0", auth.Store, "capability"},
 		"POST /v1/object":               {"store-0", auth.Store, "capability"},
 		"GET /v1/object":                {"store-0", auth.Store, "capability"},
