@@ -153,3 +153,32 @@ func TestOperatorsCapIsKept(t *testing.T) {
 		t.Errorf("24 blocks at 40 a second took only %v", took)
 	}
 }
+
+func TestHotFileSpreadsWithoutAnotherFetch(t *testing.T) {
+	r := newRegion(t, longLease, 1, 3, 64<<20)
+	f := r.add(10 * block)
+	owners := r.owners(f)
+	r.read(f)
+	for range 30 {
+		for reader := range uint64(hotReaders) {
+			owners[0].demand.hot(f.entry.GetId(), reader, hotBlocks)
+		}
+		r.readWith(r.clientOf(r.Directory), f)
+	}
+	r.wantSent(0, f)
+	if owners[1].stats().GetServedBytes()+owners[2].stats().GetServedBytes() == 0 {
+		t.Error("the owner served every reader")
+	}
+}
+
+func TestHotTakesManyReadersAndManyBytes(t *testing.T) {
+	var d demand
+	for reader := range uint64(1000) {
+		if d.hot(1, reader, 1) || d.hot(2, 7, hotBlocks) {
+			t.Fatal("a crowd at a small file, or a single reader, made a file hot")
+		}
+	}
+	if !d.hot(1, 0, hotBlocks) {
+		t.Error("a crowd at a large file did not make it hot")
+	}
+}

@@ -187,3 +187,23 @@ func BenchmarkVerify(b *testing.B) {
 		}
 	}
 }
+
+func TestPartsAndBlocksAgree(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	for range 2000 {
+		size := 1 + random.Int64N(1<<random.IntN(28))
+		mask, covered := random.Uint64()&random.Uint64(), map[int64]bool{}
+		for rest := mask; rest != 0; {
+			var first, count int64
+			first, count, rest = FirstParts(size, rest)
+			for i := range count {
+				covered[first+i] = true
+			}
+		}
+		for i := range Blocks(size) {
+			if wanted := Parts(size, i*BlockSize, int64(BlockLen(size, i)))&mask != 0; wanted != covered[i] {
+				t.Fatalf("size %d, mask %x: block %d wanted %t, covered %t", size, mask, i, wanted, covered[i])
+			}
+		}
+	}
+}

@@ -1,0 +1,91 @@
+package cache
+
+import (
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.org/tess/internal/data/content"
+)
+
+// wire is a link in virtual time: a queue that is served at a fixed rate, a round trip away.
+type wire struct {
+	link      *link
+	rate      float64
+	roundTrip time.Duration
+	mu        sync.Mutex
+	freeAt    time.Time
+	carried   int64
+}
+
+// transfer takes one run across, and calls admitted when its turn has come.
+func (w *wire) transfer(t *testing.T, tk *ticket, blocks int64, admitted func()) {
+	defer w.link.leave(tk)
+	err := w.link.enter(t.Context(), tk, blocks*content.BlockSize)
+	admitted()
+	if err != nil {
+		return
+	}
+	time.Sleep(w.roundTrip)
+	w.link.noteRoundTrip("origin", w.roundTrip)
+	for range blocks {
+		w.mu.Lock()
+		if time.Now().After(w.freeAt) {
+			w.freeAt = time.Now()
+		}
+		w.freeAt = w.freeAt.Add(time.Duration(content.BlockSize / w.rate * float64(time.Second)))
+		w.carried += content.BlockSize
+		arrival := w.freeAt
+		w.mu.Unlock()
+		time.Sleep(time.Until(arrival))
+		w.link.arrived(tk, content.BlockSize)
+	}
+}
+
+// stage keeps staging for a while, and returns the share of the link that it used.
+func (w *wire) stage(t *testing.T, runs *sync.WaitGroup, period time.Duration) float64 {
+	w.mu.Lock()
+	before := w.carried
+	w.mu.Unlock()
+	began := time.Now()
+	for time.Since(began) < period {
+		length, _ := w.link.stride()
+		admitted := make(chan struct{})
+		runs.Go(func() { w.transfer(t, &ticket{}, length, func() { close(admitted) }) })
+		<-admitted
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return float64(w.carried-before) / w.rate / time.Since(began).Seconds()
+}
+
+func TestWindowFillsTheLinkAndLetsReadersPass(t *testing.T) {
+	for _, w := range []*wire{
+		{rate: 1e6, roundTrip: 10 * time.Millisecond},
+		{rate: 1e6, roundTrip: 150 * time.Millisecond},
+		{rate: 125e6, roundTrip: time.Millisecond},
+		{rate: 125e6, roundTrip: 150 * time.Millisecond},
+		{rate: 1250e6, roundTrip: 150 * time.Millisecond},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			var runs sync.WaitGroup
+			defer runs.Wait()
+			w.link = newLink(func() float64 { return 0 })
+			check := func(when string) {
+				w.stage(t, &runs, 4*time.Second)
+				used := w.stage(t, &runs, 3*time.Second)
+				began := time.Now()
+				w.transfer(t, &ticket{urgent: true}, 1, func() {})
+				wait, limit := time.Since(began), 2*w.roundTrip+time.Duration(6*content.BlockSize/w.rate*float64(time.Second))+2*windowSlack
+				if used < 0.95 || wait > limit {
+					t.Errorf("%g B/s, %v, %s: staging used %.2f of the link, and a reader waited %v", w.rate, w.roundTrip, when, used, wait)
+				}
+			}
+			check("at first")
+			runs.Wait()
+			w.rate /= 4
+			check("after slowing down")
+		})
+	}
+}

@@ -1,0 +1,135 @@
+package cache
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/content"
+)
+
+// planner is the leader's side of Warmth, for one cache.
+type planner struct {
+	orders chan *api.OrdersResponse
+
+	mu          sync.Mutex
+	seq         uint64
+	parts       map[uint64]uint64 // nil until a snapshot comes
+	unavailable []*api.Unavailable
+}
+
+func (r *region) startPlanner() *planner {
+	p := &planner{orders: make(chan *api.OrdersResponse)}
+	path, handler := api.NewWarmthHandler(p)
+	r.Matchmaker.Handle(path, handler, auth.Control, api.Role_ROLE_CACHE)
+	return p
+}
+
+func (p *planner) Tell(_ context.Context, req *api.TellRequest) (*api.TellResponse, error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if req.GetReset_() {
+		p.parts = map[uint64]uint64{}
+	} else if p.parts == nil || req.GetSeq() != p.seq+1 {
+		return &api.TellResponse{NeedSnapshot: true}, nil
+	}
+	p.seq, p.unavailable = req.GetSeq(), append(p.unavailable, req.GetUnavailable()...)
+	for i, id := range req.GetFiles() {
+		p.parts[id] = req.GetParts()[i]
+	}
+	return &api.TellResponse{}, nil
+}
+
+func (p *planner) Orders(ctx context.Context, req *api.OrdersRequest) (*api.OrdersResponse, error) {
+	select {
+	case orders := <-p.orders:
+		orders.Seq = req.GetSeq() + 1
+		return orders, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+func (p *planner) stage(parts uint64, files ...*file) {
+	orders := &api.OrdersResponse{}
+	for _, f := range files {
+		orders.Stage = append(orders.Stage, &api.Stage{File: f.entry, Parts: parts})
+	}
+	p.orders <- orders
+}
+
+// knows returns a condition: that the planner has been told of exactly these parts of f.
+func (p *planner) knows(f *file, parts uint64) func() bool {
+	return func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return p.parts[f.entry.GetId()] == parts
+	}
+}
+
+func TestStagingIsToldAndSharesFetchesWithReaders(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 64<<20)
+	p := r.startPlanner()
+	whole, tiny, partial := r.add(150*block+7), r.add(5), r.add(128*block)
+	p.stage(content.AllParts, whole, tiny)
+	r.crowd(10, whole)()
+	p.stage(0xf00f, partial)
+	r.eventually("the whole files", func() bool { return p.knows(whole, content.AllParts)() && p.knows(tiny, content.AllParts)() })
+	r.eventually("the parts", p.knows(partial, 0xf00f))
+	r.wantSent(0, whole, tiny)
+	r.wantSent(-112*block, partial)
+
+	p.mu.Lock()
+	p.parts = nil // as after an election
+	p.mu.Unlock()
+	r.read(r.add(1))
+	r.eventually("a snapshot", p.knows(partial, 0xf00f))
+}
+
+func TestPinnedFileOutlastsAScanAndEvictionIsTold(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 8<<20)
+	p := r.startPlanner()
+	pinned, ordinary := r.add(20*block), r.add(20*block)
+	p.orders <- &api.OrdersResponse{Ranks: []*api.Ranked{{File: pinned.entry.GetId(), Rank: api.Rank_RANK_PINNED}}}
+	p.stage(content.AllParts, pinned, ordinary)
+	r.eventually("staging", func() bool { return p.knows(pinned, content.AllParts)() && p.knows(ordinary, content.AllParts)() })
+	scanned := r.add(300 * block)
+	r.read(scanned, pinned)
+	r.wantSent(0, pinned, scanned)
+	r.eventually("word of the eviction", p.knows(ordinary, 0))
+}
+
+func TestStagingGoesPastFilesThatCannotCome(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 64<<20)
+	p := r.startPlanner()
+	missing, hashing, dropped, good := r.add(block), r.add(40*block), r.add(40*block), r.add(40*block)
+	r.files.Delete(missing.entry.GetId())
+	hashed := make(chan struct{})
+	r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+		if req.File == hashing.entry.GetId() || req.File == dropped.entry.GetId() {
+			select {
+			case <-hashed:
+			case <-ctx.Done():
+			}
+		}
+		return r.honest(ctx, req, out)
+	})
+	p.stage(content.AllParts, missing, hashing, dropped, good)
+	r.eventually("the last file", p.knows(good, content.AllParts))
+	p.orders <- &api.OrdersResponse{Unstage: []uint64{dropped.entry.GetId()}}
+	p.orders <- &api.OrdersResponse{} // taken only once the last has been obeyed
+	close(hashed)
+	r.eventually("the slow file", p.knows(hashing, content.AllParts))
+	r.eventually("word of the missing file", func() bool {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		return len(p.unavailable) == 1 && p.unavailable[0].GetFile() == missing.entry.GetId() && strings.Contains(p.unavailable[0].GetReason(), "no such file")
+	})
+	r.eventually("the fetches to end", r.caches["c0"].idle)
+	if sent := dropped.sent.Load(); sent >= dropped.entry.GetSize() {
+		t.Errorf("all %d bytes of a file were staged after its order was withdrawn", sent)
+	}
+}

@@ -1,0 +1,171 @@
+package sealed
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/node"
+	"example.org/tess/internal/node/nodetest"
+)
+
+// wire sees, and may change, everything that a server writes to its sockets.
+type wire struct {
+	net.Listener
+	mu     sync.Mutex
+	sent   []byte
+	conns  []net.Conn
+	flipAt int // into sent; 0 is nowhere
+}
+
+type tappedConn struct {
+	net.Conn
+	wire *wire
+}
+
+func (w *wire) Accept() (net.Conn, error) {
+	conn, err := w.Listener.Accept()
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.conns = append(w.conns, conn)
+	return tappedConn{conn, w}, err
+}
+
+func (c tappedConn) Write(p []byte) (int, error) {
+	w := c.wire
+	w.mu.Lock()
+	if at := w.flipAt - len(w.sent); w.flipAt > 0 && at >= 0 && at < len(p) {
+		p = slices.Clone(p)
+		p[at] ^= 1
+	}
+	w.sent = append(w.sent, p...)
+	w.mu.Unlock()
+	return c.Conn.Write(p)
+}
+
+func (w *wire) locked(do func()) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	do()
+}
+
+// fixture serves a file of one block.
+type fixture struct {
+	t      *testing.T
+	wire   *wire
+	node   *node.Node
+	client *Client
+	data   []byte
+	file   content.File
+	key    Key
+}
+
+func start(t *testing.T, before func(context.Context, *Reply) error) *fixture {
+	g := nodetest.New(t, nil)
+	f := &fixture{t: t, data: bytes.Repeat([]byte("private data "), 20), client: NewClient(g.Matchmaker.Dialer)}
+	t.Cleanup(f.client.Close)
+	tree, err := content.BuildTree(bytes.NewReader(f.data), int64(len(f.data)))
+	if err != nil {
+		t.Fatal(err)
+	}
+	f.file, f.key = tree.File, FileKey([]byte("secret"), tree.File)
+	record := f.key.Cipher().Seal(nil, content.Block{Data: f.data})
+	f.node = g.Join(&api.Node{Name: "c", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 1 << 30}, "")
+	f.wire = &wire{Listener: f.node.Listener}
+	f.node.Listener = f.wire
+	f.node.Mux.Handle(Route, Handler(func(ctx context.Context, _ *api.ReadRequest, reply *Reply) error {
+		if before != nil {
+			if err := before(ctx, reply); err != nil {
+				return err
+			}
+		}
+		reply.Begin(f.file, f.key)
+		return reply.Send(record)
+	}))
+	g.Run(f.node, func(ctx context.Context) error { return f.node.Serve(ctx) })
+	return f
+}
+
+func (f *fixture) read(patience time.Duration) error {
+	delivered := false
+	fetch := Fetch{Address: f.node.Address, Request: &api.ReadRequest{Count: 1}, File: f.file, Patience: patience}
+	err := f.client.Do(f.t.Context(), fetch, func(_ content.File, b content.Block) error {
+		if delivered = true; !bytes.Equal(b.Data, f.data) {
+			f.t.Error("a wrong block was delivered")
+		}
+		return nil
+	})
+	if delivered != (err == nil) {
+		f.t.Errorf("delivered is %t, with the error %v", delivered, err)
+	}
+	return err
+}
+
+func (f *fixture) mustRead() {
+	f.t.Helper()
+	if err := f.read(time.Minute); err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func TestNothingPrivateIsOnTheWire(t *testing.T) {
+	f := start(t, nil)
+	f.mustRead()
+	f.mustRead()
+	f.wire.locked(func() {
+		for _, secret := range [][]byte{f.data[:8], f.key[:8], f.file.Hash[:8]} {
+			if bytes.Contains(f.wire.sent, secret) {
+				t.Errorf("%x was sent in the clear", secret)
+			}
+		}
+		if len(f.wire.conns) != 1 {
+			t.Errorf("two reads took %d connections", len(f.wire.conns))
+		}
+	})
+}
+
+func TestNoFlippedBitGetsThrough(t *testing.T) {
+	f := start(t, nil)
+	const messageLen = 3 + 1 + 8 + 32 + keyLen + macLen
+	for at := 3; at < messageLen+RecordLen(f.file.Size, 0)-checksumLen; at += 7 {
+		f.mustRead()
+		var conns int
+		f.wire.locked(func() { f.wire.flipAt, conns = len(f.wire.sent)+at, len(f.wire.conns) })
+		err := f.read(time.Minute)
+		f.wire.locked(func() {
+			if retried := len(f.wire.conns) > conns; !retried && !errors.Is(err, content.ErrCorrupt) {
+				t.Errorf("a flip at byte %d gave %v", at, err)
+			}
+		})
+	}
+}
+
+func TestIdleConnectionThatWasClosedIsReplaced(t *testing.T) {
+	f := start(t, nil)
+	f.mustRead()
+	f.wire.locked(func() { f.wire.conns[0].Close() })
+	f.mustRead()
+}
+
+func TestHeartbeatsTellWaitingFromFrozen(t *testing.T) {
+	const patience = time.Second
+	waiting := start(t, func(ctx context.Context, reply *Reply) error {
+		reply.Waiting(ctx)
+		time.Sleep(2 * patience)
+		return nil
+	})
+	if err := waiting.read(patience); err != nil {
+		t.Errorf("waiting server: %v", err)
+	}
+	frozen := start(t, func(ctx context.Context, _ *Reply) error { <-ctx.Done(); return ctx.Err() })
+	if err := frozen.read(patience); !errors.Is(err, content.ErrSilent) {
+		t.Errorf("frozen server: %v", err)
+	}
+}
