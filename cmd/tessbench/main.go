@@ -25,7 +25,7 @@ func newRootCommand() *cobra.Command {
 
 	root.AddCommand(newReplayCommand(), newCheckCommand(), newPlotCommand(), newSpreadCommand(), newShareCommand())
 
-	// control
+	root.AddCommand(newControlCommand())
 
 	root.AddCommand(newCacheCommand())
 

@@ -1,0 +1,153 @@
+// Package control measures the control plane. Matchmakers and relays are real processes, with TLS,
+// replication and fsync. Users, pilots and caches are simulated here, and speak the real protocols.
+//
+// Simulated pilots run nothing: a job ends when the benchmark says so, and its output's receipts are
+// signed with the keys of two stores that have joined the grid. They share HTTP/2 connections to their
+// relays, since one process cannot hold a socket for each.
+package control
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Options size a run.
+type Options struct {
+	Dir     string   // an empty folder for the grid
+	Program []string // the command that runs tess
+	Seed    uint64
+
+	Pilots, Queued, Users, Shapes, Regions, Relays, Matchmakers int
+	Catalogue                                                   int // files registered beyond those that jobs read
+
+	Rate     float64       // jobs a second at peak; latency is measured at half of it
+	Duration time.Duration // of each measurement
+	Lease    time.Duration
+	Failover bool // kill the leader at peak
+	Reclaim  bool // reclaim 30% of one site's pilots within a lease
+
+	Progress func(format string, args ...any)
+}
+
+// Result is what a run measured. Times are as the clients saw them.
+type Result struct {
+	Pilots int `json:"pilots"`
+	Queued int `json:"queued"`
+
+	FillS        float64 `json:"fill_s"`        // to submit the whole queue
+	Submit100kS  float64 `json:"submit_100k_s"` // one task of 100,000 jobs over a dataset
+	AllMatchedS  float64 `json:"all_matched_s"` // from all pilots arriving at once until each has a job
+	StatusP99S   float64 `json:"status_p99_s"`  // the calls of `tess status`, under load
+	CommitsPerS  float64 `json:"commits_per_s"` // with jobs ending as fast as slots are refilled
+	StartsPerS   float64 `json:"starts_per_s"`
+	SlowestPerS  float64 `json:"slowest_second_commits"`
+	LeaderCores  float64 `json:"leader_cores"` // busy meanwhile
+	MatchRate    float64 `json:"match_commits_per_s"`
+	MatchP50S    float64 `json:"match_p50_s"` // from a pilot's report of a free slot to its next binding
+	MatchP99S    float64 `json:"match_p99_s"`
+	LeaderRSS    int64   `json:"leader_rss_bytes"` // its highest
+	RSSPerQueued float64 `json:"rss_per_queued_bytes"`
+	// RSSByPhase is the leader's memory when empty, filled, matched, and after each measurement.
+	RSSByPhase []int64 `json:"rss_by_phase_bytes"`
+
+	Failover *FailoverResult `json:"failover,omitempty"`
+	Reclaim  *ReclaimResult  `json:"reclaim,omitempty"`
+}
+
+// FailoverResult describes the killing of the leader at peak.
+type FailoverResult struct {
+	ResumeS    float64 `json:"resume_s"`    // until a report sent after the kill was committed
+	RebindS    float64 `json:"rebind_s"`    // until a pilot that reported after the kill had its next job
+	RecoverS   float64 `json:"recover_s"`   // until under a tenth of a second's slots stood empty
+	LeasesLost int64   `json:"leases_lost"` // running attempts stopped, or bound elsewhere, within the next lease and a half
+}
+
+// ReclaimResult describes a wave of reclaims at half of peak.
+type ReclaimResult struct {
+	Reclaimed    int     `json:"reclaimed"`
+	Rebound      int     `json:"rebound"`
+	StaleReports int     `json:"stale_reports"`
+	StaleCommits int     `json:"stale_commits"`
+	MatchP99S    float64 `json:"match_p99_s"`
+}
+
+// run is one benchmark under way.
+type run struct {
+	Options
+	grid   *grid
+	users  *users
+	fleet  *fleet
+	result *Result
+}
+
+// Run starts a grid in o.Dir, measures it and stops it.
+func Run(ctx context.Context, o Options) (_ *Result, err error) {
+	if min(o.Pilots, o.Queued, o.Users, o.Shapes, o.Regions, o.Relays, o.Matchmakers) < 1 || o.Rate <= 0 || o.Duration <= 0 || o.Lease <= 0 {
+		return nil, errors.New("every count, rate and time must be above zero")
+	}
+	if o.Failover && o.Matchmakers < 3 {
+		return nil, errors.New("a failover needs three matchmakers or more")
+	}
+	g, err := startGrid(ctx, o)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, g.Stop()) }()
+	r := &run{Options: o, grid: g, result: &Result{Pilots: o.Pilots, Queued: o.Queued}}
+
+	ctx, finish := context.WithCancel(ctx)
+	defer finish()
+	background, ctx := errgroup.WithContext(ctx)
+	background.Go(func() error {
+		if err := r.measure(ctx, background); err != nil {
+			return err
+		}
+		return errFinished
+	})
+	if err := background.Wait(); !errors.Is(err, errFinished) {
+		return nil, err
+	}
+	return r.result, nil
+}
+
+var errFinished = errors.New("finished")
+
+func (r *run) measure(ctx context.Context, background *errgroup.Group) (err error) {
+	if r.users, err = newUsers(ctx, r.Options, r.grid.admin); err != nil {
+		return err
+	}
+	if err := r.startCaches(ctx, background); err != nil {
+		return err
+	}
+	if r.fleet, err = newFleet(ctx, r.Options, r.grid, background); err != nil {
+		return err
+	}
+	if err := r.fill(ctx); err != nil {
+		return err
+	}
+	background.Go(func() error { return r.users.refill(ctx, r.fleet.started.Load) })
+	for _, phase := range []struct {
+		name string
+		on   bool
+		run  func(context.Context) error
+	}{
+		{"pilots arrive", true, r.arrive},
+		{"full speed", true, r.fullSpeed},
+		{"half of peak", true, r.halfPeak},
+		{"reclaim", r.Reclaim, r.reclaim},
+		{"failover", r.Failover, r.failover},
+	} {
+		if !phase.on {
+			continue
+		}
+		r.Progress("%s", phase.name)
+		if err := errors.Join(phase.run(ctx), r.noteMemory(ctx)); err != nil {
+			return fmt.Errorf("%s: %w", phase.name, err)
+		}
+	}
+	return r.audit(ctx)
+}

@@ -1,0 +1,114 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/node"
+)
+
+const cacheBytes = 500e12
+
+type grid struct {
+	*localgrid.Grid
+	admin *client.Client
+}
+
+func regionName(i int) string { return fmt.Sprint("r", i) }
+func siteName(i int) string   { return regionName(i) + "-site" }
+func cacheName(i int) string  { return regionName(i) + "-cache" }
+func storeName(i int) string  { return fmt.Sprint("store-", i) }
+
+func startGrid(ctx context.Context, o Options) (*grid, error) {
+	limit := uint64(2*(o.Queued+o.Pilots) + 1e6)
+	spec := localgrid.Spec{
+		Program: o.Program,
+		Layout:  &api.Layout{Settings: &api.Settings{LeaseS: o.Lease.Seconds(), MaxQueued: limit, MaxQueuedPerUser: limit}},
+	}
+	for i := range o.Matchmakers {
+		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint("matchmaker-", i), Role: "matchmaker"})
+	}
+	for i := range 2 {
+		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: storeName(i), Role: "store", Later: true})
+	}
+	for i := range o.Regions {
+		region := regionName(i)
+		spec.Layout.Regions = append(spec.Layout.Regions, &api.Region{Name: region})
+		spec.Layout.Sites = append(spec.Layout.Sites, &api.Site{Name: siteName(i), Region: region})
+		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: cacheName(i), Role: "cache", Region: region, Later: true})
+		for j := range o.Relays {
+			spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint(region, "-relay-", j), Role: "relay", Region: region})
+		}
+	}
+	local, err := localgrid.Prepare(o.Dir, spec)
+	if err != nil {
+		return nil, err
+	}
+	g := &grid{Grid: local}
+	if err = g.StartAll(ctx); err == nil {
+		g.admin, err = client.New(g.Config)
+	}
+	if err != nil {
+		_ = g.Stop() // the first error is the one to report
+		return nil, err
+	}
+	return g, nil
+}
+
+// impersonate joins the grid as one of its servers, from this process.
+func (g *grid) impersonate(ctx context.Context, background *errgroup.Group, role api.Role, name string, capacity int64) (*node.Node, error) {
+	p := g.Process(name)
+	n, err := node.Start(ctx, role, node.Options{
+		Dir: p.Dir, Join: "@" + localgrid.TokenPath(g.Dir, role, name), Listen: p.Address, Capacity: capacity,
+		Log: slog.New(slog.DiscardHandler),
+	})
+	if err == nil {
+		background.Go(func() error {
+			defer n.Close()
+			return n.Serve(ctx)
+		})
+	}
+	return n, err
+}
+
+func (g *grid) leader(ctx context.Context) (localgrid.Process, error) {
+	state, err := g.admin.Overview.Grid(ctx, new(api.GridRequest))
+	return g.Process(state.GetLeader()), err
+}
+
+// memory reads a field of /proc/PID/status, such as VmRSS.
+func memory(pid int, field string) (bytes int64, err error) {
+	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+	if err != nil {
+		return 0, err
+	}
+	_, rest, _ := strings.Cut(string(status), "\n"+field+":")
+	_, err = fmt.Sscan(rest, &bytes)
+	return bytes << 10, err
+}
+
+func cpuSeconds(pid int) (float64, error) {
+	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
+	if err != nil {
+		return 0, err
+	}
+	const userTime, ticksPerSecond = 11, 100 // its place after the command's name; the system time follows
+	fields, total := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:])), 0.0
+	for _, field := range fields[userTime : userTime+2] {
+		ticks, err := strconv.ParseFloat(field, 64)
+		if err != nil {
+			return 0, err
+		}
+		total += ticks / ticksPerSecond
+	}
+	return total, nil
+}
