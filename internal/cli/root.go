@@ -44,6 +44,7 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 	add(groupOperate, newUpCommand(), newDownCommand(), newAdminCommand())
 	add(groupWork, newLoginCommand())
 	add(groupWork, newCatCommand())
+	add(groupOperate, newUsageCommand())
 
 	// Roles.
 	add(groupRoles, newMatchmakerCommand())

@@ -1,0 +1,171 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/units"
+)
+
+type usageOptions struct {
+	by, site, host, join string
+	from, to, at         moment
+	asJSON               *bool
+}
+
+func newUsageCommand() *cobra.Command {
+	var o usageOptions
+	cmd := &cobra.Command{
+		Use:   "usage",
+		Short: "Show how lent time was used, or whose jobs ran on a host",
+		Long: `Show how lent time was used, in core-hours, or whose jobs ran on a host.
+
+Time is useful if its work was committed or saved, and lost if it was not. A site's
+idle time is what its pilots offered and no job took. Usage is kept by UTC day, counts
+an attempt when it ends, and stays after its task is removed.
+
+A TIME is 2027-01-05, '2027-01-05 14:30' or RFC 3339, in UTC unless it says otherwise,
+or how long ago, as in 7d.`,
+		Example: `  tess usage --by group --from 30d
+  tess usage --host node17 --at '2027-01-05 14:30' --join @site.token`,
+		Args: wantArgs(0, 0),
+	}
+	f := cmd.Flags()
+	f.StringVar(&o.by, "by", "site", "add up by site, user or group")
+	f.Var(&o.from, "from", "count from this `TIME` (default the beginning)")
+	f.Var(&o.to, "to", "count up to this `TIME` (default now)")
+	f.StringVar(&o.host, "host", "", "list the attempts that ran on this `HOST`, at most 10,000; for admins, and for a site's own token")
+	f.Var(&o.at, "at", "with --host: only those that ran at this `TIME`")
+	f.StringVar(&o.site, "site", "", "with --host: the host's `SITE` (default that of the token)")
+	f.StringVar(&o.join, "join", "", "ask with a site's `token`, or @FILE, instead of --config")
+	cmd.MarkFlagsMutuallyExclusive("by", "host")
+	cmd.MarkFlagsMutuallyExclusive("at", "from")
+	cmd.MarkFlagsMutuallyExclusive("at", "to")
+	o.asJSON = jsonFlag(cmd)
+	open := clientFlag(cmd)
+	cmd.RunE = func(*cobra.Command, []string) error {
+		if o.host == "" && (o.at != 0 || o.site != "") {
+			return usagef("--at and --site go with --host")
+		}
+		if o.join != "" {
+			open = o.openAsSite
+		}
+		c, err := open()
+		if err != nil {
+			return err
+		}
+		defer c.Close()
+		if o.host != "" {
+			return blameUsage(o.printVisits(cmd, c))
+		}
+		return blameUsage(o.printUsage(cmd, c))
+	}
+	return cmd
+}
+
+func (o *usageOptions) openAsSite() (*client.Client, error) {
+	invitation, err := auth.ReadInvitation(o.join)
+	if err != nil {
+		return nil, usageError{err}
+	}
+	dialer, err := dial.New(invitation.GetCa(), "")
+	if err != nil {
+		return nil, err
+	}
+	return client.Over(dialer, invitation.GetMatchmakers).As(invitation.GetToken()), nil
+}
+
+func (o *usageOptions) printUsage(cmd *cobra.Command, c *client.Client) error {
+	resp, err := c.Accounts.Usage(cmd.Context(), &api.UsageRequest{By: o.by, FromMs: int64(o.from), ToMs: int64(o.to)})
+	if err != nil {
+		return err
+	}
+	if *o.asJSON {
+		return printEach(cmd, resp.GetRows())
+	}
+	hours := func(seconds float64) string { return fmt.Sprintf("%.2f", seconds/3600) }
+	out := newTable(cmd.OutOrStdout())
+	switch o.by {
+	case "site":
+		out.row("SITE", "USEFUL", "LOST", "ATTEMPTS", "COMMITTED", "IDLE", "LENT")
+	case "user":
+		out.row("USER", "USEFUL", "LOST", "ATTEMPTS", "COMMITTED", "STORED")
+	default:
+		out.row("GROUP", "USEFUL", "LOST", "ATTEMPTS", "COMMITTED")
+	}
+	for _, r := range resp.GetRows() {
+		cells := []any{cmp.Or(r.GetName(), "(none)"), hours(r.GetUsefulS()), hours(r.GetLostS()), r.GetAttempts(), r.GetCommitted()}
+		switch o.by {
+		case "site":
+			cells = append(cells, hours(r.GetIdleS()), hours(r.GetUsefulS()+r.GetLostS()+r.GetIdleS()))
+		case "user":
+			cells = append(cells, humanBytes(r.GetStoredBytes()))
+		}
+		out.row(cells...)
+	}
+	note(cmd, "Times are in core-hours.")
+	return out.flush()
+}
+
+func (o *usageOptions) printVisits(cmd *cobra.Command, c *client.Client) error {
+	req := &api.VisitsRequest{Site: o.site, Host: o.host, FromMs: int64(cmp.Or(o.at, o.from)), ToMs: int64(cmp.Or(o.at, o.to))}
+	resp, err := c.Accounts.Visits(cmd.Context(), req)
+	if err != nil {
+		return err
+	}
+	if resp.GetTruncated() {
+		note(cmd, "There are more: narrow the period with --from and --to.")
+	}
+	if *o.asJSON {
+		return printEach(cmd, resp.GetVisits())
+	}
+	out := newTable(cmd.OutOrStdout(), "USER", "JOB", "ATTEMPT", "PILOT", "FROM (UTC)", "TO (UTC)")
+	for _, v := range resp.GetVisits() {
+		out.row(v.GetUser(), fmt.Sprintf("%d.%d", v.GetId().GetTask(), v.GetId().GetJob()), v.GetId().GetAttempt(), v.GetPilot(),
+			moment(v.GetStartedMs()).String(), cmp.Or(moment(v.GetEndedMs()).String(), "running"))
+	}
+	return out.flush()
+}
+
+func printEach[T any](cmd *cobra.Command, rows []T) error {
+	for _, row := range rows {
+		if err := printJSON(cmd.OutOrStdout(), row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// moment is a flag's time, in Unix milliseconds; 0 is unset.
+type moment int64
+
+func (m moment) String() string {
+	if m == 0 {
+		return ""
+	}
+	return time.UnixMilli(int64(m)).UTC().Format(time.DateTime)
+}
+
+func (*moment) Type() string { return "time" }
+
+func (m *moment) Set(text string) error {
+	for _, layout := range []string{time.RFC3339, time.DateTime, "2006-01-02T15:04:05", "2006-01-02 15:04", "2006-01-02T15:04", time.DateOnly} {
+		if t, err := time.Parse(layout, text); err == nil {
+			*m = moment(t.UnixMilli())
+			return nil
+		}
+	}
+	ago, err := units.ParseDuration(text)
+	if err != nil {
+		return fmt.Errorf("%q is not a time like 2027-01-05, '2027-01-05 14:30' or 7d", text)
+	}
+	*m = moment(time.Now().Add(-ago).UnixMilli())
+	return nil
+}
