@@ -28,13 +28,19 @@ func (d *Desk) Lead(ctx context.Context) {
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	chores.Go(func() { d.growTrees(ctx) })
-	for {
+	for swept := time.Now(); ; {
+		// Commits bring a merge up at once. This finds those that a store's absence, or another leader, left waiting.
 		d.trees.add(d.Queue.BlockedTasks())
-		d.note(ctx, "run the queue's timers", d.sweep(ctx))
 		select {
-		case <-time.After(min(max(d.Directory().Lease()/4, 100*time.Millisecond), 15*time.Second)):
+		case <-time.After(time.Second):
 		case <-ctx.Done():
 			return
+		}
+		maxWait := api.Duration(d.settings().GetMaxWaitS())
+		if elapsed := time.Since(swept); elapsed >= min(maxWait/20, sweepEvery) {
+			swept = time.Now()
+			// A leader that was frozen does not count that time either.
+			d.note(ctx, "run the queue's timers", d.sweep(ctx, maxWait, min(elapsed, 2*sweepEvery)))
 		}
 	}
 }
@@ -45,19 +51,12 @@ func (d *Desk) note(ctx context.Context, what string, err error) {
 	}
 }
 
-func (d *Desk) sweep(ctx context.Context) error {
-	sweep := &queue.Sweep{MaxWaitMs: api.Duration(d.settings().GetMaxWaitS()).Milliseconds()}
-	// The log's clock is never behind this member's, so what is due here is due there, and the loop ends.
-	for {
-		due := false
-		err := d.Log.View(func(r pebble.Reader) (err error) {
-			due, err = sweep.Due(r, time.Now())
-			return err
-		})
-		if !due {
-			return err
-		}
-		if _, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Sweep{Sweep: sweep}}); err != nil {
+const sweepEvery = time.Minute
+
+func (d *Desk) sweep(ctx context.Context, maxWait, elapsed time.Duration) error {
+	for ; ; elapsed = 0 {
+		sweep := &queue.Sweep{MaxWaitMs: maxWait.Milliseconds(), ElapsedMs: elapsed.Milliseconds()}
+		if result, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Sweep{Sweep: sweep}}); !result.More {
 			return err
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -155,13 +154,18 @@ func jobsAre(n uint32) string {
 	return fmt.Sprintf("%d jobs are", n)
 }
 
+// gist drops the words of a reason that differ from job to job: those with a digit or a slash.
+func gist(reason string) []string {
+	return slices.DeleteFunc(strings.Fields(reason), func(word string) bool { return strings.ContainsAny(word, "0123456789/") })
+}
+
 type failureGroup struct {
 	example *queue.Job
 	jobs    []string // the first few
 	count   uint32
 }
 
-// groupFailures puts jobs together whose exit codes are the same, and whose reasons differ only in their numbers.
+// groupFailures puts jobs together whose exit codes are the same, and whose reasons have the same gist.
 func groupFailures(chain queue.Chain, failed uint32, lines *account) error {
 	var groups []*failureGroup
 	byCause, seen := map[string]*failureGroup{}, uint32(0)
@@ -170,7 +174,7 @@ func groupFailures(chain queue.Chain, failed uint32, lines *account) error {
 		if err != nil {
 			return false, err
 		}
-		cause := fmt.Sprint(job.History.GetCause().GetExitCode(), strings.FieldsFunc(job.Reason, unicode.IsDigit))
+		cause := fmt.Sprint(job.History.GetCause().GetExitCode(), gist(job.Reason))
 		g := byCause[cause]
 		if g == nil {
 			g = &failureGroup{example: job}

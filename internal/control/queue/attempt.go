@@ -141,7 +141,7 @@ func (s *step) report(r *api.Report, started bool) Verdict {
 	a := s.end(t, h, i, r)
 	if r.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
 		s.stopRuns(t, h, fmt.Sprintf("attempt %d committed first", id.GetAttempt()))
-		t.progress.CommittedWallS += a.GetUsage().GetWallS()
+		t.progress.CommittedWallS += wallSeconds(a)
 		s.settle(t, job, h, committed)
 		return Accepted
 	}

@@ -61,8 +61,8 @@ func (s *step) controlTask(t *task, c *Control) (changed uint32) {
 	if c.GetAction() == Control_ACTION_RELEASE {
 		changed = s.moveAll(t, waiting, held)
 		if changed > 0 || t.progress.GetHold() != "" {
-			t.progress.Hold, t.progress.SinceMs, t.progress.Trusted = "", s.now, true
-			s.touch(t)
+			t.progress.Hold, t.progress.Trusted = "", true
+			s.restartWait(t)
 			s.feed.add(Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
 		}
 		return changed
@@ -81,9 +81,9 @@ func (s *step) controlTask(t *task, c *Control) (changed uint32) {
 // holdAll holds the waiting jobs, and any that come to wait later. Running ones go on.
 func (s *step) holdAll(t *task, reason string) uint32 {
 	if t.progress.GetHold() == "" {
-		t.progress.Hold, t.progress.SinceMs = reason, s.now
+		t.progress.Hold = reason
+		s.restartWait(t)
 	}
-	s.touch(t)
 	s.feed.add(Change{Kind: TaskStopped, Task: t.Task})
 	return s.moveAll(t, held, waiting)
 }

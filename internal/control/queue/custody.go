@@ -39,8 +39,8 @@ func (s *step) reserve(c *Reserve) (uint64, error) {
 	}
 	s.counters.Reservations++
 	id := s.counters.GetReservations()
-	s.Put(uploadKey(id), &Reservation{User: c.GetUser(), Size: c.GetSize(), MadeMs: s.now})
-	s.Set(uploadTimer.key(s.now, id), nil)
+	s.Put(uploadKey(id), &Reservation{User: c.GetUser(), Size: c.GetSize(), MadeAge: s.age})
+	s.Set(uploadTimer.key(s.age, id), nil)
 	s.charge(s.user(c.GetUser()), c.GetSize())
 	return id, nil
 }
@@ -80,7 +80,7 @@ func (s *step) use(object string, delta int) {
 	id, r := uploadID(object), &Reservation{}
 	s.Get(uploadKey(id), r)
 	if r.GetUses() == 0 {
-		s.Delete(uploadTimer.key(r.GetMadeMs(), id))
+		s.Delete(uploadTimer.key(r.GetMadeAge(), id))
 	}
 	if r.Uses = uint32(int(r.GetUses()) + delta); r.GetUses() > 0 {
 		s.Put(uploadKey(id), r)

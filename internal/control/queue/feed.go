@@ -130,7 +130,7 @@ func (q *Queue) BlockedTasks() []uint64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	var ids []uint64
-	for id, t := range q.open {
+	for id, t := range q.trees {
 		if t.progress.GetBlocked() > 0 {
 			ids = append(ids, id)
 		}

@@ -22,7 +22,7 @@ func progressKey(task uint64) record.Key { return progressKeys().U64(^task) }
 
 func keyedKey(user, key string) record.Key { return record.Key("qk").Text(user).Text(key) }
 
-// A timer is filed under the time it started, so that a changed limit applies to it too.
+// A timer is filed under the age at which it started, so that a changed limit applies to it too.
 type timer byte
 
 const (
@@ -33,7 +33,7 @@ const (
 
 func (t timer) keys() record.Key { return record.Key{Tag, 'x', byte(t)} }
 
-func (t timer) key(sinceMs int64, id uint64) record.Key { return t.keys().U64(uint64(sinceMs)).U64(id) }
+func (t timer) key(since int64, id uint64) record.Key { return t.keys().U64(uint64(since)).U64(id) }
 
 func spentKeys(by By) record.Key { return record.Key{Tag, 'c', byte(by)} } // + day + name: Spent
 

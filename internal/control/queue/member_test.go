@@ -33,7 +33,11 @@ type quiet struct{ pebble.Logger }
 func (quiet) Infof(string, ...any) {}
 
 func newMember(t tester) *member {
-	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem(), Logger: quiet{pebble.DefaultLogger}})
+	return openMember(t, "", &pebble.Options{FS: vfs.NewMem(), Logger: quiet{pebble.DefaultLogger}})
+}
+
+func openMember(t tester, dir string, opts *pebble.Options) *member {
+	db, err := pebble.Open(dir, opts)
 	m := &member{t: t, db: db, now: time.Date(2027, 1, 5, 20, 0, 0, 0, time.UTC)}
 	m.check(err)
 	t.Cleanup(func() { m.commit(); m.check(db.Close()) })
@@ -123,6 +127,10 @@ func submitCommand(s *Submit) *Command { return &Command{Kind: &Command_Submit{s
 
 func batchCommand(quota int64, ops ...*Op) *Command {
 	return &Command{Kind: &Command_Batch{&Batch{Ops: ops, OutputQuotaBytes: quota}}}
+}
+
+func sweepCommand(elapsed time.Duration) *Command {
+	return &Command{Kind: &Command_Sweep{&Sweep{MaxWaitMs: 7 * 24 * time.Hour.Milliseconds(), ElapsedMs: elapsed.Milliseconds()}}}
 }
 
 func bindOp(id *api.AttemptID, pilot uint64, race bool) *Op {

@@ -28,7 +28,8 @@ type Queue struct {
 	counters *Counters
 	open     map[uint64]*task
 	users    map[string]*user
-	unended  uint64 // jobs of all users
+	trees    map[uint64]*task // the open ones that are merges
+	unended  uint64           // jobs of all users
 	feed     feed
 }
 
@@ -46,6 +47,7 @@ type Result struct {
 	Verdicts []Verdict // of a Batch
 	ID       uint64    // of a task, draft or reservation
 	Count    uint32    // jobs submitted or changed
+	More     bool      // a Sweep may have left timers that are due
 	Repeat   bool      // ID is an earlier task with the same key
 }
 
@@ -64,7 +66,8 @@ func EncodeBatch(ops []*Op, s *api.Settings) ([]byte, error) {
 type step struct {
 	*Queue
 	record.Txn
-	now      int64 // Unix milliseconds
+	now      int64 // Unix milliseconds; only ever shown, since timers run on the age
+	age      int64
 	touched  []*task
 	accounts map[*user]bool
 	spent    map[spender]*Spent
@@ -82,7 +85,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.feed.applying = true
-	s := &step{Queue: q, Txn: record.Txn{Batch: b}, now: now.UnixMilli(), accounts: map[*user]bool{}, spent: map[spender]*Spent{}}
+	s := &step{Queue: q, Txn: record.Txn{Batch: b}, now: now.UnixMilli(), age: q.counters.GetAge(), accounts: map[*user]bool{}, spent: map[spender]*Spent{}}
 	var result Result
 	switch kind := c.GetKind().(type) {
 	case *Command_Batch:
@@ -98,7 +101,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	case *Command_Unblock:
 		s.unblock(kind.Unblock)
 	case *Command_Sweep:
-		s.sweep(kind.Sweep)
+		result.More = s.sweep(kind.Sweep)
 	case *Command_Restored:
 		s.restored()
 	}
@@ -135,6 +138,7 @@ func (q *Queue) Restore(r pebble.Reader) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.counters, q.open, q.users, q.unended = &Counters{Version: version}, map[uint64]*task{}, map[string]*user{}, 0
+	q.trees = map[uint64]*task{}
 	if _, err := record.Get(r, countersKey(), q.counters); err != nil {
 		return err
 	}

@@ -926,8 +926,9 @@ type Info struct {
 	SubmittedMs    int64                  `protobuf:"varint,13,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
 	Bundle         uint64                 `protobuf:"varint,14,opt,name=bundle,proto3" json:"bundle,omitempty"` // file ids
 	Image          uint64                 `protobuf:"varint,15,opt,name=image,proto3" json:"image,omitempty"`
-	Submitter      string                 `protobuf:"bytes,16,opt,name=submitter,proto3" json:"submitter,omitempty"` // whose key it is, in a retry, which an admin may make for the user
-	Mixed          bool                   `protobuf:"varint,17,opt,name=mixed,proto3" json:"mixed,omitempty"`        // some job has resources or tags of its own
+	Submitter      string                 `protobuf:"bytes,16,opt,name=submitter,proto3" json:"submitter,omitempty"`                // whose key it is, in a retry, which an admin may make for the user
+	Mixed          bool                   `protobuf:"varint,17,opt,name=mixed,proto3" json:"mixed,omitempty"`                       // some job has resources or tags of its own
+	DraftAge       int64                  `protobuf:"varint,18,opt,name=draft_age,json=draftAge,proto3" json:"draft_age,omitempty"` // when its first part was logged
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1074,6 +1075,13 @@ func (x *Info) GetMixed() bool {
 	return false
 }
 
+func (x *Info) GetDraftAge() int64 {
+	if x != nil {
+		return x.DraftAge
+	}
+	return 0
+}
+
 // Progress is the part of a task that changes.
 type Progress struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1095,8 +1103,9 @@ type Progress struct {
 	Alike          uint32                 `protobuf:"varint,24,opt,name=alike,proto3" json:"alike,omitempty"`                                   // jobs that failed with the outcome and exit code of the first
 	Trusted        bool                   `protobuf:"varint,16,opt,name=trusted,proto3" json:"trusted,omitempty"`                               // is never held for failing
 	AttemptFloor   uint32                 `protobuf:"varint,17,opt,name=attempt_floor,json=attemptFloor,proto3" json:"attempt_floor,omitempty"` // new attempts are numbered above this
-	TimerMs        int64                  `protobuf:"varint,18,opt,name=timer_ms,json=timerMs,proto3" json:"timer_ms,omitempty"`                // none of its jobs has waited since before this
-	Name           string                 `protobuf:"bytes,19,opt,name=name,proto3" json:"name,omitempty"`                                      // these repeat Info, so that a listing reads one record
+	TimerAge       int64                  `protobuf:"varint,18,opt,name=timer_age,json=timerAge,proto3" json:"timer_age,omitempty"`             // none of its jobs has waited since before this
+	SinceAge       int64                  `protobuf:"varint,25,opt,name=since_age,json=sinceAge,proto3" json:"since_age,omitempty"`
+	Name           string                 `protobuf:"bytes,19,opt,name=name,proto3" json:"name,omitempty"` // these repeat Info, so that a listing reads one record
 	User           string                 `protobuf:"bytes,20,opt,name=user,proto3" json:"user,omitempty"`
 	RetryOf        uint64                 `protobuf:"varint,21,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
 	SubmittedMs    int64                  `protobuf:"varint,22,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
@@ -1261,9 +1270,16 @@ func (x *Progress) GetAttemptFloor() uint32 {
 	return 0
 }
 
-func (x *Progress) GetTimerMs() int64 {
+func (x *Progress) GetTimerAge() int64 {
 	if x != nil {
-		return x.TimerMs
+		return x.TimerAge
+	}
+	return 0
+}
+
+func (x *Progress) GetSinceAge() int64 {
+	if x != nil {
+		return x.SinceAge
 	}
 	return 0
 }
@@ -1374,6 +1390,7 @@ type History struct {
 	Sizes         []int64                `protobuf:"varint,13,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
 	Removed       bool                   `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
 	Cause         *Cause                 `protobuf:"bytes,15,opt,name=cause,proto3" json:"cause,omitempty"`
+	SinceAge      int64                  `protobuf:"varint,16,opt,name=since_age,json=sinceAge,proto3" json:"since_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1513,6 +1530,13 @@ func (x *History) GetCause() *Cause {
 	return nil
 }
 
+func (x *History) GetSinceAge() int64 {
+	if x != nil {
+		return x.SinceAge
+	}
+	return 0
+}
+
 type Control struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Action        Control_Action         `protobuf:"varint,1,opt,name=action,proto3,enum=tess.queue.v1.Control_Action" json:"action,omitempty"`
@@ -1647,7 +1671,7 @@ type Reservation struct {
 	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Uses          uint32                 `protobuf:"varint,3,opt,name=uses,proto3" json:"uses,omitempty"`
-	MadeMs        int64                  `protobuf:"varint,4,opt,name=made_ms,json=madeMs,proto3" json:"made_ms,omitempty"`
+	MadeAge       int64                  `protobuf:"varint,4,opt,name=made_age,json=madeAge,proto3" json:"made_age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1703,9 +1727,9 @@ func (x *Reservation) GetUses() uint32 {
 	return 0
 }
 
-func (x *Reservation) GetMadeMs() int64 {
+func (x *Reservation) GetMadeAge() int64 {
 	if x != nil {
-		return x.MadeMs
+		return x.MadeAge
 	}
 	return 0
 }
@@ -1832,10 +1856,11 @@ func (x *Unblock) GetFailure() string {
 	return ""
 }
 
-// Sweep acts on some of the timers that are due.
+// Sweep acts on some of the timers that are due, and then advances the queue's age.
 type Sweep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MaxWaitMs     int64                  `protobuf:"varint,1,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
+	ElapsedMs     int64                  `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"` // since this leader's last sweep, by its monotonic clock
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1873,6 +1898,13 @@ func (*Sweep) Descriptor() ([]byte, []int) {
 func (x *Sweep) GetMaxWaitMs() int64 {
 	if x != nil {
 		return x.MaxWaitMs
+	}
+	return 0
+}
+
+func (x *Sweep) GetElapsedMs() int64 {
+	if x != nil {
+		return x.ElapsedMs
 	}
 	return 0
 }
@@ -1915,12 +1947,15 @@ func (*Restored) Descriptor() ([]byte, []int) {
 }
 
 type Counters struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	Tasks         uint64                 `protobuf:"varint,2,opt,name=tasks,proto3" json:"tasks,omitempty"`
-	Reservations  uint64                 `protobuf:"varint,3,opt,name=reservations,proto3" json:"reservations,omitempty"`
-	Tombstones    uint64                 `protobuf:"varint,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
-	NowMs         int64                  `protobuf:"varint,5,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // of the last command
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Version      uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
+	Tasks        uint64                 `protobuf:"varint,2,opt,name=tasks,proto3" json:"tasks,omitempty"`
+	Reservations uint64                 `protobuf:"varint,3,opt,name=reservations,proto3" json:"reservations,omitempty"`
+	Tombstones   uint64                 `protobuf:"varint,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
+	NowMs        int64                  `protobuf:"varint,5,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // of the last command
+	// Age is the time for which the queue has had a leader, in milliseconds. Timers run on it, so neither a clock
+	// that jumps nor a grid that was down for a week can fail a job or bury an upload.
+	Age           int64 `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1986,6 +2021,13 @@ func (x *Counters) GetTombstones() uint64 {
 func (x *Counters) GetNowMs() int64 {
 	if x != nil {
 		return x.NowMs
+	}
+	return 0
+}
+
+func (x *Counters) GetAge() int64 {
+	if x != nil {
+		return x.Age
 	}
 	return 0
 }
@@ -2258,7 +2300,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa8\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc5\x03\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -2276,7 +2318,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06bundle\x18\x0e \x01(\x04R\x06bundle\x12\x14\n" +
 	"\x05image\x18\x0f \x01(\x04R\x05image\x12\x1c\n" +
 	"\tsubmitter\x18\x10 \x01(\tR\tsubmitter\x12\x14\n" +
-	"\x05mixed\x18\x11 \x01(\bR\x05mixed\"\xbe\x05\n" +
+	"\x05mixed\x18\x11 \x01(\bR\x05mixed\x12\x1b\n" +
+	"\tdraft_age\x18\x12 \x01(\x03R\bdraftAge\"\xdd\x05\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -2297,8 +2340,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"firstCause\x12\x14\n" +
 	"\x05alike\x18\x18 \x01(\rR\x05alike\x12\x18\n" +
 	"\atrusted\x18\x10 \x01(\bR\atrusted\x12#\n" +
-	"\rattempt_floor\x18\x11 \x01(\rR\fattemptFloor\x12\x19\n" +
-	"\btimer_ms\x18\x12 \x01(\x03R\atimerMs\x12\x12\n" +
+	"\rattempt_floor\x18\x11 \x01(\rR\fattemptFloor\x12\x1b\n" +
+	"\ttimer_age\x18\x12 \x01(\x03R\btimerAge\x12\x1b\n" +
+	"\tsince_age\x18\x19 \x01(\x03R\bsinceAge\x12\x12\n" +
 	"\x04name\x18\x13 \x01(\tR\x04name\x12\x12\n" +
 	"\x04user\x18\x14 \x01(\tR\x04user\x12\x19\n" +
 	"\bretry_of\x18\x15 \x01(\x04R\aretryOf\x12!\n" +
@@ -2306,7 +2350,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\areaders\x18\x17 \x03(\tR\areaders\"P\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
-	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xc8\x03\n" +
+	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xe5\x03\n" +
 	"\aHistory\x12&\n" +
 	"\x04runs\x18\x01 \x03(\v2\x12.tess.queue.v1.RunR\x04runs\x12!\n" +
 	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x14\n" +
@@ -2326,7 +2370,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05files\x18\f \x03(\x04R\x05files\x12\x14\n" +
 	"\x05sizes\x18\r \x03(\x03R\x05sizes\x12\x18\n" +
 	"\aremoved\x18\x0e \x01(\bR\aremoved\x12*\n" +
-	"\x05cause\x18\x0f \x01(\v2\x14.tess.queue.v1.CauseR\x05cause\"\xe5\x01\n" +
+	"\x05cause\x18\x0f \x01(\v2\x14.tess.queue.v1.CauseR\x05cause\x12\x1b\n" +
+	"\tsince_age\x18\x10 \x01(\x03R\bsinceAge\"\xe5\x01\n" +
 	"\aControl\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tess.queue.v1.Control.ActionR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -2341,12 +2386,12 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\aReserve\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12,\n" +
-	"\x12output_quota_bytes\x18\x03 \x01(\x03R\x10outputQuotaBytes\"b\n" +
+	"\x12output_quota_bytes\x18\x03 \x01(\x03R\x10outputQuotaBytes\"d\n" +
 	"\vReservation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
-	"\x04uses\x18\x03 \x01(\rR\x04uses\x12\x17\n" +
-	"\amade_ms\x18\x04 \x01(\x03R\x06madeMs\"2\n" +
+	"\x04uses\x18\x03 \x01(\rR\x04uses\x12\x19\n" +
+	"\bmade_age\x18\x04 \x01(\x03R\amadeAge\"2\n" +
 	"\x04Keep\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\"n\n" +
@@ -2354,11 +2399,13 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12#\n" +
 	"\x05files\x18\x03 \x03(\v2\r.tess.v1.FileR\x05files\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"'\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"F\n" +
 	"\x05Sweep\x12\x1e\n" +
-	"\vmax_wait_ms\x18\x01 \x01(\x03R\tmaxWaitMs\"\n" +
+	"\vmax_wait_ms\x18\x01 \x01(\x03R\tmaxWaitMs\x12\x1d\n" +
 	"\n" +
-	"\bRestored\"\x95\x01\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\n" +
+	"\n" +
+	"\bRestored\"\xa7\x01\n" +
 	"\bCounters\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05tasks\x18\x02 \x01(\x04R\x05tasks\x12\"\n" +
@@ -2366,7 +2413,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
 	"tombstones\x18\x04 \x01(\x04R\n" +
 	"tombstones\x12\x15\n" +
-	"\x06now_ms\x18\x05 \x01(\x03R\x05nowMs\"I\n" +
+	"\x06now_ms\x18\x05 \x01(\x03R\x05nowMs\x12\x10\n" +
+	"\x03age\x18\x06 \x01(\x03R\x03age\"I\n" +
 	"\x05Keyed\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +

@@ -125,13 +125,12 @@ func (s *story) run(directive string) string {
 		return s.say(&Command{Kind: &Command_Reserve{&Reserve{User: user, Size: int64(s.number("size")), OutputQuotaBytes: int64(s.number("quota"))}}})
 	case "pass":
 		s.now = s.now.Add(s.duration("time"))
-		sweep := &Sweep{MaxWaitMs: (7 * units.Day).Milliseconds()}
-		if due, err := sweep.Due(s.db, s.now); !due {
-			s.check(err)
-			return "nothing is due"
+		if s.args["unled"] == "" {
+			s.do(sweepCommand(s.duration("time")))
 		}
-		return s.say(&Command{Kind: &Command_Sweep{sweep}})
+		return s.say(sweepCommand(0))
 	case "restored":
+		s.now = s.now.Add(s.duration("after"))
 		return s.say(&Command{Kind: &Command_Restored{&Restored{}}})
 	case "restart":
 		s.restart()

@@ -36,13 +36,13 @@ func (s *step) submit(c *Submit) Result {
 	}
 	if id == 0 {
 		s.counters.Tasks++
-		id, info.SubmittedMs = s.counters.GetTasks(), s.now
-		if c.GetSeal() == nil {
+		if id = s.counters.GetTasks(); c.GetSeal() == nil {
+			info.DraftAge = s.age
 			s.Put(infoKey(id), info)
-			s.Set(draftTimer.key(s.now, id), nil)
+			s.Set(draftTimer.key(s.age, id), nil)
 		}
 	} else if c.GetSeal() != nil {
-		s.Delete(draftTimer.key(info.GetSubmittedMs(), id))
+		s.Delete(draftTimer.key(info.GetDraftAge(), id))
 	}
 	for _, page := range c.GetPages() {
 		s.Set(plansKey(id).U32(page.GetLast()), page.GetPlans())
@@ -55,7 +55,7 @@ func (s *step) submit(c *Submit) Result {
 
 func (s *step) dropDraft(id uint64, info *Info) {
 	s.Delete(infoKey(id))
-	s.Delete(draftTimer.key(info.GetSubmittedMs(), id))
+	s.Delete(draftTimer.key(info.GetDraftAge(), id))
 	s.DeleteAll(plansKey(id))
 }
 
@@ -172,7 +172,7 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 	s.Put(infoKey(id), info)
 	s.Set(openKeys().U64(id), nil)
 	s.Set(userTasksKey(info.GetUser()).U64(^id), nil)
-	s.Set(waitTimer.key(s.now, id), nil)
+	s.Set(waitTimer.key(s.age, id), nil)
 	if info.GetKey() != "" {
 		s.Put(info.keyed(), &Keyed{Task: id, Digest: info.GetDigest(), Total: info.GetTotal()})
 	}
@@ -180,7 +180,7 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 		s.change(info.GetRetryOf(), func(p *Progress) { p.Retries = append(p.Retries, id) })
 	}
 	t := s.admit(id, info, &Progress{
-		Waiting: info.GetTotal(), SinceMs: s.now, TimerMs: s.now, Trusted: spec.GetNoHold(),
+		Waiting: info.GetTotal(), SinceMs: s.now, SinceAge: s.age, TimerAge: s.age, Trusted: spec.GetNoHold(),
 		Name: spec.GetName(), User: info.GetUser(), RetryOf: info.GetRetryOf(), SubmittedMs: s.now,
 	})
 	if !spec.GetPrivate() {

@@ -3,10 +3,9 @@ package queue
 import (
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
@@ -22,61 +21,54 @@ const (
 	waitedTooLong = "it waited or was held for longer than the grid allows"
 )
 
-// due lists the timers of one kind that have run out.
-func (t timer) due(r pebble.Reader, nowMs int64, c *Sweep) (ids []uint64, err error) {
-	life := map[timer]int64{waitTimer: c.GetMaxWaitMs(), draftTimer: draftLife.Milliseconds(), uploadTimer: UploadLife.Milliseconds()}[t]
-	if life <= 0 || life > nowMs {
-		return nil, nil
-	}
-	err = record.Scan(r, t.keys(), t.key(nowMs-life+1, 0), func(key record.Key, _ []byte) (bool, error) {
-		ids = append(ids, key.LastU64())
-		return len(ids) < sweepSize, nil
-	})
-	return ids, err
-}
-
-// Due reports whether the sweep has anything to do, so that an idle queue logs nothing.
-func (c *Sweep) Due(r pebble.Reader, now time.Time) (bool, error) {
-	for _, t := range []timer{waitTimer, draftTimer, uploadTimer} {
-		if ids, err := t.due(r, now.UnixMilli(), c); len(ids) > 0 || err != nil {
-			return err == nil, err
+// sweep reports whether it may have left timers that are due. It acts before it advances the age, so that a
+// timer which started just before a sweep does not gain that whole interval.
+func (s *step) sweep(c *Sweep) (more bool) {
+	each := func(t timer, life int64, fn func(id uint64)) {
+		if life <= 0 || life > s.age {
+			return
 		}
-	}
-	return false, nil
-}
-
-func (s *step) sweep(c *Sweep) {
-	each := func(t timer, fn func(id uint64)) {
-		ids, err := t.due(s.Batch, s.now, c)
-		s.Check(err)
+		ids := s.timers(t, t.key(s.age-life+1, 0), sweepSize)
 		for _, id := range ids {
 			fn(id)
 		}
+		more = more || len(ids) == sweepSize
 	}
-	each(uploadTimer, func(id uint64) { s.use(api.UploadObject(id), 0) })
-	each(draftTimer, func(id uint64) {
+	each(uploadTimer, UploadLife.Milliseconds(), func(id uint64) { s.use(api.UploadObject(id), 0) })
+	each(draftTimer, draftLife.Milliseconds(), func(id uint64) {
 		info := &Info{}
 		s.Get(infoKey(id), info)
 		s.dropDraft(id, info)
 	})
-	each(waitTimer, func(id uint64) { s.expire(s.open[id], c.GetMaxWaitMs()) })
+	each(waitTimer, c.GetMaxWaitMs(), func(id uint64) { s.expire(s.open[id], c.GetMaxWaitMs()) })
+	s.counters.Age += c.GetElapsedMs()
+	return more
+}
+
+// timers lists the ids of up to limit timers, oldest first.
+func (s *step) timers(t timer, end record.Key, limit int) (ids []uint64) {
+	s.Check(record.Scan(s.Batch, t.keys(), end, func(key record.Key, _ []byte) (bool, error) {
+		ids = append(ids, key.LastU64())
+		return len(ids) < limit, nil
+	}))
+	return ids
 }
 
 // expire fails the jobs that have waited or been held for too long, and sets the timer for the next that will have.
 func (s *step) expire(t *task, maxWaitMs int64) {
 	p := t.progress
-	oldest, failedBefore := s.now, p.GetFailed()
+	oldest, failedBefore := s.age, p.GetFailed()
 	for job, st := range t.states {
 		if st.phase() != waiting && st.phase() != held {
 			continue
 		}
-		since := p.GetSinceMs()
+		since := p.GetSinceAge()
 		var h *History
 		if st&hasHistory != 0 {
 			h = s.history(t, uint32(job))
-			since = max(since, h.GetSinceMs())
+			since = max(since, h.GetSinceAge())
 		}
-		if s.now-since < maxWaitMs {
+		if s.age-since < maxWaitMs {
 			oldest = min(oldest, since)
 			continue
 		}
@@ -89,8 +81,8 @@ func (s *step) expire(t *task, maxWaitMs int64) {
 	if p.GetFailed() > failedBefore {
 		s.feed.add(Change{Kind: TaskRunnable, Task: t.Task, Waiting: p.GetWaiting()})
 	}
-	s.Delete(waitTimer.key(p.GetTimerMs(), t.ID))
-	p.TimerMs = oldest
+	s.Delete(waitTimer.key(p.GetTimerAge(), t.ID))
+	p.TimerAge = oldest
 	s.Set(waitTimer.key(oldest, t.ID), nil)
 	s.touch(t)
 }
@@ -100,21 +92,16 @@ func (s *step) expire(t *task, maxWaitMs int64) {
 // backup's age, which keeps two restores of one backup apart too. And nothing that was in doubt is ever buried.
 func (s *step) restored() {
 	const margin = 1000
-	age := uint64(max(s.now-s.counters.GetNowMs(), 0))/1000 + margin
+	skip := uint64(max(s.now-s.counters.GetNowMs(), 0))/1000 + margin
 	if s.counters.GetNowMs() == 0 {
-		age = margin
+		skip = margin
 	}
-	s.counters.Tasks += age * 1000
-	s.counters.Reservations += age * 1000
-	s.counters.Tombstones += age * 100_000
-	catalog.SkipIDs(&s.Txn, age*1_000_000)
+	s.counters.Tasks += skip * 1000
+	s.counters.Reservations += skip * 1000
+	s.counters.Tombstones += skip * 100_000
+	catalog.SkipIDs(&s.Txn, skip*1_000_000)
 
-	var unused []uint64
-	s.Check(record.Scan(s.Batch, uploadTimer.keys(), uploadTimer.keys().End(), func(key record.Key, _ []byte) (bool, error) {
-		unused = append(unused, key.LastU64())
-		return true, nil
-	}))
-	for _, id := range unused {
+	for _, id := range s.timers(uploadTimer, uploadTimer.keys().End(), math.MaxInt) {
 		s.use(api.UploadObject(id), +1)
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.open)) {
@@ -124,8 +111,7 @@ func (s *step) restored() {
 			highest = max(highest, h.GetLastAttempt())
 			return true, nil
 		}))
-		t.progress.AttemptFloor = max(t.progress.GetAttemptFloor(), highest) + uint32(age)
-		t.progress.SinceMs = s.now
+		t.progress.AttemptFloor = max(t.progress.GetAttemptFloor(), highest) + uint32(skip)
 		s.touch(t)
 		for _, job := range slices.Sorted(maps.Keys(t.live)) {
 			h := t.live[job]

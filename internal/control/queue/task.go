@@ -58,7 +58,9 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 	if groups := info.GetGroups(); len(groups) > 0 {
 		t.Group = groups[0]
 	}
-	q.open[id] = t
+	if q.open[id] = t; t.tree {
+		q.trees[id] = t
+	}
 	t.owner.unended += uint64(p.unended())
 	q.unended += uint64(p.unended())
 	return t
@@ -142,7 +144,7 @@ func (s *step) settle(t *task, job uint32, h *History, to phase) {
 	}
 	from := t.states[job].phase()
 	if to == waiting || to == held {
-		h.SinceMs = s.now
+		h.SinceMs, h.SinceAge = s.now, s.age
 	}
 	t.states[job] |= hasHistory
 	s.move(t, job, to)
@@ -173,8 +175,9 @@ func (s *step) save(t *task) {
 	if p.unended() == 0 {
 		p.EndedMs, p.Hold = s.now, ""
 		s.Delete(openKeys().U64(t.ID))
-		s.Delete(waitTimer.key(p.GetTimerMs(), t.ID))
+		s.Delete(waitTimer.key(p.GetTimerAge(), t.ID))
 		delete(s.open, t.ID)
+		delete(s.trees, t.ID)
 		s.feed.add(Change{Kind: TaskEnded, Task: t.Task})
 	}
 	s.Put(progressKey(t.ID), p)
@@ -209,6 +212,12 @@ func (s *step) progressOf(id uint64) *Progress {
 		return p
 	}
 	return nil
+}
+
+// restartWait starts the wait of all a task's jobs afresh.
+func (s *step) restartWait(t *task) {
+	t.progress.SinceMs, t.progress.SinceAge = s.now, s.age
+	s.touch(t)
 }
 
 func (s *step) charge(u *user, bytes int64) {

@@ -60,10 +60,7 @@ func (s *Spent) add(other *Spent) {
 // saved; savedBefore is how much of the job earlier attempts had saved.
 func (s *step) account(t *task, run *Run, savedBefore float64) {
 	a := run.GetAttempt()
-	wall := float64(a.GetEndedMs()-a.GetStartedMs()) / 1000
-	if reported := a.GetUsage().GetWallS(); reported > 0 {
-		wall = min(wall, reported)
-	}
+	wall := wallSeconds(a)
 	useful, spent := 0.0, &Spent{Attempts: 1}
 	if a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
 		useful, spent.Committed = wall, 1
@@ -79,6 +76,15 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 	id := a.GetId()
 	key := visitsKey(a.GetSite(), a.GetHost()).U64(uint64(s.now)).U64(id.GetTask()).U32(id.GetJob()).U32(id.GetAttempt())
 	s.Put(key, visit(t.User, a))
+}
+
+// wallSeconds prefers the pilot's word, which no jump of a matchmaker's clock can spoil.
+func wallSeconds(a *api.Attempt) float64 {
+	const year = 365 * 24 * 3600
+	if reported := a.GetUsage().GetWallS(); reported > 0 && reported < year {
+		return reported
+	}
+	return float64(a.GetEndedMs()-a.GetStartedMs()) / 1000
 }
 
 func visit(user string, a *api.Attempt) *api.Visit {

@@ -1,0 +1,80 @@
+package queue
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+	"pgregory.net/rapid"
+
+	"example.org/tess/api"
+)
+
+func TestPlansReadBackInAnyOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const jobs = 200
+		m, pager, want := newMember(t), Pager{}, make([]*Plan, jobs)
+		var pages []*Page
+		for job := range uint32(jobs) {
+			want[job] = &Plan{Job: job}
+			if size := rapid.SampledFrom([]int{0, 0, 10, 500, 2 * pageSize}).Draw(t, "size"); size > 0 {
+				want[job].Args = []string{strings.Repeat("x", size+int(job))}
+			}
+			if m.check(pager.Add(want[job])); job%70 == 0 {
+				pages = append(pages, pager.Take()...)
+			}
+		}
+		v, err := Read(m.db, m.do(submitCommand(&Submit{Info: newInfo("ada", jobs), Pages: append(pages, pager.Take()...), Seal: &Seal{}})).ID)
+		m.check(err)
+		for _, job := range rapid.SliceOfN(rapid.Uint32Range(0, jobs-1), 50, 50).Draw(t, "reads") {
+			for _, job := range []uint32{job, job, min(job+1, jobs-1)} {
+				if got, err := v.Plan(job); err != nil || !proto.Equal(got, want[job]) {
+					t.Fatalf("job %d: got %.60v, %v", job, got, err)
+				}
+			}
+		}
+	})
+}
+
+func TestFollowingInMidBatchWaitsForTheDatabase(t *testing.T) {
+	m := newMember(t)
+	m.apply(submitCommand(&Submit{Info: newInfo("ada", 3), Seal: &Seal{}}))
+	var readable []int
+	m.q.Follow(func(changes []Change) {
+		for _, c := range changes {
+			jobs, _, err := Window(m.db, c.Task.ID, 0, 10)
+			m.check(err)
+			readable = append(readable, len(jobs))
+		}
+	})
+	m.apply(submitCommand(&Submit{Info: newInfo("ada", 2), Seal: &Seal{}}))
+	m.commit()
+	if !slices.Equal(readable, []int{3, 2}) {
+		t.Fatalf("the follower could read %v jobs of the tasks that it heard of, want each task once and whole", readable)
+	}
+}
+
+func TestOverrideKeepsTheTagsThatSoftwareNeeds(t *testing.T) {
+	base := &api.Needs{Tags: []string{"gpu", "apptainer", "cvmfs=sft.cern.ch", "arch=amd64"}, Resources: &api.Resources{Cores: 2, MemoryBytes: 5}}
+	got := Override(base, &api.Needs{Tags: []string{"big", "arch=arm64", "apptainer"}, Resources: &api.Resources{MemoryBytes: 9}})
+	want := &api.Needs{Tags: []string{"cvmfs=sft.cern.ch", "big", "arch=arm64", "apptainer"}, Resources: &api.Resources{Cores: 2, MemoryBytes: 9}}
+	if !proto.Equal(got, want) || len(base.GetTags()) != 4 {
+		t.Fatalf("got %v from %v, want %v", got, base, want)
+	}
+}
+
+func TestUnknownFormatsAreRefused(t *testing.T) {
+	m := newMember(t)
+	cmd, err := proto.Marshal(&Command{Version: version + 1, Kind: &Command_Restored{&Restored{}}})
+	m.check(err)
+	if _, err := m.q.Apply(nil, m.now, cmd); err == nil || !strings.Contains(err.Error(), "upgrade tess") {
+		t.Errorf("a newer command gave %v", err)
+	}
+	counters, err := proto.Marshal(&Counters{Version: version + 1})
+	m.check(err)
+	m.check(m.db.Set(countersKey(), counters, nil))
+	if err := New().Restore(m.db); err == nil || !strings.Contains(err.Error(), "upgrade tess") {
+		t.Errorf("a newer disk gave %v", err)
+	}
+}
