@@ -23,6 +23,7 @@ func bindShape(f *pflag.FlagSet, s *localgrid.Shape) {
 	f.IntVar(&s.Pilots, "pilots", s.Pilots, "pilots in each region")
 	f.IntVar(&s.Slots, "slots", s.Slots, "cores that each pilot offers")
 	f.StringArrayVar(&s.Mounts, "mount", s.Mounts, "a `path` that jobs see, read-only; may repeat")
+	f.BoolVar(&s.Factory, "factory", s.Factory, fmt.Sprintf("run a factory in each region, which starts up to %d more pilots while there is work", localgrid.FactoryPilots))
 	f.Var(&s.Lease, "lease", "how long a pilot may be silent before its jobs go to others")
 }
 

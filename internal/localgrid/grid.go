@@ -53,6 +53,11 @@ func Prepare(dir string, spec Spec) (*Grid, error) {
 	}
 	for _, n := range spec.Nodes {
 		g.processes = append(g.processes, n.process(dir, spec.Program))
+		if n.Role == Factory {
+			if err := n.saveSettings(dir); err != nil {
+				return nil, err
+			}
+		}
 	}
 	if g.Config, err = client.LoadConfig(ConfigPath(dir)); errors.Is(err, client.ErrNoConfig) {
 		err = g.found()

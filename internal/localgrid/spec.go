@@ -7,8 +7,12 @@ package localgrid
 import (
 	"cmp"
 	"fmt"
+	"maps"
+	"os"
 	"path/filepath"
 	"slices"
+
+	"go.yaml.in/yaml/v3"
 
 	"example.org/tess/api"
 )
@@ -31,11 +35,12 @@ type Spec struct {
 // A Node is one process of a Spec.
 type Node struct {
 	Name, Role, Region, Site string
-	Address                  string   // a server's; by default a free loopback port, which it then keeps
-	Listen                   string   // by default Address
-	Proxy                    string   // for --proxy
-	Args                     []string // the role's own flags
-	Later                    bool     // StartAll leaves it out
+	Address                  string         // a server's; by default a free loopback port, which it then keeps
+	Listen                   string         // by default Address
+	Proxy                    string         // for --proxy
+	Args                     []string       // the role's own flags
+	Settings                 map[string]any // a factory's site.yaml, less join, dir and proxy
+	Later                    bool           // StartAll leaves it out
 }
 
 // A Process is an entry of processes.json.
@@ -73,6 +78,10 @@ func (n Node) tokenPath(dir string) string {
 
 func (n Node) process(dir string, program []string) Process {
 	p := Process{Name: n.Name, Role: n.Role, Region: n.Region, Address: n.Address, Dir: filepath.Join(dir, "nodes", n.Name)}
+	if n.Role == Factory {
+		p.Argv = slices.Concat(program, []string{n.Role, "--config", n.settingsPath(dir)}, n.Args)
+		return p
+	}
 	p.Argv = slices.Concat(program, []string{n.Role, "--dir", p.Dir, "--join", "@" + n.tokenPath(dir)})
 	switch {
 	case n.server():
@@ -85,4 +94,16 @@ func (n Node) process(dir string, program []string) Process {
 	}
 	p.Argv = append(p.Argv, n.Args...)
 	return p
+}
+
+func (n Node) settingsPath(dir string) string { return filepath.Join(dir, "join", n.Name+".yaml") }
+
+func (n Node) saveSettings(dir string) error {
+	settings := map[string]any{"join": "@" + n.tokenPath(dir), "dir": n.process(dir, nil).Dir, "proxy": n.Proxy}
+	maps.Copy(settings, n.Settings)
+	text, err := yaml.Marshal(settings)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(n.settingsPath(dir), text, 0o600)
 }

@@ -28,6 +28,8 @@ const (
 	shapeVersion = 1
 	// memoryPerSlot is promised even beyond the machine's memory, so that --slots alone decides how many small jobs run.
 	memoryPerSlot = 4 * units.GiB
+	// FactoryPilots is the most pilots that a local grid's factory starts.
+	FactoryPilots = 4
 )
 
 // A Shape is the grid that `tess up` makes. Its folder remembers it.
@@ -68,8 +70,8 @@ func LoadShape(dir string) (Shape, error) {
 	return shape, nil
 }
 
-// Spec lays the shape out: three matchmakers, one origin, three stores, and in region rN the site rN-s0 and two relays.
-func (s Shape) Spec() Spec {
+// spec lays the shape out: three matchmakers, one origin, three stores, and in region rN the site rN-s0 and two relays.
+func (s Shape) spec(dir string) Spec {
 	spec := Spec{Layout: &api.Layout{Settings: &api.Settings{LeaseS: s.Lease.Std().Seconds()}}}
 	add := func(count int, format string, n Node) {
 		for i := range count {
@@ -87,10 +89,14 @@ func (s Shape) Spec() Spec {
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine) // cannot fail with a good pointer
 	memory := max(units.Size(machine.Totalram)*units.Size(machine.Unit), units.Size(s.Slots)*memoryPerSlot)
-	pilotArgs := []string{"--slots", strconv.Itoa(s.Slots), "--memory", memory.String()}
+	var mounts []string
 	for _, path := range s.Mounts {
-		pilotArgs = append(pilotArgs, "--mount", path)
+		mounts = append(mounts, "--mount", path)
 	}
+	pilotArgs := append([]string{"--slots", strconv.Itoa(s.Slots), "--memory", memory.String()}, mounts...)
+	factory := map[string]any{"backend": "local", "max_pilots": FactoryPilots, "cycle": "1s", "pilot": map[string]any{
+		"cores": s.Slots, "memory": memory.String(), "idle": "10s", "notice": "5s", "args": append(mounts, "--hide", dir, "--any-user"),
+	}}
 	for i := range s.Regions {
 		region := fmt.Sprintf("r%d", i)
 		site := region + "-s0"
@@ -99,6 +105,9 @@ func (s Shape) Spec() Spec {
 		add(2, region+"-relay-%d", Node{Role: "relay", Region: region})
 		add(s.Caches, region+"-cache-%d", Node{Role: "cache", Region: region, Args: []string{"--size", s.CacheSize.String()}})
 		add(s.Pilots, region+"-pilot-%d", Node{Role: Pilot, Region: region, Site: site, Args: pilotArgs})
+		if s.Factory {
+			add(1, region+"-factory-%d", Node{Role: Factory, Region: region, Site: site, Settings: factory})
+		}
 	}
 	return spec
 }
@@ -126,7 +135,7 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 	if err := shape.resolve(dir); err != nil {
 		return nil, err
 	}
-	spec := shape.Spec()
+	spec := shape.spec(dir)
 	spec.Program, spec.Detach = []string{filepath.Join(dir, "bin", "tess")}, detach
 	if err := install(program, spec.Program[0]); err != nil {
 		return nil, err
@@ -192,7 +201,7 @@ func (g *Grid) reshape(ctx context.Context, admin *client.Client, before, after 
 	if err != nil {
 		return err
 	}
-	for _, n := range before.Spec().Nodes {
+	for _, n := range before.spec(g.Dir).Nodes {
 		if g.Process(n.Name).Name == "" && d.Node(n.Name) != nil {
 			req := &api.SetNodeStateRequest{Name: n.Name, State: api.SetNodeStateRequest_STATE_REMOVED}
 			if _, err := admin.Admin.SetNodeState(ctx, req); err != nil {
