@@ -15,9 +15,13 @@ const (
 	// link does, little more than a round trip's worth of bytes waits in the network's queues.
 	windowGain  = 2
 	windowSlack = 10 * time.Millisecond
-	minWindow   = 3 * content.BlockSize
-	maxWindow   = 2 << 30
-	maxRun      = 16 << 20
+	// rampGain takes its place while each sample of the rate beats the last by rampStep.
+	rampGain  = 4
+	rampStep  = 1.25
+	minWindow = 3 * content.BlockSize
+	maxWindow = 2 << 30
+	// maxRun is no more than one connection can have in flight with Linux's default buffers.
+	maxRun = 4 << 20
 	// rateDecay is how far one slow sample may lower the rate.
 	rateDecay    = 0.85
 	maxRoundTrip = time.Second
@@ -33,6 +37,7 @@ type link struct {
 	urgent, staging lane
 	roundTrips      map[string]time.Duration // the least seen, by server
 	rate            float64                  // bytes a second, lately
+	ramping         bool
 	sampleStart     time.Time
 	sampleBytes     int64
 	paidUntil       time.Time // under a limit, when the bytes admitted so far will have been earned
@@ -76,7 +81,11 @@ func (l *link) roundTrip() time.Duration {
 }
 
 func (l *link) window() int64 {
-	return int64(min(max(windowGain*l.rate*(l.roundTrip()+windowSlack).Seconds(), minWindow), maxWindow))
+	gain := float64(windowGain)
+	if l.ramping {
+		gain = rampGain
+	}
+	return int64(min(max(gain*l.rate*(l.roundTrip()+windowSlack).Seconds(), minWindow), maxWindow))
 }
 
 // stride returns the length of a run, and how far ahead of a reader to fetch, in blocks.
@@ -191,7 +200,8 @@ func (l *link) arrived(t *ticket, bytes int64) (urgent bool) {
 		urgent = t.urgent
 		l.sampleBytes += bytes
 		if took := time.Since(l.sampleStart); took >= l.roundTrip()+windowSlack {
-			l.rate = max(float64(l.sampleBytes)/took.Seconds(), l.rate*rateDecay)
+			sample := float64(l.sampleBytes) / took.Seconds()
+			l.rate, l.ramping = max(sample, l.rate*rateDecay), sample > l.rate*rampStep
 			l.sampleStart, l.sampleBytes = time.Now(), 0
 		}
 	})
