@@ -56,11 +56,14 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 		end := good + recordLen(f.Size, first+blocks)
 		if end > int64(n) || !h.key.Intact(buf[good:end], first+blocks) {
 			s.dropBlock(seg, first+blocks, writes)
-			h.closeSegment() // the name may lead to another file by the next read
+			if good == 0 {
+				h.closeSegment() // the name may lead to another file by the next read
+			}
 			break
 		}
 		good = end
 	}
+	h.last = offset
 	return buf[:good], blocks, nil
 }
 
@@ -80,6 +83,9 @@ func (h *Handle) pread(buf []byte, offset, wanted int64) (int, error) {
 	}
 	return unix.Pread(h.fd, buf, offset)
 }
+
+// Where gives the open file and the offset of the records that Read returned last.
+func (h *Handle) Where() (fd int, offset int64) { return h.fd, h.last }
 
 // Key opens the records that Read has returned.
 func (h *Handle) Key() sealed.Key { return h.key }

@@ -93,5 +93,6 @@ func (c *Cache) sendHeld(r *reading, reply *sealed.Reply, begin bool) error {
 	if begin {
 		reply.Begin(r.file.Content(), r.file.Key())
 	}
-	return reply.Send(records)
+	fd, offset := r.file.Where()
+	return reply.SendFile(records, fd, offset)
 }
