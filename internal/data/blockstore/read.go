@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
-	"runtime"
 
 	"golang.org/x/sys/unix"
 
@@ -26,6 +25,7 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 		s.mu.Unlock()
 		return nil, 0, nil
 	}
+	wanted := (end - first) * stride(f.Size)
 	end = min(end, s.segmentEnd(first), first+int64(len(buf))/stride(f.Size))
 	count := int64(1)
 	for first+count < end && seg.slot(first+count) == seg.slot(first)+slot(count) {
@@ -41,8 +41,7 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 	} else if err != nil {
 		return nil, 0, fmt.Errorf("open segment %s: %w", seg.name(), err)
 	}
-	buf, err = h.mapped(seg, offset, (count-1)*stride(f.Size)+recordLen(f.Size, first+count-1))
-	n := len(buf)
+	n, err := h.pread(buf[:(count-1)*stride(f.Size)+recordLen(f.Size, first+count-1)], offset, wanted)
 	if err != nil {
 		// A sector that cannot be read may not take a write either, so start a new file.
 		s.log.Warn("dropping a segment that cannot be read", "segment", seg.name(), "error", err)
@@ -57,36 +56,30 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 		end := good + recordLen(f.Size, first+blocks)
 		if end > int64(n) || !h.key.Intact(buf[good:end], first+blocks) {
 			s.dropBlock(seg, first+blocks, writes)
-			if good == 0 {
-				h.closeSegment() // the name may lead to another file by the next read
-			}
+			h.closeSegment() // the name may lead to another file by the next read
 			break
 		}
 		good = end
 	}
-	h.last = offset
 	return buf[:good], blocks, nil
 }
 
-// mapped returns a range of the open segment without copying it, as far as the file reaches.
-func (h *Handle) mapped(seg *segment, offset, length int64) ([]byte, error) {
-	if seg.mapping.Load() == nil {
-		m, err := unix.Mmap(h.fd, 0, len(seg.slots)*int(stride(seg.file.Size)), unix.PROT_READ, unix.MAP_SHARED)
-		if err != nil {
-			return nil, err
-		}
-		runtime.AddCleanup(seg, func(m []byte) { _ = unix.Munmap(m) }, m)
-		seg.mapping.Store(&m)
-	}
-	var stat unix.Stat_t
-	if err := unix.Fstat(h.fd, &stat); err != nil {
-		return nil, err
-	}
-	return (*seg.mapping.Load())[offset:max(offset, min(offset+length, stat.Size))], nil
-}
+// readAhead is how far the disk is asked to run ahead of a reader. The kernel's own read-ahead
+// starts small in every segment, and leaves a fast disk idle while blocks are checked and sent.
+const readAhead = 8 << 20
 
-// Where gives the open file and the offset of the records that Read returned last.
-func (h *Handle) Where() (fd int, offset int64) { return h.fd, h.last }
+// pread reads from the open segment, of which the reader will want about so many bytes from offset on.
+func (h *Handle) pread(buf []byte, offset, wanted int64) (int, error) {
+	if h.advised == 0 {
+		if n, err := unix.Preadv2(h.fd, [][]byte{buf}, offset, unix.RWF_NOWAIT); n == len(buf) && err == nil {
+			return n, nil // it was in memory
+		}
+	}
+	for h.advised = max(h.advised, offset); h.advised < offset+min(wanted, readAhead); h.advised += readAhead / 8 {
+		_ = unix.Fadvise(h.fd, h.advised, min(offset+wanted-h.advised, readAhead/8), unix.FADV_WILLNEED) // only a hint
+	}
+	return unix.Pread(h.fd, buf, offset)
+}
 
 // Key opens the records that Read has returned.
 func (h *Handle) Key() sealed.Key { return h.key }

@@ -2,7 +2,6 @@ package blockstore
 
 import (
 	"fmt"
-	"sync/atomic"
 
 	"example.org/tess/internal/data/sealed"
 )
@@ -32,7 +31,6 @@ type segment struct {
 	length     int32  // of the file on disk
 	writes     uint32 // counts blocks written
 	prev, next *segment
-	mapping    atomic.Pointer[[]byte]
 }
 
 func (g *segment) slot(block int64) slot { return g.slots[block-g.first] }

@@ -140,7 +140,6 @@ type Handle struct {
 	// The segment read last stays open, which keeps the kernel's read-ahead going.
 	open    *segment
 	fd      int
-	last    int64      // the offset of the last read
 	advised int64      // how far the disk has been asked to read it; 0 while it has all been in memory
 	key     sealed.Key // set by the first read
 }

@@ -93,6 +93,5 @@ func (c *Cache) sendHeld(r *reading, reply *sealed.Reply, begin bool) error {
 	if begin {
 		reply.Begin(r.file.Content(), r.file.Key())
 	}
-	fd, offset := r.file.Where()
-	return reply.SendFile(records, fd, offset)
+	return reply.Send(records)
 }
