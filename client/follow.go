@@ -1,11 +1,9 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"io"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -16,11 +14,13 @@ import (
 
 const followEvery = 400 * time.Millisecond
 
+// errNotLive means that an attempt has just ended or that its pilot is silent. The job's record will tell.
+var errNotLive = errors.New("its pilot does not answer")
+
 // Follow copies what a job prints while it runs, until it has ended or is held, and returns it.
 // Each attempt is copied from its start; started, if not nil, is first called with its number.
 // Of a job that has already ended, Follow copies the logs that [Job.Logged] picks.
 func (c *Client) Follow(ctx context.Context, task uint64, number uint32, stdout, stderr io.Writer, started func(attempt int)) (Job, error) {
-	live := api.NewLiveClient(c.WithPatience(0).Connect())
 	f := &follower{to: [2]io.Writer{stdout, stderr}, started: started, attempt: -1}
 	for {
 		job, err := c.Job(ctx, task, number)
@@ -47,7 +47,7 @@ func (c *Client) Follow(ctx context.Context, task uint64, number uint32, stdout,
 		}
 		more := false
 		if f.attempt >= 0 && !f.finished {
-			if more, err = f.peek(ctx, live, job); err != nil {
+			if more, err = f.peek(ctx, c, job); err != nil && !errors.Is(err, errNotLive) {
 				return job, err
 			}
 		}
@@ -78,14 +78,13 @@ func (f *follower) begin(attempts []*api.Attempt, a *api.Attempt) {
 }
 
 // peek copies what the pilot has, and reports whether to ask again at once.
-func (f *follower) peek(ctx context.Context, live api.LiveClient, job Job) (more bool, _ error) {
+func (f *follower) peek(ctx context.Context, c *Client, job Job) (more bool, _ error) {
 	id := job.GetAttempts()[f.attempt].GetId()
-	news, err := live.Peek(ctx, &api.PeekRequest{
+	news, err := api.NewLiveClient(c.WithPatience(0).Connect()).Peek(ctx, &api.PeekRequest{
 		Peek: &api.Peek{Id: id, StdoutFrom: f.copied[0], StderrFrom: f.copied[1]}, Capability: job.page.GetCapabilities()[id.GetTask()],
 	})
-	// The attempt has just ended, or its pilot is silent; the job's record will tell.
 	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeUnavailable {
-		return false, nil
+		return false, errNotLive
 	} else if err != nil {
 		return false, err
 	}
@@ -93,7 +92,7 @@ func (f *follower) peek(ctx context.Context, live api.LiveClient, job Job) (more
 		if _, err := f.to[i].Write(piece.GetData()); err != nil {
 			return false, err
 		}
-		f.copied[i], more = max(f.copied[i], piece.GetNext()), more || len(piece.GetData()) >= 64<<10
+		f.copied[i], more = piece.GetNext(), more || len(piece.GetData()) >= 64<<10
 	}
 	return more, nil
 }
@@ -101,16 +100,14 @@ func (f *follower) peek(ctx context.Context, live api.LiveClient, job Job) (more
 // finish copies the rest from the stored logs, if the attempt left any.
 func (f *follower) finish(ctx context.Context, c *Client, job Job) error {
 	f.finished = true
-	for i, name := range []string{"stdout", "stderr"} {
-		var log bytes.Buffer
-		err := c.ReadFile(ctx, job, job.GetAttempts()[f.attempt], name, &log)
-		if err != nil && !errors.Is(err, ErrNothingStored) && !errors.Is(err, fs.ErrNotExist) {
-			return err
-		}
-		log.Next(int(f.copied[i]))
-		if _, err := log.WriteTo(f.to[i]); err != nil {
-			return err
+	logs, err := c.Logs(ctx, job, job.GetAttempts()[f.attempt])
+	if errors.Is(err, ErrNothingStored) {
+		return nil
+	}
+	for i, log := range [][]byte{logs.Stdout, logs.Stderr} {
+		if err == nil {
+			_, err = f.to[i].Write(log[min(f.copied[i], int64(len(log))):])
 		}
 	}
-	return nil
+	return err
 }

@@ -13,8 +13,6 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
-
-	"golang.org/x/sync/errgroup"
 )
 
 const (
@@ -23,7 +21,6 @@ const (
 
 	ownerName       = ".tess-task"
 	manifestVersion = 1
-	parallelGets    = 32
 )
 
 // Manifest is the content of the file ManifestName.
@@ -106,41 +103,14 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 
 // fetchJobs fetches several jobs at a time, and calls done for each in job order.
 func (c *Client) fetchJobs(ctx context.Context, task uint64, dir string, done func(ManifestJob)) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallelGets + 1)
 	// The window is wide, so that one large output does not hold up the small ones behind it.
-	window := make(chan chan ManifestJob, 64*parallelGets)
-	group.Go(func() error {
-		defer close(window)
-		for job, err := range c.Jobs(ctx, task, "") {
-			if err != nil {
-				return err
-			}
-			if job.GetIntermediate() {
-				continue
-			}
-			fetched := make(chan ManifestJob, 1)
-			window <- fetched
-			group.Go(func() error {
-				defer close(fetched)
-				entry, err := c.fetchJob(ctx, job, dir)
-				if err == nil {
-					fetched <- entry
-				}
-				return err
-			})
-			if ctx.Err() != nil {
-				return ctx.Err()
-			}
+	return inOrder(ctx, c.Jobs(ctx, task, ""), 64*parallel, func(ctx context.Context, job Job) (func() error, error) {
+		if job.GetIntermediate() {
+			return nil, nil
 		}
-		return nil
+		entry, err := c.fetchJob(ctx, job, dir)
+		return func() error { done(entry); return nil }, err
 	})
-	for fetched := range window {
-		if entry, ok := <-fetched; ok {
-			done(entry)
-		}
-	}
-	return group.Wait()
 }
 
 func (c *Client) fetchJob(ctx context.Context, job Job, dir string) (entry ManifestJob, err error) {

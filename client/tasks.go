@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"iter"
-	"slices"
 	"strings"
 	"time"
 
@@ -180,29 +179,6 @@ func (j Job) Result() *api.Attempt {
 		}
 	}
 	return nil
-}
-
-// Logged picks the attempt whose logs to read: the one with that number, counted from 1 over all
-// retries, or for 0 the one that committed, or else the last that kept any.
-func (j Job) Logged(number int) (*api.Attempt, error) {
-	attempts := j.GetAttempts()
-	switch {
-	case number > len(attempts):
-		return nil, fmt.Errorf("job %d has no attempt %d: it has had %d", j.GetJob(), number, len(attempts))
-	case number > 0:
-		attempts = attempts[number-1 : number]
-	case j.Result() != nil:
-		return j.Result(), nil
-	}
-	for _, attempt := range slices.Backward(attempts) {
-		if attempt.GetStored() != nil {
-			return attempt, nil
-		}
-	}
-	if len(attempts) == 0 {
-		return nil, fmt.Errorf("job %d is %s and has not run, so it has no logs", j.GetJob(), j.GetState())
-	}
-	return nil, fmt.Errorf("job %d %w: the attempt is %s", j.GetJob(), ErrNothingStored, OutcomeWord(attempts[len(attempts)-1]))
 }
 
 // OutcomeWord says how an attempt ended, as in "out_of_memory", or that it is "running".

@@ -1,10 +1,10 @@
 package cli
 
 import (
+	"bufio"
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 
 	"github.com/spf13/cobra"
 
@@ -15,66 +15,91 @@ func newLogsCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "logs TASK|JOB",
 		Short: "Print what the program wrote to stdout and stderr",
-		Long: `Print a job's stdout and then its stderr: of the attempt that committed, or else of the last one that kept any.
-For a task, print those of every job that has some, each under a heading.`,
+		Long: `Print a job's stdout and then its stderr: of the attempt that committed, or else of the last one that is running or kept any.
+For a task, print those that its jobs have stored, each under a heading. The grid keeps 10MB of each stream by default.`,
 	}
-	number := cmd.Flags().Uint("attempt", 0, "print attempt `N`, counted from 1 as in tess show")
+	attempt := cmd.Flags().Uint16("attempt", 0, "print attempt `N`, counted from 1 as in tess show")
 	onlyOut := cmd.Flags().Bool("stdout", false, "print only the program's stdout")
 	onlyErr := cmd.Flags().Bool("stderr", false, "print only the program's stderr")
-	follow := cmd.Flags().BoolP("follow", "f", false, "print what one job writes as it runs, until it ends")
+	follow := cmd.Flags().BoolP("follow", "f", false, "print what one job writes as it runs, until it ends; exit 1 unless it commits")
 	cmd.MarkFlagsMutuallyExclusive("stdout", "stderr")
 	cmd.MarkFlagsMutuallyExclusive("follow", "attempt")
 	return onTarget(cmd, true, func(c *client.Client, t target, _ []string) error {
-		streams := []string{"stdout", "stderr"}
-		if *onlyOut {
-			streams = streams[:1]
-		} else if *onlyErr {
-			streams = streams[1:]
-		}
 		status, err := c.Status(cmd.Context(), t.task)
 		if err != nil {
 			return err
 		}
-		several := !t.isJob && status.GetTotal() > 1
-		if *follow && several {
+		t.isJob = t.isJob || status.GetTotal() == 1 && status.GetRetryOf() == 0
+		printer := func(w io.Writer) logPrinter {
+			return logPrinter{unless(*onlyErr, w), unless(*onlyOut, w)}
+		}
+		switch {
+		case *follow && !t.isJob:
 			return usagef("--follow takes one job, such as %s.0", t)
-		} else if *follow {
-			return followLogs(cmd, c, t, streams)
+		case *follow:
+			return followLogs(cmd, c, t, printer(cmd.OutOrStdout()))
+		case t.isJob:
+			return jobLogs(cmd, c, t, int(*attempt), printer(cmd.OutOrStdout()))
 		}
-		printed := 0
-		for job, err := range jobsOf(cmd, c, t) {
-			if err != nil {
-				return err
-			}
-			name := target{t.task, job.GetJob(), true}
-			attempt, err := job.Logged(int(*number))
-			if several && (err != nil || job.GetRemoved()) {
-				continue
-			} else if err != nil {
-				return err
-			}
-			if printed++; several {
-				fmt.Fprintf(cmd.OutOrStdout(), "==> %s %s <==\n", name, job.GetState())
-			}
-			for _, stream := range streams {
-				if err := c.ReadFile(cmd.Context(), job, attempt, stream, cmd.OutOrStdout()); err != nil && !errors.Is(err, fs.ErrNotExist) {
-					return err
-				}
-			}
+		w, printed := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10), false
+		err = c.TaskLogs(cmd.Context(), t.task, int(*attempt), func(job client.Job, logs client.Logs) error {
+			printed = true
+			fmt.Fprintf(w, "==> %s %s <==\n", target{t.task, job.GetJob(), true}, job.GetState())
+			return printer(w).print(client.Logs{Stdout: endLine(logs.Stdout), Stderr: endLine(logs.Stderr)})
+		})
+		if err == nil && !printed {
+			note(cmd, "No job of task %d has stored logs: %s.", t.task, client.Summary(status))
 		}
-		if printed == 0 {
-			return fmt.Errorf("no job of task %d has logs yet: %s", t.task, client.Summary(status))
-		}
-		return nil
+		return errors.Join(err, w.Flush())
 	})
 }
-func followLogs(cmd *cobra.Command, c *client.Client, t target, streams []string) error {
-	t.isJob = true
-	to := map[string]io.Writer{"stdout": io.Discard, "stderr": io.Discard}
-	for _, stream := range streams {
-		to[stream] = cmd.OutOrStdout()
+
+// logPrinter says where each of a program's streams goes.
+type logPrinter struct{ stdout, stderr io.Writer }
+
+func unless(drop bool, w io.Writer) io.Writer {
+	if drop {
+		return io.Discard
 	}
-	job, err := c.Follow(cmd.Context(), t.task, t.job, to["stdout"], to["stderr"], func(attempt int) {
+	return w
+}
+
+func (p logPrinter) print(logs client.Logs) error {
+	_, err := p.stdout.Write(logs.Stdout)
+	if err == nil {
+		_, err = p.stderr.Write(logs.Stderr)
+	}
+	return err
+}
+
+func endLine(text []byte) []byte {
+	if len(text) > 0 && text[len(text)-1] != '\n' {
+		return append(text, '\n')
+	}
+	return text
+}
+
+func jobLogs(cmd *cobra.Command, c *client.Client, t target, number int, to logPrinter) error {
+	job, err := c.Job(cmd.Context(), t.task, t.job)
+	if err != nil {
+		return err
+	}
+	attempt, err := job.Logged(number)
+	if err != nil {
+		return err
+	}
+	logs, err := c.Logs(cmd.Context(), job, attempt)
+	if err != nil {
+		return err
+	}
+	if client.OutcomeWord(attempt) == client.Running {
+		defer note(cmd, "Job %s is still running; --follow prints the rest as it comes.", t)
+	}
+	return to.print(logs)
+}
+
+func followLogs(cmd *cobra.Command, c *client.Client, t target, to logPrinter) error {
+	job, err := c.Follow(cmd.Context(), t.task, t.job, to.stdout, to.stderr, func(attempt int) {
 		note(cmd, "Job %s, attempt %d:", t, attempt)
 	})
 	switch {

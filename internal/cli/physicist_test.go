@@ -338,6 +338,7 @@ func followAndRunLocal(u user) {
 	}
 	line, _ := bufio.NewReader(pipe).ReadString('\n')
 	u.equal(line, "begun\n")
+	u.equal(u.Run("logs", endless), "begun")
 	u.Run("cancel", endless)
 	rest, _ := io.ReadAll(pipe)
 	u.equal([]any{string(rest), follow.Wait() != nil}, []any{"", true})

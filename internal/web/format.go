@@ -31,6 +31,7 @@ func templateFuncs() template.FuncMap {
 		"inc":       func(i int) int { return i + 1 },
 		"counts":    counts,
 		"finish":    finish,
+		"prose":     prose,
 	}
 }
 
@@ -84,8 +85,35 @@ func finish(s *api.TaskStatus) string {
 	if s.GetEndedMs() != 0 {
 		return "took " + units.Duration(time.Duration(s.GetEndedMs()-s.GetSubmittedMs())*time.Millisecond).Human()
 	}
+	if s.GetState() == client.Held {
+		return "not until released"
+	}
 	if left, known := timeLeft(s); known {
 		return "in about " + units.Duration(max(left, time.Second).Round(time.Second)).Human()
 	}
 	return "not known yet"
+}
+
+// phrase is a stretch of a sentence: plain text, or a command, which may lead to a job's logs.
+type phrase struct {
+	Text, Task, Job string
+	Code            bool
+}
+
+// sentence is a line of `tess why`.
+type sentence struct {
+	Detail  bool
+	Phrases []phrase
+}
+
+func prose(line string) sentence {
+	s := sentence{Detail: strings.HasPrefix(line, " ")}
+	for i, text := range strings.Split(strings.TrimSpace(line), "`") {
+		p := phrase{Text: text, Code: i%2 == 1}
+		if name, ok := strings.CutPrefix(text, "tess logs "); ok && p.Code {
+			p.Task, p.Job, _ = strings.Cut(name, ".")
+		}
+		s.Phrases = append(s.Phrases, p)
+	}
+	return s
 }

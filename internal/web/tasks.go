@@ -1,11 +1,9 @@
 package web
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"io/fs"
 	"strconv"
 	"strings"
 	"time"
@@ -131,16 +129,16 @@ func jobView(ctx context.Context, v visit) (page, error) {
 	return p, nil
 }
 
-func readLogs(ctx context.Context, v visit, job client.Job, attempt *api.Attempt) (logs []logView, _ error) {
-	for _, name := range []string{"stderr", "stdout"} {
-		var text bytes.Buffer
-		if err := v.ReadFile(ctx, job, attempt, name, &text); err != nil && !errors.Is(err, fs.ErrNotExist) {
-			return nil, err
-		}
-		cut := max(text.Len()-logShown, 0)
-		logs = append(logs, logView{name, strings.ToValidUTF8(string(text.Bytes()[cut:]), "\uFFFD"), cut > 0})
+func readLogs(ctx context.Context, v visit, job client.Job, attempt *api.Attempt) ([]logView, error) {
+	logs, err := v.Logs(ctx, job, attempt)
+	if err != nil {
+		return nil, err
 	}
-	return logs, nil
+	end := func(name string, text []byte) logView {
+		cut := max(len(text)-logShown, 0)
+		return logView{name, strings.ToValidUTF8(string(text[cut:]), "\uFFFD"), cut > 0}
+	}
+	return []logView{end("stderr", logs.Stderr), end("stdout", logs.Stdout)}, nil
 }
 
 func datasetsView(ctx context.Context, v visit) (page, error) {

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"example.org/tess/api"
+)
+
+// Logs is what an attempt's program printed. The grid bounds the size of each stream.
+type Logs struct{ Stdout, Stderr []byte }
+
+// Logged picks the attempt whose logs to read: the one with that number, counted from 1 over all
+// retries, or for 0 the one that committed, or else the last that is running or kept any.
+func (j Job) Logged(number int) (*api.Attempt, error) {
+	attempts := j.GetAttempts()
+	switch {
+	case number > len(attempts):
+		return nil, fmt.Errorf("job %d has no attempt %d: it has had %d", j.GetJob(), number, len(attempts))
+	case len(attempts) == 0:
+		return nil, fmt.Errorf("job %d is %s and has not run, so it has no logs", j.GetJob(), j.GetState())
+	case j.GetRemoved():
+		return nil, fmt.Errorf("the logs of job %d have been removed", j.GetJob())
+	case number > 0:
+		attempts = attempts[number-1 : number]
+	case j.Result() != nil:
+		return j.Result(), nil
+	}
+	for _, attempt := range slices.Backward(attempts) {
+		if attempt.GetStored() != nil || OutcomeWord(attempt) == Running {
+			return attempt, nil
+		}
+	}
+	return nil, fmt.Errorf("job %d %w: the attempt was %s", j.GetJob(), ErrNothingStored, OutcomeWord(attempts[len(attempts)-1]))
+}
+
+// Logs returns an attempt's logs: from the stores or, so far, from its pilot if it is running.
+func (c *Client) Logs(ctx context.Context, job Job, attempt *api.Attempt) (Logs, error) {
+	if OutcomeWord(attempt) == Running {
+		return c.liveLogs(ctx, job, slices.Index(job.GetAttempts(), attempt))
+	}
+	stores, capability, err := c.access(job, attempt)
+	if err != nil {
+		return Logs{}, err
+	}
+	files, err := stores.Contents(ctx, capability, attempt.GetStored(), "stdout", "stderr")
+	return Logs{files["stdout"], files["stderr"]}, storeError(err)
+}
+
+func (c *Client) liveLogs(ctx context.Context, job Job, attempt int) (Logs, error) {
+	const mostPieces = 100 // a program may print faster than we ask
+	var stdout, stderr bytes.Buffer
+	f := &follower{to: [2]io.Writer{&stdout, &stderr}, attempt: attempt}
+	for range mostPieces {
+		more, err := f.peek(ctx, c, job)
+		if errors.Is(err, errNotLive) { // it has just ended, perhaps
+			if job, err = c.Job(ctx, job.GetAttempts()[attempt].GetId().GetTask(), job.GetJob()); err != nil {
+				return Logs{}, err
+			}
+			if last := job.GetAttempts()[len(job.GetAttempts())-1]; OutcomeWord(last) != Running {
+				return c.Logs(ctx, job, last)
+			}
+			return Logs{}, fmt.Errorf("job %d is running, but %w", job.GetJob(), errNotLive)
+		}
+		if err != nil {
+			return Logs{}, err
+		}
+		if !more {
+			break
+		}
+	}
+	return Logs{stdout.Bytes(), stderr.Bytes()}, nil
+}
+
+// TaskLogs calls each, in job order, with the stored logs of every job that has some.
+// The attempt's number is as for [Job.Logged].
+func (c *Client) TaskLogs(ctx context.Context, task uint64, attempt int, each func(Job, Logs) error) error {
+	// The window is narrow because logs wait in memory.
+	return inOrder(ctx, c.Jobs(ctx, task, ""), parallel, func(ctx context.Context, job Job) (func() error, error) {
+		chosen, _ := job.Logged(attempt)
+		if chosen.GetStored() == nil {
+			return nil, nil
+		}
+		logs, err := c.Logs(ctx, job, chosen)
+		return func() error { return each(job, logs) }, err
+	})
+}
