@@ -44,8 +44,8 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		if !r.storesFull {
 			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown)))
 		}
-		for _, p := range r.pilots {
-			if p.site == at && !p.expired && strings.HasPrefix(p.name, req.GetFactory()+"-") {
+		for _, p := range at.pilots {
+			if !p.expired && strings.HasPrefix(p.name, req.GetFactory()+"-") {
 				resp.Connected = append(resp.Connected, p.name)
 			}
 		}

@@ -69,6 +69,16 @@ func TestASilentPilotLosesItsJobOnlyWhenAnotherTakesIt(t *testing.T) {
 	g.expectCommitted(task, 2)
 }
 
+func TestARestartedPilotEndsItsOldLeaseAtOnce(t *testing.T) {
+	g := start(t, nil)
+	g.submit(1)
+	old := g.pilot("p")
+	old.sync(holding(old.take()))
+	if b := g.pilot("p").take(); b.Id.Attempt != 2 {
+		t.Errorf("the new incarnation got %v", b.Id)
+	}
+}
+
 func TestALeavingPilotGivesBackWhatItDidNotStart(t *testing.T) {
 	g := start(t, nil)
 	task, p := g.submit(1), g.pilot("p")

@@ -25,7 +25,8 @@ type attempt struct {
 
 	phase   api.Held_Phase
 	usage   *api.Usage
-	stalled bool // it mostly waited for input between its pilot's last two requests
+	stalled bool       // it mostly waited for input in the stretch that ended with
+	judged  *api.Usage // this usage
 }
 
 func attemptID(id *api.AttemptID) schedule.AttemptID {

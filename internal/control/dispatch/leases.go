@@ -5,7 +5,7 @@ import (
 )
 
 const (
-	// silentLeases is how long a pilot's lease lasts while its relay is silent too, as when its whole region is cut off.
+	// silentLeases is how long a pilot's lease lasts while no relay of its region is heard either.
 	silentLeases = 5
 	// hangupLeases is how long it lasts after its connection broke. A pilot that lives is back long before that.
 	hangupLeases = 1.0 / 2
@@ -24,9 +24,15 @@ func (r *reign) sweepLeases() {
 		case !p.expired && r.now >= r.deadline(p):
 			r.expire(p)
 		case !p.expired:
+			if p.enrolled && (p.relay.broken || p.relay.silent(r)) {
+				r.disenrol(p) // until its next request, by whichever relay
+			}
 			p.site.lent += dt * float64(p.request.GetMachine().GetTotal().GetCores())
 		case len(p.attempts) == 0:
 			delete(r.pilots, p.id)
+			if p.site.pilots[p.name] == p {
+				delete(p.site.pilots, p.name)
+			}
 		case r.now >= max(p.heard+orphanLeases*r.lease(), r.graceUntil):
 			for _, a := range p.attempts {
 				if a.logged {
@@ -43,17 +49,15 @@ func (r *reign) sweepLeases() {
 func (r *reign) deadline(p *pilot) float64 {
 	lease := r.lease()
 	end := p.heard + lease*(1-1.0/sweepsPerLease)
-	switch rel := p.relay; {
+	switch region := r.contact[p.region]; {
 	case p.hungUp > 0:
 		end = min(end, p.hungUp+hangupLeases*lease)
-	case rel == nil:
-		if !r.regionHeard(p.region) {
-			end = p.heard + silentLeases*lease
-		}
-	case r.now-rel.heard > lease/2:
+	case region == nil || region.silent(r):
 		end = p.heard + silentLeases*lease
-	case rel.back > p.heard:
-		end = min(rel.back+lease, p.heard+silentLeases*lease)
+	case region.back > p.heard:
+		end = min(region.back+lease, p.heard+silentLeases*lease)
+	case p.relay != nil && p.relay.silent(r):
+		end += lease / 2 // to notice, and turn to another relay
 	}
 	return max(end, r.graceUntil)
 }

@@ -50,7 +50,7 @@ func (r *reign) live() *api.GridState {
 			switch {
 			case a.ending || a.phase == api.Held_PHASE_UPLOADING:
 				continue
-			case a.phase == api.Held_PHASE_FETCHING || a.stalled:
+			case a.stalled:
 				region.CoresStalled += a.cores
 			default:
 				region.CoresComputing += a.cores

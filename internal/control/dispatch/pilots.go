@@ -37,6 +37,9 @@ func (r *reign) pilot(id uint64, claims *api.Claims) *pilot {
 	if p == nil {
 		p = &pilot{id: id, name: claims.GetName(), region: claims.GetRegion(), site: r.site(claims.GetSite()), heard: r.now}
 		r.pilots[id] = p
+		if p.site.pilots[p.name] == nil {
+			p.site.pilots[p.name] = p
+		}
 	}
 	return p
 }
@@ -54,6 +57,12 @@ func (r *reign) hear(rel *relay, ask *api.Ask) {
 	p := r.pilot(req.GetIncarnation(), ask.GetPilot())
 	if p.name != ask.GetPilot().GetName() || p.site.name != ask.GetPilot().GetSite() || req.GetSeq() < p.request.GetSeq() {
 		return
+	}
+	if old := p.site.pilots[p.name]; old != p && p.request == nil && len(mentioned(req)) == 0 {
+		// The pilot has been started again. If the old one lives after all, its next request revives it.
+		if p.site.pilots[p.name] = p; old != nil && !old.expired {
+			r.expire(old)
+		}
 	}
 	p.request, p.relay, p.open, p.fresh = req, rel, true, true
 	p.heard, p.hungUp, p.expired = r.now, 0, false
@@ -158,13 +167,13 @@ func (r *reign) takeRequest(p *pilot) {
 		if a == nil {
 			continue
 		}
-		if dt := h.GetUsage().GetWallS() - a.usage.GetWallS(); dt > 0 {
-			a.stalled = h.GetUsage().GetStalledS()-a.usage.GetStalledS() > dt/2
+		if dt := h.GetUsage().GetWallS() - a.judged.GetWallS(); dt > r.lease()/20 {
+			a.stalled, a.judged = h.GetUsage().GetStalledS()-a.judged.GetStalledS() > dt/2, h.GetUsage()
 		}
 		a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
 		if a.phase == api.Held_PHASE_UPLOADING {
 			r.sched.Release(a.id)
-		} else if a.phase == api.Held_PHASE_RUNNING && !a.stalled {
+		} else if !a.stalled {
 			r.lastProgress = r.now
 		}
 	}

@@ -41,6 +41,7 @@ type reign struct {
 	pilots   map[uint64]*pilot           // by incarnation
 	changed  []*pilot                    // to be reconciled at the end of the turn
 	relays   map[string]*relay           // by session
+	contact  map[string]*contact         // by region
 	caches   map[string]*cache
 	sites    map[string]*site
 
@@ -62,7 +63,8 @@ func newReign(ctx context.Context, cfg Config, m *metrics) (*reign, error) {
 		wake: make(chan struct{}, 1), dir: cfg.Node.Directory(), inFlight: make(chan batch, maxInFlight),
 		views: map[uint64]*queue.View{}, tasks: map[uint64]*queue.Task{},
 		attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
-		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, caches: map[string]*cache{}, sites: map[string]*site{},
+		contact: map[string]*contact{},
+		pilots:  map[uint64]*pilot{}, relays: map[string]*relay{}, caches: map[string]*cache{}, sites: map[string]*site{},
 	}
 	r.settings = r.dir.GetLayout().GetSettings()
 	// Relays may need this long to notice that the last leader has gone.

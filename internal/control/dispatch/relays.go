@@ -15,11 +15,26 @@ import (
 	"example.org/tess/internal/control/schedule"
 )
 
+// contact is when a relay, or any relay of a region, was heard.
+type contact struct {
+	heard float64
+	back  float64 // when it was last heard after a silence
+}
+
+// silent relies on relays' pulling again four times a lease.
+func (c *contact) silent(r *reign) bool { return r.now-c.heard > r.lease()/2 }
+
+func (c *contact) hear(r *reign) {
+	if c.silent(r) {
+		c.back = r.now
+	}
+	c.heard = r.now
+}
+
 // A relay is one run of a relay process.
 type relay struct {
-	region string
-	heard  float64
-	back   float64 // when it was last heard after a silence
+	contact
+	broken bool // the last that was seen of it was a pull's connection breaking
 	outbox []answer
 	pulls  []chan []answer // calls that wait, oldest first; each gets one value
 }
@@ -40,23 +55,16 @@ func (r *reign) relay(caller *api.Claims, session string) *relay {
 	key := caller.GetName() + "/" + session
 	rel := r.relays[key]
 	if rel == nil {
-		rel = &relay{region: caller.GetRegion(), heard: r.now}
+		rel = &relay{}
 		r.relays[key] = rel
 	}
-	if r.now-rel.heard > r.lease()/2 {
-		rel.back = r.now
+	if r.contact[caller.GetRegion()] == nil {
+		r.contact[caller.GetRegion()] = &contact{back: r.now}
 	}
-	rel.heard = r.now
+	r.contact[caller.GetRegion()].hear(r)
+	rel.hear(r)
+	rel.broken = false
 	return rel
-}
-
-func (r *reign) regionHeard(region string) bool {
-	for _, rel := range r.relays {
-		if rel.region == region {
-			return true
-		}
-	}
-	return false
 }
 
 func (r *reign) sweepRelays() {
@@ -143,6 +151,7 @@ func (s *Service) Pull(ctx context.Context, req *api.PullRequest) (*api.PullResp
 	answers, err := await(ctx, r, pull)
 	if err != nil {
 		giveUp() // the relay repeats its requests after a failed pull, so answers may be dropped
+		r.post(func() { rel.broken = true })
 		return nil, err
 	}
 	if resp.Answers, err = s.reveal(answers); err != nil {

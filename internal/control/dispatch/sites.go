@@ -14,11 +14,12 @@ type site struct {
 	lent      float64 // core-seconds that have yet to be logged
 	fault     string  // why one of its pilots was last rested, unless a job has succeeded there since
 	factories map[string]factory
+	pilots    map[string]*pilot // the newest incarnation of each name
 }
 
 func (r *reign) site(name string) *site {
 	if r.sites[name] == nil {
-		r.sites[name] = &site{name: name, factories: map[string]factory{}}
+		r.sites[name] = &site{name: name, factories: map[string]factory{}, pilots: map[string]*pilot{}}
 	}
 	return r.sites[name]
 }

@@ -43,7 +43,7 @@ func (r *reign) whyRunning(a *attempt) string {
 		return fmt.Sprintf("%s has been silent for %s; the job goes to the next free slot unless that pilot returns first", where, human(r.now-p.heard))
 	case a.phase == api.Held_PHASE_UPLOADING:
 		return "it has ended on " + where + ", which is storing its output"
-	case a.phase == api.Held_PHASE_FETCHING || a.stalled:
+	case a.stalled:
 		return fmt.Sprintf("on %s it is waiting for its inputs to reach region %s", where, p.region)
 	}
 	return fmt.Sprintf("it has been computing on %s for %s", where, human(r.now-a.bound))
