@@ -92,7 +92,8 @@ func (l *ledger) audit(tasks ...uint64) {
 			for _, a := range job.Attempts {
 				if a.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
 					want += fmt.Sprintln(task, job.Job, a.Id.Attempt)
-				} else if a.Outcome == api.Outcome_OUTCOME_FAILED {
+				}
+				if a.Outcome == api.Outcome_OUTCOME_FAILED {
 					l.t.Errorf("job %d.%d used a try: %s", task, job.Job, a.Reason)
 				}
 			}
