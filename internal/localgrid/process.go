@@ -25,8 +25,8 @@ type child struct {
 // LogPath is the file that takes a node's output.
 func (g *Grid) LogPath(name string) string { return filepath.Join(g.Dir, "logs", name+".log") }
 
-// Start runs a node in a session of its own. It does not update processes.json.
-func (g *Grid) Start(name string) error {
+// Start runs a node in a session of its own, with any extra arguments. It does not update processes.json.
+func (g *Grid) Start(name string, extra ...string) error {
 	p := g.Process(name)
 	if p.Name == "" {
 		return fmt.Errorf("the grid has no node %q", name)
@@ -36,7 +36,7 @@ func (g *Grid) Start(name string) error {
 		return err
 	}
 	defer log.Close()
-	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
+	cmd := exec.Command(p.Argv[0], slices.Concat(p.Argv[1:], extra)...)
 	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = g.Dir, append(os.Environ(), g.spec.Env...), log, log
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if !g.spec.Detach {
@@ -100,7 +100,16 @@ func (g *Grid) Kill(name string) *os.ProcessState {
 }
 
 // Stop ends all the grid's processes.
-func (g *Grid) Stop() error { return stop(g.Processes()) }
+func (g *Grid) Stop() error {
+	processes := g.Processes()
+	for _, p := range g.Processes() {
+		if c := g.child(p.Name); c != nil {
+			p.Argv = c.cmd.Args
+			processes = append(processes, p)
+		}
+	}
+	return stop(processes)
+}
 
 // Down ends the processes of the grid in dir.
 func Down(dir string) error {
