@@ -87,11 +87,9 @@ func (b *bench) tess(args ...string) (string, error) {
 }
 
 func (b *bench) trivialJobs() error {
-	if err := b.pilotMemory("idle_pilot_mb"); err != nil {
-		return err
-	}
 	for range b.Repeats {
-		if err := errors.Join(b.startLatency(), b.rate()); err != nil {
+		time.Sleep(4 * time.Second) // the pilots fall idle, and their cells expire
+		if err := errors.Join(b.pilotMemory("idle_pilot_mb"), b.startLatency(), b.rate()); err != nil {
 			return err
 		}
 	}
@@ -101,9 +99,8 @@ func (b *bench) trivialJobs() error {
 func seconds(t time.Time) float64 { return float64(t.UnixNano()) / 1e9 }
 
 // startLatency times one job on an idle grid, from before `tess submit` starts
-// until the program reads the clock. It first lets the pilots' cells expire.
+// until the program reads the clock.
 func (b *bench) startLatency() error {
-	time.Sleep(4 * time.Second)
 	began := time.Now()
 	task, err := b.tess("submit", "--wait", "--count", "1", "--", "date", "+%s.%N")
 	if err != nil {

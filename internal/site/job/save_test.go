@@ -70,7 +70,7 @@ func TestExitZeroAfterSignalIsNeverCommitted(t *testing.T) {
 	m := newMachine(t)
 	const partial = `trap 'echo partial > out; exit 0' TERM; echo cue >&2; sleep 600 & wait`
 	m.reclaim(saving(partial, 600), "cue", time.Minute).ends(reclaimedOutcome, "reclaimed")
-	m.run(saving(partial, 0.1)).ends(failed, "after SIGTERM")
+	m.run(saving(partial, 0.5)).ends(failed, "after SIGTERM")
 }
 
 func TestSignalThatCrossesTheEndCostsNoTry(t *testing.T) {

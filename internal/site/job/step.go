@@ -13,9 +13,12 @@ const (
 	exitSaved = 85
 
 	defaultSaveEvery = 5 * time.Minute
-	// maxUnsaved is how many runs in a row may answer SIGTERM with anything but a save.
+	// A program is blamed for answering SIGTERM with anything but a save once it
+	// has done so maxUnsaved times in a row, the last after at least startTime, or
+	// answerTime if it has shown that it can save. One that runs on for an
+	// interval and answerTime is taken to ignore the signal.
 	maxUnsaved = 3
-	// answerTime is the least that a program gets to answer SIGTERM before it is taken to ignore it.
+	startTime  = 2 * time.Second
 	answerTime = 30 * time.Second
 )
 
@@ -80,7 +83,12 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 		default:
 			// The signal may have crossed the program's start or its end, so it runs again
 			// with a longer interval. Whatever this run wrote may be partial.
-			if unsaved++; unsaved == maxUnsaved || end.afterSignal > max(every, answerTime) {
+			enough := startTime
+			if len(a.state) > 0 {
+				enough = answerTime
+			}
+			interval := every << unsaved
+			if unsaved++; unsaved >= maxUnsaved && interval >= enough || end.afterSignal > max(every, answerTime) {
 				f := blame("the program %s after SIGTERM, so its output may be partial: with --checkpoint it must save its state and exit %d", end.how(), exitSaved)
 				f.exitCode = end.code()
 				return f

@@ -59,12 +59,18 @@ func (l *loop) run(ctx context.Context) error {
 	defer l.working.Wait()
 	defer cancel()
 	notice := l.notice.given
+	memory := newShrinker()
 	for ask := true; ; {
 		if ask {
 			l.ask(ctx)
+			memory.note(len(l.slots) > 0)
 		}
 		ask = true
 		select {
+		case <-memory.timer.C:
+			if ask = false; len(l.slots) == 0 {
+				memory.shrink()
+			}
 		case <-ctx.Done():
 			return nil
 		case <-notice:

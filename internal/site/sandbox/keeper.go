@@ -132,7 +132,7 @@ func (k *keeper) run(d delivery) Result {
 
 // supervise returns when the program has ended or must.
 func (k *keeper) supervise(pid int, limit int64, result *Result) {
-	look := time.NewTimer(minWatch)
+	look := time.NewTimer(nextWatch(limit, 0))
 	defer look.Stop()
 	for {
 		select {
@@ -149,7 +149,7 @@ func (k *keeper) supervise(pid int, limit int64, result *Result) {
 			}
 			result.Terminated = unix.Kill(pid, d.Signal) == nil
 		case <-look.C:
-			used := memoryUsed(limit)
+			used := memoryUsed(k.members(), limit)
 			result.PeakMemory = max(result.PeakMemory, used)
 			if limit > 0 && used > limit {
 				result.OutOfMemory = true
@@ -158,6 +158,25 @@ func (k *keeper) supervise(pid int, limit int64, result *Result) {
 			look.Reset(nextWatch(limit, used))
 		}
 	}
+}
+
+// members lists the cell's processes, less the keeper.
+func (k *keeper) members() (pids []int) {
+	if k.Root == "" {
+		return descendants()
+	}
+	proc, err := os.Open("/proc")
+	if err != nil {
+		return nil
+	}
+	defer proc.Close()
+	names, _ := proc.Readdirnames(0) // the next look may do better
+	for _, name := range names {
+		if pid, _ := strconv.Atoi(name); pid > 1 {
+			pids = append(pids, pid)
+		}
+	}
+	return pids
 }
 
 func (k *keeper) killAll() {
@@ -202,7 +221,11 @@ func reap(program, flags int, result *Result) reaped {
 		return noneEnded
 	}
 	result.CPU += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	result.PeakMemory = max(result.PeakMemory, usage.Maxrss<<10)
+	// A child's peak starts at its parent's, so only a higher one is its own.
+	var own syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &own) == nil && usage.Maxrss > own.Maxrss {
+		result.PeakMemory = max(result.PeakMemory, usage.Maxrss<<10)
+	}
 	if pid != program {
 		return reapedOther
 	}

@@ -12,7 +12,7 @@ const (
 	minWatch = 25 * time.Millisecond
 	maxWatch = 2 * time.Second
 	// fillRate is about the fastest that a program can touch new memory, in bytes a second.
-	fillRate = 2 << 30
+	fillRate = 1 << 30
 )
 
 // nextWatch returns the longest wait in which a program could not go far past its limit.
@@ -41,11 +41,10 @@ func descendants() []int {
 	return pids[1:]
 }
 
-// memoryUsed returns the memory that the keeper's descendants hold and the
+// memoryUsed returns the memory that the processes hold and the
 // kernel cannot drop. The quick sum counts pages shared after a fork once for
 // each process, so a sum past limit is checked with the slow, exact one.
-func memoryUsed(limit int64) int64 {
-	pids := descendants()
+func memoryUsed(pids []int, limit int64) int64 {
 	var quick, exact int64
 	each := make([]int64, len(pids))
 	for i, pid := range pids {
