@@ -60,8 +60,15 @@ func Run(s *scenario.Scenario, o Options) (*Result, error) {
 	w.loadWork()
 
 	before := heapInUse()
+	cfg := schedule.Config{Policy: o.Policy, Lease: w.lease, HalfLife: s.HalfLifeS(), Links: map[string]float64{}, Egress: map[string]float64{}}
+	for _, r := range s.Regions {
+		cfg.Links[r.Name] = r.LinkBytesPerS
+	}
+	for _, o := range s.Origins {
+		cfg.Egress[o.Name] = o.EgressBytesPerS
+	}
 	var err error
-	if w.sched, err = schedule.New(schedule.Config{Policy: o.Policy, Lease: w.lease, HalfLife: s.HalfLifeS()}, w); err != nil {
+	if w.sched, err = schedule.New(cfg, w); err != nil {
 		return nil, err
 	}
 	w.warmCaches()
@@ -100,14 +107,14 @@ func (w *world) tick() {
 
 	began = time.Now()
 	var bound []schedule.Binding
-	for more := true; more; {
-		var next []schedule.Binding
-		next, more = w.sched.Match()
-		bound = append(bound, next...)
+	var orders []schedule.Orders
+	for more := true; more; began = time.Now() {
+		next, moreJobs := w.sched.Match()
+		changes, morePlans := w.sched.Plan()
+		bound, orders, more = append(bound, next...), append(orders, changes...), moreJobs || morePlans
+		spent := time.Since(began)
+		w.planning, w.longestPlan = w.planning+spent, max(w.longestPlan, spent)
 	}
-	orders := w.sched.Plan()
-	spent := time.Since(began)
-	w.planning, w.longestPlan = w.planning+spent, max(w.longestPlan, spent)
 
 	for _, b := range bound {
 		w.bind(b)

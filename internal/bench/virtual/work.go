@@ -109,6 +109,9 @@ func (w *world) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
 	return jobs
 }
 
+// Origin implements schedule.Source.
+func (w *world) Origin(file uint64) string { return w.Files[file].Origin }
+
 // spec is all that the scheduler is told of a job.
 func (w *world) spec(j *job) schedule.Job {
 	spec := schedule.Job{ID: j.id, Needs: needs(j.Job), Estimate: j.EstimateS, Saves: j.Checkpoints, Resume: j.savedIn, Done: j.saved, Avoid: j.failed}
@@ -236,9 +239,8 @@ func (w *world) finish(a *attempt) {
 		} else {
 			usage := &schedule.Usage{Computed: j.ComputeS - a.from, Missed: int64(a.missed)}
 			for _, id := range j.inputs {
-				offset, length := j.Span(w.files[id].size)
+				_, length := j.Span(w.files[id].size)
 				usage.Read += length
-				usage.Parts |= w.files[id].parts(offset, length)
 			}
 			w.sched.End(a.id, usage)
 			w.commit(j, r)

@@ -96,7 +96,7 @@ func (r *reign) end(a *attempt, op *queue.Op) {
 	r.reprieve(a)
 	var finished *schedule.Usage
 	if u := op.GetReport().GetUsage(); op.GetReport().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
-		finished = &schedule.Usage{Computed: u.GetWallS() - u.GetStalledS(), Read: u.GetReadBytes(), Missed: u.GetMissedBytes(), Parts: u.GetPartsRead()}
+		finished = new(usage(u))
 	}
 	r.sched.End(a.id, finished)
 	r.log(op, func(bool) {
@@ -105,6 +105,10 @@ func (r *reign) end(a *attempt, op *queue.Op) {
 			r.end(a, op)
 		}
 	})
+}
+
+func usage(u *api.Usage) schedule.Usage {
+	return schedule.Usage{Computed: u.GetWallS() - u.GetStalledS(), Read: u.GetReadBytes(), Missed: u.GetMissedBytes()}
 }
 
 func (r *reign) lose(a *attempt, reason string) {

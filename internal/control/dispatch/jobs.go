@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/schedule"
@@ -157,6 +158,24 @@ func (r *reign) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
 		}
 	}
 	return jobs
+}
+
+// Origin implements schedule.Source.
+func (r *reign) Origin(file uint64) string {
+	f, err := catalog.File(r.db, file)
+	if !r.check(err) || f.GetObject() != "" {
+		return ""
+	}
+	holders := f.GetOrigins()
+	if len(holders) == 0 {
+		for _, n := range r.dir.Servers(api.Role_ROLE_ORIGIN, "") {
+			holders = append(holders, n.GetName())
+		}
+	}
+	if len(holders) != 1 {
+		return ""
+	}
+	return holders[0]
 }
 
 func (r *reign) taskSpec(t *queue.Task) schedule.Task {

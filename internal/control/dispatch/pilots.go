@@ -171,6 +171,7 @@ func (r *reign) takeRequest(p *pilot) {
 			a.stalled, a.judged = h.GetUsage().GetStalledS()-a.judged.GetStalledS() > dt/2, h.GetUsage()
 		}
 		a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
+		r.sched.Observe(a.id, usage(a.usage))
 		if a.phase == api.Held_PHASE_UPLOADING {
 			r.sched.Release(a.id)
 		} else if !a.stalled {

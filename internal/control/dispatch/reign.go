@@ -80,9 +80,16 @@ func (r *reign) scheduleConfig() schedule.Config {
 	cfg := schedule.Config{
 		Policy: r.settings.GetPolicy(), Lease: r.lease(), HalfLife: r.settings.GetHalfLifeS(),
 		MaxRunning: int(r.settings.GetMaxRunningPerUser()), GroupWeights: map[string]float64{},
+		Links: map[string]float64{}, Egress: map[string]float64{},
 	}
 	for _, g := range r.dir.GetLayout().GetGroups() {
 		cfg.GroupWeights[g.GetName()] = g.GetWeight()
+	}
+	for _, region := range r.dir.GetLayout().GetRegions() {
+		cfg.Links[region.GetName()] = region.GetLinkBytesPerS()
+	}
+	for _, o := range r.dir.GetLayout().GetOrigins() {
+		cfg.Egress[o.GetName()] = o.GetEgressBytesPerS()
 	}
 	return cfg
 }
@@ -162,8 +169,9 @@ func (r *reign) turn(inbox []func()) {
 		for _, b := range bound {
 			r.propose(b)
 		}
-		r.order(r.sched.Plan())
-		if more {
+		orders, morePlans := r.sched.Plan()
+		r.order(orders)
+		if more || morePlans {
 			r.again()
 		}
 	}

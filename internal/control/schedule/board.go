@@ -1,14 +1,18 @@
 package schedule
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // A board holds the jobs that one region may take at one tier. It is a treap of users in fair-share
 // order, in which each node knows the least that any job below it needs. A search for the first user
 // with a job that fits therefore skips whole subtrees of users whose jobs are too large.
 type board struct {
-	index int // of its seats in user.seats
-	root  *seat
-	stale []*seat // whose user's share has changed; they are moved before the next search
+	index  int // of its seats in user.seats
+	root   *seat
+	anyone *user   // if set, all jobs share this user's seat
+	stale  []*seat // whose user's share has changed; they are moved before the next search
 }
 
 // A seat is one user's place on one board. It is in the treap exactly while it has lanes.
@@ -39,6 +43,7 @@ type post struct {
 // A spot is where a job stands in one region.
 type spot struct {
 	missing int64 // bytes of its inputs
+	lack    int64 // of those, bytes that are not on order either
 	lane    *lane // nil if it is not posted
 	pos     int32
 }
@@ -49,7 +54,7 @@ func (p post) before(q post) bool {
 
 // add posts j, which must not be posted in the board's region.
 func (b *board) add(j *job, region int, rank float64) {
-	st := j.task.user.seat(b)
+	st := cmp.Or(b.anyone, j.task.user).seat(b)
 	at := slices.IndexFunc(st.lanes, func(l *lane) bool { return l.class == j.class })
 	if at < 0 {
 		at = len(st.lanes)
@@ -125,7 +130,7 @@ type query struct {
 
 // first returns the best job that fits of the first user that has one.
 func (b *board) first(q *query) *job {
-	if q.user != nil {
+	if q.user != nil && b.anyone == nil {
 		return q.user.seat(b).best(q)
 	}
 	for _, st := range b.stale {

@@ -60,7 +60,8 @@ type class struct {
 	bits     uint64
 	shapes   []*shape // that it fits
 	feeds    []*feed
-	cautious *class  // its variant that keeps off reclaimable machines
+	cautious *class // its variant that keeps off reclaimable machines
+	reach    reach
 	starved  float64 // since when narrower jobs have been overtaking it; 0 if they have not
 }
 
@@ -147,6 +148,7 @@ func (s *Scheduler) shape(r *region, m Machine) *shape {
 func (s *Scheduler) joinShape(r *region, m Machine) *shape {
 	sh := s.shape(r, m)
 	sh.pilots++
+	s.version++
 	sh.hosts[m.Host]++
 	r.cores += sh.cores
 	s.cores += sh.cores
@@ -166,6 +168,7 @@ func (s *Scheduler) leaveShape(sh *shape, host string) {
 
 // retire forgets a shape if it has no pilots and none could be started.
 func (s *Scheduler) retire(sh *shape) {
+	s.version++
 	if sh.pilots+sh.lendable > 0 {
 		return
 	}

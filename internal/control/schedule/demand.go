@@ -17,11 +17,14 @@ func (s *Scheduler) SetLoan(factory string, m Machine, pilots int) {
 		sh := s.shape(s.region(m.Region), m)
 		sh.lendable += pilots
 		sh.loans++
+		sh.region.lendable += pilots * sh.cores
+		s.version++
 		s.loans[factory] = loan{sh, pilots}
 	}
 	if had {
 		old.shape.lendable -= old.pilots
 		old.shape.loans--
+		old.shape.region.lendable -= old.pilots * old.shape.cores
 		s.retire(old.shape)
 	}
 }

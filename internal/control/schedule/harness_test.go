@@ -43,6 +43,8 @@ func (g *grid) Waiting(task uint64, from, to uint32) (jobs []Job) {
 	return jobs
 }
 
+func (g *grid) Origin(uint64) string { return "" }
+
 // submit opens a task of jobs, which need what the first needs.
 func (g *grid) submit(t Task, jobs ...Job) uint64 {
 	g.nextID++

@@ -71,6 +71,8 @@ func (s *Scheduler) serve(p *pilot, b *board, bound []Binding) []Binding {
 		if p.reserved == j {
 			j.class.starved = s.now - s.patience() // the next of its class need not wait to reserve
 		}
+		j.lacked = j.spots[p.shape.region.index].missing
+		s.begin(j, p)
 		s.drop(j)
 		s.start(j, p, s.now)
 		bound = append(bound, Binding{j.id, p.id, j.need.cores, j.need.memory, j.need.disk})
@@ -98,7 +100,10 @@ func (s *Scheduler) choose(p *pilot, b *board) *job {
 	}
 	q := query{free: p.free, shape: p.shape, user: p.only}
 	q.free.cores, q.free.memory, q.free.disk = p.machine.Cores, p.machine.Memory, p.machine.Disk
-	q.takes = func(j *job) bool { return (j.reserved == nil || j.need.fits(p.free)) && !j.avoids(p) }
+	q.takes = func(j *job) bool {
+		u := j.task.user
+		return (j.reserved == nil || j.need.fits(p.free)) && !u.capped && (p.only == nil || p.only == u) && !j.avoids(p)
+	}
 	first := b.first(&q)
 	switch {
 	case first == nil || first.need.fits(p.free):
@@ -116,7 +121,7 @@ func (s *Scheduler) choose(p *pilot, b *board) *job {
 }
 
 // patience is how long a class may be overtaken before pilots drain for it.
-func (s *Scheduler) patience() float64 { return s.typicalRun() / 2 }
+func (s *Scheduler) patience() float64 { return s.typicalRun() * patienceK }
 
 func (s *Scheduler) unreserve(j *job) {
 	if p := j.reserved; p != nil {

@@ -242,7 +242,7 @@ func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 			}
 		}
 		g.Advance(g.now + 10*rng.Float64())
-		decided = append(decided, fmt.Sprint(g.match(), g.Plan()))
+		decided = append(decided, fmt.Sprint(g.match()), fmt.Sprint(g.Plan()))
 		g.audit()
 	}
 	return decided

@@ -43,9 +43,10 @@ type Traffic struct {
 // SetTraffic takes a declared cache's account.
 func (s *Scheduler) SetTraffic(cacheName string, t Traffic) {
 	if c := s.caches[cacheName]; c != nil {
+		s.meter(c.region, t.Fetched)
 		c.capacity, c.backlog = t.Capacity, t.Backlog
 	}
 }
 
-// Plan returns new orders for the caches. Call it after Match.
-func (s *Scheduler) Plan() []Orders { return nil }
+// Plan returns new orders for the caches. Call it after Match. If more is true, call both again at once.
+func (s *Scheduler) Plan() (orders []Orders, more bool) { return s.policy.plan() }

@@ -53,6 +53,7 @@ type run struct {
 	job      *job
 	pilot    *pilot
 	started  float64
+	observed bool // its reading has been learned from
 	released bool // its cores and memory are free again
 }
 
@@ -81,6 +82,7 @@ func (s *Scheduler) RemovePilot(id uint64) {
 		return
 	}
 	p.gone = true
+	p.shape.region.busy -= p.machine.Cores - p.free.cores
 	delete(s.pilots, id)
 	s.leaveOffer(p)
 	s.leaveShape(p.shape, p.machine.Host)
@@ -108,17 +110,34 @@ func (s *Scheduler) Adopt(pilotID uint64, t Task, spec Job, age float64) {
 		p = &pilot{id: pilotID, gone: true}
 	}
 	j := s.newJob(tk, s.feed(tk.user, spec.Needs), spec)
+	s.begin(j, p)
 	for _, in := range j.inputs {
 		s.forget(in.file)
 	}
 	s.start(j, p, s.now-age)
 }
 
+// begin tells the policy that j runs on p, while j's files are still known.
+func (s *Scheduler) begin(j *job, p *pilot) {
+	if p.shape != nil {
+		j.ranIn = p.shape.region
+		s.policy.started(j, j.ranIn)
+	}
+}
+
+// occupy changes what p has free by so many times the cores and memory of j.
+func (p *pilot) occupy(j *job, times int) {
+	p.free.cores -= times * j.need.cores
+	p.free.memory -= int64(times) * j.need.memory
+	if !p.gone {
+		p.shape.region.busy += times * j.need.cores
+	}
+}
+
 func (s *Scheduler) start(j *job, p *pilot, at float64) {
 	s.runs[j.id] = &run{job: j, pilot: p, started: at}
 	j.spots = nil
-	p.free.cores -= j.need.cores
-	p.free.memory -= j.need.memory
+	p.occupy(j, 1)
 	p.free.disk -= j.need.disk
 	if p.machine.OneUser && p.only == nil {
 		p.only = j.task.user
@@ -131,8 +150,7 @@ func (s *Scheduler) start(j *job, p *pilot, at float64) {
 func (s *Scheduler) Release(id AttemptID) {
 	if r := s.runs[id]; r != nil && !r.released {
 		r.released = true
-		r.pilot.free.cores += r.job.need.cores
-		r.pilot.free.memory += r.job.need.memory
+		r.pilot.occupy(r.job, -1)
 		s.charge(r.job.task.user, 0, -r.job.need.cores)
 		s.refresh(r.pilot)
 	}
@@ -142,7 +160,6 @@ func (s *Scheduler) Release(id AttemptID) {
 type Usage struct {
 	Computed     float64 // run time, without waits for input
 	Read, Missed int64
-	Parts        uint64 // the 64ths of its inputs that it read
 }
 
 // End forgets an attempt. If it ran to the end, finished says what it used, to be learned from.
@@ -157,10 +174,17 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 	r.pilot.free.disk += j.need.disk
 	s.charge(j.task.user, -1, 0)
 	s.refresh(r.pilot)
+	if j.ranIn != nil {
+		s.policy.ended(j, j.ranIn)
+	}
 	if finished != nil && finished.Computed > 0 && j.resume == nil {
 		s.typical.add(finished.Computed)
 		j.task.ran += finished.Computed
 		j.task.foretold += j.basis()
+		s.learnReading(j, finished)
+		if j.estimate > 0 {
+			s.bias.add(math.Log(finished.Computed / j.estimate))
+		}
 	}
 }
 

@@ -6,7 +6,7 @@ import (
 )
 
 // Policies returns the names that Config.Policy accepts, the default first.
-func Policies() []string { return []string{"warm-first", "blind"} }
+func Policies() []string { return []string{"warm-first", "planned", "greedy", "blind"} }
 
 // A tier is one of a region's boards. Pilots take from the lowest that has a job for them.
 type tier int
@@ -16,14 +16,30 @@ const (
 	unposted tier = -1
 )
 
-// A policy says where jobs stand.
+// A policy says where jobs stand, and what caches should fetch.
 type policy interface {
-	// post returns the board of r on which j belongs, and its rank among its user's jobs there, lowest first.
+	// post returns the board of r on which j belongs, and its rank there, lowest first.
 	post(j *job, r *region) (tier, float64)
+	// ranked reports whether a tier's boards go by rank alone, and not by fair share first.
+	ranked(t tier) bool
+
+	admitted(j *job) // to the window
+	dropped(j *job)  // from it
+	started(j *job, r *region)
+	ended(j *job, r *region)
+	warmed(f *file, r *region, missingChange int64)
+	reset(r *region) // its caches have changed
+
+	plan() (orders []Orders, more bool)
+	due() float64
 }
 
-func newPolicy(name string, _ *Scheduler) (policy, error) {
+func newPolicy(name string, s *Scheduler) (policy, error) {
 	switch name {
+	case "planned":
+		return newPlanner(s, func(p *planner) judge { return prices{p} }), nil
+	case "greedy":
+		return newPlanner(s, func(p *planner) judge { return greedy{p} }), nil
 	case "", "warm-first":
 		return warmFirst{}, nil
 	case "blind":
@@ -31,6 +47,19 @@ func newPolicy(name string, _ *Scheduler) (policy, error) {
 	}
 	return nil, fmt.Errorf("unknown policy %q: use one of %s", name, strings.Join(Policies(), ", "))
 }
+
+// passive is the part of a policy that leaves the links and caches to the readers.
+type passive struct{}
+
+func (passive) ranked(tier) bool             { return false }
+func (passive) admitted(*job)                {}
+func (passive) dropped(*job)                 {}
+func (passive) started(*job, *region)        {}
+func (passive) ended(*job, *region)          {}
+func (passive) warmed(*file, *region, int64) {}
+func (passive) reset(*region)                {}
+func (passive) plan() ([]Orders, bool)       { return nil, false }
+func (passive) due() float64                 { return never }
 
 // arrivalRank puts a user's interrupted jobs first, then their small tasks, then the rest by task.
 func arrivalRank(j *job) float64 {
@@ -44,7 +73,7 @@ func arrivalRank(j *job) float64 {
 }
 
 // blind ignores the caches. It exists for comparison.
-type blind struct{}
+type blind struct{ passive }
 
 func (blind) post(j *job, r *region) (tier, float64) {
 	if j.resume == r {
@@ -55,7 +84,7 @@ func (blind) post(j *job, r *region) (tier, float64) {
 
 // warmFirst gives a slot the warmest job that fits, else any job that fits. Warmth counts in quarters
 // of a job's bytes; fair share chooses among users whose jobs are equally warm, and then their warmest goes.
-type warmFirst struct{}
+type warmFirst struct{ passive }
 
 func (warmFirst) post(j *job, r *region) (tier, float64) {
 	missing := j.spots[r.index].missing

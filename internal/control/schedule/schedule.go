@@ -25,6 +25,8 @@ type Config struct {
 	Window     int     // least number of waiting jobs to look at; 0 is the default
 	// GroupWeights gives groups their shares, which their users divide. Any other user weighs 1.
 	GroupWeights map[string]float64
+	// Links and Egress are the operator's caps, in bytes a second, by region and by origin.
+	Links, Egress map[string]float64
 }
 
 // JobID names a job.
@@ -56,12 +58,15 @@ type Scheduler struct {
 	users     map[string]*user
 	userList  []*user
 	tasks     map[uint64]*task
+	anyone    *user  // has the seats on boards that go by rank alone
+	version   int    // counts changes to the shapes
 	serial    uint64 // orders users and jobs by arrival
 
 	jobs    map[JobID]*job // the window
 	window  []*job         // the same jobs, in no particular but a repeatable order
 	feeds   feedHeap       // feeds that have jobs outside the window and fit some pilot
 	homing  []homing       // interrupted jobs, in the order in which their wait for their region ends
+	bias    mean           // of finished jobs' run times over their estimates
 	typical mean           // run time of recent jobs
 
 	pilots map[uint64]*pilot
@@ -74,6 +79,7 @@ type Scheduler struct {
 func New(cfg Config, source Source) (*Scheduler, error) {
 	s := &Scheduler{
 		source:  source,
+		anyone:  &user{},
 		caches:  map[string]*cache{},
 		files:   map[uint64]*file{},
 		classes: map[classKey]*class{},
@@ -101,6 +107,7 @@ func (s *Scheduler) Configure(cfg Config) error {
 	if s.policy != nil && cfg.Policy != s.cfg.Policy {
 		return ErrOtherPolicy
 	} else if s.policy == nil {
+		s.cfg = cfg
 		p, err := newPolicy(cfg.Policy, s)
 		if err != nil {
 			return err
@@ -108,6 +115,9 @@ func (s *Scheduler) Configure(cfg Config) error {
 		s.policy = p
 	}
 	s.cfg, s.review = cfg, s.now
+	for _, r := range s.regions {
+		r.limit = cfg.Links[r.name]
+	}
 	return nil
 }
 
@@ -130,7 +140,7 @@ const reviewsPerLease = 12
 
 // Due returns the time by which Advance and Match should be called even if nothing happens.
 func (s *Scheduler) Due() float64 {
-	due := s.review
+	due := min(s.review, s.policy.due())
 	if len(s.homing) > 0 {
 		due = min(due, s.homing[0].until)
 	}

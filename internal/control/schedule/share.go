@@ -10,20 +10,23 @@ import (
 // advance on what they have running, over their weight. The advance is the same for every core,
 // so a user's own estimates cannot move their share.
 type user struct {
-	name, group string
-	serial      uint64
-	priority    uint64 // in the treaps
-	weight      float64
-	used        float64 // decayed core-seconds, as of settled
-	settled     float64
-	cores       int
-	running     int
-	capped      bool // has as many jobs running as a user may
-	tasks       int
-	share       float64
-	feeds       map[*class]*feed
-	seats       []*seat // by board index; nil where it never had a job
-	seated      []*seat // the same, without the gaps
+	name, group      string
+	serial           uint64
+	priority         uint64 // in the treaps
+	weight           float64
+	used             float64 // decayed core-seconds, as of settled
+	settled          float64
+	cores            int
+	running          int
+	capped           bool // has as many jobs running as a user may
+	tasks            int
+	share            float64
+	placed, due      int     // waiting jobs that have a home, and that are due
+	rushed, rushedAt float64 // core-seconds of small tasks that went first, and when
+	linkBytes        float64 // staged because jobs were due; they decay like used
+	feeds            map[*class]*feed
+	seats            []*seat // by board index; nil where it never had a job
+	seated           []*seat // the same, without the gaps
 }
 
 // shareStep is the relative change of a share below which a user's seats stay where they are.
@@ -62,6 +65,7 @@ func (s *Scheduler) charge(u *user, jobs, cores int) {
 		rate := math.Ln2 / s.cfg.HalfLife
 		gone := -math.Expm1(-rate * dt)
 		u.used += (float64(u.cores)/rate - u.used) * gone
+		u.linkBytes -= u.linkBytes * gone
 		u.settled = s.now
 	}
 	u.running += jobs

@@ -11,10 +11,14 @@ import (
 const Whole = math.MaxUint64
 
 type region struct {
-	name   string
-	index  int
-	caches []*cache
-	cores  int // of pilots that take work
+	name     string
+	index    int
+	caches   []*cache
+	cores    int // of pilots that take work
+	busy     int // of those
+	lendable int // cores that factories could add
+	link
+	outlook
 
 	shapes     []*shape
 	shapeByKey map[shapeKey]*shape
@@ -45,11 +49,19 @@ type file struct {
 	size    int64 // 0 until a job has named it
 	held    []holding
 	readers []reader
+
+	// The planner's.
+	stakes          []stake
+	origin          *origin
+	density         float32 // waiting core-seconds per byte
+	stamp           uint32
+	active, hurried bool
 }
 
 type holding struct {
 	cache *cache
 	parts uint64
+	rank  Rank // as the cache was last told
 }
 
 // reader and input point at each other, so that a job leaves a popular file's list in constant time.
@@ -72,10 +84,14 @@ func (s *Scheduler) region(name string) *region {
 	r := &region{name: name, index: len(s.regions), shapeByKey: map[shapeKey]*shape{}, offerByKey: map[offerKey]*offer{}}
 	for t := range r.boards {
 		r.boards[t].index = r.index*int(tiers) + t
+		if s.policy.ranked(tier(t)) {
+			r.boards[t].anyone = s.anyone
+		}
 	}
+	r.limit, r.metered = s.cfg.Links[name], s.now
 	s.regions = append(s.regions, r)
 	for _, j := range s.window {
-		j.spots = append(j.spots, spot{missing: j.bytes})
+		j.spots = append(j.spots, spot{missing: j.bytes, lack: j.bytes})
 		s.placeIn(j, r)
 	}
 	return r
@@ -91,7 +107,7 @@ func (s *Scheduler) file(id uint64) *file {
 }
 
 func (s *Scheduler) forget(f *file) {
-	if len(f.held) == 0 && len(f.readers) == 0 {
+	if len(f.held) == 0 && len(f.readers) == 0 && !f.active {
 		delete(s.files, f.id)
 	}
 }
@@ -118,6 +134,7 @@ func (s *Scheduler) AddCache(name, region string) {
 	c := &cache{name: name, region: s.region(region), files: map[uint64]*file{}}
 	c.region.caches = append(c.region.caches, c)
 	s.caches[name] = c
+	s.policy.reset(c.region)
 }
 
 // RemoveCache forgets a cache and all that it held.
@@ -131,6 +148,8 @@ func (s *Scheduler) RemoveCache(name string) {
 	}
 	c.region.caches = without(c.region.caches, c)
 	delete(s.caches, name)
+	c.region.orders.Ranks = slices.DeleteFunc(c.region.orders.Ranks, func(rk Ranked) bool { return rk.Cache == name })
+	s.policy.reset(c.region)
 }
 
 // SetWarmth records which 64ths of a file a declared cache now holds.
@@ -141,14 +160,22 @@ func (s *Scheduler) SetWarmth(cacheName string, id, parts uint64) {
 	}
 	f, r := s.file(id), c.region
 	before := f.bytes(^f.parts(r))
-	f.held = slices.DeleteFunc(f.held, func(h holding) bool { return h.cache == c })
-	if parts == 0 {
+	switch at := slices.IndexFunc(f.held, func(h holding) bool { return h.cache == c }); {
+	case at >= 0 && parts != 0:
+		f.held[at].parts = parts
+	case at >= 0:
+		if f.held[at].rank != Ordinary {
+			r.orders.Ranks = append(r.orders.Ranks, Ranked{c.name, id, Ordinary})
+		}
+		f.held = slices.Delete(f.held, at, at+1)
 		delete(c.files, id)
-	} else {
-		f.held = append(f.held, holding{c, parts})
+	case parts != 0:
+		f.held = append(f.held, holding{c, parts, Ordinary})
 		c.files[id] = f
 	}
-	if change := f.bytes(^f.parts(r)) - before; change != 0 {
+	change := f.bytes(^f.parts(r)) - before
+	s.policy.warmed(f, r, change)
+	if change != 0 {
 		for _, rd := range f.readers {
 			rd.job.spots[r.index].missing += change
 			s.placeIn(rd.job, r)
@@ -190,6 +217,9 @@ func (s *Scheduler) index(j *job) {
 		j.inputs[i].reader = int32(len(f.readers))
 		f.readers = append(f.readers, reader{j, int32(i)})
 		f.eachRegion(func(r *region, parts uint64) { j.spots[r.index].missing -= f.size - f.bytes(^parts) })
+	}
+	for i := range j.spots {
+		j.spots[i].lack = j.spots[i].missing
 	}
 }
 

@@ -2,6 +2,7 @@ package schedule
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 )
 
@@ -40,6 +41,8 @@ type Input struct {
 type Source interface {
 	// Waiting returns the waiting jobs among a task's numbers from to to-1.
 	Waiting(task uint64, from, to uint32) []Job
+	// Origin names the origin that a file comes from, or is empty if several have it.
+	Origin(file uint64) string
 }
 
 const (
@@ -62,6 +65,7 @@ type task struct {
 	jobs     []*job  // those in the window
 	feeds    []*feed // that may hold its spans
 	ran      float64 // total run time of its finished jobs
+	appetite appetite
 	foretold float64 // what estimates said of the same jobs
 }
 
@@ -85,6 +89,10 @@ type job struct {
 	saves    bool
 	entered  float64
 	reserved *pilot // which is draining for it
+	ranIn    *region
+	lacked   int64 // bytes, there, when it started
+	largest  int64 // of its inputs
+	prospect
 	inWindow int32
 	inTask   int32
 }
@@ -250,7 +258,7 @@ func (s *Scheduler) newJob(t *task, f *feed, spec Job) *job {
 		f := s.file(in.File)
 		f.size = in.Size
 		j.inputs[i].file = f
-		j.bytes += in.Size
+		j.bytes, j.largest = j.bytes+in.Size, max(j.largest, in.Size)
 	}
 	return j
 }
@@ -267,6 +275,7 @@ func (s *Scheduler) admit(t *task, f *feed, spec Job) {
 		s.startHoming(j, s.region(spec.Resume))
 	}
 	s.setCaution(j, s.risky(j))
+	s.policy.admitted(j)
 	s.place(j)
 }
 
@@ -274,6 +283,7 @@ func (s *Scheduler) admit(t *task, f *feed, spec Job) {
 func (s *Scheduler) drop(j *job) {
 	s.unreserve(j)
 	s.unpost(j)
+	s.policy.dropped(j)
 	s.unindex(j)
 	j.homing = false
 
@@ -293,7 +303,7 @@ func (s *Scheduler) drop(j *job) {
 
 // expected returns how long j has left to run: its estimate, corrected by how its task's finished jobs compared with theirs.
 func (s *Scheduler) expected(j *job) float64 {
-	whole := j.estimate
+	whole := j.estimate * math.Exp(s.bias.sum/(s.bias.n+10))
 	if t := j.task; t.foretold > 0 {
 		whole = j.basis() * t.ran / t.foretold
 	} else if whole == 0 {

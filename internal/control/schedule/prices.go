@@ -1,0 +1,151 @@
+package schedule
+
+import "math"
+
+// outlook is what the planner knows of a region's slots.
+type outlook struct {
+	capacity   float64 // cores, with those that could be lent
+	work       float64 // core-seconds of the jobs whose home it is
+	homedCores int     // of the same jobs
+	level      float64 // how long they will take
+	price      float64
+}
+
+// loanWeight is what a core that could be lent counts for, beside one that is there.
+const loanWeight = 0.5
+
+// A reach says where a class can run.
+type reach struct {
+	version int
+	cores   float64
+	in      []bool // by region
+}
+
+func (p *planner) reach(c *class) *reach {
+	if c.reach.version != p.version || len(c.reach.in) != len(p.regions) {
+		c.reach = reach{version: p.version, in: append(c.reach.in[:0], make([]bool, len(p.regions))...)}
+		for _, sh := range c.shapes {
+			c.reach.in[sh.region.index] = true
+			c.reach.cores += float64(sh.cores) * (float64(sh.pilots) + loanWeight*float64(sh.lendable))
+		}
+	}
+	return &c.reach
+}
+
+// level works out how long each region has work for, and has the judge price that.
+func (p *planner) level() {
+	if p.counted > 0 {
+		p.length = max(p.lengths/float64(p.counted), 1e-3)
+	}
+	p.capacity = 0
+	for _, r := range p.regions {
+		r.capacity = float64(r.cores) + loanWeight*float64(r.lendable)
+		p.capacity += r.capacity
+		// Jobs that idle cores will take as soon as their inputs land do not wait for anything.
+		queued := max(0, 1-float64(r.cores-r.busy)/float64(max(r.homedCores, 1)))
+		r.level = max(r.work, 0)*min(queued, 1)/max(r.capacity, 1) + p.length/2
+	}
+	p.capacity = max(p.capacity, 1)
+	p.horizon = max(p.work, 0)/p.capacity + p.length/2
+	p.judge.reprice()
+}
+
+// rehome counts j toward the cheapest region where it is placed. Since that raises the region's level,
+// going round the window like this spreads the work as evenly as the data allows.
+func (p *planner) rehome(j *job) {
+	fits := p.reach(j.class).in
+	var home *region
+	var lowest float64
+	j.places, j.nearest = 0, nil
+	for i, r := range p.regions {
+		switch lack := j.spots[i].lack; {
+		case !fits[i]:
+		case lack == 0 || j.thin == r:
+			j.places = min(j.places+1, 100)
+			level := r.work / max(r.capacity, 1)
+			if r != j.home {
+				level += j.work() / max(r.capacity, 1)
+			}
+			if home == nil || level < lowest {
+				home, lowest = r, level
+			}
+		case len(r.caches) > 0 && (j.nearest == nil || lack < j.spots[j.nearest.index].lack):
+			j.nearest = r
+		}
+	}
+	p.setHome(j, home)
+}
+
+func (p *planner) setHome(j *job, r *region) {
+	if old := j.home; old != nil {
+		old.work -= j.work()
+		old.homedCores -= j.need.cores
+		j.task.user.placed--
+	}
+	if j.home = r; r != nil {
+		r.work += j.work()
+		r.homedCores += j.need.cores
+		j.task.user.placed++
+	}
+}
+
+// coarse rounds x to a few digits, so that a rank does not change with every sweep.
+func coarse(x float64) float64 { return math.Float64frombits(math.Float64bits(x) &^ (1<<47 - 1)) }
+
+// prices judges by what a core-second costs in each region, and a byte on each link.
+//
+// A region's price rises steeply with the time that its own work will take, and is 1 where that is the
+// grid's average. A link's price is the value of what it is staging now.
+type prices struct{ *planner }
+
+func (p prices) reprice() {
+	for _, r := range p.regions {
+		r.price = math.Pow(min(r.level/p.horizon, 4), steepness)
+	}
+}
+
+func (p prices) gain(j *job, r *region) float64 {
+	home := j.home
+	if home == nil {
+		// Another region that is nearer to having all of j's inputs will probably finish the job.
+		near := math.Pow(float64(j.spots[j.nearest.index].lack)/float64(j.spots[r.index].lack), closeness)
+		return max(near*max(coldPrice-r.price, insurance), j.nearest.price-r.price)
+	}
+	copying := float64(j.spots[r.index].lack) / r.rate()
+	if home.level-p.length/2 <= copying {
+		return 0 // it will have started before a copy could land
+	}
+	return max(home.price-r.price, 0) + insurance*max(0, 1.5-r.price)/float64(j.places)/float64(j.places)
+}
+
+func (p prices) yields(j *job, r *region) (bool, float64) {
+	fits := p.reach(j.class).in
+	elsewhere := 4.0
+	for i, other := range p.regions {
+		sp := &j.spots[i]
+		switch {
+		case other == r || !fits[i] || other.cores == 0:
+		case sp.lack == 0:
+			elsewhere = min(elsewhere, other.price)
+		case other.price < hungry && other.marginal > 0 && j.density > 0:
+			share := float64(sp.lack) / float64(j.bytes)
+			elsewhere = min(elsewhere, other.price+mobility*other.marginal*share/float64(j.density))
+		}
+	}
+	return elsewhere < r.price*(1-tolerance) && j.thin != r, elsewhere
+}
+
+// greedy judges without prices: a link takes the bytes that unlock the most compute, and a job counts
+// for less with each region that can run it already.
+type greedy struct{ *planner }
+
+func (greedy) reprice() {}
+
+func (g greedy) gain(j *job, r *region) float64 {
+	if j.home == nil {
+		return math.Pow(float64(j.spots[j.nearest.index].lack)/float64(j.spots[r.index].lack), closeness)
+	}
+	return 1 / float64(1+int(j.places)*int(j.places))
+}
+
+func (greedy) yields(j *job, _ *region) (bool, float64) { return false, 4 / float64(max(j.places, 1)) }

@@ -1,0 +1,180 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A flight is a file that is on order.
+type flight struct {
+	file   *file
+	region *region
+	left   int64
+	moved  float64 // when it was ordered, or last made progress
+	stuck  bool    // it has made none for a long time, so the link goes on without it
+}
+
+const (
+	// maxFlights bounds the orders of a link, and maxStuck those for one origin that may be stuck before it gets no more.
+	maxFlights = 256
+	maxStuck   = 8
+	// leastLookahead covers the time from a file's landing to the next order's reaching the cache.
+	leastLookahead = 0.4
+	// keepShare is how much of a region's caches the planner fills with what waiting and running jobs need.
+	keepShare = 0.8
+)
+
+// lookahead is how many seconds of its link a region has on order. Any more would only commit to older plans.
+func (p *planner) lookahead() float64 { return max(leastLookahead, min(p.length/100, p.cfg.Lease)) }
+
+// stage keeps each link full. The regions with least work choose first.
+func (p *planner) stage() {
+	byLevel := slices.SortedStableFunc(slices.Values(p.regions), func(a, b *region) int { return cmp.Compare(a.level, b.level) })
+	for _, r := range byLevel {
+		p.meter(r, 0)
+		p.watchFlights(r)
+		for len(r.caches) > 0 && len(r.flights) < maxFlights && float64(r.flying) < r.rate()*p.lookahead() {
+			f := p.next(r)
+			if f == nil {
+				break
+			}
+			p.order(f, r)
+		}
+	}
+}
+
+// next chooses the file for r's link. Jobs that are due and files of high value take turns, byte for byte.
+func (p *planner) next(r *region) *file {
+	var best wish
+	if r.roomy() {
+		for i := range r.wishes {
+			l, o := &r.wishes[i], p.origins[i]
+			if len(l.wishes) == 0 || l.wishes[0].value <= best.value || r.shuns(o) || !p.spares(o, r, l.wishes[0].value) {
+				continue
+			}
+			if w, ok := p.best(l, r); ok && w.value > best.value && p.spares(o, r, w.value) {
+				best = w
+			}
+		}
+	}
+	r.marginal = best.value
+	if best.file == nil || r.dueCredit >= 0 {
+		if f := p.nextDue(r); f != nil {
+			r.dueCredit = max(r.dueCredit, 0) - float64(f.size)
+			r.drawsOn = p.originOf(f)
+			return f
+		}
+	}
+	if f := best.file; f != nil {
+		r.dueCredit = min(r.dueCredit+float64(f.size), r.rate()*p.length/4)
+		r.drawsOn = f.origin
+	}
+	return best.file
+}
+
+// roomy reports whether r's caches can keep more for jobs that wait. If none is placed there, they have to.
+func (r *region) roomy() bool {
+	var capacity int64
+	for _, c := range r.caches {
+		capacity += c.capacity
+	}
+	return float64(r.kept) < keepShare*float64(capacity) || r.homedCores == 0 && r.busy == 0
+}
+
+func (r *region) shuns(o *origin) bool {
+	stuck := 0
+	for _, fl := range r.flights {
+		if fl.stuck && fl.file.origin == o {
+			stuck++
+		}
+	}
+	return stuck >= maxStuck
+}
+
+func (p *planner) order(f *file, r *region) {
+	parts := ^f.parts(r)
+	fl := &flight{file: f, region: r, left: f.bytes(parts), moved: p.now}
+	f.stake(r).flight = fl
+	r.flights = append(r.flights, fl)
+	r.flying, r.kept, r.keeping = r.flying+fl.left, r.kept+f.size, r.keeping+f.size
+	r.orders.Stage = append(r.orders.Stage, Stage{f.id, parts})
+	for _, rd := range f.readers {
+		p.relack(rd.job, r, -fl.left)
+	}
+	p.level()
+
+	// The other inputs of its readers are worth more now.
+	const most = 24
+	p.stamp++
+	valued := 0
+	for i := 0; i < len(f.readers); i += f.sample() {
+		j, at := f.readers[i].job, int(f.readers[i].input)
+		for _, in := range j.inputs[max(0, at-most):min(len(j.inputs), at+most)] {
+			if next := in.file; next.stamp != p.stamp && valued < most && next.lacks(r) {
+				next.stamp = p.stamp
+				valued++
+				p.wish(next, r)
+			}
+		}
+	}
+}
+
+// progress notes that some bytes of a flight have landed, or, if they are negative, have been lost again.
+func (p *planner) progress(fl *flight, bytes int64) {
+	r := fl.region
+	p.meter(r, 0)
+	if fl.stuck {
+		fl.stuck = false
+		r.flying += fl.left
+	}
+	fl.left, fl.moved = fl.left-bytes, p.now
+	r.flying -= bytes
+	if bytes < 0 { // the order does not cover them
+		p.cancel(fl)
+	} else if fl.left == 0 {
+		p.cancel(fl)
+		p.rank(fl.file, r, NeededSoon)
+	}
+}
+
+// cancel forgets a flight. The cache may still complete it.
+func (p *planner) cancel(fl *flight) {
+	r := fl.region
+	if !fl.stuck {
+		r.flying -= fl.left
+	}
+	r.flights = without(r.flights, fl)
+	fl.file.stake(r).flight = nil
+	if fl.left > 0 {
+		for _, rd := range fl.file.readers {
+			p.relack(rd.job, r, fl.left)
+		}
+	}
+}
+
+// watchFlights lets a link go on past orders that do not move, as when their origin is down or still hashing.
+// Much later such an order is withdrawn, so that another region or another try may have the file.
+func (p *planner) watchFlights(r *region) {
+	patience := 3*p.lookahead() + float64(r.backlog())/r.rate()
+	var newest float64
+	for i := 0; i < len(r.flights); i++ {
+		fl := r.flights[i]
+		newest = max(newest, fl.moved) // it may simply be waiting behind an earlier one
+		slow := patience + float64(fl.file.size)/32/r.rate()
+		switch {
+		case len(fl.file.readers) == 0 && fl.left == fl.file.size, fl.stuck && p.now-fl.moved > max(10*p.cfg.Lease, 10*slow):
+			r.orders.Unstage = append(r.orders.Unstage, fl.file.id)
+			p.cancel(fl)
+			i--
+		case !fl.stuck && p.now-newest > slow:
+			fl.stuck = true
+			r.flying -= fl.left
+		}
+	}
+}
+
+func (p *planner) reset(r *region) {
+	for len(r.flights) > 0 { // their owners may have changed
+		p.cancel(r.flights[0])
+	}
+}

@@ -1,0 +1,132 @@
+package schedule
+
+// Some jobs are better fed as they read than staged for: those that stream a small part of each file,
+// and those whose inputs would not fit in the caches. They are let into one region without being ready,
+// as far as the misses that they are measured to cause fit in a share of its link.
+
+// thinRatio is the share of its inputs' bytes that a job may fetch and still be worth feeding that way.
+const thinRatio = 0.6
+
+// appetite is what a streaming task's jobs have been seen to do.
+type appetite struct {
+	read, of       float64 // bytes that they read, and that their inputs had for the same stretch of their runs
+	missed, lacked float64 // bytes that crossed the link for finished jobs, and that their regions lacked
+}
+
+// Observe learns from an attempt that is still running.
+func (s *Scheduler) Observe(id AttemptID, u Usage) {
+	r := s.runs[id]
+	if r == nil || r.observed || !r.job.task.Streams {
+		return
+	}
+	if done := u.Computed / s.expected(r.job); done > 0.2 || u.Computed > s.cfg.Lease*saveLeases {
+		r.observed = true
+		t := &r.job.task.appetite
+		t.read, t.of = t.read+float64(u.Read), t.of+float64(r.job.bytes)*min(done, 1)
+	}
+}
+
+func (s *Scheduler) learnReading(j *job, u *Usage) {
+	t := &j.task.appetite
+	t.read, t.of = t.read+float64(u.Read), t.of+float64(j.bytes)
+	if j.lacked > j.bytes/2 && u.Missed > 0 {
+		t.missed, t.lacked = t.missed+float64(u.Missed), t.lacked+float64(j.lacked)
+	}
+}
+
+// ratio returns the share of what a region lacks that j would fetch, or 1 if its files should be staged whole.
+func (p *planner) ratio(j *job) float64 {
+	// Caches fetch whole blocks, and a little ahead. A task that has not been seen yet gets the benefit of the doubt.
+	const rounding, unseen = 1.5, 0.3
+	t, ratio := &j.task.appetite, unseen
+	switch {
+	case !j.task.Streams:
+		return 1
+	case t.lacked > 0:
+		ratio = max(t.missed/t.lacked, min(t.read/(t.of+1), thinRatio)/2)
+	case t.of > 0:
+		ratio = rounding * t.read / t.of
+	}
+	if ratio > thinRatio {
+		return 1
+	}
+	return max(ratio, 1e-3)
+}
+
+// missBudget is the rate of misses that r's link is asked to bear. Without a cap the measured rate may
+// only show how little was asked, so the budget goes beyond it.
+func (r *region) missBudget() float64 {
+	if r.limit == 0 {
+		return 1.25 * r.rate()
+	}
+	if r.marginal == 0 {
+		return 2 * missBudget * r.rate()
+	}
+	return missBudget * r.rate()
+}
+
+// considerThin lets j into the region where feeding it is worth most, if that beats what the link is staging.
+func (p *planner) considerThin(j *job) {
+	fits := p.reach(j.class).in
+	if r := j.thin; r != nil {
+		if fits[r.index] && len(r.caches) > 0 && (j.spots[r.index].missing > 0 || j.places == 1) {
+			return
+		}
+		p.unthin(j)
+		p.rehome(j)
+	}
+	if j.home == nil && j.nearest == nil {
+		return
+	}
+	ratio := p.ratio(j)
+	var best *region
+	var most, load float64
+	for i, r := range p.regions {
+		lack := float64(j.spots[i].lack)
+		if !fits[i] || lack == 0 || len(r.caches) == 0 || ratio == 1 && !r.overflows(j) {
+			continue
+		}
+		rate := ratio * lack / float64(j.length)
+		if r.missLoad > 1 && r.missLoad+rate > r.missBudget() {
+			continue
+		}
+		value := p.judge.gain(j, r) * j.work() / (ratio * lack)
+		switch {
+		case j.home != nil && (r.cores-r.busy <= r.homedCores || j.home.level <= r.level):
+			continue // a stall is only better than an idle slot
+		case j.home == nil && (j.express || p.now-j.entered > p.overdue()):
+			value += r.marginal + p.firstCopyBonus(r)
+		case j.home == nil && !p.stagedAnyway(j):
+			value += 1.25 * p.firstCopyBonus(r)
+		}
+		if r.cores == 0 {
+			value /= 4
+		}
+		if value > r.marginal && value-r.marginal > most {
+			best, most, load = r, value-r.marginal, rate
+		}
+	}
+	if best != nil {
+		j.thin, j.load = best, float32(load)
+		best.missLoad += float64(j.load)
+		p.rehome(j)
+	}
+}
+
+// stagedAnyway reports whether jobs that read all of j's first input are waiting for it too.
+func (p *planner) stagedAnyway(j *job) bool {
+	f := j.inputs[0].file
+	for i := 0; i < len(f.readers); i += f.sample() {
+		if other := f.readers[i].job; other.home == nil && p.ratio(other) == 1 && other != j {
+			return true
+		}
+	}
+	return false
+}
+
+func (p *planner) unthin(j *job) {
+	if j.thin != nil {
+		j.thin.missLoad -= float64(j.load)
+		j.thin = nil
+	}
+}

@@ -1,0 +1,179 @@
+package schedule
+
+import (
+	"cmp"
+	"container/heap"
+	"math"
+	"slices"
+)
+
+// A stake is a region's interest in a file, beyond holding it.
+type stake struct {
+	region *region
+	runs   int32 // attempts there that read it
+	flight *flight
+}
+
+func (f *file) find(r *region) *stake {
+	for i := range f.stakes {
+		if f.stakes[i].region == r {
+			return &f.stakes[i]
+		}
+	}
+	return nil
+}
+
+func (f *file) stake(r *region) *stake {
+	if st := f.find(r); st != nil {
+		return st
+	}
+	f.stakes = append(f.stakes, stake{region: r})
+	return &f.stakes[len(f.stakes)-1]
+}
+
+// lacks reports whether r neither holds all of f nor has ordered it.
+func (f *file) lacks(r *region) bool {
+	st := f.find(r)
+	return f.size > 0 && f.parts(r) != Whole && (st == nil || st.flight == nil)
+}
+
+// maxSample is how many of a file's readers stand for all of them.
+const maxSample = 96
+
+// sample returns the step at which to go through f's readers.
+func (f *file) sample() int { return len(f.readers)/maxSample + 1 }
+
+// value is what a byte of f is worth to r. Each reader spreads its gain over all that it lacks there, so a
+// file is worth more the nearer it brings jobs to being ready, and staging grows along a dataset.
+//
+// Bytes that no region has must cross some link whatever the prices are, so they get a bonus. It is measured
+// against the value at which r's link could just feed all of r's cores.
+func (p *planner) value(f *file, r *region) float64 {
+	var value, thinValue, thinShare, first float64
+	step := f.sample()
+	for i := 0; i < len(f.readers); i += step {
+		j := f.readers[i].job
+		lack := float64(j.spots[r.index].lack)
+		if !p.reach(j.class).in[r.index] || lack <= 0 || j.thin != nil || j.home == nil && j.nearest == nil || r.overflows(j) {
+			continue
+		}
+		v := p.judge.gain(j, r) * j.work() / lack
+		if ratio := p.ratio(j); ratio < 1 {
+			thinValue, thinShare = thinValue+v, thinShare+ratio*float64(step)
+			continue
+		}
+		value += v
+		if j.home == nil {
+			near := math.Pow(float64(j.spots[j.nearest.index].lack)/lack, closeness)
+			first = max(first, near*(1+float64(f.size)/lack/4))
+		}
+	}
+	if value > 0 || thinShare > 2 {
+		value += thinValue
+	}
+	return value*float64(step) + first*p.firstCopyBonus(r)
+}
+
+func (p *planner) firstCopyBonus(r *region) float64 {
+	return coldBonus * p.capacity / float64(len(p.regions)) / r.rate()
+}
+
+// appraise offers f to each link that lacks it.
+func (p *planner) appraise(f *file) {
+	var density float64
+	step := f.sample()
+	for i := 0; i < len(f.readers); i += step {
+		j := f.readers[i].job
+		density += j.work() / float64(j.bytes+1)
+	}
+	if f.density = float32(density * float64(step)); len(f.readers) == 0 {
+		return
+	}
+	for _, r := range p.regions {
+		if r.capacity > 0 && len(r.caches) > 0 && f.lacks(r) {
+			p.wish(f, r)
+		}
+	}
+}
+
+func (p *planner) wish(f *file, r *region) {
+	if v := p.value(f, r); v > 0 {
+		r.wishList(p.originOf(f)).add(wish{v, f})
+	}
+}
+
+// A wishList is the files of one origin that a link might take next. Its values may be out of date,
+// and a file may be in it more than once, so the head is valued again before it is ordered.
+type wishList struct {
+	wishes []wish
+	floor  float64 // what a file must be worth to get in
+}
+
+type wish struct {
+	value float64
+	file  *file
+}
+
+// maxWishes is how many files a list keeps when it has grown to twice as many.
+const maxWishes = 2048
+
+func (r *region) wishList(o *origin) *wishList {
+	for len(r.wishes) <= o.index {
+		r.wishes = append(r.wishes, wishList{})
+	}
+	return &r.wishes[o.index]
+}
+
+func (l *wishList) add(w wish) {
+	if w.value <= l.floor {
+		return
+	}
+	l.wishes = append(l.wishes, w)
+	if heap.Fix(l, len(l.wishes)-1); len(l.wishes) < 2*maxWishes {
+		return
+	}
+	slices.SortFunc(l.wishes, func(a, b wish) int { return cmp.Or(cmp.Compare(a.file.id, b.file.id), cmp.Compare(b.value, a.value)) })
+	l.wishes = slices.CompactFunc(l.wishes, func(a, b wish) bool { return a.file == b.file })
+	slices.SortStableFunc(l.wishes, func(a, b wish) int { return cmp.Compare(b.value, a.value) })
+	if len(l.wishes) > maxWishes {
+		l.floor = l.wishes[maxWishes].value
+		l.wishes = slices.Delete(l.wishes, maxWishes, len(l.wishes))
+	}
+}
+
+// best returns the list's most valuable file at its present value, and leaves it at the head.
+func (p *planner) best(l *wishList, r *region) (wish, bool) {
+	for len(l.wishes) > 0 {
+		w := &l.wishes[0]
+		now := 0.0
+		if w.file.lacks(r) {
+			now = p.value(w.file, r)
+		}
+		if now >= w.value*0.95 {
+			w.value = now
+			return *w, true
+		}
+		if w.value = now; now > 0 {
+			heap.Fix(l, 0)
+		} else {
+			heap.Pop(l)
+		}
+	}
+	l.floor = 0
+	return wish{}, false
+}
+
+func (l *wishList) Len() int { return len(l.wishes) }
+
+func (l *wishList) Less(a, b int) bool {
+	x, y := l.wishes[a], l.wishes[b]
+	return x.value > y.value || x.value == y.value && x.file.id < y.file.id
+}
+
+func (l *wishList) Swap(a, b int) { l.wishes[a], l.wishes[b] = l.wishes[b], l.wishes[a] }
+func (l *wishList) Push(x any)    { l.wishes = append(l.wishes, x.(wish)) }
+
+func (l *wishList) Pop() any {
+	l.wishes = slices.Delete(l.wishes, len(l.wishes)-1, len(l.wishes))
+	return nil
+}
