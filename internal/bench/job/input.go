@@ -14,7 +14,7 @@ func readData(inputs []string, spans [][2]int64, at int64, part []byte) error {
 	for i, span := range spans {
 		if n := min(span[1]-at, int64(len(part))); n > 0 {
 			read := readFile
-			if strings.HasPrefix(inputs[i], "http://") {
+			if isURL(inputs[i]) {
 				read = readURL
 			}
 			if err := read(inputs[i], span[0]+at, part[:n]); err != nil {
@@ -26,6 +26,8 @@ func readData(inputs []string, spans [][2]int64, at int64, part []byte) error {
 	}
 	return nil
 }
+
+func isURL(input string) bool { return strings.HasPrefix(input, "http://") }
 
 func readFile(path string, offset int64, into []byte) error {
 	f, err := os.Open(path)

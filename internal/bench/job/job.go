@@ -18,7 +18,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/signal"
 	"strings"
 	"syscall"
 	"time"
@@ -34,9 +33,6 @@ const (
 
 	steps     = 16
 	exitSaved = 85
-	// A tick that takes longer than maxTick counts as maxTick, so a pause stops progress.
-	tick    = 45 * time.Millisecond
-	maxTick = 50 * time.Millisecond
 )
 
 // What the program tells the replay, each on a line with its time slept and a detail.
@@ -91,7 +87,7 @@ type program struct {
 	attempt string
 	inputs  []string
 	replay  *os.File
-	term    chan os.Signal
+	term    stop
 }
 
 var errTerminated = errors.New("told to stop")
@@ -102,8 +98,7 @@ func Main(args []string) int {
 		fmt.Fprintln(os.Stderr, "this command is run by `tessbench replay`")
 		return 2
 	}
-	p := &program{inputs: args[2:], state: state{hash: []byte(args[1])}, term: make(chan os.Signal, 1)}
-	signal.Notify(p.term, syscall.SIGTERM)
+	p := &program{inputs: args[2:], state: state{hash: []byte(args[1])}}
 	p.attempt = os.Getenv("TESS_TASK") + "." + os.Getenv("TESS_JOB") + "." + os.Getenv("TESS_ATTEMPT")
 	err := p.start(args[0], args[1])
 	if err == nil {
@@ -129,7 +124,10 @@ func (p *program) report(what, detail string) {
 	}
 }
 
-func (p *program) start(socket, name string) error {
+func (p *program) start(socket, name string) (err error) {
+	if p.term, err = catchSIGTERM(); err != nil {
+		return err
+	}
 	saved, err := os.ReadFile(StateFile)
 	if err == nil {
 		_, err = fmt.Sscanf(string(saved), "%d %x %d %d", &p.step, &p.hash, &p.slept, &p.saves)
@@ -166,15 +164,8 @@ func (p *program) run() error {
 	part := make([]byte, size/steps)
 	for ; p.step < steps; p.step++ {
 		p.report(Read, "")
-		read := make(chan error, 1)
-		go func(at int64) { read <- readData(p.inputs, p.Spans, at, part) }(int64(p.step * len(part)))
-		select {
-		case <-p.term:
-			return errTerminated
-		case err := <-read:
-			if err != nil {
-				return err
-			}
+		if err := p.read(part); err != nil {
+			return err
 		}
 		if err := p.sleepUntil(p.Compute * time.Duration(p.step+1) / steps); err != nil {
 			return err
@@ -192,25 +183,20 @@ func (p *program) run() error {
 	return nil
 }
 
-func (p *program) sleepUntil(slept time.Duration) error {
-	p.report(Work, fmt.Sprint(int64(slept)))
-	for p.slept < slept {
-		began, stop := time.Now(), false
-		select {
-		case <-p.term:
-			stop = true
-		case <-time.After(min(tick, slept-p.slept)):
-		}
-		took := time.Since(began)
-		p.slept += min(took, maxTick)
-		if stop {
-			return errTerminated
-		}
-		if took > 10*maxTick { // it was paused
-			p.report(Work, fmt.Sprint(int64(slept)))
-		}
+// read fills part with the current step's data. A stream may stall, and must not delay a save.
+func (p *program) read(part []byte) error {
+	at := int64(p.step * len(part))
+	if len(p.inputs) == 0 || !isURL(p.inputs[0]) {
+		return readData(p.inputs, p.Spans, at, part)
 	}
-	return nil
+	done := make(chan error, 1)
+	go func() { done <- readData(p.inputs, p.Spans, at, part) }()
+	select {
+	case <-p.term.closed:
+		return errTerminated
+	case err := <-done:
+		return err
+	}
 }
 
 func (p *program) save() error {
