@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -38,6 +39,7 @@ func newControlCommand() *cobra.Command {
 			} else if o.Program[0], err = filepath.Abs(tess); err != nil {
 				return err
 			}
+			debug.SetGCPercent(400) // or the simulated pilots would time their own garbage collector
 			began := time.Now()
 			o.Progress = func(format string, args ...any) {
 				fmt.Fprintf(cmd.ErrOrStderr(), "%6.1f s  %s\n", time.Since(began).Seconds(), fmt.Sprintf(format, args...))

@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
@@ -45,7 +44,7 @@ func (r *run) startCaches(ctx context.Context, background *errgroup.Group) error
 			return err
 		}
 		caches[i] = &cache{
-			leader: api.NewWarmthClient(n.Control, dial.MatchmakerURL, connect.WithAcceptCompression("gzip", nil, nil)),
+			leader: api.NewWarmthClient(n.Control, dial.MatchmakerURL, uncompressed()),
 			id:     rand.Uint64(), rand: rand.New(rand.NewPCG(r.Seed, uint64(100+i))), holds: map[uint64]bool{}, pinned: map[uint64]bool{},
 		}
 	}

@@ -89,7 +89,7 @@ func (f *fleet) arrive(ctx context.Context) error {
 			return err
 		}
 		matchmakers := f.grid.admin.Dialer().Matchmakers(func() []string { return invitation.Matchmakers })
-		sites[i] = api.NewGridClient(dial.WithToken(matchmakers, func() string { return invitation.Token }), dial.MatchmakerURL)
+		sites[i] = api.NewGridClient(dial.WithToken(matchmakers, func() string { return invitation.Token }), dial.MatchmakerURL, uncompressed())
 	}
 	return inParallel(ctx, len(f.pilots), 20_000, func(ctx context.Context, i int) error { return f.pilots[i].arrive(ctx, sites[f.pilots[i].site]) })
 }
@@ -100,10 +100,13 @@ func (f *fleet) relayClient(address string) api.RelayClient {
 	if !ok {
 		transport := f.grid.admin.Dialer().Control(api.Role_ROLE_RELAY, time.Minute)
 		transport.MaxConnsPerHost = 1 + f.Pilots/10_000 // or a crowd's first calls would each open one
-		c, _ = f.relays.LoadOrStore(key, api.NewRelayClient(sessions{transport}, "https://"+address, connect.WithAcceptCompression("gzip", nil, nil)))
+		c, _ = f.relays.LoadOrStore(key, api.NewRelayClient(sessions{transport}, "https://"+address, uncompressed()))
 	}
 	return c.(api.RelayClient)
 }
+
+// uncompressed is how real pilots and caches call.
+func uncompressed() connect.ClientOption { return connect.WithAcceptCompression("gzip", nil, nil) }
 
 // sessions sends each request with the session of the pilot that makes it.
 type sessions struct{ http.RoundTripper }

@@ -1,6 +1,8 @@
 package dispatch
 
 import (
+	"slices"
+
 	"example.org/tess/internal/control/queue"
 )
 
@@ -13,35 +15,67 @@ const (
 	orphanLeases = 5
 )
 
+// leasesPerTurn bounds the time that a turn spends on leases.
+const leasesPerTurn = 2000
+
+// sweepLeases decides how many leases to check next: all of a small fleet's, and
+// enough of a large one's to go round sweepsPerLease times a lease.
 func (r *reign) sweepLeases() {
 	if len(r.tasks) == 0 && len(r.attempts) == 0 {
 		r.lastProgress = r.now
 	}
-	dt := r.now - r.lastSweep
+	share := min(1, (r.now-r.lastSweep)*sweepsPerLease/r.lease())
+	r.toCheck = min(len(r.roll), r.toCheck+leasesPerTurn+int(share*float64(len(r.roll))))
 	r.lastSweep = r.now
-	for _, p := range r.pilots {
-		switch {
-		case !p.expired && r.now >= r.deadline(p):
-			r.expire(p)
-		case !p.expired:
-			if p.enrolled && (p.relay.broken || p.relay.silent(r)) {
-				r.disenrol(p) // until its next request, by whichever relay
-			}
-			p.site.lent += dt * float64(p.request.GetMachine().GetTotal().GetCores())
-		case len(p.attempts) == 0:
-			delete(r.pilots, p.id)
-			if p.site.pilots[p.name] == p {
-				delete(p.site.pilots, p.name)
-			}
-		case r.now >= max(p.heard+orphanLeases*r.lease(), r.graceUntil):
-			for _, a := range p.attempts {
-				if a.logged {
-					r.lose(a, "its pilot fell silent")
-				}
-			}
-		default:
-			r.orphan(p) // bindings that were on their way to the log when the lease ran out
+}
+
+func (r *reign) checkLeases() {
+	for range min(r.toCheck, leasesPerTurn) {
+		r.toCheck--
+		r.cursor %= len(r.roll)
+		if p := r.roll[r.cursor]; !p.expired || len(p.attempts) > 0 {
+			r.checkLease(p)
+			r.cursor++
+		} else {
+			r.forget(p)
+			last := len(r.roll) - 1
+			r.roll[r.cursor] = r.roll[last]
+			r.roll = slices.Delete(r.roll, last, last+1)
 		}
+	}
+	if r.toCheck > 0 {
+		r.again()
+	}
+}
+
+func (r *reign) checkLease(p *pilot) {
+	switch {
+	case !p.expired && r.now >= r.deadline(p):
+		r.expire(p)
+	case !p.expired:
+		if p.enrolled && (p.relay.broken || p.relay.silent(r)) {
+			r.disenrol(p) // until its next request, by whichever relay
+		}
+		p.site.lent += (r.now - p.checked) * float64(p.request.GetMachine().GetTotal().GetCores())
+		if p.restUntil > p.checked {
+			r.recount(p)
+		}
+	case r.now >= max(p.heard+orphanLeases*r.lease(), r.graceUntil):
+		for _, a := range p.attempts {
+			if a.logged {
+				r.lose(a, "its pilot fell silent")
+			}
+		}
+	default:
+		r.orphan(p) // bindings that were on their way to the log when the lease ran out
+	}
+	p.checked = r.now
+}
+
+func (r *reign) forget(p *pilot) {
+	delete(r.pilots, p.id)
+	if p.site.pilots[p.name] == p {
+		delete(p.site.pilots, p.name)
 	}
 }
 

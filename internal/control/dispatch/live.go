@@ -18,14 +18,13 @@ func (s *Service) Live(ctx context.Context) (*api.GridState, error) {
 
 func (r *reign) live() *api.GridState {
 	state := &api.GridState{}
-	regions, sites := map[string]*api.RegionState{}, map[string]*api.SiteState{}
+	regions := map[string]*api.RegionState{}
 	for _, region := range r.dir.GetLayout().GetRegions() {
 		regions[region.GetName()] = &api.RegionState{Name: region.GetName(), LinkCapacityBytesPerS: region.GetLinkBytesPerS()}
 		state.Regions = append(state.Regions, regions[region.GetName()])
 	}
 	for _, site := range r.dir.GetLayout().GetSites() {
-		sites[site.GetName()] = &api.SiteState{Name: site.GetName(), Region: site.GetRegion(), Problem: r.site(site.GetName()).problem()}
-		state.Sites = append(state.Sites, sites[site.GetName()])
+		state.Sites = append(state.Sites, &api.SiteState{Name: site.GetName(), Region: site.GetRegion(), Problem: r.site(site.GetName()).problem()})
 	}
 	for _, c := range r.caches {
 		if region := regions[c.region]; region != nil {
@@ -38,24 +37,12 @@ func (r *reign) live() *api.GridState {
 			}
 		}
 	}
-	for _, p := range r.pilots {
-		region, site := regions[p.region], sites[p.site.name]
-		if p.expired || p.request == nil || region == nil || site == nil || !p.enrolled && len(p.attempts) == 0 && r.now >= p.restUntil {
-			continue
-		}
-		cores := p.request.GetMachine().GetTotal().GetCores()
-		region.Pilots, region.Cores = region.Pilots+1, region.Cores+cores
-		site.Pilots, site.Cores = site.Pilots+1, site.Cores+cores
-		for _, a := range p.attempts {
-			switch {
-			case a.ending || a.phase == api.Held_PHASE_UPLOADING:
-				continue
-			case a.stalled:
-				region.CoresStalled += a.cores
-			default:
-				region.CoresComputing += a.cores
-			}
-			site.CoresBusy += a.cores
+	for _, site := range state.Sites {
+		t := r.site(site.GetName()).tally
+		site.Pilots, site.Cores, site.CoresBusy = t.pilots, t.cores, t.computing+t.stalled
+		if region := regions[site.GetRegion()]; region != nil {
+			region.Pilots, region.Cores = region.Pilots+t.pilots, region.Cores+t.cores
+			region.CoresComputing, region.CoresStalled = region.CoresComputing+t.computing, region.CoresStalled+t.stalled
 		}
 	}
 	if idle := r.now - r.lastProgress; r.storesFull || idle > stuckLeases*r.lease() {
@@ -64,6 +51,30 @@ func (r *reign) live() *api.GridState {
 		}
 	}
 	return state
+}
+
+// A tally counts pilots and their cores. Sites keep a running one, so that a look at the grid scans nothing.
+type tally struct{ pilots, cores, computing, stalled uint32 }
+
+// recount brings p's part of its site's tally up to date.
+func (r *reign) recount(p *pilot) {
+	var now tally
+	if !p.expired && p.request != nil && (p.enrolled || len(p.attempts) > 0 || r.now < p.restUntil) {
+		now.pilots, now.cores = 1, p.request.GetMachine().GetTotal().GetCores()
+		for _, a := range p.attempts {
+			switch {
+			case a.ending || a.phase == api.Held_PHASE_UPLOADING:
+			case a.stalled:
+				now.stalled += a.cores
+			default:
+				now.computing += a.cores
+			}
+		}
+	}
+	sum, was := &p.site.tally, p.tally
+	sum.pilots, sum.cores = sum.pilots+now.pilots-was.pilots, sum.cores+now.cores-was.cores
+	sum.computing, sum.stalled = sum.computing+now.computing-was.computing, sum.stalled+now.stalled-was.stalled
+	p.tally = now
 }
 
 // stuck says what holds up the jobs that are due, or nothing if none is.

@@ -17,7 +17,9 @@ type pilot struct {
 	relay        *relay           // that holds the request
 	open         bool             // the request has had no answer
 	fresh        bool             // the request has yet to be acted on
-	touched      bool             // it is in reign.changed
+	due          urgency          // how soon it is to be reconciled
+	checked      float64          // when its lease was last looked at
+	tally        tally            // what it adds to its site's
 	heard        float64
 	hungUp       float64 // when its connection broke; 0 if it has not
 	expired      bool
@@ -35,8 +37,8 @@ type pilot struct {
 func (r *reign) pilot(id uint64, claims *api.Claims) *pilot {
 	p := r.pilots[id]
 	if p == nil {
-		p = &pilot{id: id, name: claims.GetName(), region: claims.GetRegion(), site: r.site(claims.GetSite()), heard: r.now}
-		r.pilots[id] = p
+		p = &pilot{id: id, name: claims.GetName(), region: claims.GetRegion(), site: r.site(claims.GetSite()), heard: r.now, checked: r.now}
+		r.pilots[id], r.roll = p, append(r.roll, p)
 		if p.site.pilots[p.name] == nil {
 			p.site.pilots[p.name] = p
 		}
@@ -44,10 +46,41 @@ func (r *reign) pilot(id uint64, claims *api.Claims) *pilot {
 	return p
 }
 
-func (r *reign) touch(p *pilot) {
-	if !p.touched {
-		p.touched = true
-		r.changed = append(r.changed, p)
+// An urgency orders the pilots that wait to be reconciled.
+type urgency uint8
+
+const (
+	notDue  urgency = iota
+	routine         // it only renews its lease, which hearing it has done already
+	urgent
+)
+
+// pilotsPerTurn bounds a turn, for each urgency. After an election every pilot speaks at
+// once, and commits must not wait until all have been understood.
+const pilotsPerTurn = 1000
+
+func (r *reign) touch(p *pilot) { r.enqueue(p, urgent) }
+
+func (r *reign) enqueue(p *pilot, u urgency) {
+	if p.due < u && p.request != nil {
+		p.due = u
+		r.due[u] = append(r.due[u], p)
+	}
+}
+
+func (r *reign) reconcileDue() {
+	for _, u := range []urgency{urgent, routine} {
+		for n := 0; n < pilotsPerTurn && len(r.due[u]) > 0; n++ {
+			p := r.due[u][0]
+			if r.due[u][0], r.due[u] = nil, r.due[u][1:]; p.due == u {
+				p.due = notDue
+				r.reconcile(p)
+				r.recount(p)
+			}
+		}
+		if len(r.due[u]) > 0 {
+			r.again()
+		}
 	}
 }
 
@@ -64,15 +97,18 @@ func (r *reign) hear(rel *relay, ask *api.Ask) {
 			r.expire(old)
 		}
 	}
+	u := urgent
+	if len(req.GetReports()) == 0 && len(req.GetHeld()) > 0 && !req.GetLeaving() && !p.expired {
+		u = routine
+	}
 	p.request, p.relay, p.open, p.fresh = req, rel, true, true
 	p.heard, p.hungUp, p.expired = r.now, 0, false
-	r.touch(p)
+	r.enqueue(p, u)
 }
 
 // reconcile compares what p last said with what the log says, logs what follows, and answers p if there is news.
 func (r *reign) reconcile(p *pilot) {
-	p.touched = false
-	if p.request == nil || p.expired {
+	if p.expired {
 		return
 	}
 	if p.fresh {
@@ -218,6 +254,7 @@ func machine(m *api.Machine, region string) schedule.Machine {
 func (r *reign) disenrol(p *pilot) {
 	p.enrolled = false
 	r.sched.RemovePilot(p.id)
+	r.recount(p)
 }
 
 // strikesToRest is how many jobs in a row a pilot may spoil before it is rested.

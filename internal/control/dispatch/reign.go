@@ -39,11 +39,15 @@ type reign struct {
 	attempts map[schedule.AttemptID]*attempt
 	orphans  map[schedule.JobID]*attempt // live in the log, but their pilots' leases have run out
 	pilots   map[uint64]*pilot           // by incarnation
-	changed  []*pilot                    // to be reconciled at the end of the turn
+	due      [urgent + 1][]*pilot        // to be reconciled, by urgency
 	relays   map[string]*relay           // by session
 	contact  map[string]*contact         // by region
 	caches   map[string]*cache
 	sites    map[string]*site
+
+	roll    []*pilot // all of them, in the order in which their leases are checked
+	cursor  int      // the next in roll
+	toCheck int
 
 	pending  batch
 	inFlight chan batch
@@ -159,11 +163,9 @@ func (r *reign) turn(inbox []func()) {
 		r.nextSweep = now + min(r.lease()/sweepsPerLease, warmthGrace/2)
 		r.sweep()
 	}
-	for _, p := range r.changed {
-		r.reconcile(p)
-	}
-	clear(r.changed)
-	r.changed = r.changed[:0]
+	r.checkLeases()
+	r.reconcileDue()
+	r.deliver() // what is ready does not wait for matching
 	if !r.storesFull && len(r.pending.ops) < maxOps && r.warmthKnown() {
 		bound, more := r.sched.Match()
 		for _, b := range bound {
@@ -176,6 +178,9 @@ func (r *reign) turn(inbox []func()) {
 		}
 	}
 	r.flush()
+}
+
+func (r *reign) deliver() {
 	for _, rel := range r.relays {
 		rel.deliver()
 	}

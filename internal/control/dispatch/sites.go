@@ -13,6 +13,7 @@ type site struct {
 	name      string
 	lent      float64 // core-seconds that have yet to be logged
 	fault     string  // why one of its pilots was last rested, unless a job has succeeded there since
+	tally     tally
 	factories map[string]factory
 	pilots    map[string]*pilot // the newest incarnation of each name
 }
