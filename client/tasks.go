@@ -165,6 +165,17 @@ func Summary(s *api.TaskStatus) string {
 	return text
 }
 
+// CommandLine writes a command as it would be typed, with its placeholders bare.
+func CommandLine(words []string) string {
+	typed := make([]string, len(words))
+	for i, word := range words {
+		if typed[i] = word; word == "" || strings.ContainsAny(word, " \t\n'\"\\$`;&|<>()*?[#~!") {
+			typed[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
+		}
+	}
+	return strings.Join(typed, " ")
+}
+
 // Job is a job's record, with the means to read what its attempts stored.
 type Job struct {
 	*api.Job

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/kballard/go-shellquote"
 	"github.com/spf13/cobra"
 
 	"example.org/tess/api"
@@ -74,7 +73,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 		out.row("Retry of", s.GetRetryOf())
 	}
 	out.pair("Retries", strings.Trim(fmt.Sprint(s.GetRetries()), "[]"))
-	out.row("Command", commandLine(program.GetCommand()))
+	out.row("Command", client.CommandLine(program.GetCommand()))
 	out.pair("Datasets", strings.Join(spec.GetDatasets(), " "))
 	if n := spec.GetFilesPerJob(); n > 0 {
 		out.row("Files per job", n)
@@ -90,7 +89,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 	}
 	out.pair("Environment", pairs(program.GetEnv()))
 	out.pair("Outputs", strings.Join(program.GetOutputs(), " "))
-	out.pair("Merge", commandLine(program.GetMerge()))
+	out.pair("Merge", client.CommandLine(program.GetMerge()))
 	if path := program.GetCheckpoint(); path != "" {
 		out.row("Checkpoint", path+" every "+humanSeconds(program.GetSaveEveryS()))
 	}
@@ -109,11 +108,6 @@ func describeTask(out *table, task *api.ShowResponse) {
 	slices.Sort(options)
 	out.pair("Options", strings.Join(options, " "))
 	out.row("Stored", humanBytes(s.GetStoredBytes()))
-}
-
-// commandLine quotes a command for a shell, but leaves placeholders as they were typed.
-func commandLine(words []string) string {
-	return strings.NewReplacer(`\{`, "{", `\}`, "}").Replace(shellquote.Join(words...))
 }
 
 func describeNeeds(n *api.Needs) string {
@@ -148,7 +142,7 @@ func describeJob(out *table, t target, job client.Job) {
 	out.pair("Reason", job.GetReason())
 	out.pair("Dataset", job.GetDataset())
 	out.pair("Labels", pairs(job.GetLabels()))
-	out.pair("Arguments", commandLine(job.GetArgs()))
+	out.pair("Arguments", client.CommandLine(job.GetArgs()))
 	for _, input := range job.GetInputs() {
 		out.row("Input", input)
 	}

@@ -121,7 +121,7 @@ func showPlan(cmd *cobra.Command, c *client.Client, spec *api.TaskSpec, asJSON b
 		out.row("Largest job", counted(plan.GetMostFiles(), "file")+", "+humanBytes(plan.GetMostBytes()))
 		out.row("Warm", describeWarmth(plan.GetWarmBytes(), plan.GetBytes()))
 	}
-	out.row("Job 0 runs", commandLine(job.FirstCommand(plan.GetFirst())))
+	out.row("Job 0 runs", client.CommandLine(job.FirstCommand(plan.GetFirst())))
 	out.row("Job 0 needs", describeNeeds(plan.GetFirst().GetNeeds()))
 	out.pair("A reclaim", plan.GetReclaim())
 	for _, warning := range plan.GetWarnings() {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -119,7 +120,9 @@ func keptName(name string) string {
 	return path.Base(name)
 }
 
-// shellText quotes every word. It also breaks up braces, which tess would take for placeholders.
+var plainWord = regexp.MustCompile(`^[\w./+=,:-]+$`)
+
+// shellText quotes the words. It also breaks up braces, which tess would take for placeholders.
 func shellText(lines [][]string) string {
 	quoter := strings.NewReplacer("'", `'\''`, "{", "{''", cluster, `'"$TESS_TASK"'`)
 	var text strings.Builder
@@ -129,7 +132,10 @@ func shellText(lines [][]string) string {
 		}
 		text.WriteString(words[0])
 		for _, word := range words[1:] {
-			text.WriteString(" '" + quoter.Replace(word) + "'")
+			if !plainWord.MatchString(word) {
+				word = "'" + quoter.Replace(word) + "'"
+			}
+			text.WriteString(" " + word)
 		}
 	}
 	return text.String()

@@ -64,9 +64,13 @@ func (l *List) add(text string, seen map[string]*api.File) error {
 	var name, size, checksum string
 	switch n := len(fields); {
 	case n > rucioState:
-		if state := strings.ToUpper(fields[rucioState]); state != "A" && state != "AVAILABLE" {
+		switch strings.ToUpper(fields[rucioState]) {
+		case "A", "AVAILABLE":
+		case "U", "UNAVAILABLE", "C", "COPYING", "B", "BEING_DELETED", "D", "BAD", "S", "SOURCE", "T", "TEMPORARY_UNAVAILABLE":
 			l.Unavailable++
 			return nil
+		default: // the columns may have shifted, and a file must not drop out for that
+			return fmt.Errorf("column 9 is %q, which is not a replica's state, such as A", fields[rucioState])
 		}
 		name, size, checksum = replicaPath(fields), fields[rucioSize], fields[rucioChecksum]
 	case n <= 3:

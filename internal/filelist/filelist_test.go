@@ -17,14 +17,15 @@ func TestRead(t *testing.T) {
 		replica("X", "f", "c0ffee", "/p/f", "A") + replica("Y", "f", "00c0ffee", "/p/f", "A") + replica("X", "g", "1", "/p/g", "U"): "[] p/f:7:c0ffee",
 		replica("X", "f", "1", `\N`, "A"): "[] user/ada/e7/07/f:7:1",
 
-		"a\t5\nb\n":        "line 2: some lines give a size",
-		"a\t5\na\t6\n":     "line 2: a was listed before",
-		"a\t5 kB\n":        "not a whole number",
-		"a\t5\t123456789a": "hexadecimal",
-		"a/../../b":        "leaves the archive",
-		"root://host//a":   "is a URL",
-		"a\t1\t2\t3":       "4 tab-separated columns",
-		"\n":               "cannot be empty",
+		replica("X", "f\tg", "1", "/p/f", "A"): "not a replica's state",
+		"a\t5\nb\n":                            "line 2: some lines give a size",
+		"a\t5\na\t6\n":                         "line 2: a was listed before",
+		"a\t5 kB\n":                            "not a whole number",
+		"a\t5\t123456789a":                     "hexadecimal",
+		"a/../../b":                            "leaves the archive",
+		"root://host//a":                       "is a URL",
+		"a\t1\t2\t3":                           "4 tab-separated columns",
+		"\n":                                   "cannot be empty",
 	} {
 		list, err := Read(strings.NewReader(text))
 		if err != nil {

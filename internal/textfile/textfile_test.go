@@ -48,6 +48,8 @@ func TestYAMLErrorsNameTheCause(t *testing.T) {
 		"count: many":                    `line 1: found "many", expected a whole number`,
 		"count: 1\ncount: 2":             "already defined",
 		"count: 1\n---\ncount: 2":        "one document",
+		"jobs:\n\t- memory: 1GB":         "line 2 is indented with a tab",
+		"count:\u00a01":                  "line 1 has a no-break space",
 		"# nothing":                      "empty",
 	} {
 		if err := DecodeYAML([]byte(text), new(task)); err == nil || !strings.Contains(err.Error(), want) {

@@ -34,9 +34,9 @@ func DecodeYAML(text []byte, v any) error {
 	case errors.Is(err, io.EOF):
 		return errors.New("the file is empty")
 	case errors.As(err, &mismatch):
-		return reword(mismatch, v)
+		return errors.Join(reword(mismatch, v), invisible(text))
 	case err != nil:
-		return errors.New(strings.TrimPrefix(err.Error(), "yaml: "))
+		return errors.Join(errors.New(strings.TrimPrefix(err.Error(), "yaml: ")), invisible(text))
 	}
 	for {
 		var extra any
@@ -52,6 +52,19 @@ var (
 	unknownKey = regexp.MustCompile(`^(line \d+): field (.*) not found in type (.*)$`)
 	wrongKind  = regexp.MustCompile("^(line \\d+): cannot unmarshal !!(\\w+)(?: `(.*)`)? into (.*)$")
 )
+
+// invisible names a likely cause of a failure that the file's author cannot see, if there is one.
+func invisible(text []byte) error {
+	for i, line := range bytes.Split(text, []byte("\n")) {
+		switch {
+		case bytes.HasPrefix(bytes.TrimLeft(line, " "), []byte("\t")):
+			return fmt.Errorf("line %d is indented with a tab, and YAML needs spaces", i+1)
+		case bytes.ContainsRune(line, '\u00a0'):
+			return fmt.Errorf("line %d has a no-break space, and YAML needs a plain one", i+1)
+		}
+	}
+	return nil
+}
 
 // reword replaces the decoder's talk of Go types with what the file's author can act on.
 func reword(mismatch *yaml.TypeError, v any) error {

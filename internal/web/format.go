@@ -10,7 +10,6 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/units"
 )
 
@@ -25,7 +24,7 @@ func templateFuncs() template.FuncMap {
 		"ago":       func(ms int64) string { return humanize.Time(time.UnixMilli(ms)) },
 		"share":     share,
 		"heat":      func(part, whole int64) int64 { return min(5, (5*part+whole-1)/max(whole, 1)) },
-		"command":   func(words []string) string { return strings.Join(readable(words), " ") },
+		"command":   client.CommandLine,
 		"versioned": client.Versioned,
 		"outcome":   client.OutcomeWord,
 		"inc":       func(i int) int { return i + 1 },
@@ -43,17 +42,6 @@ func share(part, whole int64) string {
 	}
 	// Rounded down, so that 100% means all.
 	return humanize.FtoaWithDigits(100*float64(part)/float64(whole), 1) + "%"
-}
-
-// readable quotes the words that have spaces.
-func readable(words []string) []string {
-	quoted := make([]string, len(words))
-	for i, word := range words {
-		if quoted[i] = word; word == "" || strings.ContainsAny(word, " \t\n'") {
-			quoted[i] = job.Quote([]string{word})
-		}
-	}
-	return quoted
 }
 
 // count is the jobs in one state, and their stretch of a bar 100 wide.
