@@ -51,7 +51,7 @@ func (s *step) batch(b *Batch) []Verdict {
 		case op.GetFail() != nil:
 			verdicts[i] = s.fail(op.GetFail())
 		case op.GetLent() != nil:
-			s.spend(BySite, op.GetLent().GetSite()).LentS += op.GetLent().GetCoreS()
+			s.today(s.spender(BySite, op.GetLent().GetSite())).LentS += op.GetLent().GetCoreS()
 		}
 	}
 	return verdicts

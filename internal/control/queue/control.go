@@ -152,11 +152,10 @@ func (s *step) removeTask(id uint64) {
 		s.use(upload.GetStored().GetObject(), -1)
 	}
 	s.Delete(infoKey(id))
-	s.Delete(progressKey(id))
-	s.Delete(userTasksKey(info.GetUser()).U64(^id))
+	s.Delete(listKeys(info.GetUser()).U64(^id))
+	s.Delete(listKeys("").U64(^id))
 	s.DeleteAll(plansKey(id))
-	s.DeleteAll(statesKey(id))
-	s.DeleteAll(jobsKey(id))
+	s.DeleteAll(changingKeys(id))
 }
 
 func (s *step) removeJob(id uint64, job uint32) bool {

@@ -27,15 +27,10 @@ func Tombstones(r pebble.Reader, after uint64, limit int) (*api.TombstonesRespon
 }
 
 func (s *step) reserve(c *Reserve) (uint64, error) {
-	if u, quota := s.users[c.GetUser()], c.GetOutputQuotaBytes(); quota > 0 && c.GetSize() > smallUpload {
-		var stored int64
-		if u != nil {
-			stored = u.account.GetStoredBytes()
-		}
-		if stored+c.GetSize() > quota {
-			return 0, record.Refuse(record.ErrTooEarly, "%s stores %s, and %s more would pass the quota of %s: free some with `tess rm`",
-				c.GetUser(), units.Size(stored).Human(), units.Size(c.GetSize()).Human(), units.Size(quota).Human())
-		}
+	stored, quota := s.user(c.GetUser()).account.GetStoredBytes(), c.GetOutputQuotaBytes()
+	if quota > 0 && c.GetSize() > smallUpload && stored+c.GetSize() > quota {
+		return 0, record.Refuse(record.ErrTooEarly, "%s stores %s, and %s more would pass the quota of %s: free some with `tess rm`",
+			c.GetUser(), units.Size(stored).Human(), units.Size(c.GetSize()).Human(), units.Size(quota).Human())
 	}
 	s.counters.Reservations++
 	id := s.counters.GetReservations()

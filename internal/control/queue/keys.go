@@ -4,23 +4,24 @@ import "example.org/tess/internal/control/record"
 
 // The layout on disk. Job numbers and ids are big-endian, so ranges of them are ranges of keys.
 
-func countersKey() record.Key          { return record.Key("q#") }
-func infoKey(task uint64) record.Key   { return record.Key("qi").U64(task) } // Info, of a task or a draft
-func openKeys() record.Key             { return record.Key("qo") }           // + task: it has not ended
-func plansKey(task uint64) record.Key  { return record.Key("qp").U64(task) } // + last job: Page.plans
-func statesKey(task uint64) record.Key { return record.Key("qs").U64(task) } // + page: a state per job
-func jobsKey(task uint64) record.Key   { return record.Key("qj").U64(task) } // + job: History
-func accountKeys() record.Key          { return record.Key("qa") }           // + user: Account
-func uploadKey(id uint64) record.Key   { return record.Key("qr").U64(id) }   // Reservation
-func tombstoneKeys() record.Key        { return record.Key("qz") }           // + number: an object prefix
+func countersKey() record.Key         { return record.Key("q#") }
+func infoKey(task uint64) record.Key  { return record.Key("qi").U64(task) } // Info, of a task or a draft
+func plansKey(task uint64) record.Key { return record.Key("qp").U64(task) } // + last job: Page.plans
+func openKeys() record.Key            { return record.Key("qo") }           // + task: it has not ended
+func uploadKey(id uint64) record.Key  { return record.Key("qr").U64(id) }   // Reservation
+func tombstoneKeys() record.Key       { return record.Key("qz") }           // + number: an object prefix
 
-// Tasks are listed newest first, so these two end in the complement of the id.
-func progressKeys() record.Key            { return record.Key("qt") }
-func userTasksKey(user string) record.Key { return record.Key("qu").Text(user) }
+// What a start or a commit writes about a task lies together. Finding a key's place in the memtable is most of
+// the cost of applying a command, and neighbours share that work.
+func changingKeys(task uint64) record.Key { return record.Key("qt").U64(task) }
+func jobsKey(task uint64) record.Key      { return append(changingKeys(task), 'j') } // + job: History
+func progressKey(task uint64) record.Key  { return append(changingKeys(task), 'p') } // Progress
+func statesKey(task uint64) record.Key    { return append(changingKeys(task), 's') } // + page: a state per job
 
-func progressKey(task uint64) record.Key { return progressKeys().U64(^task) }
+// listKeys is followed by the complement of a task's id, so that the newest comes first. The user "" has every task.
+func listKeys(user string) record.Key { return record.Key("qu").Text(user) }
 
-func keyedKey(user, key string) record.Key { return record.Key("qk").Text(user).Text(key) }
+func keyedKey(user, key string) record.Key { return record.Key("qk").Text(user).Text(key) } // Keyed
 
 // A timer is filed under the age at which it started, so that a changed limit applies to it too.
 type timer byte
@@ -35,6 +36,7 @@ func (t timer) keys() record.Key { return record.Key{Tag, 'x', byte(t)} }
 
 func (t timer) key(since int64, id uint64) record.Key { return t.keys().U64(uint64(since)).U64(id) }
 
-func spentKeys(by By) record.Key { return record.Key{Tag, 'c', byte(by)} } // + day + name: Spent
+func accountKeys(by By) record.Key { return record.Key{Tag, 'a', byte(by)} } // + name: Account
+func pastKeys(by By) record.Key    { return record.Key{Tag, 'c', byte(by)} } // + day + name: an Account as that day left it
 
 func visitsKey(site, host string) record.Key { return record.Key("qh").Text(site).Text(host) } // + end + attempt: Visit

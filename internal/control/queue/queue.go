@@ -27,15 +27,10 @@ type Queue struct {
 	mu       sync.Mutex
 	counters *Counters
 	open     map[uint64]*task
-	users    map[string]*user
+	spenders map[spenderID]*spender
 	trees    map[uint64]*task // the open ones that are merges
 	unended  uint64           // jobs of all users
 	feed     feed
-}
-
-type user struct {
-	account *Account
-	unended uint64
 }
 
 // New returns the machine to register under Tag.
@@ -66,11 +61,10 @@ func EncodeBatch(ops []*Op, s *api.Settings) ([]byte, error) {
 type step struct {
 	*Queue
 	record.Txn
-	now      int64 // Unix milliseconds; only ever shown, since timers run on the age
-	age      int64
-	touched  []*task
-	accounts map[*user]bool
-	spent    map[spender]*Spent
+	now     int64 // Unix milliseconds; only ever shown, since timers run on the age
+	age     int64
+	touched []*task
+	spent   []*spender
 }
 
 // Apply executes a command and returns a Result.
@@ -85,7 +79,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.feed.applying = true
-	s := &step{Queue: q, Txn: record.Txn{Batch: b}, now: now.UnixMilli(), age: q.counters.GetAge(), accounts: map[*user]bool{}, spent: map[spender]*Spent{}}
+	s := &step{Queue: q, Txn: record.Txn{Batch: b}, now: now.UnixMilli(), age: q.counters.GetAge()}
 	var result Result
 	switch kind := c.GetKind().(type) {
 	case *Command_Batch:
@@ -116,28 +110,19 @@ func (s *step) flush() {
 	for _, t := range s.touched {
 		s.save(t)
 	}
-	for u := range s.accounts {
-		s.Put(accountKeys().Text(u.account.GetUser()), u.account)
+	for _, who := range s.spent {
+		s.Put(accountKeys(who.by).Text(who.account.GetName()), who.account)
+		who.touched = false
 	}
-	s.saveSpent()
 	s.counters.NowMs = s.now
 	s.Put(countersKey(), s.counters)
-}
-
-func (q *Queue) user(name string) *user {
-	u := q.users[name]
-	if u == nil {
-		u = &user{account: &Account{User: name}}
-		q.users[name] = u
-	}
-	return u
 }
 
 // Restore rebuilds the machine's memory from the database.
 func (q *Queue) Restore(r pebble.Reader) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.counters, q.open, q.users, q.unended = &Counters{Version: version}, map[uint64]*task{}, map[string]*user{}, 0
+	q.counters, q.open, q.spenders, q.unended = &Counters{Version: version}, map[uint64]*task{}, map[spenderID]*spender{}, 0
 	q.trees = map[uint64]*task{}
 	if _, err := record.Get(r, countersKey(), q.counters); err != nil {
 		return err
@@ -145,12 +130,14 @@ func (q *Queue) Restore(r pebble.Reader) error {
 	if v := q.counters.GetVersion(); v != version {
 		return fmt.Errorf("the queue on disk has format %d, and this build reads %d: upgrade tess", v, version)
 	}
-	err := record.Each(r, accountKeys(), accountKeys().End(), func(_ record.Key, a *Account) (bool, error) {
-		q.user(a.GetUser()).account = a
-		return true, nil
-	})
-	if err != nil {
-		return err
+	for _, by := range []By{BySite, ByUser, ByGroup} {
+		err := record.Each(r, accountKeys(by), accountKeys(by).End(), func(_ record.Key, a *Account) (bool, error) {
+			q.spender(by, a.GetName()).account = a
+			return true, nil
+		})
+		if err != nil {
+			return err
+		}
 	}
 	return record.Scan(r, openKeys(), openKeys().End(), func(key record.Key, _ []byte) (bool, error) {
 		return true, q.reopen(r, key.LastU64())

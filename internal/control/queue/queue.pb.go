@@ -2092,10 +2092,17 @@ func (x *Keyed) GetTotal() uint32 {
 	return 0
 }
 
+// Account is a site's, user's or group's use, in core-seconds, on the last day that it had any.
 type Account struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	StoredBytes   int64                  `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	StoredBytes   int64                  `protobuf:"varint,2,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"` // a user's, in all
+	Day           uint32                 `protobuf:"varint,3,opt,name=day,proto3" json:"day,omitempty"`
+	UsefulS       float64                `protobuf:"fixed64,4,opt,name=useful_s,json=usefulS,proto3" json:"useful_s,omitempty"`
+	LostS         float64                `protobuf:"fixed64,5,opt,name=lost_s,json=lostS,proto3" json:"lost_s,omitempty"`
+	LentS         float64                `protobuf:"fixed64,6,opt,name=lent_s,json=lentS,proto3" json:"lent_s,omitempty"`
+	Attempts      uint64                 `protobuf:"varint,7,opt,name=attempts,proto3" json:"attempts,omitempty"`
+	Committed     uint64                 `protobuf:"varint,8,opt,name=committed,proto3" json:"committed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2130,9 +2137,9 @@ func (*Account) Descriptor() ([]byte, []int) {
 	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
 }
 
-func (x *Account) GetUser() string {
+func (x *Account) GetName() string {
 	if x != nil {
-		return x.User
+		return x.Name
 	}
 	return ""
 }
@@ -2144,85 +2151,42 @@ func (x *Account) GetStoredBytes() int64 {
 	return 0
 }
 
-// Spent is one day's use, by one site, user or group.
-type Spent struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	UsefulS       float64                `protobuf:"fixed64,2,opt,name=useful_s,json=usefulS,proto3" json:"useful_s,omitempty"`
-	LostS         float64                `protobuf:"fixed64,3,opt,name=lost_s,json=lostS,proto3" json:"lost_s,omitempty"`
-	LentS         float64                `protobuf:"fixed64,4,opt,name=lent_s,json=lentS,proto3" json:"lent_s,omitempty"`
-	Attempts      uint64                 `protobuf:"varint,5,opt,name=attempts,proto3" json:"attempts,omitempty"`
-	Committed     uint64                 `protobuf:"varint,6,opt,name=committed,proto3" json:"committed,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Spent) Reset() {
-	*x = Spent{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Spent) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Spent) ProtoMessage() {}
-
-func (x *Spent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+func (x *Account) GetDay() uint32 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
+		return x.Day
 	}
-	return mi.MessageOf(x)
+	return 0
 }
 
-// Deprecated: Use Spent.ProtoReflect.Descriptor instead.
-func (*Spent) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
-}
-
-func (x *Spent) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *Spent) GetUsefulS() float64 {
+func (x *Account) GetUsefulS() float64 {
 	if x != nil {
 		return x.UsefulS
 	}
 	return 0
 }
 
-func (x *Spent) GetLostS() float64 {
+func (x *Account) GetLostS() float64 {
 	if x != nil {
 		return x.LostS
 	}
 	return 0
 }
 
-func (x *Spent) GetLentS() float64 {
+func (x *Account) GetLentS() float64 {
 	if x != nil {
 		return x.LentS
 	}
 	return 0
 }
 
-func (x *Spent) GetAttempts() uint64 {
+func (x *Account) GetAttempts() uint64 {
 	if x != nil {
 		return x.Attempts
 	}
 	return 0
 }
 
-func (x *Spent) GetCommitted() uint64 {
+func (x *Account) GetCommitted() uint64 {
 	if x != nil {
 		return x.Committed
 	}
@@ -2418,17 +2382,16 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05Keyed\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
-	"\x05total\x18\x03 \x01(\rR\x05total\"@\n" +
+	"\x05total\x18\x03 \x01(\rR\x05total\"\xd5\x01\n" +
 	"\aAccount\x12\x12\n" +
-	"\x04user\x18\x01 \x01(\tR\x04user\x12!\n" +
-	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\"\x9e\x01\n" +
-	"\x05Spent\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x19\n" +
-	"\buseful_s\x18\x02 \x01(\x01R\ausefulS\x12\x15\n" +
-	"\x06lost_s\x18\x03 \x01(\x01R\x05lostS\x12\x15\n" +
-	"\x06lent_s\x18\x04 \x01(\x01R\x05lentS\x12\x1a\n" +
-	"\battempts\x18\x05 \x01(\x04R\battempts\x12\x1c\n" +
-	"\tcommitted\x18\x06 \x01(\x04R\tcommittedB)Z'example.org/tess/internal/control/queueb\x06proto3"
+	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
+	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12\x10\n" +
+	"\x03day\x18\x03 \x01(\rR\x03day\x12\x19\n" +
+	"\buseful_s\x18\x04 \x01(\x01R\ausefulS\x12\x15\n" +
+	"\x06lost_s\x18\x05 \x01(\x01R\x05lostS\x12\x15\n" +
+	"\x06lent_s\x18\x06 \x01(\x01R\x05lentS\x12\x1a\n" +
+	"\battempts\x18\a \x01(\x04R\battempts\x12\x1c\n" +
+	"\tcommitted\x18\b \x01(\x04R\tcommittedB)Z'example.org/tess/internal/control/queueb\x06proto3"
 
 var (
 	file_internal_control_queue_queue_proto_rawDescOnce sync.Once
@@ -2443,7 +2406,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),   // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),       // 1: tess.queue.v1.Command
@@ -2470,17 +2433,16 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*Counters)(nil),      // 22: tess.queue.v1.Counters
 	(*Keyed)(nil),         // 23: tess.queue.v1.Keyed
 	(*Account)(nil),       // 24: tess.queue.v1.Account
-	(*Spent)(nil),         // 25: tess.queue.v1.Spent
-	nil,                   // 26: tess.queue.v1.Plan.LabelsEntry
-	nil,                   // 27: tess.queue.v1.Plan.EnvEntry
-	(*api.Report)(nil),    // 28: tess.v1.Report
-	(*api.AttemptID)(nil), // 29: tess.v1.AttemptID
-	(*api.Attempt)(nil),   // 30: tess.v1.Attempt
-	(*api.Resources)(nil), // 31: tess.v1.Resources
-	(*api.Needs)(nil),     // 32: tess.v1.Needs
-	(*api.TaskSpec)(nil),  // 33: tess.v1.TaskSpec
-	(api.Outcome)(0),      // 34: tess.v1.Outcome
-	(*api.File)(nil),      // 35: tess.v1.File
+	nil,                   // 25: tess.queue.v1.Plan.LabelsEntry
+	nil,                   // 26: tess.queue.v1.Plan.EnvEntry
+	(*api.Report)(nil),    // 27: tess.v1.Report
+	(*api.AttemptID)(nil), // 28: tess.v1.AttemptID
+	(*api.Attempt)(nil),   // 29: tess.v1.Attempt
+	(*api.Resources)(nil), // 30: tess.v1.Resources
+	(*api.Needs)(nil),     // 31: tess.v1.Needs
+	(*api.TaskSpec)(nil),  // 32: tess.v1.TaskSpec
+	(api.Outcome)(0),      // 33: tess.v1.Outcome
+	(*api.File)(nil),      // 34: tess.v1.File
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	2,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
@@ -2493,25 +2455,25 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	21, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
 	3,  // 8: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
 	6,  // 9: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	28, // 10: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	29, // 11: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	27, // 10: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	28, // 11: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
 	4,  // 12: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
 	5,  // 13: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	30, // 14: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	31, // 15: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	29, // 14: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	30, // 15: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
 	11, // 16: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
 	8,  // 17: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
 	9,  // 18: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	32, // 19: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	26, // 20: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	27, // 21: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	33, // 22: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	31, // 19: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	25, // 20: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	26, // 21: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	32, // 22: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
 	13, // 23: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	34, // 24: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	33, // 24: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
 	6,  // 25: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
 	13, // 26: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
 	0,  // 27: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	35, // 28: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	34, // 28: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
 	29, // [29:29] is the sub-list for method output_type
 	29, // [29:29] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
@@ -2540,7 +2502,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

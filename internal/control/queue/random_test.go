@@ -270,8 +270,8 @@ func (w *world) check(t *rapid.T) {
 		owed[r.GetUser()] += r.GetSize()
 		return true, nil
 	}))
-	for name, u := range m.q.users {
-		if u.account.GetStoredBytes() != owed[name] {
+	for _, name := range []string{"ada", "bob"} {
+		if u := m.q.user(name); u.account.GetStoredBytes() != owed[name] {
 			t.Fatalf("%s is charged %d bytes, and stores %d", name, u.account.GetStoredBytes(), owed[name])
 		}
 	}

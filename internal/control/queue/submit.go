@@ -122,10 +122,7 @@ func (q *Queue) Unended() uint64 {
 }
 
 func (q *Queue) checkRoom(info *Info, all, perUser uint64) error {
-	jobs, mine := uint64(info.GetTotal()), uint64(0)
-	if u := q.users[info.GetUser()]; u != nil {
-		mine = u.unended
-	}
+	jobs, mine := uint64(info.GetTotal()), q.user(info.GetUser()).unended
 	switch {
 	case perUser > 0 && jobs > perUser || all > 0 && jobs > all:
 		return record.Refuse(record.ErrInvalid, "the task has %d jobs, and a user may have at most %d unfinished: split it",
@@ -171,7 +168,8 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 	info.SubmittedMs, info.Bundle, info.Image = s.now, s.claim(spec.GetBundle()), s.claim(spec.GetImage())
 	s.Put(infoKey(id), info)
 	s.Set(openKeys().U64(id), nil)
-	s.Set(userTasksKey(info.GetUser()).U64(^id), nil)
+	s.Set(listKeys(info.GetUser()).U64(^id), nil)
+	s.Set(listKeys("").U64(^id), nil)
 	s.Set(waitTimer.key(s.age, id), nil)
 	if info.GetKey() != "" {
 		s.Put(info.keyed(), &Keyed{Task: id, Digest: info.GetDigest(), Total: info.GetTotal()})

@@ -34,7 +34,7 @@ func (p phase) ended() bool  { return p >= committed }
 // task is an open task in memory.
 type task struct {
 	*Task
-	owner    *user
+	owner    *spender
 	progress *Progress
 	states   []state
 	live     map[uint32]*History // of exactly the running jobs
@@ -218,11 +218,6 @@ func (s *step) progressOf(id uint64) *Progress {
 func (s *step) restartWait(t *task) {
 	t.progress.SinceMs, t.progress.SinceAge = s.now, s.age
 	s.touch(t)
-}
-
-func (s *step) charge(u *user, bytes int64) {
-	u.account.StoredBytes += bytes
-	s.accounts[u] = true
 }
 
 // Live reports whether the attempt has not ended.

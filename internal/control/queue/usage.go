@@ -22,38 +22,56 @@ const (
 	ByGroup By = 'g'
 )
 
-type spender struct {
+type spenderID struct {
 	by   By
 	name string
 }
 
+// A spender is a site, user or group in memory.
+type spender struct {
+	by      By
+	account *Account
+	unended uint64 // a user's jobs
+	touched bool
+}
+
+func (q *Queue) spender(by By, name string) *spender {
+	who := q.spenders[spenderID{by, name}]
+	if who == nil {
+		who = &spender{by: by, account: &Account{Name: name}}
+		q.spenders[spenderID{by, name}] = who
+	}
+	return who
+}
+
+func (q *Queue) user(name string) *spender { return q.spender(ByUser, name) }
+
 func day(ms int64) uint32 { return uint32(max(ms, 0) / (24 * time.Hour).Milliseconds()) }
 
-// spend returns what the current command adds to a spender's day.
-func (s *step) spend(by By, name string) *Spent {
-	spent := s.spent[spender{by, name}]
-	if spent == nil {
-		spent = &Spent{Name: name}
-		s.spent[spender{by, name}] = spent
+// today returns an account to add to, having filed away its last day if that is over.
+func (s *step) today(who *spender) *Account {
+	if !who.touched {
+		who.touched, s.spent = true, append(s.spent, who)
 	}
-	return spent
+	if a := who.account; a.GetDay() < day(s.now) {
+		if a.used() {
+			s.Put(pastKeys(who.by).U32(a.GetDay()).Text(a.GetName()), a)
+		}
+		who.account = &Account{Name: a.GetName(), StoredBytes: a.GetStoredBytes(), Day: day(s.now)}
+	}
+	return who.account
 }
 
-func (s *step) saveSpent() {
-	for who, spent := range s.spent {
-		key, earlier := spentKeys(who.by).U32(day(s.now)).Text(who.name), &Spent{}
-		s.Get(key, earlier)
-		spent.add(earlier)
-		s.Put(key, spent)
-	}
-}
+func (s *step) charge(user *spender, bytes int64) { s.today(user).StoredBytes += bytes }
 
-func (s *Spent) add(other *Spent) {
-	s.UsefulS += other.GetUsefulS()
-	s.LostS += other.GetLostS()
-	s.LentS += other.GetLentS()
-	s.Attempts += other.GetAttempts()
-	s.Committed += other.GetCommitted()
+func (a *Account) used() bool { return a.GetAttempts() > 0 || a.GetLentS() > 0 }
+
+func (a *Account) add(other *Account) {
+	a.UsefulS += other.GetUsefulS()
+	a.LostS += other.GetLostS()
+	a.LentS += other.GetLentS()
+	a.Attempts += other.GetAttempts()
+	a.Committed += other.GetCommitted()
 }
 
 // account records an ended attempt in the books that outlive its task. Time is useful if it was committed or
@@ -61,7 +79,7 @@ func (s *Spent) add(other *Spent) {
 func (s *step) account(t *task, run *Run, savedBefore float64) {
 	a := run.GetAttempt()
 	wall := wallSeconds(a)
-	useful, spent := 0.0, &Spent{Attempts: 1}
+	useful, spent := 0.0, &Account{Attempts: 1}
 	if a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
 		useful, spent.Committed = wall, 1
 	} else if saved := a.GetUsage().GetSavedS() - savedBefore; saved > 0 {
@@ -69,9 +87,9 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 	}
 	cores := float64(max(run.GetResources().GetCores(), 1))
 	spent.UsefulS, spent.LostS = float64(useful*cores), float64((wall-useful)*cores) // the conversions forbid fused arithmetic, which differs by CPU
-	s.spend(BySite, a.GetSite()).add(spent)
-	s.spend(ByUser, t.User).add(spent)
-	s.spend(ByGroup, t.Group).add(spent)
+	s.today(s.spender(BySite, a.GetSite())).add(spent)
+	s.today(t.owner).add(spent)
+	s.today(s.spender(ByGroup, t.Group)).add(spent)
 
 	id := a.GetId()
 	key := visitsKey(a.GetSite(), a.GetHost()).U64(uint64(s.now)).U64(id.GetTask()).U32(id.GetJob()).U32(id.GetAttempt())
@@ -93,31 +111,31 @@ func visit(user string, a *api.Attempt) *api.Visit {
 
 // Usage adds up the days in which two times fall, and those between.
 func Usage(r pebble.Reader, by By, fromMs, toMs int64) ([]*api.UsageRow, error) {
-	sums := map[string]*Spent{}
-	sum := func(name string) *Spent {
-		sums[name] = cmp.Or(sums[name], &Spent{})
+	sums := map[string]*Account{}
+	sum := func(name string) *Account {
+		sums[name] = cmp.Or(sums[name], &Account{})
 		return sums[name]
 	}
-	err := record.Each(r, spentKeys(by).U32(day(fromMs)), spentKeys(by).U32(day(toMs)).End(), func(_ record.Key, s *Spent) (bool, error) {
-		sum(s.GetName()).add(s)
+	count := func(_ record.Key, a *Account) (bool, error) {
+		if a.used() && day(fromMs) <= a.GetDay() && a.GetDay() <= day(toMs) {
+			sum(a.GetName()).add(a)
+		}
 		return true, nil
-	})
-	stored := map[string]int64{}
-	if by == ByUser && err == nil {
-		err = record.Each(r, accountKeys(), accountKeys().End(), func(_ record.Key, a *Account) (bool, error) {
-			if a.GetStoredBytes() > 0 {
-				stored[a.GetUser()] = a.GetStoredBytes()
-				sum(a.GetUser())
-			}
-			return true, nil
-		})
 	}
+	err := cmp.Or(
+		record.Each(r, pastKeys(by).U32(day(fromMs)), pastKeys(by).U32(day(toMs)).End(), count),
+		record.Each(r, accountKeys(by), accountKeys(by).End(), func(key record.Key, a *Account) (bool, error) {
+			if a.GetStoredBytes() > 0 {
+				sum(a.GetName()).StoredBytes = a.GetStoredBytes()
+			}
+			return count(key, a)
+		}))
 	var rows []*api.UsageRow
 	for _, name := range slices.Sorted(maps.Keys(sums)) {
 		s := sums[name]
 		rows = append(rows, &api.UsageRow{
 			Name: name, UsefulS: s.GetUsefulS(), LostS: s.GetLostS(), IdleS: max(s.GetLentS()-s.GetUsefulS()-s.GetLostS(), 0),
-			Attempts: s.GetAttempts(), Committed: s.GetCommitted(), StoredBytes: stored[name],
+			Attempts: s.GetAttempts(), Committed: s.GetCommitted(), StoredBytes: s.GetStoredBytes(),
 		})
 	}
 	return rows, err

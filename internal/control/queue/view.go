@@ -53,12 +53,7 @@ func ReadProgress(r pebble.Reader, task uint64) (*Progress, error) {
 // List calls fn with the tasks of a user, or of all if user is empty, newest first from below before, until it returns false.
 func List(r pebble.Reader, user string, before uint64, fn func(id uint64, p *Progress) (bool, error)) error {
 	from := ^(cmp.Or(before, math.MaxUint64) - 1)
-	if user == "" {
-		return record.Each(r, progressKeys().U64(from), progressKeys().End(), func(key record.Key, p *Progress) (bool, error) {
-			return fn(^key.LastU64(), p)
-		})
-	}
-	return record.Scan(r, userTasksKey(user).U64(from), userTasksKey(user).End(), func(key record.Key, _ []byte) (bool, error) {
+	return record.Scan(r, listKeys(user).U64(from), listKeys(user).End(), func(key record.Key, _ []byte) (bool, error) {
 		p, err := ReadProgress(r, ^key.LastU64())
 		if err != nil {
 			return false, err
