@@ -2785,7 +2785,7 @@ func (x *ShowDatasetRequest) GetLimit() uint32 {
 type ShowDatasetResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dataset       *Dataset               `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
-	WarmBytes     map[string]int64       `protobuf:"bytes,2,rep,name=warm_bytes,json=warmBytes,proto3" json:"warm_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by region
+	WarmBytes     map[string]int64       `protobuf:"bytes,2,rep,name=warm_bytes,json=warmBytes,proto3" json:"warm_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by region; only when from is 0, and estimated from a sample past 20,000 files
 	Files         []*File                `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -184,14 +184,10 @@ func (d *Desk) ShowDataset(ctx context.Context, req *api.ShowDatasetRequest) (*a
 		if err != nil {
 			return nil, err
 		}
-		resp, warmth := &api.ShowDatasetResponse{Dataset: h.GetDataset()}, d.newWarmth()
-		limit, first := int(min(req.GetLimit(), largestPage)), req.GetFrom() == 0
+		resp := &api.ShowDatasetResponse{Dataset: h.GetDataset()}
 		err = h.Members(r, req.GetFrom(), func(m catalog.Member) (bool, error) {
-			if first {
-				warmth.add(ctx, m.File, m.Size)
-			}
-			if len(resp.GetFiles()) == limit {
-				return first, nil
+			if len(resp.GetFiles()) == int(min(req.GetLimit(), largestPage)) {
+				return false, nil
 			}
 			f, err := catalog.File(r, m.File)
 			if err == nil {
@@ -200,11 +196,35 @@ func (d *Desk) ShowDataset(ctx context.Context, req *api.ShowDatasetRequest) (*a
 			}
 			return true, err
 		})
-		if first {
-			resp.WarmBytes = warmth.total(ctx)
+		if req.GetFrom() == 0 && err == nil {
+			resp.WarmBytes, err = d.datasetWarmth(ctx, r, h)
 		}
 		return resp, err
 	})
+}
+
+// datasetWarmth is exact for a dataset of up to runs*length files, and otherwise scales up that many, evenly spread.
+func (d *Desk) datasetWarmth(ctx context.Context, r pebble.Reader, h *catalog.Header) (map[string]int64, error) {
+	const runs, length = 200, 100
+	warmth, files, sampled := d.newWarmth(), h.GetDataset().GetFiles(), int64(0)
+	for from := uint64(0); from < files; from += max(files/runs, length) {
+		left := length
+		err := h.Members(r, from, func(m catalog.Member) (bool, error) {
+			warmth.add(ctx, m.File, m.Size)
+			sampled, left = sampled+m.Size, left-1
+			return left > 0, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	warm := warmth.total(ctx)
+	if all := h.GetDataset().GetBytes(); sampled > 0 && sampled < all {
+		for region, bytes := range warm {
+			warm[region] = int64(float64(bytes) / float64(sampled) * float64(all))
+		}
+	}
+	return warm, nil
 }
 
 // Open implements api.DatasetsHandler.

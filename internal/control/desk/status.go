@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -144,9 +145,17 @@ func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs b
 		if err != nil {
 			return nil, err
 		}
-		out.Inputs = append(out.Inputs, f.GetObject()+f.GetPath())
+		out.Inputs = append(out.Inputs, inputName(f))
 	}
 	return out, nil
+}
+
+// inputName is a file's path, after the job that wrote it if it is an output.
+func inputName(f *api.File) string {
+	if parts := strings.Split(f.GetObject(), "/"); parts[0] == "task" {
+		return parts[1] + "." + parts[2] + "/" + f.GetPath()
+	}
+	return f.GetPath()
 }
 
 // Rehearse implements api.TasksHandler.

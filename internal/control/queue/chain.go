@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -56,19 +57,40 @@ func (c Chain) Job(job uint32) (*Job, error) {
 
 // Each calls fn with the jobs from `from` on that are in a state, or in any if that is empty, until it returns false.
 func (c Chain) Each(from uint32, state string, fn func(v *View, job uint32) (bool, error)) error {
-	for job := from; job < c[0].Info.GetSpan(); job++ {
+	set := anyPhase
+	for at := range absent {
+		if state != "" && at.word() != state {
+			set &^= 1 << at
+		}
+	}
+	next := make([]uint32, len(c)) // each view's first candidate from `from` on, once sought
+	for first := true; ; first = false {
+		job := uint32(math.MaxUint32)
+		for i, v := range c {
+			if first || next[i] < from {
+				var err error
+				if next[i], err = v.seek(from, set); err != nil {
+					return err
+				}
+			}
+			if next[i] < v.Info.GetSpan() {
+				job = min(job, next[i])
+			}
+		}
+		if job == math.MaxUint32 {
+			return nil
+		}
 		v, is, err := c.Find(job)
 		if err != nil {
 			return err
 		}
-		if is == "" || state != "" && is != state {
+		if from = job + 1; state != "" && is != state {
 			continue
 		}
 		if more, err := fn(v, job); !more || err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 // Status sums up a task and its retries, given its progress.

@@ -59,13 +59,7 @@ func Window(r pebble.Reader, task uint64, from uint32, limit int) (jobs []*Job, 
 		return nil, from, err
 	}
 	next = v.Info.GetSpan()
-	if v.Progress.GetWaiting() == 0 {
-		return nil, next, nil
-	}
-	err = v.eachState(from, func(number uint32, st state) (bool, error) {
-		if st.phase() != waiting {
-			return true, nil
-		}
+	err = v.each(from, 1<<waiting, func(number uint32) (bool, error) {
 		if len(jobs) == limit {
 			next = number
 			return false, nil
@@ -85,10 +79,8 @@ func (v *View) State(job uint32) (string, error) {
 
 // Blocked lists the jobs that wait for other jobs.
 func (v *View) Blocked() (jobs []uint32, err error) {
-	err = v.eachState(0, func(job uint32, st state) (bool, error) {
-		if st.phase() == blocked {
-			jobs = append(jobs, job)
-		}
+	err = v.each(0, 1<<blocked, func(job uint32) (bool, error) {
+		jobs = append(jobs, job)
 		return true, nil
 	})
 	return jobs, err

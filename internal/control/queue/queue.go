@@ -150,11 +150,17 @@ func (q *Queue) reopen(r pebble.Reader, id uint64) error {
 		return fmt.Errorf("restore open task %d: %w", id, err)
 	}
 	t := q.admit(id, v.Info, v.Progress)
-	return v.eachState(0, func(job uint32, st state) (bool, error) {
-		if t.states[job] = st; st.phase() != running {
-			return true, nil
+	err = record.Scan(r, statesKey(id), statesKey(id).End(), func(key record.Key, states []byte) (bool, error) {
+		for i, st := range states {
+			t.states[int(key.LastU32())*statePage+i] = state(st)
 		}
-		h, err := v.history(job, st)
+		return true, nil
+	})
+	if err != nil {
+		return err
+	}
+	return v.each(0, 1<<running, func(job uint32) (bool, error) {
+		h, err := v.history(job, t.states[job])
 		t.setLive(job, h)
 		return true, err
 	})

@@ -87,18 +87,75 @@ func (v *View) state(job uint32) (st state, err error) {
 	return st, nil
 }
 
-// eachState calls fn with the state of every job number from `from` on, until it returns false.
-func (v *View) eachState(from uint32, fn func(job uint32, st state) (bool, error)) error {
-	for job := from; job < v.Info.GetSpan(); job++ {
-		st, err := v.state(job)
-		if err != nil {
+// phases is a set of them.
+type phases uint8
+
+const anyPhase phases = 1<<absent - 1
+
+func (set phases) has(st state) bool { return set&(1<<st.phase()) != 0 }
+
+// seek returns the first job from `from` on whose phase is in the set, or the task's span if there is none.
+func (v *View) seek(from uint32, set phases) (uint32, error) {
+	span := v.Info.GetSpan()
+	if set &= v.Progress.present(); set == 0 || from >= span {
+		return span, nil
+	}
+	if _, err := v.state(from); err != nil {
+		return span, err
+	}
+	if i, found := set.search(v.states, from%statePage); found {
+		return min(from-from%statePage+i, span), nil
+	}
+	page, job := from/statePage+1, span
+	err := record.Scan(v.r, statesKey(v.ID).U32(page), statesKey(v.ID).End(), func(key record.Key, states []byte) (bool, error) {
+		if key.LastU32() > page && set.has(0) {
+			return false, nil
+		}
+		page = key.LastU32()
+		i, found := set.search(states, 0)
+		if found {
+			job, v.states, v.statesPage = page*statePage+i, slices.Clone(states), page
+		}
+		page++
+		return !found, nil
+	})
+	if job == span && set.has(0) { // the first job of a page that was never written
+		job = page * statePage
+	}
+	return min(job, span), err
+}
+
+// search finds a state of the set in a page, whose trailing zeros are not stored.
+func (set phases) search(states []byte, from uint32) (uint32, bool) {
+	for ; int(from) < len(states); from++ {
+		if set.has(state(states[from])) {
+			return from, true
+		}
+	}
+	return from, from < statePage && set.has(0)
+}
+
+// present is the phases that some job is in.
+func (p *Progress) present() (set phases) {
+	for at := range absent {
+		if *p.counter(at) > 0 {
+			set |= 1 << at
+		}
+	}
+	return set
+}
+
+// each calls fn with the jobs from `from` on whose phase is in the set, until it returns false.
+func (v *View) each(from uint32, set phases, fn func(job uint32) (bool, error)) error {
+	for ; ; from++ {
+		var err error
+		if from, err = v.seek(from, set); err != nil || from == v.Info.GetSpan() {
 			return err
 		}
-		if more, err := fn(job, st); !more || err != nil {
+		if more, err := fn(from); !more || err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 func (v *View) history(job uint32, st state) (*History, error) {

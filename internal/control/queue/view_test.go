@@ -37,6 +37,35 @@ func TestPlansReadBackInAnyOrder(t *testing.T) {
 	})
 }
 
+func TestSeekAgreesWithALookAtEveryJob(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		m, jobs := newMember(t), rapid.Uint32Range(1, 5*statePage).Draw(t, "jobs")
+		id := m.do(submitCommand(&Submit{Info: newInfo("ada", jobs), Seal: &Seal{}})).ID
+		for range rapid.IntRange(0, 5).Draw(t, "changes") {
+			c := &Control{Action: Control_Action(rapid.Int32Range(1, 3).Draw(t, "action")), Task: id}
+			for job, n := rapid.Uint32Range(0, jobs).Draw(t, "first"), rapid.IntRange(0, 600).Draw(t, "n"); n > 0; job, n = job+1, n-1 {
+				c.Jobs = append(c.Jobs, job)
+			}
+			m.do(&Command{Kind: &Command_Control{c}})
+		}
+		chain, err := ReadChain(m.db, id)
+		m.check(err)
+		for _, state := range []string{"", Queued, Held, Cancelled, Running} {
+			from := rapid.Uint32Range(0, jobs).Draw(t, "from")
+			var got, want []uint32
+			m.check(chain.Each(from, state, func(_ *View, job uint32) (bool, error) { got = append(got, job); return true, nil }))
+			for job := from; job < jobs; job++ {
+				if is, _ := chain[0].State(job); is == state || state == "" {
+					want = append(want, job)
+				}
+			}
+			if !slices.Equal(got, want) {
+				t.Fatalf("%q from %d: got %v, want %v", state, from, got, want)
+			}
+		}
+	})
+}
+
 func TestFollowingInMidBatchWaitsForTheDatabase(t *testing.T) {
 	m := newMember(t)
 	m.apply(submitCommand(&Submit{Info: newInfo("ada", 3), Seal: &Seal{}}))
