@@ -17,15 +17,18 @@ import (
 
 const (
 	// A small object costs the scrub as much as this many bytes, which bounds its seeks too.
-	leastScrubCost = 64 << 10
+	leastScrubCost = 32 << 10
 	scrubBurst     = 1 << 20
-	restLeases     = 10 // between passes
+	restLeases     = 5 // between passes
+	// Damage comes in clusters, so from a find until a clean pass the scrub runs this much faster.
+	alarmFactor = 8
 )
 
 // scrub reads every object over and over. Dropping a bad one changes the
 // store's generation, upon which the other holder sends it again.
 func (s *server) scrub(ctx context.Context) error {
-	limiter := rate.NewLimiter(rate.Limit(cmp.Or(s.cfg.ScrubRate, DefaultScrubRate)), scrubBurst)
+	usual := rate.Limit(cmp.Or(s.cfg.ScrubRate, DefaultScrubRate))
+	limiter, lossesAtStart := rate.NewLimiter(usual, scrubBurst), uint64(0)
 	pace := func(r io.Reader) io.Reader { return pacedReader{ctx, r, limiter} }
 	// The place is kept so that a store which restarts often still reaches the end. It is only a hint.
 	bookmark := filepath.Join(s.Dir, "scrub-v1.json")
@@ -42,6 +45,9 @@ func (s *server) scrub(ctx context.Context) error {
 			if err := s.shelf.Check(o.ID, pace); err != nil && !errors.Is(err, shelf.ErrNotFound) && ctx.Err() == nil {
 				s.Log.Warn("cannot verify an object", "object", o.Key, "error", err)
 			}
+			if s.shelf.Losses() > lossesAtStart {
+				limiter.SetLimit(alarmFactor * usual)
+			}
 			s.scrubbedBytes.Add(float64(o.Size))
 			after = o.ID
 		}
@@ -51,7 +57,10 @@ func (s *server) scrub(ctx context.Context) error {
 		}
 		text, _ := json.Marshal(after)
 		_ = os.WriteFile(bookmark, text, 0o600)
-		if done {
+		if losses := s.shelf.Losses(); done && losses > lossesAtStart {
+			lossesAtStart = losses
+		} else if done {
+			limiter.SetLimit(usual)
 			select {
 			case <-ctx.Done():
 			case <-time.After(restLeases * s.Directory().Lease()):

@@ -1,0 +1,55 @@
+package factory
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/node/nodetest"
+)
+
+func TestABadFileIsRefusedWithItsLineAndCause(t *testing.T) {
+	g, dir := nodetest.New(t, nil), t.TempDir()
+	load := func(text string) (*Config, error) {
+		for name, content := range map[string]string{"site.yaml": text, "token": g.Invitation(&api.Node{Role: api.Role_ROLE_SITE, Name: "s0"}),
+			"store": g.Invitation(&api.Node{Role: api.Role_ROLE_STORE, Name: "store"})} {
+			if err := os.WriteFile(filepath.Join(dir, name), []byte(content), 0o600); err != nil {
+				t.Fatal(err)
+			}
+		}
+		return Load(filepath.Join(dir, "site.yaml"))
+	}
+	const good = "join: '@token'\nbackend: slurm\nmax_cores: 64\npilot:\n  cores: 8\n  time: 4h\n"
+	for _, text := range []string{good, "\ufeff\r\n" + strings.ReplaceAll(good, "\n", "  \r\n\r\n")} {
+		if c, err := load(text); err != nil || c.limit() != 8 || c.Dir != dir+"/tess-factory" {
+			t.Errorf("%q gave %+v, %v", text, c, err)
+		}
+	}
+	for _, c := range []struct{ from, to, want string }{
+		{"max_cores", "max_core", `line 3: unknown key "max_core"; did you mean "max_cores"`},
+		{"64", "4", "line 3: max_cores is less than one pilot's 8"},
+		{"max_cores: 64\n", "", "max_pilots or max_cores must"},
+		{"slurm", "pbs", "line 2: backend must be"},
+		{"cores: 8", "cores: 0", "line 5: pilot.cores must"},
+		{"4h", "soon", "line 6"},
+		{"  time: 4h\n", "", "line 4: pilot.time must"},
+		{"4h\n", "4h\n  idle: 1s\n", "line 7: pilot.idle must"},
+		{"4h\n", "4h\nslurm:\n  min_time: 5h\n", "line 8: slurm.min_time is longer"},
+		{"4h\n", "4h\nec2: {region: x}\n", "line 7: ec2 is given, but the backend is slurm"},
+		{"4h\n", "4h\nbudget: {limit: 1, pilot_hour: 1}\n", "line 7: budget.limit is less than the 4.17"},
+		{"4h\n", "4h\nbudget: {limit: .nan, pilot_hour: 1}\n", "line 7: budget.limit must"},
+		{"slurm", "ec2", "budget.limit must"},
+		{"slurm", "ec2", "ec2.credentials must"},
+		{"slurm", "commands", "commands.list is missing"},
+		{"@token", "@absent", "line 1: join must"},
+		{"@token", "@store", "line 1: join is the token of a store"},
+		{good, "", "empty"},
+		{good, "- a\n", "line 1"},
+	} {
+		if _, err := load(strings.Replace(good, c.from, c.to, 1)); err == nil || !strings.Contains(err.Error(), c.want) {
+			t.Errorf("with %q for %q: got %v, want %q", c.to, c.from, err, c.want)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package factory
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/site/factory/backend/slurmtest"
+	"example.org/tess/internal/units"
+)
+
+// site is a real grid with no pilots, and a real factory's folder.
+type site struct {
+	*gridtest.Grid
+	t       *testing.T
+	dir     string
+	command func(argv ...string) *exec.Cmd
+}
+
+func newSite(t *testing.T, dir, config string, command func(...string) *exec.Cmd) *site {
+	shape := gridtest.Small()
+	shape.Pilots, shape.Lease = 0, units.Duration(3*time.Second)
+	s := &site{gridtest.Start(t, shape), t, dir, command}
+	for name, from := range map[string]string{"tess": gridtest.Build(t), "token": localgrid.TokenPath(s.Dir, api.Role_ROLE_SITE, "r0-s0")} {
+		content, err := os.ReadFile(from)
+		s.check(err)
+		syscall.ForkLock.RLock() // a child that inherits the open file would keep it from being run
+		err = os.WriteFile(filepath.Join(dir, name), content, 0o755)
+		syscall.ForkLock.RUnlock()
+		s.check(err)
+	}
+	s.check(os.WriteFile(dir+"/site.yaml", []byte("join: '@token'\ncycle: 200ms\ntimeout: 5s\n"+config), 0o644))
+	return s
+}
+
+func (s *site) check(err error) {
+	s.t.Helper()
+	if err != nil {
+		s.t.Fatal(err)
+	}
+}
+
+func (s *site) factory(args ...string) *exec.Cmd {
+	return s.command(append([]string{s.dir + "/tess", "factory", "--config", s.dir + "/site.yaml"}, args...)...)
+}
+
+func (s *site) start() (kill func()) {
+	cmd := s.factory()
+	cmd.Stderr = s.t.Output()
+	s.check(cmd.Start())
+	s.t.Cleanup(func() { _ = cmd.Process.Signal(syscall.SIGTERM); _ = cmd.Wait() })
+	return func() { _ = cmd.Process.Kill(); _ = cmd.Wait() }
+}
+
+func (s *site) committed(task string) (n int) {
+	_, counts, _ := strings.Cut(s.Run("status", task, "--json"), `"committed":`)
+	_, _ = fmt.Sscanf(strings.TrimSpace(counts), "%d", &n)
+	return n
+}
+
+// survives runs a task while pilots are cancelled and the factory is killed. pilots asks the site itself.
+func (s *site) survives(limit int, pilots func() []string, cancel func(id string)) {
+	const jobs = 60
+	task := s.Run("submit", "--count", fmt.Sprint(jobs), "--memory", "100MB", "--output", "out", "--", "sh", "-c", "sleep 0.5; echo job {job} > out")
+	s.Eventually("a dry run to see the work", func() bool {
+		out, err := s.factory("--dry-run").Output()
+		return err == nil && strings.Contains(string(out), fmt.Sprintf("would start %d ", limit))
+	})
+	if n := len(pilots()); n != 0 {
+		s.t.Fatalf("a dry run started %d pilots", n)
+	}
+	var most atomic.Int64
+	watched := make(chan struct{})
+	defer func() { watched <- struct{}{} }()
+	go func() {
+		for {
+			most.Store(max(most.Load(), int64(len(pilots()))))
+			select {
+			case <-watched:
+				return
+			case <-time.After(10 * time.Millisecond):
+			}
+		}
+	}()
+	kill := s.start()
+	for _, progress := range []int{5, 15, 30} {
+		s.Eventually("progress", func() bool { return s.committed(task) >= progress })
+		if ids := pilots(); len(ids) > 0 {
+			cancel(ids[0])
+		}
+		kill()
+		kill = s.start()
+	}
+	s.Run("wait", task, "--timeout", "2m")
+	s.Run("get", task, "results")
+	for job := range jobs {
+		if out, err := os.ReadFile(fmt.Sprintf("%s/results/%d/out", s.Work, job)); string(out) != fmt.Sprintf("job %d\n", job) {
+			s.t.Errorf("job %d wrote %q: %v", job, out, err)
+		}
+	}
+	kill()
+	s.Eventually("the orphaned pilots to end themselves", func() bool { return len(pilots()) == 0 })
+	if most.Load() != int64(limit) {
+		s.t.Errorf("the site had up to %d pilots, and its limit is %d", most.Load(), limit)
+	}
+}
+
+func plain(argv ...string) *exec.Cmd { return exec.Command(argv[0], argv[1:]...) }
+
+func TestATaskFinishesOnLocalPilotsThroughCancelsAndCrashes(t *testing.T) {
+	s := newSite(t, t.TempDir(), "backend: local\nmax_cores: 7\npilot: {cores: 2, memory: 1GiB, idle: 2s, notice: 500ms}", plain)
+	pilots := func() (pids []string) {
+		files, _ := filepath.Glob(s.dir + "/tess-factory/logs/*.pid")
+		for _, file := range files {
+			pid, _ := os.ReadFile(file)
+			if argv, _ := os.ReadFile("/proc/" + string(pid) + "/cmdline"); strings.HasPrefix(string(argv), s.dir+"/tess\x00pilot\x00") {
+				pids = append(pids, string(pid))
+			}
+		}
+		return pids
+	}
+	s.survives(3, pilots, func(pid string) { _ = plain("sh", "-c", "kill "+pid).Run() })
+}
+
+func TestATaskFinishesOnRealSlurmThroughCancelsAndCrashes(t *testing.T) {
+	cluster := slurmtest.Start(t)
+	s := newSite(t, cluster.Dir, "backend: slurm\nmax_cores: 7\npilot: {cores: 2, memory: 1GiB, time: 2h, idle: 2s, notice: 500ms}\nslurm: {min_time: 10m}", cluster.Command)
+	pilots := func() []string {
+		out, err := cluster.Command("squeue", "--noheader", "--format=%i").Output()
+		if err != nil {
+			t.Errorf("squeue: %v", err)
+		}
+		return strings.Fields(string(out))
+	}
+	s.survives(3, pilots, func(id string) { _ = cluster.Command("scancel", id).Run() })
+}
+
+func TestAFailingSiteShowsInTheGridWithItsCause(t *testing.T) {
+	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 2\npilot: {cores: 1, setup: 'echo the module is missing; false'}", plain)
+	s.Run("submit", "--count", "9", "--", "true")
+	s.start()
+	s.Eventually("the problem", func() bool {
+		stdout, stderr, code := s.Try("grid", "--check")
+		return code == 1 && strings.Contains(stdout+stderr, "the module is missing")
+	})
+}
