@@ -153,3 +153,17 @@ func TestAFailingSiteShowsInTheGridWithItsCause(t *testing.T) {
 		return code == 1 && strings.Contains(stdout+stderr, "the module is missing")
 	})
 }
+
+func TestPilotsThatSlurmAcknowledgedAndForgotAreReplaced(t *testing.T) {
+	cluster := slurmtest.Start(t)
+	s := newSite(t, cluster.Dir, "backend: slurm\nmax_pilots: 2\npilot: {cores: 1, memory: 1GiB, time: 2h, idle: 1s}", cluster.Command)
+	s.check(cluster.Command("scontrol", "update", "PartitionName=main", "State=DOWN").Run()) // until the controller restarts
+	task := s.Run("submit", "--count", "9", "--memory", "100MB", "--", "true")
+	s.start()
+	s.Eventually("two pilots to wait", func() bool {
+		out, _ := cluster.Command("squeue", "--noheader", "--format=%T").Output()
+		return string(out) == "PENDING\nPENDING\n"
+	})
+	cluster.Crash(t)
+	s.Run("wait", task, "--timeout", "2m")
+}

@@ -31,6 +31,9 @@ func Start(t *testing.T) *Cluster {
 	if err != nil || addressErr != nil {
 		t.Fatal(err, addressErr)
 	}
+	if err := os.Chmod(top, 0o755); err != nil { // for munge
+		t.Fatal(err)
+	}
 	c := &Cluster{filepath.Join(top, "work"), filepath.Join(here, "../../../../../../peers/slurm.sh")}
 	_, ctld, _ := net.SplitHostPort(addresses[0])
 	if first, _ := strconv.Atoi(ctld); addresses[1] != "127.0.0.1:"+strconv.Itoa(first+1) {
@@ -57,4 +60,15 @@ PartitionName=high Nodes=ALL PriorityTier=10 State=UP`)
 // Command runs argv as the cluster's user, in the very process that it starts.
 func (c *Cluster) Command(argv ...string) *exec.Cmd {
 	return exec.Command("bash", append([]string{c.script, "run", filepath.Dir(c.Dir)}, argv...)...)
+}
+
+// Crash kills the controller, and starts one that remembers no job.
+func (c *Cluster) Crash(t *testing.T) {
+	t.Helper()
+	const script = `pid=$(cat "$0/../slurmctld.pid"); kill -KILL "$pid"
+while grep -qs slurmctld "/proc/$pid/cmdline"; do sleep 0.05; done
+exec slurmctld -c -f "$SLURM_CONF"`
+	if out, err := c.Command("sh", "-ec", script, c.Dir).CombinedOutput(); err != nil {
+		t.Fatalf("crash the controller: %v\n%s", err, out)
+	}
 }
