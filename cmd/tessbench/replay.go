@@ -59,6 +59,7 @@ func newReplayCommand() *cobra.Command {
 	}
 	replayFlags(cmd, &o)
 	policyFlag(cmd, &o.Policy)
+	cmd.Flags().BoolVar(&o.Factory, "factory", false, "take pilots' joins as capacity on offer, and let factories start them")
 	cmd.Flags().BoolVar(&o.Keep, "keep", false, "leave the nodes' disks behind")
 	cmd.Flags().Float64Var(&limit, "limit", 0, "give up after so many `seconds` (default: the scenario's limit_s)")
 	return cmd

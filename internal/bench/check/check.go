@@ -63,6 +63,7 @@ type Night struct {
 	atLimit  bool
 	files    map[string]*scenario.File
 	presence map[string][]scenario.Span
+	lent     int // pilots started by factories
 
 	jobs     []*job
 	submits  map[string][]timed[history.Submit] // by key
@@ -103,6 +104,7 @@ func Index(s *scenario.Scenario, entries []history.Entry) *Night {
 	for i := range entries {
 		n.add(&entries[i], named)
 	}
+	n.lend(entries)
 	return n
 }
 

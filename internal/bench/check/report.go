@@ -45,6 +45,7 @@ type Report struct {
 	// UserShare is each user's part of the computing in the first half of the bound, for those above 1%.
 	UserShare map[scenario.Label]float64 `json:"user_share"`
 
+	Loans    *Loans                `json:"factories,omitempty"`
 	Reclaims Reclaims              `json:"reclaims"`
 	Regions  map[string]RegionData `json:"regions"`
 	Roles    map[string]RoleUse    `json:"roles"`
@@ -103,6 +104,7 @@ func (n *Night) Judge() *Report {
 
 	n.measureCommits(r)
 	n.measureSlots(r)
+	n.measureLoans(r)
 	n.measureReclaims(r)
 	n.measureFairness(r)
 	r.SlotWaitP99S = spread(n.slotWaits()).P99

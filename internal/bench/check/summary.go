@@ -21,6 +21,10 @@ func (r *Report) Summary() string {
 	fmt.Fprintf(&b, "links: %.0f MB in, %.2f%% of bytes read; worst refetch ratio %.3f\n", float64(r.InboundBytes)/1e6, 100*r.InboundOverRead, r.WorstRefetchRatio)
 	fmt.Fprintf(&b, "p99: slot wait %.3f s, small task's extra %.1f s; redone intervals %.2f (p99 %.2f); control gap %.2f s\n",
 		r.SlotWaitP99S, r.SmallTaskExtraP99S, r.RedoIntervals.Mean, r.RedoIntervals.P99, r.ControlGapS)
+	if l := r.Loans; l != nil {
+		fmt.Fprintf(&b, "factories: %d pilots, idle %.1f%% of their time; slots that warm work waited for were %.1f%% filled three cycles after an offer, %.1f%% all night\n",
+			l.Pilots, 100*l.IdleShare, 100*l.FilledAtFirst, 100*l.Filled)
+	}
 	if len(r.Machines) == 1 {
 		m := r.Machines[0]
 		fmt.Fprintf(&b, "machine: %.0f%% of %d cores busy, %.1f cores for the replay itself\n", 100*m.Busy, m.Cores, m.OwnCores)

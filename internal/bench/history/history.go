@@ -36,6 +36,7 @@ type Entry struct {
 	Disk      *Disk                    `json:"disk,omitempty"`
 	Fault     *Fault                   `json:"fault,omitempty"`
 	Exit      *Exit                    `json:"exit,omitempty"`
+	Loan      *Loan                    `json:"loan,omitempty"`
 	Machine   *Machine                 `json:"machine,omitempty"`
 	End       *End                     `json:"end,omitempty"`
 }

@@ -106,8 +106,14 @@ func (m *machine) carryOut(ctx context.Context, move scenario.Move, fault *histo
 }
 
 func (p *process) act(move scenario.Move) error {
+	if p.pool != nil {
+		p.pool.follow(p, move)
+	}
 	switch move.Action {
 	case scenario.Join:
+		if p.pool != nil {
+			return nil
+		}
 		return p.start()
 	case scenario.Reclaim:
 		p.notice()

@@ -30,6 +30,7 @@ type machine struct {
 	moves     []scenario.Move
 	nodes     []node // of all machines
 	processes map[string]*process
+	pools     []*pool
 	work      workDir
 	out       string
 	progress  io.Writer
@@ -123,7 +124,7 @@ func (m *machine) startServers(ctx context.Context) error {
 	if err := m.writeArchives(ctx); err != nil {
 		return err
 	}
-	if err := m.all(m.early, (*process).start); err != nil {
+	if err := m.all(m.early, func(p *process) error { return p.start() }); err != nil {
 		return err
 	}
 	if !slices.ContainsFunc(m.nodes, func(n node) bool { return m.processes[n.Name] != nil && !isPilot(n) }) && len(m.processes) > 0 {
@@ -190,7 +191,7 @@ func (m *machine) probe(ctx context.Context) {
 func (m *machine) night(ctx context.Context, zero time.Time, work func()) {
 	ctx, end := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
-	for _, watch := range []func(context.Context){m.watchLinks, m.watchDisks, m.watchLoad, func(ctx context.Context) { m.play(ctx, zero) }} {
+	for _, watch := range []func(context.Context){m.watchLinks, m.watchDisks, m.watchLoad, m.runFactories, func(ctx context.Context) { m.play(ctx, zero) }} {
 		watchers.Go(func() { watch(ctx) })
 	}
 	work()

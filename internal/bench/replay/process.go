@@ -20,6 +20,7 @@ type process struct {
 	node
 	m    *machine
 	lane chan func()
+	pool *pool // of a pilot that only a factory starts
 
 	exited  chan history.Exit // nil while it is down; its watcher sends once
 	asked   chan struct{}     // closed when the replay tells it to end
@@ -37,14 +38,14 @@ func (p *process) do(f func() error) error {
 
 func (p *process) dir() string { return p.m.grid.Process(p.Name).Dir }
 
-func (p *process) start() error {
+func (p *process) start(args ...string) error {
 	if p.m.grid.Running(p.Name) && !p.noticed {
 		return nil
 	}
 	if err := p.kill(); err != nil {
 		return err
 	}
-	if err := p.m.grid.Start(p.Name); err != nil {
+	if err := p.m.grid.Start(p.Name, args...); err != nil {
 		return err
 	}
 	exited, asked := make(chan history.Exit, 1), make(chan struct{})
@@ -52,9 +53,15 @@ func (p *process) start() error {
 	go func() {
 		state := p.m.grid.Wait(p.Name)
 		exit := history.Exit{Node: p.Name, Kind: p.Kind, CPUS: (state.UserTime() + state.SystemTime()).Seconds()}
+		if p.pool != nil {
+			p.pool.ended(p)
+		}
 		select {
 		case <-asked:
 		default:
+			if p.pool != nil && state.Success() { // it was idle
+				break
+			}
 			exit.Unasked = fmt.Sprintf("%v: %s", state, logTail(p.m.grid.LogPath(p.Name)))
 			p.m.log.Add(history.Entry{Exit: &exit})
 			p.m.say("%s ended by itself, %s", p.Name, exit.Unasked)

@@ -40,6 +40,7 @@ type Options struct {
 	Work     string // where to make the scratch folder; by default the system's
 	Policy   string
 	Tess     string // the build to run; by default this binary's own
+	Factory  bool   // pilots' joins are capacity on offer, which factories take up
 	Keep     bool   // leave the scratch folder
 	Progress io.Writer
 }
@@ -145,6 +146,11 @@ func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.User
 	}
 	for _, n := range m.nodes {
 		m.network.Attach(n.Host, m.grid.Process(n.Name).Address)
+	}
+	if o.Factory {
+		if err := m.makePools(ctx); err != nil {
+			return nil, err
+		}
 	}
 	m.say("starting the grid in %s", m.work)
 	if err := m.startServers(setUp); err != nil {

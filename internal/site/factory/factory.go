@@ -58,6 +58,15 @@ func New(ctx context.Context, cfg *Config, log *slog.Logger) (*Factory, error) {
 	return f, err
 }
 
+// Lender is a back end that knows how many more pilots it could start at once.
+type Lender interface {
+	backend.Backend
+	OnOffer() int
+}
+
+// Use replaces the back end of the site's file.
+func (f *Factory) Use(l Lender) { f.backend = l }
+
 // Run cycles until ctx ends. Pilots on other machines then carry on, and end themselves when idle.
 func (f *Factory) Run(ctx context.Context) error {
 	lock, err := node.LockDir(f.cfg.Dir)
@@ -107,6 +116,9 @@ func (f *Factory) cycle(ctx context.Context) error {
 	f.listFailed, f.listFailure = false, ""
 	for _, e := range f.observe(now, listed) {
 		f.bury(now, e)
+	}
+	if l, ok := f.backend.(Lender); ok {
+		f.withheld = f.cfg.limit() - l.OnOffer()
 	}
 	var starts int
 	answer, offerErr := f.offer(ctx, f.lendable(now), f.problem())

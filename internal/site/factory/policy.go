@@ -18,6 +18,8 @@ const maxDoublings = 5
 type policy struct {
 	*ledger
 	cfg *Config
+	// withheld is how much of the limit the site cannot lend just now.
+	withheld int
 }
 
 func (p policy) names() []string { return slices.Sorted(maps.Keys(p.Pilots)) }
@@ -133,7 +135,7 @@ func (p policy) affordable() int {
 
 // startable counts every pilot against the limits, those that are leaving too.
 func (p policy) startable(now time.Time) int {
-	n := max(min(p.room(func(*entry) bool { return true }), p.affordable()), 0)
+	n := max(min(p.room(func(*entry) bool { return true }), p.cfg.limit()-p.withheld, p.affordable()), 0)
 	switch {
 	case now.Before(p.NotBefore):
 		return 0

@@ -35,7 +35,7 @@ type machine struct {
 
 func newWorld(seed uint64, cfg Config) *world {
 	cfg.Cycle, cfg.JoinWithin, cfg.Pilot.Idle, cfg.Pilot.Cores = units.Duration(time.Minute), units.Duration(10*time.Minute), units.Duration(4*time.Minute), 4
-	return &world{policy: policy{&ledger{Pilots: map[string]*entry{}}, &cfg}, rng: rand.New(rand.NewPCG(seed, 0)),
+	return &world{policy: policy{ledger: &ledger{Pilots: map[string]*entry{}}, cfg: &cfg}, rng: rand.New(rand.NewPCG(seed, 0)),
 		now: time.Date(2030, 1, 31, 0, 0, 0, 0, time.UTC), machines: map[string]*machine{}}
 }
 

@@ -89,9 +89,9 @@ func (s Slurm) List(ctx context.Context) (pilots []Pilot, err error) {
 	return pilots, nil
 }
 
-// Stop implements Backend. It checks the name too, since a controller that has lost its state reuses ids.
+// Stop implements Backend. It goes by the name, since a controller that has lost its state reuses ids.
 func (s Slurm) Stop(ctx context.Context, p Pilot) error {
-	if _, err := run(ctx, "", nil, "scancel", "--quiet", "--name="+p.Name, p.ID); err != nil {
+	if _, err := run(ctx, "", nil, "scancel", "--quiet", "--name="+p.Name); err != nil {
 		return fmt.Errorf("scancel: %w", err)
 	}
 	return nil
