@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -30,8 +31,9 @@ const HistoryFile = "history.jsonl"
 const AsTess = "tess"
 
 const (
-	setUpLimit = 10 * time.Minute
-	loadLimit  = 3 * time.Minute
+	loopbackPort = 9200
+	setUpLimit   = 10 * time.Minute
+	loadLimit    = 3 * time.Minute
 )
 
 // Options say how to replay.
@@ -136,8 +138,15 @@ func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.User
 		return nil, err
 	}
 	spec := localgrid.Spec{Layout: layout(&m.scenario.Topology, o.Policy), Program: program}
-	for _, n := range m.nodes {
+	// On a loopback address of its own, no other replay or outgoing connection can take a server's port while it is down.
+	host := [4]byte{127, 0, 0, 1}
+	_, _ = rand.Read(host[1:3])
+	host[1] |= 1
+	for i, n := range m.nodes {
 		ns := n.spec()
+		if !isPilot(n) {
+			ns.Address = netip.AddrPortFrom(netip.AddrFrom4(host), uint16(loopbackPort+i)).String()
+		}
 		ns.Proxy = m.proxy.URL(n.Name)
 		spec.Nodes = append(spec.Nodes, ns)
 	}
