@@ -33,7 +33,13 @@ func RetryAfter(err error) (time.Duration, bool) {
 func retrying(patience time.Duration) connect.UnaryInterceptorFunc {
 	return func(next connect.UnaryFunc) connect.UnaryFunc {
 		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
-			poll, work := allowance(req.Any())
+			request, _ := req.Any().(proto.Message)
+			size := proto.Size(request)
+			if size > api.MaxRequest {
+				return nil, connect.NewWireError(connect.CodeInvalidArgument, fmt.Errorf(
+					"the request takes %s, and the limit is %s: split it into several", units.Size(size).Human(), units.Size(api.MaxRequest)))
+			}
+			poll, work := allowance(request, size)
 			var giveUp time.Time
 			for failures := 1; ; failures++ {
 				started := time.Now()
@@ -67,17 +73,15 @@ func retrying(patience time.Duration) connect.UnaryInterceptorFunc {
 }
 
 // allowance is how long the grid may rightly hold a request, and work on it, beyond the usual.
-func allowance(request any) (poll, work time.Duration) {
+func allowance(request proto.Message, size int) (poll, work time.Duration) {
 	if r, ok := request.(interface{ GetWaitS() float64 }); ok {
 		poll = api.Duration(r.GetWaitS())
 	}
-	if r, ok := request.(*api.AddDatasetRequest); ok && len(r.GetPaths()) > 0 {
+	if r, ok := request.(interface{ GetPaths() []string }); ok && len(r.GetPaths()) > 0 {
 		work = time.Minute // the origins list folders
 	}
-	if m, ok := request.(proto.Message); ok {
-		work += time.Duration(proto.Size(m)) * time.Second / 250_000
-	}
-	return poll, work
+	const slowLink = 250_000 // bytes a second
+	return poll, work + time.Duration(size)*time.Second/slowLink
 }
 
 func pause(ctx context.Context, cause error, failures int, left time.Duration) error {

@@ -74,3 +74,10 @@ func TestUnknownOutcomeNamesTheKey(t *testing.T) {
 		t.Errorf("key %q, error %v", used, err)
 	}
 }
+
+func TestOversizeRequestIsRefusedUnsent(t *testing.T) {
+	_, err := retrying(DefaultPatience)(nil)(t.Context(), connect.NewRequest(&api.SubmitRequest{Key: strings.Repeat("k", api.MaxRequest)}))
+	if connect.CodeOf(err) != connect.CodeInvalidArgument || !strings.Contains(err.Error(), "the limit is 64MiB") {
+		t.Errorf("got %v", err)
+	}
+}

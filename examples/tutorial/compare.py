@@ -15,7 +15,7 @@ for job in json.loads((results / "manifest.json").read_text())["jobs"]:
     if not np.array_equal(counts, uproot.open(local / f"{sample}-{syst}.root")["mass"].values()):
         sys.exit(f"{sample} {syst}: the histograms differ")
     expected.remove(f"{sample}-{syst}.root")
-    mean = np.average(edges[:-1] + 0.5, weights=counts)
+    mean = (edges[:-1] + 0.5) @ counts / max(counts.sum(), 1)
     print(f"{sample:10} {syst:7} {counts.sum():7.0f} events, mean {mean:.2f} GeV: identical")
 if expected:
     sys.exit(f"the grid gave no result for {sorted(expected)}")

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"os"
+	"os/signal"
 	"strconv"
 	"strings"
 
@@ -44,6 +47,8 @@ func onGrid(cmd *cobra.Command, run func(c *client.Client, args []string) error)
 			return err
 		}
 		defer c.Close()
+		// Some work, such as hashing a large file, does not watch the context; a second Ctrl-C ends it.
+		defer context.AfterFunc(cmd.Context(), func() { signal.Reset(os.Interrupt) })()
 		return run(c, args)
 	}
 	return cmd
