@@ -79,6 +79,7 @@ func (d *Desk) Mount(handle func(pattern string, h http.Handler, roles ...api.Ro
 	people := []api.Role{api.Role_ROLE_USER, api.Role_ROLE_ADMIN}
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(MaxRequest), connect.WithCompressMinBytes(4<<10),
+		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(d.wordErrors)),
 	)
 	path, tasks := api.NewTasksHandler(d, options)
