@@ -69,6 +69,8 @@ const (
 	AccountsVisitsProcedure = "/tess.v1.Accounts/Visits"
 	// DatasetsAddDatasetProcedure is the fully-qualified name of the Datasets's AddDataset RPC.
 	DatasetsAddDatasetProcedure = "/tess.v1.Datasets/AddDataset"
+	// DatasetsListArchiveProcedure is the fully-qualified name of the Datasets's ListArchive RPC.
+	DatasetsListArchiveProcedure = "/tess.v1.Datasets/ListArchive"
 	// DatasetsListDatasetsProcedure is the fully-qualified name of the Datasets's ListDatasets RPC.
 	DatasetsListDatasetsProcedure = "/tess.v1.Datasets/ListDatasets"
 	// DatasetsShowDatasetProcedure is the fully-qualified name of the Datasets's ShowDataset RPC.
@@ -578,6 +580,8 @@ func (UnimplementedAccountsHandler) Visits(context.Context, *VisitsRequest) (*Vi
 // DatasetsClient is a client for the tess.v1.Datasets service.
 type DatasetsClient interface {
 	AddDataset(context.Context, *AddDatasetRequest) (*Dataset, error)
+	// ListArchive asks the origins for the files at or under some paths, and adds nothing.
+	ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error)
 	ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error)
 	ShowDataset(context.Context, *ShowDatasetRequest) (*ShowDatasetResponse, error)
 	// Open gives what is needed to read one file through a region's caches.
@@ -599,6 +603,12 @@ func NewDatasetsClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			httpClient,
 			baseURL+DatasetsAddDatasetProcedure,
 			connect.WithSchema(datasetsMethods.ByName("AddDataset")),
+			connect.WithClientOptions(opts...),
+		),
+		listArchive: connect.NewClient[ListArchiveRequest, ListArchiveResponse](
+			httpClient,
+			baseURL+DatasetsListArchiveProcedure,
+			connect.WithSchema(datasetsMethods.ByName("ListArchive")),
 			connect.WithClientOptions(opts...),
 		),
 		listDatasets: connect.NewClient[ListDatasetsRequest, ListDatasetsResponse](
@@ -625,6 +635,7 @@ func NewDatasetsClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 // datasetsClient implements DatasetsClient.
 type datasetsClient struct {
 	addDataset   *connect.Client[AddDatasetRequest, Dataset]
+	listArchive  *connect.Client[ListArchiveRequest, ListArchiveResponse]
 	listDatasets *connect.Client[ListDatasetsRequest, ListDatasetsResponse]
 	showDataset  *connect.Client[ShowDatasetRequest, ShowDatasetResponse]
 	open         *connect.Client[OpenRequest, OpenResponse]
@@ -633,6 +644,15 @@ type datasetsClient struct {
 // AddDataset calls tess.v1.Datasets.AddDataset.
 func (c *datasetsClient) AddDataset(ctx context.Context, req *AddDatasetRequest) (*Dataset, error) {
 	response, err := c.addDataset.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListArchive calls tess.v1.Datasets.ListArchive.
+func (c *datasetsClient) ListArchive(ctx context.Context, req *ListArchiveRequest) (*ListArchiveResponse, error) {
+	response, err := c.listArchive.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -669,6 +689,8 @@ func (c *datasetsClient) Open(ctx context.Context, req *OpenRequest) (*OpenRespo
 // DatasetsHandler is an implementation of the tess.v1.Datasets service.
 type DatasetsHandler interface {
 	AddDataset(context.Context, *AddDatasetRequest) (*Dataset, error)
+	// ListArchive asks the origins for the files at or under some paths, and adds nothing.
+	ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error)
 	ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error)
 	ShowDataset(context.Context, *ShowDatasetRequest) (*ShowDatasetResponse, error)
 	// Open gives what is needed to read one file through a region's caches.
@@ -686,6 +708,12 @@ func NewDatasetsHandler(svc DatasetsHandler, opts ...connect.HandlerOption) (str
 		DatasetsAddDatasetProcedure,
 		svc.AddDataset,
 		connect.WithSchema(datasetsMethods.ByName("AddDataset")),
+		connect.WithHandlerOptions(opts...),
+	)
+	datasetsListArchiveHandler := connect.NewUnaryHandlerSimple(
+		DatasetsListArchiveProcedure,
+		svc.ListArchive,
+		connect.WithSchema(datasetsMethods.ByName("ListArchive")),
 		connect.WithHandlerOptions(opts...),
 	)
 	datasetsListDatasetsHandler := connect.NewUnaryHandlerSimple(
@@ -710,6 +738,8 @@ func NewDatasetsHandler(svc DatasetsHandler, opts ...connect.HandlerOption) (str
 		switch r.URL.Path {
 		case DatasetsAddDatasetProcedure:
 			datasetsAddDatasetHandler.ServeHTTP(w, r)
+		case DatasetsListArchiveProcedure:
+			datasetsListArchiveHandler.ServeHTTP(w, r)
 		case DatasetsListDatasetsProcedure:
 			datasetsListDatasetsHandler.ServeHTTP(w, r)
 		case DatasetsShowDatasetProcedure:
@@ -727,6 +757,10 @@ type UnimplementedDatasetsHandler struct{}
 
 func (UnimplementedDatasetsHandler) AddDataset(context.Context, *AddDatasetRequest) (*Dataset, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.AddDataset is not implemented"))
+}
+
+func (UnimplementedDatasetsHandler) ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.ListArchive is not implemented"))
 }
 
 func (UnimplementedDatasetsHandler) ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error) {

@@ -2642,6 +2642,94 @@ func (x *Dataset) GetAddedMs() int64 {
 	return 0
 }
 
+type ListArchiveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Paths         []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListArchiveRequest) Reset() {
+	*x = ListArchiveRequest{}
+	mi := &file_api_tasks_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListArchiveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListArchiveRequest) ProtoMessage() {}
+
+func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
+func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *ListArchiveRequest) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+type ListArchiveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*File                `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"` // in path order, as AddDataset takes them
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListArchiveResponse) Reset() {
+	*x = ListArchiveResponse{}
+	mi := &file_api_tasks_proto_msgTypes[36]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListArchiveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListArchiveResponse) ProtoMessage() {}
+
+func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[36]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
+func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{36}
+}
+
+func (x *ListArchiveResponse) GetFiles() []*File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 type ListDatasetsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -2650,7 +2738,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2662,7 +2750,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2675,7 +2763,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+	return file_api_tasks_proto_rawDescGZIP(), []int{37}
 }
 
 type ListDatasetsResponse struct {
@@ -2687,7 +2775,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2699,7 +2787,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2712,7 +2800,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{36}
+	return file_api_tasks_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -2733,7 +2821,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2745,7 +2833,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2758,7 +2846,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{37}
+	return file_api_tasks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -2793,7 +2881,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2805,7 +2893,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2818,7 +2906,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{38}
+	return file_api_tasks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -2853,7 +2941,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2865,7 +2953,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2878,7 +2966,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{39}
+	return file_api_tasks_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -2912,7 +3000,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2924,7 +3012,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2937,7 +3025,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{40}
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -2964,7 +3052,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2976,7 +3064,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2989,7 +3077,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{41}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -3015,7 +3103,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3027,7 +3115,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3040,7 +3128,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -3060,7 +3148,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3072,7 +3160,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3085,7 +3173,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -3112,7 +3200,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3124,7 +3212,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3137,7 +3225,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -3401,7 +3489,11 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x19\n" +
-	"\badded_ms\x18\x06 \x01(\x03R\aaddedMs\"\x15\n" +
+	"\badded_ms\x18\x06 \x01(\x03R\aaddedMs\"*\n" +
+	"\x12ListArchiveRequest\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\":\n" +
+	"\x13ListArchiveResponse\x12#\n" +
+	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\"\x15\n" +
 	"\x13ListDatasetsRequest\"D\n" +
 	"\x14ListDatasetsResponse\x12,\n" +
 	"\bdatasets\x18\x01 \x03(\v2\x10.tess.v1.DatasetR\bdatasets\"R\n" +
@@ -3449,10 +3541,11 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aControl\x12\x17.tess.v1.ControlRequest\x1a\x18.tess.v1.ControlResponse2}\n" +
 	"\bAccounts\x126\n" +
 	"\x05Usage\x12\x15.tess.v1.UsageRequest\x1a\x16.tess.v1.UsageResponse\x129\n" +
-	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\x92\x02\n" +
+	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\xdc\x02\n" +
 	"\bDatasets\x12:\n" +
 	"\n" +
-	"AddDataset\x12\x1a.tess.v1.AddDatasetRequest\x1a\x10.tess.v1.Dataset\x12K\n" +
+	"AddDataset\x12\x1a.tess.v1.AddDatasetRequest\x1a\x10.tess.v1.Dataset\x12H\n" +
+	"\vListArchive\x12\x1b.tess.v1.ListArchiveRequest\x1a\x1c.tess.v1.ListArchiveResponse\x12K\n" +
 	"\fListDatasets\x12\x1c.tess.v1.ListDatasetsRequest\x1a\x1d.tess.v1.ListDatasetsResponse\x12H\n" +
 	"\vShowDataset\x12\x1b.tess.v1.ShowDatasetRequest\x1a\x1c.tess.v1.ShowDatasetResponse\x123\n" +
 	"\x04Open\x12\x14.tess.v1.OpenRequest\x1a\x15.tess.v1.OpenResponse2\x8e\x01\n" +
@@ -3473,7 +3566,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 52)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -3510,127 +3603,132 @@ var file_api_tasks_proto_goTypes = []any{
 	(*Visit)(nil),                // 32: tess.v1.Visit
 	(*AddDatasetRequest)(nil),    // 33: tess.v1.AddDatasetRequest
 	(*Dataset)(nil),              // 34: tess.v1.Dataset
-	(*ListDatasetsRequest)(nil),  // 35: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 36: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 37: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 38: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 39: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 40: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 41: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 42: tess.v1.SetHashResponse
-	(*TombstonesRequest)(nil),    // 43: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 44: tess.v1.TombstonesResponse
-	nil,                          // 45: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 46: tess.v1.JobSpec.EnvEntry
-	nil,                          // 47: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 48: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 49: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 50: tess.v1.Job.LabelsEntry
-	nil,                          // 51: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	(*Program)(nil),              // 52: tess.v1.Program
-	(*Needs)(nil),                // 53: tess.v1.Needs
-	(*Stored)(nil),               // 54: tess.v1.Stored
-	(*Manifest)(nil),             // 55: tess.v1.Manifest
-	(*Node)(nil),                 // 56: tess.v1.Node
-	(*Binding)(nil),              // 57: tess.v1.Binding
-	(*Directory)(nil),            // 58: tess.v1.Directory
-	(*AttemptID)(nil),            // 59: tess.v1.AttemptID
-	(Outcome)(0),                 // 60: tess.v1.Outcome
-	(*Usage)(nil),                // 61: tess.v1.Usage
-	(*File)(nil),                 // 62: tess.v1.File
-	(*Input)(nil),                // 63: tess.v1.Input
+	(*ListArchiveRequest)(nil),   // 35: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 36: tess.v1.ListArchiveResponse
+	(*ListDatasetsRequest)(nil),  // 37: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 38: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 39: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 40: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 41: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 42: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 43: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 44: tess.v1.SetHashResponse
+	(*TombstonesRequest)(nil),    // 45: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 46: tess.v1.TombstonesResponse
+	nil,                          // 47: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 48: tess.v1.JobSpec.EnvEntry
+	nil,                          // 49: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 50: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 51: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 52: tess.v1.Job.LabelsEntry
+	nil,                          // 53: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	(*Program)(nil),              // 54: tess.v1.Program
+	(*Needs)(nil),                // 55: tess.v1.Needs
+	(*Stored)(nil),               // 56: tess.v1.Stored
+	(*Manifest)(nil),             // 57: tess.v1.Manifest
+	(*Node)(nil),                 // 58: tess.v1.Node
+	(*Binding)(nil),              // 59: tess.v1.Binding
+	(*Directory)(nil),            // 60: tess.v1.Directory
+	(*AttemptID)(nil),            // 61: tess.v1.AttemptID
+	(Outcome)(0),                 // 62: tess.v1.Outcome
+	(*Usage)(nil),                // 63: tess.v1.Usage
+	(*File)(nil),                 // 64: tess.v1.File
+	(*Input)(nil),                // 65: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	52, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	53, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	54, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	55, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	53, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	45, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	46, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	54, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	55, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	56, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	55, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	47, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	48, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	56, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	57, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	58, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,  // 13: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	47, // 14: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	57, // 15: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	53, // 16: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	49, // 14: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	59, // 15: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	55, // 16: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	3,  // 17: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	3,  // 18: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	48, // 19: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	57, // 20: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	58, // 21: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	50, // 19: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	59, // 20: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	60, // 21: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
 	14, // 22: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	19, // 23: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	56, // 24: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	49, // 25: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	58, // 24: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	51, // 25: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	20, // 26: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	50, // 27: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	59, // 28: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	60, // 29: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	61, // 30: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	54, // 31: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	52, // 27: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	61, // 28: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	62, // 29: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	63, // 30: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	56, // 31: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
 	14, // 32: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,  // 33: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	53, // 34: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	55, // 34: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	3,  // 35: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
 	29, // 36: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	32, // 37: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	59, // 38: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	62, // 39: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	61, // 38: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	64, // 39: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	3,  // 40: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	34, // 41: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	34, // 42: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	51, // 43: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	62, // 44: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	63, // 45: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	58, // 46: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	4,  // 47: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 48: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	8,  // 49: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	10, // 50: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	13, // 51: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	15, // 52: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	17, // 53: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	11, // 54: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	21, // 55: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	23, // 56: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	25, // 57: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	27, // 58: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	30, // 59: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	33, // 60: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	35, // 61: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	37, // 62: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	39, // 63: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	41, // 64: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	43, // 65: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	5,  // 66: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 67: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	9,  // 68: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	7,  // 69: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	14, // 70: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	16, // 71: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	18, // 72: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	12, // 73: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	22, // 74: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	24, // 75: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	26, // 76: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	28, // 77: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	31, // 78: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	34, // 79: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	36, // 80: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	38, // 81: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	40, // 82: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	42, // 83: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	44, // 84: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	66, // [66:85] is the sub-list for method output_type
-	47, // [47:66] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	64, // 41: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	34, // 42: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	34, // 43: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	53, // 44: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	64, // 45: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	65, // 46: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	60, // 47: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	4,  // 48: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 49: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	8,  // 50: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	10, // 51: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	13, // 52: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	15, // 53: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	17, // 54: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	11, // 55: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	21, // 56: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	23, // 57: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	25, // 58: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	27, // 59: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	30, // 60: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	33, // 61: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	35, // 62: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	37, // 63: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	39, // 64: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	41, // 65: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	43, // 66: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	45, // 67: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	5,  // 68: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 69: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	9,  // 70: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	7,  // 71: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	14, // 72: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	16, // 73: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	18, // 74: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	12, // 75: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	22, // 76: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	24, // 77: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	26, // 78: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	28, // 79: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	31, // 80: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	34, // 81: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	36, // 82: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	38, // 83: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	40, // 84: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	42, // 85: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	44, // 86: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	46, // 87: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	68, // [68:88] is the sub-list for method output_type
+	48, // [48:68] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -3649,7 +3747,7 @@ func file_api_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   52,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -23,6 +23,17 @@ type originListing struct {
 	missing map[string]bool
 }
 
+// ListArchive implements api.DatasetsHandler.
+func (d *Desk) ListArchive(ctx context.Context, req *api.ListArchiveRequest) (*api.ListArchiveResponse, error) {
+	leave, err := d.gate.enterLarge(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	files, err := d.listArchive(ctx, req.GetPaths())
+	return &api.ListArchiveResponse{Files: files}, err
+}
+
 // listArchive asks every origin, and fails if one does not answer: a dataset must not silently lack its files.
 func (d *Desk) listArchive(ctx context.Context, paths []string) (files []*api.File, err error) {
 	for i, path := range paths {

@@ -60,7 +60,8 @@ func (d *Desk) admit(h http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
-		case api.TasksSubmitProcedure, api.TasksPlanProcedure, api.TasksMergeProcedure, api.TasksReserveProcedure, api.DatasetsAddDatasetProcedure:
+		case api.TasksSubmitProcedure, api.TasksPlanProcedure, api.TasksMergeProcedure, api.TasksReserveProcedure,
+			api.DatasetsAddDatasetProcedure, api.DatasetsListArchiveProcedure:
 		default: // status and cancel must work when submissions do not
 			http.MaxBytesHandler(h, maxQuery).ServeHTTP(w, r)
 			return
