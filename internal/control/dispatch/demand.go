@@ -45,7 +45,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown)))
 		}
 		for _, p := range at.pilots {
-			if !p.expired && strings.HasPrefix(p.name, req.GetFactory()+"-") {
+			if !p.expired && p.hungUp == 0 && !p.request.GetLeaving() && strings.HasPrefix(p.name, req.GetFactory()+"-") {
 				resp.Connected = append(resp.Connected, p.name)
 			}
 		}
