@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -14,7 +15,6 @@ import (
 	"time"
 
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/node"
 )
 
 // startXRootD serves dir with the real server, and returns its address.
@@ -23,7 +23,9 @@ func startXRootD(t *testing.T, dir string) string {
 	if os.Getenv("XROOTD_PREFIX") == "" {
 		t.Skip("set XROOTD_PREFIX to where XRootD is installed")
 	}
-	address, state := must(node.FreeAddresses(1))[0], t.TempDir()
+	free := must(net.Listen("tcp", "127.0.0.1:0"))
+	address, state := free.Addr().String(), t.TempDir()
+	free.Close()
 	// A root's server runs as nobody, who must get through the test's folders.
 	if err := os.Chmod(filepath.Dir(state), 0o755); err != nil {
 		t.Fatal(err)

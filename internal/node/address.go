@@ -9,14 +9,15 @@ import (
 	"os"
 )
 
-// FreeAddresses returns loopback addresses that are free now and very likely to stay so while a server
-// restarts: their ports lie below those that the kernel gives to outgoing connections.
+// FreeAddresses returns loopback addresses that are free now and stay so while a server restarts:
+// they share a random host of 127.0.0.0/8, which neither another grid nor an outgoing connection uses.
 func FreeAddresses(n int) ([]string, error) {
-	const lowest, count = 10000, 22000
+	const lowest, count = 10000, 6000
+	host := netip.AddrFrom4([4]byte{127, 1 + rand.N[byte](254), rand.N[byte](255), 1 + rand.N[byte](254)})
 	var addresses []string
 	var err error
 	for first, i := rand.IntN(count), 0; i < count && len(addresses) < n; i++ {
-		address := netip.AddrPortFrom(netip.AddrFrom4([4]byte{127, 0, 0, 1}), uint16(lowest+(first+i)%count)).String()
+		address := netip.AddrPortFrom(host, uint16(lowest+(first+i)%count)).String()
 		var l net.Listener
 		if l, err = net.Listen("tcp", address); err == nil {
 			addresses = append(addresses, address)
