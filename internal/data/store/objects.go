@@ -66,16 +66,21 @@ func (s *server) answer(h func(*http.Request, *pulse.Heart) ([]byte, error)) htt
 
 // requested returns the object that a request names, if its caller may read or write it.
 func requested(r *http.Request, write bool) (shelf.ID, error) {
-	query, caller := r.URL.Query(), auth.Caller(r.Context())
+	query := r.URL.Query()
 	id := shelf.ID{Key: query.Get("name")}
 	if err := id.Hash.UnmarshalText([]byte(query.Get("hash"))); err != nil || id.Key == "" {
 		return id, refuse(http.StatusBadRequest, "want ?name=OBJECT&hash=MANIFEST_HASH")
 	}
-	readable := caller.GetReadPrefix() != "" && strings.HasPrefix(id.Key, caller.GetReadPrefix())
-	if caller.GetRole() == api.Role_ROLE_STORE || caller.GetWriteObject() == id.Key || !write && readable {
-		return id, nil
+	return id, allowed(r, id.Key, write)
+}
+
+func allowed(r *http.Request, object string, write bool) error {
+	caller := auth.Caller(r.Context())
+	readable := caller.GetReadPrefix() != "" && strings.HasPrefix(object, caller.GetReadPrefix())
+	if caller.GetRole() == api.Role_ROLE_STORE || caller.GetWriteObject() == object || !write && readable {
+		return nil
 	}
-	return id, refuse(http.StatusForbidden, "the capability is not for object %q", id.Key)
+	return refuse(http.StatusForbidden, "the capability is not for object %q", object)
 }
 
 // arriving reads the manifest of an upload, and returns the rest of its body.

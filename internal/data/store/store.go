@@ -42,11 +42,12 @@ type Config struct {
 
 type server struct {
 	*node.Node
-	cfg   Config
-	shelf *shelf.Shelf
-	peers *pulse.Client
-	trees memberTrees
-	boot  string // random, so that peers notice each start
+	cfg    Config
+	shelf  *shelf.Shelf
+	peers  *pulse.Client
+	client *storeclient.Client // for plain callers
+	trees  memberTrees
+	boot   string // random, so that peers notice each start
 
 	lonely       lonely
 	singleCopies atomic.Uint64
@@ -68,11 +69,19 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	}
 	defer func() { err = errors.Join(err, s.shelf.Close()) }()
 
+	if err := errors.Join(os.RemoveAll(s.spoolDir()), os.Mkdir(s.spoolDir(), 0o700)); err != nil {
+		return err
+	}
+	s.client = storeclient.New(&http.Client{Transport: transport}, n.Directory)
+	s.client.GiveUpAfter = 30 * time.Second
+
 	const capability, store = api.Role_ROLE_CAPABILITY, api.Role_ROLE_STORE
 	n.Handle("PUT "+storeclient.ObjectPath, s.answer(s.upload), auth.Store, capability)
 	n.Handle("POST "+storeclient.ObjectPath, s.answer(s.finish), auth.Store, capability)
 	n.Handle("GET "+storeclient.ObjectPath, http.HandlerFunc(s.download), auth.Store, capability)
 	n.Handle("POST "+storeclient.SuspectPath, s.answer(s.suspect), auth.Store, capability)
+	n.Handle("GET "+filePath, http.HandlerFunc(s.getFile), auth.Store, capability)
+	n.Handle("PUT "+filePath, http.HandlerFunc(s.putFile), auth.Store, capability)
 	n.Handle("PUT "+copyPath, s.answer(s.acceptCopy), auth.Store, store)
 	n.Handle("POST "+holdsPath, s.answer(s.holds), auth.Store, store)
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)

@@ -16,6 +16,9 @@ import (
 	"example.org/tess/internal/data/pulse"
 )
 
+// An object up to this size is verified in memory.
+const inMemory = 16 << 20
+
 // Manifest lists an object's files.
 func (c *Client) Manifest(ctx context.Context, capability string, stored *api.Stored) (*parcel.Manifest, error) {
 	return c.fetch(ctx, capability, stored, func(*parcel.Manifest, *parcel.Stream) error { return nil })
@@ -51,7 +54,6 @@ func (c *Client) Extract(ctx context.Context, capability string, stored *api.Sto
 // Read writes one of an object's files to w, after it has verified all of it.
 // A large file waits in a temporary folder meanwhile.
 func (c *Client) Read(ctx context.Context, capability string, stored *api.Stored, name string, w io.Writer) error {
-	const inMemory = 16 << 20
 	if stored.GetSize() > inMemory {
 		return c.spool(ctx, capability, stored, name, w)
 	}
@@ -70,6 +72,48 @@ func (c *Client) Read(ctx context.Context, capability string, stored *api.Stored
 		_, err = data.WriteTo(w)
 	}
 	return err
+}
+
+// Stream is Read without the temporary folder. Most of a large file is written before it is verified, but
+// never its last byte, so a reader that knows the length cannot take a bad file for a whole one.
+func (c *Client) Stream(ctx context.Context, capability string, stored *api.Stored, name string, w io.Writer) error {
+	if stored.GetSize() <= inMemory {
+		return c.Read(ctx, capability, stored, name, w)
+	}
+	out := &holdback{w: w}
+	m, err := c.fetch(ctx, capability, stored, func(m *parcel.Manifest, s *parcel.Stream) error {
+		if out.last != nil {
+			return fmt.Errorf("%w the rest of a file whose transfer failed", parcel.ErrLocal)
+		}
+		if f, ok := m.File(name); ok {
+			return f.Copy(out, s.From(f.Offset))
+		}
+		return nil
+	})
+	if err == nil {
+		err = mustHave(m, stored, name)
+	}
+	if err == nil {
+		_, err = w.Write(out.last)
+	}
+	return err
+}
+
+// holdback passes on all but the last byte.
+type holdback struct {
+	w    io.Writer
+	last []byte
+}
+
+func (h *holdback) Write(p []byte) (int, error) {
+	if len(p) == 0 {
+		return 0, nil
+	}
+	_, err := h.w.Write(h.last)
+	if h.last = append(h.last[:0], p[len(p)-1]); err == nil {
+		_, err = h.w.Write(p[:len(p)-1])
+	}
+	return len(p), err
 }
 
 func (c *Client) spool(ctx context.Context, capability string, stored *api.Stored, name string, w io.Writer) error {

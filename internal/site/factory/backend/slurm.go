@@ -29,7 +29,7 @@ type Slurm struct {
 
 const (
 	// Backfill may have shortened the job, and Slurm before 23.02 does not say so in the environment.
-	slurmPreamble = `: "${SLURM_JOB_END_TIME:=$(SLURM_TIME_FORMAT=%s squeue --noheader --jobs "$SLURM_JOB_ID" --format %e || true)}"
+	slurmPreamble = `: "${SLURM_JOB_END_TIME:=$(SLURM_TIME_FORMAT=%s scontrol show job "$SLURM_JOB_ID" | sed -n 's/.* EndTime=\([0-9][0-9]*\).*/\1/p')}"
 export SLURM_JOB_END_TIME`
 	// Slurm sends the first signal of a preemption to job steps only, so the pilot must be one.
 	slurmLauncher = `trap : TERM
