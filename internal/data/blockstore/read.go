@@ -25,7 +25,6 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 		s.mu.Unlock()
 		return nil, 0, nil
 	}
-	wanted := (end - first) * stride(f.Size)
 	end = min(end, s.segmentEnd(first), first+int64(len(buf))/stride(f.Size))
 	count := int64(1)
 	for first+count < end && seg.slot(first+count) == seg.slot(first)+slot(count) {
@@ -41,7 +40,7 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 	} else if err != nil {
 		return nil, 0, fmt.Errorf("open segment %s: %w", seg.name(), err)
 	}
-	n, err := h.pread(buf[:(count-1)*stride(f.Size)+recordLen(f.Size, first+count-1)], offset, wanted)
+	n, err := unix.Pread(h.fd, buf[:(count-1)*stride(f.Size)+recordLen(f.Size, first+count-1)], offset)
 	if err != nil {
 		// A sector that cannot be read may not take a write either, so start a new file.
 		s.log.Warn("dropping a segment that cannot be read", "segment", seg.name(), "error", err)
@@ -64,23 +63,6 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 	return buf[:good], blocks, nil
 }
 
-// readAhead is how far the disk is asked to run ahead of a reader. The kernel's own read-ahead
-// starts small in every segment, and leaves a fast disk idle while blocks are checked and sent.
-const readAhead = 8 << 20
-
-// pread reads from the open segment, of which the reader will want about so many bytes from offset on.
-func (h *Handle) pread(buf []byte, offset, wanted int64) (int, error) {
-	if h.advised == 0 {
-		if n, err := unix.Preadv2(h.fd, [][]byte{buf}, offset, unix.RWF_NOWAIT); n == len(buf) && err == nil {
-			return n, nil // it was in memory
-		}
-	}
-	for h.advised = max(h.advised, offset); h.advised < offset+min(wanted, readAhead); h.advised += readAhead / 8 {
-		_ = unix.Fadvise(h.fd, h.advised, min(offset+wanted-h.advised, readAhead/8), unix.FADV_WILLNEED) // only a hint
-	}
-	return unix.Pread(h.fd, buf, offset)
-}
-
 // Key opens the records that Read has returned.
 func (h *Handle) Key() sealed.Key { return h.key }
 
@@ -91,7 +73,7 @@ func (h *Handle) openSegment(seg *segment) error {
 	h.closeSegment()
 	fd, err := unix.Open(filepath.Join(h.store.segmentDir, seg.name()), unix.O_RDONLY|unix.O_CLOEXEC, 0)
 	if err == nil {
-		h.open, h.fd, h.advised = seg, fd, 0
+		h.open, h.fd = seg, fd
 	}
 	return err
 }

@@ -138,10 +138,9 @@ type Handle struct {
 	store *Store
 	file  *file
 	// The segment read last stays open, which keeps the kernel's read-ahead going.
-	open    *segment
-	fd      int
-	advised int64      // how far the disk has been asked to read it; 0 while it has all been in memory
-	key     sealed.Key // set by the first read
+	open *segment
+	fd   int
+	key  sealed.Key // set by the first read
 }
 
 // File opens catalogue entry id, stored or not. want must come from the catalogue: a copy
