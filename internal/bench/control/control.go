@@ -20,6 +20,7 @@ type Options struct {
 	Dir     string   // an empty folder for the grid
 	Program []string // the command that runs tess
 	Seed    uint64
+	Policy  string // empty is the default
 
 	Pilots, Queued, Users, Shapes, Regions, Relays, Matchmakers int
 	Catalogue                                                   int // files registered beyond those that jobs read

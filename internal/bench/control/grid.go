@@ -32,7 +32,7 @@ func startGrid(ctx context.Context, o Options) (*grid, error) {
 	limit := uint64(2*(o.Queued+o.Pilots) + 1e6)
 	spec := localgrid.Spec{
 		Program: o.Program,
-		Layout:  &api.Layout{Settings: &api.Settings{LeaseS: o.Lease.Seconds(), MaxQueued: limit, MaxQueuedPerUser: limit}},
+		Layout:  &api.Layout{Settings: &api.Settings{Policy: o.Policy, LeaseS: o.Lease.Seconds(), MaxQueued: limit, MaxQueuedPerUser: limit}},
 	}
 	for i := range o.Matchmakers {
 		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint("matchmaker-", i), Role: "matchmaker"})

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net/http"
+	"syscall"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
@@ -13,6 +14,7 @@ import (
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/node"
+	"example.org/tess/internal/units"
 )
 
 // quorum answers what must work while there is no leader.
@@ -25,6 +27,7 @@ type quorum struct {
 // mount adds the calls that repair a group, and the backup.
 func (q quorum) mount(front *front, members *registry.Service) {
 	n := q.node
+	n.SetStatus(q.diskStatus)
 	path, h := api.NewQuorumHandler(q)
 	n.Handle(path, h, auth.Control, api.Role_ROLE_ADMIN)
 	n.Mux.Handle("GET "+backupPath, front.leaderOnly(n.Guard(serveBackup(q.log), auth.Control, api.Role_ROLE_ADMIN)))
@@ -53,6 +56,20 @@ func (q quorum) mount(front *front, members *registry.Service) {
 		n.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "tess_matchmaker_" + name, Help: gauge.help},
 			func() float64 { return float64(gauge.value(q.log.Status())) }))
 	}
+}
+
+// diskStatus warns `tess grid --check` while there is still room for the log at its longest.
+func (q quorum) diskStatus() *api.NodeStatus {
+	var disk syscall.Statfs_t
+	if err := syscall.Statfs(q.node.Dir, &disk); err != nil {
+		return &api.NodeStatus{Problems: []string{err.Error()}}
+	}
+	free, total := int64(disk.Bavail)*disk.Bsize, int64(disk.Blocks)*disk.Bsize
+	status := &api.NodeStatus{FreeBytes: free}
+	if free < min(2<<30, total/10) {
+		status.Problems = []string{"its disk has " + units.Size(free).Human() + " left, and it stops when that is gone"}
+	}
+	return status
 }
 
 // readmit gives a matchmaker whose folder was emptied its certificate and keys. Without
