@@ -2,10 +2,10 @@ package scenario
 
 // LeaseS is the one rule by which a replay derives its settings. Production's
 // lease is a fifth of its save interval, but one that short would measure the
-// replaying machine's scheduler, so it is at least a second and 20 round trips.
+// replaying machine's scheduler, so it is at least 2 s and 20 round trips.
 // The grid derives its other timers from the lease.
 func (t *Topology) LeaseS() float64 {
-	lease := max(1, t.CheckpointIntervalS/5)
+	lease := max(2, t.CheckpointIntervalS/5)
 	for _, r := range t.Regions {
 		lease = max(lease, 20*r.RTTMs[t.ControlAt]/1000)
 	}
