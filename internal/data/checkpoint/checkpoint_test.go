@@ -195,6 +195,40 @@ func TestACapabilityReachesOnlyItsOwnJobAndAttempt(t *testing.T) {
 	r.mustResume(0, []uint32{2}, 2, 1)
 }
 
+type countingBodies struct {
+	http.RoundTripper
+	bytes atomic.Int64
+}
+
+func (c *countingBodies) RoundTrip(r *http.Request) (*http.Response, error) {
+	c.bytes.Add(r.ContentLength)
+	return c.RoundTripper.RoundTrip(r)
+}
+
+func TestFinishedStepsAreSentOnce(t *testing.T) {
+	r, id := newRegion(t, 1), attempt(0, 1)
+	sent := &countingBodies{RoundTripper: r.Matchmaker.Dialer.Bulk(api.Role_ROLE_CACHE)}
+	r.client = NewClient(&http.Client{Transport: sent}, "r0", r.Directory)
+	files := parceltest.Files{"first": parceltest.Noise("first", leastDelta)}
+	save := func(step uint64) {
+		name := fmt.Sprint("steps/", step)
+		files[name] = parceltest.Noise(name, 10_000)
+		r.check(r.client.Save(t.Context(), r.capability(id), id, step, files.Parcel(t)))
+		dir := t.TempDir()
+		_, err := r.client.Load(t.Context(), r.capability(id), id, []*api.Resume{{Attempt: 1, Caches: r.Directory().Servers(api.Role_ROLE_CACHE, "r0")}}, dir)
+		r.check(err)
+		files.MustBeIn(t, dir)
+	}
+	for step := range uint64(20) {
+		save(step)
+	}
+	if size := files.Parcel(t).Size; sent.bytes.Load() > size*11/10 {
+		t.Errorf("20 saves sent %d bytes for %d of progress", sent.bytes.Load(), size)
+	}
+	parceltest.Flip(t, r.keeper(0, 0).Dir, files["first"])
+	save(20) // must not inherit the damage
+}
+
 func BenchmarkSave(b *testing.B) {
 	for _, size := range []int{256, 400 << 10} {
 		b.Run(fmt.Sprint(size), func(b *testing.B) {

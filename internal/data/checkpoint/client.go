@@ -105,8 +105,7 @@ func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID,
 		go func() {
 			failures := []error{errors.New("no cache took it")}
 			for n := range spare {
-				_, err := c.pulse.Fetch(sending, pulse.Request{Method: http.MethodPut, Address: n.GetAddress(),
-					Path: Version{id.GetAttempt(), serial, p.Hash}.path(id), Token: capability, Body: p.Open(), Size: p.Size}, patience)
+				err := c.send(sending, n.GetAddress(), capability, id, serial, p, patience)
 				if err == nil {
 					results <- nil
 					return

@@ -38,6 +38,7 @@ func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error
 	s.handle("GET "+job, s.list)
 	s.handle("DELETE "+job, s.discard)
 	s.handle("GET "+job+version, s.load)
+	s.handle("POST "+job+version, s.compare)
 	s.handle("PUT "+job+version, s.save)
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "tess_checkpoint_bytes", Help: "Bytes of checkpoints held."},
@@ -114,11 +115,7 @@ func (s *Server) save(w http.ResponseWriter, r *http.Request, j job, attempt uin
 		return
 	}
 	heart := pulse.Beat(w, pulse.Patience(s.node.Directory().Lease()))
-	body := heart.Watch(r.Body)
-	m, err := parcel.ReadManifest(body, v.Hash)
-	if err == nil {
-		err = s.vault.put(j, v, m, body)
-	}
+	err := s.receive(r, heart, j, v)
 	heart.Stop()
 	switch {
 	case err == nil:

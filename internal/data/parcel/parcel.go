@@ -102,35 +102,49 @@ func scan(s Source, hasher *blake3.Hasher, room int64) (File, []byte, error) {
 
 // Open returns the parcel's bytes. It holds one file open at a time.
 func (p *Parcel) Open() io.ReadCloser {
-	return &reader{p: p, file: io.NopCloser(bytes.NewReader(p.head)), left: int64(len(p.head))}
+	r, _ := p.OpenWithout(nil)
+	return r
+}
+
+// OpenWithout is Open with the bytes of the marked files left out. It also returns how many bytes remain.
+func (p *Parcel) OpenWithout(omit []bool) (io.ReadCloser, int64) {
+	size := int64(len(p.head))
+	r := &reader{file: io.NopCloser(bytes.NewReader(p.head)), left: size}
+	for i, f := range p.Files {
+		if i >= len(omit) || !omit[i] {
+			r.files, r.sources, size = append(r.files, f), append(r.sources, p.sources[i]), size+f.Size
+		}
+	}
+	return r, size
 }
 
 type reader struct {
-	p    *Parcel
-	next int // index of the source after file
-	file io.ReadCloser
-	left int64
+	files   []File
+	sources []Source
+	next    int // index of the source after file
+	file    io.ReadCloser
+	left    int64
 }
 
 // Read fills buf across files, so that many small files make few writes.
 func (r *reader) Read(buf []byte) (n int, err error) {
 	for n < len(buf) {
 		for r.left == 0 {
-			if r.next == len(r.p.sources) {
+			if r.next == len(r.sources) {
 				return n, io.EOF
 			}
-			file, err := r.p.sources[r.next].Open()
+			file, err := r.sources[r.next].Open()
 			if err != nil {
-				return n, fmt.Errorf("%w %q: %w", ErrSource, r.p.Files[r.next].Name, err)
+				return n, fmt.Errorf("%w %q: %w", ErrSource, r.files[r.next].Name, err)
 			}
 			_ = r.file.Close()
-			r.file, r.left = file, r.p.Files[r.next].Size
+			r.file, r.left = file, r.files[r.next].Size
 			r.next++
 		}
 		k, err := io.ReadFull(r.file, buf[n:n+int(min(r.left, int64(len(buf)-n)))])
 		n, r.left = n+k, r.left-int64(k)
 		if err != nil {
-			return n, fmt.Errorf("%w %q, which changed after it was hashed: %s", ErrSource, r.p.Files[r.next-1].Name, err.Error())
+			return n, fmt.Errorf("%w %q, which changed after it was hashed: %s", ErrSource, r.files[r.next-1].Name, err.Error())
 		}
 	}
 	return n, nil

@@ -1,0 +1,140 @@
+package checkpoint
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/url"
+	"os"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/pulse"
+)
+
+// Each checkpoint holds all of a job's progress, so most of a large one is in the last already.
+// The client shows the cache the new manifest, and then sends only the files that it lacks.
+// The cache still builds and verifies a whole parcel, so no checkpoint depends on another.
+
+// Below this size, asking costs more than sending.
+const leastDelta = 256 << 10
+
+// overlap says which of a manifest's files are in the save Base.
+type overlap struct {
+	Base Version `json:"base"`
+	Has  []bool  `json:"has"`
+}
+
+func (c *Client) send(ctx context.Context, address, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel, patience time.Duration) error {
+	req := pulse.Request{Address: address, Path: Version{id.GetAttempt(), serial, p.Hash}.path(id), Token: capability}
+	if p.Size >= leastDelta && len(p.Files) > 1 {
+		if err := c.sendDelta(ctx, req, p, patience); pulse.Status(err) == 0 {
+			return err
+		} // a refusal: the cache has no earlier save, or has just lost it
+	}
+	req.Method, req.Body, req.Size = http.MethodPut, p.Open(), p.Size
+	_, err := c.pulse.Fetch(ctx, req, patience)
+	return err
+}
+
+func (c *Client) sendDelta(ctx context.Context, req pulse.Request, p *parcel.Parcel, patience time.Duration) error {
+	req.Method, req.Body, req.Size = http.MethodPost, io.NopCloser(bytes.NewReader(p.Head())), int64(len(p.Head()))
+	text, err := c.pulse.Fetch(ctx, req, patience)
+	var o overlap
+	if err == nil {
+		err = json.Unmarshal(text, &o)
+	}
+	if err != nil {
+		return err
+	}
+	base, _ := json.Marshal(o.Base) // cannot fail
+	req.Method, req.Path = http.MethodPut, req.Path+"?base="+url.QueryEscape(string(base))
+	req.Body, req.Size = p.OpenWithout(o.Has)
+	_, err = c.pulse.Fetch(ctx, req, patience)
+	return err
+}
+
+// base is an earlier save, open for reading.
+type base struct {
+	*os.File
+	files map[parcel.Hash]parcel.File
+}
+
+func (v *vault) openBase(j job, version Version) (*base, error) {
+	f, err := v.open(j, version)
+	if err != nil {
+		return nil, err
+	}
+	m, err := parcel.ReadManifest(f, version.Hash)
+	if err != nil {
+		return nil, errors.Join(err, f.Close())
+	}
+	b := &base{f, make(map[parcel.Hash]parcel.File, len(m.Files))}
+	for _, file := range m.Files {
+		b.files[file.Hash] = file
+	}
+	return b, nil
+}
+
+// fill returns the bytes of all m's files, given those of the ones that the base lacks.
+func (b *base) fill(m *parcel.Manifest, rest io.Reader) io.Reader {
+	parts := make([]io.Reader, len(m.Files))
+	for i, f := range m.Files {
+		if old, ok := b.files[f.Hash]; ok {
+			parts[i] = io.NewSectionReader(b, old.Offset, old.Size)
+		} else {
+			parts[i] = io.LimitReader(rest, f.Size)
+		}
+	}
+	return io.MultiReader(parts...)
+}
+
+func (s *Server) compare(w http.ResponseWriter, r *http.Request, j job, _ uint32) {
+	v, ok := parseVersion(w, r)
+	if !ok {
+		return
+	}
+	m, err := parcel.ReadManifest(r.Body, v.Hash)
+	versions := s.vault.versions(j)
+	if err != nil || len(versions) == 0 {
+		http.Error(w, "there is nothing to compare", http.StatusNotFound)
+		return
+	}
+	o := overlap{Base: versions[len(versions)-1], Has: make([]bool, len(m.Files))}
+	b, err := s.vault.openBase(j, o.Base)
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusNotFound)
+		return
+	}
+	defer b.Close()
+	for i, f := range m.Files {
+		_, o.Has[i] = b.files[f.Hash]
+	}
+	_ = json.NewEncoder(w).Encode(o) // fails only if the caller has gone
+}
+
+// receive keeps a save whose body may leave out the files of the base that its request names.
+func (s *Server) receive(r *http.Request, heart *pulse.Heart, j job, v Version) error {
+	var files io.Reader = r.Body
+	m, err := parcel.ReadManifest(files, v.Hash)
+	if err != nil {
+		return err
+	}
+	if named := r.URL.Query().Get("base"); named != "" {
+		var version Version
+		if err := json.Unmarshal([]byte(named), &version); err != nil {
+			return err
+		}
+		b, err := s.vault.openBase(j, version)
+		if err != nil {
+			return err
+		}
+		defer b.Close()
+		files = b.fill(m, files)
+	}
+	return s.vault.put(j, v, m, heart.Watch(files))
+}
