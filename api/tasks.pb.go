@@ -1764,11 +1764,14 @@ func (x *ShowRequest) GetTask() uint64 {
 }
 
 type ShowResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Status        *TaskStatus            `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
-	Spec          *TaskSpec              `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"` // without the list of jobs
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Status           *TaskStatus            `protobuf:"bytes,1,opt,name=status,proto3" json:"status,omitempty"`
+	Spec             *TaskSpec              `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`                                                 // without the list of jobs
+	Bundle           *Upload                `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`                                             // what a retry would run with: that of the newest retry, or else the task's own
+	BundleCapability string                 `protobuf:"bytes,4,opt,name=bundle_capability,json=bundleCapability,proto3" json:"bundle_capability,omitempty"` // a store token that reads it
+	Stores           []*Node                `protobuf:"bytes,5,rep,name=stores,proto3" json:"stores,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ShowResponse) Reset() {
@@ -1811,6 +1814,27 @@ func (x *ShowResponse) GetStatus() *TaskStatus {
 func (x *ShowResponse) GetSpec() *TaskSpec {
 	if x != nil {
 		return x.Spec
+	}
+	return nil
+}
+
+func (x *ShowResponse) GetBundle() *Upload {
+	if x != nil {
+		return x.Bundle
+	}
+	return nil
+}
+
+func (x *ShowResponse) GetBundleCapability() string {
+	if x != nil {
+		return x.BundleCapability
+	}
+	return ""
+}
+
+func (x *ShowResponse) GetStores() []*Node {
+	if x != nil {
+		return x.Stores
 	}
 	return nil
 }
@@ -3420,10 +3444,13 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05usage\x18\v \x01(\v2\x0e.tess.v1.UsageR\x05usage\x12'\n" +
 	"\x06stored\x18\f \x01(\v2\x0f.tess.v1.StoredR\x06stored\"!\n" +
 	"\vShowRequest\x12\x12\n" +
-	"\x04task\x18\x01 \x01(\x04R\x04task\"b\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\"\xdf\x01\n" +
 	"\fShowResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\v2\x13.tess.v1.TaskStatusR\x06status\x12%\n" +
-	"\x04spec\x18\x02 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\"?\n" +
+	"\x04spec\x18\x02 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\x12'\n" +
+	"\x06bundle\x18\x03 \x01(\v2\x0f.tess.v1.UploadR\x06bundle\x12+\n" +
+	"\x11bundle_capability\x18\x04 \x01(\tR\x10bundleCapability\x12%\n" +
+	"\x06stores\x18\x05 \x03(\v2\r.tess.v1.NodeR\x06stores\"?\n" +
 	"\n" +
 	"WhyRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
@@ -3670,65 +3697,67 @@ var file_api_tasks_proto_depIdxs = []int32{
 	56, // 31: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
 	14, // 32: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,  // 33: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	55, // 34: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	3,  // 35: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	29, // 36: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	32, // 37: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	61, // 38: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	64, // 39: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	3,  // 40: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	64, // 41: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	34, // 42: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	34, // 43: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	53, // 44: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	64, // 45: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	65, // 46: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	60, // 47: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	4,  // 48: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 49: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	8,  // 50: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	10, // 51: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	13, // 52: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	15, // 53: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	17, // 54: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	11, // 55: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	21, // 56: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	23, // 57: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	25, // 58: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	27, // 59: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	30, // 60: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	33, // 61: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	35, // 62: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	37, // 63: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	39, // 64: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	41, // 65: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	43, // 66: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	45, // 67: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	5,  // 68: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 69: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	9,  // 70: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	7,  // 71: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	14, // 72: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	16, // 73: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	18, // 74: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	12, // 75: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	22, // 76: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	24, // 77: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	26, // 78: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	28, // 79: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	31, // 80: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	34, // 81: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	36, // 82: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	38, // 83: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	40, // 84: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	42, // 85: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	44, // 86: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	46, // 87: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	68, // [68:88] is the sub-list for method output_type
-	48, // [48:68] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	3,  // 34: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
+	58, // 35: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	55, // 36: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	3,  // 37: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	29, // 38: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	32, // 39: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	61, // 40: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	64, // 41: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	3,  // 42: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	64, // 43: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	34, // 44: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	34, // 45: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	53, // 46: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	64, // 47: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	65, // 48: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	60, // 49: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	4,  // 50: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 51: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	8,  // 52: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	10, // 53: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	13, // 54: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	15, // 55: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	17, // 56: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	11, // 57: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	21, // 58: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	23, // 59: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	25, // 60: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	27, // 61: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	30, // 62: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	33, // 63: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	35, // 64: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	37, // 65: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	39, // 66: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	41, // 67: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	43, // 68: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	45, // 69: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	5,  // 70: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 71: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	9,  // 72: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	7,  // 73: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	14, // 74: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	16, // 75: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	18, // 76: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	12, // 77: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	22, // 78: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	24, // 79: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	26, // 80: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	28, // 81: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	31, // 82: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	34, // 83: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	36, // 84: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	38, // 85: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	40, // 86: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	42, // 87: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	44, // 88: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	46, // 89: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	70, // [70:90] is the sub-list for method output_type
+	50, // [50:70] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }

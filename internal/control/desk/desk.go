@@ -78,7 +78,7 @@ func New(cfg Config) *Desk {
 func (d *Desk) Mount(handle func(pattern string, h http.Handler, roles ...api.Role)) {
 	people := []api.Role{api.Role_ROLE_USER, api.Role_ROLE_ADMIN}
 	options := connect.WithHandlerOptions(
-		connect.WithReadMaxBytes(MaxRequest), connect.WithCompressMinBytes(4<<10),
+		connect.WithReadMaxBytes(api.MaxRequest), connect.WithCompressMinBytes(4<<10),
 		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(d.wordErrors)),
 	)

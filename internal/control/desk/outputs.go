@@ -31,7 +31,6 @@ const (
 type output struct {
 	name   string // of its job, as the user knows it
 	job    uint32
-	task   uint64 // that stored it
 	stored *api.Stored
 	files  []*api.File
 }
@@ -41,7 +40,7 @@ func readOutput(chain queue.Chain, number uint32) (*output, error) {
 	if err != nil {
 		return nil, err
 	}
-	o := &output{name: fmt.Sprintf("%d.%d", chain[0].ID, number), job: number, task: job.Task.ID, stored: job.Output()}
+	o := &output{name: fmt.Sprintf("%d.%d", chain[0].ID, number), job: number, stored: job.Output()}
 	if o.stored == nil {
 		return nil, record.Refuse(record.ErrTooEarly, "the outputs of job %s have been removed", o.name)
 	}
@@ -54,7 +53,7 @@ func (d *Desk) fetchFiles(ctx context.Context, outputs []*output, wanted string,
 	group.SetLimit(storeCalls)
 	for _, o := range outputs {
 		group.Go(func() error {
-			manifest, err := d.stores.Manifest(ctx, d.readCapability(o.task), o.stored)
+			manifest, err := d.stores.Manifest(ctx, d.readCapability(o.stored.GetObject()), o.stored)
 			if errors.Is(err, storeclient.ErrGone) {
 				return record.Refuse(record.ErrTooEarly, "the outputs of job %s are gone", o.name)
 			} else if err != nil {

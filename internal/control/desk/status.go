@@ -77,13 +77,17 @@ func (d *Desk) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRespons
 			return nil, err
 		}
 		status, err := queue.Status(r, req.GetTask(), chain[0].Progress)
-		return &api.ShowResponse{Status: status, Spec: chain[0].Info.GetSpec()}, err
+		resp := &api.ShowResponse{Status: status, Spec: chain[0].Info.GetSpec(), Bundle: chain[len(chain)-1].Info.GetSpec().GetBundle()}
+		if b := resp.GetBundle(); b != nil {
+			resp.BundleCapability, resp.Stores = d.readCapability(b.GetStored().GetObject()), d.Directory().Servers(api.Role_ROLE_STORE, "")
+		}
+		return resp, err
 	})
 }
 
-func (d *Desk) readCapability(task uint64) string {
+func (d *Desk) readCapability(prefix string) string {
 	return d.Node.Keys.Sign(auth.Store, &api.Claims{
-		Role: api.Role_ROLE_CAPABILITY, ReadPrefix: api.TaskObjects(task), ExpiresMs: time.Now().Add(readLife).UnixMilli(),
+		Role: api.Role_ROLE_CAPABILITY, ReadPrefix: prefix, ExpiresMs: time.Now().Add(readLife).UnixMilli(),
 	})
 }
 
@@ -99,7 +103,7 @@ func (d *Desk) Jobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRespons
 		}
 		resp := &api.JobsResponse{Stores: d.Directory().Servers(api.Role_ROLE_STORE, ""), Capabilities: map[uint64]string{}}
 		for _, v := range chain {
-			resp.Capabilities[v.ID] = d.readCapability(v.ID)
+			resp.Capabilities[v.ID] = d.readCapability(api.TaskObjects(v.ID))
 		}
 		inputs := 0
 		return resp, chain.Each(req.GetFrom(), req.GetState(), func(_ *queue.View, number uint32) (bool, error) {

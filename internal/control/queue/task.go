@@ -23,10 +23,10 @@ const (
 	absent // a number that a retry does not use
 )
 
-const (
-	hasHistory state = 0x80
-	statePage        = 256 // states are stored in runs of this many; a missing run is all zero
-)
+const hasHistory state = 0x80
+
+// States are stored in pages of this many. A page that is missing, or short, is filled up with zeros.
+const statePage = 256
 
 func (s state) phase() phase { return phase(s &^ hasHistory) }
 func (p phase) ended() bool  { return p >= committed }
