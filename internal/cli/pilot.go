@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
@@ -101,6 +102,8 @@ func runPilot(cmd *cobra.Command, o *pilotFlags, asJSON bool) error {
 		return nil //nolint:nilerr // told to leave before it had begun
 	}
 
+	// The pilot's own work is small beside its jobs', and idle threads cost each wake-up.
+	runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), max(2, p.Cores()/4)))
 	ctx, cancel := context.WithCancel(context.WithoutCancel(cmd.Context()))
 	defer cancel()
 	go func() {

@@ -44,6 +44,8 @@ type Attempt struct {
 	sent   map[string]bool
 	saver  *saver
 	progress
+
+	nextDiskCheck time.Time
 }
 
 // NewAttempt prepares to run b. It does no I/O.

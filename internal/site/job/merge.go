@@ -35,7 +35,7 @@ func (a *Attempt) merge(ctx context.Context) ([]file, error) {
 }
 
 func (a *Attempt) mergeOne(ctx context.Context, name string, parts []string) ([]file, error) {
-	if err := a.furnish(nil); err != nil {
+	if err := a.furnish(a.cell.Clear, nil); err != nil {
 		return nil, err
 	}
 	work, err := openWork(a.cell)

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,6 +94,9 @@ func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duratio
 		return end, failf(api.Outcome_OUTCOME_OUT_OF_MEMORY, "the program passed its %s of memory (--memory)", units.Size(memory).Human())
 	case result.StartError != "":
 		fmt.Fprintln(a.stderr, "tess:", result.StartError)
+	case a.cell.DiskFull(): // a program may not have noticed that its output was cut short
+		a.nextDiskCheck = time.Time{}
+		return end, cmp.Or(a.checkDisk(), errors.New("the machine's disk is full"))
 	}
 	if a.signalledFromOutside(end) && (saveAfter == 0 || end.ExitCode != exitSaved) {
 		return end, reclaimed()
@@ -141,7 +145,6 @@ func (w *watch) loop() {
 	if w.saveAfter > 0 {
 		notice = w.a.opts.Notice.Given
 	}
-	nextDiskCheck := time.Now()
 	for {
 		nap := time.Second
 		if limit > 0 {
@@ -162,12 +165,9 @@ func (w *watch) loop() {
 			w.kill(failf(api.Outcome_OUTCOME_OUT_OF_TIME, "the job ran for longer than its %s (--time)", units.Duration(limit).Human()))
 			return
 		}
-		if start := time.Now(); start.After(nextDiskCheck) {
-			if err := w.a.checkDisk(); err != nil {
-				w.kill(err)
-				return
-			}
-			nextDiskCheck = start.Add(max(900*time.Millisecond, 50*time.Since(start)))
+		if err := w.a.checkDisk(); err != nil {
+			w.kill(err)
+			return
 		}
 	}
 }
@@ -192,10 +192,12 @@ func (w *watch) sleep(nap time.Duration, notice <-chan struct{}) (woken, over bo
 	return woken, over
 }
 
-// checkDisk compares what the job has written with what it asked for.
+// checkDisk compares what the job has written with what it asked for. It looks
+// about as often as the rest could be filled, and for at most 2% of the time.
 func (a *Attempt) checkDisk() error {
-	limit := a.b.GetNeeds().GetResources().GetDiskBytes() - a.inputs.bytes
-	if limit <= 0 {
+	const fillRate = 200e6 // bytes a second
+	limit, start := a.b.GetNeeds().GetResources().GetDiskBytes()-a.inputs.bytes, time.Now()
+	if limit <= 0 || start.Before(a.nextDiskCheck) {
 		return nil
 	}
 	used := a.cell.DiskUsed() - a.b.GetBundle().GetFile().GetSize() - int64(len(a.sent))*4096
@@ -204,6 +206,7 @@ func (a *Attempt) checkDisk() error {
 			used += f.size
 		}
 	}
+	a.nextDiskCheck = start.Add(max(api.Duration(min(float64(limit-used)/fillRate, 30)), 50*time.Since(start)))
 	if used > limit {
 		return failf(api.Outcome_OUTCOME_OUT_OF_DISK, "the job wrote more than its %s of disk (--disk)", units.Size(limit).Human())
 	}

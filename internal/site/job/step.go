@@ -42,7 +42,7 @@ func (a *Attempt) runStep(ctx context.Context, step int) ([]file, error) {
 
 // runOnce runs a program that does not save, in a clean directory.
 func (a *Attempt) runOnce(ctx context.Context, args []string) error {
-	if err := a.furnish(nil); err != nil {
+	if err := a.furnish(a.cell.Clear, nil); err != nil {
 		return err
 	}
 	return a.runFurnished(ctx, args)
@@ -63,8 +63,8 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	if every <= 0 {
 		every = defaultSaveEvery
 	}
-	for unsaved := 0; ; {
-		if err := a.furnish(a.state); err != nil {
+	for unsaved, empty := 0, a.cell.Clear; ; empty = a.cell.ClearWork {
+		if err := a.furnish(empty, a.state); err != nil {
 			return err
 		}
 		stdout, stderr, ran := a.stdout.mark(), a.stderr.mark(), a.ran
@@ -126,9 +126,9 @@ func (a *Attempt) keepState() error {
 	return f
 }
 
-// furnish gives the cell a clean directory with what was sent and the given state.
-func (a *Attempt) furnish(state []file) error {
-	if err := a.cell.Clear(); err != nil {
+// furnish empties the cell, and puts in what was sent and the given state.
+func (a *Attempt) furnish(empty func() error, state []file) error {
+	if err := empty(); err != nil {
 		return err
 	}
 	if a.bundle == "" && len(state) == 0 && a.b.GetProgram().GetCheckpoint() == "" {

@@ -16,6 +16,8 @@ import (
 // jobs and outputs with no word from the leader: an hour, by default.
 const orphanLeases = 60
 
+var errOverdue = errors.New("the relay's answer is overdue")
+
 // loop is the pilot's state. Only run's goroutine touches it, except the channels.
 type loop struct {
 	*Pilot
@@ -140,11 +142,13 @@ func (l *loop) ask(ctx context.Context) {
 		if failures > 1 { // the first retry goes to another relay, at once
 			_ = dial.Pause(ctx, failures, min(lease/8, 2*time.Second)) // sync sees the end of ctx
 		}
-		resp, err := l.uplink.sync(ctx, req)
-		select {
-		case l.replies <- reply{req.Seq, resp, err}:
-		case <-ctx.Done():
+		deliver := func(resp *api.SyncResponse, err error) {
+			select {
+			case l.replies <- reply{req.Seq, resp, err}:
+			case <-ctx.Done():
+			}
 		}
+		deliver(l.uplink.sync(ctx, req, func() { deliver(nil, errOverdue) }))
 	})
 }
 

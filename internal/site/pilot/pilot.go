@@ -108,6 +108,9 @@ func (p *Pilot) Close() {
 	p.lock.Close()
 }
 
+// Cores is how many the pilot lends.
+func (p *Pilot) Cores() int { return int(p.machine.GetTotal().GetCores()) }
+
 // LeaveBy gives notice that the machine goes at t. The earliest time given holds.
 func (p *Pilot) LeaveBy(t time.Time, why string) {
 	if p.notice.give(t) {

@@ -129,9 +129,10 @@ func (u *uplink) token() string {
 func (u *uplink) lease() time.Duration { return u.directory().Lease() }
 
 // silence is how long a relay may ignore pings before the pilot turns to
-// another: well inside a lease, and longer than a busy machine's hiccup.
+// another. With a lease of a few seconds, requests follow each other too fast
+// for a ping to be sent, and a late answer is the sign instead.
 func (u *uplink) silence() time.Duration {
-	return min(max(u.lease()/6, 300*time.Millisecond), 6*time.Second)
+	return min(max(u.lease()/6, 1500*time.Millisecond), 6*time.Second)
 }
 
 // choose returns the relay in use, picking one at random if there is none.
@@ -171,16 +172,22 @@ func (u *uplink) use(address string) {
 }
 
 // sync makes one call. After a failure, or word that the relay has lost the
-// leader, the next call goes to another relay.
-func (u *uplink) sync(ctx context.Context, req *api.SyncRequest) (*api.SyncResponse, error) {
+// leader, the next call goes to another relay. So it does if the answer is
+// overdue, and then late is called while this call goes on: hanging up on a
+// relay that is only slow would tell the leader that the pilot has died.
+func (u *uplink) sync(ctx context.Context, req *api.SyncRequest, late func()) (*api.SyncResponse, error) {
 	address, relay := u.choose()
 	if relay == nil {
 		return nil, fmt.Errorf("region %s has no relay", u.region)
 	}
-	ctx, cancel := context.WithTimeout(ctx, api.Duration(req.GetHoldS())+2*u.silence())
+	ctx, cancel := context.WithTimeout(ctx, api.Duration(req.GetHoldS())+u.lease()/6+2*u.silence())
 	defer cancel()
+	overdue := time.AfterFunc(api.Duration(req.GetHoldS())+u.lease()/6, func() {
+		u.abandon(address)
+		late()
+	})
 	resp, err := relay.Sync(ctx, req)
-	if err != nil || resp.GetLeaderSilent() {
+	if overdue.Stop() && (err != nil || resp.GetLeaderSilent()) {
 		u.abandon(address)
 	}
 	if err != nil {

@@ -69,12 +69,15 @@ func (c *Cell) Give(path string) error {
 	return os.Lchown(path, nobody, nobody)
 }
 
+// ClearWork empties the directory in which programs start.
+func (c *Cell) ClearWork() error { return emptyDir(c.Work(), nil) }
+
 // Clear empties every directory that programs can write to.
 func (c *Cell) Clear() error {
+	if !c.dirty {
+		return c.ClearWork()
+	}
 	for _, dir := range c.scratch {
-		if !c.dirty && dir != c.Work() {
-			continue
-		}
 		if err := emptyDir(dir, c.keep); err != nil {
 			return err
 		}
@@ -91,6 +94,12 @@ func (c *Cell) DiskUsed() int64 {
 		total += diskUsed(dir)
 	}
 	return total
+}
+
+// DiskFull reports whether the file system under the cell has next to no room left.
+func (c *Cell) DiskFull() bool {
+	var fs unix.Statfs_t
+	return unix.Statfs(c.dir, &fs) == nil && fs.Blocks > 0 && int64(fs.Bavail)*fs.Bsize < 1<<20
 }
 
 func (h *Host) build(t Tenant) (*Cell, error) {

@@ -56,14 +56,20 @@ func (id identity) namespaces() *syscall.SysProcAttr {
 }
 
 // dropPrivileges makes sure that what the calling thread starts has no
-// capability and can gain none. The keeper keeps its own, which is what stops a
-// program of the same uid from tracing it.
-func dropPrivileges() error {
+// capability, can gain none, and inherits no key. An isolated keeper keeps its
+// own capabilities, which stop a program of the same uid from tracing it.
+func dropPrivileges(isolated bool) error {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
 		return fmt.Errorf("forbid new privileges: %w", err)
+	}
+	if !isolated {
+		var none [2]unix.CapUserData
+		return unix.Capset(&unix.CapUserHeader{Version: unix.LINUX_CAPABILITY_VERSION_3}, &none[0])
 	}
 	if err := unix.Prctl(unix.PR_CAP_AMBIENT, unix.PR_CAP_AMBIENT_CLEAR_ALL, 0, 0, 0); err != nil {
 		return fmt.Errorf("clear capabilities: %w", err)
 	}
+	// A session's keyring may hold Kerberos tickets. Where the call is forbidden, so is reading them.
+	_, _ = unix.KeyctlInt(unix.KEYCTL_JOIN_SESSION_KEYRING, 0, 0, 0, 0)
 	return unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
 }

@@ -105,7 +105,7 @@ func (k *keeper) prepare() error {
 	} else if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return err
 	}
-	return dropPrivileges()
+	return dropPrivileges(k.Root != "")
 }
 
 func (k *keeper) run(d delivery) Result {

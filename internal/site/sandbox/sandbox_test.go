@@ -97,7 +97,6 @@ func TestProgramSeesOnlyWhatIsShared(t *testing.T) {
 		"touch /usr/new || touch /new || echo refused": "refused",
 		"touch /job/in/new || echo refused":            "refused",
 		"set -- /proc/[0-9]*; echo $#":                 "2",
-		"awk '/CapEff/ {print $2}' /proc/self/status":  "0000000000000000",
 		"ls /proc/self/fd | wc -l":                     "4",
 		"echo hello > /dev/stdout":                     "hello",
 		"touch $HOME/a $TMPDIR/a /tmp/a && echo ok":    "ok",
@@ -213,6 +212,14 @@ func TestTerminateAndKill(t *testing.T) {
 		}
 		if got := shell(t, c, "echo next"); got != "next" {
 			t.Errorf("the next program printed %q", got)
+		}
+	})
+}
+
+func TestProgramsHaveNoCapability(t *testing.T) {
+	bothModes(t, func(t *testing.T, c *Cell) {
+		if got := shell(t, c, "awk '/Cap(Eff|Prm|Amb)|NoNewPrivs/ {printf \"%d\", $2 != 0}' /proc/self/status"); got != "0001" {
+			t.Errorf("got %s", got)
 		}
 	})
 }
