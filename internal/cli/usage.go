@@ -29,7 +29,7 @@ func newUsageCommand() *cobra.Command {
 
 Time is useful if its work was committed or saved, and lost if it was not. A site's
 idle time is what its pilots offered and no job took. Usage is kept by UTC day, counts
-an attempt when it ends, and stays after its task is removed.
+an attempt when it ends, and stays after its task is removed. Who ran on a host is kept for a year.
 
 A TIME is 2027-01-05, '2027-01-05 14:30' or RFC 3339, in UTC unless it says otherwise,
 or how long ago, as in 7d.`,

@@ -39,4 +39,9 @@ func (t timer) key(since int64, id uint64) record.Key { return t.keys().U64(uint
 func accountKeys(by By) record.Key { return record.Key{Tag, 'a', byte(by)} } // + name: Account
 func pastKeys(by By) record.Key    { return record.Key{Tag, 'c', byte(by)} } // + day + name: an Account as that day left it
 
-func visitsKey(site, host string) record.Key { return record.Key("qh").Text(site).Text(host) } // + end + attempt: Visit
+// Visits are filed by the week in which they ended, so that old ones go with one deletion.
+func weekKeys(week uint32) record.Key { return record.Key("qh").U32(week) }
+
+func visitsKey(week uint32, site, host string) record.Key {
+	return weekKeys(week).Text(site).Text(host)
+} // + end + attempt: Visit

@@ -1955,7 +1955,8 @@ type Counters struct {
 	NowMs        int64                  `protobuf:"varint,5,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // of the last command
 	// Age is the time for which the queue has had a leader, in milliseconds. Timers run on it, so neither a clock
 	// that jumps nor a grid that was down for a week can fail a job or bury an upload.
-	Age           int64 `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
+	Age           int64    `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
+	Weeks         []uint32 `protobuf:"varint,7,rep,packed,name=weeks,proto3" json:"weeks,omitempty"` // for which there are visits, oldest first
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2030,6 +2031,13 @@ func (x *Counters) GetAge() int64 {
 		return x.Age
 	}
 	return 0
+}
+
+func (x *Counters) GetWeeks() []uint32 {
+	if x != nil {
+		return x.Weeks
+	}
+	return nil
 }
 
 type Keyed struct {
@@ -2369,7 +2377,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\n" +
 	"\n" +
-	"\bRestored\"\xa7\x01\n" +
+	"\bRestored\"\xbd\x01\n" +
 	"\bCounters\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05tasks\x18\x02 \x01(\x04R\x05tasks\x12\"\n" +
@@ -2378,7 +2386,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"tombstones\x18\x04 \x01(\x04R\n" +
 	"tombstones\x12\x15\n" +
 	"\x06now_ms\x18\x05 \x01(\x03R\x05nowMs\x12\x10\n" +
-	"\x03age\x18\x06 \x01(\x03R\x03age\"I\n" +
+	"\x03age\x18\x06 \x01(\x03R\x03age\x12\x14\n" +
+	"\x05weeks\x18\a \x03(\rR\x05weeks\"I\n" +
 	"\x05Keyed\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +

@@ -92,8 +92,23 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 	s.today(s.spender(ByGroup, t.Group)).add(spent)
 
 	id := a.GetId()
-	key := visitsKey(a.GetSite(), a.GetHost()).U64(uint64(s.now)).U64(id.GetTask()).U32(id.GetJob()).U32(id.GetAttempt())
+	key := visitsKey(s.week(), a.GetSite(), a.GetHost()).U64(uint64(s.now)).U64(id.GetTask()).U32(id.GetJob()).U32(id.GetAttempt())
 	s.Put(key, visit(t.User, a))
+}
+
+// visitWeeks is how many weeks' visits are kept. Only weeks that had any count, so a clock that jumps costs one.
+const visitWeeks = 54
+
+func (s *step) week() uint32 {
+	c, week := s.counters, day(s.now)/7
+	if n := len(c.GetWeeks()); n > 0 && c.GetWeeks()[n-1] >= week {
+		return c.GetWeeks()[n-1]
+	}
+	if c.Weeks = append(c.Weeks, week); len(c.GetWeeks()) > visitWeeks {
+		s.DeleteAll(weekKeys(c.GetWeeks()[0]))
+		c.Weeks = c.GetWeeks()[1:]
+	}
+	return week
 }
 
 // wallSeconds prefers the pilot's word, which no jump of a matchmaker's clock can spoil.
@@ -143,13 +158,17 @@ func Usage(r pebble.Reader, by By, fromMs, toMs int64) ([]*api.UsageRow, error) 
 
 // Visits lists up to limit ended attempts that were on a host at some time from fromMs to toMs.
 func Visits(r pebble.Reader, req *api.VisitsRequest, limit int) (visits []*api.Visit, err error) {
-	host := visitsKey(req.GetSite(), req.GetHost())
-	err = record.Each(r, host.U64(uint64(max(req.GetFromMs(), 0))), host.End(), func(_ record.Key, v *api.Visit) (bool, error) {
-		if v.GetStartedMs() <= req.GetToMs() {
-			visits = append(visits, v)
-		}
-		return len(visits) < limit, nil
-	})
+	var c Counters
+	_, err = record.Get(r, countersKey(), &c)
+	for i := 0; i < len(c.GetWeeks()) && len(visits) < limit && err == nil; i++ {
+		host := visitsKey(c.GetWeeks()[i], req.GetSite(), req.GetHost())
+		err = record.Each(r, host.U64(uint64(max(req.GetFromMs(), 0))), host.End(), func(_ record.Key, v *api.Visit) (bool, error) {
+			if v.GetStartedMs() <= req.GetToMs() {
+				visits = append(visits, v)
+			}
+			return len(visits) < limit, nil
+		})
+	}
 	return visits, err
 }
 

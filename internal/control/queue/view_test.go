@@ -93,6 +93,20 @@ func TestOverrideKeepsTheTagsThatSoftwareNeeds(t *testing.T) {
 	}
 }
 
+func TestVisitsAreKeptForAYearOfWork(t *testing.T) {
+	m := newMember(t)
+	task := m.do(submitCommand(&Submit{Info: newInfo("ada", 100), Seal: &Seal{}})).ID
+	for job := range uint32(visitWeeks + 3) {
+		id := &api.AttemptID{Task: task, Job: job, Attempt: 1}
+		m.do(batchCommand(0, bindOp(id, 1, false), &Op{Undo: id}))
+		m.now = m.now.AddDate(0, 0, 7*int(1+job%2*100))
+	}
+	visits, err := Visits(m.db, &api.VisitsRequest{Site: "s0", Host: "p1", ToMs: m.now.UnixMilli()}, 1000)
+	if err != nil || len(visits) != visitWeeks || visits[0].GetId().GetJob() != 3 {
+		t.Fatalf("got %v, %v; want those of the last %d weeks that had any", visits, err, visitWeeks)
+	}
+}
+
 func TestUnknownFormatsAreRefused(t *testing.T) {
 	m := newMember(t)
 	cmd, err := proto.Marshal(&Command{Version: version + 1, Kind: &Command_Restored{&Restored{}}})
