@@ -15,6 +15,7 @@ import (
 
 const (
 	tellEvery = 100 * time.Millisecond
+	tellPage  = 50_000 // files, as in a real cache
 	// Each region's cache completes this many ordered files, and drops as many others, between two reports.
 	churn = 5
 	// warmRegions is how many regions hold each dataset at the start.
@@ -29,6 +30,7 @@ type cache struct {
 
 	mu      sync.Mutex
 	files   []uint64
+	untold  []uint64 // the rest of a snapshot; files does not change meanwhile
 	holds   map[uint64]bool
 	pinned  map[uint64]bool
 	staging []uint64
@@ -72,17 +74,23 @@ func (c *cache) add(file uint64) {
 	}
 }
 
-// next makes a report: a whole snapshot, or what has changed.
-func (c *cache) next(snapshot bool) *api.TellRequest {
+// next makes a report: a page of a snapshot, or what has changed.
+func (c *cache) next(reset bool) *api.TellRequest {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.seq++
-	req := &api.TellRequest{Incarnation: c.id, Seq: c.seq, Reset_: snapshot}
+	req := &api.TellRequest{Incarnation: c.id, Seq: c.seq, Reset_: reset}
 	note := func(file, parts uint64) { req.Files, req.Parts = append(req.Files, file), append(req.Parts, parts) }
-	if snapshot {
-		for _, file := range c.files {
-			note(file, math.MaxUint64)
-		}
+	if reset {
+		c.untold = c.files
+	}
+	page := c.untold[:min(len(c.untold), tellPage)]
+	for _, file := range page {
+		note(file, math.MaxUint64)
+	}
+	if c.untold = c.untold[len(page):]; len(c.untold) > 0 {
+		req.Partial = true
+		return req
 	}
 	for range churn {
 		if len(c.staging) > 0 {
@@ -103,12 +111,13 @@ func (c *cache) next(snapshot bool) *api.TellRequest {
 }
 
 func (c *cache) tell(ctx context.Context) error {
-	for snapshot := true; ctx.Err() == nil; {
-		resp, err := dial.Retry(ctx, tellEvery, c.leader.Tell, c.next(snapshot))
+	for reset := true; ctx.Err() == nil; {
+		req := c.next(reset)
+		resp, err := dial.Retry(ctx, tellEvery, c.leader.Tell, req)
 		if err != nil {
 			return err
 		}
-		if snapshot = resp.NeedSnapshot; !snapshot {
+		if reset = resp.NeedSnapshot; !reset && !req.Partial {
 			_ = sleep(ctx, tellEvery) // the loop checks ctx
 		}
 	}

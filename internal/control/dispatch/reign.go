@@ -26,6 +26,7 @@ type reign struct {
 	mu    sync.Mutex
 	inbox []func()
 	wake  chan struct{}
+	heavy chan struct{} // holds a token while a slow event is in the inbox
 
 	now      float64
 	dir      *api.Directory
@@ -64,7 +65,7 @@ const sweepsPerLease = 12
 func newReign(ctx context.Context, cfg Config, m *metrics) (*reign, error) {
 	r := &reign{
 		Config: cfg, ctx: ctx, metrics: m, id: rand.Uint64() | 1, began: time.Now(),
-		wake: make(chan struct{}, 1), dir: cfg.Node.Directory(), inFlight: make(chan batch, maxInFlight),
+		wake: make(chan struct{}, 1), heavy: make(chan struct{}, 1), dir: cfg.Node.Directory(), inFlight: make(chan batch, maxInFlight),
 		views: map[uint64]*queue.View{}, tasks: map[uint64]*queue.Task{},
 		attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
 		contact: map[string]*contact{},
@@ -106,6 +107,20 @@ func (r *reign) post(fn func()) {
 	r.again()
 }
 
+// oneAtATime is for callers whose events take the loop milliseconds each. It waits until
+// no other is under way, so that a crowd of them cannot hold up commits. Call done afterwards.
+func (s *Service) oneAtATime(ctx context.Context) (done func()) {
+	if r := s.current.Load(); r != nil {
+		select {
+		case r.heavy <- struct{}{}:
+			return func() { <-r.heavy }
+		case <-ctx.Done():
+		case <-r.ctx.Done():
+		}
+	}
+	return func() {}
+}
+
 // again has the loop take another turn at once.
 func (r *reign) again() {
 	select {
@@ -141,7 +156,8 @@ func (r *reign) run() error {
 			return err
 		}
 		r.metrics.turns.Observe(time.Since(began).Seconds())
-		timer.Reset(api.Duration(min(r.nextSweep, r.sched.Due())) - time.Since(r.began))
+		// What is due stays so while matching is paused, so the loop must not spin on it.
+		timer.Reset(max(api.Duration(min(r.nextSweep, r.sched.Due()))-time.Since(r.began), time.Millisecond))
 	}
 }
 
@@ -171,13 +187,29 @@ func (r *reign) turn(inbox []func()) {
 		for _, b := range bound {
 			r.propose(b)
 		}
-		orders, morePlans := r.sched.Plan()
-		r.order(orders)
-		if more || morePlans {
+		if !r.snapshotsArriving() {
+			orders, morePlans := r.sched.Plan()
+			r.order(orders)
+			more = more || morePlans
+		}
+		if more {
 			r.again()
 		}
 	}
 	r.flush()
+}
+
+// snapshotsArriving reports whether large caches are still telling a new leader what they hold.
+// Jobs that are known to be warm can start meanwhile, but staging would take the rest for cold.
+func (r *reign) snapshotsArriving() bool {
+	if r.now < r.lease() {
+		for _, c := range r.caches {
+			if !c.down && !c.complete && r.now < c.heard+warmthGrace {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 func (r *reign) deliver() {
