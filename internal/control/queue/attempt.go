@@ -31,8 +31,10 @@ const (
 	// A job fails after losing this many pilots in a row, or this many attempts, without saving any progress.
 	maxLostPilots = 50
 	maxLosses     = 500
-	// A task is held when this many jobs have failed alike and no job has ended any other way.
+	// A task is held when this many jobs have failed alike and none has committed or failed otherwise.
+	// A small one is left to end: a hold would save little, and whether it came would depend on timing.
 	alikeFailures = 5
+	smallTask     = 10
 
 	maxRuns   = 64
 	maxReason = 1024
@@ -295,7 +297,7 @@ func (s *step) failJob(t *task, job uint32, h *History, cause *Cause, reason str
 		p.Alike++
 	}
 	if p.GetAlike() == alikeFailures && p.GetFailed() == alikeFailures && p.GetCommitted() == 0 && p.GetWaiting() > 0 &&
-		!p.GetTrusted() && CostsTry(cause.GetOutcome()) {
+		p.total() > smallTask && !p.GetTrusted() && CostsTry(cause.GetOutcome()) {
 		s.holdAll(t, fmt.Sprintf("its first %d jobs all failed alike: %s; see `tess logs %d.%d`, then cancel or release it",
 			alikeFailures, reason, cmp.Or(p.GetRetryOf(), t.ID), job))
 	}
