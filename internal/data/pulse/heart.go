@@ -18,7 +18,8 @@ type Heart struct {
 
 // Beat sends "102 Processing" often enough for a client with that patience.
 // It skips beats once Moved has not been called for much longer, so that a
-// server whose disk hangs counts as frozen too. Call Stop before touching w.
+// server whose disk hangs counts as frozen too, and it then fails the reading of the
+// request, so that a frozen client holds no room. Call Stop before touching w.
 func Beat(w http.ResponseWriter, patience time.Duration) *Heart {
 	const beatsPerPatience, stuck = 4, 4 * stuckAfter
 	h, still := &Heart{}, 0
@@ -35,6 +36,8 @@ func Beat(w http.ResponseWriter, patience time.Duration) *Heart {
 		}
 		if still < stuck {
 			w.WriteHeader(http.StatusProcessing)
+		} else {
+			_ = http.NewResponseController(w).SetReadDeadline(time.Now())
 		}
 		h.timer.Reset(patience / beatsPerPatience)
 	})

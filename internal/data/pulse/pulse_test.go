@@ -2,6 +2,7 @@ package pulse
 
 import (
 	"errors"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"testing"
@@ -9,6 +10,26 @@ import (
 
 	"example.org/tess/api"
 )
+
+func TestAnUploadThatStopsIsEnded(t *testing.T) {
+	ended := make(chan error)
+	server := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		heart := Beat(w, 20*time.Millisecond)
+		defer heart.Stop()
+		_, err := io.Copy(io.Discard, heart.Watch(r.Body))
+		ended <- err
+	}))
+	defer server.Close()
+	body, frozen := io.Pipe()
+	defer frozen.Close()
+	go func() {
+		_, _ = NewClient(server.Client()).Fetch(t.Context(), Request{Method: http.MethodPut, Address: server.Listener.Addr().String(), Path: "/", Body: body, Size: 1 << 20}, time.Hour)
+	}()
+	_, _ = frozen.Write(make([]byte, 64<<10))
+	if <-ended == nil {
+		t.Fatal("part of an upload passed for all of it")
+	}
+}
 
 func TestASlowServerIsWaitedForAndASilentOneIsNot(t *testing.T) {
 	const patience = 400 * time.Millisecond

@@ -103,9 +103,9 @@ func arriving(r *http.Request, heart *pulse.Heart) (shelf.ID, *parcel.Manifest, 
 func (s *server) keep(id shelf.ID, m *parcel.Manifest, files io.Reader, mode shelf.Mode) error {
 	err := s.shelf.Put(id.Key, m, files, mode)
 	if errors.Is(err, shelf.ErrFull) {
-		s.refusedSize.Store(m.Size)
+		s.refused.Store(&refusal{m.Size, time.Now()})
 	} else if err == nil {
-		s.refusedSize.Store(0)
+		s.refused.Store(nil)
 		s.uploads.Inc()
 		if s.draining() {
 			s.lonely.add(id)

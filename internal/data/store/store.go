@@ -51,10 +51,15 @@ type server struct {
 
 	lonely       lonely
 	singleCopies atomic.Uint64
-	drained      atomic.Bool  // singleCopies comes from a whole survey made while draining
-	refusedSize  atomic.Int64 // of the last upload refused for room, until one is accepted
+	drained      atomic.Bool             // singleCopies comes from a whole survey made while draining
+	refused      atomic.Pointer[refusal] // the last upload that found no room, until one does
 
 	uploads, uploadedBytes, repairs, scrubbedBytes prometheus.Counter
+}
+
+type refusal struct {
+	size int64
+	at   time.Time
 }
 
 // Run serves as a store until ctx ends.
@@ -105,7 +110,9 @@ func (s *server) status() *api.NodeStatus {
 	}
 	// One huge upload that does not fit must not stop the grid while ordinary ones do.
 	nearlyFull := usage.Free < (usage.Bytes+usage.Free)/10
-	status.Full = usage.Free == 0 || nearlyFull && usage.Free < s.refusedSize.Load()
+	r := s.refused.Load()
+	waiting := r != nil && usage.Free < r.size && time.Since(r.at) < 10*s.patience() // a pilot keeps trying
+	status.Full = usage.Free == 0 || nearlyFull && waiting
 	return status
 }
 

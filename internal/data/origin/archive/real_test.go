@@ -3,7 +3,6 @@ package archive
 import (
 	"bytes"
 	"fmt"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -14,18 +13,25 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
-	"example.org/tess/internal/node"
 	"example.org/tess/internal/node/nodetest"
 )
 
-// XRootD cannot be told to listen on loopback alone, so this test does not start one.
-func TestRealWebDAV(t *testing.T) {
-	location, dir := os.Getenv("TESS_TEST_WEBDAV_URL"), os.Getenv("TESS_TEST_WEBDAV_DIR")
-	if location == "" {
-		t.Skip("set TESS_TEST_WEBDAV_URL to a server, such as XRootD, that exports the empty folder TESS_TEST_WEBDAV_DIR (and TESS_TEST_WEBDAV_CA for https)")
+func TestRealXRootD(t *testing.T) {
+	if os.Getenv("XROOTD_PREFIX") == "" {
+		t.Skip("set XROOTD_PREFIX to where XRootD is installed")
 	}
-	writeSample(t, dir)
-	conforms(t, open(t, Config{Location: location, CA: os.Getenv("TESS_TEST_WEBDAV_CA")}))
+	const script = "../../../../peers/xcache.sh"
+	top, err := os.MkdirTemp("", "tess-xrootd-")
+	check(t, err)
+	defer os.RemoveAll(top)
+	check(t, os.Chmod(top, 0o755)) // as root, the server becomes nobody
+	port := fmt.Sprint(nodetest.FreePorts(t, 1))
+	if out, err := exec.Command("bash", script, "origin", top+"/server", writeSample(t, top+"/data"), port).CombinedOutput(); err != nil {
+		t.Fatalf("start XRootD: %v\n%s", err, out)
+	}
+	defer func() { check(t, exec.Command("bash", script, "down", top+"/server").Run()) }()
+	conforms(t, open(t, Config{Location: "http://127.0.0.1:" + port}))
+	conforms(t, open(t, Config{Location: "https://127.0.0.1:" + port + "/", CA: top + "/server/cert.pem"}))
 }
 
 func TestRealS3(t *testing.T) {
@@ -36,20 +42,19 @@ func TestRealS3(t *testing.T) {
 	check(t, os.WriteFile(dir+"/s3.json", []byte(`{"identities": [
 		{"name": "writer", "credentials": [{"accessKey": "writer", "secretKey": "w"}], "actions": ["Admin"]},
 		{"name": "reader", "credentials": [{"accessKey": "reader", "secretKey": "r"}], "actions": ["Read", "List"]}]}`), 0o600))
-	addresses, err := node.FreeAddresses(8)
-	check(t, err)
+	port := nodetest.FreePorts(t, 8)
+	address := fmt.Sprint("127.0.0.1:", port)
 	args := []string{"server", "-ip=127.0.0.1", "-dir=" + dir, "-master.volumeSizeLimitMB=64", "-volume.minFreeSpace=0", "-master.telemetry=false", "-s3", "-s3.config=" + dir + "/s3.json",
 		"-s3.port.iceberg=0", "-filer.localSocket=" + dir + "/f", "-s3.localSocket=" + dir + "/s"}
 	for i, flag := range []string{"s3.port", "s3.port.grpc", "master.port", "master.port.grpc", "volume.port", "volume.port.grpc", "filer.port", "filer.port.grpc"} {
-		_, port, _ := net.SplitHostPort(addresses[i])
-		args = append(args, "-"+flag+"="+port)
+		args = append(args, fmt.Sprint("-", flag, "=", port+i))
 	}
 	weed := exec.CommandContext(t.Context(), "weed", args...)
 	weed.Dir, weed.Env = dir, []string{"HOME=" + dir, "TMPDIR=" + dir}
 	check(t, weed.Start())
 	t.Cleanup(func() { _ = weed.Wait() })
 
-	writer := &server{base: url.URL{Scheme: "http", Host: addresses[0]}}
+	writer := &server{base: url.URL{Scheme: "http", Host: address}}
 	put := func(name string, data []byte) bool {
 		req, _ := http.NewRequestWithContext(t.Context(), http.MethodPut, writer.url(name).String(), bytes.NewReader(data))
 		req.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
@@ -63,7 +68,7 @@ func TestRealS3(t *testing.T) {
 		nodetest.Await(t, name, func() bool { return put("bucket/pre fix/"+name, data) })
 	}
 
-	cfg := Config{Location: fmt.Sprintf("s3+http://%s/bucket/pre%%20fix", addresses[0]), Credentials: dir + "/keys"}
+	cfg := Config{Location: fmt.Sprintf("s3+http://%s/bucket/pre%%20fix", address), Credentials: dir + "/keys"}
 	check(t, os.WriteFile(cfg.Credentials, []byte("reader\nwrong\n"), 0o600))
 	a := open(t, cfg)
 	if _, _, err := read(t, a, "run2", 0, 1); err == nil {

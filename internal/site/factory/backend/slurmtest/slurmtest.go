@@ -2,7 +2,6 @@
 package slurmtest
 
 import (
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -10,7 +9,7 @@ import (
 	"strconv"
 	"testing"
 
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/node/nodetest"
 )
 
 // Cluster has 16 CPUs and the partitions main, low and high. High preempts low with 20 s of grace.
@@ -27,20 +26,15 @@ func Start(t *testing.T) *Cluster {
 	}
 	_, here, _, _ := runtime.Caller(0)
 	top, err := os.MkdirTemp("", "tess-slurm-")
-	addresses, addressErr := node.FreeAddresses(2)
-	if err != nil || addressErr != nil {
-		t.Fatal(err, addressErr)
+	if err != nil {
+		t.Fatal(err)
 	}
 	if err := os.Chmod(top, 0o755); err != nil { // for munge
 		t.Fatal(err)
 	}
 	c := &Cluster{filepath.Join(top, "work"), filepath.Join(here, "../../../../../../peers/slurm.sh")}
-	_, ctld, _ := net.SplitHostPort(addresses[0])
-	if first, _ := strconv.Atoi(ctld); addresses[1] != "127.0.0.1:"+strconv.Itoa(first+1) {
-		t.Log("slurmd's port, which follows", ctld, "was not checked to be free")
-	}
 	up := exec.Command("bash", c.script, "up", top, "16")
-	up.Env = append(os.Environ(), "PEER_PORT="+ctld, `PEER_CONFIG=PreemptType=preempt/partition_prio
+	up.Env = append(os.Environ(), "PEER_PORT="+strconv.Itoa(nodetest.FreePorts(t, 2)), `PEER_CONFIG=PreemptType=preempt/partition_prio
 PreemptMode=CANCEL
 PartitionName=low Nodes=ALL PriorityTier=1 GraceTime=20 State=UP
 PartitionName=high Nodes=ALL PriorityTier=10 State=UP`)
