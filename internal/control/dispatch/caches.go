@@ -45,6 +45,9 @@ func (s *Service) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 	if len(req.GetFiles()) != len(req.GetParts()) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("files and parts differ in length"))
 	}
+	if len(req.GetFiles()) > 1000 {
+		defer s.oneAtATime(ctx)()
+	}
 	return ask(ctx, s, func(r *reign) *api.TellResponse {
 		return &api.TellResponse{NeedSnapshot: !r.tell(r.cache(auth.Caller(ctx)), req)}
 	})

@@ -203,6 +203,40 @@ func TestEntryOnTwoOfThreeSurvivesAnOldDisk(t *testing.T) {
 	}
 }
 
+// A leader sleeps through an election. Its successor returns with a disk from before that election,
+// and must not give the sleeper a quorum for reads or writes.
+func TestOldDiskDoesNotReviveADeposedLeader(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newWorld(seed, 3, false)
+		problem := w.play(func() {
+			w.awaitWhole()
+			w.runFor(time.Second)
+			sleeper, images := w.leader(), map[*member]*vfs.MemFS{}
+			for _, m := range w.members {
+				images[m] = m.fs.CrashClone(vfs.CrashCloneCfg{})
+				w.sever(m.number, sleeper.number, 4*time.Second)
+			}
+			sleeper.life.pausedUntil, w.tasks = w.now+5*time.Second, []uint64{0, 0}
+			w.runFor(4 * time.Second)
+			successor := w.leader()
+			if successor == sleeper || w.ask(request{kind: submit}) == nil {
+				violate("the other two did not commit")
+			}
+			third := 3 - sleeper.number - successor.number
+			w.sever(third, sleeper.number, time.Hour)
+			w.sever(sleeper.number, third, time.Hour)
+			successor.replaceDisk(images[successor])
+			successor.start()
+			sleeper.life.call(request{kind: read}, func() {})
+			sleeper.life.call(request{kind: submit, key: 1}, func() {})
+			w.runFor(3 * time.Second)
+		})
+		if problem != "" {
+			t.Errorf("seed %d: %s", seed, problem)
+		}
+	}
+}
+
 // The first member's disk, copied before the others joined, says that it is a quorum by itself.
 func TestDiskFromBeforeTheGroupGrewIsDiscarded(t *testing.T) {
 	w := newWorld(1, 3, false)

@@ -1,0 +1,66 @@
+# A member that returns with an old or empty disk
+
+## The problem
+
+Raft assumes that a member never forgets a vote or an acknowledgement. We promise that a disk may be rolled back to an old image,
+and an old image looks like any restart. The smallest failure: an entry is on two of three members, one of them returns without
+it, the other is down, and the two that lack it elect each other. `TestEntryOnTwoOfThreeSurvivesAnOldDisk` plays that with the gate
+off, and an acknowledged task vanishes.
+
+## Options
+
+The starting sketch was: at each start, wait for a majority of the others to report term and last entry; take the highest term with
+the vote spent; do not vote until as fresh as the best report.
+
+| Option | Verdict |
+|---|---|
+| Reports from a majority | Unsafe with five members, on paper. D is a candidate in term 8 and holds our forgotten vote. A, B and C report term 7, so we pass. A then votes for D, and we vote for B, with C: two leaders in term 8. Pre-vote does not help, since granting one records nothing. Not built. |
+| A majority, and every message carries each member's incarnation, so that stale votes and acknowledgements are discarded | Sound as far as we could see, but etcd's Raft cannot drop one vote or one follower's progress from outside, and the incarnations must themselves survive rollbacks. Not built. |
+| Every start joins under a new id | Needs no new argument, since the old id is a member that crashed. Cannot recover from a full stop, and every restart shrinks the quorum for a while. Not built alone. |
+| **Reports from everybody; failing that, a new id** | With three members it is the same as a majority. With five and one down, the other three can replace the restarted one, which is the path that empty disks need anyway. |
+
+## What the sketch lacked
+
+Found by argument, before the simulation ran:
+
+- **One round of reports is not enough.** A leader can commit with our forgotten acknowledgement after its followers have reported,
+  crash before its own write, and report from its next life. A round counts only if nobody restarted since the one before.
+- **The floor can be out of reach.** A leader reports entries that it has not written, and dies. Later rounds may lower it.
+- **A learner must not hold the freshest log**, or it sets a floor that no voter reaches. Entries go to learners after the leader's own write.
+- **"A commit past the log proves loss" misses a case.** An old disk can be long enough and hold other entries, and Raft would
+  commit them unchecked. Heartbeats now carry the index and term of the last acknowledged entry. The leader cannot be made to
+  forget one follower, so the follower raises the term; a rollback costs an election.
+
+Found by the simulation:
+
+- 3 of the first 1,500 seeds (576, 1261, 1346) ended with all the data and no quorum. A member with a good disk had missed one
+  report, asked for a new id, and was still a learner when other disks were lost. Our guess had been that replacing a member is
+  always harmless. Now, if exactly half the voters are intact and everybody has reported, a member takes the id that its name holds,
+  as the oldest possible disk.
+- A leader that could send but not hear was still in office, or not yet replaced, after 2.5 s in 10 of 10 seeds: Raft's quorum
+  check takes up to two timeouts, and only then do the followers start theirs. The leader now checks at every tick, and followers
+  take a pre-vote from their own leader as its resignation.
+
+Found by reading the assembly: an emptied matchmaker needs a certificate to answer a report, certificates came from the leader,
+and after a full stop the leader needs that report. Any member now renews the credentials of a matchmaker that is exactly as recorded.
+
+## Does the simulation notice?
+
+With the gate off, 7 of the first 60 seeds failed, 6 of them with a history that is not linearizable. Our first count was 59 of 60, which
+was a nil map in the switch that turns the gate off; the test now demands a wrong answer, not just a failure.
+
+Then one rule at a time was removed, and seeds 1 to 300 run:
+
+| Removed | Seeds that fail |
+|---|---|
+| The check of heartbeats against the log | 144, all with Raft's `tocommit out of range` panic |
+| The floor on votes | 14 |
+| The read barrier | 1 |
+| Taking the highest reported term | 0 |
+| The second, steady round | 0 |
+
+Random faults are poor at keeping a deposed leader alive, so `TestOldDiskDoesNotReviveADeposedLeader` scripts that, and fails without
+either the barrier or the term. The steady round rests on the argument above alone: no test reaches its race.
+
+etcd's Raft draws election timeouts from `crypto/rand`, so a seed could not replay. Followers are never ticked; the core keeps the
+timer and calls `Campaign`. That also let a broken connection start an election at once.
