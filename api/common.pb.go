@@ -647,7 +647,8 @@ type Program struct {
 	KeepSteps     bool                   `protobuf:"varint,7,opt,name=keep_steps,json=keepSteps,proto3" json:"keep_steps,omitempty"`
 	Checkpoint    string                 `protobuf:"bytes,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
 	SaveEveryS    float64                `protobuf:"fixed64,9,opt,name=save_every_s,json=saveEveryS,proto3" json:"save_every_s,omitempty"`
-	ImagePath     string                 `protobuf:"bytes,12,opt,name=image_path,json=imagePath,proto3" json:"image_path,omitempty"` // an image that is already on the machine, under /cvmfs
+	ImagePath     string                 `protobuf:"bytes,12,opt,name=image_path,json=imagePath,proto3" json:"image_path,omitempty"`    // an image that is already on the machine, under /cvmfs
+	SaveSignal    string                 `protobuf:"bytes,13,opt,name=save_signal,json=saveSignal,proto3" json:"save_signal,omitempty"` // HUP, INT, USR1 or USR2: asks for a save at each interval, without an exit
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -748,6 +749,13 @@ func (x *Program) GetSaveEveryS() float64 {
 func (x *Program) GetImagePath() string {
 	if x != nil {
 		return x.ImagePath
+	}
+	return ""
+}
+
+func (x *Program) GetSaveSignal() string {
+	if x != nil {
+		return x.SaveSignal
 	}
 	return ""
 }
@@ -943,7 +951,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12#\n" +
 	"\rmanifest_hash\x18\x02 \x01(\fR\fmanifestHash\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1a\n" +
-	"\breceipts\x18\x04 \x03(\tR\breceipts\"\xe8\x02\n" +
+	"\breceipts\x18\x04 \x03(\tR\breceipts\"\x89\x03\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -959,7 +967,9 @@ const file_api_common_proto_rawDesc = "" +
 	"\fsave_every_s\x18\t \x01(\x01R\n" +
 	"saveEveryS\x12\x1d\n" +
 	"\n" +
-	"image_path\x18\f \x01(\tR\timagePath\x1a6\n" +
+	"image_path\x18\f \x01(\tR\timagePath\x12\x1f\n" +
+	"\vsave_signal\x18\r \x01(\tR\n" +
+	"saveSignal\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x03\n" +

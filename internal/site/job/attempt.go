@@ -45,6 +45,7 @@ type Attempt struct {
 	saver  *saver
 	progress
 
+	foothold      foothold
 	nextDiskCheck time.Time
 }
 

@@ -42,6 +42,28 @@ func (a *Attempt) setState(state []file) {
 	a.state = state
 }
 
+// A foothold is the last moment from which the program could start again.
+type foothold struct {
+	stdout, stderr logMark
+	ran            time.Duration
+}
+
+func (a *Attempt) markFoothold() { a.foothold = foothold{a.stdout.mark(), a.stderr.mark(), a.ran} }
+
+// fallBack forgets all since the foothold.
+func (a *Attempt) fallBack() {
+	a.stdout.rewind(a.foothold.stdout)
+	a.stderr.rewind(a.foothold.stderr)
+	a.ran = a.foothold.ran
+}
+
+// advance takes a program's new state, and saves it.
+func (a *Attempt) advance(state []file) {
+	a.setState(state)
+	a.markFoothold()
+	a.save()
+}
+
 // save starts saving the progress so far.
 func (a *Attempt) save() {
 	if a.stdout.failed() != nil || a.stderr.failed() != nil {

@@ -77,3 +77,36 @@ func TestSignalThatCrossesTheEndCostsNoTry(t *testing.T) {
 	b := saving(`trap '' TERM; echo once; sleep 1; echo whole > out`, 0.8)
 	newMachine(t).run(b).gives(map[string]string{"out": "whole\n", "stdout": "once\n"})
 }
+
+func savingLive(script string) *api.Binding {
+	b := saving(script, 0.3)
+	b.Program.SaveSignal = "USR1"
+	return b
+}
+
+func TestLiveSavesSurviveAMachineWithNoTimeToSave(t *testing.T) {
+	m := newMachine(t)
+	// After its second save it is deaf, and writes in place, which must never be taken for a save.
+	b := savingLive(`n=$(cat ckpt/n 2>/dev/null || echo 0); echo start $n; [ $n = 0 ] || { echo $n > out; exit; }
+trap 'n=$((n+1)); echo $n > new; mv new ckpt/n' USR1
+until [ $n = 2 ]; do sleep 0.01; done; trap '' USR1 TERM
+sleep 1; echo torn > ckpt/n; sleep 0.5; rm ckpt/n; exec > ckpt/n; echo torn; sleep 1; echo cue >&2; sleep 600`)
+	o := m.reclaim(b, "cue", 0)
+	o.ends(reclaimedOutcome, "reclaimed")
+	m.run(b).gives(map[string]string{"out": "2\n", "stdout": "start 0\nstart 2\n"})
+}
+
+func TestLiveSaverStillSavesOnNotice(t *testing.T) {
+	m, b := newMachine(t), savingLive("trap '' USR1; "+counter)
+	for range 3 {
+		m.reclaim(b, "cue", time.Minute).ends(reclaimedOutcome, "reclaimed")
+	}
+	m.run(b).gives(map[string]string{"out": "3\n"})
+}
+
+func TestLiveSaverMustCatchItsSignalAndSaveOneFile(t *testing.T) {
+	m := newMachine(t)
+	m.run(savingLive("sleep 0.4; trap '' USR1; sleep 0.5; echo late > out")).gives(map[string]string{"out": "late\n"})
+	m.run(savingLive("trap '' USR1; mkdir ckpt/n; sleep 600")).ends(failed, "must be one file")
+	m.run(savingLive("sleep 600")).ends(failed, "must catch its --save-signal")
+}

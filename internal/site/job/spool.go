@@ -140,7 +140,16 @@ func (s *spool) hold(size int64) bool {
 }
 
 // take keeps the open file f, which nothing writes to any more, without copying a large one.
-func (s *spool) take(name string, f *os.File, info fs.FileInfo) (kept file, err error) {
+func (s *spool) take(name string, f *os.File, info fs.FileInfo) (file, error) {
+	return s.keep(name, f, info, true)
+}
+
+// copy keeps the open file f as it is now.
+func (s *spool) copy(name string, f *os.File, info fs.FileInfo) (file, error) {
+	return s.keep(name, f, info, false)
+}
+
+func (s *spool) keep(name string, f *os.File, info fs.FileInfo, link bool) (kept file, err error) {
 	kept = file{name: name, size: info.Size(), executable: info.Mode()&0o100 != 0}
 	if s.hold(kept.size) {
 		kept.data = make([]byte, kept.size)
@@ -151,14 +160,14 @@ func (s *spool) take(name string, f *os.File, info fs.FileInfo) (kept file, err 
 		return kept, err
 	}
 	// Linking the descriptor keeps the very file that was checked.
-	if unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", f.Fd()), unix.AT_FDCWD, kept.path, unix.AT_SYMLINK_FOLLOW) == nil {
+	if link && unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", f.Fd()), unix.AT_FDCWD, kept.path, unix.AT_SYMLINK_FOLLOW) == nil {
 		return kept, nil
 	}
 	out, err := os.Create(kept.path) // some file systems have no links between folders
 	if err != nil {
 		return kept, err
 	}
-	_, err = io.Copy(out, f)
+	_, err = io.CopyN(out, f, kept.size)
 	return kept, errors.Join(err, out.Close())
 }
 

@@ -63,39 +63,35 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	if every <= 0 {
 		every = defaultSaveEvery
 	}
+	a.markFoothold()
 	for unsaved, empty := 0, a.cell.Clear; ; empty = a.cell.ClearWork {
 		if err := a.furnish(empty, a.state); err != nil {
 			return err
 		}
-		stdout, stderr, ran := a.stdout.mark(), a.stderr.mark(), a.ran
-		end, err := a.run(ctx, args, every<<unsaved)
+		interval := every << unsaved
+		end, err := a.run(ctx, args, interval)
 		switch {
 		case err != nil:
 			return err
 		case end.ExitCode == exitSaved:
-			if err := a.keepState(); err != nil {
+			if err := a.keepState(end.liveSaves > 0); err != nil {
 				return err
 			}
 			unsaved = 0
-		case !end.Terminated:
+		case end.cutShort == 0:
 			return end.failure()
 		case a.opts.Notice.given():
 		default:
 			// The signal may have crossed the program's start or its end, so it runs again
-			// with a longer interval. Whatever this run wrote may be partial.
+			// with a longer interval. Whatever it wrote since its last save may be partial.
 			enough := startTime
 			if len(a.state) > 0 {
 				enough = answerTime
 			}
-			interval := every << unsaved
 			if unsaved++; unsaved >= maxUnsaved && interval >= enough || end.afterSignal > max(every, answerTime) {
-				f := blame("the program %s after SIGTERM, so its output may be partial: with --checkpoint it must save its state and exit %d", end.how(), exitSaved)
-				f.exitCode = end.code()
-				return f
+				return end.ignoredSignal()
 			}
-			a.stdout.rewind(stdout)
-			a.stderr.rewind(stderr)
-			a.ran = ran
+			a.fallBack()
 		}
 		if a.opts.Notice.given() {
 			return reclaimed()
@@ -103,8 +99,17 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	}
 }
 
+func (e ending) ignoredSignal() error {
+	f := blame("the program %s after SIGTERM, so its output may be partial: with --checkpoint it must save its state and exit %d", e.how(), exitSaved)
+	if !e.Terminated {
+		f = blame("the program %s: it must catch its --save-signal", e.how())
+	}
+	f.exitCode = e.code()
+	return f
+}
+
 // keepState takes the state that a program has just written, and saves it.
-func (a *Attempt) keepState() error {
+func (a *Attempt) keepState(savedLive bool) error {
 	path := a.b.GetProgram().GetCheckpoint()
 	state, err := a.gather([]string{path}, false)
 	if err != nil {
@@ -115,8 +120,10 @@ func (a *Attempt) keepState() error {
 	case err != nil:
 		return err
 	case len(state) > 0 && changed:
-		a.setState(state)
-		a.save()
+		a.advance(state)
+		return nil
+	case savedLive:
+		a.spool.drop(state)
 		return nil
 	case a.opts.Notice.given():
 		return reclaimed() // it may have had no time to get anywhere

@@ -36,6 +36,7 @@ type loop struct {
 	actedOn    uint64 // the newest response's
 	leavingSeq uint64 // of the first request that said so
 	failures   int    // in a row
+	overdue    bool   // the last failure was only a late answer, which has been waited for enough
 	renewing   bool
 	heard      time.Time // from a leader
 	busy       time.Time // when it last held anything
@@ -137,9 +138,9 @@ func (l *loop) ask(ctx context.Context) {
 		}
 	}
 	req.HoldS = hold.Seconds()
-	failures := l.failures
+	failures, pause := l.failures, !l.overdue
 	l.working.Go(func() {
-		if failures > 1 { // the first retry goes to another relay, at once
+		if failures > 1 && pause { // the first retry goes to another relay, at once
 			_ = dial.Pause(ctx, failures, min(lease/8, 2*time.Second)) // sync sees the end of ctx
 		}
 		deliver := func(resp *api.SyncResponse, err error) {
@@ -190,6 +191,7 @@ func (l *loop) mayGo(r reply) bool {
 // review counts the newest request's outcome, and decides whether to stay.
 func (l *loop) review(ctx context.Context, r reply) error {
 	lease := l.uplink.lease()
+	l.overdue = errors.Is(r.err, errOverdue)
 	switch {
 	case r.err == nil && !r.resp.GetLeaderSilent():
 		if l.failures > 2 {

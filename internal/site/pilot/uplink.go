@@ -16,6 +16,10 @@ import (
 	"example.org/tess/internal/dial"
 )
 
+// silence is how long a relay may ignore pings before its connection is dropped.
+// With a lease too short for that, an overdue answer is the sign instead.
+const silence = 6 * time.Second
+
 // uplink is a pilot's session and its choice of relay. It is safe for concurrent use.
 type uplink struct {
 	dialer *dial.Dialer
@@ -25,12 +29,13 @@ type uplink struct {
 	toGrid *http.Client
 	client *http.Client // to relays
 
-	mu      sync.Mutex
-	session string
-	dir     *api.Directory
-	entered time.Time
-	address string // of the relay in use
-	relay   api.RelayClient
+	mu       sync.Mutex
+	session  string
+	dir      *api.Directory
+	entered  time.Time
+	address  string // of the relay in use
+	relay    api.RelayClient
+	lateness int
 }
 
 // errRefused ends a pilot whose site's token is no good.
@@ -66,7 +71,7 @@ func (p *Pilot) enter(ctx context.Context) (*uplink, error) {
 		err := u.renew(ctx)
 		switch {
 		case err == nil:
-			u.client = dial.WithToken(u.dialer.Control(api.Role_ROLE_RELAY, u.silence()), u.token)
+			u.client = dial.WithToken(u.dialer.Control(api.Role_ROLE_RELAY, silence), u.token)
 			return u, nil
 		case ctx.Err() != nil:
 			return nil, nil //nolint:nilerr // leaving is no failure
@@ -128,11 +133,18 @@ func (u *uplink) token() string {
 
 func (u *uplink) lease() time.Duration { return u.directory().Lease() }
 
-// silence is how long a relay may ignore pings before the pilot turns to
-// another. With a lease of a few seconds, requests follow each other too fast
-// for a ping to be sent, and a late answer is the sign instead.
-func (u *uplink) silence() time.Duration {
-	return min(max(u.lease()/6, 1500*time.Millisecond), 6*time.Second)
+// grace returns how late an answer may be before the pilot tries another relay.
+// It doubles with each late one, so that overload does not breed more requests.
+func (u *uplink) grace() time.Duration {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	return u.dir.Lease() / 6 << u.lateness
+}
+
+func (u *uplink) noteLateness(change int) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.lateness = min(max(u.lateness+change, 0), 3)
 }
 
 // choose returns the relay in use, picking one at random if there is none.
@@ -180,15 +192,21 @@ func (u *uplink) sync(ctx context.Context, req *api.SyncRequest, late func()) (*
 	if relay == nil {
 		return nil, fmt.Errorf("region %s has no relay", u.region)
 	}
-	ctx, cancel := context.WithTimeout(ctx, api.Duration(req.GetHoldS())+u.lease()/6+2*u.silence())
+	due := api.Duration(req.GetHoldS()) + u.grace()
+	ctx, cancel := context.WithTimeout(ctx, due+2*silence)
 	defer cancel()
-	overdue := time.AfterFunc(api.Duration(req.GetHoldS())+u.lease()/6, func() {
+	overdue := time.AfterFunc(due, func() {
+		u.noteLateness(+1)
 		u.abandon(address)
 		late()
 	})
 	resp, err := relay.Sync(ctx, req)
-	if overdue.Stop() && (err != nil || resp.GetLeaderSilent()) {
+	switch {
+	case !overdue.Stop():
+	case err != nil || resp.GetLeaderSilent():
 		u.abandon(address)
+	default:
+		u.noteLateness(-1)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("relay %s: %w", address, err)
@@ -206,7 +224,7 @@ func (u *uplink) needsRenewal(err error, failures int) bool {
 	if dial.Final(err) || len(u.relays()) == 0 {
 		return since > min(lease/8, time.Second)
 	}
-	return failures > len(u.relays()) && since > lease
+	return !errors.Is(err, errOverdue) && failures > len(u.relays()) && since > max(lease, silence)
 }
 
 func (u *uplink) close() { u.client.CloseIdleConnections() }

@@ -178,6 +178,8 @@ func (c *Cell) startKeeper(h *Host, plan []mount) error {
 		return fmt.Errorf("create namespaces: %w", err)
 	}
 	c.keeper = keeper
+	// Where the kernel shares the CPU by session, only this lowers a priority. It may refuse.
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", keeper.Process.Pid), fmt.Append(nil, niceness), 0)
 	if err := c.link.send(setup); err != nil {
 		return err
 	}

@@ -17,6 +17,7 @@ const (
 	keeperName = "tess-sandbox"
 	holderName = "tess-sandbox-ids"
 	keeperFD   = 3
+	niceness   = 10
 )
 
 // A copy of the binary started under one of the names above never reaches
@@ -105,6 +106,9 @@ func (k *keeper) prepare() error {
 	} else if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return err
 	}
+	// Programs inherit this, so a busy machine still renews its lease. It fails
+	// only if the pilot was started at a lower priority yet.
+	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceness)
 	return dropPrivileges(k.Root != "")
 }
 
@@ -147,7 +151,9 @@ func (k *keeper) supervise(pid int, limit int64, result *Result) {
 			if reapProgram(pid, result) {
 				return
 			}
-			result.Terminated = unix.Kill(pid, d.Signal) == nil
+			if unix.Kill(pid, d.Signal) == nil && d.Signal == unix.SIGTERM {
+				result.Terminated = true
+			}
 		case <-look.C:
 			used := memoryUsed(k.members(), limit)
 			result.PeakMemory = max(result.PeakMemory, used)

@@ -23,6 +23,8 @@ type Command struct {
 	Stdout, Stderr io.Writer `json:"-"`
 	// Terminate, once closed, has SIGTERM sent to the program.
 	Terminate <-chan struct{} `json:"-"`
+	// Signals are sent to the program too.
+	Signals <-chan syscall.Signal `json:"-"`
 }
 
 // Result says how a program ended.
@@ -64,7 +66,7 @@ func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
 	closeAll(writing)
 	var result Result
 	if err == nil {
-		result, err = c.await(ctx, cmd.Terminate)
+		result, err = c.await(ctx, cmd.Terminate, cmd.Signals)
 	}
 	if err != nil {
 		c.broken = true
@@ -109,7 +111,7 @@ func drain(w io.Writer, r *os.File) {
 }
 
 // await relays signals to the keeper until it reports the program's end.
-func (c *Cell) await(ctx context.Context, terminate <-chan struct{}) (Result, error) {
+func (c *Cell) await(ctx context.Context, terminate <-chan struct{}, signals <-chan syscall.Signal) (Result, error) {
 	done := make(chan struct{})
 	var relay sync.WaitGroup
 	relay.Go(func() {
@@ -119,6 +121,8 @@ func (c *Cell) await(ctx context.Context, terminate <-chan struct{}) (Result, er
 			case <-terminate:
 				terminate = nil
 				_ = c.link.send(order{Signal: syscall.SIGTERM})
+			case signal := <-signals:
+				_ = c.link.send(order{Signal: signal})
 			case <-ctx.Done():
 				_ = c.link.send(order{Signal: syscall.SIGKILL})
 				return

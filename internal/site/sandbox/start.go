@@ -11,8 +11,8 @@ import (
 	"syscall"
 )
 
-// start starts the ordered program in a session of its own, so that it cannot
-// signal the pilot's process group or use its terminal.
+// start starts the ordered program in a process group of its own. It is in the
+// keeper's session, so it cannot use the pilot's terminal.
 func (k *keeper) start(d delivery) (int, error) {
 	if len(d.Run.Args) == 0 || len(d.fds) != 2 {
 		return 0, errors.New("the command is empty")
@@ -23,7 +23,7 @@ func (k *keeper) start(d delivery) (int, error) {
 	if err != nil {
 		return 0, err
 	}
-	attr := &syscall.SysProcAttr{Setsid: true}
+	attr := &syscall.SysProcAttr{Setpgid: true}
 	if k.Root != "" && k.Who.Demote {
 		attr.Credential = &syscall.Credential{Uid: nobody, Gid: nobody}
 	}
