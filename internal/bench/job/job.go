@@ -5,7 +5,7 @@
 // it will fail. Over the same socket it reports its progress, which lets the
 // replay account for slot time without trusting the grid.
 //
-// A replay starts it about a thousand times a second, so it imports little: Go
+// A replay starts it hundreds of times a second, so it imports little: Go
 // initialises a package as soon as its imports are done, and `net` alone would
 // put most of the binary's initialisation, some 4 ms, before every start.
 package job
@@ -30,6 +30,8 @@ const (
 	// StateFile is the checkpoint, and ResultFile the output.
 	StateFile  = "state"
 	ResultFile = "result"
+	// SaveSignal has it save and go on. SIGTERM has it save and exit 85.
+	SaveSignal = syscall.SIGUSR1
 
 	steps     = 16
 	exitSaved = 85
@@ -87,7 +89,7 @@ type program struct {
 	attempt string
 	inputs  []string
 	replay  *os.File
-	term    stop
+	events  events
 }
 
 var errTerminated = errors.New("told to stop")
@@ -106,7 +108,6 @@ func Main(args []string) int {
 	}
 	if errors.Is(err, errTerminated) && p.CheckpointBytes > 0 {
 		if err = p.save(); err == nil {
-			p.report(Saved, "")
 			return exitSaved
 		}
 	}
@@ -125,7 +126,7 @@ func (p *program) report(what, detail string) {
 }
 
 func (p *program) start(socket, name string) (err error) {
-	if p.term, err = catchSIGTERM(); err != nil {
+	if p.events, err = catchSignals(); err != nil {
 		return err
 	}
 	saved, err := os.ReadFile(StateFile)
@@ -163,7 +164,6 @@ func (p *program) run() error {
 	}
 	part := make([]byte, size/steps)
 	for ; p.step < steps; p.step++ {
-		p.report(Read, "")
 		if err := p.read(part); err != nil {
 			return err
 		}
@@ -183,24 +183,14 @@ func (p *program) run() error {
 	return nil
 }
 
-// read fills part with the current step's data. A stream may stall, and must not delay a save.
-func (p *program) read(part []byte) error {
-	at := int64(p.step * len(part))
-	if len(p.inputs) == 0 || !isURL(p.inputs[0]) {
-		return readData(p.inputs, p.Spans, at, part)
-	}
-	done := make(chan error, 1)
-	go func() { done <- readData(p.inputs, p.Spans, at, part) }()
-	select {
-	case <-p.term.closed:
-		return errTerminated
-	case err := <-done:
+func (p *program) save() error {
+	p.saves++
+	text := fmt.Sprintf("%d %x %d %d\n", p.step, p.hash, p.slept, p.saves)
+	if err := os.WriteFile(StateFile+".new", pad(text, p.CheckpointBytes), 0o644); err != nil {
 		return err
 	}
-}
-
-func (p *program) save() error {
-	return os.WriteFile(StateFile, pad(fmt.Sprintf("%d %x %d %d\n", p.step, p.hash, p.slept, p.saves+1), p.CheckpointBytes), 0o644)
+	p.report(Saved, "")
+	return os.Rename(StateFile+".new", StateFile)
 }
 
 func pad(text string, size int) []byte {

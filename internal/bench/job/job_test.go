@@ -70,7 +70,8 @@ func TestSavesDoNotChangeTheAnswer(t *testing.T) {
 	for exit := exitSaved; exit != 0; {
 		r := start(t, dir, brief, server.URL+"/a", "b")
 		r.await(t, Work)
-		r.lines.Scan() // the next step's read, or the end
+		_ = r.Process.Signal(SaveSignal)
+		time.Sleep(brief.Compute / 10)
 		_ = r.Process.Signal(syscall.SIGTERM)
 		_ = r.Wait()
 		if exit = r.ProcessState.ExitCode(); exit != 0 && exit != exitSaved {
