@@ -8,9 +8,11 @@ import (
 	"example.org/tess/internal/bench/history"
 )
 
+func accepted(try timed[history.Submit]) bool { return try.v.Code == "" }
+
 // checkSubmissions holds every try to P1 and P5: a key gets one task however
 // often it is sent, a refusal says when to retry, and nothing valid is rejected.
-func (n *Night) checkSubmissions() {
+func (n *Night) checkSubmissions(r *Report) {
 	owners := map[uint64]string{}
 	for _, key := range slices.Sorted(maps.Keys(n.submits)) {
 		var task uint64
@@ -27,7 +29,7 @@ func (n *Night) checkSubmissions() {
 					n.checkStatuses(s, try.t, len(n.submits[key]) > 1 && n.submits[key][0].v.Code == "resource_exhausted")
 				}
 			case "resource_exhausted":
-				if s.RetryAfterS <= 0 {
+				if r.Refusals++; s.RetryAfterS <= 0 {
 					n.violate("P5", "refused without a time to retry", "%s at %.2f s: %s", key, try.t, s.Error)
 				}
 			case "unavailable", "deadline_exceeded", "canceled":
@@ -186,13 +188,13 @@ func (n *Night) count(r *Report) {
 			}
 		}
 	}
-	accepted := 0
+	submitted := 0
 	for _, tries := range n.submits {
-		if i := slices.IndexFunc(tries, func(s timed[history.Submit]) bool { return s.v.Code == "" }); i >= 0 {
-			accepted += tries[i].v.Jobs
+		if i := slices.IndexFunc(tries, accepted); i >= 0 {
+			submitted += tries[i].v.Jobs
 		}
 	}
-	r.StillQueued = accepted - r.Committed - r.Failed
+	r.StillQueued = submitted - r.Committed - r.Failed
 	if b := n.Bounds; r.Committed != b.MustCommit || r.Failed != b.MustFail || r.StillQueued != b.MustStayQueued {
 		n.violate("counts", "not those of bounds.json", "%d committed, %d failed and %d still queued at %.0f s, not %d, %d and %d",
 			r.Committed, r.Failed, r.StillQueued, n.endS, b.MustCommit, b.MustFail, b.MustStayQueued)

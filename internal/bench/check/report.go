@@ -19,6 +19,7 @@ type Report struct {
 	Committed   int `json:"committed"`
 	Failed      int `json:"failed"`
 	StillQueued int `json:"still_queued"`
+	Refusals    int `json:"refusals"` // submissions told to try again later
 
 	Policy          string   `json:"policy"`
 	FinishS         *float64 `json:"finish_s"`
@@ -87,7 +88,7 @@ func spread(samples []float64) (s Spread) {
 // Judge checks every promise and computes every figure.
 func (n *Night) Judge() *Report {
 	r := &Report{Policy: cmp.Or(n.start.Policy, "default"), Machines: n.machines, Warnings: []string{}}
-	n.checkSubmissions()
+	n.checkSubmissions(r)
 	for _, j := range n.jobs {
 		n.checkRecords(j)
 	}
@@ -106,6 +107,7 @@ func (n *Night) Judge() *Report {
 	n.measureSlots(r)
 	n.measureLoans(r)
 	n.measureReclaims(r)
+	n.measureExposure(r)
 	n.measureFairness(r)
 	r.SlotWaitP99S = spread(n.slotWaits()).P99
 	r.SmallTaskExtraP99S = spread(n.smallTaskExtras()).P99

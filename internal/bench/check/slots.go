@@ -96,6 +96,11 @@ type Reclaims struct {
 	TriesUsed int `json:"tries_used"`
 	// StaleResults counts the attempts that wrote a result and were not the one committed.
 	StaleResults int `json:"stale_results"`
+	// Of the tasks that cannot save, Unwarned were not told what they risk. Exposed is
+	// the part of their slot time, and ExposedOthers that of other jobs, spent on reclaimable machines.
+	Unwarned      int     `json:"unwarned_tasks"`
+	Exposed       float64 `json:"unsaved_on_reclaimable"`
+	ExposedOthers float64 `json:"others_on_reclaimable"`
 }
 
 func (n *Night) measureReclaims(r *Report) {
@@ -142,6 +147,26 @@ func (n *Night) measureReclaims(r *Report) {
 	}
 	r.RedoIntervals = spread(redone)
 	r.Reclaims.LostNoticedS, r.Reclaims.LostUnwarnedS, r.Reclaims.ResumeS = spread(noticed), spread(unwarned), spread(resume)
+}
+
+func (n *Night) measureExposure(r *Report) {
+	for _, tries := range n.submits {
+		if i := slices.IndexFunc(tries, accepted); i >= 0 && !tries[i].v.Saves && len(tries[i].v.Warnings) == 0 {
+			r.Reclaims.Unwarned++
+		}
+	}
+	risky := map[string]bool{}
+	for _, p := range n.Pilots {
+		risky[p.Name] = slices.ContainsFunc(n.Sites, func(s scenario.Site) bool { return s.Name == p.Site && s.Reclaimable() })
+	}
+	all, exposed := map[bool]float64{}, map[bool]float64{}
+	for _, s := range n.stays() {
+		held := float64(s.Cores) * scenario.Length(s.held)
+		if all[s.Checkpoints] += held; risky[s.attempt.Pilot] {
+			exposed[s.Checkpoints] += held
+		}
+	}
+	r.Reclaims.Exposed, r.Reclaims.ExposedOthers = exposed[false]/cmp.Or(all[false], 1), exposed[true]/cmp.Or(all[true], 1)
 }
 
 // cutOff reports whether the execution's machine was partitioned while it ran.

@@ -65,9 +65,11 @@ type Call struct {
 // Submit is one try at submitting a task.
 type Submit struct {
 	Call
-	Key  string `json:"key"` // unique in the replay
-	Jobs int    `json:"jobs"`
-	Task uint64 `json:"task,omitempty"`
+	Key      string   `json:"key"` // unique in the replay
+	Jobs     int      `json:"jobs"`
+	Saves    bool     `json:"saves,omitempty"` // its jobs checkpoint
+	Task     uint64   `json:"task,omitempty"`
+	Warnings []string `json:"warnings,omitempty"`
 }
 
 // Status is a task's counts. Answers that repeat the last are left out.

@@ -85,8 +85,9 @@ func layout(t *scenario.Topology, policy string) *api.Layout {
 }
 
 // applyCaps tells the grid the rates of its links and origins.
-func (m *machine) applyCaps(ctx context.Context, policy string) error {
+func (m *machine) applyCaps(ctx context.Context, policy string, maxQueued uint64) error {
 	l := layout(&m.scenario.Topology, policy)
+	l.Settings.MaxQueued = maxQueued
 	for i, r := range m.scenario.Regions {
 		l.Regions[i].LinkBytesPerS = r.LinkBytesPerS
 	}

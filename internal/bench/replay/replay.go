@@ -33,7 +33,7 @@ const AsTess = "tess"
 const (
 	loopbackPort = 9200
 	setUpLimit   = 10 * time.Minute
-	loadLimit    = 3 * time.Minute
+	loadPatience = 10 * time.Second
 )
 
 // Options say how to replay.
@@ -45,6 +45,8 @@ type Options struct {
 	Factory  bool   // pilots' joins are capacity on offer, which factories take up
 	Keep     bool   // leave the scratch folder
 	Progress io.Writer
+	// MaxQueued, if not 0, lowers the grid's limit on queued jobs, so that submissions are refused.
+	MaxQueued uint64
 }
 
 func newMachine(s *scenario.Scenario, o Options, work, historyFile string) (m *machine, err error) {
@@ -100,7 +102,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 		m.network.Freeze()
 		warmed = time.Now()
 		m.say("loading jobs")
-		err = errors.Join(m.applyCaps(setUp, o.Policy), m.all(m.offline, (*process).kill), u.Load(setUp, loadLimit), m.snapshot())
+		err = errors.Join(m.applyCaps(setUp, o.Policy, o.MaxQueued), m.all(m.offline, (*process).kill), u.Load(setUp, loadPatience), m.snapshot())
 	}
 	if err != nil {
 		return cmp.Or(context.Cause(setUp), err)

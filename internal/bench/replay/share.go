@@ -165,7 +165,7 @@ func (m *machine) leadShare(ctx context.Context, p *plan, self string, zero time
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(m.applyCaps(ctx, p.Policy), u.Load(ctx, time.Until(zero)), users.Sleep(ctx, time.Until(zero))); err != nil {
+	if err := errors.Join(m.applyCaps(ctx, p.Policy, 0), u.Load(ctx, time.Until(zero)), users.Sleep(ctx, time.Until(zero))); err != nil {
 		return err
 	}
 	m.night(ctx, zero, func() { m.drive(ctx, u, zero, p.Policy) })

@@ -38,6 +38,9 @@ type batch struct {
 	user   *client.Client // tries each call once
 	jobs   []*scenario.Job
 	parked int
+	// restarts has its jobs exit at each save, and not save in place. That costs
+	// ten times the CPU, so only one task in ten keeps the path under test.
+	restarts bool
 
 	task     uint64
 	status   history.Status
@@ -80,7 +83,7 @@ func New(ctx context.Context, s *scenario.Scenario, admin *client.Client, log *h
 			j := &s.Jobs[i]
 			w := way{j.SubmitS, j.Checkpoints, j.Streams()}
 			if ways[w] == nil {
-				ways[w] = &batch{key: fmt.Sprintf("%s-%d", plainName(t.Name), len(u.batches)), recorded: map[uint32]string{}}
+				ways[w] = &batch{key: fmt.Sprintf("%s-%d", plainName(t.Name), len(u.batches)), restarts: len(u.batches)%10 == 0, recorded: map[uint32]string{}}
 				u.batches, byUser[t.User] = append(u.batches, ways[w]), append(byUser[t.User], ways[w])
 			}
 			ways[w].jobs = append(ways[w].jobs, j)
@@ -144,6 +147,9 @@ func (u *Users) spec(b *batch) *api.TaskSpec {
 	}}
 	if first.Checkpoints {
 		spec.Program.Checkpoint, spec.Program.SaveEveryS = job.StateFile, u.scenario.CheckpointIntervalS
+		if !b.restarts {
+			spec.Program.SaveSignal = "USR1"
+		}
 	}
 	needs := func(j *scenario.Job) *api.Needs {
 		return &api.Needs{Resources: &api.Resources{Cores: uint32(j.Cores), MemoryBytes: max(1, j.MemoryMB) * scenario.MB}, EstimateS: j.EstimateS}
@@ -182,7 +188,7 @@ func (u *Users) submit(ctx context.Context, b *batch) error {
 			return ctx.Err()
 		}
 		u.log.Later(time.Now(), func() history.Entry {
-			return history.Entry{Submit: &history.Submit{Call: u.call(sent, err), Key: b.key, Jobs: len(b.jobs), Task: resp.GetTask()}}
+			return history.Entry{Submit: &history.Submit{Call: u.call(sent, err), Key: b.key, Jobs: len(b.jobs), Task: resp.GetTask(), Warnings: resp.GetWarnings(), Saves: b.jobs[0].Checkpoints}}
 		})
 		if err == nil {
 			if b.task == 0 {
@@ -199,15 +205,18 @@ func (u *Users) submit(ctx context.Context, b *batch) error {
 	}
 }
 
-// Load submits the jobs whose submit_s is 0. Any that the grid has not taken
-// when patience runs out are left for Run.
+// Load submits the jobs whose submit_s is 0. Once the grid has accepted nothing
+// for as long as patience, as when its queue is full, the rest are left for Run.
 func (u *Users) Load(ctx context.Context, patience time.Duration) error {
-	loading, cancel := context.WithTimeout(ctx, patience)
+	loading, cancel := context.WithCancel(ctx)
 	defer cancel()
+	giveUp := time.AfterFunc(patience, cancel)
+	defer giveUp.Stop()
 	err := each(loading, u.batches, func(ctx context.Context, b *batch) error {
 		if b.jobs[0].SubmitS > 0 {
 			return nil
 		}
+		defer giveUp.Reset(patience)
 		return u.submit(ctx, b)
 	})
 	if loading.Err() != nil {
