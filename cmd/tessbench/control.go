@@ -69,6 +69,7 @@ func newControlCommand() *cobra.Command {
 	f.Var((*units.Duration)(&o.Lease), "lease", "the pilots' lease")
 	f.BoolVar(&o.Failover, "failover", false, "also kill the leader at peak")
 	f.BoolVar(&o.Reclaim, "reclaim", false, "also reclaim 30% of one site's pilots within a lease, a third of them coming back stale")
+	f.BoolVar(&o.Replace, "replace", false, "also empty a follower's disk under load")
 	f.StringVar(&o.Policy, "policy", "", "the scheduling policy, if not the default")
 	f.Uint64Var(&o.Seed, "seed", 1, "seed of the workload")
 	f.StringVar(&o.Dir, "dir", "", "keep the grid and its logs in this new `folder`")

@@ -30,6 +30,7 @@ type Options struct {
 	Lease    time.Duration
 	Failover bool // kill the leader at peak
 	Reclaim  bool // reclaim 30% of one site's pilots within a lease
+	Replace  bool // empty a follower's disk under load
 
 	Progress func(format string, args ...any)
 }
@@ -55,6 +56,10 @@ type Result struct {
 	// RSSByPhase is the leader's memory when empty, filled, matched, and after each measurement.
 	RSSByPhase []int64 `json:"rss_by_phase_bytes"`
 
+	// RSSAtFullSpeed is the same at each tenth of that measurement.
+	RSSAtFullSpeed []int64 `json:"rss_at_full_speed_bytes"`
+
+	Replace  *ReplaceResult  `json:"replace,omitempty"`
 	Failover *FailoverResult `json:"failover,omitempty"`
 	Reclaim  *ReclaimResult  `json:"reclaim,omitempty"`
 }
@@ -65,6 +70,13 @@ type FailoverResult struct {
 	RebindS    float64 `json:"rebind_s"`    // until a pilot that reported after the kill had its next job
 	RecoverS   float64 `json:"recover_s"`   // until under a tenth of a second's slots stood empty
 	LeasesLost int64   `json:"leases_lost"` // running attempts stopped, or bound elsewhere, within the next lease and a half
+}
+
+// ReplaceResult describes a follower's return with an empty disk, at half of peak.
+type ReplaceResult struct {
+	VotingS   float64 `json:"voting_s"`
+	RSS       int64   `json:"rss_bytes"` // the follower's highest
+	MatchP99S float64 `json:"match_p99_s"`
 }
 
 // ReclaimResult describes a wave of reclaims at half of peak.
@@ -90,8 +102,8 @@ func Run(ctx context.Context, o Options) (_ *Result, err error) {
 	if min(o.Pilots, o.Queued, o.Users, o.Shapes, o.Regions, o.Relays, o.Matchmakers) < 1 || o.Rate <= 0 || o.Duration <= 0 || o.Lease <= 0 {
 		return nil, errors.New("every count, rate and time must be above zero")
 	}
-	if o.Failover && o.Matchmakers < 3 {
-		return nil, errors.New("a failover needs three matchmakers or more")
+	if (o.Failover || o.Replace) && o.Matchmakers < 3 {
+		return nil, errors.New("losing a matchmaker needs three matchmakers or more")
 	}
 	g, err := startGrid(ctx, o)
 	if err != nil {
@@ -140,6 +152,7 @@ func (r *run) measure(ctx context.Context, background *errgroup.Group) (err erro
 		{"full speed", true, r.fullSpeed},
 		{"half of peak", true, r.halfPeak},
 		{"reclaim", r.Reclaim, r.reclaim},
+		{"replace a follower", r.Replace, r.replace},
 		{"failover", r.Failover, r.failover},
 	} {
 		if !phase.on {

@@ -8,8 +8,6 @@ import (
 	"slices"
 	"sync"
 	"time"
-
-	"example.org/tess/api"
 )
 
 const (
@@ -124,6 +122,11 @@ func (r *run) fullSpeed(ctx context.Context) error {
 		from, before := time.Now(), f.committed.Load()
 		err = sleep(ctx, min(time.Second, r.Duration))
 		r.result.SlowestPerS = min(r.result.SlowestPerS, float64(f.committed.Load()-before)/time.Since(from).Seconds())
+		if tenths := &r.result.RSSAtFullSpeed; err == nil && len(*tenths) < int(10*time.Since(began)/r.Duration) {
+			var rss int64
+			rss, err = memory(leader.PID, "VmRSS")
+			*tenths = append(*tenths, rss)
+		}
 	}
 	took := time.Since(began).Seconds()
 	r.result.CommitsPerS, r.result.StartsPerS = float64(f.committed.Load()-commits)/took, float64(f.started.Load()-starts)/took
@@ -151,86 +154,6 @@ func (r *run) halfPeak(ctx context.Context) error {
 	r.result.MatchRate = float64(r.fleet.committed.Load()-commits) / r.Duration.Seconds()
 	r.result.MatchP50S, r.result.MatchP99S, r.result.StatusP99S = waits.quantile(0.5), waits.quantile(0.99), statuses.quantile(0.99)
 	return err
-}
-
-func (r *run) failover(ctx context.Context) error {
-	f := r.fleet
-	leader, err := r.grid.leader(ctx)
-	if err != nil {
-		return err
-	}
-	f.setPace(r.Rate, r.Pilots)
-	if err := errors.Join(sleep(ctx, r.Duration/2), r.noteMemory(ctx)); err != nil {
-		return err
-	}
-	lost, killed := f.stopped.Load()+f.retried.Load(), time.Now()
-	r.grid.Kill(leader.Name)
-	// What was asked until the process had gone may have been answered by it.
-	o, dying := &outage{began: time.Now()}, time.Since(killed)
-	f.outage.Store(o)
-	if err := r.await(ctx, "commits resume", func() bool { return o.commit.Load() != 0 && o.binding.Load() != 0 }); err != nil {
-		return err
-	}
-	if err := r.await(ctx, "the backlog is gone", func() bool { return float64(f.idle.Load()) < r.Rate/10 }); err != nil {
-		return err
-	}
-	result := &FailoverResult{
-		ResumeS: (dying + time.Duration(o.commit.Load())).Seconds(), RebindS: (dying + time.Duration(o.binding.Load())).Seconds(),
-		RecoverS: time.Since(killed).Seconds(),
-	}
-	// Slowly enough that many of the jobs that ran at the kill must outlast a lease.
-	f.setPace(min(r.Rate, float64(r.Pilots)/r.Lease.Seconds()/2), r.Pilots)
-	err = errors.Join(sleep(ctx, r.Lease*3/2-time.Since(killed)), r.quiesce(ctx))
-	result.LeasesLost, r.result.Failover = f.stopped.Load()+f.retried.Load()-lost, result
-	return err
-}
-
-// reclaim takes 30% of the first site's pilots within a lease. Every third gets no notice, and
-// comes back with a result once its job has been bound elsewhere.
-func (r *run) reclaim(ctx context.Context) error {
-	f, result := r.fleet, new(ReclaimResult)
-	site := slices.DeleteFunc(slices.Clone(f.pilots), func(p *pilot) bool { return p.site != 0 })
-	var stale []*api.AttemptID
-	waits, err := r.timeMatches(ctx, func() error {
-		began, victims := time.Now(), (3*len(site)+9)/10
-		for _, p := range site {
-			if result.Reclaimed == victims {
-				break
-			}
-			if err := sleep(ctx, r.Lease*time.Duration(result.Reclaimed)/time.Duration(victims)-time.Since(began)); err != nil {
-				return err
-			}
-			notice := result.Reclaimed%3 != 0
-			if id := p.reclaim(notice); id != nil {
-				if result.Reclaimed++; !notice {
-					stale = append(stale, id)
-				}
-			}
-		}
-		return r.await(ctx, "every reclaimed job is bound again", func() bool {
-			return f.rebound.Load() == int64(result.Reclaimed) && f.staleSettled.Load() == int64(len(stale))
-		})
-	})
-	if err != nil {
-		return err
-	}
-	result.Rebound, result.StaleReports, result.MatchP99S = int(f.rebound.Load()), len(stale), waits.quantile(0.99)
-	r.result.Reclaim = result
-	var mu sync.Mutex
-	return inParallel(ctx, len(stale), callers, func(ctx context.Context, i int) error {
-		page, err := r.grid.admin.Tasks.Jobs(ctx, &api.JobsRequest{Task: stale[i].Task, From: stale[i].Job, Limit: 1, WithoutInputs: true})
-		if err != nil {
-			return err
-		}
-		mu.Lock()
-		defer mu.Unlock()
-		for _, a := range page.Jobs[0].Attempts {
-			if sameAttempt(a.Id, stale[i]) && a.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
-				result.StaleCommits++
-			}
-		}
-		return nil
-	})
 }
 
 // audit demands that the log holds a commit for each report that the pilots saw settled, since those were counted.

@@ -1,0 +1,124 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/localgrid"
+)
+
+func (r *run) failover(ctx context.Context) error {
+	f := r.fleet
+	leader, err := r.grid.leader(ctx)
+	if err != nil {
+		return err
+	}
+	f.setPace(r.Rate, r.Pilots)
+	if err := errors.Join(sleep(ctx, r.Duration/2), r.noteMemory(ctx)); err != nil {
+		return err
+	}
+	lost, killed := f.stopped.Load()+f.retried.Load(), time.Now()
+	r.grid.Kill(leader.Name)
+	// What was asked until the process had gone may have been answered by it.
+	o, dying := &outage{began: time.Now()}, time.Since(killed)
+	f.outage.Store(o)
+	if err := r.await(ctx, "commits resume", func() bool { return o.commit.Load() != 0 && o.binding.Load() != 0 }); err != nil {
+		return err
+	}
+	if err := r.await(ctx, "the backlog is gone", func() bool { return float64(f.idle.Load()) < r.Rate/10 }); err != nil {
+		return err
+	}
+	result := &FailoverResult{
+		ResumeS: (dying + time.Duration(o.commit.Load())).Seconds(), RebindS: (dying + time.Duration(o.binding.Load())).Seconds(),
+		RecoverS: time.Since(killed).Seconds(),
+	}
+	// Slowly enough that many of the jobs that ran at the kill must outlast a lease.
+	f.setPace(min(r.Rate, float64(r.Pilots)/r.Lease.Seconds()/2), r.Pilots)
+	err = errors.Join(sleep(ctx, r.Lease*3/2-time.Since(killed)), r.quiesce(ctx))
+	result.LeasesLost, r.result.Failover = f.stopped.Load()+f.retried.Load()-lost, result
+	return err
+}
+
+// reclaim takes 30% of the first site's pilots within a lease. Every third gets no notice, and
+// comes back with a result once its job has been bound elsewhere.
+func (r *run) reclaim(ctx context.Context) error {
+	f, result := r.fleet, new(ReclaimResult)
+	site := slices.DeleteFunc(slices.Clone(f.pilots), func(p *pilot) bool { return p.site != 0 })
+	var stale []*api.AttemptID
+	waits, err := r.timeMatches(ctx, func() error {
+		began, victims := time.Now(), (3*len(site)+9)/10
+		for _, p := range site {
+			if result.Reclaimed == victims {
+				break
+			}
+			if err := sleep(ctx, r.Lease*time.Duration(result.Reclaimed)/time.Duration(victims)-time.Since(began)); err != nil {
+				return err
+			}
+			notice := result.Reclaimed%3 != 0
+			if id := p.reclaim(notice); id != nil {
+				if result.Reclaimed++; !notice {
+					stale = append(stale, id)
+				}
+			}
+		}
+		return r.await(ctx, "every reclaimed job is bound again", func() bool {
+			return f.rebound.Load() == int64(result.Reclaimed) && f.staleSettled.Load() == int64(len(stale))
+		})
+	})
+	if err != nil {
+		return err
+	}
+	result.Rebound, result.StaleReports, result.MatchP99S = int(f.rebound.Load()), len(stale), waits.quantile(0.99)
+	r.result.Reclaim = result
+	var mu sync.Mutex
+	return inParallel(ctx, len(stale), callers, func(ctx context.Context, i int) error {
+		page, err := r.grid.admin.Tasks.Jobs(ctx, &api.JobsRequest{Task: stale[i].Task, From: stale[i].Job, Limit: 1, WithoutInputs: true})
+		if err != nil {
+			return err
+		}
+		mu.Lock()
+		defer mu.Unlock()
+		for _, a := range page.Jobs[0].Attempts {
+			if sameAttempt(a.Id, stale[i]) && a.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
+				result.StaleCommits++
+			}
+		}
+		return nil
+	})
+}
+
+func (r *run) replace(ctx context.Context) error {
+	leader, err := r.grid.leader(ctx)
+	if err != nil {
+		return err
+	}
+	all := r.grid.Processes()
+	follower := all[slices.IndexFunc(all, func(p localgrid.Process) bool { return p.Role == leader.Role && p.Name != leader.Name })]
+	transport := r.grid.admin.Dialer().Control(api.Role_ROLE_MATCHMAKER, time.Minute)
+	member := api.NewQuorumClient(dial.WithToken(transport, func() string { return r.grid.Config.Token }), "https://"+follower.Address)
+	result := new(ReplaceResult)
+	waits, err := r.timeMatches(ctx, func() error {
+		r.grid.Kill(follower.Name)
+		if err := errors.Join(os.RemoveAll(follower.Dir), r.grid.Start(follower.Name)); err != nil {
+			return err
+		}
+		began := time.Now()
+		defer func() { result.VotingS = time.Since(began).Seconds() }()
+		return r.await(ctx, "the follower votes", func() bool {
+			s, _ := member.Standing(ctx, new(api.StandingRequest)) // fails until it serves
+			return s.GetState() == "follower"
+		})
+	})
+	if err != nil {
+		return err
+	}
+	result.MatchP99S, r.result.Replace = waits.quantile(0.99), result
+	result.RSS, err = memory(r.grid.Process(follower.Name).PID, "VmHWM")
+	return err
+}
