@@ -103,8 +103,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 
 // fetchJobs fetches several jobs at a time, and calls done for each in job order.
 func (c *Client) fetchJobs(ctx context.Context, task uint64, dir string, done func(ManifestJob)) error {
-	// The window is wide, so that one large output does not hold up the small ones behind it.
-	return inOrder(ctx, c.Jobs(ctx, task, ""), 64*parallel, func(ctx context.Context, job Job) (func() error, error) {
+	return inOrder(ctx, c.Jobs(ctx, task, ""), func(ctx context.Context, job Job) (func() error, error) {
 		if job.GetIntermediate() {
 			return nil, nil
 		}

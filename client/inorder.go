@@ -5,20 +5,35 @@ import (
 	"iter"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 )
 
-// parallel is how many requests to the stores are under way at once.
-const parallel = 32
+// Small outputs are limited by round trips, so many are fetched at once. Large ones are limited
+// by the link, so more at once would only scatter the disk's writes and fill memory with logs.
+const (
+	smallAtOnce = 128
+	largeAtOnce = 32
+	smallBytes  = 256 << 10
+)
 
-// inOrder fetches for several jobs at a time, at most window ahead, and calls what each fetch
-// returns, unless nil, in job order. It stops at the first error.
-func inOrder(ctx context.Context, jobs iter.Seq2[Job, error], window int, fetch func(context.Context, Job) (then func() error, err error)) error {
+// share is how many of the smallAtOnce places a job takes.
+func share(job Job) int64 {
+	attempt, _ := job.Logged(0)
+	return min(1+attempt.GetStored().GetSize()/smallBytes, smallAtOnce/largeAtOnce)
+}
+
+// inOrder fetches for many jobs at a time, and calls what each fetch returns, unless nil, in job
+// order. It stops at the first error.
+func inOrder(ctx context.Context, jobs iter.Seq2[Job, error], fetch func(context.Context, Job) (then func() error, err error)) error {
+	type fetching struct {
+		share int64
+		then  chan func() error // closed without a value if the fetch fails
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallel + 2)
-	pending := make(chan chan func() error, window)
+	places, pending := semaphore.NewWeighted(smallAtOnce), make(chan fetching, smallAtOnce)
 	group.Go(func() error {
-		for fetched := range pending {
-			then, ok := <-fetched
+		for f := range pending {
+			then, ok := <-f.then
 			if !ok {
 				return nil // the fetch reports its own error
 			}
@@ -27,6 +42,7 @@ func inOrder(ctx context.Context, jobs iter.Seq2[Job, error], window int, fetch 
 					return err
 				}
 			}
+			places.Release(f.share)
 		}
 		return nil
 	})
@@ -36,17 +52,16 @@ func inOrder(ctx context.Context, jobs iter.Seq2[Job, error], window int, fetch 
 			if err != nil {
 				return err
 			}
-			fetched := make(chan func() error, 1)
-			select {
-			case pending <- fetched:
-			case <-ctx.Done():
-				return ctx.Err()
+			f := fetching{share(job), make(chan func() error, 1)}
+			if err := places.Acquire(ctx, f.share); err != nil {
+				return err
 			}
+			pending <- f // never blocks: each entry holds a place
 			group.Go(func() error {
-				defer close(fetched)
+				defer close(f.then)
 				then, err := fetch(ctx, job)
 				if err == nil {
-					fetched <- then
+					f.then <- then
 				}
 				return err
 			})

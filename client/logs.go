@@ -79,8 +79,7 @@ func (c *Client) liveLogs(ctx context.Context, job Job, attempt int) (Logs, erro
 // TaskLogs calls each, in job order, with the stored logs of every job that has some.
 // The attempt's number is as for [Job.Logged].
 func (c *Client) TaskLogs(ctx context.Context, task uint64, attempt int, each func(Job, Logs) error) error {
-	// The window is narrow because logs wait in memory.
-	return inOrder(ctx, c.Jobs(ctx, task, ""), parallel, func(ctx context.Context, job Job) (func() error, error) {
+	return inOrder(ctx, c.Jobs(ctx, task, ""), func(ctx context.Context, job Job) (func() error, error) {
 		chosen, _ := job.Logged(attempt)
 		if chosen.GetStored() == nil {
 			return nil, nil
