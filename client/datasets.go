@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 )
@@ -21,7 +23,18 @@ const (
 
 // AddDataset registers files and folders of the archive where they lie. The origins list them.
 func (c *Client) AddDataset(ctx context.Context, name string, paths ...string) (*api.Dataset, error) {
-	return c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, Paths: paths, Key: NewKey()})
+	if len(paths) <= filesPerRequest {
+		return c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, Paths: paths, Key: NewKey()})
+	}
+	var files []*api.File
+	for part := range slices.Chunk(paths, filesPerRequest) {
+		listed, err := c.Datasets.ListArchive(ctx, &api.ListArchiveRequest{Paths: part})
+		if err != nil {
+			return nil, err
+		}
+		files = append(files, listed.GetFiles()...)
+	}
+	return c.AddFiles(ctx, name, files)
 }
 
 // AddFiles registers any number of files whose path and size, and perhaps adler32 and origins, are
@@ -29,6 +42,7 @@ func (c *Client) AddDataset(ctx context.Context, name string, paths ...string) (
 func (c *Client) AddFiles(ctx context.Context, name string, files []*api.File) (*api.Dataset, error) {
 	files = slices.Clone(files)
 	slices.SortFunc(files, func(a, b *api.File) int { return strings.Compare(a.GetPath(), b.GetPath()) })
+	files = slices.CompactFunc(files, func(a, b *api.File) bool { return a.GetPath() == b.GetPath() && proto.Equal(a, b) }) // a file and its folder may both be named
 	for key, offset := NewKey(), 0; ; offset += filesPerRequest {
 		end := min(offset+filesPerRequest, len(files))
 		dataset, err := c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{

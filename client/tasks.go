@@ -76,11 +76,6 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 		}
 		spec.Bundle, spec.Image = cmp.Or(u.bundle, spec.GetBundle()), cmp.Or(u.image, spec.GetImage())
 		spec.Needs = withArch(spec.GetNeeds(), u.arch)
-		for _, job := range spec.GetJobs() {
-			if len(job.GetNeeds().GetTags()) > 0 { // they replace the task's
-				job.Needs = withArch(job.GetNeeds(), u.arch)
-			}
-		}
 	}
 	return keyed(s.Key, func(key string) (*api.SubmitResponse, error) {
 		return c.Tasks.Submit(ctx, &api.SubmitRequest{Key: key, Spec: spec})
