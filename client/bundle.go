@@ -51,6 +51,7 @@ type tree struct {
 	bytes              int64
 	maxBytes, maxFiles int64
 	links              linkRule
+	base               string // a tar file whose entries are kept too, except at or under the names sent now
 }
 
 type entry struct {
@@ -178,6 +179,11 @@ func (t *tree) asTar(name string) parcel.Source {
 func (t *tree) writeTar(w io.Writer) error {
 	buffered := bufio.NewWriterSize(w, 256<<10)
 	archive := tar.NewWriter(buffered)
+	if t.base != "" {
+		if err := t.copyBase(archive); err != nil {
+			return err
+		}
+	}
 	for _, name := range slices.Sorted(maps.Keys(t.entries)) {
 		e := t.entries[name]
 		if err := archive.WriteHeader(&e.header); err != nil {
@@ -198,15 +204,50 @@ func (t *tree) writeTar(w io.Writer) error {
 	return errors.Join(archive.Close(), buffered.Flush())
 }
 
+func (t *tree) copyBase(to *tar.Writer) error {
+	f, err := os.Open(t.base)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	for from := tar.NewReader(f); ; {
+		header, err := from.Next()
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return fmt.Errorf("read the files that were sent before: %w", err)
+		}
+		if t.replaces(header.Name) {
+			continue
+		}
+		if err := to.WriteHeader(header); err != nil {
+			return err
+		}
+		if _, err := io.Copy(to, from); err != nil {
+			return err
+		}
+	}
+}
+
+func (t *tree) replaces(name string) bool {
+	for name = path.Clean(name); name != "." && name != "/"; name = path.Dir(name) {
+		if _, sent := t.entries[name]; sent {
+			return true
+		}
+	}
+	return false
+}
+
 // software is what a task brings with it. The bundle and the image are each the one member of an upload.
 type software struct {
 	bundle, image []parcel.Source
 	arch          string
 }
 
-func gatherSoftware(send []File, imagePath string) (s software, err error) {
+// gatherSoftware lists the files to send, over those in the tar file base if one is named.
+func gatherSoftware(base string, send []File, imagePath string) (s software, err error) {
 	if len(send) > 0 {
-		t := &tree{maxBytes: MaxSendBytes, maxFiles: MaxSendFiles, links: keepInnerLinks}
+		t := &tree{maxBytes: MaxSendBytes, maxFiles: MaxSendFiles, links: keepInnerLinks, base: base}
 		if err := t.addAll(send); err != nil {
 			return s, err
 		}
@@ -227,6 +268,6 @@ func gatherSoftware(send []File, imagePath string) (s software, err error) {
 
 // Check reports what Submit would find wrong with the local files, without sending them.
 func (s Submission) Check() error {
-	_, err := gatherSoftware(s.Send, s.Image)
+	_, err := gatherSoftware("", s.Send, s.Image)
 	return err
 }

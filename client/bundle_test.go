@@ -24,7 +24,7 @@ func TestBundle(t *testing.T) {
 	); err != nil {
 		t.Fatal(err)
 	}
-	s, err := gatherSoftware([]File{{Path: "lib/"}, {Path: "./lib"}, {Name: "made/run", Data: []byte("x")}}, "")
+	s, err := gatherSoftware("", []File{{Path: "lib/"}, {Path: "./lib"}, {Name: "made/run", Data: []byte("x")}}, "")
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -45,7 +45,7 @@ func TestBundle(t *testing.T) {
 		t.Errorf("got %q for %q, want %q for any", got, s.arch, want)
 	}
 
-	if s, err := gatherSoftware([]File{{Path: self}}, ""); err != nil || s.arch != runtime.GOARCH {
+	if s, err := gatherSoftware("", []File{{Path: self}}, ""); err != nil || s.arch != runtime.GOARCH {
 		t.Errorf("a binary is for %q, %v", s.arch, err)
 	}
 	for paths, want := range map[string]string{

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"os"
+	"path/filepath"
 
 	"connectrpc.com/connect"
 
@@ -53,8 +55,33 @@ type uploaded struct {
 	arch          string
 }
 
-func (c *Client) uploadSoftware(ctx context.Context, send []File, imagePath string) (uploaded, error) {
-	s, err := gatherSoftware(send, imagePath)
+// uploadOver uploads files together with the rest of those that a task was sent.
+func (c *Client) uploadOver(ctx context.Context, task uint64, send []File, imagePath string) (uploaded, error) {
+	if len(send) == 0 {
+		return c.uploadSoftware(ctx, "", nil, imagePath)
+	}
+	earlier, err := c.Tasks.Show(ctx, &api.ShowRequest{Task: task})
+	if err != nil {
+		return uploaded{}, err
+	}
+	dir, err := os.MkdirTemp("", "tess-")
+	if err != nil {
+		return uploaded{}, err
+	}
+	defer os.RemoveAll(dir)
+	var base string
+	if stored := earlier.GetBundle().GetStored(); stored != nil {
+		manifest, err := c.storesAt(earlier.GetStores()).Extract(ctx, earlier.GetBundleCapability(), stored, dir)
+		if err != nil {
+			return uploaded{}, storeError(err)
+		}
+		base = filepath.Join(dir, manifest.Files[0].Name) // the grid takes no bundle without its one member
+	}
+	return c.uploadSoftware(ctx, base, send, imagePath)
+}
+
+func (c *Client) uploadSoftware(ctx context.Context, base string, send []File, imagePath string) (uploaded, error) {
+	s, err := gatherSoftware(base, send, imagePath)
 	u := uploaded{arch: s.arch}
 	if err == nil {
 		u.bundle, err = c.upload(ctx, s.bundle)

@@ -70,7 +70,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	spec := s.Spec
 	if len(s.Send) > 0 || s.Image != "" {
 		spec = proto.CloneOf(spec)
-		u, err := c.uploadSoftware(ctx, s.Send, s.Image)
+		u, err := c.uploadSoftware(ctx, "", s.Send, s.Image)
 		if err != nil {
 			return nil, err
 		}
@@ -83,10 +83,10 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 }
 
 // Merge submits a tree of jobs that reduces a complete task's outputs to one for each dataset and
-// variation. Without send and image, the merge uses those of that task.
+// variation. The jobs get that task's files with send laid over them, and its image unless one is named.
 func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
 	req = proto.CloneOf(req)
-	u, err := c.uploadSoftware(ctx, send, image)
+	u, err := c.uploadOver(ctx, req.GetTask(), send, image)
 	if err != nil {
 		return nil, err
 	}
@@ -98,10 +98,10 @@ func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, 
 }
 
 // Control cancels, holds, releases, retries or removes a task or some of its jobs.
-// For a retry, send replaces the files that were sent.
+// For a retry, send is laid over the files that were sent.
 func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []File) (*api.ControlResponse, error) {
 	req = proto.CloneOf(req)
-	u, err := c.uploadSoftware(ctx, send, "")
+	u, err := c.uploadOver(ctx, req.GetTask(), send, "")
 	if err != nil {
 		return nil, err
 	}

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -26,19 +27,37 @@ func newRetryCommand() *cobra.Command {
 		needOptions
 		send []string
 	}
-	cmd := newControlCommand("retry", "Retrying", "Run failed jobs again, as a linked task", func(req *api.ControlRequest) (_ []client.File, err error) {
-		req.Needs, err = o.needs()
-		return sendFiles(o.send, nil), err
+	cmd := newControlCommand("retry", "Retrying", "Run failed jobs again, as a linked task", func(ctx context.Context, c *client.Client, req *api.ControlRequest) (_ []client.File, err error) {
+		if req.Needs, err = o.needs(); err != nil {
+			return nil, usageError{err}
+		}
+		return sendAgain(ctx, c, req.GetTask(), o.send)
 	})
 	cmd.Long = `Run failed jobs again as a linked task, under the same job numbers, and print its id.
 tess status, wait and get on the first task follow it. Needs that are not given stay as they were.`
 	o.addFlags(cmd.Flags(), false)
-	cmd.Flags().StringArrayVar(&o.send, "send", nil, "send this `PATH` in place of ALL that was sent before; may repeat")
+	cmd.Flags().StringArrayVar(&o.send, "send", nil, "send this `PATH` too, in place of the one of its name that was sent before; may repeat")
 	return cmd
 }
 
+// sendAgain names files as submit did, which depends on how the task's command spells them.
+func sendAgain(ctx context.Context, c *client.Client, task uint64, paths []string) ([]client.File, error) {
+	if len(paths) == 0 {
+		return nil, nil
+	}
+	if err := (client.Submission{Send: sendFiles(paths, nil)}).Check(); err != nil {
+		return nil, usageError{err}
+	}
+	shown, err := c.Tasks.Show(ctx, &api.ShowRequest{Task: task})
+	program := shown.GetSpec().GetProgram()
+	return sendFiles(paths, slices.Concat(program.GetCommand(), program.GetMerge())), err
+}
+
+// amendment adds to a request, and names the files to send with it.
+type amendment func(context.Context, *client.Client, *api.ControlRequest) ([]client.File, error)
+
 // newControlCommand makes a command that sends one request for each task named. amend may add to it.
-func newControlCommand(action, done, short string, amend func(*api.ControlRequest) ([]client.File, error)) *cobra.Command {
+func newControlCommand(action, done, short string, amend amendment) *cobra.Command {
 	var requests []*api.ControlRequest
 	cmd := &cobra.Command{
 		Use:               action + " TASK|JOB...",
@@ -55,8 +74,8 @@ func newControlCommand(action, done, short string, amend func(*api.ControlReques
 			var send []client.File
 			if amend != nil {
 				var err error
-				if send, err = amend(req); err != nil {
-					return usageError{err}
+				if send, err = amend(cmd.Context(), c, req); err != nil {
+					return err
 				}
 			}
 			resp, err := c.Control(cmd.Context(), req, send)

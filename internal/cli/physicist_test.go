@@ -198,8 +198,9 @@ jobs:
 }
 
 func failureAndRetry(u user) {
-	u.write("job.sh", `echo "try $TESS_ATTEMPT"; [ $TESS_JOB != 1 ] || { echo broken >&2; exit 3; }`)
-	task := u.Run("submit", "--count", "3", "--no-hold", "--send", "job.sh", "--", "sh", "job.sh")
+	u.write("word", "mended")
+	u.write("src/job.sh", `echo "try $TESS_ATTEMPT"; [ $TESS_JOB != 1 ] || { echo broken >&2; exit 3; }`)
+	task := u.Run("submit", "--count", "3", "--no-hold", "--send", "src/job.sh", "--send", "word", "--", "sh", "src/job.sh")
 	u.fails(1, "2 of 3 jobs committed, 1 failed", "wait", task)
 	u.contains(u.Run("why", task), "3")
 	u.equal(u.Run("logs", task+".1"), "try 3\nbroken")
@@ -213,8 +214,8 @@ func failureAndRetry(u user) {
 	m := u.manifest("out")
 	u.equal([]any{m.Complete, len(m.Jobs), m.Missing[0].Job, m.Missing[0].State}, []any{false, 2, uint32(1), "failed"})
 
-	u.write("job.sh", `echo "mended $TESS_JOB on $TESS_CORES"`)
-	if retry := u.Run("retry", task, "--send", "job.sh", "--cores", "2"); retry == task || retry == "" {
+	u.write("src/job.sh", `echo "$(cat word) $TESS_JOB on $TESS_CORES"`)
+	if retry := u.Run("retry", task, "--send", "src/job.sh", "--cores", "2"); retry == task || retry == "" {
 		u.t.Errorf("retry printed %q", retry)
 	}
 	u.Run("wait", task)

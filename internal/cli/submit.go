@@ -152,7 +152,7 @@ func newMergeCommand() *cobra.Command {
 		Long: `Merge the output NAME of every job of a complete task, as a tree of jobs, and print the new task's id.
 
 The command gets {output} and {parts}, in job order, and must accept its own output as a part. There is one result
-for each dataset and variation, and tess get fetches only those. The task's files and image are used unless you give others.`,
+for each dataset and variation, and tess get fetches only those. The jobs have the task's files, which --send adds to, and its image.`,
 		Example: "  tess merge 17 --output hist.root -- hadd {output} {parts}",
 		Args:    wantArgs(2, -1),
 	}

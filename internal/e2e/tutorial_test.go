@@ -17,10 +17,6 @@ func TestTutorial(t *testing.T) {
 	if err := exec.Command("python3", "-c", "import uproot").Run(); err != nil {
 		t.Skip("needs a python3 with uproot on PATH")
 	}
-	var script strings.Builder
-	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(must(os.ReadFile("../../docs/tutorial.md")), -1) {
-		script.Write(block[1])
-	}
 	dir, bin := t.TempDir(), t.TempDir()
 	if err := os.CopyFS(dir, os.DirFS("../../examples/tutorial")); err != nil {
 		t.Fatal(err)
@@ -29,7 +25,7 @@ func TestTutorial(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = localgrid.Down(filepath.Join(dir, "grid")) }) // in case the script stops early
-	cmd := exec.CommandContext(t.Context(), "bash", "-eu", "-c", script.String())
+	cmd := exec.CommandContext(t.Context(), "bash", "-eu", "-c", shellBlocks("tutorial.md"))
 	cmd.Dir, cmd.Env = dir, append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)
@@ -41,5 +37,26 @@ func TestTutorial(t *testing.T) {
 	}
 	if !strings.Contains(string(out), " reclaimed ") {
 		t.Error("no attempt was reclaimed")
+	}
+}
+
+// shellBlocks joins the shell commands that a page of the docs prints.
+func shellBlocks(page string) string {
+	var script strings.Builder
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(must(os.ReadFile("../../docs/"+page)), -1) {
+		script.Write(block[1])
+	}
+	return script.String()
+}
+
+func TestHTTPExample(t *testing.T) {
+	if err := exec.Command("sh", "-c", "command -v curl && command -v jq").Run(); err != nil {
+		t.Skip("needs curl and jq on PATH")
+	}
+	g := gridtest.Start(t, gridtest.Small())
+	cmd := exec.CommandContext(t.Context(), "bash", "-euo", "pipefail", "-c", shellBlocks("api.md"))
+	cmd.Dir, cmd.Env, cmd.Stderr = g.Work, append(os.Environ(), "TESS_CONFIG="+localgrid.ConfigPath(g.Dir)), t.Output()
+	if out, err := cmd.Output(); err != nil || string(out) != "hello from job 2\n" {
+		t.Errorf("got %q, %v", out, err)
 	}
 }
