@@ -35,7 +35,7 @@ func TestPhysicistsCommands(t *testing.T) {
 	for name, test := range map[string]func(user){
 		"day": aDay, "bad-input": badInput, "keys": keys, "task-file": taskFile, "failure": failureAndRetry,
 		"hold": holdAndCancel, "get": getResumes, "chain": sweepAndChain, "datasets": datasets, "condor": condorFile,
-		"privacy": privacy, "follow": followAndRunLocal, "grid": gridAndCompletion,
+		"privacy": privacy, "saves": saves, "follow": followAndRunLocal, "grid": gridAndCompletion,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -349,4 +349,18 @@ func followAndRunLocal(u user) {
 	u.equal(u.Run("logs", "--follow", task+".1"), "one\ntwo")
 	u.equal(u.Run("run-local", task+".1", "--dir", "here"), "one\ntwo")
 	u.equal(u.read("here/copy"), "B\n")
+}
+
+func saves(u user) {
+	u.write("restarts.sh", `[ ! -e state ] || exec cat state; trap 'echo restarted >state; exit 85' TERM; while :; do sleep 0.05; done`)
+	u.write("runs-on.sh", `trap 'echo 1 >new; mv new state' USR1; until [ -e state ]; do sleep 0.05; done; echo ran on`)
+	saving := []string{"submit", "--wait", "--send", ".", "--checkpoint", "state", "--save-every", "1s"}
+	u.equal(u.Run("logs", "--stdout", u.Run(slices.Concat(saving, []string{"--", "sh", "restarts.sh"})...)), "restarted")
+	u.equal(u.Run("logs", "--stdout", u.Run(slices.Concat(saving, []string{"--save-signal", "sigusr1", "--", "sh", "runs-on.sh"})...)), "ran on")
+
+	task := u.Run("submit", "--wait", "--slices", "2", "--keep-steps", "--output", "o", "--", "sh", "-c", "echo {slice}/{slices} >o")
+	u.Run("get", task, "kept")
+	u.equal(u.read("kept/0/step-1/o"), "1/2\n")
+	streamed := u.Run("submit", "--wait", "--dataset", "letters", "--size-per-job", "4B", "--stream", "--", "echo", "{inputs}")
+	u.equal(strings.Count(u.Run("logs", streamed+".1"), "http://"), 2)
 }

@@ -93,6 +93,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 	if path := program.GetCheckpoint(); path != "" {
 		out.row("Checkpoint", path+" every "+humanSeconds(program.GetSaveEveryS()))
 	}
+	out.pair("Save signal", program.GetSaveSignal())
 	out.row("Needs", describeNeeds(spec.GetNeeds()))
 	out.pair("Sent", describeUpload(spec.GetBundle()))
 	out.pair("Image", describeUpload(spec.GetImage()))

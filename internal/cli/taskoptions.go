@@ -53,6 +53,7 @@ type taskOptions struct {
 	KeepSteps   bool           `yaml:"keep-steps"`
 	Checkpoint  string         `yaml:"checkpoint"`
 	SaveEvery   units.Duration `yaml:"save-every"`
+	SaveSignal  string         `yaml:"save-signal"`
 	NoHold      bool           `yaml:"no-hold"`
 	Private     bool           `yaml:"private"`
 
@@ -111,6 +112,7 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.BoolVar(&o.KeepSteps, "keep-steps", false, "keep each step's outputs in step-K/ instead of merging them")
 	f.StringVar(&o.Checkpoint, "checkpoint", "", "on SIGTERM the program saves its state at this `PATH` and exits 85, and is started again")
 	f.Var(&o.SaveEvery, "save-every", "the `TIME` between checkpoints (default 5m)")
+	f.StringVar(&o.SaveSignal, "save-signal", "", "at each interval send `SIG` (HUP, INT, USR1 or USR2) instead; the program renames a new file onto the checkpoint and runs on")
 	f.BoolVar(&o.NoHold, "no-hold", false, "do not hold the task when its first jobs all fail alike")
 	f.BoolVar(&o.Private, "private", false, "hide the task and its outputs from your groups")
 	o.addSoftwareFlags(f)
@@ -160,6 +162,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 		Program: &api.Program{
 			Command: o.Command, Env: env, Outputs: o.Output, Stream: o.Stream, Slices: o.Slices, Merge: o.Merge,
 			KeepSteps: o.KeepSteps, Checkpoint: o.Checkpoint, SaveEveryS: o.SaveEvery.Std().Seconds(),
+			SaveSignal: strings.TrimPrefix(strings.ToUpper(o.SaveSignal), "SIG"),
 		},
 	}
 	for i, job := range o.Jobs {
