@@ -111,7 +111,7 @@ func (s *server) spool(r *http.Request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	limit, excess := usage.Free/2, error(shelf.ErrFull)
+	limit, excess := usage.Free/2, shelf.ErrFull
 	if most := auth.Caller(r.Context()).GetMaxBytes(); most > 0 && most <= limit {
 		limit, excess = most, &pulse.Refusal{Status: http.StatusRequestEntityTooLarge, Message: "the file is past the limit of " + strconv.FormatInt(most, 10) + " bytes"}
 	}
