@@ -14,6 +14,8 @@ type Loans struct {
 	Pilots int `json:"pilots"`
 	// IdleShare is the part of the pilots' slot time in which no job was bound to the slot.
 	IdleShare float64 `json:"idle_share"`
+	// EmptyShare is the part in which the slot's pilot had no job at all, and so could have left.
+	EmptyShare float64 `json:"empty_share"`
 	// Filled is the share of slots that had a pilot, of those that had been on offer for three cycles while
 	// warm work waited for them: three cycles after each new offer, and over the whole night.
 	FilledAtFirst float64 `json:"filled_at_first"`
@@ -56,6 +58,15 @@ func (n *Night) measureLoans(r *Report) {
 	}
 	present := r.SlotS.Computing + r.SlotS.Stalled + r.SlotS.Redone + r.SlotS.Idle
 	r.Loans = &Loans{Pilots: n.lent, IdleShare: (r.SlotS.Idle - r.OverheadSlotS) / cmp.Or(present, 1)}
+	held := map[string][]scenario.Span{}
+	for _, s := range n.stays() {
+		held[s.attempt.Pilot] = append(held[s.attempt.Pilot], s.held...)
+	}
+	r.Loans.EmptyShare = 1
+	for _, p := range n.Pilots {
+		slices.SortFunc(held[p.Name], func(a, b scenario.Span) int { return cmp.Compare(a.From, b.From) })
+		r.Loans.EmptyShare -= float64(p.Slots) * scenario.Length(scenario.Union(held[p.Name])) / cmp.Or(present, 1)
+	}
 	cycle, offers, regions := n.FactoryCycleS(), n.Presence(), n.SiteRegions()
 	var first, always [2]float64 // slots filled, and slots that should have been
 	for region, chances := range n.chances() {

@@ -22,8 +22,8 @@ func (r *Report) Summary() string {
 	fmt.Fprintf(&b, "p99: slot wait %.3f s, small task's extra %.1f s; redone intervals %.2f (p99 %.2f); control gap %.2f s\n",
 		r.SlotWaitP99S, r.SmallTaskExtraP99S, r.RedoIntervals.Mean, r.RedoIntervals.P99, r.ControlGapS)
 	if l := r.Loans; l != nil {
-		fmt.Fprintf(&b, "factories: %d pilots, idle %.1f%% of their time; slots that warm work waited for were %.1f%% filled three cycles after an offer, %.1f%% all night\n",
-			l.Pilots, 100*l.IdleShare, 100*l.FilledAtFirst, 100*l.Filled)
+		fmt.Fprintf(&b, "factories: %d pilots, empty %.1f%% of their time, with %.1f%% of their slots idle; slots that warm work waited for were %.1f%% filled three cycles after an offer, %.1f%% all night\n",
+			l.Pilots, 100*l.EmptyShare, 100*l.IdleShare, 100*l.FilledAtFirst, 100*l.Filled)
 	}
 	if len(r.Machines) == 1 {
 		m := r.Machines[0]
