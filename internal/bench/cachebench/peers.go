@@ -16,8 +16,6 @@ import (
 	"strconv"
 	"strings"
 	"sync"
-
-	"example.org/tess/internal/node"
 )
 
 // script runs one of the peers' scripts on cores, and returns what stops the server that it started.
@@ -38,18 +36,26 @@ func (b *bench) script(ctx context.Context, cores []int, env []string, name, ver
 	return stop, run(ctx, append([]string{verb, dir}, args...)...)
 }
 
-// freePorts returns the first of two free ports in a row.
-func freePorts() (int, error) {
-	addresses, err := node.FreeAddresses(2)
-	if err != nil {
-		return 0, err
+// freePorts returns the first of two ports in a row that are free on 127.0.0.1, where the scripts listen.
+func freePorts(ctx context.Context) (port int, err error) {
+	var config net.ListenConfig
+	for range 100 {
+		var first, second net.Listener
+		if first, err = config.Listen(ctx, "tcp", "127.0.0.1:0"); err != nil {
+			break
+		}
+		port = first.Addr().(*net.TCPAddr).Port
+		second, err = config.Listen(ctx, "tcp", fmt.Sprint("127.0.0.1:", port+1))
+		first.Close()
+		if err == nil {
+			return port, second.Close()
+		}
 	}
-	_, port, _ := net.SplitHostPort(addresses[0])
-	return strconv.Atoi(port)
+	return 0, err
 }
 
 func (b *bench) withXCache(ctx context.Context, name string, checking bool, use func(server) error) (err error) {
-	port, err := freePorts()
+	port, err := freePorts(ctx)
 	if err != nil {
 		return err
 	}
@@ -75,7 +81,7 @@ func (b *bench) withXCache(ctx context.Context, name string, checking bool, use 
 }
 
 func (b *bench) withNginx(ctx context.Context, use func(server) error) (err error) {
-	port, err := freePorts()
+	port, err := freePorts(ctx)
 	if err != nil {
 		return err
 	}

@@ -22,6 +22,8 @@ const (
 	maxWindow = 2 << 30
 	// maxRun is no more than one connection can have in flight with Linux's default buffers.
 	maxRun = 4 << 20
+	// maxLent is how many windows may be lent at once. An origin that is slow for everyone must not get ever more requests.
+	maxLent = 4
 	// rateDecay is how far one slow sample may lower the rate.
 	rateDecay    = 0.85
 	maxRoundTrip = time.Second
@@ -49,6 +51,7 @@ type lane struct {
 	waiting  []*ticket
 	queued   int64 // bytes of the waiting tickets
 	inFlight int64 // bytes still to come for those that are admitted and not parked
+	lent     int64 // bytes of the parked ones
 }
 
 // ticket is a run's place on the link. It is guarded by link.mu.
@@ -144,7 +147,9 @@ func (n *lane) count(t *ticket, sign int64) {
 		n.queued += sign * t.bytes
 	case flying:
 		n.inFlight += sign * t.bytes
-	case offLink, parked:
+	case parked:
+		n.lent += sign * t.bytes
+	case offLink:
 	}
 }
 
@@ -187,7 +192,7 @@ func (l *link) hurry(t *ticket) { l.change(t, func() { t.urgent = true }) }
 // park lends t's share of the window to others, or takes it back.
 func (l *link) park(t *ticket, lend bool) {
 	l.change(t, func() {
-		if t.state = flying; lend {
+		if t.state = flying; lend && l.urgent.lent+l.staging.lent < maxLent*l.window() {
 			t.state = parked
 		}
 	})

@@ -55,10 +55,23 @@ type peer struct {
 	probe        chan struct{}
 	failures     int
 	failingSince time.Time
+	// slowest is how long its answers have lately taken at worst.
+	slowest time.Duration
+	// doubted is set when a read from it has failed, until it next answers a probe.
+	doubted bool
 	// gone is set after an absence too long to wait out. It takes two failed probes, since
 	// one may only mean that this process was frozen.
 	gone bool
 }
+
+// A peer that refuses probes is dead or restarting, and is gone after a reader's patience.
+// One that is silent may only be overloaded, and taking over from it would add to the load.
+// So a probe waits for half a lease, at least minProbeWait, and slowFactor times the slowest answer.
+const (
+	minProbeWait = 3 * time.Second
+	slowFactor   = 8
+	slowDecay    = 0.98 // with each answer
+)
 
 func newMembers(n *node.Node, client *http.Client, diskFailed func() bool) *members {
 	m := &members{node: n, client: client, diskFailed: diskFailed, adopted: make(chan struct{}, 1), peers: map[string]*peer{}}
@@ -122,7 +135,7 @@ func (m *members) aroundIn(v *view, file uint64) (owner *api.Node, former []*api
 			owned = true
 		case !owned && (p == nil || !p.gone):
 			return n, nil
-		case owned && (p == nil || p.failures == 0) && (len(former) < formerOwners || n.GetDraining()):
+		case owned && (p == nil || !p.doubted) && (len(former) < formerOwners || n.GetDraining()):
 			former = append(former, n)
 		}
 	}
@@ -143,11 +156,12 @@ func (m *members) share() float64 {
 	return own / all
 }
 
-// probeNow brings a peer's next probe forward.
-func (m *members) probeNow(n *api.Node) {
+// doubt brings a peer's next probe forward, and does without its copies until it answers.
+func (m *members) doubt(n *api.Node) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if p := m.peers[n.GetName()]; p != nil {
+		p.doubted = true
 		signal(p.probe)
 	}
 }
@@ -187,9 +201,10 @@ func (m *members) watch(ctx context.Context, name string, p *peer) {
 			m.mu.Unlock()
 			return
 		}
+		wait := max(m.node.Directory().Lease()/2, minProbeWait, min(slowFactor*p.slowest, time.Minute))
 		m.mu.Unlock()
 		patience, began := cacheclient.Patience(m.node.Directory()), time.Now()
-		err := m.exchange(ctx, list.Node(name).GetAddress(), list, patience)
+		err := m.exchange(ctx, list.Node(name).GetAddress(), list, wait)
 		if ctx.Err() != nil {
 			return
 		}
@@ -206,9 +221,11 @@ func (m *members) note(name string, p *peer, err error, began time.Time, patienc
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	if err == nil {
-		p.failures, p.gone = 0, false
+		p.failures, p.doubted, p.gone = 0, false, false
+		p.slowest = max(time.Since(began), time.Duration(float64(p.slowest)*slowDecay))
 		return
 	}
+	p.doubted = true
 	if p.failures++; p.failures == 1 {
 		p.failingSince = began
 	} else if !p.gone && time.Since(p.failingSince) > patience {
@@ -217,8 +234,8 @@ func (m *members) note(name string, p *peer, err error, began time.Time, patienc
 	}
 }
 
-func (m *members) exchange(ctx context.Context, address string, list *api.Directory, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (m *members) exchange(ctx context.Context, address string, list *api.Directory, wait time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, wait)
 	defer cancel()
 	body, err := proto.Marshal(list)
 	if err != nil {

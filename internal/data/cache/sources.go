@@ -31,7 +31,7 @@ func (c *Cache) fetch(r *run, deliver deliverFunc) error {
 		// Caches forward only to one that has the same view and comes earlier in it, and stop
 		// when the view changes. So they never wait for each other in a ring.
 		if err := c.askPeer(view.ctx, owner, &api.ReadRequest{View: view.id}, r, deliver); err != nil {
-			c.members.probeNow(owner)
+			c.members.doubt(owner)
 			return fmt.Errorf("cache %s: %w", owner.GetName(), err)
 		}
 		return nil
@@ -39,6 +39,8 @@ func (c *Cache) fetch(r *run, deliver deliverFunc) error {
 	for _, former := range earlier {
 		if err := c.askPeer(c.life, former, &api.ReadRequest{HeldOnly: true}, r, deliver); err == nil || local(err) {
 			return err
+		} else if errors.Is(err, content.ErrSilent) {
+			c.members.doubt(former)
 		}
 	}
 	return c.fetchOutside(r, deliver)
@@ -77,7 +79,7 @@ func (c *Cache) fetchOutside(r *run, deliver deliverFunc) error {
 	if err != nil {
 		return err
 	}
-	f.File, f.Patience = r.want, max(c.node.Directory().Lease()/2, minOriginPatience)<<min(r.failures, 2)
+	f.File, f.Patience = r.want, max(c.node.Directory().Lease()/2, minOriginPatience)<<min(r.failures, 3)
 	var reasons []string
 	refused, corrupt := 0, false
 	for _, server := range servers {

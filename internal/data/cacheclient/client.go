@@ -20,7 +20,7 @@ import (
 const maxCorrupt = 5
 
 // Patience is how long a cache may be silent or away before the next one takes its place.
-func Patience(d *api.Directory) time.Duration { return max(d.Lease()/4, 500*time.Millisecond) }
+func Patience(d *api.Directory) time.Duration { return max(d.Lease()/4, time.Second) }
 
 // Client is safe for concurrent use.
 type Client struct {
@@ -116,7 +116,7 @@ func (c *Client) round(ctx context.Context, r *read) error {
 		}
 		err = fmt.Errorf("cache %s: %w", cache.GetName(), err)
 		if r.at == before || errors.Is(err, content.ErrSilent) {
-			c.failed.Add(cache.GetAddress(), 0, Patience(d))
+			c.failed.Add(cache.GetAddress(), 0, Patience(d)/4)
 		}
 		if r.at > before {
 			break

@@ -20,16 +20,27 @@ import (
 	"example.org/tess/internal/dial"
 )
 
-// maxIdle is how many unused connections are kept to each cache.
-const maxIdle = 256
+const (
+	// maxIdle is how many unused connections are kept to each cache.
+	maxIdle = 256
+	// Patience grows to maxPatience at most, and falls by half in each calmPeriod without a silence.
+	maxPatience = time.Minute
+	calmPeriod  = 30 * time.Second
+	// minConnect allows for a handshake, which takes several turns on both sides' processors.
+	minConnect = 3 * time.Second
+)
 
 // Client reads from caches. It is safe for concurrent use.
 type Client struct {
 	dialer  *dial.Dialer
 	buffers sync.Pool
 
-	mu   sync.Mutex
-	idle map[string][]*conn // by address; nil once closed
+	mu sync.Mutex
+	// silences counts the recent ones. Each doubles the patience of later requests, so that an
+	// overloaded cache is waited for, and not answered with more connections and repeated reads.
+	silences    int
+	lastSilence time.Time
+	idle        map[string][]*conn // by address; nil once closed
 }
 
 // NewClient returns a client with no connections yet.
@@ -60,7 +71,7 @@ type Fetch struct {
 	Request *api.ReadRequest
 	// File is what the blocks are proved against. With a zero Hash the cache's word is taken.
 	File content.File
-	// Patience is how long the cache may stay silent before Do returns content.ErrSilent.
+	// Patience is the least that the cache may stay silent before Do returns content.ErrSilent.
 	Patience time.Duration
 }
 
@@ -68,6 +79,32 @@ type Fetch struct {
 // passed with it. The block's memory is reused after deliver returns.
 func (c *Client) Do(ctx context.Context, f Fetch, deliver func(content.File, content.Block) error) error {
 	f.Request.BeatMs = uint32(f.Patience.Milliseconds() / 4)
+	doublings := c.doublings()
+	f.Patience = max(f.Patience, min(f.Patience<<doublings, maxPatience))
+	err := c.do(ctx, f, deliver)
+	if errors.Is(err, content.ErrSilent) && f.Patience < maxPatience {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		// Requests that fall silent together count once.
+		c.silences, c.lastSilence = max(c.recentSilences(), doublings+1), time.Now()
+	}
+	return err
+}
+
+func (c *Client) doublings() int {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.recentSilences()
+}
+
+func (c *Client) recentSilences() int {
+	if c.silences == 0 {
+		return 0
+	}
+	return max(c.silences-int(time.Since(c.lastSilence)/calmPeriod), 0)
+}
+
+func (c *Client) do(ctx context.Context, f Fetch, deliver func(content.File, content.Block) error) error {
 	buf := c.buffers.Get().(*[MaxRecordLen]byte)
 	defer c.buffers.Put(buf)
 	for {
@@ -107,7 +144,7 @@ func (c *Client) connect(ctx context.Context, f Fetch) (_ *conn, reused bool, er
 		return idle[len(idle)-1], true, nil
 	}
 	c.mu.Unlock()
-	ctx, cancel := context.WithTimeout(ctx, f.Patience)
+	ctx, cancel := context.WithTimeout(ctx, max(f.Patience, minConnect))
 	defer cancel()
 	raw, err := c.dialer.DialContext(ctx, "tcp", f.Address)
 	if err != nil {
@@ -172,7 +209,16 @@ func upgrade(raw net.Conn, config *tls.Config, address string) (*conn, error) {
 
 // Read reads from beside TLS. Patience runs only while it waits, so a slow consumer never exhausts it.
 func (c *conn) Read(p []byte) (int, error) {
-	if err := c.raw.SetReadDeadline(time.Now().Add(c.patience)); err != nil {
+	n, err := c.readWithin(p, c.patience*3/4)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		// Go reports a deadline that has passed even if bytes are waiting, as after this process was starved or frozen.
+		return c.readWithin(p, c.patience/4)
+	}
+	return n, err
+}
+
+func (c *conn) readWithin(p []byte, limit time.Duration) (int, error) {
+	if err := c.raw.SetReadDeadline(time.Now().Add(limit)); err != nil {
 		return 0, err
 	}
 	return c.raw.Read(p)

@@ -11,8 +11,12 @@ import (
 	"example.org/tess/internal/dial"
 )
 
-// forgetAfter ends the probing of a server that may have left the grid.
-const forgetAfter = 10 * time.Minute
+const (
+	// forgetAfter ends the probing of a server that may have left the grid.
+	forgetAfter = 10 * time.Minute
+	// probeWait is long, since giving up would only cost a busy server another handshake.
+	probeWait = 30 * time.Second
+)
 
 // List is safe for concurrent use.
 type List struct {
@@ -39,8 +43,8 @@ func (l *List) Close() {
 	l.probing.Wait()
 }
 
-// Add shuns a server for atLeast, and then until it answers /healthz within patience.
-func (l *List) Add(address string, atLeast, patience time.Duration) {
+// Add shuns a server for atLeast, and then until it answers /healthz, which is tried at most gap apart.
+func (l *List) Add(address string, atLeast, gap time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.shunned[address] || l.ctx.Err() != nil {
@@ -54,7 +58,7 @@ func (l *List) Add(address string, atLeast, patience time.Duration) {
 		case <-time.After(atLeast):
 		case <-ctx.Done():
 		}
-		for failures := 1; !l.healthy(ctx, address, patience) && dial.Pause(ctx, failures, patience/2) == nil; failures++ {
+		for failures := 1; !l.healthy(ctx, address) && dial.Pause(ctx, failures, gap) == nil; failures++ {
 		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
@@ -62,8 +66,8 @@ func (l *List) Add(address string, atLeast, patience time.Duration) {
 	})
 }
 
-func (l *List) healthy(ctx context.Context, address string, patience time.Duration) bool {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (l *List) healthy(ctx context.Context, address string) bool {
+	ctx, cancel := context.WithTimeout(ctx, probeWait)
 	defer cancel()
 	req, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+address+"/healthz", nil)
 	if err != nil {
