@@ -41,5 +41,13 @@ web=$!
 for view in '' "task?id=$task" "task?id=$task&state=failed" grid datasets; do
 	timed "web/$view" curl -fsS "$page$view"
 done
-kill $web
+timed 10k-jobs-unwatched tess submit --wait --count 10000 -- true
+# Up to 100 views a second, which is what 300 open pages ask for.
+watchers=()
+for view in '' "task?id=$task" grid datasets; do
+	curl -s --rate 25/s "$page$view#[1-100000]" >/dev/null &
+	watchers+=($!)
+done
+timed 10k-jobs-watched tess submit --wait --count 10000 -- true
+kill "${watchers[@]}" $web
 echo
