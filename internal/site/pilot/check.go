@@ -48,6 +48,7 @@ func (p *Pilot) Check(ctx context.Context) []Finding {
 		finding("tags", nil, "%s", strings.Join(p.machine.GetTags(), " ")),
 		finding("isolation", nil, "user, mount, process and IPC namespaces"),
 		finding("images", nil, "with %s", p.cfg.Apptainer),
+		finding("memory", nil, "jobs are held to theirs by control groups"),
 		finding("test job", p.tryJob(ctx), "a program in the job's folder ran and wrote its output"),
 	}
 	if total.GetMemoryBytes() < int64(units.GiB) || total.GetDiskBytes() < int64(units.GiB) {
@@ -58,6 +59,9 @@ func (p *Pilot) Check(ctx context.Context) []Finding {
 	}
 	if p.cfg.Apptainer == "" {
 		found[3] = Finding{"images", Limited, "jobs with --image need Apptainer and namespaces, and will go elsewhere"}
+	}
+	if why := p.cells.Cgroups(); why != nil {
+		found[4].Detail = fmt.Sprintf("jobs are held to theirs by watching, since %v", why)
 	}
 	if p.cfg.Invitation == nil {
 		return append(found, Finding{"grid", Limited, "not tried: add --join"})

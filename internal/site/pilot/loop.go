@@ -1,6 +1,7 @@
 package pilot
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,7 +17,10 @@ import (
 // jobs and outputs with no word from the leader: an hour, by default.
 const orphanLeases = 60
 
-var errOverdue = errors.New("the relay's answer is overdue")
+var (
+	errOverdue      = errors.New("the relay's answer is overdue")
+	errLeaderSilent = errors.New("the relays hear no leader")
+)
 
 // loop is the pilot's state. Only run's goroutine touches it, except the channels.
 type loop struct {
@@ -209,7 +213,7 @@ func (l *loop) review(ctx context.Context, r reply) error {
 		fallthrough
 	default:
 		if l.failures++; l.failures == 3 {
-			l.log.Warn("out of touch with the grid; jobs go on", "error", r.err)
+			l.log.Warn("out of touch with the grid; jobs go on", "error", cmp.Or(r.err, errLeaderSilent))
 		}
 	}
 	limit := l.idleLimit()

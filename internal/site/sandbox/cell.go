@@ -25,6 +25,7 @@ type Cell struct {
 	scratch  []string
 	shown    []string
 	keep     map[string]bool // mount points inside scratch, and the folders above them
+	cgroup   cgroup
 	keeper   *exec.Cmd
 	link     *link
 	broken   bool
@@ -172,7 +173,7 @@ func (c *Cell) startKeeper(h *Host, plan []mount) error {
 		// This keeper must outlive the pilot to clean up, and be awake to do it.
 		keeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGCONT}
 	}
-	err = keeper.Start()
+	err = c.startInCgroup(h, keeper)
 	closeAll(keeper.ExtraFiles)
 	if err != nil {
 		return fmt.Errorf("create namespaces: %w", err)
@@ -191,6 +192,17 @@ func (c *Cell) startKeeper(h *Host, plan []mount) error {
 		return errors.New(ready.StartError)
 	}
 	return nil
+}
+
+func (c *Cell) startInCgroup(h *Host, keeper *exec.Cmd) error {
+	if h.cgroups != "" {
+		group, err := c.cgroup.create(filepath.Join(h.cgroups, "cell-"+filepath.Base(c.dir)), keeper.SysProcAttr)
+		if err != nil {
+			return err
+		}
+		defer group.Close()
+	}
+	return keeper.Start()
 }
 
 // lendShared appends id-mapped copies of plan's shared folders to the keeper's
@@ -215,6 +227,7 @@ func (c *Cell) destroy() {
 	if c.keeper != nil {
 		_ = c.keeper.Wait() // how it ended changes nothing
 	}
+	c.cgroup.remove()
 	_ = RemoveAll(c.dir) // New sweeps up whatever is left
 }
 

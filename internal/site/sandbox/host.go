@@ -48,6 +48,8 @@ type Host struct {
 	who       identity
 	maxIdle   int
 	isolation error
+	cgroups   string   // the parent of the cells' control groups, if they have any
+	watching  error    // why they have none
 	lender    *os.File // see rootAsNobody; nil unless needed and allowed
 
 	mu      sync.Mutex
@@ -74,6 +76,11 @@ func New(cfg Config) (*Host, error) {
 	if h.mounts, err = planMounts(cfg.Mounts, append([]string{dir}, cfg.Hide...)); err != nil {
 		return nil, err
 	}
+	if dir, err := claimCgroup(); err == nil {
+		h.cgroups = dir
+	} else {
+		h.watching = err
+	}
 	if cfg.NoNamespaces {
 		h.isolation = errors.New("namespaces are turned off")
 		return h, nil
@@ -90,6 +97,9 @@ func New(cfg Config) (*Host, error) {
 
 // Isolation returns nil if cells are isolated, and otherwise why they are not.
 func (h *Host) Isolation() error { return h.isolation }
+
+// Cgroups returns nil if the kernel holds programs to their memory, and otherwise why they are only watched.
+func (h *Host) Cgroups() error { return h.watching }
 
 // A Tenant is what two jobs must share to use one cell in turn.
 type Tenant struct {

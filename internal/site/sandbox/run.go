@@ -52,7 +52,7 @@ func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
 	cmd.Env = append([]string{"HOME=" + c.Home(), "TMPDIR=" + c.Inside(c.dir+"/tmp")}, cmd.Env...)
 	var copying sync.WaitGroup
 	var reading, writing []*os.File
-	var err error
+	err := c.cgroup.setLimit(cmd.Memory)
 	for _, w := range []io.Writer{cmd.Stdout, cmd.Stderr} {
 		r, pipe, pipeErr := c.pipe()
 		if err = errors.Join(err, pipeErr); pipeErr == nil {
@@ -67,6 +67,9 @@ func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
 	var result Result
 	if err == nil {
 		result, err = c.await(ctx, cmd.Terminate, cmd.Signals)
+	}
+	if (err != nil || result.ExitCode != 0) && c.cgroup.passedLimit() {
+		c.broken, result, err = true, Result{OutOfMemory: true, ExitCode: -1, Signal: syscall.SIGKILL, PeakMemory: cmd.Memory}, nil
 	}
 	if err != nil {
 		c.broken = true

@@ -279,3 +279,32 @@ func cpuUsed() (total time.Duration) {
 	}
 	return total
 }
+
+// Run this one alone in a delegated group: systemd-run --user --scope -p Delegate=yes sandbox.test -test.run Cgroup
+func TestCgroupStopsAProgramBeforeTheWatchCan(t *testing.T) {
+	h := newHost(t, Config{})
+	if err := h.Cgroups(); err != nil {
+		t.Skip(err)
+	}
+	run := func(text string) Result {
+		c, err := h.Acquire(Tenant{User: "ada"})
+		must(t, err)
+		defer h.Release(c)
+		cmd := script(text, io.Discard)
+		cmd.Memory = 20 << 20
+		result, err := c.Run(t.Context(), cmd)
+		must(t, err)
+		return result
+	}
+	// The keeper, which does the watching, cannot see the memory behind a file in a tmpfs.
+	if result := run("unshare -Urm sh -c 'mount -t tmpfs none $HOME && head -c 200000000 /dev/zero > $HOME/big'; true"); !result.OutOfMemory {
+		t.Errorf("over the limit: %+v", result)
+	}
+	if result := run("true"); result.OutOfMemory || result.ExitCode != 0 {
+		t.Errorf("the next program: %+v", result)
+	}
+	h.Close()
+	if left, _ := filepath.Glob(h.cgroups + "/cell-*"); len(left) > 0 {
+		t.Errorf("left behind: %v", left)
+	}
+}
