@@ -82,6 +82,17 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	})
 }
 
+// Plan says what Submit would do, and sends nothing.
+func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, error) {
+	local, err := gatherSoftware("", s.Send, s.Image)
+	if err != nil {
+		return nil, err
+	}
+	spec := proto.CloneOf(s.Spec)
+	spec.Needs = withArch(spec.GetNeeds(), local.arch)
+	return c.Tasks.Plan(ctx, &api.PlanRequest{Spec: spec})
+}
+
 // Merge submits a tree of jobs that reduces a complete task's outputs to one for each dataset and
 // variation. The jobs get that task's files with send laid over them, and its image unless one is named.
 func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {

@@ -49,7 +49,10 @@ func onGrid(cmd *cobra.Command, run func(c *client.Client, args []string) error)
 		defer c.Close()
 		// Some work, such as hashing a large file, does not watch the context; a second Ctrl-C ends it.
 		defer context.AfterFunc(cmd.Context(), func() { signal.Reset(os.Interrupt) })()
-		return run(c, args)
+		if err = run(c, args); connect.CodeOf(err) == connect.CodeUnauthenticated && connect.IsWireError(err) && cmd.Name() != "login" {
+			return fmt.Errorf("%w\nRun tess login, or ask the grid's admin for a token", err)
+		}
+		return err
 	}
 	return cmd
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -12,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/site/job"
+	"example.org/tess/internal/textfile"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -26,7 +28,8 @@ In the command, {inputs} becomes one argument for each input, while {input} runs
 Each such run, and each slice, is a step: it starts in a clean directory and is saved when it ends, so a reclaim
 costs one step. {job} and {dataset} are filled in too. No shell is involved unless you name one.
 
-stdout and stderr are always kept. A job gets 3 tries; reclaims cost none. It fails after waiting for 7 days.`,
+stdout and stderr are always kept. A job gets 3 tries; reclaims cost none. It fails after waiting for 7 days.
+A task has at most 10000000 jobs, and a job at most 10000 inputs, 10000 slices and 4096 cores.`,
 		Example: `  tess submit --dataset dimuon --files-per-job 4 --send analyse.py --output hist.root \
       --merge 'hadd {output} {parts}' -- python3 analyse.py {input}
   tess submit --count 100 --output 'toy*.json' --send toy.py -- python3 toy.py --seed {job}
@@ -53,7 +56,7 @@ stdout and stderr are always kept. A job gets 3 tries; reclaims cost none. It fa
 	}
 	return onGrid(cmd, func(c *client.Client, _ []string) error {
 		if *dryRun {
-			return showPlan(cmd, c, submission.Spec, *asJSON)
+			return showPlan(cmd, c, submission, *asJSON)
 		}
 		task, err := c.Submit(cmd.Context(), submission)
 		return announce(cmd, c, task, err, *wait)
@@ -86,7 +89,31 @@ func gatherTask(cmd *cobra.Command, given *taskOptions, taskFile, condorFile str
 	for _, text := range notes {
 		note(cmd, "note: %s", text)
 	}
-	return options.submission()
+	s, err := options.submission()
+	for _, doubt := range misspeltPlaceholders(s.Spec) {
+		note(cmd, "warning: %s", doubt)
+	}
+	return s, err
+}
+
+var bracedWord = regexp.MustCompile(`\$?\{(\w{4,})\}`)
+
+// misspeltPlaceholders only warns, because braces also belong to shells, awk and Python.
+func misspeltPlaceholders(spec *api.TaskSpec) (doubts []string) {
+	known := []string{"input", "inputs", "job", "dataset", "slice", "slices", "output", "parts"}
+	for _, sweep := range spec.GetEach() {
+		known = append(known, sweep.GetName())
+	}
+	if jobs := spec.GetJobs(); len(jobs) > 0 {
+		known = slices.AppendSeq(known, maps.Keys(jobs[0].GetLabels()))
+	}
+	command := strings.Join(slices.Concat(spec.GetProgram().GetCommand(), spec.GetProgram().GetMerge()), " ")
+	for _, m := range bracedWord.FindAllStringSubmatch(command, -1) {
+		if near := textfile.Nearest(m[1], known); near != "" && m[0][0] != '$' && !slices.Contains(known, m[1]) {
+			doubts = append(doubts, fmt.Sprintf("%s is not filled in; did you mean {%s}?", m[0], near))
+		}
+	}
+	return doubts
 }
 
 // announce reports the outcome of a submission, and waits for the task if asked.
@@ -106,8 +133,8 @@ func announce(cmd *cobra.Command, c *client.Client, task *api.SubmitResponse, er
 	return nil
 }
 
-func showPlan(cmd *cobra.Command, c *client.Client, spec *api.TaskSpec, asJSON bool) error {
-	plan, err := c.Tasks.Plan(cmd.Context(), &api.PlanRequest{Spec: spec})
+func showPlan(cmd *cobra.Command, c *client.Client, s client.Submission, asJSON bool) error {
+	plan, err := c.Plan(cmd.Context(), s)
 	if err != nil {
 		return blameUsage(err)
 	}
@@ -159,7 +186,7 @@ for each dataset and variation, and tess get fetches only those. The jobs have t
 	f := cmd.Flags()
 	f.SortFlags = false
 	f.StringVar(&req.Output, "output", "", "the `NAME` of the output to merge")
-	f.Uint32Var(&req.FanIn, "fan-in", 16, "merge at most `N` parts in one job")
+	f.Uint32Var(&req.FanIn, "fan-in", 16, "merge at most `N` parts in one job, from 2 to 1000")
 	o.addSoftwareFlags(f)
 	wait := f.Bool("wait", false, "also wait, with a progress bar, and exit as tess wait does")
 	_ = cmd.MarkFlagRequired("output")

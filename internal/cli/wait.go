@@ -49,8 +49,10 @@ func waitFor(cmd *cobra.Command, c *client.Client, task uint64, timeout units.Du
 		note(cmd, "Task %d is done: %s.", task, client.Summary(status))
 	case errors.Is(err, client.ErrIncomplete):
 		why, _ := c.WithPatience(0).Tasks.Why(ctx, &api.WhyRequest{Task: task})
-		for _, line := range why.GetLines() {
-			err = fmt.Errorf("%w\n  %s", err, printable(line))
+		for i, line := range why.GetLines() {
+			if i > 0 { // the first repeats the counts
+				err = fmt.Errorf("%w\n  %s", err, printable(line))
+			}
 		}
 	case cmd.Context().Err() != nil:
 		err = fmt.Errorf("stopped waiting; task %d carries on", task)
