@@ -2,6 +2,7 @@ package check
 
 import (
 	"cmp"
+	"fmt"
 	"math"
 	"slices"
 
@@ -91,7 +92,8 @@ type Reclaims struct {
 	LostUnwarnedS Spread `json:"lost_without_notice_s"`
 	ResumeS       Spread `json:"resume_s"` // from the program's end to its start elsewhere
 	// OverOneSave counts those that lost more than an interval and the time to store a save.
-	OverOneSave int `json:"over_one_save"`
+	OverOneSave int      `json:"over_one_save"`
+	Examples    []string `json:"over_one_save_examples,omitempty"`
 	// TriesUsed counts the attempts of any sound job that were charged to it.
 	TriesUsed int `json:"tries_used"`
 	// StaleResults counts the attempts that wrote a result and were not the one committed.
@@ -132,8 +134,11 @@ func (n *Night) measureReclaims(r *Report) {
 				} else {
 					unwarned = append(unwarned, lost)
 				}
-				if lost > 1.25*n.CheckpointIntervalS && !n.cutOff(before, j) {
-					r.Reclaims.OverOneSave++
+				if lost > 1.25*n.CheckpointIntervalS && !n.beyondP6(j, before, e.FromS) {
+					if r.Reclaims.OverOneSave++; r.Reclaims.OverOneSave <= 10*examples {
+						r.Reclaims.Examples = append(r.Reclaims.Examples, fmt.Sprintf("%s was %s at %.2f s, and %s in %s at %.2f s lacked %.2f s of its %.2f",
+							before.Attempt, outcome, before.ToS, a.ID, a.Region, e.FromS, lost, before.ReachedS))
+					}
 				}
 			}
 			before, outcome = e, a.Outcome
@@ -169,12 +174,17 @@ func (n *Night) measureExposure(r *Report) {
 	r.Reclaims.Exposed, r.Reclaims.ExposedOthers = exposed[false]/cmp.Or(all[false], 1), exposed[true]/cmp.Or(all[true], 1)
 }
 
-// cutOff reports whether the execution's machine was partitioned while it ran.
-// It then computes on with no way to save, which no reclaim does.
-func (n *Night) cutOff(e *history.Execution, j *job) bool {
+// beyondP6 reports whether an execution's saves met a fault that is no reclaim: its
+// machine computed on behind a partition, or all its region's caches failed at once.
+func (n *Night) beyondP6(j *job, e *history.Execution, resumedS float64) bool {
 	attempts := j.last().Attempts
-	pilot := attempts[slices.IndexFunc(attempts, func(a history.Attempt) bool { return a.ID == e.Attempt })].Pilot
+	a := attempts[slices.IndexFunc(attempts, func(a history.Attempt) bool { return a.ID == e.Attempt })]
 	return slices.ContainsFunc(n.faults, func(f timed[history.Fault]) bool {
-		return f.v.Action == scenario.Partition && f.t < e.ToS && f.t+f.v.DurationS > e.FromS && slices.Contains(f.v.Nodes, pilot)
+		if f.t > resumedS || f.t+f.v.DurationS < e.FromS || f.v.Action == scenario.Join || f.v.Action == scenario.Throttle {
+			return false
+		}
+		spared := func(c scenario.CacheNode) bool { return !slices.Contains(f.v.Nodes, c.Name) }
+		return f.v.Action == scenario.Partition && slices.Contains(f.v.Nodes, a.Pilot) ||
+			slices.ContainsFunc(n.Regions, func(r scenario.Region) bool { return r.Name == a.Region && !slices.ContainsFunc(r.CacheNodes, spared) })
 	})
 }
