@@ -33,6 +33,7 @@ func newGenerateCommand() *cobra.Command {
 	}
 	cmd.Flags().Float64Var(&o.Scale, "scale", 1, "multiply slots, and with them links, caches and jobs; 1 is 1,000 slots")
 	cmd.Flags().Float64Var(&o.Length, "length", 1, "multiply all times, and with them all sizes; 1 is a night of 144 s")
+	cmd.Flags().Float64Var(&o.Data, "data", 1, "multiply all sizes and link rates, but not times")
 	cmd.Flags().IntVar(&o.Regions, "regions", 0, "number of regions (default 12 times the scale, from 3 to 12)")
 	return cmd
 }

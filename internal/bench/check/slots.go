@@ -98,9 +98,8 @@ type Reclaims struct {
 	TriesUsed int `json:"tries_used"`
 	// StaleResults counts the attempts that wrote a result and were not the one committed.
 	StaleResults int `json:"stale_results"`
-	// Of the tasks that cannot save, Unwarned were not told what they risk. Exposed is
-	// the part of their slot time, and ExposedOthers that of other jobs, spent on reclaimable machines.
-	Unwarned      int     `json:"unwarned_tasks"`
+	// Exposed is the part of the slot time of jobs that cannot save that was on reclaimable
+	// machines, and ExposedOthers the same for the other jobs.
 	Exposed       float64 `json:"unsaved_on_reclaimable"`
 	ExposedOthers float64 `json:"others_on_reclaimable"`
 }
@@ -155,11 +154,6 @@ func (n *Night) measureReclaims(r *Report) {
 }
 
 func (n *Night) measureExposure(r *Report) {
-	for _, tries := range n.submits {
-		if i := slices.IndexFunc(tries, accepted); i >= 0 && !tries[i].v.Saves && len(tries[i].v.Warnings) == 0 {
-			r.Reclaims.Unwarned++
-		}
-	}
 	risky := map[string]bool{}
 	for _, p := range n.Pilots {
 		risky[p.Name] = slices.ContainsFunc(n.Sites, func(s scenario.Site) bool { return s.Name == p.Site && s.Reclaimable() })

@@ -18,6 +18,7 @@ import (
 type Options struct {
 	Scale   float64 // of slots, and with them links, caches and jobs; 1 is 1,000 slots
 	Length  float64 // of all times, and with them all sizes; 1 is a night of 144 s
+	Data    float64 // of all sizes and link rates, but not times
 	Regions int     // by default 12, or fewer at a small scale
 
 	full bool
@@ -86,7 +87,10 @@ func Generate(name string, seed uint64, o Options) (*scenario.Scenario, error) {
 	if !ok {
 		return nil, fmt.Errorf("no scenario is called %q; there are %v", name, Names())
 	}
-	o.Scale, o.Length = cmp.Or(o.Scale, 1), cmp.Or(o.Length, 1)
+	o.Scale, o.Length, o.Data = cmp.Or(o.Scale, 1), cmp.Or(o.Length, 1), cmp.Or(o.Data, 1)
+	if o.Data < 0.001 || o.Data > 100 {
+		return nil, fmt.Errorf("data %g must be from 0.001 to 100", o.Data)
+	}
 	o.Regions = cmp.Or(o.Regions, min(12, max(3, int(math.Round(12*o.Scale)))))
 	if !o.full && (o.Scale < 0.02 || o.Scale > 20 || o.Length < 0.05 || o.Length > 20) || o.Regions < 2 || o.Regions > 100 {
 		return nil, fmt.Errorf("scale %g must be from 0.02 to 20, length %g from 0.05 to 20, and regions %d from 2 to 100", o.Scale, o.Length, o.Regions)
@@ -96,9 +100,9 @@ func Generate(name string, seed uint64, o Options) (*scenario.Scenario, error) {
 	b := &builder{Scenario: &scenario.Scenario{}, size: o, regions: o.Regions, seed: seed, rng: rand.New(rand.NewPCG(seed, stream.Sum64()))}
 	b.slots, b.jobS = baseSlots*o.Scale, baseJobS*o.Length
 	b.nightS = jobsPerNight * b.jobS
-	b.link = math.Round(linkPerSlot * b.slots / float64(o.Regions))
+	b.link = math.Round(o.Data * linkPerSlot * b.slots / float64(o.Regions))
 	b.cacheBytes = b.link * cacheOverLink * o.Length
-	b.fileBytes = baseFileBytes * o.Length
+	b.fileBytes = baseFileBytes * o.Length * o.Data
 	if o.full { // a real job reads five times as fast, and a real cache is larger still
 		b.link, b.fileBytes, b.cacheBytes = 5*b.link, 5*b.fileBytes, 0.5e15
 	}

@@ -31,7 +31,7 @@ func (b *builder) withFirst(share float64) []float64 {
 // layOut makes the origins, regions, sites and the pilots that start online.
 func (b *builder) layOut(shares []float64) {
 	b.NoticeS, b.CheckpointIntervalS = ms(b.jobS/150), ms(b.jobS/15)
-	b.CheckpointBytes, b.OutputBytes = 256, max(128, int64(32768*b.size.Length))
+	b.CheckpointBytes, b.OutputBytes = 256, max(128, int64(32768*b.size.Length*b.size.Data))
 	b.ControlAt, b.RTTBetweenRegionsMs = "origin-a", 12
 	egress := math.Round(b.link * max(2, float64(len(shares))*5/12))
 	b.Origins = []scenario.Origin{{Name: "origin-a", EgressBytesPerS: egress}, {Name: "origin-b", EgressBytesPerS: egress}}

@@ -67,7 +67,6 @@ type Submit struct {
 	Call
 	Key      string   `json:"key"` // unique in the replay
 	Jobs     int      `json:"jobs"`
-	Saves    bool     `json:"saves,omitempty"` // its jobs checkpoint
 	Task     uint64   `json:"task,omitempty"`
 	Warnings []string `json:"warnings,omitempty"`
 }

@@ -188,7 +188,7 @@ func (u *Users) submit(ctx context.Context, b *batch) error {
 			return ctx.Err()
 		}
 		u.log.Later(time.Now(), func() history.Entry {
-			return history.Entry{Submit: &history.Submit{Call: u.call(sent, err), Key: b.key, Jobs: len(b.jobs), Task: resp.GetTask(), Warnings: resp.GetWarnings(), Saves: b.jobs[0].Checkpoints}}
+			return history.Entry{Submit: &history.Submit{Call: u.call(sent, err), Key: b.key, Jobs: len(b.jobs), Task: resp.GetTask(), Warnings: resp.GetWarnings()}}
 		})
 		if err == nil {
 			if b.task == 0 {
