@@ -55,6 +55,7 @@ func (m *machine) makePools(ctx context.Context) error {
 	return nil
 }
 
+// configure gives pilots the least idle time that a factory allows, which to scale is still no less than production's.
 func (l *pool) configure(ctx context.Context, name string, like scenario.Pilot) error {
 	m := l.m
 	site := m.scenario.Sites[slices.IndexFunc(m.scenario.Sites, func(s scenario.Site) bool { return s.Name == like.Site })]
@@ -63,7 +64,8 @@ func (l *pool) configure(ctx context.Context, name string, like scenario.Pilot) 
 		"join": "@" + localgrid.TokenPath(m.work.grid(), api.Role_ROLE_SITE, site.Name), "name": name, "dir": name, "proxy": m.proxy.URL("factory@" + name),
 		"backend": "local", "max_pilots": len(m.scenario.Pilots), "cycle": scenario.Seconds(m.scenario.FactoryCycleS()).String(),
 		"timeout": scenario.Seconds(m.scenario.LeaseS()).String(),
-		"pilot":   map[string]any{"cores": like.Slots, "memory": fmt.Sprint(like.MemoryMB*scenario.MB, "B"), "reclaimable": site.Reclaimable()},
+		"pilot": map[string]any{"cores": like.Slots, "idle": scenario.Seconds(2 * m.scenario.FactoryCycleS()).String(),
+			"memory": fmt.Sprint(like.MemoryMB*scenario.MB, "B"), "reclaimable": site.Reclaimable()},
 	})
 	path := m.work.path("factories", name+".yaml")
 	if err := errors.Join(err, os.MkdirAll(m.work.path("factories"), 0o755), os.WriteFile(path, text, 0o644)); err != nil {
