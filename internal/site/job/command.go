@@ -39,33 +39,38 @@ func (p plan) inputs(step int) (from, to int) {
 	return 0, len(p.b.GetInputs())
 }
 
-// values returns the placeholders that are the same throughout the job, and more, given as pairs.
-func (p plan) values(more ...string) []string {
-	pairs := slices.Concat(more, []string{
-		"{job}", fmt.Sprint(p.b.GetId().GetJob()), "{dataset}", p.b.GetDataset(), "{slices}", strconv.Itoa(p.slices),
-	})
+// placeholders returns those given, and those that are the same throughout the job.
+func (p plan) placeholders(more ...placeholder) []placeholder {
+	known := append(more, text("{job}", fmt.Sprint(p.b.GetId().GetJob())), text("{dataset}", p.b.GetDataset()), text("{slices}", strconv.Itoa(p.slices)))
 	for name, value := range p.b.GetLabels() {
-		pairs = append(pairs, "{"+name+"}", value)
+		known = append(known, text("{"+name+"}", value))
 	}
-	return pairs
+	return known
 }
+
+func (p plan) slice(step int) placeholder { return text("{slice}", strconv.Itoa(step%p.slices)) }
 
 // command returns a step's arguments, given the name by which the program knows each input.
 func (p plan) command(step int, input func(int) string) []string {
-	var names []string
-	for i, to := p.inputs(step); i < to; i++ {
-		names = append(names, input(i))
-	}
-	values := p.values("{slice}", strconv.Itoa(step%p.slices))
+	files := placeholder{name: "{inputs}", list: true, file: true}
 	if p.perInput {
-		values = append(values, "{input}", names[0])
+		files = placeholder{name: "{input}", file: true}
 	}
-	return fill(p.words, values, "{inputs}", names)
+	for i, to := p.inputs(step); i < to; i++ {
+		files.items = append(files.items, input(i))
+	}
+	return fill(p.words, p.placeholders(files, p.slice(step)))
 }
 
 // outputs returns a step's output patterns.
 func (p plan) outputs(step int) []string {
-	return fill(p.b.GetProgram().GetOutputs(), p.values("{slice}", strconv.Itoa(step%p.slices)), "", nil)
+	return fill(p.b.GetProgram().GetOutputs(), p.placeholders(p.slice(step)))
+}
+
+// merge returns the arguments that make output from parts.
+func (p plan) merge(output string, parts []string) []string {
+	return fill(p.b.GetProgram().GetMerge(), p.placeholders(
+		placeholder{name: "{output}", items: []string{output}, file: true}, placeholder{name: "{parts}", items: parts, list: true, file: true}))
 }
 
 // FirstCommand returns the arguments of a job's first step, with inputs under their paths in the archive.
@@ -75,45 +80,6 @@ func FirstCommand(b *api.Binding) []string {
 		return p.words
 	}
 	return p.command(0, func(i int) string { return b.GetInputs()[i].GetFile().GetPath() })
-}
-
-// fill replaces placeholders in one pass, so that a value is never searched for
-// more. A word with the list placeholder is repeated for each item, unless it has
-// spaces: then it is a script, and gets all the items quoted as for a shell.
-func fill(words, values []string, list string, items []string) []string {
-	with := func(item string) *strings.Replacer {
-		return strings.NewReplacer(slices.Concat(values, []string{list, item})...)
-	}
-	var args []string
-	for _, word := range words {
-		switch {
-		case !strings.Contains(word, "{"):
-			args = append(args, word)
-		case list == "" || !strings.Contains(word, list):
-			args = append(args, strings.NewReplacer(values...).Replace(word))
-		case word == list:
-			args = append(args, items...)
-		case strings.ContainsAny(word, " \t\n"):
-			args = append(args, with(Quote(items)).Replace(word))
-		default:
-			for _, item := range items {
-				args = append(args, with(item).Replace(word))
-			}
-		}
-	}
-	return args
-}
-
-// Quote joins words so that a POSIX shell would split them again.
-func Quote(words []string) string {
-	const plain = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_-+=%@:,./"
-	quoted := slices.Clone(words)
-	for i, word := range words {
-		if word == "" || strings.Trim(word, plain) != "" {
-			quoted[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-		}
-	}
-	return strings.Join(quoted, " ")
 }
 
 // environment returns all that a program sees, except the sandbox's HOME and TMPDIR. Later entries win.

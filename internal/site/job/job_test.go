@@ -24,6 +24,13 @@ func TestPlaceholders(t *testing.T) {
 	}
 }
 
+func TestFileNamesStayTextInAShellScript(t *testing.T) {
+	m := newMachine(t)
+	b := shell(`cat {input} "{input}" '{input}'; echo "$(cat {input} "{input}") it's" \"$(cat {input})`)
+	b.Inputs = append(b.Inputs, m.input("a b;'\"$(echo x) `echo y` \\*\n.root", "x"))
+	m.run(b).gives(map[string]string{"stdout": "xxxxx it's \"x\n", "stderr": ""})
+}
+
 func TestEnvironment(t *testing.T) {
 	m := newMachine(t)
 	b := shell(`echo $TESS_TASK $TESS_JOB $TESS_ATTEMPT $TESS_CORES $OMP_NUM_THREADS $MKL_NUM_THREADS $MINE; ls -A $HOME $TMPDIR | wc -l; env | grep -c -e USER -e GOPATH -e SHLVL=2 || true`)

@@ -50,8 +50,7 @@ func (a *Attempt) mergeOne(ctx context.Context, name string, parts []string) ([]
 	if name[0] == '-' {
 		output = "./" + name
 	}
-	args := fill(a.b.GetProgram().GetMerge(), a.plan.values("{output}", output), "{parts}", parts)
-	if err := a.runFurnished(ctx, args); err != nil {
+	if err := a.runFurnished(ctx, a.plan.merge(output, parts)); err != nil {
 		return nil, err
 	}
 	return a.collect([]string{name})
