@@ -85,6 +85,16 @@ func (h *Handle) closeSegment() {
 	}
 }
 
+// Discard drops the segment of a block that is not held, so that the block gets another place on disk.
+func (h *Handle) Discard(block int64) {
+	s := h.store
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if seg := h.file.segments[block/s.segmentBlocks]; seg != nil && seg.writers == 0 && !seg.slot(block).held() {
+		s.drop(seg)
+	}
+}
+
 func (s *Store) discard(seg *segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

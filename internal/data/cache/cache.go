@@ -14,7 +14,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -50,8 +49,7 @@ type Cache struct {
 	life    context.Context
 	stop    context.CancelFunc
 	filling sync.WaitGroup
-	// diskFailingSince is when writes began to fail, in Unix nanoseconds, or 0.
-	diskFailingSince atomic.Int64
+	disk    diskHealth
 
 	mu   sync.Mutex
 	runs map[uint64][]*run // by file; they never overlap
@@ -123,17 +121,32 @@ func (c *Cache) linkCap() float64 {
 	return limit * c.members.share()
 }
 
-// noteDisk records the outcome of a write.
-func (c *Cache) noteDisk(err error) {
-	if err == nil {
-		c.diskFailingSince.Store(0)
-	} else if c.diskFailingSince.CompareAndSwap(0, time.Now().UnixNano()) {
-		c.node.Log.Warn("cannot store blocks", "error", err)
-	}
+// diskFailed reports whether writes have failed for so long that the other caches should take over.
+func (c *Cache) diskFailed() bool { return c.disk.failedFor(c.patience()) }
+
+// diskHealth follows a series of failed writes.
+type diskHealth struct {
+	mu          sync.Mutex
+	first, last time.Time // zero after a good write
 }
 
-// diskFailed reports whether writes have failed for so long that the other caches should take over.
-func (c *Cache) diskFailed() bool {
-	since := c.diskFailingSince.Load()
-	return since != 0 && time.Since(time.Unix(0, since)) > c.patience()
+// note records the outcome of a write, and reports whether it starts a series.
+func (d *diskHealth) note(err error) (began bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if err == nil {
+		d.first, d.last = time.Time{}, time.Time{}
+		return false
+	}
+	if d.last = time.Now(); d.first.IsZero() {
+		d.first = d.last
+	}
+	return d.first == d.last
+}
+
+// failedFor forgives a disk that nobody has tried lately, since only a write can clear it.
+func (d *diskHealth) failedFor(patience time.Duration) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.last.Sub(d.first) > patience && time.Since(d.last) < 8*patience
 }

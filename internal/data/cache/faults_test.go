@@ -81,6 +81,29 @@ func TestNoDamagedBlockLeavesTheCache(t *testing.T) {
 	}
 }
 
+// A segment that takes writes and loses them stands for a bad spot on a disk.
+func TestPlaceThatKeepsFailingIsGivenUp(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 1<<30)
+	c, f := r.caches["c0"], r.add(2*block)
+	r.read(f)
+	r.eventually("the fetches to end", c.idle)
+	path := c.segments(f)[0]
+	r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+		if _, err := os.Stat(path); err == nil { // the fill has opened it by now, and will write to a file with no name
+			err = errors.Join(os.Remove(path), os.WriteFile(path, make([]byte, 3*block), 0o600))
+			if err != nil {
+				return err
+			}
+		}
+		return r.honest(ctx, req, out)
+	})
+	must(t, os.WriteFile(path, make([]byte, 3*block), 0o600))
+	r.read(f)
+	if sent := f.sent.Load(); sent > (4+2*maxVanished)*block {
+		t.Errorf("a bad spot cost %d blocks", sent/block)
+	}
+}
+
 // once makes a single request for all of f, with no retry.
 func (r *region) once(c *testCache, f *file) error {
 	req := &api.ReadRequest{Input: r.Matchmaker.Keys.Input(f.entry, 0), Count: content.Blocks(f.entry.GetSize())}

@@ -131,7 +131,9 @@ func (c *Cache) diskError(err error) error {
 	if errors.Is(err, blockstore.ErrReplaced) {
 		return err
 	}
-	c.noteDisk(err)
+	if c.disk.note(err) {
+		c.node.Log.Warn("cannot store blocks", "error", err)
+	}
 	if err != nil {
 		return fmt.Errorf("%w: %w", errDisk, err)
 	}

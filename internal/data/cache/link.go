@@ -96,7 +96,9 @@ func (l *link) stride() (length, depth int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	window := l.window()
-	return content.Blocks(min(window/4, maxRun)), content.Blocks(2 * window)
+	length = content.Blocks(min(window/4, maxRun))
+	// Once readers queue for the link, fetching further ahead would only take room and delay the others.
+	return length, max(content.Blocks(2*window-l.urgent.queued), length)
 }
 
 // change applies edit to t, keeping the lanes' accounts, and admits whoever now fits.

@@ -12,6 +12,8 @@ import (
 	"example.org/tess/internal/dial"
 )
 
+const maxVanished = 4
+
 // reading is one reader's way through blocks [at, end) of a file.
 type reading struct {
 	cache   *Cache
@@ -21,6 +23,8 @@ type reading struct {
 	// ahead is the first block that was neither held nor in flight when last looked at.
 	ahead int64
 	tries tries
+	// vanished counts the times that the next block has come and was then bad or gone.
+	vanished int
 }
 
 func (c *Cache) newReading(entry *api.File, first, count int64) (*reading, error) {
@@ -42,7 +46,7 @@ func (r *reading) next(buf []byte) ([]byte, error) {
 	records, blocks, err := r.file.Read(r.at, r.end, buf)
 	if blocks > 0 {
 		r.at += blocks
-		r.tries = tries{}
+		r.tries, r.vanished = tries{}, 0
 	}
 	return records, err
 }
@@ -71,6 +75,13 @@ func (r *reading) fetchAhead() {
 // Trouble at the origins is waited out here: another cache could do no better.
 func (r *reading) await(ctx context.Context) error {
 	c := r.cache
+	if r.vanished >= maxVanished {
+		// The place on disk may be bad. Slowing down keeps a bad disk from filling the link.
+		r.file.Discard(r.at)
+		if err := dial.Pause(ctx, r.vanished, c.longestPause()); err != nil {
+			return err
+		}
+	}
 	run, err := c.claim(r.file, r.entry, r.at, r.end, true, r.tries.failures)
 	if errors.Is(err, blockstore.ErrNoRoom) { // every segment is being written
 		return dial.Pause(ctx, 1, c.longestPause())
@@ -82,6 +93,7 @@ func (r *reading) await(ctx context.Context) error {
 		r.fetchAhead()
 	}
 	if err = run.await(ctx, r.file, r.at); err == nil || ctx.Err() != nil {
+		r.vanished++
 		return err
 	}
 	if errors.Is(err, errDisk) && c.diskFailed() {

@@ -24,6 +24,10 @@ func (c *Cache) tell(ctx context.Context) error {
 	last := &api.TellRequest{}
 	var told time.Time
 	for reset := true; ctx.Err() == nil; {
+		// Silence makes the leader send its orders to the cache that stands in.
+		for c.diskFailed() && ctx.Err() == nil {
+			<-tick.C
+		}
 		if reset {
 			c.Blocks.Retell()
 		}
