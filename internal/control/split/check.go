@@ -112,6 +112,10 @@ func checkProgram(p *api.Program) error {
 		return invalid("--merge has nothing to merge: name the files with --output")
 	case !isTime(p.GetSaveEveryS()):
 		return invalid("--save-every is not a time")
+	case !slices.Contains([]string{"", "HUP", "INT", "USR1", "USR2"}, p.GetSaveSignal()):
+		return invalid("--save-signal is %.20q: use HUP, INT, USR1 or USR2", p.GetSaveSignal())
+	case p.GetSaveSignal() != "" && p.GetCheckpoint() == "":
+		return invalid("--save-signal needs --checkpoint, to say where the program saves")
 	case p.GetCheckpoint() != "" && !isInside(p.GetCheckpoint()):
 		return invalid("--checkpoint %q is not a path inside the job's directory", p.GetCheckpoint())
 	}
