@@ -37,6 +37,7 @@ type Cache struct {
 	incarnation uint64
 	members     *members
 	link        *link
+	pacer       *pacer
 	stager      *stager
 	demand      demand
 	counters    counters
@@ -81,13 +82,15 @@ func New(n *node.Node, capacity int64) (*Cache, error) {
 	}
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.members = newMembers(n, clientOf(api.Role_ROLE_CACHE), c.diskFailed)
-	c.link = newLink(c.linkCap)
+	c.link = newLink()
+	c.pacer = &pacer{members: c.members, limit: func() float64 { return n.Directory().Region(n.Region).GetLinkBytesPerS() }}
 	c.stager = newStager(c)
 	c.loadCounters()
 	c.registerMetrics()
 	n.SetStatus(c.status)
 	n.Mux.Handle(sealed.Route, sealed.Handler(c.serve))
 	n.Handle("POST "+membersPath, c.members, auth.Data, api.Role_ROLE_CACHE)
+	n.Handle("POST "+pacePath, c.pacer, auth.Data, api.Role_ROLE_CACHE)
 	return c, nil
 }
 
@@ -111,15 +114,6 @@ func (c *Cache) patience() time.Duration { return cacheclient.Patience(c.node.Di
 
 // longestPause bounds the wait between two tries at a block.
 func (c *Cache) longestPause() time.Duration { return min(c.patience()/2, time.Second) }
-
-// linkCap is this cache's share of the operator's cap on the region's link, or 0 if there is none.
-func (c *Cache) linkCap() float64 {
-	limit := c.node.Directory().Region(c.node.Region).GetLinkBytesPerS()
-	if limit == 0 {
-		return 0
-	}
-	return limit * c.members.share()
-}
 
 // diskFailed reports whether writes have failed for so long that the other caches should take over.
 func (c *Cache) diskFailed() bool { return c.disk.failedFor(c.patience()) }

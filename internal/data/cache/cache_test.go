@@ -139,8 +139,8 @@ func TestCapabilityReadsOnlyItsFile(t *testing.T) {
 	}
 }
 
-func TestOperatorsCapIsKept(t *testing.T) {
-	r := newRegion(t, longLease, 1, 1, 64<<20)
+func TestOperatorsCapHoldsForTheWholeRegion(t *testing.T) {
+	r := newRegion(t, longLease, 1, 3, 64<<20)
 	layout := proto.CloneOf(r.Directory().GetLayout())
 	layout.Regions[0].LinkBytesPerS = 40 * block
 	if _, err := r.Registry.Apply(t.Context(), &api.ApplyRequest{Layout: layout}); err != nil {
@@ -148,7 +148,13 @@ func TestOperatorsCapIsKept(t *testing.T) {
 	}
 	r.settle()
 	began := time.Now()
-	r.read(r.add(24 * block))
+	var waits []func()
+	for range 12 {
+		waits = append(waits, r.crowd(1, r.add(2*block)))
+	}
+	for _, wait := range waits {
+		wait()
+	}
 	if took := time.Since(began); took < time.Second/2 {
 		t.Errorf("24 blocks at 40 a second took only %v", took)
 	}

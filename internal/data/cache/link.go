@@ -32,8 +32,6 @@ const (
 // link decides when each fetch from outside the region may start. It keeps just enough in
 // flight to fill the link, so that what is asked next, or urgently, is not behind a long queue.
 type link struct {
-	limit func() float64 // bytes a second, or 0 for none
-
 	mu sync.Mutex
 	// Runs that readers wait for have a window of their own. Staging gets what they leave of one.
 	urgent, staging lane
@@ -42,7 +40,6 @@ type link struct {
 	ramping         bool
 	sampleStart     time.Time
 	sampleBytes     int64
-	paidUntil       time.Time // under a limit, when the bytes admitted so far will have been earned
 	busySince       time.Time
 	busy            time.Duration
 }
@@ -59,7 +56,7 @@ type ticket struct {
 	urgent   bool
 	state    ticketState
 	bytes    int64
-	admitted chan time.Time // when to start
+	admitted chan struct{}
 }
 
 type ticketState int
@@ -71,8 +68,8 @@ const (
 	parked // admitted, but its server is not sending yet
 )
 
-func newLink(limit func() float64) *link {
-	return &link{limit: limit, roundTrips: map[string]time.Duration{}}
+func newLink() *link {
+	return &link{roundTrips: map[string]time.Duration{}}
 }
 
 func (l *link) roundTrip() time.Duration {
@@ -161,29 +158,20 @@ func (l *link) admit(n *lane) {
 	n.count(t, -1)
 	t.state = flying
 	n.count(t, 1)
-	start := time.Now()
-	if limit := l.limit(); limit > 0 {
-		if l.paidUntil.After(start) {
-			start = l.paidUntil
-		}
-		l.paidUntil = start.Add(time.Duration(float64(t.bytes) / limit * float64(time.Second)))
-	}
-	t.admitted <- start
+	close(t.admitted)
 }
 
-// enter waits until t may ask for bytes. leave must follow, whatever it returns.
-func (l *link) enter(ctx context.Context, t *ticket, bytes int64) error {
-	admitted := make(chan time.Time, 1)
+// enter waits until t may ask for bytes, and reports whether a reader waits for it. leave must follow, whatever it returns.
+func (l *link) enter(ctx context.Context, t *ticket, bytes int64) (urgent bool, err error) {
+	admitted := make(chan struct{})
 	l.change(t, func() { t.state, t.bytes, t.admitted = waiting, bytes, admitted })
 	select {
-	case start := <-admitted:
-		select {
-		case <-time.After(time.Until(start)):
-		case <-ctx.Done():
-		}
+	case <-admitted:
 	case <-ctx.Done():
 	}
-	return ctx.Err()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return t.urgent, ctx.Err()
 }
 
 func (l *link) leave(t *ticket) { l.change(t, func() { t.state = offLink }) }
@@ -203,7 +191,7 @@ func (l *link) park(t *ticket, lend bool) {
 // arrived counts a block of t, and reports whether a reader was waiting for t.
 func (l *link) arrived(t *ticket, bytes int64) (urgent bool) {
 	l.change(t, func() {
-		t.bytes -= content.BlockSize
+		t.bytes -= bytes
 		urgent = t.urgent
 		l.sampleBytes += bytes
 		if took := time.Since(l.sampleStart); took >= l.roundTrip()+windowSlack {

@@ -22,7 +22,7 @@ type wire struct {
 // transfer takes one run across, and calls admitted when its turn has come.
 func (w *wire) transfer(t *testing.T, tk *ticket, blocks int64, admitted func()) {
 	defer w.link.leave(tk)
-	err := w.link.enter(t.Context(), tk, blocks*content.BlockSize)
+	_, err := w.link.enter(t.Context(), tk, blocks*content.BlockSize)
 	admitted()
 	if err != nil {
 		return
@@ -71,7 +71,7 @@ func TestWindowFillsTheLinkAndLetsReadersPass(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			var runs sync.WaitGroup
 			defer runs.Wait()
-			w.link = newLink(func() float64 { return 0 })
+			w.link = newLink()
 			check := func(when string) {
 				w.stage(t, &runs, 4*time.Second)
 				used := w.stage(t, &runs, 3*time.Second)
@@ -88,4 +88,22 @@ func TestWindowFillsTheLinkAndLetsReadersPass(t *testing.T) {
 			check("after slowing down")
 		})
 	}
+}
+
+func TestPacerGivesOneCacheTheWholeCapAndReadersTheFirstTurn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &pacer{members: &members{view: &view{}}, limit: func() float64 { return 1e6 }}
+		began := time.Now()
+		for range 100 {
+			must(t, p.wait(t.Context(), 100_000, false))
+			p.refund(50_000) // half of each never came
+		}
+		if took := time.Since(began); took < 4900*time.Millisecond || took > 5*time.Second {
+			t.Errorf("5 MB at 1 MB/s took %v", took)
+		}
+		p.schedule(1e6, false)
+		if urgent, staging := p.schedule(1e6, true), p.schedule(1, false); urgent > 0 || staging < 2*time.Second {
+			t.Errorf("behind a second of staging, a reader waits %v and more staging %v", urgent, staging)
+		}
+	})
 }

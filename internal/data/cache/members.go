@@ -142,18 +142,16 @@ func (m *members) aroundIn(v *view, file uint64) (owner *api.Node, former []*api
 	return nil, former
 }
 
-// share is the part of the region's files that this cache owns.
-func (m *members) share() float64 {
+// trustedBefore lists the members that are not in doubt and whose names come before this cache's.
+func (m *members) trustedBefore() (before []*api.Node) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	own := float64(max(m.view.list.Node(m.node.Name).GetCapacityBytes(), 1))
-	all := own
 	for _, n := range m.view.list.GetNodes() {
-		if p := m.peers[n.GetName()]; p != nil && !p.gone && !n.GetDraining() {
-			all += float64(max(n.GetCapacityBytes(), 1))
+		if p := m.peers[n.GetName()]; p != nil && !p.doubted && n.GetName() < m.node.Name {
+			before = append(before, n)
 		}
 	}
-	return own / all
+	return before
 }
 
 // doubt brings a peer's next probe forward, and does without its copies until it answers.

@@ -113,10 +113,16 @@ func (c *Cache) fetchOutside(r *run, deliver deliverFunc) error {
 // cross requests what remains of a run over the link, in its turn.
 func (c *Cache) cross(u upstream, server *api.Node, f content.Fetch, r *run, deliver deliverFunc) error {
 	defer c.link.leave(&r.ticket)
-	if err := c.link.enter(c.life, &r.ticket, (r.end-r.next)*content.BlockSize); err != nil {
+	due := min(r.end*content.BlockSize, r.want.Size) - r.next*content.BlockSize
+	urgent, err := c.link.enter(c.life, &r.ticket, due)
+	if err != nil {
 		return err
 	}
 	r.launch()
+	if err := c.pacer.wait(c.life, due, urgent); err != nil {
+		return err
+	}
+	defer func() { c.pacer.refund(due) }()
 	ctx, cancel := context.WithCancelCause(c.life)
 	defer cancel(nil)
 	stall := time.AfterFunc(2*f.Patience, func() { cancel(errStalled) })
@@ -137,6 +143,7 @@ func (c *Cache) cross(u upstream, server *api.Node, f content.Fetch, r *run, del
 	f.Address, f.First, f.Count = server.GetAddress(), r.next, r.end-r.next
 	return f.Do(ctx, u.client, func(file content.File, b content.Block) error {
 		stall.Reset(2 * f.Patience)
+		due -= int64(len(b.Data))
 		urgent := c.link.arrived(&r.ticket, int64(len(b.Data)))
 		c.counters.fetched(r.entry, int64(len(b.Data)), urgent)
 		return deliver(file, b)

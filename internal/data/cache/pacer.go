@@ -1,0 +1,119 @@
+package cache
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"strconv"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+)
+
+const (
+	// pacePath takes ?bytes=N&urgent=BOOL, and answers in waitHeader how long to wait before fetching them.
+	pacePath   = "/v1/pace"
+	waitHeader = "Tess-Wait"
+	// paceBurst is how much of the link's unused time may be made up for.
+	paceBurst = 50 * time.Millisecond
+)
+
+// pacer keeps the region under its operator's cap. One cache keeps the schedule for all, so
+// that any cache can have the whole link while the others are idle.
+type pacer struct {
+	members *members
+	limit   func() float64 // bytes a second, or 0 for none
+
+	mu sync.Mutex
+	// credit was scheduled for this cache and never came, as when an origin was down.
+	credit int64
+	// At the keeper, when the bytes scheduled so far will have crossed. Urgent bytes wait only
+	// for each other, and delay the staging that is scheduled after them.
+	allUntil, urgentUntil time.Time
+}
+
+// wait returns when bytes may be fetched.
+func (p *pacer) wait(ctx context.Context, bytes int64, urgent bool) error {
+	if p.limit() == 0 {
+		return nil
+	}
+	p.mu.Lock()
+	paid := min(p.credit, bytes)
+	p.credit, bytes = p.credit-paid, bytes-paid
+	p.mu.Unlock()
+	if bytes == 0 {
+		return nil
+	}
+	select {
+	case <-time.After(p.reserve(ctx, bytes, urgent)):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// refund keeps bytes that were waited for and did not come, for the next runs.
+func (p *pacer) refund(bytes int64) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.credit = min(p.credit+bytes, max(int64(p.limit()/4), 2*minWindow))
+}
+
+// reserve asks the first member that answers. While caches cannot reach each other, each has the whole cap.
+func (p *pacer) reserve(ctx context.Context, bytes int64, urgent bool) time.Duration {
+	for _, keeper := range p.members.trustedBefore() {
+		wait, err := p.ask(ctx, keeper, bytes, urgent)
+		if err == nil {
+			return wait
+		}
+		p.members.doubt(keeper)
+	}
+	return p.schedule(bytes, urgent)
+}
+
+func (p *pacer) ask(ctx context.Context, keeper *api.Node, bytes int64, urgent bool) (time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	url := fmt.Sprintf("https://%s%s?bytes=%d&urgent=%t", keeper.GetAddress(), pacePath, bytes, urgent)
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
+	if err != nil {
+		return 0, err
+	}
+	resp, err := p.members.client.Do(req)
+	if err != nil {
+		return 0, err
+	}
+	defer resp.Body.Close()
+	return time.ParseDuration(resp.Header.Get(waitHeader))
+}
+
+func (p *pacer) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	query := r.URL.Query()
+	bytes, err := strconv.ParseInt(query.Get("bytes"), 10, 64)
+	if err != nil || bytes < 0 || bytes > maxWindow {
+		http.Error(w, "bytes must be the size of a run", http.StatusBadRequest)
+		return
+	}
+	w.Header().Set(waitHeader, p.schedule(bytes, query.Get("urgent") == "true").String())
+}
+
+// schedule books bytes on the link, and returns how long they must wait.
+func (p *pacer) schedule(bytes int64, urgent bool) time.Duration {
+	limit := p.limit()
+	if limit == 0 {
+		return 0
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	now := time.Now()
+	book := func(until *time.Time) time.Duration {
+		wait := max(until.Sub(now), -paceBurst)
+		*until = now.Add(wait + time.Duration(float64(bytes)/limit*float64(time.Second)))
+		return wait
+	}
+	wait := book(&p.allUntil)
+	if urgent {
+		wait = book(&p.urgentUntil)
+	}
+	return wait
+}
