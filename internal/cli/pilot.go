@@ -58,7 +58,7 @@ SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_
 	f.StringArrayVar(&o.Tags, "tag", nil, "a `tag` that jobs can ask for with --require; may repeat")
 	f.StringArrayVar(&o.Mounts, "mount", nil, "a `path` to show to jobs, read-only; may repeat")
 	f.StringArrayVar(&o.Hide, "hide", nil, "a `path` that jobs must not see even inside a --mount; may repeat")
-	f.StringArrayVar(&o.CVMFS, "cvmfs", nil, "a `repository` under /cvmfs to offer; may repeat")
+	f.StringArrayVar(&o.CVMFS, "cvmfs", nil, "a `repository` under /cvmfs to offer, or REPOSITORY=FOLDER if it is mounted elsewhere; may repeat")
 	f.BoolVar(&o.Reclaimable, "reclaimable", true, "the machine may be taken back at any time; say false for one that stays, to attract jobs that cannot save")
 	f.BoolVar(&o.AnyUser, "any-user", false, "serve all users even if the machine forbids the namespaces that keep their jobs apart")
 	f.BoolVar(&o.NoNamespaces, "no-namespaces", false, "do not isolate jobs, as if the machine forbade it")

@@ -19,35 +19,41 @@ const (
 	ApptainerTag = "apptainer"
 )
 
-// CVMFSPath returns where a repository is, having checked that it can be read.
-func CVMFSPath(repo string) (string, error) {
-	if strings.Contains(repo, "/") || strings.Trim(repo, ".") == "" {
-		return "", blame("%q is not the name of a CVMFS repository", repo)
+// CVMFSRoot is where jobs find repositories.
+const CVMFSRoot = "/cvmfs/"
+
+// CheckRepository says whether the CVMFS repository in dir can be read. Looking inside has an automounter bring it.
+func CheckRepository(dir string) error {
+	if _, err := os.Stat(dir + "/."); err != nil {
+		return fmt.Errorf("this machine cannot read a CVMFS repository: %w", err)
 	}
-	// Looking inside has the automounter bring it.
-	if _, err := os.Stat("/cvmfs/" + repo + "/."); err != nil {
-		return "", fmt.Errorf("this machine cannot read CVMFS repository %s: %w", repo, err)
-	}
-	return "/cvmfs/" + repo, nil
+	return nil
 }
 
 // tenant says what the attempt's cell must show, apart from its image.
 func (a *Attempt) tenant() (sandbox.Tenant, error) {
-	t := sandbox.Tenant{User: a.b.GetUser()}
+	t := sandbox.Tenant{User: a.b.GetUser(), Mounts: map[string]string{}}
 	for _, tag := range a.b.GetNeeds().GetTags() {
-		if repo, ok := strings.CutPrefix(tag, CVMFSTag); ok {
-			path, err := CVMFSPath(repo)
-			if err != nil {
-				return t, err
-			}
-			t.Mounts = append(t.Mounts, path)
+		repo, wanted := strings.CutPrefix(tag, CVMFSTag)
+		if !wanted {
+			continue
 		}
+		dir, offered := a.runner.cfg.CVMFS[repo]
+		if !offered {
+			return t, fmt.Errorf("this machine does not offer CVMFS repository %s", repo)
+		}
+		if err := CheckRepository(dir); err != nil {
+			return t, err
+		}
+		t.Mounts[CVMFSRoot+repo] = dir
 	}
 	if a.hasImage() {
 		if a.runner.cfg.Apptainer == "" {
 			return t, errors.New("this machine has no Apptainer, which --image needs")
 		}
-		t.Mounts = append(t.Mounts, a.runner.apptainerHome()...)
+		if home := a.runner.apptainerHome(); home != "" {
+			t.Mounts[home] = home
+		}
 	}
 	return t, nil
 }
@@ -56,15 +62,15 @@ func (a *Attempt) hasImage() bool {
 	return a.b.GetImage() != nil || a.b.GetProgram().GetImagePath() != ""
 }
 
-// apptainerHome lists what must be shown for Apptainer to work, beyond the system's files.
-func (r *Runner) apptainerHome() []string {
+// apptainerHome is what must be shown for Apptainer to work beyond the system's files, if anything.
+func (r *Runner) apptainerHome() string {
 	if prefix := filepath.Dir(filepath.Dir(r.cfg.Apptainer)); prefix != "/" && !strings.HasPrefix(prefix+"/", "/usr/") {
-		return []string{prefix}
+		return prefix
 	}
 	if _, err := os.Stat("/var/lib/apptainer"); err == nil {
-		return []string{"/var/lib/apptainer"}
+		return "/var/lib/apptainer"
 	}
-	return nil
+	return ""
 }
 
 // unpackImage replaces an image's file by its tree, once for all the jobs that

@@ -36,6 +36,8 @@ type Config struct {
 	Settings func() *api.Settings
 	// SoftwareBytes bounds the bundles and images kept for later jobs.
 	SoftwareBytes int64
+	// CVMFS says where each repository on offer is.
+	CVMFS map[string]string
 	// Apptainer is the full path of the program that runs images, if there is one.
 	Apptainer string
 }

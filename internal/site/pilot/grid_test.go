@@ -2,6 +2,8 @@ package pilot_test
 
 import (
 	"fmt"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +14,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/auth"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
 	"example.org/tess/internal/units"
@@ -135,6 +138,53 @@ func TestOnARealGrid(t *testing.T) {
 			fmt.Sprintf(`cat %s/d/a; ls %s; cat /proc/%d/cmdline /proc/1/environ; env | grep TESS_CONFIG; true`, g.Archive, g.Dir, pilot.Process.Pid))
 		if got := g.Run("logs", "--stdout", task); got != "A" {
 			t.Errorf("the job saw %q", got)
+		}
+	})
+
+	run("a job goes to the machine that has its repository", func(t *testing.T, g *gridtest.Grid, tag, _ string) {
+		if strings.Contains(g.Run("pilot", "--check"), "a pilot serves one user") {
+			t.Skip("this machine forbids namespaces")
+		}
+		g.Write(g.Work, "repo/setup.sh", []byte("echo set up"))
+		startPilot(t, g, tag+"a", "--tag", tag)
+		startPilot(t, g, tag+"b", "--tag", tag, "--cvmfs", "sft.example.org="+g.Work+"/repo")
+		task := g.Run("submit", "--count", "4", "--require", tag, "--cvmfs", "sft.example.org", "--wait", "--", "sh", "/cvmfs/sft.example.org/setup.sh")
+		for job := range uint32(4) {
+			if list := attempts(t, g, task, job); len(list) != 1 || list[0].GetPilot() != tag+"b" {
+				t.Errorf("job %d: %v", job, list)
+			}
+		}
+	})
+
+	run("a cloud's notice hands a job back", func(t *testing.T, g *gridtest.Grid, tag, mark string) {
+		metadata := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			fmt.Fprint(w, strings.ToUpper(strconv.FormatBool(sleeping(mark))))
+		}))
+		defer metadata.Close()
+		first := startPilot(t, g, tag, "--tag", tag, "--cloud", "gcp", "--cloud-address", metadata.URL)
+		task := g.Run("submit", "--count", "1", "--require", tag, "--checkpoint", "state", "--", "sh", "-c",
+			`trap 'echo saved > state; exit 85' TERM; sleep `+mark+` & wait`)
+		must(t, first.Wait())
+		if list := attempts(t, g, task, 0); outcomes(list) != "RECLAIMED" || list[0].GetUsage().GetSaves() != 1 {
+			t.Errorf("got %v", list)
+		}
+	})
+
+	run("a revoked token ends the pilot", func(t *testing.T, g *gridtest.Grid, tag, mark string) {
+		issued, err := g.Admin.Admin.IssueToken(t.Context(), &api.IssueTokenRequest{Role: api.Role_ROLE_SITE, Name: "r0-s0", Site: "r0-s0"})
+		must(t, err)
+		invitation, err := auth.ReadInvitation("@" + localgrid.TokenPath(g.Dir, api.Role_ROLE_SITE, "r0-s0"))
+		must(t, err)
+		invitation.Token = issued.GetToken()
+		word, err := auth.FormatInvitation(invitation)
+		must(t, err)
+		pilot := startPilot(t, g, tag, "--tag", tag, "--join", word)
+		g.Run("submit", "--count", "1", "--require", tag, "--", "sleep", mark)
+		g.Eventually("the job runs", func() bool { return sleeping(mark) })
+		g.Run("admin", "token", "revoke", issued.GetId())
+		g.Eventually("the job is gone", func() bool { return !sleeping(mark) })
+		if err := pilot.Wait(); err == nil || pilot.ProcessState.ExitCode() != 1 {
+			t.Errorf("the pilot ended with %v", err)
 		}
 	})
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"io"
 	"os"
+	"strings"
 	"time"
 
 	"example.org/tess/api"
@@ -35,7 +36,14 @@ func RunLocal(ctx context.Context, r Rehearsal) (*api.Report, error) {
 		return nil, err
 	}
 	defer os.Remove(scratch)
-	p, err := New(Config{Dir: scratch, Name: "local", Mounts: r.Mounts, AnyUser: true})
+	cfg := Config{Dir: scratch, Name: "local", Mounts: r.Mounts, AnyUser: true}
+	for _, tag := range r.Job.GetBinding().GetNeeds().GetTags() {
+		// The job's author names the repository, never a folder of this machine.
+		if repo, ok := strings.CutPrefix(tag, job.CVMFSTag); ok && !strings.Contains(repo, "=") {
+			cfg.CVMFS = append(cfg.CVMFS, repo)
+		}
+	}
+	p, err := New(cfg)
 	if err != nil {
 		return nil, err
 	}

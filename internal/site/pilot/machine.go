@@ -39,10 +39,10 @@ func (p *Pilot) inspect() error {
 	total.DiskBytes = cmp.Or(cfg.Lend.GetDiskBytes(), int64(disk.Bavail)*disk.Bsize/10*8)
 
 	tags := append(slices.Clone(cfg.Tags), "arch="+runtime.GOARCH)
-	for _, repo := range cfg.CVMFS {
-		if _, err := job.CVMFSPath(repo); err != nil {
-			return err
-		}
+	if p.cvmfs, err = findRepositories(cfg.CVMFS, p.cells.Isolation() == nil); err != nil {
+		return err
+	}
+	for repo := range p.cvmfs {
 		tags = append(tags, job.CVMFSTag+repo)
 	}
 	if cfg.Apptainer, err = findApptainer(cfg.Apptainer, cfg.Mounts); err != nil {
@@ -65,6 +65,29 @@ func (p *Pilot) inspect() error {
 		p.log.Warn("jobs are not isolated on this machine", "why", why, "one_user", p.machine.OneUser)
 	}
 	return nil
+}
+
+// findRepositories returns the folder of each offered CVMFS repository.
+func findRepositories(offers []string, isolated bool) (map[string]string, error) {
+	found := map[string]string{}
+	for _, offer := range offers {
+		repo, dir, _ := strings.Cut(offer, "=")
+		if strings.Contains(repo, "/") || strings.Trim(repo, ".") == "" {
+			return nil, fmt.Errorf("--cvmfs: %q is not a repository's name, such as sft.cern.ch", repo)
+		}
+		dir, err := filepath.Abs(cmp.Or(dir, job.CVMFSRoot+repo))
+		if err != nil {
+			return nil, err
+		}
+		if !isolated && dir != job.CVMFSRoot+repo {
+			return nil, fmt.Errorf("--cvmfs: without namespaces, jobs cannot be shown %s under %s", dir, job.CVMFSRoot)
+		}
+		if err := job.CheckRepository(dir); err != nil {
+			return nil, err
+		}
+		found[repo] = dir
+	}
+	return found, nil
 }
 
 // findApptainer returns the full path of the named program or, if none is

@@ -38,7 +38,7 @@ type Config struct {
 	Tags        []string
 	Mounts      []string
 	Hide        []string // from jobs, besides Dir
-	CVMFS       []string // repositories to offer
+	CVMFS       []string // repositories to offer, as REPO or REPO=FOLDER
 	Apptainer   string   // the program that runs images; empty looks for one
 	Reclaimable bool
 	// AnyUser serves every user even if the machine cannot isolate their jobs.
@@ -64,6 +64,7 @@ type Pilot struct {
 	lock    *os.File
 	cells   *sandbox.Host
 	machine *api.Machine
+	cvmfs   map[string]string // by repository, its folder
 	notice  *notice
 
 	uplink      *uplink
@@ -156,7 +157,7 @@ func (p *Pilot) newRunner(source stream.Source, checkpoints job.Checkpoints, dir
 	return job.NewRunner(job.Config{
 		Dir: filepath.Join(p.dir, "jobs"), Cells: p.cells, Source: source, Checkpoints: checkpoints,
 		Settings:      func() *api.Settings { return directory().GetLayout().GetSettings() },
-		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer,
+		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer, CVMFS: p.cvmfs,
 	})
 }
 

@@ -107,8 +107,8 @@ func (h *Host) build(t Tenant) (*Cell, error) {
 	c := &Cell{dir: h.nextDir(), tenant: t, isolated: h.isolation == nil, keep: map[string]bool{}}
 	c.chown = c.isolated && h.who.Demote
 	plan := slices.Clone(h.mounts)
-	for _, path := range t.Mounts {
-		plan = append(plan, mount{Source: path, Target: path, Shared: true})
+	for target, source := range t.Mounts {
+		plan = append(plan, mount{Source: source, Target: target, Shared: true})
 	}
 	c.shown = []string{c.Inside(c.dir)}
 	for _, m := range plan {

@@ -16,6 +16,7 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -104,14 +105,14 @@ func (h *Host) Cgroups() error { return h.watching }
 // A Tenant is what two jobs must share to use one cell in turn.
 type Tenant struct {
 	User string
-	// Mounts are shown read-only in addition to the host's.
-	Mounts []string
+	// Mounts are shown read-only in addition to the host's: each value at the path that is its key.
+	Mounts map[string]string
 	// Image, if set, is shown read-only as Cell.Image.
 	Image string
 }
 
 func (t Tenant) equal(o Tenant) bool {
-	return t.User == o.User && t.Image == o.Image && slices.Equal(t.Mounts, o.Mounts)
+	return t.User == o.User && t.Image == o.Image && maps.Equal(t.Mounts, o.Mounts)
 }
 
 // Acquire returns an empty cell, which the caller must Release.
