@@ -132,9 +132,20 @@ func (c *Core) Tick() {
 
 func (c *Core) campaign() {
 	c.countdown = ElectionTicks/4 + c.cfg.Rand.IntN(ElectionTicks)
-	if !c.behind() && !c.diskStalled() && c.applied.GetMembership().isVoter(c.id()) {
+	if c.behind() || c.diskStalled() || !c.applied.GetMembership().isVoter(c.id()) {
+		return
+	}
+	if !c.lagging() || c.silence > 2*ElectionTicks || c.alone() {
 		_ = c.node.Campaign() // a refusal is retried when the countdown ends
 	}
+}
+
+// lagging reports whether this member would be slow to take office, which needs
+// every earlier entry applied. It lets the others try first.
+func (c *Core) lagging() bool {
+	applied := c.applied.GetPosition().GetIndex()
+	commit := min(c.ballot.GetCommit(), c.log.lastIndex())
+	return commit > applied && c.log.bytesTo(commit)-c.log.bytesTo(applied) > 8*maxBatch
 }
 
 func (c *Core) campaignSoon() { c.countdown = 1 + c.cfg.Rand.IntN(ElectionTicks/4) }

@@ -116,7 +116,7 @@ func (c *Core) HandOver() bool { return c.role == raft.StateLeader && c.handOver
 func (c *Core) handOver(atLeast uint64) bool {
 	var heir uint64
 	for _, m := range c.applied.Membership.Members {
-		if match := c.progress(m.Id).Match; m.Id != c.id() && m.Voter && c.sound(m.Id) && match >= atLeast {
+		if match := c.progress(m.Id).Match; m.Id != c.id() && m.Voter && c.sound(m.Id) && !c.peers[m.Id].lagging && match >= atLeast {
 			heir, atLeast = m.Id, match+1
 		}
 	}

@@ -25,6 +25,7 @@ type peer struct {
 	address   string
 	clock     int64
 	behind    bool
+	lagging   bool
 	contacted uint64 // tick of the last message of any kind
 	active    uint64 // tick until which its last Raft message counts as recent
 }
@@ -63,7 +64,8 @@ func (c *Core) hear(env *Envelope) *peer {
 		p = &peer{}
 		c.peers[env.From] = p
 	}
-	p.address, p.clock, p.behind, p.contacted = env.Address, env.Clock, env.Behind, c.ticks
+	p.address, p.clock, p.contacted = env.Address, env.Clock, c.ticks
+	p.behind, p.lagging = env.Behind, env.Lagging
 	return p
 }
 
@@ -143,7 +145,7 @@ func (c *Core) addressOf(id uint64) string {
 func (c *Core) send(o Outgoing, body isEnvelope_Body) {
 	o.Envelope = &Envelope{
 		Group: c.group, From: c.id(), Name: c.cfg.Name, Address: c.cfg.Address,
-		Clock: c.clock, Behind: c.behind(), Body: body,
+		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), Body: body,
 	}
 	c.out.Send = append(c.out.Send, o)
 }

@@ -26,7 +26,8 @@ type member struct {
 	life    *life        // nil while it is down
 	refuses bool         // while down, peers learn so at once
 	skew    time.Duration
-	slow    bool // its disk takes up to seconds
+	slow    bool          // its disk takes up to seconds
+	backlog time.Duration // added to each apply
 
 	// A member that has lost data is harmed until it votes again and has applied up to owes.
 	harmed bool
@@ -154,7 +155,7 @@ func (l *life) write(w *core.Write) {
 }
 
 func (l *life) apply(a *core.Apply) {
-	l.later(l.diskTime()/4, func() {
+	l.later(l.backlog+l.diskTime()/4, func() {
 		for _, e := range a.Entries {
 			l.checkEntry(e)
 		}

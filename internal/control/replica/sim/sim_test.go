@@ -16,6 +16,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/replica/core"
 	"example.org/tess/internal/control/replica/disk"
 )
 
@@ -266,6 +269,39 @@ func TestEmptyDiskTakesItsSeatWhenHalfTheVotersRemain(t *testing.T) {
 	})
 	if problem != "" {
 		t.Error(problem)
+	}
+}
+
+func TestMemberWithMuchToApplyLetsAnotherLead(t *testing.T) {
+	stale := &queue.Op{Report: &api.Report{Reason: strings.Repeat("x", 1<<20)}}
+	data, err := queue.EncodeBatch([]*queue.Op{stale}, nil)
+	must(err)
+	for seed := range uint64(6) {
+		w := newWorld(seed, 3, false)
+		w.keepLog = 64 << 20
+		problem := w.play(func() {
+			w.awaitWhole()
+			old := w.leader()
+			slow := w.members[(old.number+1)%3]
+			slow.backlog = 8 * time.Second
+			for range 10 {
+				old.life.do(func() {
+					old.life.core.Propose(core.Proposal{Command: &core.Command{Tag: queue.Tag, Data: data}, Done: func(_ any, err error) { must(err) }})
+				})
+			}
+			w.runFor(time.Second)
+			if slow.backlog = 0; seed%2 == 0 {
+				old.handOver()
+			} else {
+				old.stop(true)
+			}
+			if !w.runUntil(2*time.Second, func() bool { return w.leader() != nil && w.leader() != old }) {
+				violate("no new leader")
+			}
+		})
+		if problem != "" {
+			t.Errorf("seed %d: %s", seed, problem)
+		}
 	}
 }
 
