@@ -24,7 +24,7 @@ func (d *Desk) Usage(ctx context.Context, req *api.UsageRequest) (*api.UsageResp
 	if to < req.GetFromMs() {
 		return nil, invalid("the period ends before it begins")
 	}
-	return read(ctx, d, func(r pebble.Reader) (*api.UsageResponse, error) {
+	return browse(ctx, d, func(r pebble.Reader) (*api.UsageResponse, error) {
 		rows, err := queue.Usage(r, by, req.GetFromMs(), to)
 		return &api.UsageResponse{Rows: rows}, err
 	})
@@ -42,7 +42,7 @@ func (d *Desk) Visits(ctx context.Context, req *api.VisitsRequest) (*api.VisitsR
 	}
 	// Live ones first: one that ends in between is then found twice, rather than missed.
 	live := d.Queue.LiveVisits(req)
-	return read(ctx, d, func(r pebble.Reader) (*api.VisitsResponse, error) {
+	return browse(ctx, d, func(r pebble.Reader) (*api.VisitsResponse, error) {
 		ended, err := queue.Visits(r, req, largestPage)
 		visits := slices.Concat(ended, live)
 		order := func(a, b *api.Visit) int {

@@ -167,7 +167,7 @@ func findDataset(ctx context.Context, r pebble.Reader, ref string) (*catalog.Hea
 
 // ListDatasets implements api.DatasetsHandler.
 func (d *Desk) ListDatasets(ctx context.Context, _ *api.ListDatasetsRequest) (*api.ListDatasetsResponse, error) {
-	return read(ctx, d, func(r pebble.Reader) (*api.ListDatasetsResponse, error) {
+	return browse(ctx, d, func(r pebble.Reader) (*api.ListDatasetsResponse, error) {
 		resp := &api.ListDatasetsResponse{}
 		return resp, catalog.List(r, func(h *catalog.Header) {
 			if maySee(ctx, h) {
@@ -179,7 +179,7 @@ func (d *Desk) ListDatasets(ctx context.Context, _ *api.ListDatasetsRequest) (*a
 
 // ShowDataset implements api.DatasetsHandler. Only the first page says how warm it is.
 func (d *Desk) ShowDataset(ctx context.Context, req *api.ShowDatasetRequest) (*api.ShowDatasetResponse, error) {
-	return read(ctx, d, func(r pebble.Reader) (*api.ShowDatasetResponse, error) {
+	return browse(ctx, d, func(r pebble.Reader) (*api.ShowDatasetResponse, error) {
 		h, err := findDataset(ctx, r, req.GetName())
 		if err != nil {
 			return nil, err

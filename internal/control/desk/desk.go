@@ -140,6 +140,17 @@ func read[T any](ctx context.Context, d *Desk, fn func(pebble.Reader) (T, error)
 	return result, err
 }
 
+// browse is read for a listing that may be long. Those take turns, so that most cores are left for matching.
+func browse[T any](ctx context.Context, d *Desk, fn func(pebble.Reader) (T, error)) (T, error) {
+	return read(ctx, d, func(r pebble.Reader) (result T, err error) {
+		if err := d.gate.browsing.Acquire(ctx, 1); err != nil {
+			return result, err
+		}
+		defer d.gate.browsing.Release(1)
+		return fn(r)
+	})
+}
+
 // propose logs a command of the queue. A refusal is an error.
 func (d *Desk) propose(ctx context.Context, c *queue.Command) (queue.Result, error) {
 	cmd, err := queue.Encode(c)

@@ -6,6 +6,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"runtime"
 	"strconv"
 	"sync"
 	"syscall"
@@ -40,8 +41,9 @@ const (
 )
 
 type gate struct {
-	work  *semaphore.Weighted
-	large *semaphore.Weighted
+	work     *semaphore.Weighted
+	large    *semaphore.Weighted
+	browsing *semaphore.Weighted
 
 	mu     sync.Mutex
 	bodies int64
@@ -54,7 +56,10 @@ type visitor struct {
 }
 
 func newGate() *gate {
-	return &gate{work: semaphore.NewWeighted(workBudget), large: semaphore.NewWeighted(largeAtOnce), users: map[string]*visitor{}}
+	return &gate{
+		work: semaphore.NewWeighted(workBudget), large: semaphore.NewWeighted(largeAtOnce),
+		browsing: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 2))), users: map[string]*visitor{},
+	}
 }
 
 func busy() error { return record.Refuse(record.ErrFull, "the matchmaker is busy with other requests") }

@@ -55,7 +55,7 @@ func (d *Desk) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*api.L
 			return nil, record.Refuse(record.ErrDenied, "only an admin may list every user's tasks")
 		}
 	}
-	return read(ctx, d, func(r pebble.Reader) (*api.ListTasksResponse, error) {
+	return browse(ctx, d, func(r pebble.Reader) (*api.ListTasksResponse, error) {
 		resp := &api.ListTasksResponse{}
 		return resp, queue.List(r, user, req.GetBefore(), func(id uint64, p *queue.Progress) (bool, error) {
 			if len(resp.GetTasks()) == pageSize(req.GetLimit()) {
@@ -96,7 +96,7 @@ func (d *Desk) Jobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRespons
 	if !slices.Contains([]string{"", queue.Queued, queue.Running, queue.Held, queue.Committed, queue.Failed, queue.Cancelled}, req.GetState()) {
 		return nil, invalid("%.40q is not a job's state: use queued, running, held, committed, failed or cancelled", req.GetState())
 	}
-	return read(ctx, d, func(r pebble.Reader) (*api.JobsResponse, error) {
+	return browse(ctx, d, func(r pebble.Reader) (*api.JobsResponse, error) {
 		chain, err := readChain(ctx, r, req.GetTask())
 		if err != nil {
 			return nil, err

@@ -26,7 +26,7 @@ func (a *account) say(format string, args ...any) { *a = append(*a, fmt.Sprintf(
 
 // Why implements api.TasksHandler.
 func (d *Desk) Why(ctx context.Context, req *api.WhyRequest) (*api.WhyResponse, error) {
-	return read(ctx, d, func(r pebble.Reader) (*api.WhyResponse, error) {
+	return browse(ctx, d, func(r pebble.Reader) (*api.WhyResponse, error) {
 		chain, err := readChain(ctx, r, req.GetTask())
 		if err != nil {
 			return nil, err
