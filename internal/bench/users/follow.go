@@ -24,7 +24,8 @@ import (
 )
 
 const (
-	pollS = 3
+	// Tasks are looked at every pollS, or less often if that would be over tasksPerS or jobsPerS in all.
+	pollS, tasksPerS, jobsPerS = 3, 200, 5000
 	// One result in earlyShare is also fetched during the night, to be compared
 	// at the end. Fetching all would let readers repair what the stores should.
 	earlyShare = 4
@@ -34,8 +35,16 @@ const (
 
 // follow watches a task until all its jobs that can end have ended.
 func (u *Users) follow(ctx context.Context, b *batch) {
+	if b.parked == len(b.jobs) {
+		return
+	}
+	u.followedTasks.Add(1)
+	u.followedJobs.Add(int64(len(b.jobs)))
+	defer u.followedTasks.Add(-1)
+	defer u.followedJobs.Add(-int64(len(b.jobs)))
 	for failures := 0; b.status.Committed+b.status.Failed+b.status.Cancelled < len(b.jobs)-b.parked && ctx.Err() == nil; {
-		changed, err := u.status(ctx, b, b.user, pollS*(0.5+rand.Float64()), false) //nolint:gosec // Only spreads the polls.
+		waitS := float64(max(pollS, u.followedTasks.Load()/tasksPerS, u.followedJobs.Load()/jobsPerS))
+		changed, err := u.status(ctx, b, b.user, waitS*(0.5+rand.Float64()), false) //nolint:gosec // Only spreads the polls.
 		if dial.Final(err) {
 			return
 		}

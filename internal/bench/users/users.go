@@ -30,6 +30,8 @@ import (
 const (
 	parallel       = 32
 	filesPerUpload = 20_000
+	// batchBytes keeps a request well below the API's limit; a larger task goes in as several.
+	batchBytes = 32 << 20
 )
 
 // A batch is one submission: the jobs of a task that arrive together and run the same way.
@@ -38,6 +40,7 @@ type batch struct {
 	user   *client.Client // tries each call once
 	jobs   []*scenario.Job
 	parked int
+	bytes  int // about the size of its request
 	// restarts has its jobs exit at each save, and not save in place. That costs
 	// ten times the CPU, so only one task in ten keeps the path under test.
 	restarts bool
@@ -56,9 +59,9 @@ type Users struct {
 	files    map[string]int
 	batches  []*batch
 
-	committed  atomic.Int64
-	storesOnce sync.Once
-	stores     *storeclient.Client
+	committed, followedTasks, followedJobs atomic.Int64
+	storesOnce                             sync.Once
+	stores                                 *storeclient.Client
 }
 
 // plainName keeps a name that the grid is sure to accept, and replaces any other.
@@ -82,11 +85,12 @@ func New(ctx context.Context, s *scenario.Scenario, admin *client.Client, log *h
 		for _, i := range t.Jobs {
 			j := &s.Jobs[i]
 			w := way{j.SubmitS, j.Checkpoints, j.Streams()}
-			if ways[w] == nil {
+			if ways[w] == nil || ways[w].bytes > batchBytes {
 				ways[w] = &batch{key: fmt.Sprintf("%s-%d", plainName(t.Name), len(u.batches)), restarts: len(u.batches)%10 == 0, recorded: map[uint32]string{}}
 				u.batches, byUser[t.User] = append(u.batches, ways[w]), append(byUser[t.User], ways[w])
 			}
 			ways[w].jobs = append(ways[w].jobs, j)
+			ways[w].bytes += 64 + len(j.Name) + len(strings.Join(j.Inputs, "  "))
 			if j.Tag == scenario.TagParked {
 				ways[w].parked++
 			}
