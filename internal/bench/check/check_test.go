@@ -174,12 +174,20 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 }
 
 func TestAFaultExcusesOnlyTheFetchesAroundIt(t *testing.T) {
-	for faultAt, excused := range map[float64]bool{6.5: true, 9: false} {
+	for _, c := range []struct {
+		kind, target string
+		at           float64 // the file is fetched at 6 s and 9.5 s
+		excused      bool
+	}{
+		{scenario.KindCache, "c", 9, true}, {scenario.KindCache, "c", 9.9, false}, {scenario.KindCache, "elsewhere", 9, false},
+		{scenario.KindOrigin, "o", 6.5, true}, {scenario.KindOrigin, "o", 9, false}, {scenario.KindOrigin, "other", 6.5, false},
+	} {
 		st := newStory()
-		st.refetch(7)
-		st.add(faultAt, history.Entry{Fault: &history.Fault{Event: scenario.Event{Action: scenario.Wipe, Kind: scenario.KindCache}, Nodes: []string{"c"}}})
-		if got := st.judge().Violations; (len(got) == 0) != excused {
-			t.Errorf("with a wipe at %g s: %q", faultAt, got)
+		st.s.Files[1].Origin = "o"
+		st.refetch(9.5)
+		st.add(c.at, history.Entry{Fault: &history.Fault{Event: scenario.Event{Action: scenario.Wipe, Kind: c.kind, Target: c.target}, Nodes: []string{c.target}}})
+		if got := st.judge().Violations; (len(got) == 0) != c.excused {
+			t.Errorf("%+v: %q", c, got)
 		}
 	}
 }

@@ -98,18 +98,17 @@ type blockID struct {
 	index int64
 }
 
-type fetches struct {
+// A fetch is all or part of a block, leaving an origin.
+type fetch struct {
+	t     float64
 	bytes int64
-	span  scenario.Span
 }
 
-// checkFetches holds each region to P4. A fault on one of its caches, its link
-// or an origin excuses two more fetches (a change of owner, and the change back)
-// of each block whose fetches lie around it.
+// checkFetches holds each region to P4, block by block.
 func (n *Night) checkFetches(r *Report) {
-	blocks := map[string]map[blockID]*fetches{}
+	blocks := map[string]map[blockID][]fetch{}
 	for _, region := range n.Regions {
-		blocks[region.Name] = map[blockID]*fetches{}
+		blocks[region.Name] = map[blockID][]fetch{}
 	}
 	for _, s := range n.sent {
 		f, region := n.files[s.v.File], blocks[s.v.Region]
@@ -119,11 +118,8 @@ func (n *Night) checkFetches(r *Report) {
 		}
 		for at, end := s.v.Offset, s.v.Offset+s.v.Length; at < end; {
 			id := blockID{f, at / scenario.ChunkBytes}
-			if region[id] == nil {
-				region[id] = &fetches{span: scenario.Span{From: s.t}}
-			}
 			next := min(end, (id.index+1)*scenario.ChunkBytes)
-			region[id].bytes, region[id].span.To, at = region[id].bytes+next-at, s.t, next
+			region[id], at = append(region[id], fetch{s.t, next - at}), next
 		}
 	}
 	r.Regions = map[string]RegionData{}
@@ -138,17 +134,22 @@ func (n *Night) checkFetches(r *Report) {
 	}
 }
 
-func (n *Night) regionData(region scenario.Region, blocks map[blockID]*fetches) (d RegionData) {
+func (n *Night) regionData(region scenario.Region, blocks map[blockID][]fetch) (d RegionData) {
 	excuses := n.excuses(region)
-	for id, f := range blocks {
-		size := min(scenario.ChunkBytes, id.file.Size-id.index*scenario.ChunkBytes, f.bytes)
-		allowed := size
-		for _, e := range excuses {
-			if e.From <= f.span.To && e.To >= f.span.From {
-				allowed += 2 * size
+	for id, fetches := range blocks {
+		fresh, left := min(scenario.ChunkBytes, id.file.Size-id.index*scenario.ChunkBytes), slices.Clone(excuses)
+		for i, f := range fetches {
+			first := min(fresh, f.bytes)
+			fresh, d.OriginBytes, d.DistinctBytes = fresh-first, d.OriginBytes+f.bytes, d.DistinctBytes+first
+			if first == f.bytes {
+				continue
+			}
+			if k := slices.IndexFunc(left, func(e excuse) bool { return e.covers(id.file, fetches[max(0, i-1)].t, f.t) }); k >= 0 {
+				left[k].fetches--
+			} else {
+				d.UnexcusedBytes += f.bytes - first
 			}
 		}
-		d.OriginBytes, d.DistinctBytes, d.UnexcusedBytes = d.OriginBytes+f.bytes, d.DistinctBytes+size, d.UnexcusedBytes+max(0, f.bytes-allowed)
 	}
 	held := d.DistinctBytes
 	for _, w := range n.Warm {
@@ -186,27 +187,46 @@ func (n *Night) regionData(region scenario.Region, blocks map[blockID]*fetches) 
 	return d
 }
 
-// excuses are the stretches in which a fault may have broken the region's
-// transfers, changed an owner or cost it a copy.
-func (n *Night) excuses(region scenario.Region) (spans []scenario.Span) {
-	hits := func(f *history.Fault) bool {
-		return f.Kind == scenario.KindOrigin || slices.ContainsFunc(region.CacheNodes, func(c scenario.CacheNode) bool { return slices.Contains(f.Nodes, c.Name) })
-	}
-	settle := 5 * n.start.LeaseS // for the fault to be noticed, and its end too
+// An excuse is a fault after which P4 lets a region fetch a block again.
+type excuse struct {
+	scenario.Span
+	fetches int    // of any one block: one for the fault and one for its end
+	origin  string // if set, only that origin's files
+	// inFlight says that it could only break transfers, and cost no copy that the region had.
+	inFlight bool
+}
+
+// covers reports whether it explains a block being sent at time again, having been sent before.
+func (e excuse) covers(f *scenario.File, before, again float64) bool {
+	return e.fetches > 0 && (e.origin == "" || e.origin == f.Origin) && before <= e.To && again >= e.From && (!e.inFlight || before >= e.From)
+}
+
+// excuses lists the faults of the origins, and of the region's link and caches.
+func (n *Night) excuses(region scenario.Region) (excuses []excuse) {
+	settle := 2.5 * n.start.LeaseS // for a fault, or its end, to be noticed; and for what was sent to arrive
 	for i, f := range n.faults {
-		if !hits(f.v) || f.v.Action == scenario.Join || f.v.Action == scenario.Throttle {
+		e := excuse{Span: scenario.Span{From: f.t, To: f.t + f.v.DurationS}, fetches: 2}
+		if f.v.Kind == scenario.KindOrigin {
+			e.origin = f.v.Target
+		} else if !slices.ContainsFunc(region.CacheNodes, func(c scenario.CacheNode) bool { return slices.Contains(f.v.Nodes, c.Name) }) {
 			continue
 		}
-		until := f.t + f.v.DurationS
+		if f.v.Action == scenario.Join || f.v.Action == scenario.Throttle {
+			continue
+		}
 		if f.v.Stops() {
-			until = n.endS
+			e.To = n.endS
 			if k := slices.IndexFunc(n.faults[i:], func(o timed[history.Fault]) bool {
 				return o.v.Action == scenario.Join && slices.ContainsFunc(o.v.Nodes, func(name string) bool { return slices.Contains(f.v.Nodes, name) })
 			}); k >= 0 {
-				until = n.faults[i+k].t
+				e.To = n.faults[i+k].t
 			}
 		}
-		spans = append(spans, scenario.Span{From: f.t, To: until + settle})
+		if e.inFlight = e.origin != "" || f.v.Kind == scenario.KindRegion && f.v.Action == scenario.Partition; e.inFlight {
+			e.From -= settle
+		}
+		e.To += settle
+		excuses = append(excuses, e)
 	}
-	return spans
+	return excuses
 }
