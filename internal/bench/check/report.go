@@ -103,6 +103,7 @@ func (n *Night) Judge() *Report {
 		}
 	}
 
+	n.endAtKills()
 	n.measureCommits(r)
 	n.measureSlots(r)
 	n.measureLoans(r)

@@ -54,6 +54,32 @@ func (n *Night) stays() (stays []stay) {
 	return stays
 }
 
+// endAtKills ends each execution when its pilot was killed. On a busy machine a
+// killed program's socket closes up to a second later, which is no work done.
+func (n *Night) endAtKills() {
+	kills := map[string][]float64{}
+	for _, f := range n.faults {
+		for _, name := range f.v.Nodes {
+			if f.v.Stops() && f.v.Action != scenario.Reclaim {
+				kills[name] = append(kills[name], f.t)
+			}
+		}
+	}
+	for _, j := range n.jobs {
+		for _, a := range j.last().Attempts {
+			e := j.execution(a.ID)
+			if e == nil || len(e.Results) > 0 {
+				continue
+			}
+			if i, _ := slices.BinarySearch(kills[a.Pilot], e.FromS); i < len(kills[a.Pilot]) && kills[a.Pilot][i] < e.ToS {
+				lived := scenario.Span{From: e.FromS, To: kills[a.Pilot][i]}
+				dead := min(e.SleptS, scenario.Length(e.Busy)-scenario.Length(lived.Clip(e.Busy)))
+				e.ToS, e.Busy, e.SleptS, e.ReachedS = lived.To, lived.Clip(e.Busy), e.SleptS-dead, e.ReachedS-dead
+			}
+		}
+	}
+}
+
 // progress returns the time that a job slept over all attempts, and the part of it that was not repeated.
 func (j *job) progress() (slept, useful float64) {
 	for _, e := range j.executions {
