@@ -9,7 +9,7 @@ signal arrives, and a restarted one may not have its handler yet. Neither is the
 |---|---|
 | Fail the attempt | Not built: sound jobs would lose tries by chance. |
 | Run again from the last save | Not built: the same race returns at the same point, and a program that always exits 0 loops for ever. |
-| Run again with twice the interval, and fail the third time in a row (9a24f18) | 35 sound jobs of a replay on an overloaded machine lost a try. With a 1.2 s interval they had not reached their handler in three starts. |
+| Run again with twice the interval, and fail the third time in a row (a1ccad3) | 35 sound jobs of a replay on an overloaded machine lost a try. They had not reached their handler in three starts. |
 | **The same, failing only once the interval has reached 2 s, or 30 s for a job that has saved before** (13a024e) | At the default interval it is the same rule. |
 
 The mistake was to count tries where the evidence is time. The keeper, not the pilot, says whether the signal was sent before the
