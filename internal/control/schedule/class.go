@@ -24,8 +24,11 @@ type size struct {
 	tags         uint64 // a Bloom filter, good for ruling out; the class has the tags themselves
 }
 
-// steadyBit is the tag of machines that are not reclaimed. No other tag hashes to it.
-const steadyBit = 1 << 63
+// No tag hashes to these bits.
+const (
+	steadyBit = 1 << 63 // the tag of machines that are not reclaimed
+	narrowBit = 1 << 62 // marks jobs that fit any slot; an offer without it asks for a wider one
+)
 
 // nothing returns the size that fits no offer, which is the identity of least.
 func nothing() size { return size{math.MaxInt, math.MaxInt64, math.MaxInt64, never, math.MaxUint64} }
@@ -44,7 +47,7 @@ func tagBits(tags []string, steady bool) (bits uint64) {
 	for _, tag := range tags {
 		h := fnv.New64a()
 		_, _ = h.Write([]byte(tag)) // a hash never fails
-		bits |= 1 << (h.Sum64() % 63)
+		bits |= 1 << (h.Sum64() % 62)
 	}
 	if steady {
 		bits |= steadyBit
@@ -152,6 +155,7 @@ func (s *Scheduler) joinShape(r *region, m Machine) *shape {
 	sh.hosts[m.Host]++
 	r.cores += sh.cores
 	s.cores += sh.cores
+	s.memory += float64(sh.memory)
 	return sh
 }
 
@@ -159,6 +163,7 @@ func (s *Scheduler) leaveShape(sh *shape, host string) {
 	r := sh.region
 	r.cores -= sh.cores
 	s.cores -= sh.cores
+	s.memory -= float64(sh.memory)
 	if sh.hosts[host]--; sh.hosts[host] == 0 {
 		delete(sh.hosts, host)
 	}

@@ -38,7 +38,7 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64) int {
 	}
 	for s.fill() && len(s.window) < l.pilots*m.Cores {
 	}
-	whole := size{m.Cores, m.Memory, m.Disk, life, l.shape.bits}
+	whole := size{m.Cores, m.Memory, m.Disk, life, l.shape.bits | narrowBit}
 	var pilots float64
 	for _, j := range s.window {
 		if j.spots[l.shape.region.index].lane == nil || !j.need.fits(whole) || !j.class.fits(l.shape) {

@@ -42,13 +42,14 @@ func (p *planner) greet(j *job) {
 // overdue is the wait after which a job is due, whatever it is worth.
 func (p *planner) overdue() float64 { return min(statedWait*p.length, 240*p.cfg.Lease) }
 
-// considerDue makes j due if no region has or has ordered its inputs, and it is in a hurry, or has waited
-// too long, or its user would otherwise have nothing to run.
+// considerDue makes j due if no region has or has ordered its inputs, and it is in a hurry, or has waited too long.
 func (p *planner) considerDue(j *job) {
 	u, waited := j.task.user, p.now-j.entered
 	hurried := j.express || j.id.Attempt > 1
-	starved := u.placed+u.running+u.due == 0 && waited > p.length/2
-	if j.home != nil || j.due || !hurried && (u.due >= maxDuePerUser || !starved && waited < p.overdue()) {
+	if j.home != nil || j.due || j.nearest == nil {
+		return
+	}
+	if !hurried && (u.due >= maxDuePerUser || waited < p.overdue()) {
 		return
 	}
 	var best *region
@@ -58,7 +59,7 @@ func (p *planner) considerDue(j *job) {
 			continue
 		}
 		// Among regions that could have it about as soon, the one whose link has least else to do takes it.
-		t := p.dueIn(j, r) * (1 + r.marginal/p.firstCopyBonus(r)/16)
+		t := p.dueIn(j, r) * (1 + dueK*max(0, 1-r.level/p.horizon))
 		if r.cores == 0 {
 			t += p.overdue()
 		}
@@ -109,7 +110,14 @@ func (p *planner) nextDue(r *region) *file {
 			continue
 		}
 		at := slices.IndexFunc(j.inputs, func(in input) bool { return in.file.lacks(r) })
-		if at >= 0 && !r.shuns(p.originOf(j.inputs[at].file)) && (j.express || r.roomy() || r.flying == 0) {
+		if at < 0 {
+			continue
+		}
+		o, bid := p.originOf(j.inputs[at].file), max(r.marginal, p.firstCopyBonus(r))
+		if j.express {
+			bid = never
+		}
+		if !r.shuns(o) && (j.express || r.roomy() || r.flying == 0) && p.spares(o, r, bid) {
 			first, least, next = j, cost, j.inputs[at].file
 		}
 	}

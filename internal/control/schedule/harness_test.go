@@ -18,6 +18,7 @@ type grid struct {
 	t       testing.TB
 	waiting map[JobID]Job
 	running []Binding
+	orders  []Orders
 	reads   int // jobs that the scheduler has read
 	nextID  uint64
 }
@@ -97,7 +98,8 @@ func (g *grid) match() (bound []Binding) {
 	for more := true; more; {
 		var next []Binding
 		next, more = g.Match()
-		bound = append(bound, next...)
+		orders, morePlans := g.Plan()
+		bound, g.orders, more = append(bound, next...), append(g.orders, orders...), more || morePlans
 	}
 	for _, b := range bound {
 		if _, ok := g.waiting[b.ID.JobID]; !ok {

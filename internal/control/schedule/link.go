@@ -1,12 +1,16 @@
 package schedule
 
-import "cmp"
+import (
+	"cmp"
+	"slices"
+)
 
 // link is what is known of the way into a region.
 type link struct {
 	limit float64 // the operator's cap; 0 is none
 	// The rate is the bytes that arrived over the time that some were awaited. Both fade as that time passes.
 	arrived, awaited float64
+	peak             float64
 	metered          float64 // when that time was last counted
 
 	flights []*flight
@@ -14,7 +18,9 @@ type link struct {
 
 	wishes   []wishList // by origin
 	marginal float64    // the value of what it stages now; 0 while it has nothing to stage
-	drawsOn  *origin    // where that comes from
+	density  float64    // core-seconds per byte, of what it has staged for its value lately
+	awaits   *origin    // whose egress it waits for, if any
+	bid      float64    // the value of what it would stage from there
 
 	due       []*job
 	dueCredit float64 // bytes that they may take before value has its turn again
@@ -34,6 +40,9 @@ func (r *region) rate() float64 {
 	// A link that has carried nothing lately still gets an order or two, by which it is measured again.
 	return min(max(r.arrived/r.awaited, 1000), cmp.Or(r.limit, never))
 }
+
+// top is what the link would draw from an origin that did not hold it back.
+func (r *region) top() float64 { return cmp.Or(r.limit, max(r.peak, r.rate())) }
 
 func (r *region) backlog() (bytes int64) {
 	for _, c := range r.caches {
@@ -55,6 +64,9 @@ func (s *Scheduler) meter(r *region, bytes int64) {
 	}
 	fade := memory / (memory + dt)
 	r.arrived, r.awaited = r.arrived*fade+float64(bytes), r.awaited*fade+dt
+	if r.awaited > memory/2 {
+		r.peak = max(r.peak*(0.9+0.1*fade), r.rate())
+	}
 }
 
 // overflows reports whether j's inputs are too large for r's caches to keep until it runs.
@@ -70,8 +82,9 @@ func (r *region) overflows(j *job) bool {
 
 // An origin's egress is shared by all links.
 type origin struct {
-	name  string
-	index int
+	name    string
+	index   int
+	lacking float64 // bytes that must come from it, as this round has it so far
 }
 
 func (p *planner) originOf(f *file) *origin {
@@ -90,13 +103,57 @@ func (p *planner) originOf(f *file) *origin {
 	return f.origin
 }
 
-// spares reports whether o has egress left for r, once the links with more valuable uses for it are full.
+// spares reports whether o has egress for r's link to be full. Links that shared it would all be slow, and
+// the one that matters most with them. So they take turns, and the most valuable use goes first.
 func (p *planner) spares(o *origin, r *region, value float64) bool {
 	limit, taken := p.cfg.Egress[o.name], 0.0
+	if limit == 0 {
+		return true
+	}
 	for _, other := range p.regions {
-		if other != r && other.drawsOn == o && other.flying > 0 && other.marginal >= value {
-			taken += cmp.Or(other.limit, other.rate())
+		drawing := slices.ContainsFunc(other.flights, func(fl *flight) bool { return !fl.stuck && fl.file.origin == o })
+		if other != r && (drawing || other.awaits == o && other.bid/other.level/other.level > value/r.level/r.level) {
+			taken += other.top()
 		}
 	}
-	return limit == 0 || taken == 0 || taken+cmp.Or(r.limit, r.rate()) <= limit*originSlack
+	return taken == 0 || taken+r.top() <= limit*originSlack
+}
+
+// egressPrice is the value of the best use that waits for o's egress.
+func (p *planner) egressPrice(o *origin) (price float64) {
+	for _, r := range p.regions {
+		if r.awaits == o {
+			price = max(price, r.bid)
+		}
+	}
+	return price
+}
+
+// countLacking adds f to what must cross a link, once for each region that needs it to complete a job with no home.
+func (p *planner) countLacking(f *file) {
+	var few [8]*region
+	needy := few[:0]
+	for i := 0; i < len(f.readers); i += f.sample() {
+		j := f.readers[i].job
+		if r := j.nearest; j.home == nil && r != nil && p.ratio(j) == 1 && !slices.Contains(needy, r) && f.lacks(r) {
+			needy = append(needy, r)
+			p.originOf(f).lacking += float64(f.bytes(^f.parts(r)))
+		}
+	}
+}
+
+// timeFetching works out how long the links or the busiest origin need for what this round has counted.
+func (p *planner) timeFetching() {
+	var bytes, rate float64
+	p.fetching = 0
+	for _, o := range p.origins {
+		p.fetching = max(p.fetching, o.lacking/cmp.Or(p.cfg.Egress[o.name], never))
+		bytes, o.lacking = bytes+o.lacking, 0
+	}
+	for _, r := range p.regions {
+		if r.capacity > 0 {
+			rate += r.rate()
+		}
+	}
+	p.fetching = max(p.fetching, bytes/max(rate, 1))
 }

@@ -105,16 +105,21 @@ func (s *Scheduler) choose(p *pilot, b *board) *job {
 		return (j.reserved == nil || j.need.fits(p.free)) && !u.capped && (p.only == nil || p.only == u) && !j.avoids(p)
 	}
 	first := b.first(&q)
+	if first != nil {
+		if j := s.policy.overtake(p.shape.region, tier(b.index)%tiers, &query{p.free, p.shape, p.only, q.takes}, first); j != nil {
+			return j
+		}
+	}
 	switch {
 	case first == nil || first.need.fits(p.free):
 		return first
-	case first.class.starved == 0:
-		first.class.starved = s.now
-	case s.now-first.class.starved >= s.patience():
+	case first.class.starved > 0 && s.now-first.class.starved >= s.patience() || s.policy.drains(p, first):
 		p.reserved, first.reserved = first, p
 		s.charge(first.task.user, 0, first.need.cores)
 		s.leaveOffer(p)
 		return nil
+	case first.class.starved == 0:
+		first.class.starved = s.now
 	}
 	q.free = p.free
 	return b.first(&q)

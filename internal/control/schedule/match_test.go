@@ -242,7 +242,8 @@ func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 			}
 		}
 		g.Advance(g.now + 10*rng.Float64())
-		decided = append(decided, fmt.Sprint(g.match()), fmt.Sprint(g.Plan()))
+		decided = append(decided, fmt.Sprint(g.match()), fmt.Sprint(g.orders))
+		g.orders = nil
 		g.audit()
 	}
 	return decided
@@ -285,6 +286,5 @@ func BenchmarkMatch(b *testing.B) {
 		g.Advance(g.now + 1e-4)
 		g.finish(1000)
 		g.match()
-		g.Plan()
 	}
 }

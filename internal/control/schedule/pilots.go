@@ -25,8 +25,9 @@ type pilot struct {
 	shape    *shape
 	free     size
 	only     *user
-	gone     bool // takes no more work
-	reserved *job // it drains until this fits
+	gone     bool   // takes no more work
+	reserved *job   // it drains until this fits
+	runs     []*run // that have its cores
 	isFresh  bool
 	offer    *offer
 	inOffer  int
@@ -62,7 +63,7 @@ func (s *Scheduler) SetPilot(id uint64, m Machine) {
 	p := s.pilots[id]
 	if p == nil {
 		p = &pilot{id: id, machine: m, shape: s.joinShape(s.region(m.Region), m)}
-		p.free = size{cores: m.Cores, memory: m.Memory, disk: m.Disk, tags: p.shape.bits}
+		p.free = size{cores: m.Cores, memory: m.Memory, disk: m.Disk, tags: p.shape.bits | narrowBit}
 		s.pilots[id] = p
 		s.refresh(p)
 	}
@@ -135,7 +136,8 @@ func (p *pilot) occupy(j *job, times int) {
 }
 
 func (s *Scheduler) start(j *job, p *pilot, at float64) {
-	s.runs[j.id] = &run{job: j, pilot: p, started: at}
+	r := &run{job: j, pilot: p, started: at}
+	s.runs[j.id], p.runs = r, append(p.runs, r)
 	j.spots = nil
 	p.occupy(j, 1)
 	p.free.disk -= j.need.disk
@@ -150,6 +152,7 @@ func (s *Scheduler) start(j *job, p *pilot, at float64) {
 func (s *Scheduler) Release(id AttemptID) {
 	if r := s.runs[id]; r != nil && !r.released {
 		r.released = true
+		r.pilot.runs = without(r.pilot.runs, r)
 		r.pilot.occupy(r.job, -1)
 		s.charge(r.job.task.user, 0, -r.job.need.cores)
 		s.refresh(r.pilot)
@@ -178,13 +181,8 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 		s.policy.ended(j, j.ranIn)
 	}
 	if finished != nil && finished.Computed > 0 && j.resume == nil {
-		s.typical.add(finished.Computed)
-		j.task.ran += finished.Computed
-		j.task.foretold += j.basis()
+		s.learnRun(j, finished.Computed)
 		s.learnReading(j, finished)
-		if j.estimate > 0 {
-			s.bias.add(math.Log(finished.Computed / j.estimate))
-		}
 	}
 }
 

@@ -1,6 +1,9 @@
 package schedule
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // The planner is the policy that binds only ready work, and stages for the rest.
 //
@@ -30,14 +33,16 @@ type planner struct {
 	lengths  float64             // expected run time of all waiting and running jobs
 	counted  int                 // those jobs
 	work     float64             // core-seconds in the window
-	outside  float64             // jobs beyond it that fit some pilot
 	length   float64             // of a typical job
 	horizon  float64             // until the window's work is done, if every core shares in it
 	capacity float64             // cores, with those that could be lent
 	scarce   map[float64]float64 // by the cores that fit a class: core-seconds waiting for them
 	counting map[float64]float64 // the same, as this round has it so far
 
-	missRatio mean // of streaming tasks
+	fetching  float64 // how long the links need for the bytes that jobs with no home lack
+	strain    float64 // that time over the slots' horizon, up to 1
+	waterline float64 // the share that users have had who are being served now
+	meanClaim float64 // of the users that have work
 }
 
 // A judge is the part of the planner that tells regions apart.
@@ -81,37 +86,99 @@ func newPlanner(s *Scheduler, newJudge func(*planner) judge) *planner {
 	return p
 }
 
-func (p *planner) ranked(t tier) bool { return t == criticalTier || t == yieldedTier }
+func (p *planner) ranked(t tier) bool {
+	return t == criticalTier || t == yieldedTier || t == plainTier && noFair > 0
+}
 
 func (p *planner) post(j *job, r *region) (tier, float64) {
 	if j.spots[r.index].missing > 0 && j.thin != r {
 		return unposted, 0
 	}
 	if j.express || j.id.Attempt > 1 {
-		return expressTier, float64(j.task.ID)
+		return expressTier, -never
 	}
 	yields, elsewhere := p.judge.yields(j, r)
 	switch {
 	case j.thin == r && r.missLoad > r.missBudget()/2:
 		return criticalTier, -float64(j.urgency) - p.length
-	case yields:
-		return yieldedTier, -coarse(elsewhere * float64(j.urgency))
-	case float64(j.urgency) > critical*(p.horizon+p.outside*p.length/p.capacity):
+	case float64(j.urgency) > critical*p.remaining() && (!yields || float64(j.urgency) > critYield*p.horizon):
 		return criticalTier, -coarse(float64(j.urgency))
-	case j.task.small() && float64(j.task.Jobs)*j.work() < p.smallWork():
+	case yields:
+		return yieldedTier, -coarse(elsewhere)
+	case j.task.small() && float64(j.task.Jobs)*j.work() < p.smallWork(), j.task.scout == j:
 		return plainTier, -never
 	}
-	return plainTier, -coarse(float64(j.urgency) * (1 + stickiness*elsewhere))
+	return plainTier, -coarse(elsewhere)
 }
+
+// remaining is how long all the work that waits will take.
+func (p *planner) remaining() float64 { return p.horizon + float64(p.outside)*p.length/p.capacity }
+
+func (p *planner) pressed(j *job) bool {
+	return float64(j.urgency) > pressK*p.remaining() || !j.class.steady
+}
+
+// overtake changes the order of a board in two ways.
+//
+// A user who asks for little goes before the critical jobs of others, so that cutting the tail only reorders
+// the work of those who have most. And room for a wide job goes to one, if its user's turn has about come:
+// once narrow jobs have it, it can only be had again by leaving slots idle.
+func (p *planner) overtake(r *region, t tier, q *query, first *job) *job {
+	if t != criticalTier && t != plainTier {
+		return nil
+	}
+	if t == criticalTier {
+		if j := r.boards[plainTier].first(q); j != nil && j.task.user.claim() < lightK*p.meanClaim {
+			return j
+		}
+	}
+	if first.need.tags&narrowBit == 0 && first.need.fits(q.free) || holeK == 0 {
+		return nil
+	}
+	wide := *q
+	wide.free.tags &^= narrowBit
+	if j := r.boards[criticalTier].first(&wide); j != nil {
+		return j
+	}
+	if j := r.boards[plainTier].first(&wide); j != nil && j.task.user.share <= max(first.task.user.share, p.waterline)*holeK {
+		return j
+	}
+	return nil
+}
+
+// drains reports whether the pilot should stand idle until j fits. That is worth more, the nearer j is to being late.
+func (p *planner) drains(pl *pilot, j *job) bool {
+	pressure := float64(j.urgency) / p.remaining()
+	if pressure < critical {
+		return false
+	}
+	ends := slices.SortedFunc(slices.Values(pl.runs), func(a, b *run) int { return cmp.Compare(p.left(a), p.left(b)) })
+	free, waste, at := pl.free, 0.0, 0.0
+	for _, r := range ends {
+		if j.need.cores <= free.cores && j.need.memory <= free.memory {
+			break
+		}
+		waste, at = waste+float64(free.cores)*(p.left(r)-at), p.left(r)
+		free.cores, free.memory = free.cores+r.job.need.cores, free.memory+r.job.need.memory
+	}
+	return waste < drainK*pressure*pressure*p.length*float64(j.need.cores)
+}
+
+// left is how much longer r is expected to run.
+func (p *planner) left(r *run) float64 {
+	return max(r.started+float64(r.job.length)-p.now, float64(r.job.length)/8)
+}
+
+func (p *planner) refit(j *job) { p.rehome(j) }
 
 func (p *planner) admitted(j *job) {
 	j.waiting = true
 	p.measure(j, p.expected(j))
 	p.counted++
-	if p.counted == 1 {
-		p.length = float64(j.length)
+	if len(p.arrivals)%chunk == 0 {
+		p.level()
 	}
-	j.urgency = j.length
+	p.weigh(j)
 	for _, in := range j.inputs {
 		p.activate(in.file)
 		for _, st := range in.file.stakes {
@@ -131,6 +198,7 @@ func (p *planner) measure(j *job, length float64) {
 	j.length = float32(length)
 	p.lengths += float64(j.length)
 	p.work += j.work() - before
+	j.task.user.waiting += j.work() - before
 	if j.home != nil {
 		j.home.work += j.work() - before
 	}
@@ -144,6 +212,7 @@ func (p *planner) dropped(j *job) {
 	}
 	p.lengths -= float64(j.length)
 	p.work -= j.work()
+	j.task.user.waiting -= j.work()
 	p.counted--
 	j.waiting = false
 }
@@ -154,6 +223,10 @@ func (p *planner) started(j *job, r *region) {
 	}
 	p.lengths += float64(j.length)
 	p.counted++
+	if t := j.task; !t.started {
+		t.started, t.startedAt, t.scout = true, p.now, nil
+	}
+	p.waterline += (j.task.user.share - p.waterline) / 32
 	if j.thin != r {
 		p.unthin(j)
 	}
@@ -211,11 +284,11 @@ const (
 	// The sweep visits sweepRate jobs or files a second at most, and takes at least sweepPeriod seconds a round.
 	// Where jobs are long it goes up to sweepThrift times slower, but round at least sweepsPerJob times a job.
 	sweepRate    = 20_000
-	sweepPeriod  = 0.25
+	sweepPeriod  = 0.5
 	sweepThrift  = 15
 	sweepsPerJob = 15
 	// sliceSize bounds the visits of one call.
-	sliceSize = 1000
+	sliceSize = 256
 )
 
 func (p *planner) plan() (orders []Orders, more bool) {
@@ -286,24 +359,44 @@ func (p *planner) reviewJob(j *job) {
 	}
 	j.density = float32(float64(j.bytes) / (cost + 1e-9))
 
-	fit := p.reach(j.class).cores
-	p.counting[fit] += j.work()
-	urgency := float64(j.length) + ageWeight*(p.now-j.entered) + wideBonus*p.length*min(float64(j.need.cores-1), 2)
-	if fit > 0 && fit < p.capacity {
-		urgency += p.scarce[fit] / fit * (1 - fit/p.capacity)
-	}
-	j.urgency = float32(urgency)
-
+	p.counting[p.reach(j.class).cores] += j.work()
+	p.weigh(j)
 	p.rehome(j)
 	p.considerThin(j)
 	p.considerDue(j)
 	p.place(j)
 }
 
+// weigh works out how long before the night's end j should be first in line.
+func (p *planner) weigh(j *job) {
+	fit := p.reach(j.class).cores
+	urgency := float64(j.length) + ageWeight*(p.now-j.entered) + wideBonus*p.length*min(p.width(j)-1, 2)
+	if fit > 0 && fit < p.capacity {
+		urgency += p.scarce[fit] / fit * (1 - fit/p.capacity)
+	}
+	if j.class.steady {
+		urgency += waryK * float64(j.length)
+	}
+	if t := j.task; t.finished == 0 {
+		urgency += unknownK * float64(j.length)
+		if t.started { // its first job is still running, so it is at least as long as that has taken
+			urgency += min(max(0, 1.3*(p.now-t.startedAt)-float64(j.length)), 2*float64(j.length))
+		}
+		if !t.started && j.home != nil && (t.scout == nil || t.scout.home == nil) {
+			t.scout = j
+		}
+		if t.scout == j && t.Jobs > 3 {
+			urgency += scoutK * p.length
+		}
+	}
+	j.urgency = float32(urgency)
+}
+
 func (p *planner) reviewFile(at int) {
 	f := p.active[at]
 	p.appraise(f)
 	p.keep(f)
+	p.countLacking(f)
 	f.stakes = slices.DeleteFunc(f.stakes, func(st stake) bool { return st.runs == 0 && st.flight == nil })
 	if len(f.readers)+len(f.stakes) == 0 {
 		last := len(p.active) - 1
@@ -316,14 +409,18 @@ func (p *planner) reviewFile(at int) {
 func (p *planner) endRound() {
 	p.scarce, p.counting = p.counting, p.scarce
 	clear(p.counting)
-	p.outside = 0
-	for _, f := range p.feeds {
-		p.outside += float64(f.outside)
+	var claims, users float64
+	for _, u := range p.userList {
+		if u.tasks > 0 {
+			claims, users = claims+u.claim(), users+1
+		}
 	}
+	p.meanClaim = claims / max(users, 1)
+	p.timeFetching()
 	for _, r := range p.regions {
 		r.kept, r.keeping = r.keeping, 0
 		for i := range r.wishes {
-			r.wishes[i].floor /= 2
+			r.wishes[i].floor *= 0.8
 		}
 	}
 }

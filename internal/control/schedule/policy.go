@@ -6,7 +6,7 @@ import (
 )
 
 // Policies returns the names that Config.Policy accepts, the default first.
-func Policies() []string { return []string{"warm-first", "planned", "greedy", "blind"} }
+func Policies() []string { return []string{"planned", "greedy", "warm-first", "blind"} }
 
 // A tier is one of a region's boards. Pilots take from the lowest that has a job for them.
 type tier int
@@ -23,6 +23,13 @@ type policy interface {
 	// ranked reports whether a tier's boards go by rank alone, and not by fair share first.
 	ranked(t tier) bool
 
+	// pressed reports whether j should not wait any longer for a steady machine.
+	pressed(j *job) bool
+	// overtake returns a job that should go before those on one of r's boards, if any.
+	overtake(r *region, t tier, q *query, first *job) *job
+	// drains reports whether p should be reserved for j even though j's class is not starved.
+	drains(p *pilot, j *job) bool
+	refit(j *job)    // its class has changed
 	admitted(j *job) // to the window
 	dropped(j *job)  // from it
 	started(j *job, r *region)
@@ -36,11 +43,11 @@ type policy interface {
 
 func newPolicy(name string, s *Scheduler) (policy, error) {
 	switch name {
-	case "planned":
+	case "", "planned":
 		return newPlanner(s, func(p *planner) judge { return prices{p} }), nil
 	case "greedy":
 		return newPlanner(s, func(p *planner) judge { return greedy{p} }), nil
-	case "", "warm-first":
+	case "warm-first":
 		return warmFirst{}, nil
 	case "blind":
 		return blind{}, nil
@@ -51,15 +58,19 @@ func newPolicy(name string, s *Scheduler) (policy, error) {
 // passive is the part of a policy that leaves the links and caches to the readers.
 type passive struct{}
 
-func (passive) ranked(tier) bool             { return false }
-func (passive) admitted(*job)                {}
-func (passive) dropped(*job)                 {}
-func (passive) started(*job, *region)        {}
-func (passive) ended(*job, *region)          {}
-func (passive) warmed(*file, *region, int64) {}
-func (passive) reset(*region)                {}
-func (passive) plan() ([]Orders, bool)       { return nil, false }
-func (passive) due() float64                 { return never }
+func (passive) ranked(tier) bool                          { return false }
+func (passive) pressed(*job) bool                         { return true }
+func (passive) refit(*job)                                {}
+func (passive) overtake(*region, tier, *query, *job) *job { return nil }
+func (passive) drains(*pilot, *job) bool                  { return false }
+func (passive) admitted(*job)                             {}
+func (passive) dropped(*job)                              {}
+func (passive) started(*job, *region)                     {}
+func (passive) ended(*job, *region)                       {}
+func (passive) warmed(*file, *region, int64)              {}
+func (passive) reset(*region)                             {}
+func (passive) plan() ([]Orders, bool)                    { return nil, false }
+func (passive) due() float64                              { return never }
 
 // arrivalRank puts a user's interrupted jobs first, then their small tasks, then the rest by task.
 func arrivalRank(j *job) float64 {

@@ -47,6 +47,8 @@ func (p *planner) level() {
 	}
 	p.capacity = max(p.capacity, 1)
 	p.horizon = max(p.work, 0)/p.capacity + p.length/2
+	p.strain = min(p.fetching/p.horizon, 1)
+	p.horizon = max(p.horizon, linkK*p.fetching+p.length/2)
 	p.judge.reprice()
 }
 
@@ -80,13 +82,17 @@ func (p *planner) setHome(j *job, r *region) {
 	if old := j.home; old != nil {
 		old.work -= j.work()
 		old.homedCores -= j.need.cores
-		j.task.user.placed--
 	}
 	if j.home = r; r != nil {
 		r.work += j.work()
 		r.homedCores += j.need.cores
-		j.task.user.placed++
 	}
+}
+
+// nearness is 1 in the region that lacks least of a job with no home, and falls fast in the others.
+func (j *job) nearness(r *region) float64 {
+	x := float64(j.spots[j.nearest.index].lack) / float64(j.spots[r.index].lack)
+	return x * x * x
 }
 
 // coarse rounds x to a few digits, so that a rank does not change with every sweep.
@@ -108,7 +114,7 @@ func (p prices) gain(j *job, r *region) float64 {
 	home := j.home
 	if home == nil {
 		// Another region that is nearer to having all of j's inputs will probably finish the job.
-		near := math.Pow(float64(j.spots[j.nearest.index].lack)/float64(j.spots[r.index].lack), closeness)
+		near := j.nearness(r)
 		return max(near*max(coldPrice-r.price, insurance), j.nearest.price-r.price)
 	}
 	copying := float64(j.spots[r.index].lack) / r.rate()
@@ -118,21 +124,26 @@ func (p prices) gain(j *job, r *region) float64 {
 	return max(home.price-r.price, 0) + insurance*max(0, 1.5-r.price)/float64(j.places)/float64(j.places)
 }
 
-func (p prices) yields(j *job, r *region) (bool, float64) {
+func (p prices) yields(j *job, r *region) (yields bool, anchor float64) {
 	fits := p.reach(j.class).in
-	elsewhere := 4.0
 	for i, other := range p.regions {
-		sp := &j.spots[i]
+		if other == r {
+			continue
+		}
+		share := 1.0
+		if fits[i] {
+			share = float64(j.spots[i].lack) / float64(j.bytes+1)
+		}
+		anchor += share * other.capacity / (other.level + p.length)
 		switch {
-		case other == r || !fits[i] || other.cores == 0:
-		case sp.lack == 0:
-			elsewhere = min(elsewhere, other.price)
-		case other.price < hungry && other.marginal > 0 && j.density > 0:
-			share := float64(sp.lack) / float64(j.bytes)
-			elsewhere = min(elsewhere, other.price+mobility*other.marginal*share/float64(j.density))
+		case !fits[i] || other.cores == 0:
+		case share == 0:
+			yields = yields || other.price < r.price*(1-tolerance)
+		default:
+			yields = yields || other.level < hungry*r.level && other.marginal > 0 && float64(j.density) > mobility*share*other.density
 		}
 	}
-	return elsewhere < r.price*(1-tolerance) && j.thin != r, elsewhere
+	return yields && j.thin != r, anchor * (p.horizon + p.length) / p.capacity / float64(j.density+1e-20)
 }
 
 // greedy judges without prices: a link takes the bytes that unlock the most compute, and a job counts
@@ -143,7 +154,7 @@ func (greedy) reprice() {}
 
 func (g greedy) gain(j *job, r *region) float64 {
 	if j.home == nil {
-		return math.Pow(float64(j.spots[j.nearest.index].lack)/float64(j.spots[r.index].lack), closeness)
+		return j.nearness(r)
 	}
 	return 1 / float64(1+int(j.places)*int(j.places))
 }

@@ -1,7 +1,7 @@
 package schedule
 
 import (
-	"cmp"
+	"math"
 	"slices"
 )
 
@@ -58,48 +58,24 @@ func (s *Scheduler) setCaution(j *job, cautious bool) bool {
 	if j.class = j.feed.class; cautious {
 		j.class = s.steady(j)
 	}
-	j.need.tags = j.class.bits
+	j.need.tags = j.class.bits | j.need.tags&narrowBit
 	return true
 }
 
-// reviewCaution keeps risky jobs off reclaimable machines as far as there are others for them: the
-// steady machines get the longest, until they have as much work as the whole grid has per core and
-// two jobs more. The rest would be the night's tail, so they take their chance.
-func (s *Scheduler) reviewCaution() {
-	type risk struct {
-		job  *job
-		time float64
-	}
-	var risks []risk
-	var work float64
-	for _, j := range s.window {
-		t := s.expected(j)
-		work += t * float64(j.need.cores)
-		if s.risky(j) {
-			risks = append(risks, risk{j, t})
-		} else if s.setCaution(j, false) {
+// cautionRuns is how many times its own length a risky job waits for a steady machine, at least.
+const cautionRuns = 2
+
+// reviewCaution goes a little further round the window. A risky job keeps off reclaimable machines while
+// there are others, until it has waited for long and would hold up the end of the night.
+func (s *Scheduler) reviewCaution(elapsed float64) {
+	const perSecond = 10_000
+	for range min(len(s.window), int(math.Ceil(elapsed*perSecond)), sliceSize) {
+		s.cautionAt = (s.cautionAt + 1) % len(s.window)
+		j := s.window[s.cautionAt]
+		cautious := s.risky(j) && (s.now-j.entered < cautionK*s.expected(j) || !s.policy.pressed(j))
+		if s.setCaution(j, cautious) {
+			s.policy.refit(j)
 			s.place(j)
 		}
-	}
-	var steadyCores float64
-	for _, r := range s.regions {
-		for _, sh := range r.shapes {
-			if sh.steady {
-				steadyCores += float64(sh.cores * sh.pilots)
-			}
-		}
-	}
-	if len(risks) == 0 {
-		return
-	}
-	slices.SortFunc(risks, func(a, b risk) int {
-		return cmp.Or(cmp.Compare(b.time, a.time), cmp.Compare(a.job.serial, b.job.serial))
-	})
-	room := steadyCores * (work/float64(s.cores) + 2*risks[len(risks)/2].time)
-	for _, r := range risks {
-		if s.setCaution(r.job, room > 0) {
-			s.place(r.job)
-		}
-		room -= r.time * float64(r.job.need.cores)
 	}
 }

@@ -62,15 +62,18 @@ type Scheduler struct {
 	version   int    // counts changes to the shapes
 	serial    uint64 // orders users and jobs by arrival
 
-	jobs    map[JobID]*job // the window
-	window  []*job         // the same jobs, in no particular but a repeatable order
-	feeds   feedHeap       // feeds that have jobs outside the window and fit some pilot
-	homing  []homing       // interrupted jobs, in the order in which their wait for their region ends
-	bias    mean           // of finished jobs' run times over their estimates
-	typical mean           // run time of recent jobs
+	jobs      map[JobID]*job // the window
+	window    []*job         // the same jobs, in no particular but a repeatable order
+	feeds     feedHeap       // feeds that have jobs outside the window and fit some pilot
+	outside   int            // jobs in those feeds
+	homing    []homing       // interrupted jobs, in the order in which their wait for their region ends
+	forecasts [4]forecast    // by whether a job has an estimate, and inputs
+	cautionAt int            // where in the window the review of caution has got to
+	typical   mean           // run time of recent jobs
 
 	pilots map[uint64]*pilot
 	runs   map[AttemptID]*run
+	memory float64         // of pilots that take work
 	loans  map[string]loan // by factory
 	cores  int             // of pilots that take work
 }
@@ -123,12 +126,13 @@ func (s *Scheduler) Configure(cfg Config) error {
 
 // Advance sets the time of the calls that follow, and does what has fallen due.
 func (s *Scheduler) Advance(now float64) {
-	s.now = max(s.now, now)
+	elapsed := max(now-s.now, 0)
+	s.now += elapsed
 	s.endHoming()
+	s.reviewCaution(elapsed)
 	if s.now >= s.review {
 		s.review = s.now + s.cfg.Lease/reviewsPerLease
 		s.reviewShares()
-		s.reviewCaution()
 		for _, r := range s.regions {
 			r.stir()
 		}

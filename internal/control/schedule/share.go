@@ -21,8 +21,9 @@ type user struct {
 	capped           bool // has as many jobs running as a user may
 	tasks            int
 	share            float64
-	placed, due      int     // waiting jobs that have a home, and that are due
+	due              int     // jobs
 	rushed, rushedAt float64 // core-seconds of small tasks that went first, and when
+	waiting          float64 // core-seconds in the window
 	linkBytes        float64 // staged because jobs were due; they decay like used
 	feeds            map[*class]*feed
 	seats            []*seat // by board index; nil where it never had a job
@@ -47,6 +48,9 @@ func (s *Scheduler) user(name, group string) *user {
 	u.group = group
 	return u
 }
+
+// claim is what u's share would be once its jobs in the window have run.
+func (u *user) claim() float64 { return u.share + u.waiting/u.weight }
 
 func (u *user) seat(b *board) *seat {
 	if b.index >= len(u.seats) {

@@ -46,28 +46,35 @@ func (p *planner) stage() {
 // next chooses the file for r's link. Jobs that are due and files of high value take turns, byte for byte.
 func (p *planner) next(r *region) *file {
 	var best wish
-	if r.roomy() {
-		for i := range r.wishes {
-			l, o := &r.wishes[i], p.origins[i]
-			if len(l.wishes) == 0 || l.wishes[0].value <= best.value || r.shuns(o) || !p.spares(o, r, l.wishes[0].value) {
-				continue
-			}
-			if w, ok := p.best(l, r); ok && w.value > best.value && p.spares(o, r, w.value) {
-				best = w
-			}
+	r.awaits, r.bid = nil, 0
+	for i := range r.wishes {
+		l, o := &r.wishes[i], p.origins[i]
+		if len(l.wishes) == 0 || l.wishes[0].value <= best.value || !r.roomy() || r.shuns(o) {
+			continue
+		}
+		switch w, ok := p.best(l, r); {
+		case !ok || w.value <= best.value:
+		case p.spares(o, r, w.value):
+			best = w
+		case w.value > r.bid:
+			r.awaits, r.bid = o, w.value
 		}
 	}
-	r.marginal = best.value
+	r.marginal = max(best.value, r.bid)
 	if best.file == nil || r.dueCredit >= 0 {
 		if f := p.nextDue(r); f != nil {
 			r.dueCredit = max(r.dueCredit, 0) - float64(f.size)
-			r.drawsOn = p.originOf(f)
+			r.awaits = nil
 			return f
 		}
 	}
+	if r.bid > best.value*holdOut { // its turn at the other origin is worth waiting for
+		return nil
+	}
 	if f := best.file; f != nil {
 		r.dueCredit = min(r.dueCredit+float64(f.size), r.rate()*p.length/4)
-		r.drawsOn = f.origin
+		r.awaits = nil
+		r.density += (float64(f.density) - r.density) / 3
 	}
 	return best.file
 }

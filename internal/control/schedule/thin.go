@@ -1,5 +1,7 @@
 package schedule
 
+import "slices"
+
 // Some jobs are better fed as they read than staged for: those that stream a small part of each file,
 // and those whose inputs would not fit in the caches. They are let into one region without being ready,
 // as far as the misses that they are measured to cause fit in a share of its link.
@@ -79,6 +81,11 @@ func (p *planner) considerThin(j *job) {
 		return
 	}
 	ratio := p.ratio(j)
+	if ratio == 1 && !slices.ContainsFunc(p.regions, func(r *region) bool { return r.overflows(j) }) || len(j.inputs) == 0 {
+		return
+	}
+	staged, late := ratio < 1 && p.stagedAnyway(j), float64(j.urgency) > p.remaining() || p.now-j.entered > p.overdue()
+	egress := p.egressPrice(p.originOf(j.inputs[0].file))
 	var best *region
 	var most, load float64
 	for i, r := range p.regions {
@@ -90,20 +97,22 @@ func (p *planner) considerThin(j *job) {
 		if r.missLoad > 1 && r.missLoad+rate > r.missBudget() {
 			continue
 		}
-		value := p.judge.gain(j, r) * j.work() / (ratio * lack)
+		value, toBeat := p.judge.gain(j, r)*j.work()/(ratio*lack), max(r.marginal, egress)
 		switch {
 		case j.home != nil && (r.cores-r.busy <= r.homedCores || j.home.level <= r.level):
 			continue // a stall is only better than an idle slot
-		case j.home == nil && (j.express || p.now-j.entered > p.overdue()):
-			value += r.marginal + p.firstCopyBonus(r)
-		case j.home == nil && !p.stagedAnyway(j):
+		case j.home == nil && (j.express || late):
+			value += toBeat + p.firstCopyBonus(r)
+		case j.home == nil && !staged:
 			value += 1.25 * p.firstCopyBonus(r)
+		case p.now-j.entered < 2*sweepPeriod: // the links have not had its files offered yet
+			continue
 		}
 		if r.cores == 0 {
 			value /= 4
 		}
-		if value > r.marginal && value-r.marginal > most {
-			best, most, load = r, value-r.marginal, rate
+		if value-toBeat > most {
+			best, most, load = r, value-toBeat, rate
 		}
 	}
 	if best != nil {
@@ -117,7 +126,7 @@ func (p *planner) considerThin(j *job) {
 func (p *planner) stagedAnyway(j *job) bool {
 	f := j.inputs[0].file
 	for i := 0; i < len(f.readers); i += f.sample() {
-		if other := f.readers[i].job; other.home == nil && p.ratio(other) == 1 && other != j {
+		if other := f.readers[i].job; p.ratio(other) == 1 && other != j {
 			return true
 		}
 	}

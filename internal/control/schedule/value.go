@@ -64,8 +64,11 @@ func (p *planner) value(f *file, r *region) float64 {
 		}
 		value += v
 		if j.home == nil {
-			near := math.Pow(float64(j.spots[j.nearest.index].lack)/lack, closeness)
-			first = max(first, near*(1+float64(f.size)/lack/4))
+			near := j.nearness(r)
+			if sharp > 0 {
+				near *= near
+			}
+			first = max(first, near*(1+float64(f.size)/lack/4)*(1+urgK*min(float64(j.urgency)/p.remaining(), 1)))
 		}
 	}
 	if value > 0 || thinShare > 2 {
@@ -75,7 +78,8 @@ func (p *planner) value(f *file, r *region) float64 {
 }
 
 func (p *planner) firstCopyBonus(r *region) float64 {
-	return coldBonus * p.capacity / float64(len(p.regions)) / r.rate()
+	ease := max(min(1, r.level/p.horizon), strainK*p.strain*p.strain)
+	return coldBonus * math.Pow(ease, easeK) * p.capacity / float64(len(p.regions)) / r.rate()
 }
 
 // appraise offers f to each link that lacks it.
@@ -115,7 +119,7 @@ type wish struct {
 }
 
 // maxWishes is how many files a list keeps when it has grown to twice as many.
-const maxWishes = 2048
+const maxWishes = 256
 
 func (r *region) wishList(o *origin) *wishList {
 	for len(r.wishes) <= o.index {

@@ -2,7 +2,6 @@ package schedule
 
 import (
 	"container/heap"
-	"math"
 	"slices"
 )
 
@@ -54,19 +53,23 @@ const (
 	feedFloor = 8
 	// chunk is the number of jobs read at once, and chunksPerFill bounds the time of one Match.
 	chunk         = 32
-	chunksPerFill = 256
+	chunksPerFill = 16
 	// A task of at most smallTask jobs goes before its user's larger ones.
 	smallTask = 20
 )
 
 type task struct {
 	Task
-	user     *user
-	jobs     []*job  // those in the window
-	feeds    []*feed // that may hold its spans
-	ran      float64 // total run time of its finished jobs
-	appetite appetite
-	foretold float64 // what estimates said of the same jobs
+	user      *user
+	jobs      []*job  // those in the window
+	feeds     []*feed // that may hold its spans
+	ran       float64 // total run time of its finished jobs
+	appetite  appetite
+	scout     *job // goes early, so that the length of the others is known
+	started   bool
+	startedAt float64
+	finished  int
+	foretold  float64 // what estimates said of the same jobs
 }
 
 func (t *task) small() bool { return t.Jobs <= smallTask }
@@ -103,6 +106,7 @@ type feed struct {
 	class    *class
 	spans    []span
 	outside  int
+	counted  int // in Scheduler.outside
 	windowed int
 	pos      int // in Scheduler.feeds, or -1
 }
@@ -199,7 +203,13 @@ func (f *feed) pressing() bool {
 
 // requeue keeps f in the heap of feeds exactly when it has jobs to give that fit some pilot.
 func (s *Scheduler) requeue(f *feed) {
-	switch open := len(f.spans) > 0 && len(f.class.shapes) > 0; {
+	open := len(f.spans) > 0 && len(f.class.shapes) > 0
+	s.outside -= f.counted
+	if f.counted = 0; open {
+		f.counted = f.outside
+	}
+	s.outside += f.counted
+	switch {
 	case open && f.pos < 0:
 		heap.Push(&s.feeds, f)
 	case open:
@@ -254,6 +264,9 @@ func (s *Scheduler) newJob(t *task, f *feed, spec Job) *job {
 		estimate: spec.Estimate, done: spec.Done, avoid: spec.Avoid, saves: spec.Saves, entered: s.now,
 		inputs: make([]input, len(spec.Inputs)),
 	}
+	if s.width(j) < 1.25 {
+		j.need.tags |= narrowBit
+	}
 	for i, in := range spec.Inputs {
 		f := s.file(in.File)
 		f.size = in.Size
@@ -261,6 +274,11 @@ func (s *Scheduler) newJob(t *task, f *feed, spec Job) *job {
 		j.bytes, j.largest = j.bytes+in.Size, max(j.largest, in.Size)
 	}
 	return j
+}
+
+// width is how many average slots j takes.
+func (s *Scheduler) width(j *job) float64 {
+	return max(float64(j.need.cores), min(float64(j.need.memory)*float64(s.cores)/max(s.memory, 1), 4))
 }
 
 func (s *Scheduler) admit(t *task, f *feed, spec Job) {
@@ -300,27 +318,6 @@ func (s *Scheduler) drop(j *job) {
 	j.feed.windowed--
 	s.requeue(j.feed)
 }
-
-// expected returns how long j has left to run: its estimate, corrected by how its task's finished jobs compared with theirs.
-func (s *Scheduler) expected(j *job) float64 {
-	whole := j.estimate * math.Exp(s.bias.sum/(s.bias.n+10))
-	if t := j.task; t.foretold > 0 {
-		whole = j.basis() * t.ran / t.foretold
-	} else if whole == 0 {
-		whole = s.typicalRun()
-	}
-	return max(whole-j.done, whole/16)
-}
-
-// basis is what a job's run time is taken to be proportional to, within its task.
-func (j *job) basis() float64 {
-	if j.estimate > 0 {
-		return j.estimate
-	}
-	return float64(j.bytes + 1)
-}
-
-func (s *Scheduler) typicalRun() float64 { return s.typical.or(10 * s.cfg.Lease) }
 
 type feedHeap []*feed
 
