@@ -75,7 +75,8 @@ func (p *process) start(args ...string) error {
 // logTail is the line of a log that most likely says why its process ended.
 func logTail(path string) []byte {
 	text, _ := os.ReadFile(path)
-	if at := max(bytes.LastIndex(text, []byte("\npanic: ")), bytes.LastIndex(text, []byte("\nfatal error: "))); at >= 0 {
+	text = append([]byte("\n"), text...)
+	if at := max(bytes.LastIndex(text, []byte("\npanic: ")), bytes.LastIndex(text, []byte("\nfatal error: ")), bytes.LastIndex(text, []byte("\ntess: "))); at >= 0 {
 		text, _, _ = bytes.Cut(text[at+1:], []byte("\n"))
 	}
 	text = bytes.TrimSpace(text)
