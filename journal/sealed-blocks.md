@@ -1,0 +1,50 @@
+# Sealed blocks: encrypt once, not for every reader
+
+## The problem
+
+The cache had to be twice as fast as XCache with `pfc.cschk`, the only peer that does not serve a damaged block, while data stays
+private and verified. The first cache (385ef23) served its block protocol over plain HTTPS with a CRC-32C check. It spent 1.3 s of
+processor time a GB, which held 4 cores to about 3 GB/s, and on 64 KiB ranges it was no faster than the peer.
+
+## Options
+
+`tessbench cache serve --data 1GiB --duration 2s` on an otherwise idle 32-core AMD EPYC virtual machine: GB/s on 4 cores, median and range of three runs.
+The two groups were measured on different machines of that type, so compare within a group.
+
+| Design | Commit | Whole files | 1 MiB | 64 KiB |
+|---|---|---|---|---|
+| XCache with `pfc.cschk` | | 1.86 (1.62 to 1.89) | 1.77 (1.61 to 1.78) | 1.02 (0.91 to 1.04) |
+| HTTPS, plain blocks on disk | 385ef23 | 2.71 (2.55 to 3.17) | 3.01 (2.94 to 3.11) | 1.03 (1.02 to 1.07) |
+| **Sealed: read, check, write** | e9b1837 | 5.77 (5.42 to 6.57) | 5.80 (5.72 to 6.30) | 3.31 (3.05 to 3.39) |
+| | | | | |
+| **Sealed: read, check, write** | a5c1b95, calling `Send` | 6.19 (5.94 to 6.49) | 5.97 (5.63 to 6.05) | 2.98 (2.97 to 3.14) |
+| Sealed: read, check, `sendfile` | a5c1b95 | 7.72 (7.54 to 7.98) | 6.00 (5.90 to 6.32) | 2.44 (2.42 to 2.46) |
+| Sealed: check through `mmap`, `sendfile` | 810a415 | 8.72 (8.44 to 9.10) | 6.36 (6.09 to 6.61) | 2.55 (2.42 to 2.63) |
+
+Sealing changed two things at once: no encryption for each reader, and a binary request on a kept connection in place of HTTP.
+Their shares were not measured apart. Readers got cheaper too (6.5 to 2.3 s a GB on 64 KiB ranges), though they still decrypt and prove every block.
+
+Kernel TLS was not built: it still encrypts for each reader, and Go's TLS does not hand over its keys.
+
+## Choice
+
+Sealed, with an ordinary write. The plan was `sendfile`, and the guess was that it would double the rate again. It gave a quarter more on whole
+files, nothing on 1 MiB ranges, and a fifth less on 64 KiB ones, where the reply's first message needs a system call of its own. With `mmap` as
+well, whole files gained 40%. Against that:
+
+- `sendfile` sends the page cache as it is later, not the bytes that were checked. The reader would still catch a change, but "no damaged block leaves a cache" would stop being exact.
+- A mapping turns a bad sector into `SIGBUS`, counts the cache's content as its memory, and needs page tables of 0.2% of what is read: 100 GB for 50 TB. The experiment handled none of these.
+- At 1.5 GB/s a core, nine cores fill a 100 Gb/s port.
+
+A profile of 64 KiB reads shows what is left: 34% in the socket write, 18% in the file read, 12% in reading the request, 9% opening and closing
+the segment, 6% checking the token and 5% in the CRC. An open-file cache could save that 9%, and was left out.
+
+## What it costs
+
+A protocol of our own, in which replies travel beside TLS on its socket, under a key that the TLS session exports. It is about 700 lines, on the
+standard library's AES-GCM. An onlooker can see that two readers got the same block, and a file's key does not expire. `docs/caching.md` lists these limits.
+
+## Also tried
+
+Asking the kernel to read 8 MiB ahead of a reader (4118eae). On a busy machine it seemed to give a quarter more for one reader of a file on disk. On an idle
+one it gave 1.06 GB/s (1.03 to 1.11) against 1.02 (1.00 to 1.14), and was removed. That disk's own read-ahead is 8 MiB; one with Linux's usual 128 KiB was not tried.
