@@ -96,6 +96,14 @@ func (a *Attempt) Close() {
 	a.spool.remove()
 }
 
+// checkSize refuses files that could not be kept, before any time goes into hashing them.
+func (a *Attempt) checkSize(size int64) error {
+	if limit := a.runner.cfg.Settings().GetMaxOutputBytes(); limit > 0 && size > limit {
+		return blame("there is %s to keep, and the grid allows a job %s: split the work into more jobs", units.Size(size).Human(), units.Size(limit).Human())
+	}
+	return nil
+}
+
 func (a *Attempt) pack(outputs []file) (*parcel.Parcel, error) {
 	if err := errors.Join(a.stdout.failed(), a.stderr.failed()); err != nil {
 		return nil, err
@@ -104,8 +112,8 @@ func (a *Attempt) pack(outputs []file) (*parcel.Parcel, error) {
 	for _, f := range outputs {
 		size += f.size
 	}
-	if limit := a.runner.cfg.Settings().GetMaxOutputBytes(); limit > 0 && size > limit {
-		return nil, blame("the outputs take %s, and the grid allows a job %s: split the work into more jobs", units.Size(size).Human(), units.Size(limit).Human())
+	if err := a.checkSize(size); err != nil {
+		return nil, err
 	}
 	p, err := parcel.New(append(sources("", outputs), a.stdout.snapshot(), a.stderr.snapshot()), nil)
 	if _, ours := errors.AsType[*os.PathError](err); err != nil && !ours {

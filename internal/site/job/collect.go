@@ -34,7 +34,7 @@ func (a *Attempt) gather(patterns []string, required bool) ([]file, error) {
 		return nil, err
 	}
 	defer work.Close()
-	g := &gathering{work: work, spool: a.spool, found: map[string]file{}}
+	g := &gathering{work: work, spool: a.spool, checkSize: a.checkSize, found: map[string]file{}}
 	for _, pattern := range patterns {
 		names, skip := []string{path.Clean(pattern)}, map[string]bool(nil)
 		if _, err := work.Lstat(names[0]); err != nil && leaves(err) {
@@ -59,10 +59,12 @@ func (a *Attempt) gather(patterns []string, required bool) ([]file, error) {
 }
 
 type gathering struct {
-	work    workdir
-	spool   *spool
-	found   map[string]file
-	matched int
+	work      workdir
+	spool     *spool
+	found     map[string]file
+	matched   int
+	bytes     int64
+	checkSize func(int64) error
 }
 
 // add takes what is at the path `at` under the given name. Sent files in skip are left out if untouched.
@@ -105,6 +107,10 @@ func (g *gathering) add(name, at string, skip map[string]bool, links int) error 
 	g.matched++
 	if _, ok := g.found[name]; ok {
 		return nil
+	}
+	g.bytes += info.Size()
+	if err := g.checkSize(g.bytes); err != nil {
+		return err
 	}
 	f, err := g.work.Open(at)
 	if err != nil {

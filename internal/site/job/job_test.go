@@ -97,6 +97,7 @@ func TestOutputs(t *testing.T) {
 	run("true", "*.txt").ends(failed, "wrote no output")
 	run("touch stdout", "*").ends(failed, "may not be named stdout")
 	m.settings.MaxOutputBytes = 5
+	m.run(saving("truncate -s 1T ckpt/n; exit 85", 600)).ends(failed, "the grid allows")
 	run("echo too long > out", "out").ends(failed, "the grid allows")
 }
 

@@ -70,6 +70,9 @@ func (l *liveSaves) take(ctx context.Context) (taken bool, err error) {
 	if l.last != nil && os.SameFile(info, l.lastInfo) || beingWritten(f) {
 		return false, nil
 	}
+	if err := l.a.checkSize(info.Size()); err != nil {
+		return false, err
+	}
 	state, err := l.a.spool.copy(l.name, f, info)
 	if after, statErr := f.Stat(); statErr != nil || after.Size() != info.Size() || !after.ModTime().Equal(info.ModTime()) || ctx.Err() != nil {
 		l.a.spool.drop([]file{state})

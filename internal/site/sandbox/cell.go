@@ -79,7 +79,7 @@ func (c *Cell) Clear() error {
 		return c.ClearWork()
 	}
 	for _, dir := range c.scratch {
-		if err := emptyDir(dir, c.keep); err != nil {
+		if err := errors.Join(reopen(dir), emptyDir(dir, c.keep)); err != nil {
 			return err
 		}
 	}

@@ -41,6 +41,15 @@ func RemoveAll(path string) error {
 	return os.RemoveAll(path)
 }
 
+// reopen undoes a program's change to the permissions of one of the cell's own directories.
+func reopen(dir string) error {
+	info, err := os.Stat(dir)
+	if err == nil && info.Mode() != fs.ModeDir|0o755 {
+		err = os.Chmod(dir, 0o755)
+	}
+	return err
+}
+
 // emptyDir removes what dir holds, except the paths in keep.
 func emptyDir(dir string, keep map[string]bool) error {
 	entries, err := os.ReadDir(dir)

@@ -87,7 +87,8 @@ func (k *keeper) prepare() error {
 	signal.Notify(k.children, unix.SIGCHLD)
 	signal.Notify(k.sigterm, unix.SIGTERM)
 	// Caught, not ignored: programs would inherit an ignored signal.
-	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGABRT, unix.SIGPIPE)
+	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGABRT, unix.SIGPIPE,
+		unix.SIGILL, unix.SIGTRAP, unix.SIGBUS, unix.SIGFPE, unix.SIGSEGV, unix.SIGSTKFLT, unix.SIGSYS)
 	unix.Umask(0o022)
 	// Whatever started the pilot may have left files open in it.
 	open, err := os.ReadDir("/proc/self/fd")

@@ -68,6 +68,9 @@ func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
 	if err == nil {
 		result, err = c.await(ctx, cmd.Terminate, cmd.Signals)
 	}
+	if err == nil {
+		err = reopen(c.Work())
+	}
 	if (err != nil || result.ExitCode != 0) && c.cgroup.passedLimit() {
 		c.broken, result, err = true, Result{OutOfMemory: true, ExitCode: -1, Signal: syscall.SIGKILL, PeakMemory: cmd.Memory}, nil
 	}

@@ -124,13 +124,13 @@ func TestCellIsReusedEmptyAndOnlyByItsUser(t *testing.T) {
 	h := newHost(t, Config{})
 	first, err := h.Acquire(Tenant{User: "ada"})
 	must(t, err)
-	shell(t, first, "mkdir -p a/b $HOME/c; touch a/b/f /tmp/left $TMPDIR/left; chmod 0 a/b a")
+	shell(t, first, "mkdir -p a/b $HOME/c; touch a/b/f /tmp/left $TMPDIR/left; chmod 0 a/b a $HOME .; for s in TERM SEGV ILL QUIT; do kill -$s 1; done")
 	h.Release(first)
 	if acquire(t, h, "bob") == first {
 		t.Fatal("another user got the cell")
 	}
 	again := acquire(t, h, "ada")
-	if got := shell(t, again, "find . $HOME $TMPDIR /tmp -mindepth 1"); got != "" {
+	if got := shell(t, again, "find . $HOME $TMPDIR /tmp -mindepth 1 2>&1"); got != "" {
 		t.Errorf("left behind: %s", got)
 	}
 }
