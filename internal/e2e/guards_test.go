@@ -48,6 +48,7 @@ func doors(t *testing.T) map[string]door {
 		"PUT /v1/copy":                  {"store-0", auth.Store, "store"},
 		"POST /v1/holds":                {"store-0", auth.Store, "store"},
 		"POST /v1/members":              {"r0-cache-0", auth.Data, "cache"},
+		"POST /v1/pace":                 {"r0-cache-0", auth.Data, "cache"},
 		"GET /v1/checkpoints/1/0":       {"r0-cache-0", auth.Data, "capability"},
 		"DELETE /v1/checkpoints/1/0":    {"r0-cache-0", auth.Data, "capability"},
 		"GET /v1/checkpoints/1/0/1/1/0": {"r0-cache-0", auth.Data, "capability"},
