@@ -31,7 +31,7 @@ func newSimulateCommand() *cobra.Command {
 		policies      []string
 		seeds         []uint
 		size          generate.Options
-		asJSON, trace bool
+		asJSON, trace, full bool
 	)
 	cmd := &cobra.Command{
 		Use:   "simulate DIR|NAME...",
@@ -40,6 +40,9 @@ func newSimulateCommand() *cobra.Command {
 			"An argument is a scenario folder, or a name to generate for each seed: " + strings.Join(generate.Names(), ", ") + ".",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			if full {
+				size = generate.FullSize()
+			}
 			var rows [][]simulation // by scenario and policy, then by seed
 			var g errgroup.Group
 			g.SetLimit(runtime.GOMAXPROCS(0))
@@ -87,6 +90,7 @@ func newSimulateCommand() *cobra.Command {
 	f.StringSliceVar(&policies, "policy", schedule.Policies()[:1], "policies to compare, of "+strings.Join(schedule.Policies(), ", "))
 	f.UintSliceVar(&seeds, "seeds", []uint{1}, "seeds for generated scenarios")
 	f.Float64Var(&size.Scale, "scale", 0, "as for generate")
+	f.BoolVar(&full, "full-size", false, "generate at the real size: 250,000 slots and 2M jobs; needs some 8 GB for each run")
 	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")
 	f.BoolVar(&trace, "trace", false, "print slots and links over time to standard error; for one run at a time")
 	return cmd

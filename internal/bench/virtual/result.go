@@ -28,7 +28,7 @@ type Result struct {
 	// LinkBusy is the share of the time, from its region's joining to the lower bound, that each link was in use.
 	LinkBusy  map[string]float64 `json:"link_busy"`
 	WorkShare map[string]float64 `json:"work_share"`
-	// UserSlotS is each user's committed slot time by half the lower bound, while demand is still high.
+	// UserSlotS is each user's computing by half the lower bound, while demand is still high.
 	UserSlotS map[string]float64 `json:"user_slot_s_by_half,omitempty"`
 	// PlannerCPUS is the time spent in Advance, Match and Plan, and LongestPlanS the longest such call.
 	PlannerCPUS  float64 `json:"planner_cpu_s"`
@@ -105,12 +105,6 @@ func (w *world) commit(j *job, r *region) {
 	r.work += j.Work()
 	if w.work += j.Work(); w.most == 0 && w.work >= 0.9*w.Bounds.WorkSlotS {
 		w.most = w.now
-	}
-	if w.now <= w.Bounds.FinishS/2 {
-		if w.userWork == nil {
-			w.userWork = map[string]float64{}
-		}
-		w.userWork[string(j.User)] += j.Work()
 	}
 }
 

@@ -56,6 +56,7 @@ func Run(s *scenario.Scenario, o Options) (*Result, error) {
 		o.Latency = 0.05
 	}
 	w := &world{Scenario: s, Options: o, lease: s.LeaseS(), step: s.MeanComputeS() / stepsPerJob, living: map[uint64]*pilot{}}
+	w.userWork = map[string]float64{}
 	w.loadData()
 	w.loadWork()
 

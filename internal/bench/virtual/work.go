@@ -137,6 +137,10 @@ func (w *world) bind(b schedule.Binding) {
 // become settles a's time in its old state.
 func (w *world) become(a *attempt, s state) {
 	if a.state == computing {
+		ran := min(w.now-a.since, a.until-a.done)
+		if early := min(ran, w.Bounds.FinishS/2-(w.now-ran)); early > 0 {
+			w.userWork[string(a.job.User)] += early * float64(a.job.Cores)
+		}
 		a.done = min(a.done+w.now-a.since, a.until)
 	}
 	w.cores[a.state] -= a.job.Cores

@@ -98,17 +98,25 @@ func (p *planner) post(j *job, r *region) (tier, float64) {
 		return expressTier, -never
 	}
 	yields, elsewhere := p.judge.yields(j, r)
+	pressure := float64(j.urgency) / p.remaining()
 	switch {
 	case j.thin == r && r.missLoad > r.missBudget()/2:
 		return criticalTier, -float64(j.urgency) - p.length
-	case float64(j.urgency) > critical*p.remaining() && (!yields || float64(j.urgency) > critYield*p.horizon):
+	case pressure > lateK && (!yields || pressure > critYield):
 		return criticalTier, -coarse(float64(j.urgency))
-	case yields:
+	case yields && pressure < critYield && p.lag(j.task.user) < lagYield:
 		return yieldedTier, -coarse(elsewhere)
-	case j.task.small() && float64(j.task.Jobs)*j.work() < p.smallWork(), j.task.scout == j:
+	case j.task.small() && float64(j.task.Jobs)*j.work() < p.smallWork():
 		return plainTier, -never
+	case pressure > critical || j.task.scout == j:
+		return plainTier, -coarse(float64(j.urgency))
 	}
-	return plainTier, -coarse(elsewhere)
+	return plainTier, coarse(1 / (elsewhere + 1e-9))
+}
+
+// lag is the part of its due that u has not had, if u has so much work that one region could not make that up.
+func (p *planner) lag(u *user) float64 {
+	return max(0, 1-u.share/(p.waterline+1e-9)) * min(1, max(0, u.waiting/(p.work+1)*bigK-0.5))
 }
 
 // remaining is how long all the work that waits will take.

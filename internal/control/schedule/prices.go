@@ -115,13 +115,13 @@ func (p prices) gain(j *job, r *region) float64 {
 	if home == nil {
 		// Another region that is nearer to having all of j's inputs will probably finish the job.
 		near := j.nearness(r)
-		return max(near*max(coldPrice-r.price, insurance), j.nearest.price-r.price)
+		return max(near*max(coldPrice-r.price, insurance), j.nearest.price-r.price) + near*lagK*p.lag(j.task.user)
 	}
 	copying := float64(j.spots[r.index].lack) / r.rate()
 	if home.level-p.length/2 <= copying {
 		return 0 // it will have started before a copy could land
 	}
-	return max(home.price-r.price, 0) + insurance*max(0, 1.5-r.price)/float64(j.places)/float64(j.places)
+	return lagK*p.lag(j.task.user)/float64(j.places) + max(home.price-r.price, 0) + insurance*max(0, 1.5-r.price)/float64(j.places)/float64(j.places)
 }
 
 func (p prices) yields(j *job, r *region) (yields bool, anchor float64) {
