@@ -1,0 +1,32 @@
+# The web page is a client
+
+## The problem
+
+The page must be served by the matchmaker, behind the same login, and never slow matching. But the grid has its own certificate
+authority, which no browser trusts, and the login is a bearer token in `client.yaml`.
+
+## Getting a browser to it
+
+| Option | Against |
+|---|---|
+| The browser goes straight to a matchmaker, and trades a one-time link for a cookie | A certificate warning at each visit teaches people to click through, or the operator needs a second, public certificate. Cookies need a defence against forged requests. |
+| A public port without TLS | Breaks "TLS everywhere". |
+| **`tess web` relays from a loopback port** | The command must keep running, and a remote login needs `ssh -L`. |
+
+Only the last was built. Its secret is in the path, because a cookie for 127.0.0.1 goes to every port, and login nodes are shared.
+For the same reason the browser is started on a private file that redirects, and not on the address, which `ps` would show.
+
+## Where it gets its data
+
+The handler could read the leader's state directly. It calls the API with the visitor's token instead, so there is no second set
+of access checks to get wrong, and no lock shared with matching. Pages are rendered on the server, with 30 lines of script to refresh them.
+
+I assumed that bounded answers meant bounded work. Timing the views with 9.7M jobs queued, on a busy machine, showed two that were not:
+
+| View | At first | Cause | Change |
+|---|---|---|---|
+| A task's failed jobs, when there are none | 457 ms | The listing walked every job to fill its page. | It stops when the task's count for that state is used up. |
+| Datasets, one of them with 1M files | 483 ms | Warmth was summed over every file, in the dispatcher's loop. | A large dataset is sampled. |
+
+The other views took 10 to 30 ms. The command line had the same two costs, and lost them too. Present figures are in
+[the page's documentation](../docs/web.md).
