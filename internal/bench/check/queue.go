@@ -8,6 +8,9 @@ import (
 	"example.org/tess/internal/bench/history"
 )
 
+// keptAttempts is how many of a job's attempts the grid says that it lists.
+const keptAttempts = 64
+
 func accepted(try timed[history.Submit]) bool { return try.v.Code == "" }
 
 // checkSubmissions holds every try to P1 and P5: a key gets one task however
@@ -109,7 +112,7 @@ func (n *Night) checkRecords(j *job) {
 func (n *Night) checkFence(j *job) {
 	r := j.last()
 	for _, e := range j.executions {
-		if !slices.ContainsFunc(r.Attempts, func(a history.Attempt) bool { return a.ID == e.Attempt }) {
+		if len(r.Attempts) < keptAttempts && !slices.ContainsFunc(r.Attempts, func(a history.Attempt) bool { return a.ID == e.Attempt }) {
 			n.violate("P1", "an attempt ran that is not on record", "%s of %s", e.Attempt, j.Name)
 		}
 	}

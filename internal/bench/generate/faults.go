@@ -1,6 +1,8 @@
 package generate
 
 import (
+	"slices"
+
 	"example.org/tess/internal/bench/scenario"
 )
 
@@ -67,6 +69,44 @@ func (b *builder) faults() {
 	b.lane(b.everyAction(scenario.KindSite, func() string { return pick(b, b.Pilots...).Site }, scenario.Wipe))
 	b.lane(b.everyAction(scenario.KindRegion, func() string { return anyRegion().Name }, scenario.Rollback))
 
+	b.steadyReclaims(nil)
+	b.usualLoad(nightUsers, demand{work: b.nightWork()})
+}
+
+// storm goes to the edge of what the promises cover. Eight times, within a moment,
+// two matchmakers, a store, both origins, both relays of one region, all the caches
+// of another, and a site fail together. Every other storm costs the store its disk.
+func (b *builder) storm() {
+	b.layOut(b.unevenShares(b.regions))
+	const storms = 8
+	mild := []string{scenario.Kill, scenario.Pause, scenario.Partition}
+	harsh := []string{scenario.Wipe, scenario.Rollback}
+	every := slices.Concat(mild, harsh)
+	for i := range storms {
+		begin := b.nightS * (0.06 + 0.85*float64(i)/storms)
+		hit := func(actions []string, kind, target string) {
+			at, away := begin+b.between(0, 0.01)*b.jobS, b.between(0.1, 0.35)*b.jobS
+			if e := b.event(at, pick(b, actions...), kind, target); e.Stops() {
+				b.event(at+away, scenario.Join, kind, target)
+			} else {
+				e.DurationS, e.OneWay = ms(away), e.Action == scenario.Partition && b.chance(0.5)
+			}
+		}
+		hit(every, scenario.KindControl, scenario.Follower)
+		hit(every, scenario.KindControl, scenario.Leader)
+		hit([][]string{mild, harsh}[i%2], scenario.KindStore, scenario.StoreName(b.rng.IntN(scenario.Stores)))
+		for _, o := range b.Origins {
+			hit(every, scenario.KindOrigin, o.Name)
+		}
+		region := pick(b, b.Regions...).Name
+		for r := range scenario.RelaysPerRegion {
+			hit(every, scenario.KindRelay, scenario.RelayName(region, r))
+		}
+		for _, c := range pick(b, b.Regions...).CacheNodes {
+			hit(append([]string{scenario.Rollback}, mild...), scenario.KindCache, c.Name)
+		}
+		hit(mild, scenario.KindSite, pick(b, b.Pilots...).Site)
+	}
 	b.steadyReclaims(nil)
 	b.usualLoad(nightUsers, demand{work: b.nightWork()})
 }

@@ -67,6 +67,7 @@ func recipes() map[string]func(*builder) {
 		"deep-queue":   (*builder).deepQueue,
 		"faults":       (*builder).faults,
 		"ordeal":       (*builder).ordeal,
+		"storm":        (*builder).storm,
 
 		"small-caches":    (*builder).smallCaches,
 		"cold-work":       (*builder).coldWork,
