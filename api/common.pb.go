@@ -293,14 +293,16 @@ func (x *AttemptID) GetAttempt() uint32 {
 
 // File is a catalogue entry: immutable, except that its hash is set once.
 type File struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`    // dense, never reused
-	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"` // in the archive, or within the object
-	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	Adler32       *uint32                `protobuf:"varint,4,opt,name=adler32,proto3,oneof" json:"adler32,omitempty"`
-	Hash          []byte                 `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`       // BLAKE3; empty until an origin has first read the file
-	Origins       []string               `protobuf:"bytes,6,rep,name=origins,proto3" json:"origins,omitempty"` // the origins that hold it; empty means any
-	Object        string                 `protobuf:"bytes,7,opt,name=object,proto3" json:"object,omitempty"`   // if set, the file is the member `path` of this store object and not in the archive
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Id      uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`    // dense, never reused
+	Path    string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"` // in the archive, or within the object
+	Size    int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Adler32 *uint32                `protobuf:"varint,4,opt,name=adler32,proto3,oneof" json:"adler32,omitempty"`
+	Hash    []byte                 `protobuf:"bytes,5,opt,name=hash,proto3" json:"hash,omitempty"`       // BLAKE3; empty until an origin has first read the file
+	Origins []string               `protobuf:"bytes,6,rep,name=origins,proto3" json:"origins,omitempty"` // the origins that hold it; empty means any
+	Object  string                 `protobuf:"bytes,7,opt,name=object,proto3" json:"object,omitempty"`   // if set, the file is the member `path` of this store object and not in the archive
+	// Only in listings. By origin: a number that changes when the replica is replaced, if its archive tells.
+	Stamps        map[string]uint64 `protobuf:"bytes,8,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -382,6 +384,13 @@ func (x *File) GetObject() string {
 		return x.Object
 	}
 	return ""
+}
+
+func (x *File) GetStamps() map[string]uint64 {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
 }
 
 // Input is a file together with the right to read it through the caches.
@@ -920,7 +929,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\tAttemptID\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\xaf\x01\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x9d\x02\n" +
 	"\x04File\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +
@@ -928,7 +937,11 @@ const file_api_common_proto_rawDesc = "" +
 	"\aadler32\x18\x04 \x01(\rH\x00R\aadler32\x88\x01\x01\x12\x12\n" +
 	"\x04hash\x18\x05 \x01(\fR\x04hash\x12\x18\n" +
 	"\aorigins\x18\x06 \x03(\tR\aorigins\x12\x16\n" +
-	"\x06object\x18\a \x01(\tR\x06objectB\n" +
+	"\x06object\x18\a \x01(\tR\x06object\x121\n" +
+	"\x06stamps\x18\b \x03(\v2\x19.tess.v1.File.StampsEntryR\x06stamps\x1a9\n" +
+	"\vStampsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\n" +
 	"\n" +
 	"\b_adler32\"J\n" +
 	"\x05Input\x12!\n" +
@@ -1024,7 +1037,7 @@ func file_api_common_proto_rawDescGZIP() []byte {
 }
 
 var file_api_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_common_proto_goTypes = []any{
 	(Role)(0),         // 0: tess.v1.Role
 	(*Resources)(nil), // 1: tess.v1.Resources
@@ -1037,20 +1050,22 @@ var file_api_common_proto_goTypes = []any{
 	(*Stored)(nil),    // 8: tess.v1.Stored
 	(*Program)(nil),   // 9: tess.v1.Program
 	(*Claims)(nil),    // 10: tess.v1.Claims
-	nil,               // 11: tess.v1.Program.EnvEntry
+	nil,               // 11: tess.v1.File.StampsEntry
+	nil,               // 12: tess.v1.Program.EnvEntry
 }
 var file_api_common_proto_depIdxs = []int32{
 	1,  // 0: tess.v1.Needs.resources:type_name -> tess.v1.Resources
-	4,  // 1: tess.v1.Input.file:type_name -> tess.v1.File
-	7,  // 2: tess.v1.Manifest.members:type_name -> tess.v1.Member
-	11, // 3: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
-	0,  // 4: tess.v1.Claims.role:type_name -> tess.v1.Role
-	3,  // 5: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	11, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
+	4,  // 2: tess.v1.Input.file:type_name -> tess.v1.File
+	7,  // 3: tess.v1.Manifest.members:type_name -> tess.v1.Member
+	12, // 4: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
+	0,  // 5: tess.v1.Claims.role:type_name -> tess.v1.Role
+	3,  // 6: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_common_proto_init() }
@@ -1065,7 +1080,7 @@ func file_api_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_common_proto_rawDesc), len(file_api_common_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

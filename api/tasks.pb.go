@@ -3070,6 +3070,7 @@ type SetHashRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,2,opt,name=hash,proto3" json:"hash,omitempty"`
+	Stamps        map[string]uint64      `protobuf:"bytes,3,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // the caller's, as in File, taken before it read the file
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3114,6 +3115,13 @@ func (x *SetHashRequest) GetFile() uint64 {
 func (x *SetHashRequest) GetHash() []byte {
 	if x != nil {
 		return x.Hash
+	}
+	return nil
+}
+
+func (x *SetHashRequest) GetStamps() map[string]uint64 {
+	if x != nil {
+		return x.Stamps
 	}
 	return nil
 }
@@ -3542,10 +3550,14 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06region\x18\x03 \x01(\tR\x06region\"f\n" +
 	"\fOpenResponse\x12$\n" +
 	"\x05input\x18\x01 \x01(\v2\x0e.tess.v1.InputR\x05input\x120\n" +
-	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"8\n" +
+	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\"\xb0\x01\n" +
 	"\x0eSetHashRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
-	"\x04hash\x18\x02 \x01(\fR\x04hash\"%\n" +
+	"\x04hash\x18\x02 \x01(\fR\x04hash\x12;\n" +
+	"\x06stamps\x18\x03 \x03(\v2#.tess.v1.SetHashRequest.StampsEntryR\x06stamps\x1a9\n" +
+	"\vStampsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"%\n" +
 	"\x0fSetHashResponse\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\"@\n" +
 	"\x11TombstonesRequest\x12\x14\n" +
@@ -3593,7 +3605,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -3649,115 +3661,117 @@ var file_api_tasks_proto_goTypes = []any{
 	nil,                          // 51: tess.v1.JobsResponse.CapabilitiesEntry
 	nil,                          // 52: tess.v1.Job.LabelsEntry
 	nil,                          // 53: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	(*Program)(nil),              // 54: tess.v1.Program
-	(*Needs)(nil),                // 55: tess.v1.Needs
-	(*Stored)(nil),               // 56: tess.v1.Stored
-	(*Manifest)(nil),             // 57: tess.v1.Manifest
-	(*Node)(nil),                 // 58: tess.v1.Node
-	(*Binding)(nil),              // 59: tess.v1.Binding
-	(*Directory)(nil),            // 60: tess.v1.Directory
-	(*AttemptID)(nil),            // 61: tess.v1.AttemptID
-	(Outcome)(0),                 // 62: tess.v1.Outcome
-	(*Usage)(nil),                // 63: tess.v1.Usage
-	(*File)(nil),                 // 64: tess.v1.File
-	(*Input)(nil),                // 65: tess.v1.Input
+	nil,                          // 54: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 55: tess.v1.Program
+	(*Needs)(nil),                // 56: tess.v1.Needs
+	(*Stored)(nil),               // 57: tess.v1.Stored
+	(*Manifest)(nil),             // 58: tess.v1.Manifest
+	(*Node)(nil),                 // 59: tess.v1.Node
+	(*Binding)(nil),              // 60: tess.v1.Binding
+	(*Directory)(nil),            // 61: tess.v1.Directory
+	(*AttemptID)(nil),            // 62: tess.v1.AttemptID
+	(Outcome)(0),                 // 63: tess.v1.Outcome
+	(*Usage)(nil),                // 64: tess.v1.Usage
+	(*File)(nil),                 // 65: tess.v1.File
+	(*Input)(nil),                // 66: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	54, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	55, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	55, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	56, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	55, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	56, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
 	47, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
 	48, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	56, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	57, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	58, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	57, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	58, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	59, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,  // 13: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
 	49, // 14: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	59, // 15: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	55, // 16: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	60, // 15: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	56, // 16: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	3,  // 17: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	3,  // 18: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
 	50, // 19: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	59, // 20: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	60, // 21: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	60, // 20: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	61, // 21: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
 	14, // 22: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	19, // 23: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	58, // 24: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	59, // 24: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
 	51, // 25: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	20, // 26: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
 	52, // 27: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	61, // 28: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	62, // 29: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	63, // 30: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	56, // 31: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	62, // 28: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	63, // 29: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	64, // 30: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	57, // 31: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
 	14, // 32: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,  // 33: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	3,  // 34: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	58, // 35: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	55, // 36: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	59, // 35: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	56, // 36: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	3,  // 37: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
 	29, // 38: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	32, // 39: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	61, // 40: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	64, // 41: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	62, // 40: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	65, // 41: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	3,  // 42: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	64, // 43: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	65, // 43: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
 	34, // 44: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
 	34, // 45: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
 	53, // 46: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	64, // 47: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	65, // 48: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	60, // 49: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	4,  // 50: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 51: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	8,  // 52: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	10, // 53: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	13, // 54: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	15, // 55: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	17, // 56: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	11, // 57: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	21, // 58: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	23, // 59: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	25, // 60: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	27, // 61: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	30, // 62: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	33, // 63: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	35, // 64: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	37, // 65: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	39, // 66: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	41, // 67: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	43, // 68: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	45, // 69: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	5,  // 70: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 71: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	9,  // 72: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	7,  // 73: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	14, // 74: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	16, // 75: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	18, // 76: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	12, // 77: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	22, // 78: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	24, // 79: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	26, // 80: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	28, // 81: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	31, // 82: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	34, // 83: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	36, // 84: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	38, // 85: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	40, // 86: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	42, // 87: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	44, // 88: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	46, // 89: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	70, // [70:90] is the sub-list for method output_type
-	50, // [50:70] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	65, // 47: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	66, // 48: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	61, // 49: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	54, // 50: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	4,  // 51: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 52: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	8,  // 53: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	10, // 54: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	13, // 55: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	15, // 56: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	17, // 57: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	11, // 58: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	21, // 59: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	23, // 60: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	25, // 61: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	27, // 62: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	30, // 63: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	33, // 64: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	35, // 65: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	37, // 66: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	39, // 67: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	41, // 68: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	43, // 69: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	45, // 70: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	5,  // 71: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 72: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	9,  // 73: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	7,  // 74: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	14, // 75: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	16, // 76: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	18, // 77: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	12, // 78: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	22, // 79: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	24, // 80: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	26, // 81: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	28, // 82: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	31, // 83: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	34, // 84: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	36, // 85: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	38, // 86: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	40, // 87: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	42, // 88: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	44, // 89: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	46, // 90: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	71, // [71:91] is the sub-list for method output_type
+	51, // [51:71] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -3776,7 +3790,7 @@ func file_api_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   55,
 			NumExtensions: 0,
 			NumServices:   4,
 		},
