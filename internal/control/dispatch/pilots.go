@@ -91,9 +91,10 @@ func (r *reign) hear(rel *relay, ask *api.Ask) {
 	if p.name != ask.GetPilot().GetName() || p.site.name != ask.GetPilot().GetSite() || req.GetSeq() < p.request.GetSeq() {
 		return
 	}
-	if old := p.site.pilots[p.name]; old != p && p.request == nil && len(mentioned(req)) == 0 {
-		// The pilot has been started again. If the old one lives after all, its next request revives it.
-		if p.site.pilots[p.name] = p; old != nil && !old.expired {
+	if p.request == nil && len(mentioned(req)) == 0 {
+		// The pilot may have been started again. If the old one lives after all, its next request revives it.
+		old := p.site.pilots[p.name]
+		if p.site.pilots[p.name] = p; old != nil && old != p && !old.expired {
 			r.expire(old)
 		}
 	}
@@ -145,7 +146,13 @@ func (r *reign) reconcile(p *pilot) {
 
 // own returns p's logged attempt with the id, or nil.
 func (r *reign) own(p *pilot, id *api.AttemptID) *attempt {
-	if a := r.attempts[attemptID(id)]; a != nil && a.pilot == p && a.logged {
+	var a *attempt
+	if key := attemptID(id); len(p.attempts) > 0 && p.attempts[0].id == key {
+		a = p.attempts[0] // most pilots have one, and a look-up in so large a map misses the CPU's caches
+	} else {
+		a = r.attempts[key]
+	}
+	if a != nil && a.pilot == p && a.logged {
 		return a
 	}
 	return nil
@@ -220,6 +227,11 @@ func (r *reign) takeRequest(p *pilot) {
 func (r *reign) enrol(p *pilot) {
 	req := p.request
 	takesWork := !req.GetLeaving() && p.hungUp == 0 && r.now >= p.restUntil
+	// While a pilot stays enrolled, the scheduler itself has made every attempt that is new on it.
+	known := takesWork && p.enrolled
+	if known && req.TimeLeftS == nil && !req.GetMachine().GetOneUser() {
+		return
+	}
 	if takesWork {
 		m := machine(req.GetMachine(), p.region)
 		m.Place, m.User = place(p.site.name, req.GetMachine().GetHost(), p.name), req.GetUser()
@@ -232,7 +244,7 @@ func (r *reign) enrol(p *pilot) {
 		r.disenrol(p)
 	}
 	for _, a := range p.attempts {
-		if a.ending || r.sched.Counts(a.id, p.id) {
+		if known || a.ending || r.sched.Counts(a.id, p.id) {
 			continue
 		}
 		r.reprieve(a)

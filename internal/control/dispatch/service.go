@@ -77,9 +77,12 @@ func (s *Service) reign(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer s.cfg.Queue.Follow(func(changes []queue.Change) { r.post(func() { r.follow(changes) }) })()
-	s.current.Store(r)
 	defer s.current.CompareAndSwap(r, nil)
+	defer s.cfg.Queue.Follow(func(changes []queue.Change) {
+		r.post(func() { r.follow(changes) })
+		// Calls are taken only after the queue's state, or a busy pilot could be taken for a free one.
+		s.current.Store(r)
+	})()
 	return r.run()
 }
 
