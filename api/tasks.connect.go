@@ -69,6 +69,8 @@ const (
 	AccountsVisitsProcedure = "/tess.v1.Accounts/Visits"
 	// DatasetsAddDatasetProcedure is the fully-qualified name of the Datasets's AddDataset RPC.
 	DatasetsAddDatasetProcedure = "/tess.v1.Datasets/AddDataset"
+	// DatasetsRemoveDatasetProcedure is the fully-qualified name of the Datasets's RemoveDataset RPC.
+	DatasetsRemoveDatasetProcedure = "/tess.v1.Datasets/RemoveDataset"
 	// DatasetsListArchiveProcedure is the fully-qualified name of the Datasets's ListArchive RPC.
 	DatasetsListArchiveProcedure = "/tess.v1.Datasets/ListArchive"
 	// DatasetsListDatasetsProcedure is the fully-qualified name of the Datasets's ListDatasets RPC.
@@ -580,6 +582,8 @@ func (UnimplementedAccountsHandler) Visits(context.Context, *VisitsRequest) (*Vi
 // DatasetsClient is a client for the tess.v1.Datasets service.
 type DatasetsClient interface {
 	AddDataset(context.Context, *AddDatasetRequest) (*Dataset, error)
+	// RemoveDataset removes one version, and an upload's files with it. The archive is never changed.
+	RemoveDataset(context.Context, *RemoveDatasetRequest) (*Dataset, error)
 	// ListArchive asks the origins for the files at or under some paths, and adds nothing.
 	ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error)
 	ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error)
@@ -603,6 +607,12 @@ func NewDatasetsClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			httpClient,
 			baseURL+DatasetsAddDatasetProcedure,
 			connect.WithSchema(datasetsMethods.ByName("AddDataset")),
+			connect.WithClientOptions(opts...),
+		),
+		removeDataset: connect.NewClient[RemoveDatasetRequest, Dataset](
+			httpClient,
+			baseURL+DatasetsRemoveDatasetProcedure,
+			connect.WithSchema(datasetsMethods.ByName("RemoveDataset")),
 			connect.WithClientOptions(opts...),
 		),
 		listArchive: connect.NewClient[ListArchiveRequest, ListArchiveResponse](
@@ -634,16 +644,26 @@ func NewDatasetsClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 
 // datasetsClient implements DatasetsClient.
 type datasetsClient struct {
-	addDataset   *connect.Client[AddDatasetRequest, Dataset]
-	listArchive  *connect.Client[ListArchiveRequest, ListArchiveResponse]
-	listDatasets *connect.Client[ListDatasetsRequest, ListDatasetsResponse]
-	showDataset  *connect.Client[ShowDatasetRequest, ShowDatasetResponse]
-	open         *connect.Client[OpenRequest, OpenResponse]
+	addDataset    *connect.Client[AddDatasetRequest, Dataset]
+	removeDataset *connect.Client[RemoveDatasetRequest, Dataset]
+	listArchive   *connect.Client[ListArchiveRequest, ListArchiveResponse]
+	listDatasets  *connect.Client[ListDatasetsRequest, ListDatasetsResponse]
+	showDataset   *connect.Client[ShowDatasetRequest, ShowDatasetResponse]
+	open          *connect.Client[OpenRequest, OpenResponse]
 }
 
 // AddDataset calls tess.v1.Datasets.AddDataset.
 func (c *datasetsClient) AddDataset(ctx context.Context, req *AddDatasetRequest) (*Dataset, error) {
 	response, err := c.addDataset.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RemoveDataset calls tess.v1.Datasets.RemoveDataset.
+func (c *datasetsClient) RemoveDataset(ctx context.Context, req *RemoveDatasetRequest) (*Dataset, error) {
+	response, err := c.removeDataset.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -689,6 +709,8 @@ func (c *datasetsClient) Open(ctx context.Context, req *OpenRequest) (*OpenRespo
 // DatasetsHandler is an implementation of the tess.v1.Datasets service.
 type DatasetsHandler interface {
 	AddDataset(context.Context, *AddDatasetRequest) (*Dataset, error)
+	// RemoveDataset removes one version, and an upload's files with it. The archive is never changed.
+	RemoveDataset(context.Context, *RemoveDatasetRequest) (*Dataset, error)
 	// ListArchive asks the origins for the files at or under some paths, and adds nothing.
 	ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error)
 	ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error)
@@ -708,6 +730,12 @@ func NewDatasetsHandler(svc DatasetsHandler, opts ...connect.HandlerOption) (str
 		DatasetsAddDatasetProcedure,
 		svc.AddDataset,
 		connect.WithSchema(datasetsMethods.ByName("AddDataset")),
+		connect.WithHandlerOptions(opts...),
+	)
+	datasetsRemoveDatasetHandler := connect.NewUnaryHandlerSimple(
+		DatasetsRemoveDatasetProcedure,
+		svc.RemoveDataset,
+		connect.WithSchema(datasetsMethods.ByName("RemoveDataset")),
 		connect.WithHandlerOptions(opts...),
 	)
 	datasetsListArchiveHandler := connect.NewUnaryHandlerSimple(
@@ -738,6 +766,8 @@ func NewDatasetsHandler(svc DatasetsHandler, opts ...connect.HandlerOption) (str
 		switch r.URL.Path {
 		case DatasetsAddDatasetProcedure:
 			datasetsAddDatasetHandler.ServeHTTP(w, r)
+		case DatasetsRemoveDatasetProcedure:
+			datasetsRemoveDatasetHandler.ServeHTTP(w, r)
 		case DatasetsListArchiveProcedure:
 			datasetsListArchiveHandler.ServeHTTP(w, r)
 		case DatasetsListDatasetsProcedure:
@@ -757,6 +787,10 @@ type UnimplementedDatasetsHandler struct{}
 
 func (UnimplementedDatasetsHandler) AddDataset(context.Context, *AddDatasetRequest) (*Dataset, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.AddDataset is not implemented"))
+}
+
+func (UnimplementedDatasetsHandler) RemoveDataset(context.Context, *RemoveDatasetRequest) (*Dataset, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.RemoveDataset is not implemented"))
 }
 
 func (UnimplementedDatasetsHandler) ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error) {

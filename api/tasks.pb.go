@@ -1940,7 +1940,7 @@ type ControlRequest struct {
 	Action        string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"` // cancel, hold, release, retry or rm
 	Task          uint64                 `protobuf:"varint,2,opt,name=task,proto3" json:"task,omitempty"`
 	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"` // empty is the whole task
-	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`           // makes a repeated retry harmless
+	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`           // a repeat changes nothing, and gets the first answer
 	Needs         *Needs                 `protobuf:"bytes,5,opt,name=needs,proto3" json:"needs,omitempty"`       // retry: non-zero fields replace those of the task and of each job
 	Bundle        *Upload                `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`     // retry: replaces what was sent
 	unknownFields protoimpl.UnknownFields
@@ -2666,6 +2666,58 @@ func (x *Dataset) GetAddedMs() int64 {
 	return 0
 }
 
+type RemoveDatasetRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"` // NAME@VERSION, or NAME if it has one version
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`   // a repeat gets the first answer
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveDatasetRequest) Reset() {
+	*x = RemoveDatasetRequest{}
+	mi := &file_api_tasks_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveDatasetRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveDatasetRequest) ProtoMessage() {}
+
+func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveDatasetRequest.ProtoReflect.Descriptor instead.
+func (*RemoveDatasetRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *RemoveDatasetRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveDatasetRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type ListArchiveRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Paths         []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
@@ -2675,7 +2727,7 @@ type ListArchiveRequest struct {
 
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2687,7 +2739,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2700,7 +2752,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+	return file_api_tasks_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -2719,7 +2771,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2731,7 +2783,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2744,7 +2796,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{36}
+	return file_api_tasks_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -2762,7 +2814,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2774,7 +2826,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2787,7 +2839,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{37}
+	return file_api_tasks_proto_rawDescGZIP(), []int{38}
 }
 
 type ListDatasetsResponse struct {
@@ -2799,7 +2851,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2811,7 +2863,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2824,7 +2876,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{38}
+	return file_api_tasks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -2845,7 +2897,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2857,7 +2909,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2870,7 +2922,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{39}
+	return file_api_tasks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -2905,7 +2957,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2917,7 +2969,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2930,7 +2982,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{40}
+	return file_api_tasks_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -2965,7 +3017,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2977,7 +3029,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2990,7 +3042,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{41}
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -3024,7 +3076,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3036,7 +3088,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3049,7 +3101,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -3077,7 +3129,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3089,7 +3141,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3102,7 +3154,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -3135,7 +3187,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3199,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3212,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -3180,7 +3232,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3192,7 +3244,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3205,7 +3257,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -3232,7 +3284,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3244,7 +3296,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3257,7 +3309,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -3524,7 +3576,10 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05files\x18\x03 \x01(\x04R\x05files\x12\x14\n" +
 	"\x05bytes\x18\x04 \x01(\x03R\x05bytes\x12\x14\n" +
 	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x19\n" +
-	"\badded_ms\x18\x06 \x01(\x03R\aaddedMs\"*\n" +
+	"\badded_ms\x18\x06 \x01(\x03R\aaddedMs\"<\n" +
+	"\x14RemoveDatasetRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\"*\n" +
 	"\x12ListArchiveRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\":\n" +
 	"\x13ListArchiveResponse\x12#\n" +
@@ -3580,10 +3635,11 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aControl\x12\x17.tess.v1.ControlRequest\x1a\x18.tess.v1.ControlResponse2}\n" +
 	"\bAccounts\x126\n" +
 	"\x05Usage\x12\x15.tess.v1.UsageRequest\x1a\x16.tess.v1.UsageResponse\x129\n" +
-	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\xdc\x02\n" +
+	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\x9e\x03\n" +
 	"\bDatasets\x12:\n" +
 	"\n" +
-	"AddDataset\x12\x1a.tess.v1.AddDatasetRequest\x1a\x10.tess.v1.Dataset\x12H\n" +
+	"AddDataset\x12\x1a.tess.v1.AddDatasetRequest\x1a\x10.tess.v1.Dataset\x12@\n" +
+	"\rRemoveDataset\x12\x1d.tess.v1.RemoveDatasetRequest\x1a\x10.tess.v1.Dataset\x12H\n" +
 	"\vListArchive\x12\x1b.tess.v1.ListArchiveRequest\x1a\x1c.tess.v1.ListArchiveResponse\x12K\n" +
 	"\fListDatasets\x12\x1c.tess.v1.ListDatasetsRequest\x1a\x1d.tess.v1.ListDatasetsResponse\x12H\n" +
 	"\vShowDataset\x12\x1b.tess.v1.ShowDatasetRequest\x1a\x1c.tess.v1.ShowDatasetResponse\x123\n" +
@@ -3605,7 +3661,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 55)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -3642,91 +3698,92 @@ var file_api_tasks_proto_goTypes = []any{
 	(*Visit)(nil),                // 32: tess.v1.Visit
 	(*AddDatasetRequest)(nil),    // 33: tess.v1.AddDatasetRequest
 	(*Dataset)(nil),              // 34: tess.v1.Dataset
-	(*ListArchiveRequest)(nil),   // 35: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 36: tess.v1.ListArchiveResponse
-	(*ListDatasetsRequest)(nil),  // 37: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 38: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 39: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 40: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 41: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 42: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 43: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 44: tess.v1.SetHashResponse
-	(*TombstonesRequest)(nil),    // 45: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 46: tess.v1.TombstonesResponse
-	nil,                          // 47: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 48: tess.v1.JobSpec.EnvEntry
-	nil,                          // 49: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 50: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 51: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 52: tess.v1.Job.LabelsEntry
-	nil,                          // 53: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 54: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 55: tess.v1.Program
-	(*Needs)(nil),                // 56: tess.v1.Needs
-	(*Stored)(nil),               // 57: tess.v1.Stored
-	(*Manifest)(nil),             // 58: tess.v1.Manifest
-	(*Node)(nil),                 // 59: tess.v1.Node
-	(*Binding)(nil),              // 60: tess.v1.Binding
-	(*Directory)(nil),            // 61: tess.v1.Directory
-	(*AttemptID)(nil),            // 62: tess.v1.AttemptID
-	(Outcome)(0),                 // 63: tess.v1.Outcome
-	(*Usage)(nil),                // 64: tess.v1.Usage
-	(*File)(nil),                 // 65: tess.v1.File
-	(*Input)(nil),                // 66: tess.v1.Input
+	(*RemoveDatasetRequest)(nil), // 35: tess.v1.RemoveDatasetRequest
+	(*ListArchiveRequest)(nil),   // 36: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 37: tess.v1.ListArchiveResponse
+	(*ListDatasetsRequest)(nil),  // 38: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 39: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 40: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 41: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 42: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 43: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 44: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 45: tess.v1.SetHashResponse
+	(*TombstonesRequest)(nil),    // 46: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 47: tess.v1.TombstonesResponse
+	nil,                          // 48: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 49: tess.v1.JobSpec.EnvEntry
+	nil,                          // 50: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 51: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 52: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 53: tess.v1.Job.LabelsEntry
+	nil,                          // 54: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 55: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 56: tess.v1.Program
+	(*Needs)(nil),                // 57: tess.v1.Needs
+	(*Stored)(nil),               // 58: tess.v1.Stored
+	(*Manifest)(nil),             // 59: tess.v1.Manifest
+	(*Node)(nil),                 // 60: tess.v1.Node
+	(*Binding)(nil),              // 61: tess.v1.Binding
+	(*Directory)(nil),            // 62: tess.v1.Directory
+	(*AttemptID)(nil),            // 63: tess.v1.AttemptID
+	(Outcome)(0),                 // 64: tess.v1.Outcome
+	(*Usage)(nil),                // 65: tess.v1.Usage
+	(*File)(nil),                 // 66: tess.v1.File
+	(*Input)(nil),                // 67: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	55, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	56, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	56, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	57, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	56, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	47, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	48, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	57, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	58, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	59, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	57, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	48, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	49, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	58, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	59, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	60, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,  // 13: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	49, // 14: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	60, // 15: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	56, // 16: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	50, // 14: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	61, // 15: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	57, // 16: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	3,  // 17: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	3,  // 18: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	50, // 19: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	60, // 20: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	61, // 21: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	51, // 19: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	61, // 20: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	62, // 21: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
 	14, // 22: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	19, // 23: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	59, // 24: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	51, // 25: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	60, // 24: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	52, // 25: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	20, // 26: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	52, // 27: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	62, // 28: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	63, // 29: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	64, // 30: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	57, // 31: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	53, // 27: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	63, // 28: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	64, // 29: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	65, // 30: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	58, // 31: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
 	14, // 32: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,  // 33: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	3,  // 34: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	59, // 35: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	56, // 36: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	60, // 35: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	57, // 36: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	3,  // 37: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
 	29, // 38: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	32, // 39: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	62, // 40: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	65, // 41: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	63, // 40: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	66, // 41: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	3,  // 42: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	65, // 43: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	66, // 43: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
 	34, // 44: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
 	34, // 45: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	53, // 46: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	65, // 47: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	66, // 48: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	61, // 49: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	54, // 50: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	54, // 46: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	66, // 47: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	67, // 48: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	62, // 49: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	55, // 50: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
 	4,  // 51: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
 	6,  // 52: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
 	8,  // 53: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
@@ -3741,34 +3798,36 @@ var file_api_tasks_proto_depIdxs = []int32{
 	27, // 62: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
 	30, // 63: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
 	33, // 64: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	35, // 65: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	37, // 66: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	39, // 67: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	41, // 68: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	43, // 69: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	45, // 70: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	5,  // 71: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 72: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	9,  // 73: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	7,  // 74: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	14, // 75: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	16, // 76: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	18, // 77: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	12, // 78: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	22, // 79: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	24, // 80: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	26, // 81: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	28, // 82: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	31, // 83: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	34, // 84: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	36, // 85: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	38, // 86: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	40, // 87: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	42, // 88: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	44, // 89: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	46, // 90: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	71, // [71:91] is the sub-list for method output_type
-	51, // [51:71] is the sub-list for method input_type
+	35, // 65: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	36, // 66: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	38, // 67: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	40, // 68: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	42, // 69: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	44, // 70: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	46, // 71: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	5,  // 72: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 73: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	9,  // 74: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	7,  // 75: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	14, // 76: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	16, // 77: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	18, // 78: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	12, // 79: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	22, // 80: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	24, // 81: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	26, // 82: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	28, // 83: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	31, // 84: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	34, // 85: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	34, // 86: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	37, // 87: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	39, // 88: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	41, // 89: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	43, // 90: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	45, // 91: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	47, // 92: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	72, // [72:93] is the sub-list for method output_type
+	51, // [51:72] is the sub-list for method input_type
 	51, // [51:51] is the sub-list for extension type_name
 	51, // [51:51] is the sub-list for extension extendee
 	0,  // [0:51] is the sub-list for field type_name
@@ -3790,7 +3849,7 @@ func file_api_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   55,
+			NumMessages:   56,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

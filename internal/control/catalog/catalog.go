@@ -5,9 +5,9 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,7 +23,7 @@ const Tag = 'c'
 // PageSize is the most files that one Append may carry. It bounds how long a command holds up the log.
 const PageSize = 1024
 
-const version = 1
+const version = 2
 
 func countersKey() record.Key            { return record.Key("c#") }
 func fileKey(id uint64) record.Key       { return record.Key("cf").U64(id) }
@@ -97,74 +97,16 @@ func SkipIDs(tx *record.Txn, n uint64) {
 	tx.Put(countersKey(), c)
 }
 
-// Register returns the entries' ids. A file that is already known keeps its id, and so its warmth; one whose
-// size or checksum has changed gets a new entry, and tasks frozen before that keep the old.
-func Register(tx *record.Txn, files ...*api.File) []uint64 {
-	c := counters(tx)
-	ids := make([]uint64, len(files))
-	for i, f := range files {
-		old, err := Lookup(tx.Batch, f.GetObject(), f.GetPath())
-		tx.Check(err)
-		if old != nil && SameContent(old, f) {
-			if Learn(old, f) {
-				tx.Put(fileKey(old.GetId()), old)
-			}
-			ids[i] = old.GetId()
-			continue
-		}
-		c.Files++
-		f.Id, ids[i] = c.GetFiles(), c.GetFiles()
-		tx.Put(fileKey(f.GetId()), f)
-		tx.Set(placeKey(f), record.Key{}.U64(f.GetId()))
-	}
-	tx.Put(countersKey(), c)
-	return ids
-}
-
-// SameContent reports whether nothing tells two listings of a path apart.
-func SameContent(a, b *api.File) bool {
-	return a.GetSize() == b.GetSize() && (a.Adler32 == nil || b.Adler32 == nil || a.GetAdler32() == b.GetAdler32())
-}
-
-// Learn adds to an entry what a second listing of the same file tells, and reports whether it was anything.
-func Learn(entry, f *api.File) bool {
-	changed := entry.Adler32 == nil && f.Adler32 != nil
-	if changed {
-		entry.Adler32 = f.Adler32
-	}
-	if len(entry.GetOrigins()) == 0 {
-		return changed
-	}
-	if len(f.GetOrigins()) == 0 {
-		entry.Origins = nil
-		return true
-	}
-	for _, origin := range f.GetOrigins() {
-		if !slices.Contains(entry.GetOrigins(), origin) {
-			entry.Origins, changed = append(entry.Origins, origin), true
-		}
-	}
-	return changed
-}
-
-func setHash(tx *record.Txn, req *api.SetHashRequest) ([]byte, error) {
-	var f api.File
-	if !tx.Get(fileKey(req.GetFile()), &f) {
-		return nil, record.Refuse(record.ErrNotFound, "the catalogue has no file %d", req.GetFile())
-	}
-	if len(f.GetHash()) == 0 {
-		f.Hash = req.GetHash()
-		tx.Put(fileKey(f.GetId()), &f)
-	}
-	return f.GetHash(), nil
-}
-
 func appendFiles(tx *record.Txn, now time.Time, a *Append) (*api.Dataset, error) {
 	h := &Header{Dataset: &api.Dataset{Name: a.GetName(), Owner: a.GetOwner()}}
 	known := tx.Get(draftKey(a), h)
 	d := h.GetDataset()
 	end := a.GetOffset() + uint64(len(a.GetFiles()))
 	repeat := known && end <= d.GetFiles()
+	if n := len(a.GetFiles()); repeat && end == d.GetFiles() && n > 0 && a.name(n-1) != h.GetLastName() {
+		// A folder has changed between two tries. Going on could skip a file.
+		return nil, record.Refuse(record.ErrConflict, "key %q was used for another list of files: start again with another key", a.GetKey())
+	}
 	switch {
 	case d.GetName() != a.GetName():
 		return nil, record.Refuse(record.ErrConflict, "key %q was used for the dataset %s: choose another key", a.GetKey(), d.GetName())
@@ -196,7 +138,11 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append) (*api.Dataset, error)
 		tx.Put(countersKey(), c)
 	}
 	if len(a.GetFiles()) > 0 {
-		page := &Page{Files: Register(tx, a.GetFiles()...), Names: a.GetNames(), Variants: a.GetVariants()}
+		claimant := ""
+		if a.GetHearsay() {
+			claimant = a.GetOwner()
+		}
+		page := &Page{Files: Register(tx, claimant, a.GetFiles()...), Names: a.GetNames(), Variants: a.GetVariants()}
 		for _, f := range a.GetFiles() {
 			page.Sizes = append(page.Sizes, f.GetSize())
 			d.Bytes += f.GetSize()
@@ -212,13 +158,17 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append) (*api.Dataset, error)
 	return d, nil
 }
 
+func (a *Append) name(i int) string {
+	if len(a.GetNames()) > 0 {
+		return a.GetNames()[i]
+	}
+	return a.GetFiles()[i].GetPath()
+}
+
 // checkOrder returns the last name of a, having checked that names rise from last.
 func checkOrder(last string, a *Append) (string, error) {
-	for i, f := range a.GetFiles() {
-		name := f.GetPath()
-		if len(a.GetNames()) > 0 {
-			name = a.GetNames()[i]
-		}
+	for i := range a.GetFiles() {
+		name := a.name(i)
 		if CompareNames(name, last, len(a.GetNames()) > 0) <= 0 {
 			return "", record.Refuse(record.ErrInvalid, "%q comes after %q: a list sent in parts must be sorted, with each file once", name, last)
 		}
@@ -227,11 +177,20 @@ func checkOrder(last string, a *Append) (string, error) {
 	return last, nil
 }
 
-// NextVersion is the version that a user's next dataset of a name would get. A name belongs to whoever added it last.
+// NextVersion is the version that a user's next dataset of a name would get. A name belongs to whoever added
+// the newest version that remains.
 func NextVersion(r pebble.Reader, name, user string, admin bool) (uint32, error) {
-	newest, err := newest(r, name)
-	if owner := newest.GetDataset().GetOwner(); newest != nil && owner != user && !admin {
+	standing, err := newest(r, name, remains)
+	if owner := standing.GetDataset().GetOwner(); standing != nil && owner != user && !admin {
 		return 0, record.Refuse(record.ErrDenied, "the dataset %s belongs to %s: choose another name", name, owner)
 	}
-	return newest.GetDataset().GetVersion() + 1, err
+	last, lastErr := newest(r, name, func(*Header) bool { return true })
+	return last.GetDataset().GetVersion() + 1, cmp.Or(err, lastErr)
+}
+
+// Remove hides a dataset for good. Its files' entries stay, for the tasks that have frozen them.
+func Remove(tx *record.Txn, h *Header, key string) {
+	h.Removed, h.RemovalKey = true, key
+	tx.Put(versionKey(h.GetDataset().GetName(), h.GetDataset().GetVersion()), h)
+	tx.DeleteAll(pagesKey(h.GetId()))
 }

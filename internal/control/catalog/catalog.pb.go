@@ -125,6 +125,7 @@ type Append struct {
 	Names         []string               `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`               // for each file; if empty, its path
 	Variants      []uint32               `protobuf:"varint,7,rep,packed,name=variants,proto3" json:"variants,omitempty"` // for each file, an index into Seal.variants; if empty, 0
 	Seal          *Seal                  `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`                 // set on the last
+	Hearsay       bool                   `protobuf:"varint,9,opt,name=hearsay,proto3" json:"hearsay,omitempty"`          // the files are the word of an ordinary user alone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -215,6 +216,13 @@ func (x *Append) GetSeal() *Seal {
 	return nil
 }
 
+func (x *Append) GetHearsay() bool {
+	if x != nil {
+		return x.Hearsay
+	}
+	return false
+}
+
 type Seal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Admin         bool                   `protobuf:"varint,1,opt,name=admin,proto3" json:"admin,omitempty"`           // may add a version to another owner's name
@@ -222,6 +230,8 @@ type Seal struct {
 	Groups        []string               `protobuf:"bytes,3,rep,name=groups,proto3" json:"groups,omitempty"`
 	SourceTask    uint64                 `protobuf:"varint,4,opt,name=source_task,json=sourceTask,proto3" json:"source_task,omitempty"` // whose outputs it holds
 	Variants      []*Variant             `protobuf:"bytes,5,rep,name=variants,proto3" json:"variants,omitempty"`
+	Upload        string                 `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"` // the object that holds its files, which is kept under the name `keeper`
+	Keeper        string                 `protobuf:"bytes,7,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +301,20 @@ func (x *Seal) GetVariants() []*Variant {
 	return nil
 }
 
+func (x *Seal) GetUpload() string {
+	if x != nil {
+		return x.Upload
+	}
+	return ""
+}
+
+func (x *Seal) GetKeeper() string {
+	if x != nil {
+		return x.Keeper
+	}
+	return ""
+}
+
 // Variant is what must never be mixed in one job or one merged result.
 type Variant struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -351,6 +375,8 @@ type Header struct {
 	Dataset       *api.Dataset           `protobuf:"bytes,2,opt,name=dataset,proto3" json:"dataset,omitempty"` // its version is 0 until it is sealed
 	Seal          *Seal                  `protobuf:"bytes,3,opt,name=seal,proto3" json:"seal,omitempty"`
 	LastName      string                 `protobuf:"bytes,4,opt,name=last_name,json=lastName,proto3" json:"last_name,omitempty"`
+	Removed       bool                   `protobuf:"varint,5,opt,name=removed,proto3" json:"removed,omitempty"` // the header stays, so that its version is not used again
+	RemovalKey    string                 `protobuf:"bytes,6,opt,name=removal_key,json=removalKey,proto3" json:"removal_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -413,6 +439,125 @@ func (x *Header) GetLastName() string {
 	return ""
 }
 
+func (x *Header) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
+func (x *Header) GetRemovalKey() string {
+	if x != nil {
+		return x.RemovalKey
+	}
+	return ""
+}
+
+// Place lists the entries that a path may mean, oldest first.
+type Place struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Sightings     []*Sighting            `protobuf:"bytes,1,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Place) Reset() {
+	*x = Place{}
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Place) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Place) ProtoMessage() {}
+
+func (x *Place) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Place.ProtoReflect.Descriptor instead.
+func (*Place) Descriptor() ([]byte, []int) {
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Place) GetSightings() []*Sighting {
+	if x != nil {
+		return x.Sightings
+	}
+	return nil
+}
+
+type Sighting struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	Claimant      string                 `protobuf:"bytes,2,opt,name=claimant,proto3" json:"claimant,omitempty"` // set while only this user says that the path holds such a file
+	Stamps        map[string]uint64      `protobuf:"bytes,3,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Sighting) Reset() {
+	*x = Sighting{}
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Sighting) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Sighting) ProtoMessage() {}
+
+func (x *Sighting) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
+func (*Sighting) Descriptor() ([]byte, []int) {
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Sighting) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Sighting) GetClaimant() string {
+	if x != nil {
+		return x.Claimant
+	}
+	return ""
+}
+
+func (x *Sighting) GetStamps() map[string]uint64 {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
 // Page is a run of a dataset's members.
 type Page struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -426,7 +571,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +583,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +596,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Page) GetFiles() []uint64 {
@@ -493,7 +638,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +650,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +663,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -551,7 +696,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\x06append\x124\n" +
 	"\bset_hash\x18\x03 \x01(\v2\x17.tess.v1.SetHashRequestH\x00R\asetHashB\x06\n" +
-	"\x04kind\"\xde\x01\n" +
+	"\x04kind\"\xf8\x01\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
@@ -560,7 +705,8 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x03(\v2\r.tess.v1.FileR\x05files\x12\x14\n" +
 	"\x05names\x18\x06 \x03(\tR\x05names\x12\x1a\n" +
 	"\bvariants\x18\a \x03(\rR\bvariants\x12)\n" +
-	"\x04seal\x18\b \x01(\v2\x15.tess.catalog.v1.SealR\x04seal\"\xab\x01\n" +
+	"\x04seal\x18\b \x01(\v2\x15.tess.catalog.v1.SealR\x04seal\x12\x18\n" +
+	"\ahearsay\x18\t \x01(\bR\ahearsay\"\xdb\x01\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x1e\n" +
 	"\n" +
@@ -569,18 +715,32 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x06groups\x18\x03 \x03(\tR\x06groups\x12\x1f\n" +
 	"\vsource_task\x18\x04 \x01(\x04R\n" +
 	"sourceTask\x124\n" +
-	"\bvariants\x18\x05 \x03(\v2\x18.tess.catalog.v1.VariantR\bvariants\"\x9c\x01\n" +
+	"\bvariants\x18\x05 \x03(\v2\x18.tess.catalog.v1.VariantR\bvariants\x12\x16\n" +
+	"\x06upload\x18\x06 \x01(\tR\x06upload\x12\x16\n" +
+	"\x06keeper\x18\a \x01(\tR\x06keeper\"\x9c\x01\n" +
 	"\aVariant\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12<\n" +
 	"\x06labels\x18\x02 \x03(\v2$.tess.catalog.v1.Variant.LabelsEntryR\x06labels\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8c\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc7\x01\n" +
 	"\x06Header\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\adataset\x18\x02 \x01(\v2\x10.tess.v1.DatasetR\adataset\x12)\n" +
 	"\x04seal\x18\x03 \x01(\v2\x15.tess.catalog.v1.SealR\x04seal\x12\x1b\n" +
-	"\tlast_name\x18\x04 \x01(\tR\blastName\"d\n" +
+	"\tlast_name\x18\x04 \x01(\tR\blastName\x12\x18\n" +
+	"\aremoved\x18\x05 \x01(\bR\aremoved\x12\x1f\n" +
+	"\vremoval_key\x18\x06 \x01(\tR\n" +
+	"removalKey\"@\n" +
+	"\x05Place\x127\n" +
+	"\tsightings\x18\x01 \x03(\v2\x19.tess.catalog.v1.SightingR\tsightings\"\xb4\x01\n" +
+	"\bSighting\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1a\n" +
+	"\bclaimant\x18\x02 \x01(\tR\bclaimant\x12=\n" +
+	"\x06stamps\x18\x03 \x03(\v2%.tess.catalog.v1.Sighting.StampsEntryR\x06stamps\x1a9\n" +
+	"\vStampsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"d\n" +
 	"\x04Page\x12\x14\n" +
 	"\x05files\x18\x01 \x03(\x04R\x05files\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12\x14\n" +
@@ -603,34 +763,39 @@ func file_internal_control_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_control_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Command)(nil),            // 0: tess.catalog.v1.Command
 	(*Append)(nil),             // 1: tess.catalog.v1.Append
 	(*Seal)(nil),               // 2: tess.catalog.v1.Seal
 	(*Variant)(nil),            // 3: tess.catalog.v1.Variant
 	(*Header)(nil),             // 4: tess.catalog.v1.Header
-	(*Page)(nil),               // 5: tess.catalog.v1.Page
-	(*Counters)(nil),           // 6: tess.catalog.v1.Counters
-	nil,                        // 7: tess.catalog.v1.Variant.LabelsEntry
-	(*api.SetHashRequest)(nil), // 8: tess.v1.SetHashRequest
-	(*api.File)(nil),           // 9: tess.v1.File
-	(*api.Dataset)(nil),        // 10: tess.v1.Dataset
+	(*Place)(nil),              // 5: tess.catalog.v1.Place
+	(*Sighting)(nil),           // 6: tess.catalog.v1.Sighting
+	(*Page)(nil),               // 7: tess.catalog.v1.Page
+	(*Counters)(nil),           // 8: tess.catalog.v1.Counters
+	nil,                        // 9: tess.catalog.v1.Variant.LabelsEntry
+	nil,                        // 10: tess.catalog.v1.Sighting.StampsEntry
+	(*api.SetHashRequest)(nil), // 11: tess.v1.SetHashRequest
+	(*api.File)(nil),           // 12: tess.v1.File
+	(*api.Dataset)(nil),        // 13: tess.v1.Dataset
 }
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
 	1,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
-	8,  // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
-	9,  // 2: tess.catalog.v1.Append.files:type_name -> tess.v1.File
+	11, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
+	12, // 2: tess.catalog.v1.Append.files:type_name -> tess.v1.File
 	2,  // 3: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
 	3,  // 4: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
-	7,  // 5: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
-	10, // 6: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
+	9,  // 5: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
+	13, // 6: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
 	2,  // 7: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	6,  // 8: tess.catalog.v1.Place.sightings:type_name -> tess.catalog.v1.Sighting
+	10, // 9: tess.catalog.v1.Sighting.stamps:type_name -> tess.catalog.v1.Sighting.StampsEntry
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -648,7 +813,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_catalog_catalog_proto_rawDesc), len(file_internal_control_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

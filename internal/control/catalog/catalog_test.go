@@ -83,6 +83,7 @@ func TestAListInPartsIsWholeOrAbsent(t *testing.T) {
 	f.append(part(3, 5, nil), nil)
 	f.append(part(0, 3, nil), nil) // a repeat
 	f.append(part(6, 7, nil), record.ErrConflict)
+	f.append(&Append{Owner: "ada", Key: "k", Name: "d", Offset: 3, Files: files(4, 6)}, record.ErrConflict) // the folder has lost a file
 	f.append(&Append{Owner: "ada", Key: "k", Name: "d", Offset: 5, Files: files(4, 6)}, record.ErrInvalid)
 	if _, err := Find(f.db, "d"); !errors.Is(err, record.ErrNotFound) {
 		t.Fatalf("before the seal: %v", err)
@@ -145,5 +146,50 @@ func TestTheFirstHashStands(t *testing.T) {
 	}
 	if err := set(2, "x").Err; !errors.Is(err, record.ErrNotFound) {
 		t.Fatalf("an unknown file: %v", err)
+	}
+}
+
+func TestWhichListingsShareAnEntry(t *testing.T) {
+	type step struct {
+		user         string // empty is the origins
+		size         int64
+		adler, stamp uint64 // 0 is not given
+		read         bool   // an origin then reads the entry, and finds stamp 1
+		entry        uint64
+		forAda       uint64 // what the bare path means to her afterwards
+	}
+	for name, steps := range map[string][]step{
+		"a wrong adler32 harms nobody else": {
+			{"", 10, 0, 1, false, 1, 1}, {"bob", 10, 666, 0, false, 2, 1}, {"", 10, 0, 1, false, 1, 1}, {"ada", 10, 0, 0, false, 1, 1},
+		},
+		"nor does one that comes first":    {{"bob", 10, 666, 0, false, 1, 1}, {"", 10, 0, 1, false, 2, 2}},
+		"nor does a wrong size":            {{"", 10, 0, 1, true, 1, 1}, {"bob", 11, 0, 0, false, 2, 1}, {"", 10, 0, 1, false, 1, 1}},
+		"a proved adler32 is shared":       {{"bob", 10, 7, 0, true, 1, 1}, {"", 10, 0, 1, false, 1, 1}, {"ada", 10, 7, 0, false, 1, 1}},
+		"a replaced file is new":           {{"", 10, 0, 1, true, 1, 1}, {"", 10, 0, 2, false, 2, 2}, {"ada", 10, 0, 0, false, 2, 2}},
+		"so is one read before any stamp":  {{"ada", 10, 0, 0, true, 1, 1}, {"", 10, 0, 2, false, 2, 2}},
+		"so is one that regains its size":  {{"", 10, 0, 0, true, 1, 1}, {"", 20, 0, 0, false, 2, 2}, {"", 10, 0, 0, false, 3, 3}},
+		"her own word counts for her":      {{"", 10, 0, 1, true, 1, 1}, {"ada", 20, 0, 0, false, 2, 2}},
+		"another's counts once it is read": {{"", 10, 0, 1, true, 1, 1}, {"bob", 20, 0, 0, true, 2, 2}},
+	} {
+		f := newFixture(t)
+		for i, s := range steps {
+			file := &api.File{Path: "p", Size: s.size}
+			if s.adler != 0 {
+				file.Adler32 = new(uint32(s.adler))
+			}
+			if s.stamp != 0 {
+				file.Stamps = map[string]uint64{"o": s.stamp}
+			}
+			dataset := fmt.Sprint("d", i)
+			f.append(&Append{Owner: s.user, Hearsay: s.user != "", Key: dataset, Name: dataset, Files: []*api.File{file}, Seal: &Seal{}}, nil)
+			entry := f.ids(dataset, 0)[0]
+			if s.read {
+				f.apply(&Command{Kind: &Command_SetHash{&api.SetHashRequest{File: entry, Hash: []byte("h"), Stamps: map[string]uint64{"o": 1}}}})
+			}
+			meant, err := Lookup(f.db, "p", "ada")
+			if f.check(err); entry != s.entry || meant.GetId() != s.forAda {
+				t.Errorf("%s, step %d: got entry %d, and the path means %d; want %d and %d", name, i, entry, meant.GetId(), s.entry, s.forAda)
+			}
+		}
 	}
 }

@@ -23,20 +23,22 @@ func File(r pebble.Reader, id uint64) (*api.File, error) {
 	return f, err
 }
 
-// Lookup finds the newest entry for a path in a store object, or in the archive if object is empty.
-// It returns nil if there is none.
-func Lookup(r pebble.Reader, object, path string) (*api.File, error) {
-	id, err := record.Bytes(r, placeKey(&api.File{Object: object, Path: path}))
-	if id == nil {
-		return nil, err
-	}
-	return File(r, record.Key(id).LastU64())
-}
-
 // Find reads the dataset that a user calls NAME or NAME@VERSION.
 func Find(r pebble.Reader, ref string) (*Header, error) {
+	h, err := Recall(r, ref)
+	if h.GetRemoved() {
+		return nil, record.Refuse(record.ErrNotFound, "the dataset %s has been removed", h.Ref())
+	}
+	return h, err
+}
+
+// Recall is Find, but returns a removed dataset too, if ref names its version or no other remains.
+func Recall(r pebble.Reader, ref string) (*Header, error) {
 	name, suffix, versioned := strings.Cut(ref, "@")
-	h, err := newest(r, name)
+	h, err := newest(r, name, remains)
+	if h == nil && err == nil {
+		h, err = newest(r, name, (*Header).GetRemoved)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -55,18 +57,43 @@ func Find(r pebble.Reader, ref string) (*Header, error) {
 	return h, err
 }
 
-func newest(r pebble.Reader, name string) (h *Header, err error) {
-	err = record.Each(r, nameKey(name), nameKey(name).End(), func(_ record.Key, first *Header) (bool, error) {
-		h = first
-		return false, nil
-	})
+// FindToRemove reads the dataset that a removal means, which has been removed if its key has been used.
+// A bare name must leave no doubt.
+func FindToRemove(r pebble.Reader, ref, key string) (*Header, error) {
+	name, _, versioned := strings.Cut(ref, "@")
+	if done, err := newest(r, name, func(h *Header) bool { return key != "" && h.GetRemovalKey() == key }); done != nil || err != nil {
+		return done, err
+	}
+	h, err := Find(r, ref)
+	if err != nil || versioned {
+		return h, err
+	}
+	other, err := newest(r, name, func(other *Header) bool { return remains(other) && other.GetId() != h.GetId() })
+	if other != nil {
+		return nil, record.Refuse(record.ErrInvalid, "%s has several versions: name one, as in %s", name, other.Ref())
+	}
 	return h, err
+}
+
+func remains(h *Header) bool { return !h.GetRemoved() }
+
+// newest returns the newest version of a name that pick accepts, or nil.
+func newest(r pebble.Reader, name string, pick func(*Header) bool) (found *Header, err error) {
+	err = record.Each(r, nameKey(name), nameKey(name).End(), func(_ record.Key, h *Header) (bool, error) {
+		if pick(h) {
+			found = h
+		}
+		return found == nil, nil
+	})
+	return found, err
 }
 
 // List calls fn with every dataset, in name order and newest version first.
 func List(r pebble.Reader, fn func(*Header)) error {
 	return record.Each(r, datasetsKey(), datasetsKey().End(), func(_ record.Key, h *Header) (bool, error) {
-		fn(h)
+		if remains(h) {
+			fn(h)
+		}
 		return true, nil
 	})
 }

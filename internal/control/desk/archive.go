@@ -96,7 +96,7 @@ func (d *Desk) listOrigin(ctx context.Context, origin *api.Node, paths []string,
 			l.missing[path] = true
 		}
 		for _, f := range stream.Msg().GetFiles() {
-			l.files = append(l.files, &api.File{Path: f.GetPath(), Size: f.GetSize(), Adler32: f.Adler32, Origins: []string{origin.GetName()}})
+			l.files = append(l.files, &api.File{Path: f.GetPath(), Size: f.GetSize(), Adler32: f.Adler32, Origins: []string{origin.GetName()}, Stamps: f.GetStamps()})
 		}
 		if len(l.files) > maxListed {
 			return invalid("those paths hold more than %d files: add them from a list, with --from", maxListed)

@@ -30,8 +30,15 @@ func (d *Desk) Control(ctx context.Context, req *api.ControlRequest) (*api.Contr
 	if len(req.GetJobs()) > maxNamedJobs {
 		return nil, invalid("a request may name at most %d jobs", maxNamedJobs)
 	}
+	if len(req.GetKey()) > maxKey {
+		return nil, invalid("a key may have at most %d bytes", maxKey)
+	}
 	caller := auth.Caller(ctx)
-	_, err := read(ctx, d, func(r pebble.Reader) (*queue.View, error) {
+	c := &queue.Control{Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(), Key: req.GetKey()}
+	earlier, err := read(ctx, d, func(r pebble.Reader) (*api.ControlResponse, error) {
+		if changed, found, err := c.Repeats(r); found || err != nil {
+			return &api.ControlResponse{Changed: changed}, err
+		}
 		v, err := queue.Read(r, req.GetTask())
 		if err != nil {
 			return nil, err
@@ -44,17 +51,15 @@ func (d *Desk) Control(ctx context.Context, req *api.ControlRequest) (*api.Contr
 				return nil, cmp.Or(err, record.Refuse(record.ErrNotFound, "task %d has no job %d; jobs count from 0", v.ID, job))
 			}
 		}
-		return v, nil
+		return nil, nil
 	})
-	if err != nil {
-		return nil, err
+	if earlier != nil || err != nil {
+		return earlier, err
 	}
 	if req.GetAction() == "retry" {
 		return d.retry(ctx, req)
 	}
-	result, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Control{Control: &queue.Control{
-		Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(),
-	}}})
+	result, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Control{Control: c}})
 	return &api.ControlResponse{Changed: result.Count}, err
 }
 
@@ -88,7 +93,7 @@ func planRetry(req *api.ControlRequest, named *queue.View, chain queue.Chain, t 
 	}
 	t.info.Spec, t.info.RetryOf, t.info.EarlierRetries = spec, original.ID, uint32(len(chain)-1)
 	t.info.Submitter, t.info.User, t.info.Groups = t.info.GetUser(), original.Info.GetUser(), original.Info.GetGroups()
-	t.info.Sources, t.info.Merges = original.Info.GetSources(), original.Info.GetMerges()
+	t.info.Sources, t.info.ReadUploads, t.info.Merges = original.Info.GetSources(), original.Info.GetReadUploads(), original.Info.GetMerges()
 	asked := slices.Sorted(slices.Values(req.GetJobs()))
 	err := chain.Each(0, queue.Failed, func(v *queue.View, job uint32) (bool, error) {
 		state, err := named.State(job)

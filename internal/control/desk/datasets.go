@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
@@ -22,6 +25,7 @@ type listing struct {
 	names    []string // these two are empty for files that go by their paths
 	variants []uint32
 	seal     *catalog.Seal
+	hearsay  bool
 }
 
 // AddDataset implements api.DatasetsHandler.
@@ -44,6 +48,7 @@ func (d *Desk) AddDataset(ctx context.Context, req *api.AddDatasetRequest) (*api
 		}
 		defer leave()
 	}
+	req.Key = cmp.Or(req.GetKey(), rand.Text())
 	l := &listing{seal: &catalog.Seal{Admin: isAdmin(caller)}}
 	switch {
 	case len(req.GetPaths()) > 0:
@@ -54,6 +59,7 @@ func (d *Desk) AddDataset(ctx context.Context, req *api.AddDatasetRequest) (*api
 		err = d.listUpload(ctx, req, l)
 	default:
 		l.files, err = d.listTrusted(req.GetFiles())
+		l.hearsay = !isAdmin(caller)
 	}
 	if err != nil {
 		return nil, err
@@ -79,10 +85,12 @@ func checkAdd(req *api.AddDatasetRequest) error {
 
 // appendListing logs a page at a time, so that commits go on between them.
 func (d *Desk) appendListing(ctx context.Context, req *api.AddDatasetRequest, l *listing) (*api.Dataset, error) {
-	owner, key := auth.Caller(ctx).GetName(), cmp.Or(req.GetKey(), rand.Text())
 	for from := 0; ; from += catalog.PageSize {
 		to := min(from+catalog.PageSize, len(l.files))
-		a := &catalog.Append{Owner: owner, Key: key, Name: req.GetName(), Offset: req.GetOffset() + uint64(from), Files: l.files[from:to]}
+		a := &catalog.Append{
+			Owner: auth.Caller(ctx).GetName(), Key: req.GetKey(), Name: req.GetName(),
+			Offset: req.GetOffset() + uint64(from), Files: l.files[from:to], Hearsay: l.hearsay,
+		}
 		if len(l.names) > 0 {
 			a.Names, a.Variants = l.names[from:to], l.variants[from:to]
 		}
@@ -113,6 +121,7 @@ func (d *Desk) listTrusted(files []*api.File) ([]*api.File, error) {
 				return nil, invalid("%q is said to be at %q, which is not an origin: see `tess grid`", f.GetPath(), origin)
 			}
 		}
+		maps.DeleteFunc(f.Stamps, func(origin string, _ uint64) bool { return directory.Node(origin) == nil })
 		f.Id, f.Hash, f.Object = 0, nil, ""
 	}
 	return distinct(files)
@@ -128,11 +137,12 @@ func distinct(files []*api.File) ([]*api.File, error) {
 			continue
 		}
 		first := out[len(out)-1]
-		if !catalog.SameContent(first, f) {
+		if first.GetSize() != f.GetSize() || first.Adler32 != nil && f.Adler32 != nil && first.GetAdler32() != f.GetAdler32() {
 			return nil, invalid("%q is listed with two sizes or checksums: %d bytes at %v, and %d bytes at %v",
 				f.GetPath(), first.GetSize(), first.GetOrigins(), f.GetSize(), f.GetOrigins())
 		}
-		catalog.Learn(first, f)
+		catalog.AddOrigins(first, f)
+		proto.Merge(first, &api.File{Adler32: f.Adler32, Stamps: f.GetStamps()})
 	}
 	return out, nil
 }
@@ -148,8 +158,26 @@ func (d *Desk) listUpload(ctx context.Context, req *api.AddDatasetRequest, l *li
 	if l.seal.Restricted = true; !req.GetPrivate() {
 		l.seal.Groups = caller.GetGroups()
 	}
-	_, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Keep{Keep: &queue.Keep{User: caller.GetName(), Object: u.GetStored().GetObject()}}})
+	keep := &queue.Keep{User: caller.GetName(), Object: u.GetStored().GetObject(), Keeper: req.GetKey()}
+	l.seal.Upload, l.seal.Keeper = keep.GetObject(), keep.GetKeeper()
+	_, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Keep{Keep: keep}})
 	return err
+}
+
+// RemoveDataset implements api.DatasetsHandler.
+func (d *Desk) RemoveDataset(ctx context.Context, req *api.RemoveDatasetRequest) (*api.Dataset, error) {
+	name, _, _ := strings.Cut(req.GetName(), "@")
+	if err := split.CheckDatasetName(name); err != nil {
+		return nil, err
+	}
+	if len(req.GetKey()) > maxKey || len(req.GetName()) > len(name)+len("@4294967295") {
+		return nil, invalid("the key or the version is too long")
+	}
+	caller := auth.Caller(ctx)
+	result, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_RemoveDataset{RemoveDataset: &queue.RemoveDataset{
+		Name: req.GetName(), Key: req.GetKey(), User: caller.GetName(), Admin: isAdmin(caller),
+	}}})
+	return result.Dataset, err
 }
 
 func maySee(ctx context.Context, h *catalog.Header) bool {
@@ -159,10 +187,14 @@ func maySee(ctx context.Context, h *catalog.Header) bool {
 // findDataset reads a dataset that the caller may use.
 func findDataset(ctx context.Context, r pebble.Reader, ref string) (*catalog.Header, error) {
 	h, err := catalog.Find(r, ref)
-	if err == nil && !maySee(ctx, h) {
-		return nil, record.Refuse(record.ErrDenied, "the dataset %s is another user's, and is not shared with a group of yours", ref)
+	return h, cmp.Or(err, checkSeer(ctx, h))
+}
+
+func checkSeer(ctx context.Context, h *catalog.Header) error {
+	if !maySee(ctx, h) {
+		return record.Refuse(record.ErrDenied, "the dataset %s is another user's, and is not shared with a group of yours", h.Ref())
 	}
-	return h, err
+	return nil
 }
 
 // ListDatasets implements api.DatasetsHandler.

@@ -186,6 +186,10 @@ func (d *Desk) fetchParts(ctx context.Context, outputs []*output, name string) (
 		return member == name || rest == name && strings.HasPrefix(step, "step-")
 	})
 	for _, o := range outputs {
+		// Kept steps are all in folders, so beside a file of that very name step-K/ is the program's own.
+		if i := slices.IndexFunc(o.files, func(f *api.File) bool { return f.GetPath() == name }); i >= 0 {
+			o.files = o.files[i : i+1]
+		}
 		slices.SortFunc(o.files, func(a, b *api.File) int { return catalog.CompareNames(a.GetPath(), b.GetPath(), true) })
 		parts = append(parts, o.files...)
 	}

@@ -178,7 +178,8 @@ func (d *Desk) Rehearse(ctx context.Context, req *api.RehearseRequest) (*api.Reh
 		}
 		// A group that may see the task need not be one that may read the dataset.
 		for _, ref := range job.Task.Info.GetSpec().GetDatasets() {
-			if _, err := findDataset(ctx, r, ref); err != nil {
+			h, err := catalog.Recall(r, ref)
+			if err = cmp.Or(err, checkSeer(ctx, h)); err != nil {
 				return nil, err
 			}
 		}

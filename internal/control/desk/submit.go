@@ -204,6 +204,9 @@ func splitTask(ctx context.Context, r pebble.Reader, spec *api.TaskSpec, info *q
 		if source := h.GetSeal().GetSourceTask(); source != 0 && !slices.Contains(info.GetSources(), source) {
 			info.Sources = append(info.Sources, source)
 		}
+		if object := h.GetSeal().GetUpload(); object != "" {
+			info.ReadUploads = append(info.ReadUploads, object)
+		}
 	}
-	return split.Jobs(r, spec, datasets, emit)
+	return split.Jobs(r, info.GetUser(), spec, datasets, emit)
 }

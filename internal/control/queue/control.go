@@ -1,13 +1,40 @@
 package queue
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
 )
+
+func (c *Control) keyed() record.Key {
+	digest := sha256.Sum256(fmt.Appendf(nil, "%d %v %q %q", c.GetAction(), c.GetJobs(), c.GetBy(), c.GetKey()))
+	return append(controlKeys(c.GetTask()), digest[:16]...)
+}
+
+// Repeats reports whether the action has been applied under its key, and how many jobs it changed then.
+func (c *Control) Repeats(r pebble.Reader) (changed uint32, found bool, err error) {
+	var k Keyed
+	found, err = record.Get(r, c.keyed(), &k)
+	return k.GetTotal(), found, err
+}
+
+// controlOnce keeps a late repeat from undoing what the user did next, or reporting a removed task as unknown.
+func (s *step) controlOnce(c *Control) (uint32, error) {
+	changed, found, err := c.Repeats(s.Batch)
+	if s.Check(err); found {
+		return changed, nil
+	}
+	if changed, err = s.control(c); changed > 0 && c.GetKey() != "" {
+		s.Put(c.keyed(), &Keyed{Total: changed})
+	}
+	return changed, err
+}
 
 // control applies a user's action to a task and its retries, and returns how many jobs it changed.
 func (s *step) control(c *Control) (changed uint32, err error) {
@@ -103,14 +130,8 @@ func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
 	if p.GetRetryOf() != 0 {
 		return 0, record.Refuse(record.ErrTooEarly, "task %d is a retry, and goes when task %d is removed", c.GetTask(), p.GetRetryOf())
 	}
-	var reader uint64
-	for id, t := range s.open {
-		if slices.Contains(t.sources, c.GetTask()) {
-			reader = max(reader, id)
-		}
-	}
-	if reader != 0 {
-		return 0, record.Refuse(record.ErrTooEarly, "task %d, of %s, still reads the outputs of task %d", reader, s.open[reader].User, c.GetTask())
+	if err := s.checkUnread(fmt.Sprint("the outputs of task ", c.GetTask()), func(t *task) bool { return slices.Contains(t.sources, c.GetTask()) }); err != nil {
+		return 0, err
 	}
 	for _, id := range chain {
 		if t := s.open[id]; t != nil && (len(c.GetJobs()) == 0 || t.tree) {
@@ -142,6 +163,20 @@ func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
 	return changed, nil
 }
 
+// checkUnread refuses to remove what an open task reads.
+func (s *step) checkUnread(what string, reads func(*task) bool) error {
+	var reader uint64
+	for id, t := range s.open {
+		if reads(t) {
+			reader = max(reader, id)
+		}
+	}
+	if reader != 0 {
+		return record.Refuse(record.ErrTooEarly, "task %d, of %s, still reads %s", reader, s.open[reader].User, what)
+	}
+	return nil
+}
+
 // removeTask leaves only the task's key, so that a late repeat of its submission still runs nothing.
 func (s *step) removeTask(id uint64) {
 	info := &Info{}
@@ -156,6 +191,7 @@ func (s *step) removeTask(id uint64) {
 	s.Delete(listKeys("").U64(^id))
 	s.DeleteAll(plansKey(id))
 	s.DeleteAll(changingKeys(id))
+	s.DeleteAll(controlKeys(id))
 }
 
 func (s *step) removeJob(id uint64, job uint32) bool {

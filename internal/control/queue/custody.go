@@ -2,10 +2,12 @@ package queue
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/units"
 )
@@ -29,7 +31,7 @@ func Tombstones(r pebble.Reader, after uint64, limit int) (*api.TombstonesRespon
 func (s *step) reserve(c *Reserve) (uint64, error) {
 	stored, quota := s.user(c.GetUser()).account.GetStoredBytes(), c.GetOutputQuotaBytes()
 	if quota > 0 && c.GetSize() > smallUpload && stored+c.GetSize() > quota {
-		return 0, record.Refuse(record.ErrTooEarly, "%s stores %s, and %s more would pass the quota of %s: free some with `tess rm`",
+		return 0, record.Refuse(record.ErrTooEarly, "%s stores %s, and %s more would pass the quota of %s: free some with `tess rm` or `tess dataset rm`",
 			c.GetUser(), units.Size(stored).Human(), units.Size(c.GetSize()).Human(), units.Size(quota).Human())
 	}
 	s.counters.Reservations++
@@ -63,11 +65,47 @@ func (s *step) reservation(user, object string, inherited bool) (uint64, *Reserv
 }
 
 func (s *step) keep(c *Keep) error {
-	_, _, err := s.reservation(c.GetUser(), c.GetObject(), false)
-	if err == nil {
+	id, r, err := s.reservation(c.GetUser(), c.GetObject(), false)
+	if err == nil && !slices.Contains(r.GetKeepers(), c.GetKeeper()) {
+		r.Keepers = append(r.Keepers, c.GetKeeper())
+		s.Put(uploadKey(id), r)
 		s.use(c.GetObject(), +1)
 	}
 	return err
+}
+
+// removeDataset buries an upload in the step that hides its dataset, so a submission comes before it or is refused.
+func (s *step) removeDataset(c *RemoveDataset) (*api.Dataset, error) {
+	h, err := catalog.FindToRemove(s.Batch, c.GetName(), c.GetKey())
+	if !record.IsRefusal(err) {
+		s.Check(err)
+	}
+	switch d := h.GetDataset(); {
+	case err != nil:
+		return nil, err
+	case d.GetOwner() != c.GetUser() && !c.GetAdmin():
+		return nil, record.Refuse(record.ErrDenied, "the dataset %s belongs to %s", h.Ref(), d.GetOwner())
+	case h.GetRemoved():
+		return d, nil
+	}
+	if object := h.GetSeal().GetUpload(); object != "" {
+		if err := s.checkUnread("the dataset "+h.Ref(), func(t *task) bool { return slices.Contains(t.uploads, object) }); err != nil {
+			return nil, err
+		}
+		s.letGo(object, h.GetSeal().GetKeeper())
+	}
+	catalog.Remove(&s.Txn, h, c.GetKey())
+	return h.GetDataset(), nil
+}
+
+func (s *step) letGo(object, keeper string) {
+	key, r := uploadKey(uploadID(object)), &Reservation{}
+	s.Get(key, r)
+	if i := slices.Index(r.GetKeepers(), keeper); i >= 0 {
+		r.Keepers = slices.Delete(r.Keepers, i, i+1)
+		s.Put(key, r)
+		s.use(object, -1)
+	}
 }
 
 // use counts the users of an upload, and buries it when the last one goes.

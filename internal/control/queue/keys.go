@@ -23,6 +23,9 @@ func listKeys(user string) record.Key { return record.Key("qu").Text(user) }
 
 func keyedKey(user, key string) record.Key { return record.Key("qk").Text(user).Text(key) } // Keyed
 
+// controlKeys is followed by the digest of a Control that has a key, and holds a Keyed with the number of jobs that it changed.
+func controlKeys(task uint64) record.Key { return record.Key("qd").U64(task) }
+
 // A timer is filed under the age at which it started, so that a changed limit applies to it too.
 type timer byte
 

@@ -38,12 +38,13 @@ func New() *Queue { return &Queue{} }
 
 // Result is what applying a command gives its proposer.
 type Result struct {
-	Err      error     // a refusal, of one of record's kinds
-	Verdicts []Verdict // of a Batch
-	ID       uint64    // of a task, draft or reservation
-	Count    uint32    // jobs submitted or changed
-	More     bool      // a Sweep may have left timers that are due
-	Repeat   bool      // ID is an earlier task with the same key
+	Err      error        // a refusal, of one of record's kinds
+	Verdicts []Verdict    // of a Batch
+	ID       uint64       // of a task, draft or reservation
+	Count    uint32       // jobs submitted or changed
+	More     bool         // a Sweep may have left timers that are due
+	Repeat   bool         // ID is an earlier task with the same key
+	Dataset  *api.Dataset // that was removed
 }
 
 // Encode marshals a command for the log.
@@ -87,11 +88,13 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	case *Command_Submit:
 		result = s.submit(kind.Submit)
 	case *Command_Control:
-		result.Count, result.Err = s.control(kind.Control)
+		result.Count, result.Err = s.controlOnce(kind.Control)
 	case *Command_Reserve:
 		result.ID, result.Err = s.reserve(kind.Reserve)
 	case *Command_Keep:
 		result.Err = s.keep(kind.Keep)
+	case *Command_RemoveDataset:
+		result.Dataset, result.Err = s.removeDataset(kind.RemoveDataset)
 	case *Command_Unblock:
 		s.unblock(kind.Unblock)
 	case *Command_Sweep:

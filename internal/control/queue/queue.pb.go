@@ -93,6 +93,7 @@ type Command struct {
 	//	*Command_Unblock
 	//	*Command_Sweep
 	//	*Command_Restored
+	//	*Command_RemoveDataset
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -214,6 +215,15 @@ func (x *Command) GetRestored() *Restored {
 	return nil
 }
 
+func (x *Command) GetRemoveDataset() *RemoveDataset {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RemoveDataset); ok {
+			return x.RemoveDataset
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -250,6 +260,10 @@ type Command_Restored struct {
 	Restored *Restored `protobuf:"bytes,9,opt,name=restored,proto3,oneof"`
 }
 
+type Command_RemoveDataset struct {
+	RemoveDataset *RemoveDataset `protobuf:"bytes,10,opt,name=remove_dataset,json=removeDataset,proto3,oneof"`
+}
+
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_Submit) isCommand_Kind() {}
@@ -265,6 +279,8 @@ func (*Command_Unblock) isCommand_Kind() {}
 func (*Command_Sweep) isCommand_Kind() {}
 
 func (*Command_Restored) isCommand_Kind() {}
+
+func (*Command_RemoveDataset) isCommand_Kind() {}
 
 // Batch is the dispatcher's command. Its operations apply in order, and each gets a Verdict.
 type Batch struct {
@@ -926,9 +942,10 @@ type Info struct {
 	SubmittedMs    int64                  `protobuf:"varint,13,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
 	Bundle         uint64                 `protobuf:"varint,14,opt,name=bundle,proto3" json:"bundle,omitempty"` // file ids
 	Image          uint64                 `protobuf:"varint,15,opt,name=image,proto3" json:"image,omitempty"`
-	Submitter      string                 `protobuf:"bytes,16,opt,name=submitter,proto3" json:"submitter,omitempty"`                // whose key it is, in a retry, which an admin may make for the user
-	Mixed          bool                   `protobuf:"varint,17,opt,name=mixed,proto3" json:"mixed,omitempty"`                       // some job has resources or tags of its own
-	DraftAge       int64                  `protobuf:"varint,18,opt,name=draft_age,json=draftAge,proto3" json:"draft_age,omitempty"` // when its first part was logged
+	Submitter      string                 `protobuf:"bytes,16,opt,name=submitter,proto3" json:"submitter,omitempty"`                        // whose key it is, in a retry, which an admin may make for the user
+	Mixed          bool                   `protobuf:"varint,17,opt,name=mixed,proto3" json:"mixed,omitempty"`                               // some job has resources or tags of its own
+	DraftAge       int64                  `protobuf:"varint,18,opt,name=draft_age,json=draftAge,proto3" json:"draft_age,omitempty"`         // when its first part was logged
+	ReadUploads    []string               `protobuf:"bytes,19,rep,name=read_uploads,json=readUploads,proto3" json:"read_uploads,omitempty"` // the objects of the uploaded datasets that it reads
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1080,6 +1097,13 @@ func (x *Info) GetDraftAge() int64 {
 		return x.DraftAge
 	}
 	return 0
+}
+
+func (x *Info) GetReadUploads() []string {
+	if x != nil {
+		return x.ReadUploads
+	}
+	return nil
 }
 
 // Progress is the part of a task that changes.
@@ -1543,6 +1567,7 @@ type Control struct {
 	Task          uint64                 `protobuf:"varint,2,opt,name=task,proto3" json:"task,omitempty"`        // with its retries
 	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"` // empty is all
 	By            string                 `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`             // whose right to it has been checked
+	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1601,6 +1626,13 @@ func (x *Control) GetJobs() []uint32 {
 func (x *Control) GetBy() string {
 	if x != nil {
 		return x.By
+	}
+	return ""
+}
+
+func (x *Control) GetKey() string {
+	if x != nil {
+		return x.Key
 	}
 	return ""
 }
@@ -1672,6 +1704,7 @@ type Reservation struct {
 	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Uses          uint32                 `protobuf:"varint,3,opt,name=uses,proto3" json:"uses,omitempty"`
 	MadeAge       int64                  `protobuf:"varint,4,opt,name=made_age,json=madeAge,proto3" json:"made_age,omitempty"`
+	Keepers       []string               `protobuf:"bytes,5,rep,name=keepers,proto3" json:"keepers,omitempty"` // each is one of the uses
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1734,11 +1767,19 @@ func (x *Reservation) GetMadeAge() int64 {
 	return 0
 }
 
-// Keep makes an upload last for good.
+func (x *Reservation) GetKeepers() []string {
+	if x != nil {
+		return x.Keepers
+	}
+	return nil
+}
+
+// Keep makes an upload last until the dataset that has this keeper is removed. Repeating it changes nothing.
 type Keep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Object        string                 `protobuf:"bytes,2,opt,name=object,proto3" json:"object,omitempty"`
+	Keeper        string                 `protobuf:"bytes,3,opt,name=keeper,proto3" json:"keeper,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1787,6 +1828,82 @@ func (x *Keep) GetObject() string {
 	return ""
 }
 
+func (x *Keep) GetKeeper() string {
+	if x != nil {
+		return x.Keeper
+	}
+	return ""
+}
+
+// RemoveDataset is the queue's, and not the catalogue's, because it must agree with tasks and tombstones.
+type RemoveDataset struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Key           string                 `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	User          string                 `protobuf:"bytes,3,opt,name=user,proto3" json:"user,omitempty"`
+	Admin         bool                   `protobuf:"varint,4,opt,name=admin,proto3" json:"admin,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RemoveDataset) Reset() {
+	*x = RemoveDataset{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RemoveDataset) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RemoveDataset) ProtoMessage() {}
+
+func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RemoveDataset.ProtoReflect.Descriptor instead.
+func (*RemoveDataset) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RemoveDataset) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *RemoveDataset) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RemoveDataset) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *RemoveDataset) GetAdmin() bool {
+	if x != nil {
+		return x.Admin
+	}
+	return false
+}
+
 // Unblock gives a merge's job its inputs, or fails it if `failure` is set.
 type Unblock struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1800,7 +1917,7 @@ type Unblock struct {
 
 func (x *Unblock) Reset() {
 	*x = Unblock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1929,7 @@ func (x *Unblock) String() string {
 func (*Unblock) ProtoMessage() {}
 
 func (x *Unblock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1942,7 @@ func (x *Unblock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unblock.ProtoReflect.Descriptor instead.
 func (*Unblock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Unblock) GetTask() uint64 {
@@ -1867,7 +1984,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1879,7 +1996,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1892,7 +2009,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Sweep) GetMaxWaitMs() int64 {
@@ -1918,7 +2035,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1930,7 +2047,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1943,7 +2060,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
 }
 
 type Counters struct {
@@ -1963,7 +2080,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1975,7 +2092,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1988,7 +2105,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -2051,7 +2168,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +2180,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2076,7 +2193,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -2117,7 +2234,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2129,7 +2246,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2142,7 +2259,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Account) GetName() string {
@@ -2205,7 +2322,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x0fapi/tasks.proto\"\xb6\x03\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x0fapi/tasks.proto\"\xfd\x03\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -2215,7 +2332,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04keep\x18\x06 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\x04keep\x122\n" +
 	"\aunblock\x18\a \x01(\v2\x16.tess.queue.v1.UnblockH\x00R\aunblock\x12,\n" +
 	"\x05sweep\x18\b \x01(\v2\x14.tess.queue.v1.SweepH\x00R\x05sweep\x125\n" +
-	"\brestored\x18\t \x01(\v2\x17.tess.queue.v1.RestoredH\x00R\brestoredB\x06\n" +
+	"\brestored\x18\t \x01(\v2\x17.tess.queue.v1.RestoredH\x00R\brestored\x12E\n" +
+	"\x0eremove_dataset\x18\n" +
+	" \x01(\v2\x1c.tess.queue.v1.RemoveDatasetH\x00R\rremoveDatasetB\x06\n" +
 	"\x04kind\"Z\n" +
 	"\x05Batch\x12#\n" +
 	"\x03ops\x18\x01 \x03(\v2\x11.tess.queue.v1.OpR\x03ops\x12,\n" +
@@ -2272,7 +2391,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc5\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x03\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -2291,7 +2410,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05image\x18\x0f \x01(\x04R\x05image\x12\x1c\n" +
 	"\tsubmitter\x18\x10 \x01(\tR\tsubmitter\x12\x14\n" +
 	"\x05mixed\x18\x11 \x01(\bR\x05mixed\x12\x1b\n" +
-	"\tdraft_age\x18\x12 \x01(\x03R\bdraftAge\"\xdd\x05\n" +
+	"\tdraft_age\x18\x12 \x01(\x03R\bdraftAge\x12!\n" +
+	"\fread_uploads\x18\x13 \x03(\tR\vreadUploads\"\xdd\x05\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -2343,12 +2463,13 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05sizes\x18\r \x03(\x03R\x05sizes\x12\x18\n" +
 	"\aremoved\x18\x0e \x01(\bR\aremoved\x12*\n" +
 	"\x05cause\x18\x0f \x01(\v2\x14.tess.queue.v1.CauseR\x05cause\x12\x1b\n" +
-	"\tsince_age\x18\x10 \x01(\x03R\bsinceAge\"\xe5\x01\n" +
+	"\tsince_age\x18\x10 \x01(\x03R\bsinceAge\"\xf7\x01\n" +
 	"\aControl\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tess.queue.v1.Control.ActionR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04jobs\x18\x03 \x03(\rR\x04jobs\x12\x0e\n" +
-	"\x02by\x18\x04 \x01(\tR\x02by\"k\n" +
+	"\x02by\x18\x04 \x01(\tR\x02by\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\tR\x03key\"k\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x0f\n" +
@@ -2358,15 +2479,22 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\aReserve\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12,\n" +
-	"\x12output_quota_bytes\x18\x03 \x01(\x03R\x10outputQuotaBytes\"d\n" +
+	"\x12output_quota_bytes\x18\x03 \x01(\x03R\x10outputQuotaBytes\"~\n" +
 	"\vReservation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04uses\x18\x03 \x01(\rR\x04uses\x12\x19\n" +
-	"\bmade_age\x18\x04 \x01(\x03R\amadeAge\"2\n" +
+	"\bmade_age\x18\x04 \x01(\x03R\amadeAge\x12\x18\n" +
+	"\akeepers\x18\x05 \x03(\tR\akeepers\"J\n" +
 	"\x04Keep\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
-	"\x06object\x18\x02 \x01(\tR\x06object\"n\n" +
+	"\x06object\x18\x02 \x01(\tR\x06object\x12\x16\n" +
+	"\x06keeper\x18\x03 \x01(\tR\x06keeper\"_\n" +
+	"\rRemoveDataset\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
+	"\x04user\x18\x03 \x01(\tR\x04user\x12\x14\n" +
+	"\x05admin\x18\x04 \x01(\bR\x05admin\"n\n" +
 	"\aUnblock\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12#\n" +
@@ -2415,7 +2543,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),   // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),       // 1: tess.queue.v1.Command
@@ -2436,22 +2564,23 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*Reserve)(nil),       // 16: tess.queue.v1.Reserve
 	(*Reservation)(nil),   // 17: tess.queue.v1.Reservation
 	(*Keep)(nil),          // 18: tess.queue.v1.Keep
-	(*Unblock)(nil),       // 19: tess.queue.v1.Unblock
-	(*Sweep)(nil),         // 20: tess.queue.v1.Sweep
-	(*Restored)(nil),      // 21: tess.queue.v1.Restored
-	(*Counters)(nil),      // 22: tess.queue.v1.Counters
-	(*Keyed)(nil),         // 23: tess.queue.v1.Keyed
-	(*Account)(nil),       // 24: tess.queue.v1.Account
-	nil,                   // 25: tess.queue.v1.Plan.LabelsEntry
-	nil,                   // 26: tess.queue.v1.Plan.EnvEntry
-	(*api.Report)(nil),    // 27: tess.v1.Report
-	(*api.AttemptID)(nil), // 28: tess.v1.AttemptID
-	(*api.Attempt)(nil),   // 29: tess.v1.Attempt
-	(*api.Resources)(nil), // 30: tess.v1.Resources
-	(*api.Needs)(nil),     // 31: tess.v1.Needs
-	(*api.TaskSpec)(nil),  // 32: tess.v1.TaskSpec
-	(api.Outcome)(0),      // 33: tess.v1.Outcome
-	(*api.File)(nil),      // 34: tess.v1.File
+	(*RemoveDataset)(nil), // 19: tess.queue.v1.RemoveDataset
+	(*Unblock)(nil),       // 20: tess.queue.v1.Unblock
+	(*Sweep)(nil),         // 21: tess.queue.v1.Sweep
+	(*Restored)(nil),      // 22: tess.queue.v1.Restored
+	(*Counters)(nil),      // 23: tess.queue.v1.Counters
+	(*Keyed)(nil),         // 24: tess.queue.v1.Keyed
+	(*Account)(nil),       // 25: tess.queue.v1.Account
+	nil,                   // 26: tess.queue.v1.Plan.LabelsEntry
+	nil,                   // 27: tess.queue.v1.Plan.EnvEntry
+	(*api.Report)(nil),    // 28: tess.v1.Report
+	(*api.AttemptID)(nil), // 29: tess.v1.AttemptID
+	(*api.Attempt)(nil),   // 30: tess.v1.Attempt
+	(*api.Resources)(nil), // 31: tess.v1.Resources
+	(*api.Needs)(nil),     // 32: tess.v1.Needs
+	(*api.TaskSpec)(nil),  // 33: tess.v1.TaskSpec
+	(api.Outcome)(0),      // 34: tess.v1.Outcome
+	(*api.File)(nil),      // 35: tess.v1.File
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	2,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
@@ -2459,35 +2588,36 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	15, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
 	16, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
 	18, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
-	19, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
-	20, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	21, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
-	3,  // 8: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	6,  // 9: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	27, // 10: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	28, // 11: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	4,  // 12: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	5,  // 13: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	29, // 14: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	30, // 15: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	11, // 16: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	8,  // 17: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	9,  // 18: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	31, // 19: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	25, // 20: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	26, // 21: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	32, // 22: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	13, // 23: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	33, // 24: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	6,  // 25: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	13, // 26: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	0,  // 27: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	34, // 28: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	20, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
+	21, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
+	22, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	19, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
+	3,  // 9: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	6,  // 10: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	28, // 11: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	29, // 12: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	4,  // 13: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	5,  // 14: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	30, // 15: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	31, // 16: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	11, // 17: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	8,  // 18: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	9,  // 19: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	32, // 20: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	26, // 21: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	27, // 22: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	33, // 23: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	13, // 24: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	34, // 25: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	6,  // 26: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	13, // 27: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	0,  // 28: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	35, // 29: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -2504,6 +2634,7 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_Unblock)(nil),
 		(*Command_Sweep)(nil),
 		(*Command_Restored)(nil),
+		(*Command_RemoveDataset)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -2511,7 +2642,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   27,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

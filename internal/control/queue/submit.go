@@ -90,6 +90,11 @@ func (s *step) checkNamed(info *Info) error {
 			return record.Refuse(record.ErrTooEarly, "its inputs were outputs of task %d, which has been removed", source)
 		}
 	}
+	for _, object := range info.GetReadUploads() {
+		if !s.Get(uploadKey(uploadID(object)), &Reservation{}) {
+			return record.Refuse(record.ErrTooEarly, "its inputs were an uploaded dataset, which has been removed")
+		}
+	}
 	if original := info.GetRetryOf(); original != 0 {
 		p := s.progressOf(original)
 		if p == nil {
@@ -147,7 +152,7 @@ func (info *Info) uploads() []*api.Upload {
 	return uploads
 }
 
-func (s *step) register(files ...*api.File) []uint64 { return catalog.Register(&s.Txn, files...) }
+func (s *step) register(files ...*api.File) []uint64 { return catalog.Register(&s.Txn, "", files...) }
 
 // claim keeps an upload for as long as a task uses it, and returns the catalogue's id for its one member.
 func (s *step) claim(u *api.Upload) uint64 {

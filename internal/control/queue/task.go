@@ -39,6 +39,7 @@ type task struct {
 	states   []state
 	live     map[uint32]*History // of exactly the running jobs
 	sources  []uint64
+	uploads  []string // that it reads as datasets
 	tree     bool
 	dirty    []uint32 // pages of states that the current command has changed
 	touched  bool
@@ -53,7 +54,7 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 			Stream: spec.GetProgram().GetStream(), Submitted: time.UnixMilli(info.GetSubmittedMs()),
 		},
 		owner: q.user(info.GetUser()), progress: p, states: make([]state, info.GetSpan()),
-		sources: info.GetSources(), tree: info.GetMerges() != "",
+		sources: info.GetSources(), uploads: info.GetReadUploads(), tree: info.GetMerges() != "",
 	}
 	if groups := info.GetGroups(); len(groups) > 0 {
 		t.Group = groups[0]

@@ -27,3 +27,6 @@ func (r refusal) Unwrap() error { return r.kind }
 func Refuse(kind error, format string, args ...any) error {
 	return refusal{kind, fmt.Sprintf(format, args...)}
 }
+
+// IsRefusal tells a refusal from a failure of the disk.
+func IsRefusal(err error) bool { return errors.As(err, new(refusal)) }

@@ -20,6 +20,7 @@ var errEnough = errors.New("enough jobs")
 
 type splitter struct {
 	r      pebble.Reader
+	user   string
 	spec   *api.TaskSpec
 	emit   func(*queue.Plan) error
 	jobs   uint32
@@ -28,8 +29,8 @@ type splitter struct {
 
 // Jobs calls emit with the plan of each job of a checked spec, in order. datasets are those that it names.
 // A plan lasts only for the call.
-func Jobs(r pebble.Reader, spec *api.TaskSpec, datasets []*catalog.Header, emit func(*queue.Plan) error) error {
-	s := &splitter{r: r, spec: spec, emit: emit, widest: -1}
+func Jobs(r pebble.Reader, user string, spec *api.TaskSpec, datasets []*catalog.Header, emit func(*queue.Plan) error) error {
+	s := &splitter{r: r, user: user, spec: spec, emit: emit, widest: -1}
 	jobs := float64(max(int(spec.GetCount()), len(spec.GetJobs()), 1))
 	for _, sweep := range spec.GetEach() {
 		jobs *= float64(len(sweep.GetValues()))
@@ -153,7 +154,7 @@ func (s *splitter) lookup(input string) (catalog.Member, error) {
 	if err != nil {
 		return catalog.Member{}, err
 	}
-	f, err := catalog.Lookup(s.r, "", path)
+	f, err := catalog.Lookup(s.r, path, s.user)
 	if f == nil && err == nil {
 		err = invalid("its input %q is in no dataset: add it with `tess dataset add`", input)
 	}
@@ -180,7 +181,10 @@ func (s *splitter) dataset(h *catalog.Header, name string) error {
 		if len(variants) > 0 {
 			open[i].plan.Labels = variants[i].GetLabels()
 		}
-		if mixed {
+		// A merge goes by this name, so beside other datasets it must say which of them it is a part of.
+		if mixed && len(s.spec.GetDatasets()) > 1 {
+			open[i].plan.Dataset = h.Ref() + ":" + variants[i].GetDataset()
+		} else if mixed {
 			open[i].plan.Dataset = variants[i].GetDataset()
 		}
 	}

@@ -34,6 +34,7 @@ func apply(t *testing.T, db *pebble.DB, m replica.Machine, cmd []byte) {
 }
 
 // newCatalog has a: files 1 to 5, b: files 6 and 7, and swept: files 8 to 12 in two variants.
+// x and y are each made of outputs over both a and b.
 func newCatalog(t *testing.T) *pebble.DB {
 	db, err := pebble.Open("", &pebble.Options{FS: vfs.NewMem()})
 	check(t, err)
@@ -51,6 +52,9 @@ func newCatalog(t *testing.T) *pebble.DB {
 	add(&catalog.Append{Name: "swept", Variants: []uint32{0, 1, 0, 1, 0}, Seal: &catalog.Seal{Variants: []*catalog.Variant{
 		{Dataset: "a", Labels: map[string]string{"syst": "up"}}, {Dataset: "a", Labels: map[string]string{"syst": "down"}},
 	}}}, 1, 1, 1, 1, 1)
+	for _, skim := range []string{"x", "y"} {
+		add(&catalog.Append{Name: skim, Variants: []uint32{0, 1}, Seal: &catalog.Seal{Variants: []*catalog.Variant{{Dataset: "a"}, {Dataset: "b"}}}}, 1, 1)
+	}
 	return db
 }
 
@@ -69,13 +73,15 @@ func plan(t *testing.T, db *pebble.DB, text string, emit func(*queue.Plan) error
 		check(t, err)
 		datasets = append(datasets, h)
 	}
-	return Jobs(db, spec, datasets, emit)
+	return Jobs(db, "ada", spec, datasets, emit)
 }
 
 func TestSplits(t *testing.T) {
 	db := newCatalog(t)
 	const sweep = ` program{command: ["run", "{x}{y}"]} each{name: "x" values: ["1", "2"]} each{name: "y" values: ["p", "q"]}`
 	for spec, want := range map[string]string{
+		`datasets: "x" files_per_job: 2`:             "a[13] b[14]",
+		`datasets: ["x", "y", "b"] files_per_job: 2`: "x@1:a[13] x@1:b[14] y@1:a[15] y@1:b[16] b[6 7]",
 		`count: 2`:                                          "[] []",
 		`datasets: "b"`:                                     "b[6] b[7]",
 		`datasets: ["a", "b"] files_per_job: 3`:             "a[1 2 3] a[4 5] b[6 7]",
