@@ -12,7 +12,6 @@ package cache
 import (
 	"context"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"time"
 
@@ -21,7 +20,6 @@ import (
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/sealed"
-	"example.org/tess/internal/data/shun"
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
 )
@@ -44,7 +42,7 @@ type Cache struct {
 	buffers     sync.Pool
 
 	peers           *sealed.Client
-	origins, stores upstream
+	origins, stores *upstream
 
 	// life ends when the cache stops. Runs last that long, whatever becomes of their readers.
 	life    context.Context
@@ -56,32 +54,19 @@ type Cache struct {
 	runs map[uint64][]*run // by file; they never overlap
 }
 
-// upstream reaches the servers of one role.
-type upstream struct {
-	client *http.Client
-	failed *shun.List
-}
-
 // New opens the cache in the node's directory, which it keeps within capacity, and adds its handlers to n.
 func New(n *node.Node, capacity int64) (*Cache, error) {
 	blocks, err := blockstore.Open(n.Dir, capacity, n.Log)
 	if err != nil {
 		return nil, err
 	}
-	clientOf := func(role api.Role) *http.Client {
-		return dial.WithToken(n.Dialer.Bulk(role), func() string { return n.Token(auth.Data) })
-	}
-	reach := func(role api.Role) upstream {
-		client := clientOf(role)
-		return upstream{client, shun.New(client)}
-	}
 	c := &Cache{
 		Blocks: blocks, node: n, capacity: capacity, incarnation: rand.Uint64() | 1, runs: map[uint64][]*run{},
-		peers: sealed.NewClient(n.Dialer), origins: reach(api.Role_ROLE_ORIGIN), stores: reach(api.Role_ROLE_STORE),
+		peers: sealed.NewClient(n.Dialer), origins: newUpstream(n, api.Role_ROLE_ORIGIN), stores: newUpstream(n, api.Role_ROLE_STORE),
 		buffers: sync.Pool{New: func() any { return new(readBuffer) }},
 	}
 	c.life, c.stop = context.WithCancel(context.Background())
-	c.members = newMembers(n, clientOf(api.Role_ROLE_CACHE), c.diskFailed)
+	c.members = newMembers(n, dial.WithToken(n.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return n.Token(auth.Data) }), c.diskFailed)
 	c.link = newLink()
 	c.pacer = &pacer{members: c.members, limit: func() float64 { return n.Directory().Region(n.Region).GetLinkBytesPerS() }}
 	c.stager = newStager(c)
@@ -101,10 +86,8 @@ func (c *Cache) Serve(ctx context.Context, loops ...func(context.Context) error)
 	c.filling.Wait()
 	c.peers.Close()
 	c.members.client.CloseIdleConnections()
-	for _, u := range []upstream{c.origins, c.stores} {
-		u.failed.Close()
-		u.client.CloseIdleConnections()
-	}
+	c.origins.close()
+	c.stores.close()
 	c.saveCounters(c.stats())
 	c.Blocks.Close()
 	return err

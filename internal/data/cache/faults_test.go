@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -175,6 +177,35 @@ func TestReadersWaitOutTheOnlyOrigin(t *testing.T) {
 	if len(r.owners(f)[1].segments(f)) > 0 {
 		t.Error("trouble at the origin made a second cache copy the file")
 	}
+}
+
+// trickle lets out one large TLS record a few bytes at a time, over more than twice a cache's patience.
+type trickle struct {
+	net.Conn
+	done bool
+}
+
+func (c *trickle) Write(p []byte) (written int, err error) {
+	if c.done || len(p) < 8192 {
+		return c.Conn.Write(p)
+	}
+	c.done = true
+	for piece := range slices.Chunk(p, len(p)/25) {
+		time.Sleep(minOriginPatience / 10)
+		n, err := c.Conn.Write(piece)
+		if written += n; err != nil {
+			return written, err
+		}
+	}
+	return written, nil
+}
+
+func TestSlowTransferIsNeverBroken(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 1, 64<<20)
+	r.origins[0].trickle.Store(true)
+	f := r.add(block)
+	r.read(f)
+	r.wantSent(0, f)
 }
 
 func TestBrokenTransferResumes(t *testing.T) {

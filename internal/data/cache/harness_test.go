@@ -54,6 +54,7 @@ type origin struct {
 	stop func()
 	// instead, if set, answers in the origin's place.
 	instead atomic.Pointer[serveFunc]
+	trickle atomic.Bool // for new connections
 }
 
 type testCache struct {
@@ -67,6 +68,12 @@ func newRegion(t *testing.T, leaseS float64, origins, caches int, capacity int64
 	r := &region{Grid: nodetest.New(t, &api.Settings{LeaseS: leaseS}), t: t, caches: map[string]*testCache{}}
 	for i := range origins {
 		o := &origin{node: r.Join(&api.Node{Name: fmt.Sprint("o", i), Role: api.Role_ROLE_ORIGIN}, "")}
+		o.node.Listener = wrapping{o.node.Listener, func(conn net.Conn) net.Conn {
+			if o.trickle.Load() {
+				return &trickle{Conn: conn}
+			}
+			return conn
+		}}
 		o.node.Handle(content.Route, content.Handler(func(ctx context.Context, req content.Request, out *content.Sender) error {
 			if instead := o.instead.Load(); instead != nil {
 				return (*instead)(ctx, req, out)
@@ -101,7 +108,7 @@ func (r *region) startCache(who *api.Node, dir string) *testCache {
 	who.Role, who.Region = api.Role_ROLE_CACHE, "r0"
 	n := r.Join(who, dir)
 	frozen := new(sync.RWMutex)
-	n.Listener = freezer{n.Listener, frozen}
+	n.Listener = wrapping{n.Listener, func(conn net.Conn) net.Conn { return frozenConn{conn, frozen} }}
 	c, err := New(n, who.GetCapacityBytes())
 	if err != nil {
 		r.t.Fatal(err)
@@ -245,14 +252,14 @@ func (c *testCache) onDisk() (total int64) {
 	return total
 }
 
-type freezer struct {
+type wrapping struct {
 	net.Listener
-	frozen *sync.RWMutex
+	wrap func(net.Conn) net.Conn
 }
 
-func (f freezer) Accept() (net.Conn, error) {
-	conn, err := f.Listener.Accept()
-	return frozenConn{conn, f.frozen}, err
+func (w wrapping) Accept() (net.Conn, error) {
+	conn, err := w.Listener.Accept()
+	return w.wrap(conn), err
 }
 
 type frozenConn struct {

@@ -10,22 +10,20 @@ import (
 )
 
 const (
-	// The window is windowGain times what the link carries in a round trip plus windowSlack.
-	// While the window is what limits the rate, it therefore doubles each round trip; once the
-	// link does, little more than a round trip's worth of bytes waits in the network's queues.
-	windowGain  = 2
-	windowSlack = 10 * time.Millisecond
-	// rampGain takes its place while each sample of the rate beats the last by rampStep.
-	rampGain  = 4
-	rampStep  = 1.25
-	minWindow = 3 * content.BlockSize
-	maxWindow = 2 << 30
+	// The window is a gain times what the link carries in a round trip plus windowSlack. The
+	// gain rises while replies meet no queue on their way, and falls when they do. minGain is
+	// enough if every connection sends its run at once; TCP often needs several round trips.
+	minGain, maxGain = 2, 10
+	gainUp, gainDown = 1.4, 0.85
+	windowSlack      = 10 * time.Millisecond
+	minWindow        = 3 * content.BlockSize
+	maxWindow        = 2 << 30
 	// maxRun is no more than one connection can have in flight with Linux's default buffers.
 	maxRun = 4 << 20
 	// maxLent is how many windows may be lent at once. An origin that is slow for everyone must not get ever more requests.
 	maxLent = 4
 	// rateDecay is how far one slow sample may lower the rate.
-	rateDecay    = 0.85
+	rateDecay    = 0.6
 	maxRoundTrip = time.Second
 )
 
@@ -37,11 +35,16 @@ type link struct {
 	urgent, staging lane
 	roundTrips      map[string]time.Duration // the least seen, by server
 	rate            float64                  // bytes a second, lately
-	ramping         bool
-	sampleStart     time.Time
-	sampleBytes     int64
-	busySince       time.Time
-	busy            time.Duration
+	gain            float64
+	// leastDelay is the shortest time that a run of this sample spent in queues, or -1.
+	leastDelay  time.Duration
+	sampleStart time.Time
+	sampleBytes int64
+	// A sample lasts until as much has come as was in flight at its start. Blocks that share a slow
+	// link arrive in bunches, and a shorter sample could take one bunch for the rate.
+	sampleDue int64
+	busySince time.Time
+	busy      time.Duration
 }
 
 type lane struct {
@@ -69,7 +72,7 @@ const (
 )
 
 func newLink() *link {
-	return &link{roundTrips: map[string]time.Duration{}}
+	return &link{gain: minGain, leastDelay: -1, roundTrips: map[string]time.Duration{}}
 }
 
 func (l *link) roundTrip() time.Duration {
@@ -80,11 +83,9 @@ func (l *link) roundTrip() time.Duration {
 	return longest
 }
 
-func (l *link) window() int64 {
-	gain := float64(windowGain)
-	if l.ramping {
-		gain = rampGain
-	}
+func (l *link) window() int64 { return l.windowAt(l.gain) }
+
+func (l *link) windowAt(gain float64) int64 {
 	return int64(min(max(gain*l.rate*(l.roundTrip()+windowSlack).Seconds(), minWindow), maxWindow))
 }
 
@@ -93,7 +94,7 @@ func (l *link) stride() (length, depth int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	window := l.window()
-	length = content.Blocks(min(window/4, maxRun))
+	length = content.Blocks(min(l.windowAt(minGain)/4, maxRun)) // so more gain means more connections
 	// Once readers queue for the link, fetching further ahead would only take room and delay the others.
 	return length, max(content.Blocks(2*window-l.urgent.queued), length)
 }
@@ -125,7 +126,7 @@ func (l *link) change(t *ticket, edit func()) {
 	switch isBusy := l.inFlight() > 0; {
 	case isBusy && !wasBusy:
 		l.busySince = time.Now()
-		l.sampleStart, l.sampleBytes = l.busySince, 0
+		l.startSample(l.inFlight())
 	case wasBusy && !isBusy:
 		l.busy += time.Since(l.busySince)
 	}
@@ -194,20 +195,38 @@ func (l *link) arrived(t *ticket, bytes int64) (urgent bool) {
 		t.bytes -= bytes
 		urgent = t.urgent
 		l.sampleBytes += bytes
-		if took := time.Since(l.sampleStart); took >= l.roundTrip()+windowSlack {
-			sample := float64(l.sampleBytes) / took.Seconds()
-			l.rate, l.ramping = max(sample, l.rate*rateDecay), sample > l.rate*rampStep
-			l.sampleStart, l.sampleBytes = time.Now(), 0
+		if took := time.Since(l.sampleStart); took >= l.roundTrip()+windowSlack && l.sampleBytes >= l.sampleDue {
+			l.rate = max(float64(l.sampleBytes)/took.Seconds(), l.rate*rateDecay)
+			l.adjustGain()
+			l.startSample(l.inFlight() + t.bytes) // t is out of the accounts during a change
 		}
 	})
 	return urgent
 }
 
-func (l *link) noteRoundTrip(server string, rtt time.Duration) {
+func (l *link) startSample(inFlight int64) {
+	l.sampleStart, l.sampleBytes, l.sampleDue = time.Now(), 0, inFlight
+}
+
+func (l *link) adjustGain() {
+	switch {
+	case l.leastDelay > l.roundTrip()/4+windowSlack:
+		l.gain = max(l.gain*gainDown, minGain)
+	case l.leastDelay >= 0 && len(l.urgent.waiting)+len(l.staging.waiting) > 0:
+		l.gain = min(l.gain*gainUp, maxGain)
+	}
+	l.leastDelay = -1
+}
+
+// noteReply records how long a run was held back by the cap, and then how long its first bytes took.
+func (l *link) noteReply(server string, paced, rtt time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if least, ok := l.roundTrips[server]; !ok || rtt < least {
 		l.roundTrips[server] = min(rtt, maxRoundTrip)
+	}
+	if delay := paced + rtt - l.roundTrips[server]; l.leastDelay < 0 || delay < l.leastDelay {
+		l.leastDelay = delay
 	}
 }
 

@@ -28,7 +28,10 @@ func (w *wire) transfer(t *testing.T, tk *ticket, blocks int64, admitted func())
 		return
 	}
 	time.Sleep(w.roundTrip)
-	w.link.noteRoundTrip("origin", w.roundTrip)
+	w.mu.Lock()
+	queue := max(time.Until(w.freeAt), 0)
+	w.mu.Unlock()
+	w.link.noteReply("origin", 0, w.roundTrip+queue)
 	for range blocks {
 		w.mu.Lock()
 		if time.Now().After(w.freeAt) {
@@ -104,6 +107,31 @@ func TestPacerGivesOneCacheTheWholeCapAndReadersTheFirstTurn(t *testing.T) {
 		p.schedule(1e6, false)
 		if urgent, staging := p.schedule(1e6, true), p.schedule(1, false); urgent > 0 || staging < 2*time.Second {
 			t.Errorf("behind a second of staging, a reader waits %v and more staging %v", urgent, staging)
+		}
+	})
+}
+
+// Connections that share a slow link evenly finish together. That must not pass for a fast link.
+func TestBunchedArrivalsDoNotOpenTheWindow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const rate, roundTrip = 50e3, 200 * time.Millisecond
+		l := newLink()
+		for range 30 {
+			bunch := make([]ticket, content.Blocks(l.window()))
+			if len(bunch) > 4 {
+				t.Fatalf("%d blocks in flight at 50 kB/s", len(bunch))
+			}
+			for i := range bunch {
+				_, err := l.enter(t.Context(), &bunch[i], content.BlockSize)
+				must(t, err)
+			}
+			l.noteReply("origin", 0, roundTrip)
+			time.Sleep(time.Duration(float64(len(bunch)) * content.BlockSize / rate * float64(time.Second)))
+			for i := range bunch {
+				time.Sleep(roundTrip / 2)
+				l.arrived(&bunch[i], content.BlockSize)
+				l.leave(&bunch[i])
+			}
 		}
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/http/httptrace"
 	"slices"
 	"strings"
 	"time"
@@ -15,11 +16,8 @@ import (
 	"example.org/tess/internal/data/sealed"
 )
 
-// minOriginPatience allows for a slow link, on which a transfer that shares it with many
-// others is silent for a while. Breaking such a transfer would only add to the load.
+// minOriginPatience allows for a few lost packets on a long link.
 const minOriginPatience = 3 * time.Second
-
-var errStalled = errors.New("server is alive but sends no blocks")
 
 type deliverFunc = func(content.File, content.Block) error
 
@@ -56,7 +54,7 @@ func (c *Cache) askPeer(ctx context.Context, peer *api.Node, req *api.ReadReques
 func local(err error) bool { return errors.Is(err, errDisk) || errors.Is(err, blockstore.ErrReplaced) }
 
 // sources lists the servers that may have a file, best first.
-func (c *Cache) sources(entry *api.File) (u upstream, servers []*api.Node) {
+func (c *Cache) sources(entry *api.File) (u *upstream, servers []*api.Node) {
 	u, role := c.origins, api.Role_ROLE_ORIGIN
 	if entry.GetObject() != "" {
 		u, role = c.stores, api.Role_ROLE_STORE
@@ -79,11 +77,14 @@ func (c *Cache) fetchOutside(r *run, deliver deliverFunc) error {
 	if err != nil {
 		return err
 	}
-	f.File, f.Patience = r.want, max(c.node.Directory().Lease()/2, minOriginPatience)<<min(r.failures, 3)
+	f.File = r.want
+	patience := max(c.node.Directory().Lease()/4, minOriginPatience) << min(r.failures, 3)
 	var reasons []string
 	refused, corrupt := 0, false
-	for _, server := range servers {
-		err := c.cross(u, server, f, r, deliver)
+	for i, server := range servers {
+		err := c.cross(server, f, r, deliver, func(ctx context.Context, f content.Fetch, deliver deliverFunc) error {
+			return u.fetch(ctx, f, patience, i == len(servers)-1, deliver)
+		})
 		switch {
 		case err == nil || local(err):
 			return err
@@ -91,11 +92,11 @@ func (c *Cache) fetchOutside(r *run, deliver deliverFunc) error {
 			refused++
 		case errors.Is(err, content.ErrCorrupt):
 			refused, corrupt = refused+1, true
-			u.failed.Add(server.GetAddress(), 4*f.Patience, f.Patience)
+			u.failed.Add(server.GetAddress(), 8*patience, c.longestPause())
 		case errors.Is(err, errStalled):
-			u.failed.Add(server.GetAddress(), 4*f.Patience, f.Patience)
+			u.failed.Add(server.GetAddress(), 8*patience, c.longestPause())
 		default:
-			u.failed.Add(server.GetAddress(), 0, f.Patience)
+			u.failed.Add(server.GetAddress(), 0, c.longestPause())
 		}
 		reasons = append(reasons, fmt.Sprintf("%s %s: %v", server.GetRole().Word(), server.GetName(), err))
 	}
@@ -111,7 +112,7 @@ func (c *Cache) fetchOutside(r *run, deliver deliverFunc) error {
 }
 
 // cross requests what remains of a run over the link, in its turn.
-func (c *Cache) cross(u upstream, server *api.Node, f content.Fetch, r *run, deliver deliverFunc) error {
+func (c *Cache) cross(server *api.Node, f content.Fetch, r *run, deliver deliverFunc, do func(context.Context, content.Fetch, deliverFunc) error) error {
 	defer c.link.leave(&r.ticket)
 	due := min(r.end*content.BlockSize, r.want.Size) - r.next*content.BlockSize
 	urgent, err := c.link.enter(c.life, &r.ticket, due)
@@ -119,15 +120,14 @@ func (c *Cache) cross(u upstream, server *api.Node, f content.Fetch, r *run, del
 		return err
 	}
 	r.launch()
+	admitted := time.Now()
 	if err := c.pacer.wait(c.life, due, urgent); err != nil {
 		return err
 	}
 	defer func() { c.pacer.refund(due) }()
-	ctx, cancel := context.WithCancelCause(c.life)
-	defer cancel(nil)
-	stall := time.AfterFunc(2*f.Patience, func() { cancel(errStalled) })
-	defer stall.Stop()
-	asked, parked := time.Now(), false
+	paced, asked, parked := time.Since(admitted), time.Now(), false
+	// A new connection's handshakes are no part of the round trip.
+	ctx := httptrace.WithClientTrace(c.life, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { asked = time.Now() }})
 	f.Heard = func(ready bool) {
 		switch {
 		case !ready: // the server is hashing the file, or waiting for its own disk
@@ -137,12 +137,11 @@ func (c *Cache) cross(u upstream, server *api.Node, f content.Fetch, r *run, del
 		case parked:
 			c.link.park(&r.ticket, false)
 		default:
-			c.link.noteRoundTrip(server.GetName(), time.Since(asked))
+			c.link.noteReply(server.GetName(), paced, time.Since(asked))
 		}
 	}
 	f.Address, f.First, f.Count = server.GetAddress(), r.next, r.end-r.next
-	return f.Do(ctx, u.client, func(file content.File, b content.Block) error {
-		stall.Reset(2 * f.Patience)
+	return do(ctx, f, func(file content.File, b content.Block) error {
 		due -= int64(len(b.Data))
 		urgent := c.link.arrived(&r.ticket, int64(len(b.Data)))
 		c.counters.fetched(r.entry, int64(len(b.Data)), urgent)

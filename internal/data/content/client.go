@@ -1,6 +1,7 @@
 package content
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -24,12 +25,11 @@ type Fetch struct {
 	First, Count int64
 	// Patience is how long the server may stay silent. One that is merely waiting sends heartbeats.
 	Patience time.Duration
+	// Beat is the gap between heartbeats; by default a quarter of Patience.
+	Beat time.Duration
 	// Heard, if set, is told of each heartbeat (false) and then that blocks are about to come (true).
 	Heard func(ready bool)
 }
-
-// eagerBeat is the longest gap between heartbeats for a Fetch that listens to them.
-const eagerBeat = 100 * time.Millisecond
 
 // Do calls deliver with each block in order, once it has been verified against the File
 // passed with it. The block's memory is reused after deliver returns.
@@ -39,10 +39,7 @@ func (f Fetch) Do(ctx context.Context, client *http.Client, deliver func(File, B
 	watchdog := time.AfterFunc(f.Patience, func() { cancel(ErrSilent) })
 	defer watchdog.Stop()
 
-	beat := f.Patience / 4
-	if f.Heard != nil {
-		beat = min(beat, eagerBeat)
-	}
+	beat := cmp.Or(f.Beat, f.Patience/4)
 	url := fmt.Sprintf("https://%s%s%d?first=%d&count=%d&beat=%d", f.Address, pathPrefix, f.ID, f.First, f.Count, beat.Milliseconds())
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {

@@ -29,6 +29,8 @@ const (
 
 	maxMessage = 2048
 	minBeat    = 5 * time.Millisecond
+	// firstBeat comes early, so that a client can put its link to other use while this server is not ready.
+	firstBeat = 100 * time.Millisecond
 )
 
 // Request asks for Count blocks of catalogue entry File from block First.
@@ -153,7 +155,7 @@ func (s *Sender) write(parts ...[]byte) error {
 func (s *Sender) startBeats(every time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.beats = time.AfterFunc(every, func() {
+	s.beats = time.AfterFunc(min(every, firstBeat), func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		if s.beats != nil && s.write([]byte{frameBeat}) == nil && http.NewResponseController(s.w).Flush() == nil {

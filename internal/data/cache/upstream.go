@@ -1,0 +1,123 @@
+package cache
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/shun"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/node"
+)
+
+// Breaking a transfer that is only slow wastes what it has carried, and slows the others
+// further. So a run is judged by everything that its server sends this cache, counted at the
+// sockets, and these limits are in periods of the run's patience.
+const (
+	// stalledAfter is for a server that sends only heartbeats; the last that can be asked gets lastStalledAfter.
+	stalledAfter, lastStalledAfter = 3, 10
+	// stuckAfter is for a run that gets no block while its server seems well.
+	stuckAfter = 40
+)
+
+var errStalled = errors.New("server is alive but sends no blocks")
+
+// upstream reaches the servers of one role outside the region.
+type upstream struct {
+	client  *http.Client
+	failed  *shun.List
+	servers sync.Map // *progress, by address
+}
+
+// progress counts what one server has sent.
+type progress struct{ reads, blocks atomic.Int64 }
+
+func newUpstream(n *node.Node, role api.Role) *upstream {
+	u, transport := &upstream{}, n.Dialer.Bulk(role)
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := n.Dialer.DialContext(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return countedConn{conn, u.progressOf(address)}, nil
+	}
+	u.client = dial.WithToken(transport, func() string { return n.Token(auth.Data) })
+	u.failed = shun.New(u.client)
+	return u
+}
+
+func (u *upstream) close() {
+	u.failed.Close()
+	u.client.CloseIdleConnections()
+}
+
+func (u *upstream) progressOf(address string) *progress {
+	p, _ := u.servers.LoadOrStore(address, &progress{})
+	return p.(*progress)
+}
+
+type countedConn struct {
+	net.Conn
+	progress *progress
+}
+
+func (c countedConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 {
+		c.progress.reads.Add(1)
+	}
+	return n, err
+}
+
+// fetch does f, and gives up only on a server that is silent for patience or has stalled.
+func (u *upstream) fetch(ctx context.Context, f content.Fetch, patience time.Duration, last bool, deliver deliverFunc) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	server, own := u.progressOf(f.Address), new(atomic.Int64)
+	go func() {
+		heard, served, got := lull{count: &server.reads}, lull{count: &server.blocks}, lull{count: own}
+		for {
+			select {
+			case <-time.After(patience / 2):
+			case <-ctx.Done():
+				return
+			}
+			// Counting two halves keeps a freeze of this process from looking like the server's.
+			switch silent, stalled, stuck := heard.halves()/2, served.halves()/2, got.halves()/2; {
+			case silent >= 1:
+				cancel(content.ErrSilent)
+			case stalled >= stalledAfter && !last, stalled >= lastStalledAfter, stuck >= stuckAfter:
+				cancel(errStalled)
+			}
+		}
+	}()
+	f.Beat, f.Patience = patience/4, 2*stuckAfter*patience
+	return f.Do(ctx, u.client, func(file content.File, b content.Block) error {
+		own.Add(1)
+		server.blocks.Add(1)
+		return deliver(file, b)
+	})
+}
+
+// lull watches a counter.
+type lull struct {
+	count *atomic.Int64
+	seen  int64
+	still int
+}
+
+// halves returns how many calls in a row have found the counter unchanged.
+func (l *lull) halves() int {
+	l.still++
+	if now := l.count.Load(); now != l.seen {
+		l.seen, l.still = now, 0
+	}
+	return l.still
+}
