@@ -194,17 +194,31 @@ func (n *Night) measureExposure(r *Report) {
 	r.Reclaims.Exposed, r.Reclaims.ExposedOthers = exposed[false]/cmp.Or(all[false], 1), exposed[true]/cmp.Or(all[true], 1)
 }
 
-// beyondP6 reports whether an execution's saves met a fault that is no reclaim: its
-// machine computed on behind a partition, or all its region's caches failed at once.
+// beyondP6 reports whether an execution's saves met faults that are no reclaim: its machine
+// computed on behind a partition, or as many of its region's caches failed as a save has copies.
 func (n *Night) beyondP6(j *job, e *history.Execution, resumedS float64) bool {
 	attempts := j.last().Attempts
 	a := attempts[slices.IndexFunc(attempts, func(a history.Attempt) bool { return a.ID == e.Attempt })]
-	return slices.ContainsFunc(n.faults, func(f timed[history.Fault]) bool {
-		if f.t > resumedS || f.t+f.v.DurationS < e.FromS || f.v.Action == scenario.Join || f.v.Action == scenario.Throttle {
-			return false
+	region := n.Regions[max(0, slices.IndexFunc(n.Regions, func(r scenario.Region) bool { return r.Name == a.Region }))]
+	failed := map[string]bool{}
+	for _, f := range n.faults {
+		// The last save that counts was made up to an interval before the end.
+		over := f.t+f.v.DurationS < e.ToS-2*n.CheckpointIntervalS
+		if f.t > resumedS || f.v.Action == scenario.Throttle {
+			continue
 		}
-		spared := func(c scenario.CacheNode) bool { return !slices.Contains(f.v.Nodes, c.Name) }
-		return f.v.Action == scenario.Partition && slices.Contains(f.v.Nodes, a.Pilot) ||
-			slices.ContainsFunc(n.Regions, func(r scenario.Region) bool { return r.Name == a.Region && !slices.ContainsFunc(r.CacheNodes, spared) })
-	})
+		if f.v.Action == scenario.Partition && slices.Contains(f.v.Nodes, a.Pilot) && f.t+f.v.DurationS > e.FromS {
+			return true
+		}
+		for _, c := range region.CacheNodes {
+			switch {
+			case !slices.Contains(f.v.Nodes, c.Name):
+			case f.v.Action == scenario.Join && over:
+				delete(failed, c.Name)
+			case f.v.Stops() || f.v.Action != scenario.Join && !over:
+				failed[c.Name] = true
+			}
+		}
+	}
+	return len(failed) >= min(2, len(region.CacheNodes))
 }
