@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,7 +25,7 @@ type Cell struct {
 	shown    []string
 	keep     map[string]bool // mount points inside scratch, and the folders above them
 	cgroup   cgroup
-	keeper   *exec.Cmd
+	keeper   *os.Process
 	link     *link
 	broken   bool
 	dirty    bool
@@ -163,24 +162,19 @@ func (c *Cell) startKeeper(h *Host, plan []mount) error {
 		return err
 	}
 	c.link = ours
-	keeper := &exec.Cmd{Path: selfExe, Args: []string{keeperName}, Env: []string{"GOMAXPROCS=1"}, ExtraFiles: []*os.File{theirs}}
-	setup := setup{Who: h.who, Plan: plan}
+	setup, handed := setup{Who: h.who, Plan: plan}, []*os.File{theirs}
+	// Without namespaces a keeper must outlive the pilot to clean up, and be awake to do it.
+	attr := &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGCONT}
 	if c.isolated {
-		keeper.SysProcAttr = h.who.namespaces()
-		setup.Root = c.dir + "/root"
-		keeper.ExtraFiles = h.lendShared(plan, keeper.ExtraFiles)
-	} else {
-		// This keeper must outlive the pilot to clean up, and be awake to do it.
-		keeper.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGCONT}
+		attr, setup.Root, handed = h.who.namespaces(), c.dir+"/root", h.lendShared(plan, handed)
 	}
-	err = c.startInCgroup(h, keeper)
-	closeAll(keeper.ExtraFiles)
+	err = c.startInCgroup(h, attr, handed)
+	closeAll(handed)
 	if err != nil {
 		return fmt.Errorf("create namespaces: %w", err)
 	}
-	c.keeper = keeper
 	// Where the kernel shares the CPU by session, only this lowers a priority. It may refuse.
-	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", keeper.Process.Pid), fmt.Append(nil, niceness), 0)
+	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", c.keeper.Pid), fmt.Append(nil, niceness), 0)
 	if err := c.link.send(setup); err != nil {
 		return err
 	}
@@ -194,15 +188,16 @@ func (c *Cell) startKeeper(h *Host, plan []mount) error {
 	return nil
 }
 
-func (c *Cell) startInCgroup(h *Host, keeper *exec.Cmd) error {
+func (c *Cell) startInCgroup(h *Host, attr *syscall.SysProcAttr, handed []*os.File) (err error) {
 	if h.cgroups != "" {
-		group, err := c.cgroup.create(filepath.Join(h.cgroups, "cell-"+filepath.Base(c.dir)), keeper.SysProcAttr)
+		group, err := c.cgroup.create(filepath.Join(h.cgroups, "cell-"+filepath.Base(c.dir)), attr)
 		if err != nil {
 			return err
 		}
 		defer group.Close()
 	}
-	return keeper.Start()
+	c.keeper, err = startSelf(attr, handed)
+	return err
 }
 
 // lendShared appends id-mapped copies of plan's shared folders to the keeper's
@@ -225,7 +220,7 @@ func (c *Cell) destroy() {
 		c.link.close()
 	}
 	if c.keeper != nil {
-		_ = c.keeper.Wait() // how it ended changes nothing
+		_, _ = c.keeper.Wait() // how it ended changes nothing
 	}
 	c.cgroup.remove()
 	_ = RemoveAll(c.dir) // New sweeps up whatever is left

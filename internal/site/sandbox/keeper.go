@@ -2,7 +2,6 @@ package sandbox
 
 import (
 	"errors"
-	"io"
 	"os"
 	"os/signal"
 	"strconv"
@@ -13,28 +12,32 @@ import (
 )
 
 const (
-	selfExe    = "/proc/self/exe"
 	keeperName = "tess-sandbox"
-	holderName = "tess-sandbox-ids"
 	keeperFD   = 3
 	niceness   = 10
 )
 
-// A copy of the binary started under one of the names above never reaches
-// main. Leaving from init spares it most other packages' start-up, and keeps it
-// on the main thread, from which dropPrivileges needs programs to be started.
+// A copy of the binary started as a keeper never reaches main. Leaving from init
+// keeps it on the main thread, from which dropPrivileges needs programs to be
+// started, and spares it the start-up of every package that Go initialises later.
+// That is most of them, as long as this one imports neither net nor os/exec.
 func init() { //nolint:gochecknoinits // see above
-	if len(os.Args) != 1 {
-		return
-	}
-	switch os.Args[0] {
-	case keeperName:
+	if len(os.Args) == 1 && os.Args[0] == keeperName {
 		keep()
 		os.Exit(0)
-	case holderName:
-		_, _ = io.Copy(io.Discard, os.Stdin)
-		os.Exit(0)
 	}
+}
+
+// startSelf starts a keeper, whose files from keeperFD on are those handed to it.
+func startSelf(attr *syscall.SysProcAttr, handed []*os.File) (*os.Process, error) {
+	null, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer null.Close()
+	return os.StartProcess("/proc/self/exe", []string{keeperName}, &os.ProcAttr{
+		Env: []string{"GOMAXPROCS=1"}, Files: append([]*os.File{null, null, null}, handed...), Sys: attr,
+	})
 }
 
 // keeper is a cell's first process. It starts programs and reaps what they leave.

@@ -3,7 +3,6 @@ package sandbox
 import (
 	"fmt"
 	"os"
-	"os/exec"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -17,18 +16,20 @@ import (
 // rootAsNobody returns a user namespace that maps root to nobody.
 func rootAsNobody() (*os.File, error) {
 	ids := []syscall.SysProcIDMap{{HostID: nobody, Size: 1}}
-	holder := &exec.Cmd{Path: selfExe, Args: []string{holderName}, Env: []string{},
-		SysProcAttr: &syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWUSER, UidMappings: ids, GidMappings: ids}}
-	stdin, err := holder.StdinPipe()
+	ours, theirs, err := newLink()
 	if err != nil {
 		return nil, err
 	}
-	if err := holder.Start(); err != nil {
+	defer theirs.Close()
+	// A keeper that is told nothing holds the namespace until its link closes.
+	holder, err := startSelf(&syscall.SysProcAttr{Cloneflags: unix.CLONE_NEWUSER, UidMappings: ids, GidMappings: ids}, []*os.File{theirs})
+	if err != nil {
+		ours.close()
 		return nil, err
 	}
-	ns, err := os.Open(fmt.Sprintf("/proc/%d/ns/user", holder.Process.Pid))
-	_ = stdin.Close()
-	_ = holder.Wait()
+	ns, err := os.Open(fmt.Sprintf("/proc/%d/ns/user", holder.Pid))
+	ours.close()
+	_, _ = holder.Wait()
 	return ns, err
 }
 

@@ -1,11 +1,11 @@
 package sandbox
 
 import (
+	"cmp"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"io"
-	"net"
 	"os"
 	"syscall"
 
@@ -28,7 +28,10 @@ type order struct {
 }
 
 // link carries length-prefixed JSON and open files between a pilot and a keeper.
-type link struct{ conn *net.UnixConn }
+type link struct {
+	file *os.File
+	raw  syscall.RawConn
+}
 
 func newLink() (*link, *os.File, error) {
 	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
@@ -44,16 +47,26 @@ func newLink() (*link, *os.File, error) {
 
 // openLink takes over the socket fd.
 func openLink(fd int) (*link, error) {
-	f := os.NewFile(uintptr(fd), "link")
-	defer f.Close()
-	conn, err := net.FileConn(f)
-	if err != nil {
-		return nil, err
+	if err := unix.SetNonblock(fd, true); err != nil {
+		return nil, errors.Join(err, unix.Close(fd))
 	}
-	return &link{conn.(*net.UnixConn)}, nil
+	file := os.NewFile(uintptr(fd), "link")
+	raw, err := file.SyscallConn()
+	return &link{file, raw}, err
 }
 
-func (l *link) close() { _ = l.conn.Close() }
+func (l *link) close() { _ = l.file.Close() }
+
+// retrying repeats a call on the socket until it neither would block nor is interrupted.
+func retrying(wait func(func(uintptr) bool) error, call func(fd int) error) (err error) {
+	waitErr := wait(func(fd uintptr) bool {
+		for err = unix.EINTR; errors.Is(err, unix.EINTR); {
+			err = call(int(fd))
+		}
+		return !errors.Is(err, unix.EAGAIN)
+	})
+	return cmp.Or(waitErr, err)
+}
 
 func (l *link) send(message any, files ...*os.File) error {
 	body, err := json.Marshal(message)
@@ -69,20 +82,28 @@ func (l *link) send(message any, files ...*os.File) error {
 		}
 		rights = unix.UnixRights(fds...)
 	}
-	n, _, err := l.conn.WriteMsgUnix(frame, rights, nil)
+	var n int
+	err = retrying(l.raw.Write, func(fd int) (err error) {
+		n, err = unix.SendmsgN(fd, frame, rights, nil, unix.MSG_NOSIGNAL)
+		return err
+	})
 	if err == nil && n < len(frame) {
-		_, err = l.conn.Write(frame[n:])
+		_, err = l.file.Write(frame[n:])
 	}
 	return err
 }
 
 func (l *link) receive(message any) (fds []int, err error) {
 	head, control := make([]byte, 4), make([]byte, unix.CmsgSpace(2*4))
-	n, controlLen, _, _, err := l.conn.ReadMsgUnix(head, control)
+	var n, controlLen int
+	err = retrying(l.raw.Read, func(fd int) (err error) {
+		n, controlLen, _, _, err = unix.Recvmsg(fd, head, control, unix.MSG_CMSG_CLOEXEC)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}
-	if _, err := io.ReadFull(l.conn, head[n:]); err != nil {
+	if _, err := io.ReadFull(l.file, head[n:]); err != nil {
 		return nil, err
 	}
 	if controlLen > 0 {
@@ -95,7 +116,7 @@ func (l *link) receive(message any) (fds []int, err error) {
 		}
 	}
 	body := make([]byte, binary.BigEndian.Uint32(head))
-	if _, err := io.ReadFull(l.conn, body); err != nil {
+	if _, err := io.ReadFull(l.file, body); err != nil {
 		return nil, err
 	}
 	return fds, json.Unmarshal(body, message)
