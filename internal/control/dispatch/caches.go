@@ -94,7 +94,7 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 		r.sched.SetTraffic(c.name, traffic)
 	}
 	for _, u := range req.GetUnavailable() {
-		for _, id := range r.sched.Readers(u.GetFile()) {
+		for _, id := range r.sched.Unavailable(u.GetFile()) {
 			r.sched.Withdraw(id)
 			r.log(&queue.Op{Fail: &queue.Fail{Task: id.Task, Job: id.Job, Reason: u.GetReason()}}, func(bool) { r.offer(id) })
 		}

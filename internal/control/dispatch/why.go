@@ -91,8 +91,35 @@ func (r *reign) whyWaiting(task uint64, j *queue.Job) (lines []string) {
 	default:
 		say("%d pilots fit it, and %d have room", w.Fit, w.FitFree)
 	}
-	if w.Missing > 0 {
-		say("it is closest to ready in region %s, which lacks %s of its %s of inputs", w.Region, units.Size(w.Missing).Human(), units.Size(w.Bytes).Human())
+	if line := whyData(w); line != "" {
+		say("%s", line)
+	}
+	if w.Start > 0 && w.FitFree == 0 {
+		say("it should start within about %s, and sooner if your share is low", human(w.Start))
 	}
 	return lines
+}
+
+// whyData says how a job's inputs stand, unless they are no reason for it to wait.
+func whyData(w schedule.Wait) string {
+	lacks := fmt.Sprintf("region %s lacks %s of its %s of inputs", w.Region, units.Size(w.Missing).Human(), units.Size(w.Bytes).Human())
+	link := fmt.Sprintf("the link there carries %s/s", units.Size(w.Rate).Human())
+	switch {
+	case w.Bytes == 0:
+		return ""
+	case w.Missing == 0:
+		return "its inputs are ready in region " + w.Region
+	case w.Data == schedule.DataOnOrder:
+		return fmt.Sprintf("it waits for data: %s, and is fetching them; %s, so they should be there in about %s", lacks, link, human(w.Arrival))
+	case w.Data == schedule.DataStuck:
+		return fmt.Sprintf("it waits for data: %s, and has asked for them, but nothing arrives; `tess grid` shows whether their origin is up", lacks)
+	case w.Data == schedule.DataQueued:
+		return fmt.Sprintf("it waits for data: %s; %s and is busy with files that more jobs need, so expect them in about %s; "+
+			"a job that reads a small part of each file starts sooner with --stream", lacks, link, human(w.Arrival))
+	case w.Data == schedule.DataFed:
+		return lacks + ", but it need not wait for them: it will fetch what it reads as it runs"
+	case w.Data == schedule.DataUnplanned:
+		return lacks + "; they will be fetched when your earlier jobs have started"
+	}
+	return "it is closest to ready where " + lacks
 }

@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"hash/fnv"
 	"math"
 	"slices"
@@ -118,13 +119,46 @@ func (c *class) fitsIn(r *region) bool {
 // A shape is the pilots of one region that have the same cores, memory and tags.
 type shape struct {
 	shapeKey
-	tags     []string
-	bits     uint64
+	tags []string
+	bits uint64
+	limits
 	pilots   int
-	lendable int // pilots that factories could start
-	loans    int // those factories
+	lendable int  // pilots that factories could start
+	loans    int  // those factories
+	stale    bool // a pilot has left since its limits were worked out
+	members  map[*pilot]struct{}
 	hosts    map[string]int
 }
+
+// limits are the most disk and the latest deadline among some pilots.
+type limits struct {
+	disk     int64
+	deadline float64
+}
+
+func (l *limits) widen(o limits) {
+	l.disk, l.deadline = max(l.disk, o.disk), max(l.deadline, o.deadline)
+}
+
+func (m Machine) limits() limits { return limits{m.Disk, cmp.Or(m.Deadline, never)} }
+
+// reviewLimits narrows the limits of shapes to those of the pilots that are left.
+func (s *Scheduler) reviewLimits() {
+	for _, r := range s.regions {
+		for _, sh := range r.shapes {
+			if sh.stale && sh.lendable == 0 && len(sh.members) <= maxReviewed {
+				sh.limits, sh.stale = limits{}, false
+				for p := range sh.members {
+					sh.widen(p.machine.limits())
+				}
+				s.version++
+			}
+		}
+	}
+}
+
+// maxReviewed is the most pilots that a shape may have for its limits to be narrowed. Among more, some will be fresh.
+const maxReviewed = 1000
 
 type shapeKey struct {
 	region *region
@@ -135,7 +169,7 @@ func (s *Scheduler) shape(r *region, m Machine) *shape {
 	key := shapeKey{r, classKey{m.Cores, m.Memory, tagKey(m.Tags), !m.Reclaimable}}
 	sh := r.shapeByKey[key]
 	if sh == nil {
-		sh = &shape{shapeKey: key, tags: m.Tags, bits: tagBits(m.Tags, !m.Reclaimable), hosts: map[string]int{}}
+		sh = &shape{shapeKey: key, tags: m.Tags, bits: tagBits(m.Tags, !m.Reclaimable), hosts: map[string]int{}, members: map[*pilot]struct{}{}}
 		r.shapeByKey[key] = sh
 		r.shapes = append(r.shapes, sh)
 		for _, c := range s.classList {
@@ -148,8 +182,12 @@ func (s *Scheduler) shape(r *region, m Machine) *shape {
 	return sh
 }
 
-func (s *Scheduler) joinShape(r *region, m Machine) *shape {
+func (s *Scheduler) joinShape(p *pilot) *shape {
+	m := p.machine
+	r := s.region(m.Region)
 	sh := s.shape(r, m)
+	sh.members[p] = struct{}{}
+	sh.widen(m.limits())
 	sh.pilots++
 	s.version++
 	sh.hosts[m.Host]++
@@ -159,7 +197,10 @@ func (s *Scheduler) joinShape(r *region, m Machine) *shape {
 	return sh
 }
 
-func (s *Scheduler) leaveShape(sh *shape, host string) {
+func (s *Scheduler) leaveShape(p *pilot) {
+	sh, host := p.shape, p.machine.Host
+	delete(sh.members, p)
+	sh.stale = true
 	r := sh.region
 	r.cores -= sh.cores
 	s.cores -= sh.cores

@@ -17,6 +17,7 @@ func (s *Scheduler) SetLoan(factory string, m Machine, pilots int) {
 		sh := s.shape(s.region(m.Region), m)
 		sh.lendable += pilots
 		sh.loans++
+		sh.widen(m.limits())
 		sh.region.lendable += pilots * sh.cores
 		s.version++
 		s.loans[factory] = loan{sh, pilots}
@@ -24,6 +25,7 @@ func (s *Scheduler) SetLoan(factory string, m Machine, pilots int) {
 	if had {
 		old.shape.lendable -= old.pilots
 		old.shape.loans--
+		old.shape.stale = true
 		old.shape.region.lendable -= old.pilots * old.shape.cores
 		s.retire(old.shape)
 	}

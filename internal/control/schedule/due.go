@@ -14,12 +14,16 @@ const (
 // smallWork is the most core-seconds that a task may hold and still count as small.
 func (p *planner) smallWork() float64 { return max(4, p.capacity/250) * p.length }
 
+func (p *planner) small(j *job) bool {
+	return j.task.small() && float64(j.task.Jobs)*j.work() <= p.smallWork()
+}
+
 // greet deals with a job that has just entered the window.
 //
 // A small task goes before everything else, out of an allowance that lets a user have about a hundredth
 // of the grid that way. Splitting a large task into small ones therefore gains almost nothing.
 func (p *planner) greet(j *job) {
-	if u := j.task.user; j.task.small() && float64(j.task.Jobs)*j.work() <= p.smallWork() {
+	if u := j.task.user; p.small(j) {
 		u.rushed = max(0, u.rushed-(p.now-u.rushedAt)*p.capacity/100)
 		if u.rushedAt = p.now; u.rushed <= 2*p.smallWork() {
 			u.rushed += j.work()
@@ -29,6 +33,7 @@ func (p *planner) greet(j *job) {
 	}
 	if j.home == nil {
 		if p.considerThin(j); j.thin != nil {
+			p.level()
 			p.place(j)
 			return
 		}
@@ -54,12 +59,12 @@ func (p *planner) considerDue(j *job) {
 	}
 	var best *region
 	var soonest float64
-	for i, r := range p.regions {
-		if !p.reach(j.class).in[i] || len(r.caches) == 0 || r.overflows(j) || len(r.due) >= maxDue && !hurried {
+	for _, r := range p.regions {
+		if !p.fits(j, r) || len(r.caches) == 0 || r.overflows(j) || len(r.due) >= maxDue && !hurried {
 			continue
 		}
 		// Among regions that could have it about as soon, the one whose link has least else to do takes it.
-		t := p.dueIn(j, r) * (1 + dueK*max(0, 1-r.level/p.horizon))
+		t := p.dueIn(j, r) * (1 + hungerPenalty*max(0, 1-r.level/p.horizon))
 		if r.cores == 0 {
 			t += p.overdue()
 		}
@@ -96,7 +101,7 @@ func (p *planner) undue(j *job) {
 // the user who has had the fewest bytes this way.
 func (p *planner) nextDue(r *region) *file {
 	r.due = slices.DeleteFunc(r.due, func(j *job) bool {
-		if j.due && (j.home != nil || !p.reach(j.class).in[r.index]) {
+		if j.due && (j.home != nil || !p.fits(j, r)) {
 			p.undue(j)
 		}
 		return !j.due

@@ -1,6 +1,9 @@
 package schedule
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Wait is what stands between a waiting job and a slot.
 type Wait struct {
@@ -17,7 +20,26 @@ type Wait struct {
 	// Region is where it is closest to ready, among those with pilots that fit, and Missing what that lacks.
 	Region         string
 	Bytes, Missing int64
+
+	// What the planner, if there is one, means to do about that.
+	Data    Data
+	Rate    float64 // of the region's link, in bytes a second
+	Arrival float64 // seconds until its inputs are expected there
+	Start   float64 // and until it starts, if all that waits there goes first
 }
+
+// Data says how a waiting job's inputs stand.
+type Data int
+
+// The zero Data means that nothing is planned: the job fetches what it lacks once it runs.
+const (
+	DataReady     Data = iota + 1
+	DataOnOrder        // they are crossing the link, or are next
+	DataStuck          // they were ordered, and do not arrive
+	DataQueued         // the link carries other things first
+	DataFed            // it will fetch what it reads as it runs
+	DataUnplanned      // it is too far back in the queue to be planned for
+)
 
 // Explain says why a waiting job of an open task waits. It visits every pilot, so it is for people's questions only.
 func (s *Scheduler) Explain(spec Job) Wait {
@@ -68,6 +90,9 @@ func (s *Scheduler) Explain(spec Job) Wait {
 			w.Region, w.Missing = r.name, missing
 		}
 	}
+	if w.Fit > 0 {
+		s.policy.explain(j, &w)
+	}
 	return w
 }
 
@@ -76,12 +101,47 @@ func (s *Scheduler) Runnable() bool {
 	return len(s.feeds) > 0 || slices.ContainsFunc(s.window, func(j *job) bool { return len(j.feed.class.shapes) > 0 })
 }
 
-// Readers lists the jobs in the window that read a file.
-func (s *Scheduler) Readers(file uint64) (jobs []JobID) {
+// Unavailable takes word that no origin can supply a file, and returns the jobs in the window that read it.
+func (s *Scheduler) Unavailable(file uint64) (jobs []JobID) {
 	if f := s.files[file]; f != nil {
+		s.policy.unavailable(f)
 		for _, rd := range f.readers {
 			jobs = append(jobs, rd.job.id.JobID)
 		}
 	}
 	return jobs
+}
+
+func (p *planner) explain(j *job, w *Wait) {
+	if j == nil {
+		w.Data, w.Start = DataUnplanned, p.remaining()
+		return
+	}
+	r := cmp.Or(j.home, j.nearest)
+	for _, other := range p.regions {
+		if j.due && slices.Contains(other.due, j) {
+			r = other
+		}
+	}
+	if r == nil {
+		return
+	}
+	w.Region, w.Missing, w.Rate = r.name, j.spots[r.index].missing, r.rate()
+	own := float64(w.Missing) / r.rate()
+	switch {
+	case j.thin != nil:
+		w.Data = DataFed
+	case w.Missing == 0:
+		w.Data = DataReady
+	case j.home != nil:
+		w.Data, w.Arrival = DataOnOrder, max(own, float64(r.flying)/r.rate())
+		if slices.ContainsFunc(j.inputs, func(in input) bool { st := in.file.find(r); return st != nil && st.flight != nil && st.flight.stuck }) {
+			w.Data = DataStuck
+		}
+	case j.due:
+		w.Data, w.Arrival = DataOnOrder, 2*p.dueIn(j, r)
+	default:
+		w.Data, w.Arrival = DataQueued, own+min(p.fetching, max(0, j.entered+p.overdue()-p.now))
+	}
+	w.Start = max(w.Arrival, r.level-p.length/2)
 }

@@ -116,7 +116,7 @@ func (p *planner) spares(o *origin, r *region, value float64) bool {
 			taken += other.top()
 		}
 	}
-	return taken == 0 || taken+r.top() <= limit*originSlack
+	return taken == 0 || taken+r.top() <= limit*1.05
 }
 
 // egressPrice is the value of the best use that waits for o's egress.

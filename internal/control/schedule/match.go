@@ -126,7 +126,7 @@ func (s *Scheduler) choose(p *pilot, b *board) *job {
 }
 
 // patience is how long a class may be overtaken before pilots drain for it.
-func (s *Scheduler) patience() float64 { return s.typicalRun() * patienceK }
+func (s *Scheduler) patience() float64 { return 2 * s.typicalRun() }
 
 func (s *Scheduler) unreserve(j *job) {
 	if p := j.reserved; p != nil {

@@ -62,7 +62,8 @@ type run struct {
 func (s *Scheduler) SetPilot(id uint64, m Machine) {
 	p := s.pilots[id]
 	if p == nil {
-		p = &pilot{id: id, machine: m, shape: s.joinShape(s.region(m.Region), m)}
+		p = &pilot{id: id, machine: m}
+		p.shape = s.joinShape(p)
 		p.free = size{cores: m.Cores, memory: m.Memory, disk: m.Disk, tags: p.shape.bits | narrowBit}
 		s.pilots[id] = p
 		s.refresh(p)
@@ -86,7 +87,7 @@ func (s *Scheduler) RemovePilot(id uint64) {
 	p.shape.region.busy -= p.machine.Cores - p.free.cores
 	delete(s.pilots, id)
 	s.leaveOffer(p)
-	s.leaveShape(p.shape, p.machine.Host)
+	s.leaveShape(p)
 	if j := p.reserved; j != nil {
 		s.unreserve(j)
 	}

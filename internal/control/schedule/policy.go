@@ -35,6 +35,9 @@ type policy interface {
 	started(j *job, r *region)
 	ended(j *job, r *region)
 	warmed(f *file, r *region, missingChange int64)
+	unavailable(f *file)
+	// explain adds what the policy knows of the wait of j, which is nil if it is not in the window.
+	explain(j *job, w *Wait)
 	reset(r *region) // its caches have changed
 
 	plan() (orders []Orders, more bool)
@@ -63,6 +66,8 @@ func (passive) pressed(*job) bool                         { return true }
 func (passive) refit(*job)                                {}
 func (passive) overtake(*region, tier, *query, *job) *job { return nil }
 func (passive) drains(*pilot, *job) bool                  { return false }
+func (passive) unavailable(*file)                         {}
+func (passive) explain(*job, *Wait)                       {}
 func (passive) admitted(*job)                             {}
 func (passive) dropped(*job)                              {}
 func (passive) started(*job, *region)                     {}

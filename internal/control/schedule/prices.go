@@ -18,18 +18,27 @@ const loanWeight = 0.5
 type reach struct {
 	version int
 	cores   float64
-	in      []bool // by region
+	most    []limits // by region, over the shapes that it fits; negative if there are none
 }
 
 func (p *planner) reach(c *class) *reach {
-	if c.reach.version != p.version || len(c.reach.in) != len(p.regions) {
-		c.reach = reach{version: p.version, in: append(c.reach.in[:0], make([]bool, len(p.regions))...)}
+	if c.reach.version != p.version || len(c.reach.most) != len(p.regions) {
+		c.reach = reach{version: p.version, most: c.reach.most[:0]}
+		for range p.regions {
+			c.reach.most = append(c.reach.most, limits{disk: -1})
+		}
 		for _, sh := range c.shapes {
-			c.reach.in[sh.region.index] = true
+			c.reach.most[sh.region.index].widen(sh.limits)
 			c.reach.cores += float64(sh.cores) * (float64(sh.pilots) + loanWeight*float64(sh.lendable))
 		}
 	}
 	return &c.reach
+}
+
+// fits reports whether r has, or could be lent, a pilot for j.
+func (p *planner) fits(j *job, r *region) bool {
+	most := p.reach(j.class).most[r.index]
+	return j.need.disk <= most.disk && (j.need.time == 0 || j.need.time <= most.deadline-p.now)
 }
 
 // level works out how long each region has work for, and has the judge price that.
@@ -48,20 +57,19 @@ func (p *planner) level() {
 	p.capacity = max(p.capacity, 1)
 	p.horizon = max(p.work, 0)/p.capacity + p.length/2
 	p.strain = min(p.fetching/p.horizon, 1)
-	p.horizon = max(p.horizon, linkK*p.fetching+p.length/2)
+	p.horizon = max(p.horizon, p.fetching+p.length/2)
 	p.judge.reprice()
 }
 
 // rehome counts j toward the cheapest region where it is placed. Since that raises the region's level,
 // going round the window like this spreads the work as evenly as the data allows.
 func (p *planner) rehome(j *job) {
-	fits := p.reach(j.class).in
 	var home *region
 	var lowest float64
 	j.places, j.nearest = 0, nil
 	for i, r := range p.regions {
 		switch lack := j.spots[i].lack; {
-		case !fits[i]:
+		case !p.fits(j, r):
 		case lack == 0 || j.thin == r:
 			j.places = min(j.places+1, 100)
 			level := r.work / max(r.capacity, 1)
@@ -95,8 +103,16 @@ func (j *job) nearness(r *region) float64 {
 	return x * x * x
 }
 
-// coarse rounds x to a few digits, so that a rank does not change with every sweep.
-func coarse(x float64) float64 { return math.Float64frombits(math.Float64bits(x) &^ (1<<47 - 1)) }
+// A judge is the part of the planner that tells regions apart.
+type judge interface {
+	// reprice is called once the regions' levels have changed.
+	reprice()
+	// gain is what it is worth, for each core-second of j, that it be ready in r too.
+	gain(j *job, r *region) float64
+	// yields reports whether r should leave j, which is ready there, to other regions. Its anchor is the
+	// bytes that would have to move for each core-second of it to run in the regions that want work.
+	yields(j *job, r *region) (yields bool, anchor float64)
+}
 
 // prices judges by what a core-second costs in each region, and a byte on each link.
 //
@@ -115,28 +131,31 @@ func (p prices) gain(j *job, r *region) float64 {
 	if home == nil {
 		// Another region that is nearer to having all of j's inputs will probably finish the job.
 		near := j.nearness(r)
-		return max(near*max(coldPrice-r.price, insurance), j.nearest.price-r.price) + near*lagK*p.lag(j.task.user)
+		return max(near*max(coldPrice-r.price, insurance), j.nearest.price-r.price) + near*lagGain*p.lag(j.task.user)
 	}
 	copying := float64(j.spots[r.index].lack) / r.rate()
+	if home.cores == 0 || p.now-j.entered > p.overdue() && r.cores-r.busy > r.homedCores {
+		// Its home has only been promised slots, or has not run it for whatever reason, and r could.
+		return max(home.price-r.price, insurance)
+	}
 	if home.level-p.length/2 <= copying {
 		return 0 // it will have started before a copy could land
 	}
-	return lagK*p.lag(j.task.user)/float64(j.places) + max(home.price-r.price, 0) + insurance*max(0, 1.5-r.price)/float64(j.places)/float64(j.places)
+	return lagGain*p.lag(j.task.user)/float64(j.places) + max(home.price-r.price, 0) + insurance*max(0, 1.5-r.price)/float64(j.places)/float64(j.places)
 }
 
 func (p prices) yields(j *job, r *region) (yields bool, anchor float64) {
-	fits := p.reach(j.class).in
 	for i, other := range p.regions {
 		if other == r {
 			continue
 		}
-		share := 1.0
-		if fits[i] {
+		share, fits := 1.0, p.fits(j, other)
+		if fits {
 			share = float64(j.spots[i].lack) / float64(j.bytes+1)
 		}
 		anchor += share * other.capacity / (other.level + p.length)
 		switch {
-		case !fits[i] || other.cores == 0:
+		case !fits || other.cores == 0:
 		case share == 0:
 			yields = yields || other.price < r.price*(1-tolerance)
 		default:

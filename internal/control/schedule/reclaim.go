@@ -58,7 +58,7 @@ func (s *Scheduler) setCaution(j *job, cautious bool) bool {
 	if j.class = j.feed.class; cautious {
 		j.class = s.steady(j)
 	}
-	j.need.tags = j.class.bits | j.need.tags&narrowBit
+	s.label(j)
 	return true
 }
 
@@ -72,7 +72,7 @@ func (s *Scheduler) reviewCaution(elapsed float64) {
 	for range min(len(s.window), int(math.Ceil(elapsed*perSecond)), sliceSize) {
 		s.cautionAt = (s.cautionAt + 1) % len(s.window)
 		j := s.window[s.cautionAt]
-		cautious := s.risky(j) && (s.now-j.entered < cautionK*s.expected(j) || !s.policy.pressed(j))
+		cautious := s.risky(j) && (s.now-j.entered < cautionRuns*s.expected(j) || !s.policy.pressed(j))
 		if s.setCaution(j, cautious) {
 			s.policy.refit(j)
 			s.place(j)

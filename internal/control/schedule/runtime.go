@@ -14,6 +14,9 @@ type forecast struct {
 
 const features = 4
 
+// forecastWeight is what the forecast counts for beside one finished job of the same task.
+const forecastWeight = 0.3
+
 // teachers is how many of a task's jobs teach the forecast, so that one large task does not outvote the rest.
 const teachers = 3
 
@@ -43,6 +46,10 @@ func (f *forecast) predict(x [features]float64) float64 {
 		y += f.weights[i] * (x[i] - f.centre[i])
 	}
 	return y
+}
+
+func (f *forecast) seconds(j *job) float64 {
+	return math.Exp(min(max(f.predict(j.features()), -10), 17))
 }
 
 func (f *forecast) learn(x [features]float64, y float64) {
@@ -97,12 +104,11 @@ func (s *Scheduler) expected(j *job) float64 {
 	switch t, f := j.task, s.forecast(j); {
 	case t.finished > 0:
 		whole = j.basis() * t.ran / t.foretold
-		if f.started && shrinkK > 0 { // one job may be unlike the rest
-			guess := math.Exp(min(max(f.predict(j.features()), -10), 17))
-			whole *= math.Pow(guess/whole, shrinkK/(shrinkK+float64(t.finished)))
+		if f.started { // one job may be unlike the rest
+			whole *= math.Pow(f.seconds(j)/whole, forecastWeight/(forecastWeight+float64(t.finished)))
 		}
 	case f.started:
-		whole = math.Exp(min(max(f.predict(j.features()), -10), 17))
+		whole = f.seconds(j)
 	case j.estimate > 0:
 		whole = j.estimate
 	default:

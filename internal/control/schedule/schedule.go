@@ -133,6 +133,7 @@ func (s *Scheduler) Advance(now float64) {
 	if s.now >= s.review {
 		s.review = s.now + s.cfg.Lease/reviewsPerLease
 		s.reviewShares()
+		s.reviewLimits()
 		for _, r := range s.regions {
 			r.stir()
 		}

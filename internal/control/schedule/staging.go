@@ -74,6 +74,7 @@ func (p *planner) next(r *region) *file {
 	if f := best.file; f != nil {
 		r.dueCredit = min(r.dueCredit+float64(f.size), r.rate()*p.length/4)
 		r.awaits = nil
+		r.wishes[f.origin.index].taken++
 		r.density += (float64(f.density) - r.density) / 3
 	}
 	return best.file
@@ -176,6 +177,14 @@ func (p *planner) watchFlights(r *region) {
 		case !fl.stuck && p.now-newest > slow:
 			fl.stuck = true
 			r.flying -= fl.left
+		}
+	}
+}
+
+func (p *planner) unavailable(f *file) {
+	for _, st := range f.stakes {
+		if st.flight != nil {
+			p.cancel(st.flight)
 		}
 	}
 }

@@ -62,21 +62,13 @@ func (r *region) missBudget() float64 {
 		return 1.25 * r.rate()
 	}
 	if r.marginal == 0 {
-		return 2 * missBudget * r.rate()
+		return 2 * missShare * r.rate()
 	}
-	return missBudget * r.rate()
+	return missShare * r.rate()
 }
 
 // considerThin lets j into the region where feeding it is worth most, if that beats what the link is staging.
 func (p *planner) considerThin(j *job) {
-	fits := p.reach(j.class).in
-	if r := j.thin; r != nil {
-		if fits[r.index] && len(r.caches) > 0 && (j.spots[r.index].missing > 0 || j.places == 1) {
-			return
-		}
-		p.unthin(j)
-		p.rehome(j)
-	}
 	if j.home == nil && j.nearest == nil {
 		return
 	}
@@ -90,7 +82,7 @@ func (p *planner) considerThin(j *job) {
 	var most, load float64
 	for i, r := range p.regions {
 		lack := float64(j.spots[i].lack)
-		if !fits[i] || lack == 0 || len(r.caches) == 0 || ratio == 1 && !r.overflows(j) {
+		if !p.fits(j, r) || lack == 0 || len(r.caches) == 0 || ratio == 1 && !r.overflows(j) {
 			continue
 		}
 		rate := ratio * lack / float64(j.length)

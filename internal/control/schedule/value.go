@@ -47,14 +47,14 @@ func (f *file) sample() int { return len(f.readers)/maxSample + 1 }
 // file is worth more the nearer it brings jobs to being ready, and staging grows along a dataset.
 //
 // Bytes that no region has must cross some link whatever the prices are, so they get a bonus. It is measured
-// against the value at which r's link could just feed all of r's cores.
+// against the value at which r's link could just feed an average region's cores.
 func (p *planner) value(f *file, r *region) float64 {
 	var value, thinValue, thinShare, first float64
 	step := f.sample()
 	for i := 0; i < len(f.readers); i += step {
 		j := f.readers[i].job
 		lack := float64(j.spots[r.index].lack)
-		if !p.reach(j.class).in[r.index] || lack <= 0 || j.thin != nil || j.home == nil && j.nearest == nil || r.overflows(j) {
+		if !p.fits(j, r) || lack <= 0 || j.thin != nil || j.home == nil && j.nearest == nil || r.overflows(j) {
 			continue
 		}
 		v := p.judge.gain(j, r) * j.work() / lack
@@ -64,11 +64,8 @@ func (p *planner) value(f *file, r *region) float64 {
 		}
 		value += v
 		if j.home == nil {
-			near := j.nearness(r)
-			if sharp > 0 {
-				near *= near
-			}
-			first = max(first, near*(1+float64(f.size)/lack/4)*(1+urgK*min(float64(j.urgency)/p.remaining(), 1)))
+			near := j.nearness(r) // squared, since two regions that fetch the same first copy gain nothing
+			first = max(first, near*near*(1+float64(f.size)/lack/4)*(1+min(p.pressure(j), 1)))
 		}
 	}
 	if value > 0 || thinShare > 2 {
@@ -78,8 +75,8 @@ func (p *planner) value(f *file, r *region) float64 {
 }
 
 func (p *planner) firstCopyBonus(r *region) float64 {
-	ease := max(min(1, r.level/p.horizon), strainK*p.strain*p.strain)
-	return coldBonus * math.Pow(ease, easeK) * p.capacity / float64(len(p.regions)) / r.rate()
+	ease := max(min(1, r.level/p.horizon), strainShare*p.strain*p.strain)
+	return firstCopy * math.Pow(ease, easeCurve) * p.capacity / float64(len(p.regions)) / r.rate()
 }
 
 // appraise offers f to each link that lacks it.
@@ -111,6 +108,8 @@ func (p *planner) wish(f *file, r *region) {
 type wishList struct {
 	wishes []wish
 	floor  float64 // what a file must be worth to get in
+	taken  int     // files ordered from it in this round of the sweep
+	room   int     // to last through a round, going by the last one
 }
 
 type wish struct {
@@ -118,8 +117,8 @@ type wish struct {
 	file  *file
 }
 
-// maxWishes is how many files a list keeps when it has grown to twice as many.
-const maxWishes = 256
+// leastWishes is how many files a list keeps, at least, when it has grown to twice as many.
+const leastWishes = 256
 
 func (r *region) wishList(o *origin) *wishList {
 	for len(r.wishes) <= o.index {
@@ -133,15 +132,16 @@ func (l *wishList) add(w wish) {
 		return
 	}
 	l.wishes = append(l.wishes, w)
-	if heap.Fix(l, len(l.wishes)-1); len(l.wishes) < 2*maxWishes {
+	keep := max(leastWishes, l.room)
+	if heap.Fix(l, len(l.wishes)-1); len(l.wishes) < 2*keep {
 		return
 	}
 	slices.SortFunc(l.wishes, func(a, b wish) int { return cmp.Or(cmp.Compare(a.file.id, b.file.id), cmp.Compare(b.value, a.value)) })
 	l.wishes = slices.CompactFunc(l.wishes, func(a, b wish) bool { return a.file == b.file })
 	slices.SortStableFunc(l.wishes, func(a, b wish) int { return cmp.Compare(b.value, a.value) })
-	if len(l.wishes) > maxWishes {
-		l.floor = l.wishes[maxWishes].value
-		l.wishes = slices.Delete(l.wishes, maxWishes, len(l.wishes))
+	if len(l.wishes) > keep {
+		l.floor = l.wishes[keep].value
+		l.wishes = slices.Delete(l.wishes, keep, len(l.wishes))
 	}
 }
 

@@ -264,9 +264,7 @@ func (s *Scheduler) newJob(t *task, f *feed, spec Job) *job {
 		estimate: spec.Estimate, done: spec.Done, avoid: spec.Avoid, saves: spec.Saves, entered: s.now,
 		inputs: make([]input, len(spec.Inputs)),
 	}
-	if s.width(j) < 1.25 {
-		j.need.tags |= narrowBit
-	}
+	s.label(j)
 	for i, in := range spec.Inputs {
 		f := s.file(in.File)
 		f.size = in.Size
@@ -274,6 +272,13 @@ func (s *Scheduler) newJob(t *task, f *feed, spec Job) *job {
 		j.bytes, j.largest = j.bytes+in.Size, max(j.largest, in.Size)
 	}
 	return j
+}
+
+// label sets the tags that j needs.
+func (s *Scheduler) label(j *job) {
+	if j.need.tags = j.class.bits; s.width(j) < 1.25 && !j.class.steady {
+		j.need.tags |= narrowBit
+	}
 }
 
 // width is how many average slots j takes.
