@@ -146,12 +146,19 @@ func (s *server) record(region, path string, offset, length int64) {
 	}
 }
 
+func stamps(origin string, e archive.Entry) map[string]uint64 {
+	if e.Stamp == 0 {
+		return nil
+	}
+	return map[string]uint64{origin: e.Stamp}
+}
+
 // List implements api.ArchiveHandler.
 func (s *server) List(ctx context.Context, req *api.ListRequest, stream *connect.ServerStream[api.ListResponse]) error {
 	const pageSize = 4096
 	page := &api.ListResponse{}
-	found := func(path string, size int64) error {
-		if page.Files = append(page.Files, &api.File{Path: path, Size: size}); len(page.Files) < pageSize {
+	found := func(e archive.Entry) error {
+		if page.Files = append(page.Files, &api.File{Path: e.Path, Size: e.Size, Stamps: stamps(s.Name, e)}); len(page.Files) < pageSize {
 			return nil
 		}
 		defer page.Reset()

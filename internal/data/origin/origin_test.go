@@ -42,7 +42,8 @@ type site struct {
 	client    *http.Client
 	hashes    sync.Map
 	setHashes atomic.Int64
-	gate      sync.RWMutex // held while the log is down
+	stamp     atomic.Uint64 // in the last of them
+	gate      sync.RWMutex  // held while the log is down
 }
 
 // newSite serves the archive through front, if there is one.
@@ -82,6 +83,7 @@ func (s *site) write(data []byte) { s.check(os.WriteFile(filepath.Join(s.dir, "f
 
 func (s *site) SetHash(_ context.Context, req *api.SetHashRequest) (*api.SetHashResponse, error) {
 	s.setHashes.Add(1)
+	s.stamp.Store(req.Stamps["origin"])
 	s.gate.RLock()
 	defer s.gate.RUnlock()
 	hash, _ := s.hashes.LoadOrStore(req.File, req.Hash)
@@ -198,9 +200,13 @@ func TestADamagedTreeIsMadeAgain(t *testing.T) {
 
 func TestAServerThatMisbehavesForAWhileOnlyDelaysReads(t *testing.T) {
 	t.Parallel()
-	var faults sync.Map // by the number of the request
+	var faults sync.Map // by the number of the GET
 	var requests atomic.Int64
 	s := newSite(t, func(files http.Handler, w http.ResponseWriter, r *http.Request) {
+		if r.Method != http.MethodGet {
+			files.ServeHTTP(w, r)
+			return
+		}
 		fault, _ := faults.Load(requests.Add(1))
 		good := httptest.NewRecorder()
 		files.ServeHTTP(good, r)
@@ -266,6 +272,10 @@ func TestListNamesWhatIsWrong(t *testing.T) {
 	got, err := list(&api.ListRequest{Paths: []string{"./", "absent/"}, AllowMissing: true})
 	if err != nil || len(got.Files) != 1 || got.Files[0].Path != "file" || got.Files[0].Size != s.entry.Size || got.Missing[0] != "absent/" {
 		t.Fatalf("got %v, %v", got, err)
+	}
+	s.check(s.read())
+	if listed := got.Files[0].Stamps["origin"]; listed == 0 || listed != s.stamp.Load() {
+		t.Errorf("the file is listed with stamp %d, and was hashed with %d", listed, s.stamp.Load())
 	}
 	for path, want := range map[string]connect.Code{"absent": connect.CodeNotFound, "a/../../b": connect.CodeInvalidArgument} {
 		if _, err := list(&api.ListRequest{Paths: []string{path}}); connect.CodeOf(err) != want || !strings.Contains(err.Error(), path) {

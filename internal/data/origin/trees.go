@@ -86,11 +86,16 @@ func (t *trees) open(file *api.File) (*content.Tree, io.Closer, error) {
 func (t *trees) make(file *api.File) (*content.Tree, error) {
 	var first content.Hash
 	for {
+		// Taken first: if the file is replaced meanwhile, the next listing must not pass for these bytes.
+		listed, err := t.list(file)
+		if err != nil {
+			return nil, err
+		}
 		tree, sum, err := t.hash(file)
 		if err != nil {
 			return nil, err
 		}
-		fault, err := t.judge(file, tree, sum)
+		fault, err := t.judge(file, listed, tree, sum)
 		switch {
 		case err != nil:
 			return nil, err
@@ -108,6 +113,21 @@ func (t *trees) make(file *api.File) (*content.Tree, error) {
 			return nil, t.trouble.note(fmt.Errorf("the archive gave different bytes in two readings of %q", file.GetPath()))
 		}
 	}
+}
+
+// list leaves it to the reading to report a file that is missing or cannot be served.
+func (t *trees) list(file *api.File) (listed archive.Entry, err error) {
+	err = t.archive.List(t.life, file.GetPath(), func(e archive.Entry) error {
+		if e.Path != file.GetPath() {
+			return archive.ErrInvalid // a folder
+		}
+		listed = e
+		return nil
+	})
+	if err != nil && !errors.Is(err, archive.ErrMissing) && !errors.Is(err, archive.ErrInvalid) {
+		return listed, t.trouble.note(fmt.Errorf("cannot list the archive: %w", err))
+	}
+	return listed, nil
 }
 
 func (t *trees) hash(file *api.File) (*content.Tree, uint32, error) {
@@ -138,13 +158,13 @@ func (t *trees) hash(file *api.File) (*content.Tree, uint32, error) {
 
 // judge says what is wrong with a replica, if anything. Only the log's hash counts:
 // the one in a request is not covered by the reader's capability.
-func (t *trees) judge(file *api.File, tree *content.Tree, sum uint32) (fault string, err error) {
+func (t *trees) judge(file *api.File, listed archive.Entry, tree *content.Tree, sum uint32) (fault string, err error) {
 	if file.Adler32 != nil && sum != file.GetAdler32() {
 		return fmt.Sprintf("has adler32 %08x, and the catalogue says %08x", sum, file.GetAdler32()), nil
 	}
 	ctx, cancel := context.WithTimeout(t.life, max(t.node.Directory().Lease(), 10*time.Second))
 	defer cancel()
-	logged, err := dial.Retry(ctx, 250*time.Millisecond, t.custody.SetHash, &api.SetHashRequest{File: file.GetId(), Hash: tree.Hash[:]})
+	logged, err := dial.Retry(ctx, 250*time.Millisecond, t.custody.SetHash, &api.SetHashRequest{File: file.GetId(), Hash: tree.Hash[:], Stamps: stamps(t.node.Name, listed)})
 	if err != nil {
 		return "", fmt.Errorf("log the hash of %q: %w", file.GetPath(), err)
 	}

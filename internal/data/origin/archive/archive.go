@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"io"
 	"io/fs"
 	"net"
@@ -28,7 +29,25 @@ type Archive interface {
 	// The reader ends early if the file does.
 	Read(ctx context.Context, path string, offset, length int64) (r io.ReadCloser, size int64, err error)
 	// List calls found for the file at path, or for each one under it.
-	List(ctx context.Context, path string, found func(path string, size int64) error) error
+	List(ctx context.Context, path string, found func(Entry) error) error
+}
+
+// Entry is a file in a listing.
+type Entry struct {
+	Path string
+	Size int64
+	// Stamp changes when the file is replaced, and is 0 if the archive does not tell.
+	// It is the same whether the file is listed alone or in its folder.
+	Stamp uint64
+}
+
+func stamp(marks ...string) uint64 {
+	if strings.Join(marks, "") == "" {
+		return 0
+	}
+	h := fnv.New64a()
+	fmt.Fprintf(h, "%q", marks)
+	return max(h.Sum64(), 1)
 }
 
 // Config says where an archive is.

@@ -13,10 +13,12 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/net/webdav"
 
 	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/node/nodetest"
 )
 
 func check(t *testing.T, err error) {
@@ -55,11 +57,11 @@ func open(t *testing.T, cfg Config) Archive {
 
 func list(t *testing.T, a Archive, name string) (map[string]int64, error) {
 	sizes := map[string]int64{}
-	return sizes, a.List(t.Context(), name, func(name string, size int64) error {
-		if _, twice := sizes[name]; twice {
-			t.Errorf("%s is listed twice", name)
+	return sizes, a.List(t.Context(), name, func(e Entry) error {
+		if _, twice := sizes[e.Path]; twice {
+			t.Errorf("%s is listed twice", e.Path)
 		}
-		sizes[name] = size
+		sizes[e.Path] = e.Size
 		return nil
 	})
 }
@@ -94,6 +96,26 @@ func conforms(t *testing.T, a Archive) {
 	}
 }
 
+// stampsChange checks a file's stamp before and after replace gives it other bytes of the same size.
+func stampsChange(t *testing.T, a Archive, replace func(name string, data []byte)) {
+	const name = "run/deep/er/f"
+	stampIn := func(under string) (stamp uint64) {
+		check(t, a.List(t.Context(), under, func(e Entry) error { stamp = e.Stamp; return nil }))
+		return stamp
+	}
+	before := stampIn(name)
+	if before == 0 || stampIn("run/deep") != before {
+		t.Fatalf("the stamp is %d alone and %d in its folder", before, stampIn("run/deep"))
+	}
+	// Some servers give only whole seconds.
+	nodetest.Await(t, "a new stamp", func() bool { replace(name, []byte("DEEP")); return stampIn(name) != before })
+	replace(name, sample()[name])
+}
+
+func replaceIn(t *testing.T, dir string) func(string, []byte) {
+	return func(name string, data []byte) { check(t, os.WriteFile(filepath.Join(dir, name), data, 0o644)) }
+}
+
 func readsSample(t *testing.T, a Archive) {
 	for name, want := range sample() {
 		n := int64(len(want))
@@ -112,7 +134,17 @@ func readsSample(t *testing.T, a Archive) {
 	}
 }
 
-func TestDirectory(t *testing.T) { conforms(t, open(t, Config{Location: writeSample(t, t.TempDir())})) }
+func TestDirectory(t *testing.T) {
+	dir := writeSample(t, t.TempDir())
+	a := open(t, Config{Location: dir})
+	conforms(t, a)
+	keepingTime := func(name string, data []byte) {
+		replaceIn(t, dir)(name, data)
+		check(t, os.Chtimes(filepath.Join(dir, name), time.Unix(1, 0), time.Unix(1, 0)))
+	}
+	keepingTime("run/deep/er/f", []byte("deep"))
+	stampsChange(t, a, keepingTime)
+}
 
 func TestNoPathOrSymlinkLeavesADirectory(t *testing.T) {
 	top := t.TempDir()
@@ -142,7 +174,8 @@ func TestNoPathOrSymlinkLeavesADirectory(t *testing.T) {
 }
 
 func TestWebDAVWithARenewedTokenAndRedirects(t *testing.T) {
-	dav := &webdav.Handler{Prefix: "/data", FileSystem: webdav.Dir(writeSample(t, t.TempDir())), LockSystem: webdav.NewMemLS()}
+	dir := writeSample(t, t.TempDir())
+	dav := &webdav.Handler{Prefix: "/data", FileSystem: webdav.Dir(dir), LockSystem: webdav.NewMemLS()}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch {
 		case r.Header.Get("Authorization") != "Bearer new":
@@ -164,6 +197,7 @@ func TestWebDAVWithARenewedTokenAndRedirects(t *testing.T) {
 	}
 	check(t, os.WriteFile(token, []byte("\ufeff new \r\n\r\n"), 0o600))
 	conforms(t, a)
+	stampsChange(t, a, replaceIn(t, dir))
 }
 
 func TestPlainHTTPServesFilesButNoFolders(t *testing.T) {

@@ -75,7 +75,7 @@ func isEmpty(root *os.Root) bool {
 	return errors.Is(err, io.EOF)
 }
 
-func (d directory) List(ctx context.Context, name string, found func(string, int64) error) error {
+func (d directory) List(ctx context.Context, name string, found func(Entry) error) error {
 	root, err := os.OpenRoot(string(d))
 	if err != nil {
 		return err
@@ -94,12 +94,14 @@ func (d directory) List(ctx context.Context, name string, found func(string, int
 // walk follows symlinks, but not back into a folder that it is in. A link that
 // is broken or leaves the archive is an error, since a dataset that silently
 // lacked a file would give wrong answers. Sockets, pipes and devices are skipped.
-func walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, above []fs.FileInfo, found func(string, int64) error) error {
+func walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, above []fs.FileInfo, found func(Entry) error) error {
 	if _, err := Clean(name); err != nil {
 		return err
 	}
 	if info.Mode().IsRegular() {
-		return found(name, info.Size())
+		// A copy can keep the old file's modification time, but not its change time.
+		st := info.Sys().(*syscall.Stat_t)
+		return found(Entry{name, info.Size(), stamp(fmt.Sprint(st.Mtim, st.Ctim))})
 	}
 	if !info.IsDir() || slices.ContainsFunc(above, func(a fs.FileInfo) bool { return os.SameFile(a, info) }) {
 		return nil

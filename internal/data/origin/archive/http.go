@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -90,27 +91,32 @@ func (s *server) refusal(name string, resp *http.Response) error {
 	return fmt.Errorf("%s answers %q for %q", s.base.Host, resp.Status, name)
 }
 
-func (s *server) size(ctx context.Context, name string) (int64, error) {
+func (s *server) head(ctx context.Context, name string) (Entry, error) {
 	resp, err := s.do(ctx, http.MethodHead, s.url(name), nil, nil)
 	if err != nil {
-		return 0, err
+		return Entry{}, err
 	}
 	defer resp.Body.Close()
 	switch {
 	case resp.StatusCode != http.StatusOK:
-		return 0, s.refusal(name, resp)
+		return Entry{}, s.refusal(name, resp)
 	case strings.HasSuffix(resp.Request.URL.Path, "/"):
-		return 0, fmt.Errorf("%q %w: it is a folder, which this server cannot list; name its files instead", name, ErrInvalid)
+		return Entry{}, fmt.Errorf("%q %w: it is a folder, which this server cannot list; name its files instead", name, ErrInvalid)
 	case resp.ContentLength < 0:
-		return 0, fmt.Errorf("%q %w: %s does not give its size", name, ErrInvalid, s.base.Host)
+		return Entry{}, fmt.Errorf("%q %w: %s does not give its size", name, ErrInvalid, s.base.Host)
 	}
-	return resp.ContentLength, nil
+	return Entry{name, resp.ContentLength, httpStamp(resp.Header.Get("ETag"), resp.Header.Get("Last-Modified"))}, nil
+}
+
+// httpStamp prefers the ETag, since an S3 listing gives the time in another form than HEAD does.
+func httpStamp(etag, modified string) uint64 {
+	return stamp(cmp.Or(strings.Trim(etag, "\" \t\r\n"), strings.TrimSpace(modified)))
 }
 
 func (s *server) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
 	nothing := func() (io.ReadCloser, int64, error) {
-		size, err := s.size(ctx, name)
-		return http.NoBody, size, err
+		file, err := s.head(ctx, name)
+		return http.NoBody, file.Size, err
 	}
 	if length == 0 {
 		return nothing()

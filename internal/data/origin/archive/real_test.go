@@ -32,6 +32,7 @@ func TestRealXRootD(t *testing.T) {
 	defer func() { check(t, exec.Command("bash", script, "down", top+"/server").Run()) }()
 	conforms(t, open(t, Config{Location: "http://127.0.0.1:" + port}))
 	conforms(t, open(t, Config{Location: "https://127.0.0.1:" + port + "/", CA: top + "/server/cert.pem"}))
+	stampsChange(t, open(t, Config{Location: "http://127.0.0.1:" + port}), replaceIn(t, top+"/data"))
 }
 
 func TestRealS3(t *testing.T) {
@@ -76,4 +77,5 @@ func TestRealS3(t *testing.T) {
 	}
 	check(t, os.WriteFile(cfg.Credentials, []byte("reader\nr\n"), 0o600))
 	conforms(t, a)
+	stampsChange(t, a, func(name string, data []byte) { put("bucket/pre fix/"+name, data) })
 }

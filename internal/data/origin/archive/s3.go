@@ -55,12 +55,19 @@ type s3Page struct {
 	Contents []struct {
 		Key  string
 		Size int64
+		ETag string
 	}
 	IsTruncated           bool
 	NextContinuationToken string
 }
 
-func (s s3) List(ctx context.Context, name string, found func(string, int64) error) error {
+func (s s3) List(ctx context.Context, name string, found func(Entry) error) error {
+	// A file is tried first, which needs no right to list.
+	if name != "." {
+		if file, err := s.head(ctx, name); err == nil && file.Size > 0 {
+			return found(file)
+		}
+	}
 	folder := s.prefix
 	if name != "." {
 		folder += name + "/"
@@ -80,7 +87,7 @@ func (s s3) List(ctx context.Context, name string, found func(string, int64) err
 			if cleaned, _ := Clean(child); cleaned != child || !strings.HasPrefix(object.Key, folder) {
 				return fmt.Errorf("key %q %w: it is not a plain path under %q", object.Key, ErrInvalid, folder)
 			}
-			if err := found(child, object.Size); err != nil {
+			if err := found(Entry{child, object.Size, httpStamp(object.ETag, "")}); err != nil {
 				return err
 			}
 		}
@@ -93,11 +100,11 @@ func (s s3) List(ctx context.Context, name string, found func(string, int64) err
 	if exists {
 		return nil
 	}
-	size, err := s.size(ctx, name)
+	file, err := s.head(ctx, name)
 	if err != nil {
 		return err
 	}
-	return found(name, size)
+	return found(file)
 }
 
 func (s s3) page(ctx context.Context, name string, query url.Values) (page s3Page, err error) {

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	propfind = `<?xml version="1.0"?><propfind xmlns="DAV:"><prop><resourcetype/><getcontentlength/></prop></propfind>`
+	propfind = `<?xml version="1.0"?><propfind xmlns="DAV:"><prop><resourcetype/><getcontentlength/><getetag/><getlastmodified/></prop></propfind>`
 	maxDepth = 64 // past this, the server is following a loop of symlinks
 )
 
@@ -51,6 +51,8 @@ func readWords(file string, least, most int, what string) ([]string, error) {
 type davEntry struct {
 	Href   string     `xml:"href"`
 	Sizes  []string   `xml:"propstat>prop>getcontentlength"`
+	ETags  []string   `xml:"propstat>prop>getetag"`
+	Times  []string   `xml:"propstat>prop>getlastmodified"`
 	Folder []struct{} `xml:"propstat>prop>resourcetype>collection"`
 }
 
@@ -65,11 +67,11 @@ func (e davEntry) path(escaped bool) string {
 	return path.Clean("/" + href)
 }
 
-func (d webDAV) List(ctx context.Context, name string, found func(string, int64) error) error {
+func (d webDAV) List(ctx context.Context, name string, found func(Entry) error) error {
 	return d.list(ctx, name, d.url(name), found)
 }
 
-func (d webDAV) list(ctx context.Context, name string, u *url.URL, found func(string, int64) error) error {
+func (d webDAV) list(ctx context.Context, name string, u *url.URL, found func(Entry) error) error {
 	if strings.Count(name, "/") > maxDepth {
 		return fmt.Errorf("%q %w: it is more than %d folders deep", name, ErrInvalid, maxDepth)
 	}
@@ -85,11 +87,11 @@ func (d webDAV) list(ctx context.Context, name string, u *url.URL, found func(st
 	case resp.StatusCode == http.StatusNotFound, resp.StatusCode > http.StatusNotImplemented, resp.StatusCode == http.StatusInternalServerError:
 		return d.refusal(name, resp)
 	default: // a plain HTTP server, which can still tell of a file
-		size, err := d.size(ctx, name)
+		file, err := d.head(ctx, name)
 		if err != nil {
 			return err
 		}
-		return found(name, size)
+		return found(file)
 	}
 	var listing struct {
 		Entries []davEntry `xml:"response"`
@@ -115,7 +117,7 @@ func (d webDAV) list(ctx context.Context, name string, u *url.URL, found func(st
 			if size, err = strconv.ParseUint(strings.TrimSpace(strings.Join(e.Sizes, "")), 10, 63); err != nil {
 				return fmt.Errorf("%q %w: %s does not give its size", child, ErrInvalid, d.base.Host)
 			}
-			err = found(child, int64(size))
+			err = found(Entry{child, int64(size), stamp(strings.Join(e.ETags, ""), strings.Join(e.Times, ""))})
 		} else if child != name {
 			err = d.list(ctx, child, d.url(child+"/"), found)
 		}
