@@ -658,6 +658,7 @@ type Program struct {
 	SaveEveryS    float64                `protobuf:"fixed64,9,opt,name=save_every_s,json=saveEveryS,proto3" json:"save_every_s,omitempty"`
 	ImagePath     string                 `protobuf:"bytes,12,opt,name=image_path,json=imagePath,proto3" json:"image_path,omitempty"`    // an image that is already on the machine, under /cvmfs
 	SaveSignal    string                 `protobuf:"bytes,13,opt,name=save_signal,json=saveSignal,proto3" json:"save_signal,omitempty"` // HUP, INT, USR1 or USR2: asks for a save at each interval, without an exit
+	Result        string                 `protobuf:"bytes,14,opt,name=result,proto3" json:"result,omitempty"`                           // of a job in a merge's tree: fills {output}, and no sent file may pass for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -765,6 +766,13 @@ func (x *Program) GetImagePath() string {
 func (x *Program) GetSaveSignal() string {
 	if x != nil {
 		return x.SaveSignal
+	}
+	return ""
+}
+
+func (x *Program) GetResult() string {
+	if x != nil {
+		return x.Result
 	}
 	return ""
 }
@@ -964,7 +972,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12#\n" +
 	"\rmanifest_hash\x18\x02 \x01(\fR\fmanifestHash\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1a\n" +
-	"\breceipts\x18\x04 \x03(\tR\breceipts\"\x89\x03\n" +
+	"\breceipts\x18\x04 \x03(\tR\breceipts\"\xa1\x03\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -982,7 +990,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\n" +
 	"image_path\x18\f \x01(\tR\timagePath\x12\x1f\n" +
 	"\vsave_signal\x18\r \x01(\tR\n" +
-	"saveSignal\x1a6\n" +
+	"saveSignal\x12\x16\n" +
+	"\x06result\x18\x0e \x01(\tR\x06result\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x03\n" +

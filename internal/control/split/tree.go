@@ -51,15 +51,14 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 		return nil, invalid("a merge's job takes from 2 to %d parts", maxFanIn)
 	}
 	name := path.Base(req.GetOutput())
-	program := &api.Program{Outputs: []string{name}}
+	program := &api.Program{Outputs: []string{name}, Result: name}
 	if req.GetImage() == nil {
 		program.ImagePath = source.GetProgram().GetImagePath()
 	}
 	proto.Merge(program, &api.Program{Env: source.GetProgram().GetEnv()})
 	proto.Merge(program, &api.Program{Env: req.GetEnv()})
-	fill := strings.NewReplacer("{parts}", "{inputs}", "{output}", name)
 	for _, word := range req.GetCommand() {
-		program.Command = append(program.Command, fill.Replace(word))
+		program.Command = append(program.Command, strings.ReplaceAll(word, "{parts}", "{inputs}"))
 	}
 	needs := queue.Override(&api.Needs{Tags: source.GetNeeds().GetTags()}, req.GetNeeds())
 	spec, err := Freeze(&api.TaskSpec{

@@ -28,30 +28,37 @@ func (a *Attempt) collect(patterns []string) ([]file, error) {
 }
 
 // gather takes the files that the patterns match, and all that is in the folders they match, in name order.
-func (a *Attempt) gather(patterns []string, required bool) ([]file, error) {
+// An output must be there, and be the program's work: a sent file of its name may be left from a trial run.
+func (a *Attempt) gather(patterns []string, outputs bool) ([]file, error) {
 	work, err := openWork(a.cell)
 	if err != nil {
 		return nil, err
 	}
 	defer work.Close()
 	g := &gathering{work: work, spool: a.spool, checkSize: a.checkSize, found: map[string]file{}}
+	if outputs {
+		g.sent = a.sent
+	}
 	for _, pattern := range patterns {
-		names, skip := []string{path.Clean(pattern)}, map[string]bool(nil)
+		names := []string{path.Clean(pattern)}
 		if _, err := work.Lstat(names[0]); err != nil && leaves(err) {
 			return nil, errOutside(names[0])
 		} else if err != nil {
 			if names, err = fs.Glob(work.FS(), names[0]); err != nil {
 				return nil, blame("bad pattern %q: %v", pattern, err)
 			}
-			skip = a.sent // a wildcard means what the program wrote
 		}
 		g.matched = 0
 		for _, name := range names {
-			if err := g.add(name, name, skip, 0); err != nil {
+			if err := g.add(name, name, 0); err != nil {
 				return nil, err
 			}
 		}
-		if required && g.matched == 0 {
+		switch {
+		case !outputs || g.matched > 0:
+		case len(names) > 0 && a.sent[names[0]]:
+			return nil, blame("the program wrote no output %s: %s was sent, and is untouched", pattern, names[0])
+		default:
 			return nil, blame("the program wrote no output %s%s", pattern, wroteInstead(work, a.sent))
 		}
 	}
@@ -61,20 +68,21 @@ func (a *Attempt) gather(patterns []string, required bool) ([]file, error) {
 type gathering struct {
 	work      workdir
 	spool     *spool
+	sent      map[string]bool // left out if untouched
 	found     map[string]file
 	matched   int
 	bytes     int64
 	checkSize func(int64) error
 }
 
-// add takes what is at the path `at` under the given name. Sent files in skip are left out if untouched.
-func (g *gathering) add(name, at string, skip map[string]bool, links int) error {
+// add takes what is at the path `at` under the given name.
+func (g *gathering) add(name, at string, links int) error {
 	const mostLinks = 8
 	info, err := g.work.Lstat(at)
 	switch {
 	case err != nil:
 		return g.unreadable(name, err)
-	case skip[name] && (info.Mode()&fs.ModeSymlink != 0 || info.ModTime().Equal(sentAt())):
+	case g.sent[name] && (info.Mode()&fs.ModeSymlink != 0 || info.ModTime().Equal(sentAt())):
 		return nil
 	case info.Mode()&fs.ModeSymlink != 0:
 		if links == mostLinks {
@@ -84,17 +92,17 @@ func (g *gathering) add(name, at string, skip map[string]bool, links int) error 
 		if err != nil {
 			return g.unreadable(name, err)
 		}
-		return g.add(name, target, skip, links+1)
+		return g.add(name, target, links+1)
 	case info.IsDir():
 		entries, err := fs.ReadDir(g.work.FS(), at)
 		if err != nil {
 			return g.unreadable(name, err)
 		}
-		if len(entries) == 0 && !skip[name] {
+		if len(entries) == 0 && !g.sent[name] {
 			g.matched++
 		}
 		for _, entry := range entries {
-			if err := g.add(path.Join(name, entry.Name()), path.Join(at, entry.Name()), skip, links); err != nil {
+			if err := g.add(path.Join(name, entry.Name()), path.Join(at, entry.Name()), links); err != nil {
 				return err
 			}
 		}

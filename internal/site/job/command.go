@@ -59,7 +59,11 @@ func (p plan) command(step int, input func(int) string) []string {
 	for i, to := p.inputs(step); i < to; i++ {
 		files.items = append(files.items, input(i))
 	}
-	return fill(p.words, p.placeholders(files, p.slice(step)))
+	known := []placeholder{files, p.slice(step)}
+	if name := p.b.GetProgram().GetResult(); name != "" {
+		known = append(known, output(name))
+	}
+	return fill(p.words, p.placeholders(known...))
 }
 
 // outputs returns a step's output patterns.
@@ -67,10 +71,17 @@ func (p plan) outputs(step int) []string {
 	return fill(p.b.GetProgram().GetOutputs(), p.placeholders(p.slice(step)))
 }
 
-// merge returns the arguments that make output from parts.
-func (p plan) merge(output string, parts []string) []string {
-	return fill(p.b.GetProgram().GetMerge(), p.placeholders(
-		placeholder{name: "{output}", items: []string{output}, file: true}, placeholder{name: "{parts}", items: parts, list: true, file: true}))
+// merge returns the arguments that make the named file from parts.
+func (p plan) merge(name string, parts []string) []string {
+	return fill(p.b.GetProgram().GetMerge(), p.placeholders(output(name), placeholder{name: "{parts}", items: parts, list: true, file: true}))
+}
+
+// output is the file that a merge writes, named so that it cannot be taken for an option.
+func output(name string) placeholder {
+	if strings.HasPrefix(name, "-") {
+		name = "./" + name
+	}
+	return placeholder{name: "{output}", items: []string{name}, file: true}
 }
 
 // FirstCommand returns the arguments of a job's first step, with inputs under their paths in the archive.

@@ -78,7 +78,8 @@ func TestOutputs(t *testing.T) {
 		return m.run(b)
 	}
 	run("printf a > a.txt; printf new > edited.txt", "*.txt", "a.*").gives(map[string]string{"a.txt": "a", "edited.txt": "new"})
-	run("printf a > 'a[1]'; mkdir none", "./a[1]", "sent.txt", "none/").gives(map[string]string{"a[1]": "a", "sent.txt": "sent"})
+	run("printf a > 'a[1]'; mkdir none", "./a[1]", "none/").gives(map[string]string{"a[1]": "a"})
+	run("true", "sent.txt").ends(failed, "was sent, and is untouched")
 	run("mkdir d; printf a > d/a; ln -s d/a rel; ln -s $PWD/d abs; ln -s ../rel d/up", "rel", "abs").
 		gives(map[string]string{"rel": "a", "abs/a": "a", "abs/up": "a"})
 	for script, reason := range map[string]string{
@@ -99,6 +100,14 @@ func TestOutputs(t *testing.T) {
 	m.settings.MaxOutputBytes = 5
 	m.run(saving("truncate -s 1T ckpt/n; exit 85", 600)).ends(failed, "the grid allows")
 	run("echo too long > out", "out").ends(failed, "the grid allows")
+}
+
+func TestMergeOfATreeIgnoresASentResult(t *testing.T) {
+	m := newMachine(t)
+	b := shell("cat {inputs} | tee -a {output}")
+	b.Program.Result, b.Program.Outputs = "-a b", []string{"-a b"}
+	b.Bundle, b.Inputs = m.bundle(map[string]string{"-a b": "stale"}), []*api.Input{m.input("0/x", "1"), m.input("1/x", "2")}
+	m.run(b).gives(map[string]string{"-a b": "12"})
 }
 
 func TestFailuresKeepTheirLogs(t *testing.T) {

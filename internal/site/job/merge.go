@@ -35,23 +35,17 @@ func (a *Attempt) merge(ctx context.Context) ([]file, error) {
 }
 
 func (a *Attempt) mergeOne(ctx context.Context, name string, parts []string) ([]file, error) {
-	if err := a.furnish(a.cell.Clear, nil); err != nil {
-		return nil, err
-	}
-	work, err := openWork(a.cell)
-	if err != nil {
-		return nil, err
-	}
-	// A sent file of that name must not pass for the result.
-	if err := errors.Join(work.RemoveAll(name), work.mkdirs(path.Dir(name)), work.Close()); err != nil {
-		return nil, err
-	}
-	output := name
-	if name[0] == '-' {
-		output = "./" + name
-	}
-	if err := a.runFurnished(ctx, a.plan.merge(output, parts)); err != nil {
+	if err := a.runOnce(ctx, a.plan.merge(name, parts), name); err != nil {
 		return nil, err
 	}
 	return a.collect([]string{name})
+}
+
+// makeWayFor removes a sent file that a merge might otherwise add to.
+func (a *Attempt) makeWayFor(result string) error {
+	work, err := openWork(a.cell)
+	if err != nil {
+		return err
+	}
+	return errors.Join(work.RemoveAll(result), work.mkdirs(path.Dir(result)), work.Close())
 }

@@ -30,7 +30,7 @@ func (a *Attempt) runStep(ctx context.Context, step int) ([]file, error) {
 	args := a.plan.command(step, a.inputs.name)
 	var err error
 	if a.b.GetProgram().GetCheckpoint() == "" {
-		err = a.runOnce(ctx, args)
+		err = a.runOnce(ctx, args, a.b.GetProgram().GetResult())
 	} else {
 		err = a.runSaving(ctx, args)
 	}
@@ -40,15 +40,16 @@ func (a *Attempt) runStep(ctx context.Context, step int) ([]file, error) {
 	return a.collect(a.plan.outputs(step))
 }
 
-// runOnce runs a program that does not save, in a clean directory.
-func (a *Attempt) runOnce(ctx context.Context, args []string) error {
+// runOnce runs a program that does not save, in a clean directory. A merge names its result.
+func (a *Attempt) runOnce(ctx context.Context, args []string, result string) error {
 	if err := a.furnish(a.cell.Clear, nil); err != nil {
 		return err
 	}
-	return a.runFurnished(ctx, args)
-}
-
-func (a *Attempt) runFurnished(ctx context.Context, args []string) error {
+	if result != "" {
+		if err := a.makeWayFor(result); err != nil {
+			return err
+		}
+	}
 	end, err := a.run(ctx, args, 0)
 	if err != nil {
 		return err
