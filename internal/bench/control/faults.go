@@ -40,7 +40,7 @@ func (r *run) failover(ctx context.Context) error {
 	}
 	// Slowly enough that many of the jobs that ran at the kill must outlast a lease.
 	f.setPace(min(r.Rate, float64(r.Pilots)/r.Lease.Seconds()/2), r.Pilots)
-	err = errors.Join(sleep(ctx, r.Lease*3/2-time.Since(killed)), r.quiesce(ctx))
+	err = errors.Join(sleep(ctx, r.Lease*5/4-time.Since(killed)), r.quiesce(ctx))
 	result.LeasesLost, r.result.Failover = f.stopped.Load()+f.retried.Load()-lost, result
 	return err
 }
