@@ -1,0 +1,147 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+
+	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/scenario"
+)
+
+// Reclaims are the figures for P6, over jobs that checkpoint unless said otherwise.
+type Reclaims struct {
+	Interruptions    int    `json:"interruptions"`
+	LostNoticedS     Spread `json:"lost_with_notice_s"`
+	LostUnwarnedS    Spread `json:"lost_without_notice_s"`
+	ResumeS          Spread `json:"resume_s"` // from the program's end to its start elsewhere
+	ResumeUnwarnedS  Spread `json:"resume_without_notice_s"`
+	RetryOriginBytes int64  `json:"retry_origin_bytes"`
+	// OverOneSave counts those that lost more than an interval and the time to store a save.
+	OverOneSave int      `json:"over_one_save"`
+	Examples    []string `json:"over_one_save_examples,omitempty"`
+	// TriesUsed counts the attempts of any sound job that were charged to it.
+	TriesUsed int `json:"tries_used"`
+	// StaleResults counts the attempts that wrote a result and were not the one committed.
+	StaleResults int `json:"stale_results"`
+	// Exposed is the part of the slot time of jobs that cannot save that was on reclaimable
+	// machines, and ExposedOthers the same for the other jobs.
+	Exposed       float64 `json:"unsaved_on_reclaimable"`
+	ExposedOthers float64 `json:"others_on_reclaimable"`
+}
+
+func (n *Night) measureReclaims(r *Report) {
+	var redone, noticed, unwarned, resume, resumeUnwarned []float64
+	for _, j := range n.jobs {
+		if !j.Commits() {
+			continue
+		}
+		var before *history.Execution
+		var outcome string
+		for _, a := range j.last().Attempts {
+			e := j.execution(a.ID)
+			if a.UsedTry {
+				r.Reclaims.TriesUsed++
+			}
+			if e == nil {
+				continue
+			}
+			if len(e.Results) > 0 && a.Outcome != history.Succeeded {
+				r.Reclaims.StaleResults++
+			}
+			if before != nil && j.Checkpoints && outcome != "stopped" && outcome != history.Succeeded {
+				// A stale attempt may run on after its successor starts; that is not lost to the reclaim.
+				ranOn := scenario.Length(scenario.Span{From: a.BoundS, To: math.Inf(1)}.Clip(before.Busy))
+				lost := max(0, before.ReachedS-ranOn-e.ResumedS)
+				r.Reclaims.Interruptions++
+				if outcome == "reclaimed" {
+					noticed, resume = append(noticed, lost), append(resume, e.FromS-before.ToS)
+				} else {
+					unwarned, resumeUnwarned = append(unwarned, lost), append(resumeUnwarned, max(0, e.FromS-before.ToS))
+				}
+				if lost > 1.25*n.CheckpointIntervalS && !n.beyondP6(j, before, e.FromS) {
+					if r.Reclaims.OverOneSave++; r.Reclaims.OverOneSave <= 10*examples {
+						r.Reclaims.Examples = append(r.Reclaims.Examples, fmt.Sprintf("%s was %s at %.2f s, and %s in %s at %.2f s lacked %.2f s of its %.2f",
+							before.Attempt, outcome, before.ToS, a.ID, a.Region, e.FromS, lost, before.ReachedS))
+					}
+				}
+			}
+			before, outcome = e, a.Outcome
+		}
+		interrupted := slices.ContainsFunc(j.last().Attempts, func(a history.Attempt) bool {
+			return (a.Outcome == "reclaimed" || a.Outcome == "lost" || a.Outcome == "system_fault") && j.execution(a.ID) != nil
+		})
+		if slept, useful := j.progress(); interrupted && j.Checkpoints {
+			redone = append(redone, (slept-useful)/n.CheckpointIntervalS)
+		}
+	}
+	r.RedoIntervals, r.Reclaims.ResumeUnwarnedS, r.Reclaims.RetryOriginBytes = spread(redone), spread(resumeUnwarned), n.retryBytes()
+	r.Reclaims.LostNoticedS, r.Reclaims.LostUnwarnedS, r.Reclaims.ResumeS = spread(noticed), spread(unwarned), spread(resume)
+}
+
+func (n *Night) measureExposure(r *Report) {
+	risky := map[string]bool{}
+	for _, p := range n.Pilots {
+		risky[p.Name] = slices.ContainsFunc(n.Sites, func(s scenario.Site) bool { return s.Name == p.Site && s.Reclaimable() })
+	}
+	all, exposed := map[bool]float64{}, map[bool]float64{}
+	for _, s := range n.stays() {
+		held := float64(s.Cores) * scenario.Length(s.held)
+		if all[s.Checkpoints] += held; risky[s.attempt.Pilot] {
+			exposed[s.Checkpoints] += held
+		}
+	}
+	r.Reclaims.Exposed, r.Reclaims.ExposedOthers = exposed[false]/cmp.Or(all[false], 1), exposed[true]/cmp.Or(all[true], 1)
+}
+
+// beyondP6 reports whether an execution's saves met faults that are no reclaim: its machine
+// computed on behind a partition, or as many of its region's caches failed as a save has copies.
+func (n *Night) beyondP6(j *job, e *history.Execution, resumedS float64) bool {
+	attempts := j.last().Attempts
+	a := attempts[slices.IndexFunc(attempts, func(a history.Attempt) bool { return a.ID == e.Attempt })]
+	region := n.Regions[max(0, slices.IndexFunc(n.Regions, func(r scenario.Region) bool { return r.Name == a.Region }))]
+	failed := map[string]bool{}
+	for _, f := range n.faults {
+		// The last save that counts was made up to an interval before the end.
+		over := f.t+f.v.DurationS < e.ToS-2*n.CheckpointIntervalS
+		if f.t > resumedS || f.v.Action == scenario.Throttle {
+			continue
+		}
+		if f.v.Action == scenario.Partition && slices.Contains(f.v.Nodes, a.Pilot) && f.t+f.v.DurationS > e.FromS {
+			return true
+		}
+		for _, c := range region.CacheNodes {
+			switch {
+			case !slices.Contains(f.v.Nodes, c.Name):
+			case f.v.Action == scenario.Join && over:
+				delete(failed, c.Name)
+			case f.v.Stops() || f.v.Action != scenario.Join && !over:
+				failed[c.Name] = true
+			}
+		}
+	}
+	return len(failed) >= min(2, len(region.CacheNodes))
+}
+
+// retryBytes is what origins sent of files that their region read only for
+// attempts that had come there after an interruption elsewhere.
+func (n *Night) retryBytes() (bytes int64) {
+	onlyRetries := map[[2]string]bool{} // by region and file
+	for _, j := range n.jobs {
+		attempts := j.last().Attempts
+		for _, a := range attempts {
+			for _, name := range j.Inputs {
+				key := [2]string{a.Region, name}
+				only, seen := onlyRetries[key]
+				onlyRetries[key] = (only || !seen) && j.Commits() && a.Region != attempts[0].Region
+			}
+		}
+	}
+	for _, s := range n.sent {
+		if onlyRetries[[2]string{s.v.Region, s.v.File}] {
+			bytes += s.v.Length
+		}
+	}
+	return bytes
+}
