@@ -184,12 +184,26 @@ func (d *Desk) Submit(ctx context.Context, req *api.SubmitRequest) (*api.SubmitR
 	risk := &risk{spec: frozen}
 	result, err := d.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
 		t.info.Spec = frozen
-		return splitTask(ctx, r, spec, t.info, func(plan *queue.Plan) error {
+		err := splitTask(ctx, r, spec, t.info, func(plan *queue.Plan) error {
 			risk.add(plan)
 			return t.add(plan)
 		})
+		t.info.Warnings = risk.warnings()
+		return err
 	})
-	return &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: risk.warnings()}, err
+	resp := &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: risk.warnings()}
+	if result.Repeat && err == nil {
+		err = d.Log.View(func(r pebble.Reader) error {
+			v, err := queue.Read(r, result.ID)
+			if err == nil {
+				resp.Warnings = v.Info.GetWarnings()
+			} else if !errors.Is(err, record.ErrNotFound) {
+				return err
+			}
+			return nil
+		})
+	}
+	return resp, err
 }
 
 // splitTask freezes a spec's datasets into info, and calls emit with each job.

@@ -30,7 +30,7 @@ func Tombstones(r pebble.Reader, after uint64, limit int) (*api.TombstonesRespon
 
 func (s *step) reserve(c *Reserve) (uint64, error) {
 	stored, quota := s.user(c.GetUser()).account.GetStoredBytes(), c.GetOutputQuotaBytes()
-	if quota > 0 && c.GetSize() > smallUpload && stored+c.GetSize() > quota {
+	if quota > 0 && c.GetSize() > smallUpload && stored+c.GetSize() > quota && (stored > quota || !s.supersede(c)) {
 		return 0, record.Refuse(record.ErrTooEarly, "%s stores %s, and %s more would pass the quota of %s: free some with `tess rm` or `tess dataset rm`",
 			c.GetUser(), units.Size(stored).Human(), units.Size(c.GetSize()).Human(), units.Size(quota).Human())
 	}
@@ -40,6 +40,19 @@ func (s *step) reserve(c *Reserve) (uint64, error) {
 	s.Set(uploadTimer.key(s.age, id), nil)
 	s.charge(s.user(c.GetUser()), c.GetSize())
 	return id, nil
+}
+
+// supersede buries an unused upload of the same user and size, if there is one. That is most likely the same upload,
+// interrupted or with its reply lost, which would otherwise keep its own repeat out for a day.
+func (s *step) supersede(c *Reserve) bool {
+	const most = 10_000
+	for _, id := range s.timers(uploadTimer, uploadTimer.keys().End(), most) {
+		if r := (&Reservation{}); s.Get(uploadKey(id), r) && r.GetUser() == c.GetUser() && r.GetSize() == c.GetSize() {
+			s.use(api.UploadObject(id), 0)
+			return true
+		}
+	}
+	return false
 }
 
 // smallUpload passes any quota, so that a user who is over it can still submit, and is told by a hold.

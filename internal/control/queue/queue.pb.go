@@ -946,6 +946,7 @@ type Info struct {
 	Mixed          bool                   `protobuf:"varint,17,opt,name=mixed,proto3" json:"mixed,omitempty"`                               // some job has resources or tags of its own
 	DraftAge       int64                  `protobuf:"varint,18,opt,name=draft_age,json=draftAge,proto3" json:"draft_age,omitempty"`         // when its first part was logged
 	ReadUploads    []string               `protobuf:"bytes,19,rep,name=read_uploads,json=readUploads,proto3" json:"read_uploads,omitempty"` // the objects of the uploaded datasets that it reads
+	Warnings       []string               `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`                          // kept for a repeat of the submission, since the first reply may be lost
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1102,6 +1103,13 @@ func (x *Info) GetDraftAge() int64 {
 func (x *Info) GetReadUploads() []string {
 	if x != nil {
 		return x.ReadUploads
+	}
+	return nil
+}
+
+func (x *Info) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -2391,7 +2399,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe8\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x84\x04\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -2411,7 +2419,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\tsubmitter\x18\x10 \x01(\tR\tsubmitter\x12\x14\n" +
 	"\x05mixed\x18\x11 \x01(\bR\x05mixed\x12\x1b\n" +
 	"\tdraft_age\x18\x12 \x01(\x03R\bdraftAge\x12!\n" +
-	"\fread_uploads\x18\x13 \x03(\tR\vreadUploads\"\xdd\x05\n" +
+	"\fread_uploads\x18\x13 \x03(\tR\vreadUploads\x12\x1a\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"\xdd\x05\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
