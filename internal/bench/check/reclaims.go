@@ -52,7 +52,7 @@ func (n *Night) measureReclaims(r *Report) {
 			}
 			if before != nil && j.Checkpoints && outcome != "stopped" && outcome != history.Succeeded {
 				// A stale attempt may run on after its successor starts; that is not lost to the reclaim.
-				ranOn := scenario.Length(scenario.Span{From: a.BoundS, To: math.Inf(1)}.Clip(before.Busy))
+				ranOn := scenario.Length(scenario.Span{From: n.staleFrom(j, before, a.BoundS), To: math.Inf(1)}.Clip(before.Busy))
 				lost := max(0, before.ReachedS-ranOn-e.ResumedS)
 				r.Reclaims.Interruptions++
 				if outcome == "reclaimed" {
@@ -95,11 +95,25 @@ func (n *Night) measureExposure(r *Report) {
 	r.Reclaims.Exposed, r.Reclaims.ExposedOthers = exposed[false]/cmp.Or(all[false], 1), exposed[true]/cmp.Or(all[true], 1)
 }
 
+func (j *job) attempt(e *history.Execution) history.Attempt {
+	attempts := j.last().Attempts
+	return attempts[slices.IndexFunc(attempts, func(a history.Attempt) bool { return a.ID == e.Attempt })]
+}
+
+// staleFrom is when an execution was replaced, or the start of the pause that it was then in.
+func (n *Night) staleFrom(j *job, e *history.Execution, replacedS float64) float64 {
+	for _, f := range n.faults {
+		if f.v.Action == scenario.Pause && f.t < replacedS && f.t+f.v.DurationS > replacedS && slices.Contains(f.v.Nodes, j.attempt(e).Pilot) {
+			return f.t
+		}
+	}
+	return replacedS
+}
+
 // beyondP6 reports whether an execution's saves met faults that are no reclaim: its machine
 // computed on behind a partition, or as many of its region's caches failed as a save has copies.
 func (n *Night) beyondP6(j *job, e *history.Execution, resumedS float64) bool {
-	attempts := j.last().Attempts
-	a := attempts[slices.IndexFunc(attempts, func(a history.Attempt) bool { return a.ID == e.Attempt })]
+	a := j.attempt(e)
 	region := n.Regions[max(0, slices.IndexFunc(n.Regions, func(r scenario.Region) bool { return r.Name == a.Region }))]
 	failed := map[string]bool{}
 	for _, f := range n.faults {
