@@ -28,5 +28,5 @@ Not built: a request for many objects at once. It would take the round trips awa
 
 ## Resuming
 
-A second `get` asks for each job's manifest again and hashes the files that are there, so on tiny outputs it is no faster than the
+A second `get` asks for each job's manifest again and hashes the files that are there, so it makes as many requests as the
 first. Trusting a local record instead would miss a file that was edited or cut short since.

@@ -17,8 +17,8 @@ import (
 )
 
 func newDatasetCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "dataset", Short: "Add, list and show datasets"}
-	cmd.AddCommand(newDatasetAddCommand(), newDatasetUploadCommand(), newDatasetListCommand(), newDatasetShowCommand())
+	cmd := &cobra.Command{Use: "dataset", Short: "Add, list, show and remove datasets"}
+	cmd.AddCommand(newDatasetAddCommand(), newDatasetUploadCommand(), newDatasetListCommand(), newDatasetShowCommand(), newDatasetRemoveCommand())
 	return cmd
 }
 
