@@ -23,6 +23,7 @@ type meter struct {
 	cpu        time.Duration
 	peakMemory int64
 	read       int64
+	missed     int64
 	parts      uint64
 	saves      uint32
 	saved      time.Duration
@@ -36,7 +37,7 @@ func (m *meter) usage() *api.Usage {
 	defer m.mu.Unlock()
 	return &api.Usage{
 		WallS: time.Since(m.start).Seconds(), CpuS: m.cpu.Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
-		ReadBytes: m.read, PartsRead: m.parts, Saves: m.saves, SavedS: m.saved.Seconds(),
+		ReadBytes: m.read, MissedBytes: m.missed, PartsRead: m.parts, Saves: m.saves, SavedS: m.saved.Seconds(),
 	}
 }
 
@@ -91,23 +92,37 @@ func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 
 // copy is the source's, counting the bytes.
 func (m *meter) copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
-	size, at := in.GetFile().GetSize(), offset
-	err := m.source.Copy(ctx, writerFunc(func(p []byte) (int, error) {
-		n, err := w.Write(p)
-		if n > 0 {
-			first, last := at*64/size, (at+int64(n)-1)*64/size
-			at += int64(n)
-			m.mu.Lock()
-			defer m.mu.Unlock()
-			m.read += int64(n)
-			m.parts |= ^uint64(0) << first & (^uint64(0) >> (63 - last))
-		}
-		return n, err
-	}), in, offset, length)
-	if err != nil {
+	if err := m.source.Copy(ctx, &tally{m: m, w: w, size: in.GetFile().GetSize(), at: offset}, in, offset, length); err != nil {
 		return readFailure(in, err)
 	}
 	return nil
+}
+
+// tally counts one read as it passes.
+type tally struct {
+	m        *meter
+	w        io.Writer
+	size, at int64
+}
+
+func (t *tally) Write(p []byte) (int, error) {
+	n, err := t.w.Write(p)
+	if n > 0 {
+		first, last := t.at*64/t.size, (t.at+int64(n)-1)*64/t.size
+		t.at += int64(n)
+		t.m.mu.Lock()
+		defer t.m.mu.Unlock()
+		t.m.read += int64(n)
+		t.m.parts |= ^uint64(0) << first & (^uint64(0) >> (63 - last))
+	}
+	return n, err
+}
+
+// Missed is how the cache's client says that the read made the region fetch bytes.
+func (t *tally) Missed(bytes int64) {
+	t.m.mu.Lock()
+	defer t.m.mu.Unlock()
+	t.m.missed += bytes
 }
 
 type writerFunc func([]byte) (int, error)

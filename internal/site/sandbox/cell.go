@@ -171,7 +171,7 @@ func (c *Cell) startKeeper(h *Host, plan []mount) error {
 	err = c.startInCgroup(h, attr, handed)
 	closeAll(handed)
 	if err != nil {
-		return fmt.Errorf("create namespaces: %w", err)
+		return fmt.Errorf("create namespaces, which the sysctl user.max_user_namespaces or a container may forbid: %w", err)
 	}
 	// Where the kernel shares the CPU by session, only this lowers a priority. It may refuse.
 	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", c.keeper.Pid), fmt.Append(nil, niceness), 0)

@@ -74,7 +74,7 @@ func New(cfg Config) (*Host, error) {
 		return nil, err
 	}
 	h := &Host{dir: dir, who: currentIdentity(), maxIdle: cfg.MaxIdle}
-	if h.mounts, err = planMounts(cfg.Mounts, append([]string{dir}, cfg.Hide...)); err != nil {
+	if h.mounts, err = planMounts(cfg.Mounts, slices.Concat([]string{dir}, cfg.Hide, h.who.rootSecrets())); err != nil {
 		return nil, err
 	}
 	if dir, err := claimCgroup(); err == nil {

@@ -17,11 +17,29 @@ type identity struct {
 	// Demote is set for a real root, whose programs are nobody to the machine
 	// too: uid 0 owns too much of it even with no capability.
 	Demote bool
+	// Stuck is set for a real root inside a user namespace that has no nobody.
+	// Its programs keep uid 0, so what that could read or set must be kept from them.
+	Stuck bool
 }
 
 func currentIdentity() identity {
-	// The root of a one-id user namespace is an ordinary user to the machine.
-	return identity{Demote: os.Geteuid() == 0 && mapped("/proc/self/uid_map") && mapped("/proc/self/gid_map")}
+	if os.Geteuid() != 0 {
+		return identity{}
+	}
+	if mapped("/proc/self/uid_map") && mapped("/proc/self/gid_map") {
+		return identity{Demote: true}
+	}
+	// The root of a one-id user namespace is usually an ordinary user, who does not own the kernel's settings.
+	var settings unix.Stat_t
+	return identity{Stuck: unix.Stat("/proc/sys/kernel", &settings) == nil && settings.Uid == 0}
+}
+
+// rootSecrets lists what a program must not see if it keeps uid 0.
+func (id identity) rootSecrets() []string {
+	if !id.Stuck {
+		return nil
+	}
+	return []string{"/etc/shadow", "/etc/shadow-", "/etc/gshadow", "/etc/gshadow-", "/etc/ssh", "/etc/ssl/private", "/etc/grid-security/hostkey.pem", "/etc/krb5.keytab", "/etc/munge"}
 }
 
 // mapped reports whether the id map in file includes nobody.

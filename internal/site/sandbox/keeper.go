@@ -107,6 +107,11 @@ func (k *keeper) prepare() error {
 		if err := enterRoot(k.Root, k.Plan); err != nil {
 			return err
 		}
+		if k.Who.Stuck {
+			if err := restrict("/proc", 0, unix.MOUNT_ATTR_RDONLY); err != nil {
+				return err
+			}
+		}
 	} else if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return err
 	}

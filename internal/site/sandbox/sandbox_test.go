@@ -85,21 +85,22 @@ func TestProgramSeesOnlyWhatIsShared(t *testing.T) {
 	c := acquire(t, h, "ada")
 	home, _ := os.UserHomeDir()
 	for text, want := range map[string]string{
-		"cat " + top + "/tool":                         "tool",
-		"cat " + top + "/grid/software/lib":            "grid/software/lib",
-		"ls " + top + "/grid":                          "software",
-		"cat " + top + "/token " + elsewhere + "/*":    "",
-		"cat /tmp/mine /dev/shm/mine mine":             "",
-		"cat " + other.Work() + "/mine":                "",
-		"ls /home /root; cat " + home + "/.profile":    "",
-		"head -c 1 /etc/shadow":                        "",
-		"touch " + top + "/new || echo refused":        "refused",
-		"touch /usr/new || touch /new || echo refused": "refused",
-		"touch /job/in/new || echo refused":            "refused",
-		"set -- /proc/[0-9]*; echo $#":                 "2",
-		"ls /proc/self/fd | wc -l":                     "4",
-		"echo hello > /dev/stdout":                     "hello",
-		"touch $HOME/a $TMPDIR/a /tmp/a && echo ok":    "ok",
+		"cat " + top + "/tool":                                  "tool",
+		"cat " + top + "/grid/software/lib":                     "grid/software/lib",
+		"ls " + top + "/grid":                                   "software",
+		"cat " + top + "/token " + elsewhere + "/*":             "",
+		"cat /tmp/mine /dev/shm/mine mine":                      "",
+		"cat " + other.Work() + "/mine":                         "",
+		"ls /home /root; cat " + home + "/.profile":             "",
+		"test -w /proc/sys/kernel/core_pattern || echo refused": "refused",
+		"head -c 1 /etc/shadow":                                 "",
+		"touch " + top + "/new || echo refused":                 "refused",
+		"touch /usr/new || touch /new || echo refused":          "refused",
+		"touch /job/in/new || echo refused":                     "refused",
+		"set -- /proc/[0-9]*; echo $#":                          "2",
+		"ls /proc/self/fd | wc -l":                              "4",
+		"echo hello > /dev/stdout":                              "hello",
+		"touch $HOME/a $TMPDIR/a /tmp/a && echo ok":             "ok",
 	} {
 		if got := shell(t, c, text); got != want {
 			t.Errorf("%s: got %q, want %q", text, got, want)
