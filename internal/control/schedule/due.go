@@ -120,7 +120,7 @@ func (p *planner) nextDue(r *region) *file {
 		}
 		o, bid := p.originOf(j.inputs[at].file), max(r.marginal, p.firstCopyBonus(r))
 		if j.express {
-			bid = never
+			bid *= 1e6
 		}
 		if !r.shuns(o) && (j.express || r.roomy() || r.flying == 0) && p.spares(o, r, bid) {
 			first, least, next = j, cost, j.inputs[at].file

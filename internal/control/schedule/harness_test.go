@@ -19,12 +19,13 @@ type grid struct {
 	waiting map[JobID]Job
 	running []Binding
 	orders  []Orders
+	origin  func(uint64) string
 	reads   int // jobs that the scheduler has read
 	nextID  uint64
 }
 
 func newGrid(t testing.TB, cfg Config) *grid {
-	g := &grid{t: t, waiting: map[JobID]Job{}}
+	g := &grid{t: t, waiting: map[JobID]Job{}, origin: func(uint64) string { return "" }}
 	cfg.Lease, cfg.HalfLife = lease, 86400
 	var err error
 	if g.Scheduler, err = New(cfg, g); err != nil {
@@ -44,7 +45,7 @@ func (g *grid) Waiting(task uint64, from, to uint32) (jobs []Job) {
 	return jobs
 }
 
-func (g *grid) Origin(uint64) string { return "" }
+func (g *grid) Origin(file uint64) string { return g.origin(file) }
 
 // submit opens a task of jobs, which need what the first needs.
 func (g *grid) submit(t Task, jobs ...Job) uint64 {
@@ -163,6 +164,7 @@ func (g *grid) audit() {
 	if posted != 0 {
 		g.t.Fatalf("jobs and boards differ by %d posts", posted)
 	}
+	g.auditPlanner()
 	for _, p := range g.pilots {
 		if p.free.cores < 0 || p.free.memory < 0 || p.free.disk < 0 {
 			g.t.Fatalf("pilot %d is overcommitted: %+v", p.id, p.free)
@@ -186,4 +188,42 @@ func (g *grid) auditSeat(st *seat, low, high float64) (posts int) {
 		posts += len(l.posts)
 	}
 	return posts + g.auditSeat(st.left, low, st.share) + g.auditSeat(st.right, st.share, high)
+}
+
+// auditPlanner recomputes the sums that the planner keeps.
+func (g *grid) auditPlanner() {
+	g.t.Helper()
+	p, ok := g.policy.(*planner)
+	if !ok {
+		return
+	}
+	for i, r := range g.regions {
+		var work float64
+		var flying int64
+		for _, j := range g.window {
+			var lack int64
+			for _, in := range j.inputs {
+				if in.file.lacks(r) {
+					lack += in.file.bytes(^in.file.parts(r))
+				}
+			}
+			if lack != j.spots[i].lack {
+				g.t.Fatalf("job %v lacks %d bytes that %s has not ordered, but the planner says %d", j.id, lack, r.name, j.spots[i].lack)
+			}
+			if j.home == r {
+				work += j.work()
+			}
+		}
+		for _, fl := range r.flights {
+			if !fl.stuck {
+				flying += fl.file.bytes(^fl.file.parts(r))
+			}
+		}
+		if math.Abs(work-r.work) > 1e-3 || flying != r.flying {
+			g.t.Fatalf("%s has %g core-seconds and %d bytes on order, but the planner says %g and %d", r.name, work, flying, r.work, r.flying)
+		}
+	}
+	if p.counted != len(g.window)+len(g.runs) {
+		g.t.Fatalf("the planner counts %d jobs of %d", p.counted, len(g.window)+len(g.runs))
+	}
 }

@@ -10,8 +10,9 @@ type link struct {
 	limit float64 // the operator's cap; 0 is none
 	// The rate is the bytes that arrived over the time that some were awaited. Both fade as that time passes.
 	arrived, awaited float64
-	peak             float64
-	metered          float64 // when that time was last counted
+	// peak is the highest rate so far.
+	peak    float64
+	metered float64 // when that time was last counted
 
 	flights []*flight
 	flying  int64 // bytes still to come, of the flights that are not stuck
@@ -42,7 +43,7 @@ func (r *region) rate() float64 {
 }
 
 // top is what the link would draw from an origin that did not hold it back.
-func (r *region) top() float64 { return cmp.Or(r.limit, max(r.peak, r.rate())) }
+func (r *region) top() float64 { return cmp.Or(r.limit, r.peak, unknownRate) }
 
 func (r *region) backlog() (bytes int64) {
 	for _, c := range r.caches {
@@ -64,8 +65,8 @@ func (s *Scheduler) meter(r *region, bytes int64) {
 	}
 	fade := memory / (memory + dt)
 	r.arrived, r.awaited = r.arrived*fade+float64(bytes), r.awaited*fade+dt
-	if r.awaited > memory/2 {
-		r.peak = max(r.peak*(0.9+0.1*fade), r.rate())
+	if r.awaited > memory/2 && bytes > 0 {
+		r.peak = max(r.peak, r.rate())
 	}
 }
 
@@ -103,20 +104,27 @@ func (p *planner) originOf(f *file) *origin {
 	return f.origin
 }
 
-// spares reports whether o has egress for r's link to be full. Links that shared it would all be slow, and
-// the one that matters most with them. So they take turns, and the most valuable use goes first.
+// spares reports whether o has egress for r's link. Links that shared it would all be slow, and the one that
+// matters most with them. So they take turns, and the best use goes first: the more valuable, in the region
+// with less work. One more link may take what the others leave, unless that slows a much better use.
 func (p *planner) spares(o *origin, r *region, value float64) bool {
-	limit, taken := p.cfg.Egress[o.name], 0.0
+	limit := p.cfg.Egress[o.name]
 	if limit == 0 {
 		return true
 	}
+	claim := func(r *region, value float64) float64 { return value / r.level / r.level }
+	own, best, taken := claim(r, value), 0.0, 0.0
 	for _, other := range p.regions {
 		drawing := slices.ContainsFunc(other.flights, func(fl *flight) bool { return !fl.stuck && fl.file.origin == o })
-		if other != r && (drawing || other.awaits == o && other.bid/other.level/other.level > value/r.level/r.level) {
-			taken += other.top()
+		if other != r && (drawing || other.awaits == o && claim(other, other.bid) > own) {
+			taken, best = taken+other.top(), max(best, claim(other, other.marginal))
 		}
 	}
-	return taken == 0 || taken+r.top() <= limit*1.05
+	need := 0.95 * r.top()
+	if best < holdOut*own {
+		need = 0.2 * r.top()
+	}
+	return taken == 0 || taken+need <= limit
 }
 
 // egressPrice is the value of the best use that waits for o's egress.

@@ -89,7 +89,7 @@ func TestASmallTaskOvertakesItsUsersFullWindow(t *testing.T) {
 
 func TestSlotTimeFollowsWeights(t *testing.T) {
 	for _, policy := range Policies() {
-		g := newGrid(t, Config{Policy: policy, GroupWeights: map[string]float64{"higgs": 4}})
+		g := newGrid(t, Config{Policy: policy, Window: 400, GroupWeights: map[string]float64{"higgs": 4}})
 		g.join(Machine{Region: "a", Cores: 60})
 		lengths := map[uint64]float64{}
 		for i, user := range []Task{{User: "short"}, {User: "long"}, {User: "h1", Group: "higgs"}, {User: "h2", Group: "higgs"}} {

@@ -53,8 +53,8 @@ func (p *planner) weigh(j *job) {
 	if fit := p.reach(j.class).cores; fit > 0 && fit < p.capacity { // the queue for the few machines that fit it
 		urgency += p.scarce[fit] / fit * (1 - fit/p.capacity)
 	}
-	if j.class.steady {
-		urgency += steadyWeight * length
+	if !j.saves {
+		urgency += unsavedWeight * length
 	}
 	if t := j.task; t.finished == 0 {
 		urgency += unknownWeight * length
@@ -72,7 +72,11 @@ func (p *planner) weigh(j *job) {
 
 func (p *planner) pressure(j *job) float64 { return float64(j.urgency) / p.remaining() }
 
-func (p *planner) pressed(j *job) bool { return !j.class.steady || p.pressure(j) > pressureRisk }
+// pressed holds once j is late, or reclaimable slots stand idle where it is ready.
+func (p *planner) pressed(j *job) bool {
+	idle := j.home != nil && j.home.cores-j.home.busy > j.home.homedCores
+	return !j.class.steady || idle || p.pressure(j) > pressureRisk
+}
 
 // lag is the part of its due that u has not had, if u has so much work that one region could not make that up.
 func (p *planner) lag(u *user) float64 {

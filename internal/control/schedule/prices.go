@@ -153,7 +153,7 @@ func (p prices) yields(j *job, r *region) (yields bool, anchor float64) {
 		if fits {
 			share = float64(j.spots[i].lack) / float64(j.bytes+1)
 		}
-		anchor += share * other.capacity / (other.level + p.length)
+		anchor += max(share, float64(j.spots[i].missing)/float64(j.bytes+1)) * other.capacity / (other.level + p.length)
 		switch {
 		case !fits || other.cores == 0:
 		case share == 0:

@@ -32,11 +32,11 @@ const (
 	missShare = 0.4
 
 	// A job's urgency is its length, and more by these parts: of its wait; of a typical length for each
-	// further slot that it takes; of its own length if it needs a steady machine, or if no job of its task
+	// further slot that it takes; of its own length if it cannot save, or if no job of its task
 	// has finished; and of a typical length if it is its task's scout.
 	ageWeight     = 0.04
 	widthWeight   = 0.5
-	steadyWeight  = 0.5
+	unsavedWeight = 1
 	unknownWeight = 0.3
 	scoutWeight   = 3
 
