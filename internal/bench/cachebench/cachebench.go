@@ -28,6 +28,7 @@ type Options struct {
 
 	DataBytes  int64
 	LinkRates  []float64 // bytes a second
+	Congestion string    // TCP's algorithm on those links
 	Files      int       // in the part "start"
 	LargeBytes int64
 }

@@ -23,7 +23,7 @@ func (b *bench) disk(ctx context.Context) error {
 	if err := b.writeArchive(files, servedFileSize); err != nil {
 		return err
 	}
-	return b.withGrid(ctx, "grid", b.spec(1, 2*int64(files)*servedFileSize), files, nil, func(g *grid) error {
+	return b.withGrid(ctx, "grid", b.spec(1, 2*int64(files)*servedFileSize), files, func(g *grid) error {
 		cache := g.Process(cacheName(0))
 		if err := errors.Join(pin(cache.PID, b.cores[:b.Cores]), g.readAll(ctx, 8)); err != nil {
 			return err
@@ -92,7 +92,7 @@ func (b *bench) start(ctx context.Context) error {
 	if err := b.writeArchive(1, 1<<20); err != nil {
 		return err
 	}
-	return b.withGrid(ctx, "grid", b.spec(1, capacity), 1, nil, func(g *grid) error {
+	return b.withGrid(ctx, "grid", b.spec(1, capacity), 1, func(g *grid) error {
 		if err := g.readAll(ctx, 1); err != nil {
 			return err
 		}

@@ -48,15 +48,12 @@ func (b *bench) spec(caches int, size int64) localgrid.Spec {
 }
 
 // withGrid runs use on a new grid whose archive has so many files.
-func (b *bench) withGrid(ctx context.Context, name string, spec localgrid.Spec, files int, prepared func(*localgrid.Grid), use func(*grid) error) (err error) {
+func (b *bench) withGrid(ctx context.Context, name string, spec localgrid.Spec, files int, use func(*grid) error) (err error) {
 	g := &grid{}
 	if g.Grid, err = localgrid.Prepare(filepath.Join(b.dir, name), spec); err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, g.Stop()) }()
-	if prepared != nil {
-		prepared(g.Grid)
-	}
 	if err := g.StartAll(ctx); err != nil {
 		return err
 	}

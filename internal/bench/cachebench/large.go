@@ -28,7 +28,7 @@ func (b *bench) large(ctx context.Context) error {
 		localgrid.Node{Name: "store-0", Role: "store", Site: "a"}, localgrid.Node{Name: "store-1", Role: "store", Site: "b"},
 		localgrid.Node{Name: "relay", Role: "relay", Region: region},
 		localgrid.Node{Name: "pilot", Role: localgrid.Pilot, Region: region, Site: "s0", Args: []string{"--slots", "1"}})
-	return b.withGrid(ctx, "grid", spec, 1, nil, func(g *grid) error {
+	return b.withGrid(ctx, "grid", spec, 1, func(g *grid) error {
 		tess := func(args ...string) (string, error) {
 			cmd := exec.CommandContext(ctx, b.Tess, append([]string{args[0], "--config", localgrid.ConfigPath(g.Dir)}, args[1:]...)...)
 			var stderr bytes.Buffer

@@ -42,7 +42,7 @@ func (b *bench) serve(ctx context.Context) error {
 		var err error
 		switch name {
 		case "tess":
-			err = b.withGrid(ctx, name, b.spec(1, 2*int64(files)*servedFileSize), files, nil, func(g *grid) error {
+			err = b.withGrid(ctx, name, b.spec(1, 2*int64(files)*servedFileSize), files, func(g *grid) error {
 				cache := g.Process(cacheName(0))
 				if err := pin(cache.PID, b.cores[:b.Cores]); err != nil {
 					return err
@@ -183,7 +183,7 @@ func (b *bench) crowd(ctx context.Context) error {
 	}
 	for _, caches := range []int{1, b.Cores} {
 		rate := Figure{Name: fmt.Sprintf("%d readers of one file, %d one-core caches", readers, caches), Unit: "GB/s"}
-		err := b.withGrid(ctx, fmt.Sprint("grid", caches), b.spec(caches, 1<<30), 1, nil, func(g *grid) error {
+		err := b.withGrid(ctx, fmt.Sprint("grid", caches), b.spec(caches, 1<<30), 1, func(g *grid) error {
 			for i := range caches {
 				if err := pin(g.Process(cacheName(i)).PID, b.cores[i:i+1]); err != nil {
 					return err

@@ -62,12 +62,13 @@ func New(n *node.Node, capacity int64) (*Cache, error) {
 	}
 	c := &Cache{
 		Blocks: blocks, node: n, capacity: capacity, incarnation: rand.Uint64() | 1, runs: map[uint64][]*run{},
-		peers: sealed.NewClient(n.Dialer), origins: newUpstream(n, api.Role_ROLE_ORIGIN), stores: newUpstream(n, api.Role_ROLE_STORE),
+		peers:   sealed.NewClient(n.Dialer),
 		buffers: sync.Pool{New: func() any { return new(readBuffer) }},
 	}
 	c.life, c.stop = context.WithCancel(context.Background())
 	c.members = newMembers(n, dial.WithToken(n.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return n.Token(auth.Data) }), c.diskFailed)
 	c.link = newLink()
+	c.origins, c.stores = newUpstream(n, api.Role_ROLE_ORIGIN, c.link), newUpstream(n, api.Role_ROLE_STORE, c.link)
 	c.pacer = &pacer{members: c.members, limit: func() float64 { return n.Directory().Region(n.Region).GetLinkBytesPerS() }}
 	c.stager = newStager(c)
 	c.loadCounters()

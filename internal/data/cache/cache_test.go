@@ -57,6 +57,25 @@ func TestSparseReadFetchesAndStoresOnlyItsBlocks(t *testing.T) {
 	r.wantSent(0, f)
 }
 
+type misses struct {
+	io.Writer
+	bytes int64
+}
+
+func (m *misses) Missed(bytes int64) { m.bytes += bytes }
+
+func TestReaderLearnsWhatItMissed(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 64<<20)
+	f := r.add(10 * block)
+	for _, read := range []struct{ offset, length, missed int64 }{{3*block + 1, 5, block}, {0, 10 * block, 9 * block}, {0, 10 * block, 0}} {
+		m := &misses{Writer: io.Discard}
+		must(t, r.client.Copy(t.Context(), m, r.Matchmaker.Keys.Input(f.entry, 0), read.offset, read.length))
+		if m.bytes != read.missed {
+			t.Errorf("%+v: missed %d bytes", read, m.bytes)
+		}
+	}
+}
+
 func TestFetchOutlivesItsFirstReader(t *testing.T) {
 	r := newRegion(t, longLease, 1, 1, 64<<20)
 	f := r.add(block)

@@ -2,8 +2,10 @@ package cache
 
 import (
 	"context"
+	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/internal/data/content"
@@ -11,25 +13,28 @@ import (
 
 const (
 	// The window is a gain times what the link carries in a round trip plus windowSlack. The
-	// gain rises while replies meet no queue on their way, and falls when they do. minGain is
-	// enough if every connection sends its run at once; TCP often needs several round trips.
-	minGain, maxGain = 2, 10
+	// gain rises while replies meet no queue on their way, and falls when they do.
+	minGain, maxGain = 2, 4
 	gainUp, gainDown = 1.4, 0.85
 	windowSlack      = 10 * time.Millisecond
 	minWindow        = 3 * content.BlockSize
 	maxWindow        = 2 << 30
-	// maxRun is no more than one connection can have in flight with Linux's default buffers.
+	// A run is what the link carries in windowSlack, up to maxRun. Short runs keep a slow connection from holding a reader up.
 	maxRun = 4 << 20
 	// maxLent is how many windows may be lent at once. An origin that is slow for everyone must not get ever more requests.
 	maxLent = 4
-	// rateDecay is how far one slow sample may lower the rate.
-	rateDecay    = 0.6
+	// rateDecay is how far the rate may fall in each round trip plus windowSlack, whether the link
+	// is slow or idle meanwhile. What it could carry a while ago says little.
+	rateDecay    = 0.85
 	maxRoundTrip = time.Second
 )
 
 // link decides when each fetch from outside the region may start. It keeps just enough in
 // flight to fill the link, so that what is asked next, or urgently, is not behind a long queue.
 type link struct {
+	// received counts bytes at the sockets. Blocks that share a slow link finish in bunches, which would pass for a high rate.
+	received atomic.Int64
+
 	mu sync.Mutex
 	// Runs that readers wait for have a window of their own. Staging gets what they leave of one.
 	urgent, staging lane
@@ -39,12 +44,9 @@ type link struct {
 	// leastDelay is the shortest time that a run of this sample spent in queues, or -1.
 	leastDelay  time.Duration
 	sampleStart time.Time
-	sampleBytes int64
-	// A sample lasts until as much has come as was in flight at its start. Blocks that share a slow
-	// link arrive in bunches, and a shorter sample could take one bunch for the rate.
-	sampleDue int64
-	busySince time.Time
-	busy      time.Duration
+	sampleFrom  int64 // received at sampleStart
+	busySince   time.Time
+	busy        time.Duration
 }
 
 type lane struct {
@@ -72,7 +74,7 @@ const (
 )
 
 func newLink() *link {
-	return &link{gain: minGain, leastDelay: -1, roundTrips: map[string]time.Duration{}}
+	return &link{gain: maxGain, leastDelay: -1, roundTrips: map[string]time.Duration{}}
 }
 
 func (l *link) roundTrip() time.Duration {
@@ -83,26 +85,27 @@ func (l *link) roundTrip() time.Duration {
 	return longest
 }
 
-func (l *link) window() int64 { return l.windowAt(l.gain) }
-
-func (l *link) windowAt(gain float64) int64 {
-	return int64(min(max(gain*l.rate*(l.roundTrip()+windowSlack).Seconds(), minWindow), maxWindow))
+func (l *link) window() int64 {
+	return int64(min(max(l.gain*l.rate*(l.roundTrip()+windowSlack).Seconds(), minWindow), maxWindow))
 }
 
 // stride returns the length of a run, and how far ahead of a reader to fetch, in blocks.
 func (l *link) stride() (length, depth int64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.sample()
 	window := l.window()
-	length = content.Blocks(min(l.windowAt(minGain)/4, maxRun)) // so more gain means more connections
-	// Once readers queue for the link, fetching further ahead would only take room and delay the others.
-	return length, max(content.Blocks(2*window-l.urgent.queued), length)
+	length = max(content.Blocks(min(int64(l.rate*windowSlack.Seconds()), maxRun)), 1)
+	// A reader is fetched for well past a run that is late. But once many readers queue for the
+	// link, fetching ahead would only take room and delay the others.
+	return length, max(content.Blocks(min(4*window, 8*window-l.urgent.queued)), length)
 }
 
 // change applies edit to t, keeping the lanes' accounts, and admits whoever now fits.
 func (l *link) change(t *ticket, edit func()) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.sample()
 	wasBusy, wasUrgent, was := l.inFlight() > 0, t.urgent, t.state
 	from := l.laneOf(t)
 	from.count(t, -1)
@@ -126,7 +129,7 @@ func (l *link) change(t *ticket, edit func()) {
 	switch isBusy := l.inFlight() > 0; {
 	case isBusy && !wasBusy:
 		l.busySince = time.Now()
-		l.startSample(l.inFlight())
+		l.sampleStart, l.sampleFrom = l.busySince, l.received.Load()
 	case wasBusy && !isBusy:
 		l.busy += time.Since(l.busySince)
 	}
@@ -194,18 +197,20 @@ func (l *link) arrived(t *ticket, bytes int64) (urgent bool) {
 	l.change(t, func() {
 		t.bytes -= bytes
 		urgent = t.urgent
-		l.sampleBytes += bytes
-		if took := time.Since(l.sampleStart); took >= l.roundTrip()+windowSlack && l.sampleBytes >= l.sampleDue {
-			l.rate = max(float64(l.sampleBytes)/took.Seconds(), l.rate*rateDecay)
-			l.adjustGain()
-			l.startSample(l.inFlight() + t.bytes) // t is out of the accounts during a change
-		}
 	})
 	return urgent
 }
 
-func (l *link) startSample(inFlight int64) {
-	l.sampleStart, l.sampleBytes, l.sampleDue = time.Now(), 0, inFlight
+// sample brings the rate and the gain up to date, once a round trip.
+func (l *link) sample() {
+	took, period := time.Since(l.sampleStart), l.roundTrip()+windowSlack
+	if took < period {
+		return
+	}
+	received := l.received.Load()
+	l.rate = max(float64(received-l.sampleFrom)/took.Seconds(), l.rate*math.Pow(rateDecay, float64(took)/float64(period)))
+	l.sampleStart, l.sampleFrom = time.Now(), received
+	l.adjustGain()
 }
 
 func (l *link) adjustGain() {
@@ -234,6 +239,7 @@ func (l *link) noteReply(server string, paced, rtt time.Duration) {
 func (l *link) load() (busy time.Duration, backlog int64, rate float64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	l.sample()
 	if busy = l.busy; l.inFlight() > 0 {
 		busy += time.Since(l.busySince)
 	}

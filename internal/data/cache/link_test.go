@@ -42,6 +42,7 @@ func (w *wire) transfer(t *testing.T, tk *ticket, blocks int64, admitted func())
 		arrival := w.freeAt
 		w.mu.Unlock()
 		time.Sleep(time.Until(arrival))
+		w.link.received.Add(content.BlockSize)
 		w.link.arrived(tk, content.BlockSize)
 	}
 }
@@ -127,11 +128,27 @@ func TestBunchedArrivalsDoNotOpenTheWindow(t *testing.T) {
 			}
 			l.noteReply("origin", 0, roundTrip)
 			time.Sleep(time.Duration(float64(len(bunch)) * content.BlockSize / rate * float64(time.Second)))
+			l.received.Add(int64(len(bunch)) * content.BlockSize)
 			for i := range bunch {
 				time.Sleep(roundTrip / 2)
 				l.arrived(&bunch[i], content.BlockSize)
 				l.leave(&bunch[i])
 			}
 		}
+	})
+}
+
+func TestRateOfAnEarlierTimeIsForgotten(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var runs sync.WaitGroup
+		w := &wire{link: newLink(), rate: 500e6, roundTrip: 10 * time.Millisecond}
+		w.stage(t, &runs, time.Second)
+		runs.Wait()
+		time.Sleep(2 * time.Second)
+		w.rate = 100e3
+		if used := w.stage(t, &runs, 20*time.Second); used > 1.2 {
+			t.Errorf("after a pause, a link that had become slow was asked for %.1f times what it carried", used)
+		}
+		runs.Wait()
 	})
 }

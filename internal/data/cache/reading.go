@@ -22,7 +22,9 @@ type reading struct {
 	at, end int64
 	// ahead is the first block that was neither held nor in flight when last looked at.
 	ahead int64
-	tries tries
+	// missed is how many of the blocks were not held at the start.
+	missed int64
+	tries  tries
 	// vanished counts the times that the next block has come and was then bad or gone.
 	vanished int
 }
@@ -35,7 +37,10 @@ func (c *Cache) newReading(entry *api.File, first, count int64) (*reading, error
 		return nil, fmt.Errorf("a file of %d bytes has no %d blocks from block %d: %w", entry.GetSize(), count, first, content.ErrBadRequest)
 	}
 	r := &reading{cache: c, entry: entry, file: c.Blocks.File(entry.GetId(), content.FileOf(entry)), at: first, end: first + count}
-	r.ahead, _ = r.file.Missing(r.at, r.end)
+	r.ahead, count = r.file.Missing(r.at, r.end)
+	for first = r.ahead; count > 0; first, count = r.file.Missing(first+count, r.end) {
+		r.missed += count
+	}
 	return r, nil
 }
 

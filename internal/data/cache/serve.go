@@ -91,7 +91,7 @@ func (c *Cache) sendHeld(r *reading, reply *sealed.Reply, begin bool) error {
 		return err
 	}
 	if begin {
-		reply.Begin(r.file.Content(), r.file.Key())
+		reply.Begin(r.file.Content(), r.file.Key(), r.missed)
 	}
 	return reply.Send(records)
 }

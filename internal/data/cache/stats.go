@@ -104,5 +104,5 @@ func (c *Cache) registerMetrics() {
 	gauge("used_bytes", "Bytes on disk.", func() int64 { n, _ := c.Blocks.Usage(); return n })
 	gauge("capacity_bytes", "The limit on bytes on disk.", func() int64 { return c.capacity })
 	gauge("backlog_bytes", "Bytes from outside the region that readers wait for.", func() int64 { _, n, _ := c.link.load(); return n })
-	gauge("link_bytes_per_second", "This cache's rate over the link when it last fetched.", func() int64 { _, _, n := c.link.load(); return int64(n) })
+	gauge("link_bytes_per_second", "This cache's recent rate over the link.", func() int64 { _, _, n := c.link.load(); return int64(n) })
 }

@@ -31,47 +31,64 @@ var errStalled = errors.New("server is alive but sends no blocks")
 
 // upstream reaches the servers of one role outside the region.
 type upstream struct {
-	client  *http.Client
+	node    *node.Node
+	role    api.Role
+	link    *link
+	probes  *http.Client
 	failed  *shun.List
-	servers sync.Map // *progress, by address
+	servers sync.Map // *source, by address
 }
 
-// progress counts what one server has sent.
-type progress struct{ reads, blocks atomic.Int64 }
+// source is one server, and a count of what it has sent.
+type source struct {
+	pipes
+	reads, blocks atomic.Int64
+}
 
-func newUpstream(n *node.Node, role api.Role) *upstream {
-	u, transport := &upstream{}, n.Dialer.Bulk(role)
-	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
-		conn, err := n.Dialer.DialContext(ctx, network, address)
-		if err != nil {
-			return nil, err
-		}
-		return countedConn{conn, u.progressOf(address)}, nil
-	}
-	u.client = dial.WithToken(transport, func() string { return n.Token(auth.Data) })
-	u.failed = shun.New(u.client)
-	return u
+func newUpstream(n *node.Node, role api.Role, l *link) *upstream {
+	probes := &http.Client{Transport: n.Dialer.Bulk(role)}
+	return &upstream{node: n, role: role, link: l, probes: probes, failed: shun.New(probes)}
 }
 
 func (u *upstream) close() {
 	u.failed.Close()
-	u.client.CloseIdleConnections()
+	u.probes.CloseIdleConnections()
+	for _, s := range u.servers.Range {
+		s.(*source).close()
+	}
 }
 
-func (u *upstream) progressOf(address string) *progress {
-	p, _ := u.servers.LoadOrStore(address, &progress{})
-	return p.(*progress)
+func (u *upstream) source(address string) *source {
+	s := &source{}
+	s.open = func() *http.Client {
+		t := u.node.Dialer.Bulk(u.role)
+		t.Protocols = new(http.Protocols)
+		t.Protocols.SetHTTP2(true)
+		t.HTTP2, t.MaxConnsPerHost = &http.HTTP2Config{MaxReadFrameSize: 2 * content.BlockSize}, 1
+		t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+			conn, err := u.node.Dialer.DialContext(ctx, network, address)
+			if err != nil {
+				return nil, err
+			}
+			return countedConn{conn, s, u.link}, nil
+		}
+		return dial.WithToken(t, func() string { return u.node.Token(auth.Data) })
+	}
+	known, _ := u.servers.LoadOrStore(address, s)
+	return known.(*source)
 }
 
 type countedConn struct {
 	net.Conn
-	progress *progress
+	source *source
+	link   *link
 }
 
 func (c countedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
-		c.progress.reads.Add(1)
+		c.source.reads.Add(1)
+		c.link.received.Add(int64(n))
 	}
 	return n, err
 }
@@ -80,7 +97,7 @@ func (c countedConn) Read(p []byte) (int, error) {
 func (u *upstream) fetch(ctx context.Context, f content.Fetch, patience time.Duration, last bool, deliver deliverFunc) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	server, own := u.progressOf(f.Address), new(atomic.Int64)
+	server, own := u.source(f.Address), new(atomic.Int64)
 	go func() {
 		heard, served, got := lull{count: &server.reads}, lull{count: &server.blocks}, lull{count: own}
 		for {
@@ -99,11 +116,17 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, patience time.Dur
 		}
 	}()
 	f.Beat, f.Patience = patience/4, 2*stuckAfter*patience
-	return f.Do(ctx, u.client, func(file content.File, b content.Block) error {
+	pipe := server.take(f.Count * content.BlockSize)
+	defer func() { server.give(pipe, f.Count*content.BlockSize, ctx.Err() != nil) }()
+	err := f.Do(ctx, pipe.client, func(file content.File, b content.Block) error {
 		own.Add(1)
 		server.blocks.Add(1)
 		return deliver(file, b)
 	})
+	if err != nil && ctx.Err() != nil {
+		return context.Cause(ctx)
+	}
+	return err
 }
 
 // lull watches a counter.

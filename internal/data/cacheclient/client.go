@@ -53,6 +53,10 @@ func (c *Client) Close() {
 	c.caches.Close()
 }
 
+// MissCounter is a writer that Copy tells of the bytes that a cache did not hold when it was asked for them.
+// They are whole blocks, and count for every reader that waited for them.
+type MissCounter interface{ Missed(bytes int64) }
+
 // Copy writes length bytes of a file, from offset, to w. Only verified bytes are written,
 // and memory does not grow with length. It waits out any trouble that may pass, so its
 // error is ctx's, or w's, or one for which content.Permanent is true.
@@ -62,6 +66,9 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, l
 		return fmt.Errorf("%s has %d bytes, so not %d from offset %d: %w", entry.GetPath(), entry.GetSize(), length, offset, content.ErrBadRequest)
 	}
 	r := &read{fetch: sealed.Fetch{Request: &api.ReadRequest{Input: in}, File: content.FileOf(entry)}, w: w, at: offset, end: offset + length}
+	if counter, ok := w.(MissCounter); ok {
+		r.fetch.Missed = counter.Missed
+	}
 	corrupt, lastGood := 0, time.Now()
 	for failures := 0; r.at < r.end; failures++ {
 		before := r.at

@@ -73,6 +73,8 @@ type Fetch struct {
 	File content.File
 	// Patience is the least that the cache may stay silent before Do returns content.ErrSilent.
 	Patience time.Duration
+	// Missed, if set, is told the size of the blocks that the cache did not hold when it was asked.
+	Missed func(bytes int64)
 }
 
 // Do calls deliver with each block in order, once it has been verified against the File
@@ -235,7 +237,7 @@ func (c *conn) exchange(f Fetch, buf []byte, deliver func(content.File, content.
 		return err
 	}
 	const hashEnd = 1 + 8 + len(content.Hash{})
-	if len(message) != hashEnd+keyLen || message[0] != kindFile {
+	if len(message) != hashEnd+keyLen+4 || message[0] != kindFile {
 		return fmt.Errorf("the reply does not start with the file: %w", content.ErrCorrupt)
 	}
 	file := content.File{Size: int64(binary.BigEndian.Uint64(message[1:])), Hash: content.Hash(message[1+8:])}
@@ -243,6 +245,9 @@ func (c *conn) exchange(f Fetch, buf []byte, deliver func(content.File, content.
 		return err
 	}
 	cipher := Key(message[hashEnd:]).Cipher()
+	if missed := binary.BigEndian.Uint32(message[hashEnd+keyLen:]); missed > 0 && f.Missed != nil {
+		f.Missed(min(int64(missed)*content.BlockSize, file.Size))
+	}
 	for i := range f.Request.GetCount() {
 		if message, err := c.next(buf); err != nil {
 			return err

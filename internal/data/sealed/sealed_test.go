@@ -86,7 +86,7 @@ func start(t *testing.T, before func(context.Context, *Reply) error) *fixture {
 				return err
 			}
 		}
-		reply.Begin(f.file, f.key)
+		reply.Begin(f.file, f.key, 0)
 		return reply.Send(record)
 	}))
 	g.Run(f.node, func(ctx context.Context) error { return f.node.Serve(ctx) })
@@ -133,7 +133,7 @@ func TestNothingPrivateIsOnTheWire(t *testing.T) {
 
 func TestNoFlippedBitGetsThrough(t *testing.T) {
 	f := start(t, nil)
-	const messageLen = 3 + 1 + 8 + 32 + keyLen + macLen
+	const messageLen = 3 + 1 + 8 + 32 + keyLen + 4 + macLen
 	for at := 3; at < messageLen+RecordLen(f.file.Size, 0)-checksumLen; at += 7 {
 		f.mustRead()
 		var conns int

@@ -73,12 +73,12 @@ type Reply struct {
 	err      error  // of a write, after which the connection is of no use
 }
 
-// Begin names the file and its key. It goes out together with the first records.
-func (r *Reply) Begin(f content.File, key Key) {
+// Begin names the file and its key, and says how many of the blocks were not held when asked for. It goes out together with the first records.
+func (r *Reply) Begin(f content.File, key Key, missed int64) {
 	message := binary.BigEndian.AppendUint64(append(make([]byte, 0, 64), kindFile), uint64(f.Size))
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.unsent = r.messages.seal(r.unsent, append(append(message, f.Hash[:]...), key[:]...))
+	r.unsent = r.messages.seal(r.unsent, binary.BigEndian.AppendUint32(append(append(message, f.Hash[:]...), key[:]...), uint32(missed)))
 }
 
 // Send sends the next whole records.

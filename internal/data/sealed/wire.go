@@ -22,11 +22,11 @@ const (
 	// Route is the pattern under which Handler must be mounted.
 	Route    = "GET " + path
 	path     = "/v1/sealed"
-	protocol = "tess-sealed/1"
+	protocol = "tess-sealed/2"
 
 	messageTag = 'M'
 
-	kindFile  = 'F' // size (8 bytes), hash and key; once, before the records
+	kindFile  = 'F' // size (8 bytes), hash, key and blocks missed (4 bytes); once, before the records
 	kindBeat  = '.' // the server is alive and waiting for a block
 	kindError = 'E' // as content.AppendError writes it; ends the reply
 	kindBusy  = 'S' // ends the reply with ErrBusy
