@@ -35,8 +35,8 @@ func TestTutorial(t *testing.T) {
 	if n := strings.Count(string(out), ": identical"); n != 6 {
 		t.Errorf("%d histograms are identical, want 6", n)
 	}
-	if !strings.Contains(string(out), " reclaimed ") {
-		t.Error("no attempt was reclaimed")
+	if !regexp.MustCompile(`(?m)^\d+\.\d+ +1 +(reclaimed|lost) `).Match(out) {
+		t.Error("no attempt was cut short")
 	}
 }
 
