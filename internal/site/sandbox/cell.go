@@ -27,6 +27,7 @@ type Cell struct {
 	cgroup   cgroup
 	keeper   *os.Process
 	link     *link
+	ready    bool
 	broken   bool
 	dirty    bool
 	expiry   *time.Timer
@@ -173,18 +174,24 @@ func (c *Cell) startKeeper(h *Host, plan []mount) error {
 	if err != nil {
 		return fmt.Errorf("create namespaces, which the sysctl user.max_user_namespaces or a container may forbid: %w", err)
 	}
+	return c.link.send(setup)
+}
+
+// awaitKeeper returns once a new keeper has built the cell. The caller fetches inputs meanwhile.
+func (c *Cell) awaitKeeper() error {
+	if c.ready {
+		return nil
+	}
+	var answer Result
+	if _, err := c.link.receive(&answer); err != nil {
+		return err
+	}
+	if answer.StartError != "" {
+		return errors.New(answer.StartError)
+	}
+	c.ready = true
 	// Where the kernel shares the CPU by session, only this lowers a priority. It may refuse.
 	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", c.keeper.Pid), fmt.Append(nil, niceness), 0)
-	if err := c.link.send(setup); err != nil {
-		return err
-	}
-	var ready Result
-	if _, err := c.link.receive(&ready); err != nil {
-		return err
-	}
-	if ready.StartError != "" {
-		return errors.New(ready.StartError)
-	}
 	return nil
 }
 

@@ -91,6 +91,7 @@ func New(cfg Config) (*Host, error) {
 	}
 	var probe *Cell
 	if probe, h.isolation = h.build(Tenant{}); probe != nil {
+		h.isolation = probe.awaitKeeper()
 		probe.destroy()
 	}
 	return h, nil

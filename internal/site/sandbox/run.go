@@ -52,7 +52,7 @@ func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
 	cmd.Env = append([]string{"HOME=" + c.Home(), "TMPDIR=" + c.Inside(c.dir+"/tmp")}, cmd.Env...)
 	var copying sync.WaitGroup
 	var reading, writing []*os.File
-	err := c.cgroup.setLimit(cmd.Memory)
+	err := errors.Join(c.awaitKeeper(), c.cgroup.setLimit(cmd.Memory))
 	for _, w := range []io.Writer{cmd.Stdout, cmd.Stderr} {
 		r, pipe, pipeErr := c.pipe()
 		if err = errors.Join(err, pipeErr); pipeErr == nil {
