@@ -29,6 +29,9 @@ Two faults were found by rereading, not by a test. A frozen client kept the room
 upload left a store reported as full, and so binding paused, after its sender had gone. The first version of the scrub also kept its
 slow pace after a find, though damage comes in clusters and the other copy is then the only one.
 
+The independent check found what I had missed: with both copies damaged, each store dropped its own and then had nothing to count, so
+`tess grid --check` said that all was well. A store now remembers what it dropped until some store has it or a tombstone covers it.
+
 ## Slow or frozen
 
 An upload may be 200 bytes or 100 GB, over a link shared with staging, so no deadline suits it. Watching the request's body does not

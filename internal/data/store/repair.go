@@ -47,6 +47,14 @@ type holding struct {
 
 func (s *server) generation() string { return fmt.Sprintf("%s.%d", s.boot, s.shelf.Losses()) }
 
+func (s *server) has(id shelf.ID) (bool, error) {
+	_, err := s.shelf.Find(id)
+	if errors.Is(err, shelf.ErrNotFound) {
+		return s.shelf.Dead(id.Key)
+	}
+	return err == nil, err
+}
+
 func (s *server) holds(r *http.Request, heart *pulse.Heart) ([]byte, error) {
 	var ids []shelf.ID
 	if err := json.NewDecoder(io.LimitReader(r.Body, 4<<20)).Decode(&ids); err != nil {
@@ -54,11 +62,8 @@ func (s *server) holds(r *http.Request, heart *pulse.Heart) ([]byte, error) {
 	}
 	answer := holding{Name: s.Name, Generation: s.generation(), Has: make([]bool, len(ids))}
 	for i, id := range ids {
-		_, err := s.shelf.Find(id)
-		if answer.Has[i] = err == nil; errors.Is(err, shelf.ErrNotFound) {
-			answer.Has[i], err = s.shelf.Dead(id.Key)
-		}
-		if err != nil {
+		var err error
+		if answer.Has[i], err = s.has(id); err != nil {
 			return nil, err
 		}
 		heart.Moved()
@@ -127,6 +132,7 @@ func (s *server) repair(ctx context.Context) error {
 				due = time.Time{} // only a whole survey can count them
 			}
 		}
+		err = errors.Join(err, s.findLost(ctx))
 		if soon := time.Now().Add(lease); err != nil && ctx.Err() == nil && due.After(soon) {
 			s.Log.Warn("repair is incomplete, and will be tried again", "error", err)
 			due = soon

@@ -50,6 +50,7 @@ type server struct {
 	boot   string // random, so that peers notice each start
 
 	lonely       lonely
+	lost         atomic.Pointer[string] // a problem that names them
 	singleCopies atomic.Uint64
 	drained      atomic.Bool             // singleCopies comes from a whole survey made while draining
 	refused      atomic.Pointer[refusal] // the last upload that found no room, until one does
@@ -104,6 +105,9 @@ func (s *server) status() *api.NodeStatus {
 	status := &api.NodeStatus{UsedBytes: usage.Bytes, FreeBytes: usage.Free, SingleCopies: s.singleCopies.Load()}
 	if err != nil {
 		status.Problems = []string{"cannot measure its disk: " + err.Error()}
+	}
+	if lost := s.lost.Load(); lost != nil {
+		status.Problems = append(status.Problems, *lost)
 	}
 	if s.draining() && !s.drained.Load() {
 		status.SingleCopies = uint64(usage.Objects)

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -184,6 +185,34 @@ func TestBadCopiesAreNeverReturnedAndAreReplaced(t *testing.T) {
 			g.awaitSites(2, all)
 		})
 	}
+}
+
+func TestAnObjectWithNoGoodCopyIsReportedUntilItIsDeleted(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, Config{}, "s0", "s1", "s2")
+	victim := g.putMany(1, 3)[1]
+	holders := g.holders(victim)
+	reported := func() bool {
+		return slices.ContainsFunc(g.stores, func(s *testStore) bool {
+			return strings.Contains(fmt.Sprint(g.Status(s.Name).GetProblems()), victim.Object)
+		})
+	}
+	for _, s := range holders {
+		s.stop()
+	}
+	for _, s := range holders {
+		parceltest.Flip(t, s.Dir, output(victim.Object)["result"])
+		g.start(s)
+	}
+	nodetest.Await(t, "the report", reported)
+	for _, s := range holders {
+		s.stop()
+		g.start(s)
+	}
+	began := time.Now()
+	nodetest.Await(t, "a report from after the restarts", func() bool { return time.Since(began) > 2*g.Directory().Lease() && reported() })
+	g.bury(victim.Object)
+	nodetest.Await(t, "the report to end", func() bool { return !reported() })
 }
 
 func TestOnlyATombstoneDeletesAndNothingBringsBack(t *testing.T) {

@@ -77,6 +77,7 @@ func (s *Shelf) drop(o Object, why error) error {
 		if err == nil && now == o {
 			s.cfg.Log.Warn("dropped a bad copy", "key", o.Key, "pack", s.packPath(o.pack), "error", why)
 			c.remove(o)
+			c.note(droppedKey(o.ID), o)
 			if o.pack == s.state.Settled {
 				s.closePack() // it may have been cut short or deleted under us
 			}
@@ -84,6 +85,20 @@ func (s *Shelf) drop(o Object, why error) error {
 		}
 		return nil, err
 	})
+}
+
+// Dropped returns up to limit objects of which a bad copy was found, and that have not been forgotten.
+func (s *Shelf) Dropped(limit int) ([]Object, error) {
+	if err := s.enter(); err != nil {
+		return nil, err
+	}
+	defer s.life.RUnlock()
+	return list(s.index, within([]byte{'d'}), limit)
+}
+
+// Forget takes an object out of Dropped.
+func (s *Shelf) Forget(id ID) error {
+	return s.update(func(c *change) ([]Object, error) { return nil, c.Delete(droppedKey(id), nil) })
 }
 
 // update applies a change, and deletes the objects that it returns.

@@ -18,6 +18,7 @@ import (
 // The index's keys:
 //
 //	'o' key 0 hash     where an object lies
+//	'd' key 0 hash     where a bad copy lay, until a good one is known
 //	'p' pack offset    that a pack holds a live object there
 //	't' key            a tombstone
 //	's'                the state, written with every change
@@ -38,6 +39,7 @@ type place struct {
 
 func keyPrefix(key string) []byte { return append([]byte("o"+key), 0) }
 func objectKey(id ID) []byte      { return append(keyPrefix(id.Key), id.Hash[:]...) }
+func droppedKey(id ID) []byte     { return append([]byte{'d'}, objectKey(id)[1:]...) }
 func packPrefix(id uint64) []byte { return binary.BigEndian.AppendUint64([]byte{'p'}, id) }
 func packKey(o Object) []byte {
 	return binary.BigEndian.AppendUint64(packPrefix(o.pack), uint64(o.offset))
@@ -142,9 +144,13 @@ type change struct {
 
 func (s *Shelf) begin() *change { return &change{Batch: s.index.NewIndexedBatch()} }
 
-func (c *change) add(o Object) {
+func (c *change) note(key []byte, o Object) {
 	value, _ := binary.Append(nil, binary.BigEndian, place{o.pack, o.offset, o.Size})
-	_ = c.Set(objectKey(o.ID), value, nil)
+	_ = c.Set(key, value, nil)
+}
+
+func (c *change) add(o Object) {
+	c.note(objectKey(o.ID), o)
 	_ = c.Set(packKey(o), nil, nil)
 	c.objects, c.bytes = c.objects+1, c.bytes+o.Size
 }
@@ -279,10 +285,14 @@ func (s *Shelf) replayPack(id uint64) error {
 		if err != nil {
 			return err
 		}
-		if !dead && old != o && parcel.Verify(io.NewSectionReader(pack, o.offset, o.Size), o.Hash) == nil {
-			if known {
-				c.remove(old)
-			}
+		switch {
+		case dead || old == o:
+		case parcel.Verify(io.NewSectionReader(pack, o.offset, o.Size), o.Hash) != nil:
+			c.note(droppedKey(o.ID), o)
+		case known:
+			c.remove(old)
+			fallthrough
+		default:
 			c.add(o)
 		}
 		return nil

@@ -1,0 +1,54 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"example.org/tess/internal/data/store/shelf"
+)
+
+// findLost reports the objects whose copy here was bad and that no store has. Nothing else would,
+// since a survey counts only what a store holds. One that another store has is forgotten: if that
+// copy is bad too, its own store will find out.
+func (s *server) findLost(ctx context.Context) error {
+	dropped, err := s.shelf.Dropped(surveyBatch)
+	if err != nil {
+		return err
+	}
+	if len(dropped) == 0 {
+		s.lost.Store(nil)
+		return nil
+	}
+	ids := make([]shelf.ID, len(dropped))
+	for i, o := range dropped {
+		ids[i] = o.ID
+	}
+	others := s.partners("")
+	answers := s.ask(ctx, others, ids)
+	var lost []string
+	for i, id := range ids {
+		found, failure := s.has(id)
+		for _, answer := range answers {
+			found = found || answer.Has[i]
+		}
+		if found {
+			failure = s.shelf.Forget(id)
+		} else {
+			lost = append(lost, id.Key)
+		}
+		err = errors.Join(err, failure)
+	}
+	if len(lost) == 0 {
+		s.lost.Store(nil)
+		return err
+	}
+	const named = 5
+	problem := fmt.Sprintf("found %d objects damaged, and none of the %d other stores that answer has them: %s. If all stores are up, remove those jobs and run them again",
+		len(lost), len(answers), strings.Join(lost[:min(len(lost), named)], ", "))
+	if old := s.lost.Swap(&problem); old == nil || *old != problem {
+		s.Log.Error("objects have no good copy", "objects", lost)
+	}
+	return err
+}
