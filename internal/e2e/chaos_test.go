@@ -1,0 +1,158 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/localgrid/gridtest"
+)
+
+// lossyProxy tunnels to the grid's servers. While lossy it cuts some connections partway through what the server says,
+// so that requests take effect and their replies are lost.
+func lossyProxy(t *testing.T, g *gridtest.Grid, lossy *atomic.Bool) (url string) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !slices.ContainsFunc(g.Processes(), func(p localgrid.Process) bool { return p.Address == r.Host }) {
+			http.Error(w, "not a server of this grid", http.StatusForbidden)
+			return
+		}
+		far, err := net.Dial("tcp", r.Host)
+		if err != nil {
+			http.Error(w, err.Error(), http.StatusBadGateway)
+			return
+		}
+		defer far.Close()
+		near, _, err := http.NewResponseController(w).Hijack()
+		if err != nil {
+			return
+		}
+		defer near.Close()
+		_, _ = io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
+		go func() { _, _ = io.Copy(far, near); far.Close() }()
+		cuts, buffer := lossy.Load() && rand.IntN(2) == 0, make([]byte, 64<<10)
+		for {
+			n, err := far.Read(buffer)
+			if err != nil || cuts && rand.IntN(4) == 0 {
+				return
+			}
+			_, _ = near.Write(buffer[:n])
+		}
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// A nemesis breaks one node at a time. Of the disks that cannot be replaced it only ever damages one store's and
+// one matchmaker's, since the promises cover the loss of any one.
+type nemesis struct {
+	*gridtest.Grid
+	t      *testing.T
+	rand   *rand.Rand
+	lease  time.Duration
+	record *record
+	frail  map[string]string // by role
+	copies string            // of disks, to roll back to
+}
+
+func (n *nemesis) check(err error) {
+	if err != nil {
+		n.t.Error(err)
+	}
+}
+
+func (n *nemesis) pick(names ...string) string { return names[n.rand.IntN(len(names))] }
+
+func (n *nemesis) strike() {
+	role := n.pick("pilot", "pilot", "pilot", "pilot", "matchmaker", "matchmaker", "store", "store", "cache", "cache", "origin", "relay")
+	name, fault := n.pick(named(n.Grid, role)...), n.pick("kill", "pause", "stop", "wipe", "roll back", "corrupt")
+	switch onDisk := fault == "wipe" || fault == "roll back" || fault == "corrupt"; {
+	case onDisk && role == "pilot":
+		fault = "stop"
+	case onDisk && n.frail[role] != "":
+		name = n.frail[role]
+	case role == "matchmaker":
+		if grid, err := n.Admin.Overview.Grid(n.t.Context(), new(api.GridRequest)); err == nil {
+			name = grid.GetLeader()
+		}
+	}
+	n.record.note("%s %s", fault, name)
+	length, dir := time.Duration(n.rand.Float64()*1.5*float64(n.lease)), n.Process(name).Dir
+	switch fault {
+	case "pause":
+		n.Signal(name, syscall.SIGSTOP)
+		time.Sleep(length)
+		n.Signal(name, syscall.SIGCONT)
+		return
+	case "corrupt":
+		n.flipBits(dir)
+		return
+	case "stop":
+		n.Signal(name, syscall.SIGTERM)
+		time.Sleep(length / 2)
+	}
+	n.Kill(name)
+	old := filepath.Join(n.copies, name)
+	if _, err := os.Stat(old); fault == "wipe" {
+		n.check(errors.Join(os.RemoveAll(dir), os.Mkdir(dir, 0o700)))
+	} else if err == nil && fault == "roll back" {
+		n.check(errors.Join(os.RemoveAll(dir), os.Rename(old, dir)))
+	} else if err != nil && role != "pilot" {
+		n.check(os.CopyFS(old, os.DirFS(dir)))
+	}
+	time.Sleep(length / 2)
+	n.check(n.Start(name))
+}
+
+// flipBits damages the data of a running node. Its databases, which stop it when they are damaged, are spared.
+func (n *nemesis) flipBits(dir string) {
+	_ = filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
+		if err != nil {
+			return nil //nolint:nilerr // the node is deleting files too
+		}
+		if _, err := os.Stat(filepath.Join(path, "LOCK")); err == nil && path != dir {
+			return fs.SkipDir
+		}
+		f, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err != nil || d.IsDir() {
+			return nil //nolint:nilerr // as above
+		}
+		defer f.Close()
+		if info, err := f.Stat(); err == nil && info.Size() > 0 && (strings.Contains(path[len(dir)+1:], "/") || info.Size() > 1<<20) {
+			for b := make([]byte, 1); n.rand.IntN(20) > 0; {
+				at := n.rand.Int64N(min(info.Size(), 8<<20))
+				_, _ = f.ReadAt(b, at)
+				_, _ = f.WriteAt([]byte{b[0] ^ 1}, at)
+			}
+		}
+		return nil
+	})
+}
+
+// A record is what the users sent and got back, with the faults in between.
+type record struct {
+	mu    sync.Mutex
+	start time.Time
+	lines []string
+}
+
+func (r *record) note(format string, args ...any) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.lines = append(r.lines, fmt.Sprintf("%7.2f ", time.Since(r.start).Seconds())+fmt.Sprintf(format, args...))
+}

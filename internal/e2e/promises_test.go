@@ -1,0 +1,224 @@
+package e2e
+
+import (
+	"cmp"
+	"encoding/json"
+	"fmt"
+	"io/fs"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/client"
+	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/units"
+)
+
+const queuedPerUser = 30
+
+// TestPromisesHoldForUsersWhileNodesFail does through the command line what a replay never does. Each user goes
+// through one story again and again, and checks every answer, while replies are lost and nodes fail.
+// TESS_FAULT_SEED and TESS_FAULT_TIME choose the faults, and TESS_FAULT_RECORD names a file for all that was said.
+func TestPromisesHoldForUsersWhileNodesFail(t *testing.T) {
+	const lease = 2 * time.Second
+	seed := must(strconv.ParseUint(cmp.Or(os.Getenv("TESS_FAULT_SEED"), "1"), 10, 64))
+	length, recordPath := must(time.ParseDuration(cmp.Or(os.Getenv("TESS_FAULT_TIME"), "10s"))), os.Getenv("TESS_FAULT_RECORD")
+	shape := localgrid.DefaultShape()
+	shape.Slots, shape.Lease = 6, units.Duration(lease)
+	g := gridtest.Start(t, shape)
+	sums, _ := addDataset(g, "events", 12, 200_000)
+	layout := must(g.Admin.Admin.GetDirectory(t.Context(), new(api.GetDirectoryRequest))).GetLayout()
+	layout.Settings.MaxQueuedPerUser = queuedPerUser
+	must(g.Admin.Admin.Apply(t.Context(), &api.ApplyRequest{Layout: layout}))
+	log := &record{start: time.Now()}
+	defer func() {
+		if text := strings.Join(log.lines, "\n") + "\n"; recordPath != "" {
+			g.Write("", recordPath, []byte(text))
+		} else if t.Failed() {
+			t.Log(text)
+		}
+	}()
+	var faulty atomic.Bool
+	faulty.Store(true)
+	g.Config.Proxy = lossyProxy(t, g, &faulty)
+	n := &nemesis{Grid: g, t: t, rand: rand.New(rand.NewPCG(seed, 0)), lease: lease, record: log, copies: t.TempDir()}
+	n.frail = map[string]string{"store": n.pick(named(g, "store")...), "matchmaker": n.pick(named(g, "matchmaker")...)}
+
+	var users []*physicist
+	var working sync.WaitGroup
+	for i, story := range []func(*physicist){
+		(*physicist).steps, (*physicist).saves, (*physicist).meddles, (*physicist).retries, (*physicist).chains,
+		(*physicist).reads, (*physicist).floods,
+	} {
+		name := fmt.Sprint("user", i)
+		u := &physicist{
+			Grid: g.With(t).As(name), t: t, name: name, record: log, sums: sums, rand: rand.New(rand.NewPCG(seed, uint64(i+1))),
+			tasks: map[string]bool{}, results: map[string]map[string]string{},
+		}
+		u.client = must(client.New(g.Config)).As(g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: name}))
+		defer u.client.Close()
+		users = append(users, u)
+		working.Go(func() {
+			for story(u); faulty.Load() && !t.Failed(); story(u) {
+			}
+		})
+	}
+	for time.Since(log.start) < length && !t.Failed() {
+		n.strike()
+	}
+	faulty.Store(false)
+	if working.Wait(); t.Failed() {
+		return
+	}
+
+	// Repair must restore two copies, so that another disk can go. A store that starts looks for flipped bits at once.
+	n.Kill(n.frail["store"])
+	n.check(n.Start(n.frail["store"]))
+	time.Sleep(3 * lease)
+	g.Eventually("the grid is sound", func() bool { _, _, code := g.Try("grid", "--check"); return code == 0 })
+	for _, p := range g.Processes() {
+		if !g.Running(p.Name) {
+			t.Errorf("%s has stopped by itself", p.Name)
+		}
+	}
+	other := n.pick(slices.DeleteFunc(named(g, "store"), func(name string) bool { return name == n.frail["store"] })...)
+	log.note("lose %s", other)
+	g.Kill(other)
+	for _, u := range users {
+		working.Go(u.audit)
+	}
+	working.Wait()
+}
+
+// A physicist runs commands, and remembers what the grid has promised.
+type physicist struct {
+	*gridtest.Grid
+	t      *testing.T
+	name   string
+	client *client.Client
+	rand   *rand.Rand
+	record *record
+	sums   []string // of the dataset's files
+	serial int
+
+	tasks   map[string]bool              // acknowledged, and not removed
+	results map[string]map[string]string // by task: the files that get must give
+}
+
+func (u *physicist) failf(format string, args ...any) {
+	u.record.note("VIOLATION "+format, args...)
+	u.t.Errorf(u.name+": "+format, args...)
+	runtime.Goexit()
+}
+
+func (u *physicist) fresh(prefix string) string {
+	u.serial++
+	return fmt.Sprint(prefix, "-", u.name, "-", u.serial)
+}
+
+// exits runs a command that must exit with a code. One fault at a time never outlasts the client's patience.
+func (u *physicist) exits(want int, args ...string) string {
+	u.record.note("%s > %.200q", u.name, strings.Join(args, " "))
+	stdout, stderr, code := u.Try(args...)
+	u.record.note("%s < %d %.200q %.400q", u.name, code, stdout, stderr)
+	if code != want {
+		u.failf("tess %s exited %d, not %d: %s", strings.Join(args, " "), code, want, stderr)
+	}
+	return strings.TrimSpace(stdout)
+}
+
+func (u *physicist) do(args ...string) string { return u.exits(0, args...) }
+
+// start makes a task, and sometimes asks again under the same key.
+func (u *physicist) start(command string, args ...string) string {
+	args = append([]string{command, "--key", u.fresh("key")}, args...)
+	task := u.do(args...)
+	if u.tasks[task] = true; u.rand.IntN(3) == 0 {
+		if again := u.do(args...); again != task {
+			u.failf("one key gave the tasks %s and %s", task, again)
+		}
+	}
+	return task
+}
+
+func (u *physicist) remove(task string) {
+	u.do("rm", task)
+	delete(u.tasks, task)
+	delete(u.results, task)
+	u.exits(1, "status", task)
+}
+
+// expect fetches a task, whose files must be exactly these, apart from empty logs.
+func (u *physicist) expect(task string, want map[string]string) {
+	u.results[task] = want
+	dir, got := filepath.Join(u.Work, u.fresh("out")), map[string]string{}
+	defer os.RemoveAll(dir)
+	u.do("get", "--partial", task, dir)
+	_ = fs.WalkDir(os.DirFS(dir), ".", func(name string, d fs.DirEntry, _ error) error {
+		if !d.IsDir() && strings.Contains(name, "/") {
+			got[name] = string(must(os.ReadFile(filepath.Join(dir, name))))
+		}
+		return nil
+	})
+	for name := range maps.Keys(want) {
+		got[name] += ""
+	}
+	for name, content := range got {
+		if content != want[name] {
+			u.failf("%s of task %s is %.300q, not %.300q", name, task, content, want[name])
+		}
+	}
+}
+
+func (u *physicist) jobs(task string) (jobs []*api.Job) {
+	for job, err := range u.Admin.Jobs(u.t.Context(), must(strconv.ParseUint(task, 10, 64)), "") {
+		if err != nil {
+			u.failf("list task %s: %v", task, err)
+		}
+		jobs = append(jobs, job.Job)
+	}
+	return jobs
+}
+
+func outcomes(job *api.Job, of api.Outcome) []*api.Attempt {
+	return slices.DeleteFunc(slices.Clone(job.GetAttempts()), func(a *api.Attempt) bool { return a.GetOutcome() != of })
+}
+
+// finish waits for a task whose program never fails, so that no attempt may be blamed on it.
+func (u *physicist) finish(task string) {
+	u.do("wait", task, "--timeout", "4m")
+	for _, job := range u.jobs(task) {
+		if blamed := outcomes(job, api.Outcome_OUTCOME_FAILED); len(blamed) > 0 || len(outcomes(job, api.Outcome_OUTCOME_SUCCEEDED)) != 1 {
+			u.failf("job %s.%d had the attempts %v", task, job.GetJob(), job.GetAttempts())
+		}
+	}
+}
+
+// audit checks that the user has exactly the acknowledged tasks, and that their outputs are still whole.
+func (u *physicist) audit() {
+	listed := map[string]bool{}
+	for line := range strings.Lines(u.do("status", "--json")) {
+		var s struct{ Task uint64 }
+		if err := json.Unmarshal([]byte(line), &s); err != nil {
+			u.failf("status printed %q", line)
+		}
+		listed[fmt.Sprint(s.Task)] = true
+	}
+	if !maps.Equal(listed, u.tasks) {
+		u.failf("the tasks are %v, and those acknowledged are %v", listed, u.tasks)
+	}
+	for task, want := range u.results {
+		u.expect(task, want)
+	}
+}
