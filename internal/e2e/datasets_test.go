@@ -120,10 +120,12 @@ func TestDatasetsAndUsers(t *testing.T) {
 		}
 	})
 
-	t.Run("a merge takes each part once", func(t *testing.T) {
+	t.Run("a merge takes each part once, and nothing that was sent", func(t *testing.T) {
 		g := grid.With(t)
-		task := g.Run("submit", "--count", "2", "--output", "*", "--wait", "--", "sh", "-c", "mkdir step-0; printf {job} | tee o >step-0/o")
-		merge := g.Run("merge", task, "--output", "o", "--", "sh", "-c", "cat {parts} | tee {output}")
+		g.Write(g.Work, "o o", []byte("from a local run"))
+		refuses(t, g, "o o", "submit", "--send", "o o", "--output", "o o", "--wait", "--", "true")
+		task := g.Run("submit", "--count", "2", "--send", "o o", "--output", "*", "--wait", "--", "sh", "-c", "mkdir step-0; printf {job} | tee 'o o' >'step-0/o o'")
+		merge := g.Run("merge", task, "--output", "o o", "--", "sh", "-c", "cat {parts} >>{output}; cat {output}")
 		if g.Run("wait", merge); g.Run("logs", merge+".0") != "01" {
 			t.Errorf("the result is %q", g.Run("logs", merge+".0"))
 		}
