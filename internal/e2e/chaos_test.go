@@ -62,12 +62,13 @@ func lossyProxy(t *testing.T, g *gridtest.Grid, lossy *atomic.Bool) (url string)
 // one matchmaker's, since the promises cover the loss of any one.
 type nemesis struct {
 	*gridtest.Grid
-	t      *testing.T
-	rand   *rand.Rand
-	lease  time.Duration
-	record *record
-	frail  map[string]string // by role
-	copies string            // of disks, to roll back to
+	t       *testing.T
+	rand    *rand.Rand
+	lease   time.Duration
+	record  *record
+	frail   map[string]string // by role
+	damaged map[string]bool
+	copies  string // of disks, to roll back to
 }
 
 func (n *nemesis) check(err error) {
@@ -79,6 +80,7 @@ func (n *nemesis) check(err error) {
 func (n *nemesis) pick(names ...string) string { return names[n.rand.IntN(len(names))] }
 
 func (n *nemesis) strike() {
+	n.tend()
 	role := n.pick("pilot", "pilot", "pilot", "pilot", "matchmaker", "matchmaker", "store", "store", "cache", "cache", "origin", "relay")
 	name, fault := n.pick(named(n.Grid, role)...), n.pick("kill", "pause", "stop", "wipe", "roll back", "corrupt")
 	switch onDisk := fault == "wipe" || fault == "roll back" || fault == "corrupt"; {
@@ -101,6 +103,7 @@ func (n *nemesis) strike() {
 		return
 	case "corrupt":
 		n.flipBits(dir)
+		n.damaged[name] = true
 		return
 	case "stop":
 		n.Signal(name, syscall.SIGTERM)
@@ -119,14 +122,25 @@ func (n *nemesis) strike() {
 	n.check(n.Start(name))
 }
 
-// flipBits damages the data of a running node. Its databases, which stop it when they are damaged, are spared.
+// tend does what an operator would for a matchmaker that has stopped because its disk is damaged. Nothing else may stop.
+func (n *nemesis) tend() {
+	for _, p := range n.Processes() {
+		if n.Running(p.Name) {
+			continue
+		}
+		if p.Name != n.frail["matchmaker"] || !n.damaged[p.Name] {
+			n.t.Errorf("%s has stopped by itself", p.Name)
+		}
+		n.record.note("wipe %s, which has stopped", p.Name)
+		n.check(errors.Join(os.RemoveAll(p.Dir), os.Mkdir(p.Dir, 0o700), n.Start(p.Name)))
+	}
+}
+
+// flipBits damages all the files of a running node, except the small ones at the top that say who it is.
 func (n *nemesis) flipBits(dir string) {
 	_ = filepath.WalkDir(dir, func(path string, d fs.DirEntry, err error) error {
 		if err != nil {
 			return nil //nolint:nilerr // the node is deleting files too
-		}
-		if _, err := os.Stat(filepath.Join(path, "LOCK")); err == nil && path != dir {
-			return fs.SkipDir
 		}
 		f, err := os.OpenFile(path, os.O_RDWR, 0)
 		if err != nil || d.IsDir() {
