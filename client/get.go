@@ -13,6 +13,8 @@ import (
 	"strconv"
 	"strings"
 	"syscall"
+
+	"example.org/tess/internal/data/storeclient"
 )
 
 const (
@@ -96,7 +98,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		err = manifest.finish()
 	}
 	if err == nil && result.Missing > 0 && !opts.Partial {
-		err = fmt.Errorf("task %d is %w: the outputs of %d jobs have been removed", task, ErrIncomplete, result.Missing)
+		err = fmt.Errorf("task %d is %w: the outputs of %d jobs have been removed or lost; see %s", task, ErrIncomplete, result.Missing, filepath.Join(dir, ManifestName))
 	}
 	return result, err
 }
@@ -122,6 +124,9 @@ func (c *Client) fetchJob(ctx context.Context, job Job, dir string) (entry Manif
 		entry.Reason = "its outputs have been removed"
 	case job.GetState() == Committed:
 		entry.Files, err = c.Extract(ctx, job, job.Result(), filepath.Join(dir, strconv.Itoa(int(job.GetJob()))))
+		if errors.Is(err, storeclient.ErrGone) { // which must not keep the other jobs' outputs from their owner
+			entry.Reason, err = "no store has a whole copy of its outputs", nil
+		}
 	}
 	return entry, err
 }

@@ -101,6 +101,9 @@ Run it again to resume. A file gets its name only when it is whole, and a folder
 				note(cmd, "  %s", line)
 			}
 		}
+		if original := status.GetRetryOf(); original != 0 {
+			note(cmd, "These are only the jobs that were retried: tess get %d fetches the whole task.", original)
+		}
 		if result.Missing > 0 {
 			note(cmd, "Missing: %s, listed in %s.", counted(result.Missing, "job"), filepath.Join(rest[0], client.ManifestName))
 		}

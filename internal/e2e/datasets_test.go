@@ -1,12 +1,16 @@
 package e2e
 
 import (
+	"bytes"
 	"encoding/json"
+	"os"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/client"
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
@@ -128,6 +132,25 @@ func TestDatasetsAndUsers(t *testing.T) {
 		merge := g.Run("merge", task, "--output", "o o", "--", "sh", "-c", "cat {parts} >>{output}; cat {output}")
 		if g.Run("wait", merge); g.Run("logs", merge+".0") != "01" {
 			t.Errorf("the result is %q", g.Run("logs", merge+".0"))
+		}
+	})
+
+	t.Run("an output that is lost does not hide the others", func(t *testing.T) {
+		g := grid.With(t)
+		task := g.Run("submit", "--count", "2", "--wait", "--", "sh", "-c", "yes mark{job} | head -c 1000000")
+		for _, store := range named(g, "store") {
+			for _, pack := range must(filepath.Glob(filepath.Join(g.Process(store).Dir, "objects/packs/*/*"))) {
+				if content := must(os.ReadFile(pack)); bytes.Contains(content, []byte("mark0")) {
+					g.Write("", pack, bytes.Replace(content, []byte("mark0"), []byte("wrong"), 1))
+				}
+			}
+		}
+		refuses(t, g, "lost", "get", task, "out")
+		g.Run("get", "--partial", task, "out")
+		var manifest client.Manifest
+		err := json.Unmarshal(must(os.ReadFile(filepath.Join(g.Work, "out", client.ManifestName))), &manifest)
+		if got := must(filepath.Glob(filepath.Join(g.Work, "out/*/stdout"))); err != nil || manifest.Complete || len(manifest.Missing) != 1 || len(got) != 1 {
+			t.Errorf("fetched %v, with the manifest %+v, %v", got, manifest, err)
 		}
 	})
 }
