@@ -12,9 +12,9 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/bench/history"
 	"example.org/tess/internal/bench/scenario"
-	"example.org/tess/internal/bench/users"
 )
 
 // hitBy reports whether the move could act on the process.
@@ -37,7 +37,7 @@ func (m *machine) play(ctx context.Context, zero time.Time) {
 	run := func(moves []scenario.Move, resolve func(*scenario.Move, time.Time) (leader bool, err error)) {
 		for _, move := range moves {
 			due := zero.Add(scenario.Seconds(move.TimeS))
-			if over := users.Sleep(ctx, time.Until(due)-m.lookAhead) != nil; over && move.Action != scenario.Join {
+			if over := flow.Sleep(ctx, time.Until(due)-m.lookAhead) != nil; over && move.Action != scenario.Join {
 				continue
 			} else if over {
 				move.Nodes = slices.DeleteFunc(slices.Clone(move.Nodes), func(n string) bool {
@@ -49,7 +49,7 @@ func (m *machine) play(ctx context.Context, zero time.Time) {
 			if fault.Leader, err = resolve(&move, due); err != nil {
 				fault.Error = err.Error()
 			}
-			_ = users.Sleep(ctx, time.Until(due))
+			_ = flow.Sleep(ctx, time.Until(due))
 			m.carryOut(ctx, move, fault, &playing)
 		}
 	}
@@ -100,7 +100,7 @@ func (m *machine) carryOut(ctx context.Context, move scenario.Move, fault *histo
 			}
 		}
 		m.log.Later(began, func() history.Entry { return history.Entry{Fault: fault} })
-		_ = users.Sleep(ctx, time.Until(began.Add(scenario.Seconds(move.DurationS))))
+		_ = flow.Sleep(ctx, time.Until(began.Add(scenario.Seconds(move.DurationS))))
 		undo()
 	})
 }

@@ -15,6 +15,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/bench/history"
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/bench/shaper"
@@ -47,7 +48,6 @@ type machine struct {
 	// lookAhead is how early an event's target is resolved, so that all machines see the same leader.
 	lookAhead time.Duration
 
-	family     family
 	background sync.WaitGroup
 }
 
@@ -141,7 +141,7 @@ func (m *machine) startServers(ctx context.Context) error {
 		if len(missing) == 0 {
 			return nil
 		}
-		if users.Sleep(ctx, 200*time.Millisecond) != nil {
+		if flow.Sleep(ctx, 200*time.Millisecond) != nil {
 			return errors.Join(fmt.Errorf("no word from %v", missing[:min(len(missing), 8)]), err)
 		}
 	}
@@ -205,7 +205,7 @@ func (m *machine) settle(ctx context.Context) {
 	for deadline := time.Now().Add(10 * lease); m.witness != nil && m.witness.Running() > 0 && time.Now().Before(deadline) && ctx.Err() == nil; {
 		time.Sleep(lease / 20)
 	}
-	_ = users.Sleep(ctx, lease)
+	_ = flow.Sleep(ctx, lease)
 }
 
 // close ends every process, completes the history and keeps the logs.

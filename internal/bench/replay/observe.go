@@ -11,9 +11,9 @@ import (
 	"syscall"
 	"time"
 
+	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/bench/history"
 	"example.org/tess/internal/bench/scenario"
-	"example.org/tess/internal/bench/users"
 )
 
 const (
@@ -23,7 +23,7 @@ const (
 )
 
 func (m *machine) watchLinks(ctx context.Context) {
-	for running := true; ; running = users.Sleep(ctx, sampleEvery) == nil {
+	for running := true; ; running = flow.Sleep(ctx, sampleEvery) == nil {
 		if m.network != nil {
 			m.log.Add(history.Entry{Links: m.network.Counts()})
 		}
@@ -35,7 +35,7 @@ func (m *machine) watchLinks(ctx context.Context) {
 
 func (m *machine) watchDisks(ctx context.Context) {
 	peaks := map[string]int64{}
-	for users.Sleep(ctx, diskEvery) == nil {
+	for flow.Sleep(ctx, diskEvery) == nil {
 		for name, p := range m.processes {
 			if p.Kind == scenario.KindCache {
 				var used int64
@@ -71,7 +71,7 @@ func (m *machine) watchLoad(ctx context.Context) {
 	busy, all := firstBusy, firstAll
 	var samples, saturated float64
 	late := []float64{0}
-	for before := time.Now(); users.Sleep(ctx, wakeEvery) == nil; before = time.Now() {
+	for before := time.Now(); flow.Sleep(ctx, wakeEvery) == nil; before = time.Now() {
 		if late = append(late, (time.Since(before) - wakeEvery).Seconds()); len(late)%int(sampleEvery/wakeEvery) == 0 {
 			nowBusy, nowAll := ticks()
 			if samples++; nowBusy-busy > 0.9*(nowAll-all) {

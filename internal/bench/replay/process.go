@@ -5,12 +5,10 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strconv"
-	"sync"
 	"syscall"
-	"time"
 
 	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/proc"
 	"example.org/tess/internal/bench/scenario"
 )
 
@@ -101,7 +99,7 @@ func (p *process) kill() error {
 	}
 	var rss int64
 	if p.m.grid.Running(p.Name) {
-		rss = peakRSS(p.m.grid.Process(p.Name).PID)
+		_, rss = proc.Memory(p.m.grid.Process(p.Name).PID)
 	}
 	p.m.grid.Kill(p.Name)
 	if exit := <-p.exited; exit.Unasked == "" {
@@ -126,15 +124,10 @@ func (p *process) pause() {
 		for _, pid := range p.frozen[stopped:] {
 			_ = syscall.Kill(pid, syscall.SIGSTOP)
 		}
-		if stopped = len(p.frozen); p.Kind != scenario.KindPilot {
-			return
-		}
-		children := p.m.family.children()
-		for i := 0; i < len(p.frozen); i++ {
-			for _, child := range children[p.frozen[i]] {
-				if !slices.Contains(p.frozen, child) {
-					p.frozen = append(p.frozen, child)
-				}
+		stopped = len(p.frozen)
+		for _, pid := range proc.Family(p.frozen[0]) {
+			if !slices.Contains(p.frozen, pid) {
+				p.frozen = append(p.frozen, pid)
 			}
 		}
 	}
@@ -147,40 +140,4 @@ func (p *process) resume() {
 		}
 		p.frozen = nil
 	}
-}
-
-// family reads who is whose child. Callers that ask together share one reading.
-type family struct {
-	mu     sync.Mutex
-	readAt time.Time
-	table  map[int][]int
-}
-
-func (f *family) children() map[int][]int {
-	asked := time.Now()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.readAt.After(asked) {
-		return f.table
-	}
-	f.readAt, f.table = time.Now(), map[int][]int{}
-	entries, _ := os.ReadDir("/proc")
-	for _, e := range entries {
-		if pid, err := strconv.Atoi(e.Name()); err == nil {
-			stat, _ := os.ReadFile("/proc/" + e.Name() + "/stat")
-			if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > 1 {
-				parent, _ := strconv.Atoi(string(fields[1]))
-				f.table[parent] = append(f.table[parent], pid)
-			}
-		}
-	}
-	return f.table
-}
-
-// peakRSS is read from /proc because a child's rusage starts at its parent's size.
-func peakRSS(pid int) (size int64) {
-	status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	_, rest, _ := bytes.Cut(status, []byte("VmHWM:"))
-	_, _ = fmt.Sscan(string(rest), &size)
-	return size << 10
 }

@@ -16,6 +16,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/bench/history"
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/bench/shaper"
@@ -199,7 +200,7 @@ func (m *machine) drive(ctx context.Context, u *users.Users, zero time.Time, pol
 	ctx, cancel := context.WithDeadline(ctx, zero.Add(scenario.Seconds(m.scenario.LimitS)))
 	defer cancel()
 	m.background.Go(func() {
-		for users.Sleep(ctx, 10*time.Second) == nil {
+		for flow.Sleep(ctx, 10*time.Second) == nil {
 			m.say("%4.0f s: %d of %d committed", time.Since(zero).Seconds(), u.Committed(), m.scenario.Bounds.MustCommit)
 		}
 	})

@@ -16,10 +16,10 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/bench/history"
 	"example.org/tess/internal/bench/job"
 	"example.org/tess/internal/bench/scenario"
@@ -110,12 +110,7 @@ func New(ctx context.Context, s *scenario.Scenario, admin *client.Client, log *h
 }
 
 func each[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(parallel)
-	for _, item := range items {
-		group.Go(func() error { return do(ctx, item) })
-	}
-	return group.Wait()
+	return flow.Parallel(ctx, len(items), parallel, func(ctx context.Context, i int) error { return do(ctx, items[i]) })
 }
 
 // Register adds the scenario's datasets to the catalogue.
@@ -203,7 +198,7 @@ func (u *Users) submit(ctx context.Context, b *batch) error {
 			return fmt.Errorf("submit task %s: %w", b.jobs[0].Task, err)
 		}
 		after, _ := client.RetryAfter(err)
-		if err := errors.Join(Sleep(ctx, after), dial.Pause(ctx, failures, 200*time.Millisecond)); err != nil {
+		if err := errors.Join(flow.Sleep(ctx, after), dial.Pause(ctx, failures, 200*time.Millisecond)); err != nil {
 			return err
 		}
 	}
@@ -235,7 +230,7 @@ func (u *Users) Run(ctx context.Context, zero time.Time) {
 	var all sync.WaitGroup
 	for _, b := range u.batches {
 		all.Go(func() {
-			if b.task == 0 && (Sleep(ctx, time.Until(zero.Add(scenario.Seconds(b.jobs[0].SubmitS)))) != nil || u.submit(ctx, b) != nil) {
+			if b.task == 0 && (flow.Sleep(ctx, time.Until(zero.Add(scenario.Seconds(b.jobs[0].SubmitS)))) != nil || u.submit(ctx, b) != nil) {
 				return // the history has the reason
 			}
 			u.follow(ctx, b)
@@ -247,11 +242,5 @@ func (u *Users) Run(ctx context.Context, zero time.Time) {
 // Committed is how many commits the users have seen.
 func (u *Users) Committed() int { return int(u.committed.Load()) }
 
-// Sleep waits for d, or returns ctx's error.
-func Sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
+// Sleep is flow.Sleep.
+func Sleep(ctx context.Context, d time.Duration) error { return flow.Sleep(ctx, d) }

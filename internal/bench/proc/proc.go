@@ -1,0 +1,56 @@
+// Package proc measures running processes, for the benchmarks. A process that has ended measures 0.
+package proc
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/procfs"
+)
+
+const ticksPerSecond = 100 // the unit of CPU time in /proc, on every Linux
+
+// Family lists a process and its living descendants, parents first.
+func Family(pid int) []int {
+	family := []int{pid}
+	for i := 0; i < len(family); i++ {
+		lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", family[i]))
+		for _, list := range lists {
+			children, _ := os.ReadFile(list)
+			for child := range strings.FieldsSeq(string(children)) {
+				id, _ := strconv.Atoi(child)
+				family = append(family, id)
+			}
+		}
+	}
+	return family
+}
+
+func read[T any](pid int, file func(procfs.Proc) (T, error)) (v T) {
+	if p, err := procfs.NewProc(pid); err == nil {
+		v, _ = file(p)
+	}
+	return v
+}
+
+// CPUSeconds is the processor time that the process itself has used.
+func CPUSeconds(pid int) float64 { return read(pid, procfs.Proc.Stat).CPUTime() }
+
+// FamilyCPUSeconds is that of the process and all that it started, living or ended.
+func FamilyCPUSeconds(pid int) (seconds float64) {
+	for _, member := range Family(pid) {
+		stat := read(member, procfs.Proc.Stat)
+		seconds += stat.CPUTime() + float64(stat.CUTime+stat.CSTime)/ticksPerSecond
+	}
+	return seconds
+}
+
+// Memory is the process's resident bytes, now and at its peak. Unlike a child's
+// rusage, the peak does not start at its parent's size.
+func Memory(pid int) (now, peak int64) {
+	status := read(pid, procfs.Proc.NewStatus)
+	return int64(status.VmRSS), int64(status.VmHWM)
+}
