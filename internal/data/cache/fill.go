@@ -42,20 +42,21 @@ type run struct {
 	progress chan struct{} // closed when next or err changes; nil if nobody waits
 }
 
-// stride returns the length of a run, and how far ahead of a reader to fetch, in blocks.
-func (c *Cache) stride(entry *api.File) (length, depth int64) {
-	length, depth = peerRun, peerDepth
-	if before, _ := c.members.around(entry.GetId()); before == nil {
-		length, depth = c.link.stride()
+func (c *Cache) stride(entry *api.File) (s stride, owned bool) {
+	s = stride{peerRun, peerDepth, peerDepth}
+	owner, _ := c.members.around(entry.GetId())
+	if owner == nil {
+		s = c.link.stride()
 	}
 	most := c.capacity / 8 / content.BlockSize
-	return min(length, most), min(depth, most)
+	s.length, s.depth = min(s.length, most), min(s.depth, most)
+	return s, owner == nil
 }
 
 // claim returns the run that fetches the first block of [from, end) that is not held,
 // starting one if there is none. It returns nil if all are held.
 func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64, urgent bool, failures int) (*run, error) {
-	length, _ := c.stride(entry)
+	stride, owned := c.stride(entry)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// A run leaves the table only after its blocks are held, so under c.mu a block is never missed in both.
@@ -63,7 +64,7 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64,
 	if count == 0 {
 		return nil, nil
 	}
-	end = first + min(count, length)
+	end = first + min(count, stride.length)
 	for _, r := range c.runs[entry.GetId()] {
 		if r.first <= first && first < r.end {
 			if urgent {
@@ -84,6 +85,9 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64,
 		ticket: ticket{urgent: urgent}, launched: make(chan struct{}),
 	}
 	r.launch = sync.OnceFunc(func() { close(r.launched) })
+	if owned {
+		c.link.expect(&r.ticket, (end-first)*content.BlockSize)
+	}
 	c.runs[entry.GetId()] = append(c.runs[entry.GetId()], r)
 	c.filling.Go(func() { c.fill(r, w) })
 	return r, nil
@@ -102,6 +106,7 @@ func (c *Cache) fill(r *run, w *blockstore.Writer) {
 			return nil
 		})
 	}
+	c.link.leave(&r.ticket)
 	w.Close()
 	r.stalled.Store(err != nil)
 	r.launch()
@@ -123,6 +128,8 @@ func (c *Cache) fill(r *run, w *blockstore.Writer) {
 	}
 	r.advance(r.next, err)
 }
+
+var errInterrupted = errors.New("wait was interrupted")
 
 // errRunEnded is the err of a run that fetched all its blocks.
 var errRunEnded = errors.New("run has ended")
@@ -152,7 +159,8 @@ func (r *run) advance(next int64, err error) {
 
 // await returns nil once the run has stored block, or else its error. If the block has been
 // lost again since, it waits for the run to end, so that another can be started.
-func (r *run) await(ctx context.Context, file *blockstore.Handle, block int64) error {
+// It returns errInterrupted if interrupt is closed first.
+func (r *run) await(ctx context.Context, file *blockstore.Handle, block int64, interrupt <-chan struct{}) error {
 	lost := func() bool {
 		_, count := file.Missing(block, block+1)
 		return count > 0
@@ -167,6 +175,9 @@ func (r *run) await(ctx context.Context, file *blockstore.Handle, block int64) e
 		r.mu.Unlock()
 		select {
 		case <-progress:
+		case <-interrupt:
+			r.mu.Lock()
+			return errInterrupted
 		case <-ctx.Done():
 		}
 		r.mu.Lock()

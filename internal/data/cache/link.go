@@ -20,7 +20,8 @@ const (
 	minWindow        = 3 * content.BlockSize
 	maxWindow        = 2 << 30
 	// A run is what the link carries in windowSlack, up to maxRun. Short runs keep a slow connection from holding a reader up.
-	maxRun = 4 << 20
+	maxRun        = 4 << 20
+	readerWindows = 32
 	// maxLent is how many windows may be lent at once. An origin that is slow for everyone must not get ever more requests.
 	maxLent = 4
 	// rateDecay is how far the rate may fall in each round trip plus windowSlack, whether the link
@@ -45,6 +46,7 @@ type link struct {
 	leastDelay  time.Duration
 	sampleStart time.Time
 	sampleFrom  int64 // received at sampleStart
+	hunger      chan struct{}
 	busySince   time.Time
 	busy        time.Duration
 }
@@ -67,7 +69,8 @@ type ticket struct {
 type ticketState int
 
 const (
-	offLink ticketState = iota
+	offLink  ticketState = iota
+	expected             // its run is being prepared
 	waiting
 	flying
 	parked // admitted, but its server is not sending yet
@@ -89,16 +92,34 @@ func (l *link) window() int64 {
 	return int64(min(max(l.gain*l.rate*(l.roundTrip()+windowSlack).Seconds(), minWindow), maxWindow))
 }
 
-// stride returns the length of a run, and how far ahead of a reader to fetch, in blocks.
-func (l *link) stride() (length, depth int64) {
+// stride says, in blocks, how to fetch for a reader.
+type stride struct {
+	length int64 // of a run
+	depth  int64 // how far ahead of the reader to go; far, so that one late run does not idle the link
+	room   int64 // how much to add now; little, so that the next reader does not queue for long
+}
+
+func (l *link) stride() stride {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sample()
-	window := l.window()
-	length = max(content.Blocks(min(int64(l.rate*windowSlack.Seconds()), maxRun)), 1)
-	// A reader is fetched for well past a run that is late. But once many readers queue for the
-	// link, fetching ahead would only take room and delay the others.
-	return length, max(content.Blocks(min(4*window, 8*window-l.urgent.queued)), length)
+	return stride{
+		length: max(content.Blocks(min(int64(l.rate*windowSlack.Seconds()), maxRun)), 1),
+		depth:  content.Blocks(readerWindows * l.window()),
+		room:   l.room() / content.BlockSize,
+	}
+}
+
+func (l *link) room() int64 { return 2*l.window() - l.urgent.inFlight - l.urgent.queued }
+
+// hungry returns a channel that is closed when a block next arrives while readers ask for too little.
+func (l *link) hungry() <-chan struct{} {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.hunger == nil {
+		l.hunger = make(chan struct{})
+	}
+	return l.hunger
 }
 
 // change applies edit to t, keeping the lanes' accounts, and admits whoever now fits.
@@ -146,7 +167,7 @@ func (l *link) laneOf(t *ticket) *lane {
 
 func (n *lane) count(t *ticket, sign int64) {
 	switch t.state {
-	case waiting:
+	case expected, waiting:
 		n.queued += sign * t.bytes
 	case flying:
 		n.inFlight += sign * t.bytes
@@ -178,6 +199,10 @@ func (l *link) enter(ctx context.Context, t *ticket, bytes int64) (urgent bool, 
 	return t.urgent, ctx.Err()
 }
 
+func (l *link) expect(t *ticket, bytes int64) {
+	l.change(t, func() { t.state, t.bytes = expected, bytes })
+}
+
 func (l *link) leave(t *ticket) { l.change(t, func() { t.state = offLink }) }
 
 // hurry says that a reader now waits for t.
@@ -197,6 +222,10 @@ func (l *link) arrived(t *ticket, bytes int64) (urgent bool) {
 	l.change(t, func() {
 		t.bytes -= bytes
 		urgent = t.urgent
+		if l.hunger != nil && l.room()-t.bytes > l.window()/2 {
+			close(l.hunger)
+			l.hunger = nil
+		}
 	})
 	return urgent
 }

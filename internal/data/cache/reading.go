@@ -61,9 +61,9 @@ func (r *reading) fetchAhead() {
 	if r.ahead >= r.end {
 		return
 	}
-	length, depth := r.cache.stride(r.entry)
-	for r.ahead = max(r.ahead, r.at); r.ahead < min(r.end, r.at+depth); {
-		limit := min(r.end, r.at+depth+length)
+	s, _ := r.cache.stride(r.entry)
+	for r.ahead = max(r.ahead, r.at); r.ahead < min(r.end, r.at+s.depth) && (s.room > 0 || r.ahead <= r.at+s.length); {
+		limit := min(r.end, r.at+s.depth+s.length)
 		run, err := r.cache.claim(r.file, r.entry, r.ahead, limit, true, 0)
 		switch {
 		case err != nil:
@@ -71,7 +71,7 @@ func (r *reading) fetchAhead() {
 		case run == nil:
 			r.ahead = limit
 		default:
-			r.ahead = run.end
+			r.ahead, s.room = run.end, s.room-(run.end-run.first)
 		}
 	}
 }
@@ -94,10 +94,15 @@ func (r *reading) await(ctx context.Context) error {
 	if run == nil || run.first > r.at {
 		return err // the block has come meanwhile
 	}
-	if r.tries.failures == 0 {
-		r.fetchAhead()
+	for err = errInterrupted; errors.Is(err, errInterrupted); {
+		var hungry <-chan struct{}
+		if r.tries.failures == 0 && r.ahead < r.end {
+			hungry = c.link.hungry()
+			r.fetchAhead()
+		}
+		err = run.await(ctx, r.file, r.at, hungry)
 	}
-	if err = run.await(ctx, r.file, r.at); err == nil || ctx.Err() != nil {
+	if err == nil || ctx.Err() != nil {
 		r.vanished++
 		return err
 	}

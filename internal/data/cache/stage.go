@@ -105,7 +105,7 @@ func (s *stager) stage(ctx context.Context, o *order, pass func()) error {
 	drain := func() error {
 		pass()
 		for ; len(runs) > 0; runs = runs[1:] {
-			if err := runs[0].await(ctx, file, runs[0].end-1); err != nil {
+			if err := runs[0].await(ctx, file, runs[0].end-1, nil); err != nil {
 				return err
 			}
 		}
