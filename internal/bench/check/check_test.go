@@ -191,3 +191,24 @@ func TestAFaultExcusesOnlyTheFetchesAroundIt(t *testing.T) {
 		}
 	}
 }
+
+func TestALostSaveIsExcusedOnlyByTwoCachesFailingNearIt(t *testing.T) {
+	for _, c := range []struct {
+		killedAt []float64 // of three caches; the job is lost at 3.5 s
+		want     int
+	}{{nil, 1}, {[]float64{3}, 1}, {[]float64{3, 3}, 0}, {[]float64{0.1, 0.1}, 1}, {[]float64{0.1, 0.1, 0.1}, 0}} {
+		st := newStory()
+		st.s.Regions[0].CacheNodes = []scenario.CacheNode{{Name: "0"}, {Name: "1"}, {Name: "2"}}
+		for _, e := range st.entries {
+			if e.Execution != nil {
+				e.Execution.ResumedS = 0
+			}
+		}
+		for i, at := range c.killedAt {
+			st.add(at, history.Entry{Fault: &history.Fault{Event: scenario.Event{Action: scenario.Kill}, Nodes: []string{fmt.Sprint(i)}}})
+		}
+		if got := st.judge().Reclaims.OverOneSave; got != c.want {
+			t.Errorf("%+v: %d cost over one save", c, got)
+		}
+	}
+}

@@ -3,6 +3,7 @@ package check
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 
@@ -111,11 +112,11 @@ func (n *Night) staleFrom(j *job, e *history.Execution, replacedS float64) float
 }
 
 // beyondP6 reports whether an execution's saves met faults that are no reclaim: its machine
-// computed on behind a partition, or as many of its region's caches failed as a save has copies.
+// computed on behind a partition, both copies of a save may have gone, or the region had no cache left.
 func (n *Night) beyondP6(j *job, e *history.Execution, resumedS float64) bool {
 	a := j.attempt(e)
 	region := n.Regions[max(0, slices.IndexFunc(n.Regions, func(r scenario.Region) bool { return r.Name == a.Region }))]
-	failed := map[string]bool{}
+	failed := map[string]bool{} // true if lately; saves go round a cache that has long been down
 	for _, f := range n.faults {
 		// The last save that counts was made up to an interval before the end.
 		over := f.t+f.v.DurationS < e.ToS-2*n.CheckpointIntervalS
@@ -131,11 +132,15 @@ func (n *Night) beyondP6(j *job, e *history.Execution, resumedS float64) bool {
 			case f.v.Action == scenario.Join && over:
 				delete(failed, c.Name)
 			case f.v.Stops() || f.v.Action != scenario.Join && !over:
-				failed[c.Name] = true
+				failed[c.Name] = !over
 			}
 		}
 	}
-	return len(failed) >= min(2, len(region.CacheNodes))
+	if len(failed) == len(region.CacheNodes) {
+		return true
+	}
+	maps.DeleteFunc(failed, func(_ string, lately bool) bool { return !lately })
+	return len(failed) >= 2
 }
 
 // retryBytes is what origins sent of files that their region read only for
