@@ -6,10 +6,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"slices"
 	"strings"
-	"syscall"
 
 	"github.com/zeebo/blake3"
 )
@@ -31,14 +29,6 @@ type Source struct {
 // Bytes is a file with the given contents.
 func Bytes(name string, data []byte) Source {
 	return Source{Name: name, Open: func() (io.ReadCloser, error) { return io.NopCloser(bytes.NewReader(data)), nil }}
-}
-
-// InRoot is the regular file at path under root, which no symlink can leave.
-func InRoot(root *os.Root, path, name string) Source {
-	return Source{Name: name, Open: func() (io.ReadCloser, error) {
-		// Without O_NONBLOCK, opening a named pipe would wait for ever.
-		return root.OpenFile(path, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	}}
 }
 
 // Parcel is a set of hashed files, ready to be sent any number of times.

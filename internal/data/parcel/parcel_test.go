@@ -52,21 +52,20 @@ func TestNamesThatCannotBeUnpackedAreRefused(t *testing.T) {
 	}
 }
 
-func TestInRootTakesOnlyRegularFilesInside(t *testing.T) {
-	dir, outside := t.TempDir(), filepath.Join(t.TempDir(), "secret")
-	err := errors.Join(os.WriteFile(outside, []byte("x"), 0o600), os.Symlink(outside, dir+"/link"),
-		syscall.Mkfifo(dir+"/pipe", 0o600), os.WriteFile(dir+"/run", []byte("x"), 0o700))
-	if err != nil {
+func TestOnlyRegularFilesAreTakenAndKeepTheirExecutableBit(t *testing.T) {
+	dir := t.TempDir()
+	if err := errors.Join(os.Mkdir(dir+"/folder", 0o700), os.WriteFile(dir+"/run", []byte("x"), 0o700)); err != nil {
 		t.Fatal(err)
 	}
-	root := must(os.OpenRoot(dir))
-	defer root.Close()
-	for _, name := range []string{"link", "pipe", "absent"} {
-		if _, err := parcel.New([]parcel.Source{parcel.InRoot(root, name, name)}, nil); err == nil || !strings.Contains(err.Error(), name) {
+	pack := func(name string) (*parcel.Parcel, error) {
+		return parcel.New([]parcel.Source{{Name: name, Open: func() (io.ReadCloser, error) { return os.Open(filepath.Join(dir, name)) }}}, nil)
+	}
+	for _, name := range []string{"folder", "absent"} {
+		if _, err := pack(name); err == nil || !strings.Contains(err.Error(), name) {
 			t.Errorf("%s: got %v, want an error that names it", name, err)
 		}
 	}
-	if p := must(parcel.New([]parcel.Source{parcel.InRoot(root, "run", "run")}, nil)); !p.Files[0].Executable {
+	if !must(pack("run")).Files[0].Executable {
 		t.Error("the executable bit was lost")
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	shell "example.org/tess/internal/site/job"
 )
 
 // Job is what each of a factory's pilots is to be.
@@ -50,25 +52,13 @@ func (j Job) script(name, preamble, launcher string) string {
 			lines = append(lines, part)
 		}
 	}
-	return fmt.Sprintf("%s\n%s %s%s\n", strings.Join(lines, "\n"), launcher, quote(append(words, j.Args...)), input)
+	return fmt.Sprintf("%s\n%s %s%s\n", strings.Join(lines, "\n"), launcher, shell.Quote(append(words, j.Args...)), input)
 }
 
 // redacted is the job as it may be shown.
 func (j Job) redacted() Job {
 	j.Token = "(the site's token)"
 	return j
-}
-
-// quote makes each word one word to a shell.
-func quote(words []string) string {
-	const plain = "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789-_=./:@,+%"
-	quoted := make([]string, len(words))
-	for i, word := range words {
-		if quoted[i] = word; word == "" || strings.Trim(word, plain) != "" {
-			quoted[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-		}
-	}
-	return strings.Join(quoted, " ")
 }
 
 func minutes(d time.Duration) string { return fmt.Sprint(int64((d + time.Minute - 1) / time.Minute)) }
