@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -41,6 +42,7 @@ func retrying(patience time.Duration) connect.UnaryInterceptorFunc {
 			}
 			poll, work := allowance(request, size)
 			var giveUp time.Time
+			var answer error // the last that a server gave
 			for failures := 1; ; failures++ {
 				started := time.Now()
 				limit := max(patience, DefaultPatience)
@@ -61,8 +63,11 @@ func retrying(patience time.Duration) connect.UnaryInterceptorFunc {
 					// Patience counts from the failure, not from the start of a long poll.
 					giveUp = started.Add(min(poll, time.Since(started)) + patience)
 				}
+				if connect.IsWireError(err) {
+					answer = err
+				}
 				if time.Now().After(giveUp) {
-					return nil, outOfPatience(err, patience)
+					return nil, outOfPatience(cmp.Or(answer, err), patience)
 				}
 				if err := pause(ctx, err, failures, time.Until(giveUp)); err != nil {
 					return nil, err
@@ -94,8 +99,13 @@ func pause(ctx context.Context, cause error, failures int, left time.Duration) e
 	return dial.Pause(ctx, failures, longestPause)
 }
 
+// outOfPatience gives a wire error if err is one, so that callers can tell a grid that answers from one that does not.
 func outOfPatience(err error, patience time.Duration) error {
 	rpc, ok := errors.AsType[*connect.Error](err)
+	if connect.IsWireError(err) && rpc.Code() != connect.CodeResourceExhausted {
+		return connect.NewWireError(connect.CodeUnavailable,
+			fmt.Errorf("the grid is unavailable for now (tried for %s): %s", units.Duration(patience).Human(), message(err)))
+	}
 	if !ok || rpc.Code() != connect.CodeResourceExhausted {
 		return connect.NewError(connect.CodeUnavailable,
 			fmt.Errorf("the grid is unreachable for now (tried for %s): %s", units.Duration(patience).Human(), message(err)))

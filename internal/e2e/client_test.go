@@ -88,3 +88,14 @@ func TestSubmissionInDoubtIsSettledByItsKey(t *testing.T) {
 		t.Errorf("one key gave tasks %q and %d", printed.String(), task)
 	}
 }
+
+func TestCheckFindsALostQuorum(t *testing.T) {
+	t.Parallel() // it waits out the client's patience
+	g := gridtest.Start(t, gridtest.Small())
+	for _, name := range named(g, "matchmaker")[1:] {
+		g.Kill(name)
+	}
+	if stdout, stderr, code := g.Try("grid", "--check"); code != 1 || !strings.Contains(stdout, "none leads") {
+		t.Errorf("exit %d: %s%s", code, stdout, stderr)
+	}
+}
