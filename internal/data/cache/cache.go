@@ -119,7 +119,7 @@ func (d *diskHealth) note(err error) (began bool) {
 	if d.last = time.Now(); d.first.IsZero() {
 		d.first = d.last
 	}
-	return d.first == d.last
+	return d.first.Equal(d.last)
 }
 
 // failedFor forgives a disk that nobody has tried lately, since only a write can clear it.

@@ -42,11 +42,11 @@ type run struct {
 	progress chan struct{} // closed when next or err changes; nil if nobody waits
 }
 
-func (c *Cache) stride(entry *api.File) (s stride, owned bool) {
+func (c *Cache) stride(entry *api.File, windows int64) (s stride, owned bool) {
 	s = stride{peerRun, peerDepth, peerDepth}
 	owner, _ := c.members.around(entry.GetId())
 	if owner == nil {
-		s = c.link.stride()
+		s = c.link.stride(windows)
 	}
 	most := c.capacity / 8 / content.BlockSize
 	s.length, s.depth = min(s.length, most), min(s.depth, most)
@@ -56,7 +56,7 @@ func (c *Cache) stride(entry *api.File) (s stride, owned bool) {
 // claim returns the run that fetches the first block of [from, end) that is not held,
 // starting one if there is none. It returns nil if all are held.
 func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64, urgent bool, failures int) (*run, error) {
-	stride, owned := c.stride(entry)
+	stride, owned := c.stride(entry, aheadWindows)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// A run leaves the table only after its blocks are held, so under c.mu a block is never missed in both.

@@ -20,8 +20,10 @@ const (
 	minWindow        = 3 * content.BlockSize
 	maxWindow        = 2 << 30
 	// A run is what the link carries in windowSlack, up to maxRun. Short runs keep a slow connection from holding a reader up.
-	maxRun        = 4 << 20
-	readerWindows = 32
+	maxRun = 4 << 20
+	// A reader is fetched for aheadWindows ahead. While it waits for a late run that grows to
+	// lateWindows, so that the link does not fall idle.
+	aheadWindows, lateWindows = 2, 32
 	// maxLent is how many windows may be lent at once. An origin that is slow for everyone must not get ever more requests.
 	maxLent = 4
 	// rateDecay is how far the rate may fall in each round trip plus windowSlack, whether the link
@@ -53,7 +55,7 @@ type link struct {
 
 type lane struct {
 	waiting  []*ticket
-	queued   int64 // bytes of the waiting tickets
+	queued   int64 // bytes of the expected and waiting tickets
 	inFlight int64 // bytes still to come for those that are admitted and not parked
 	lent     int64 // bytes of the parked ones
 }
@@ -95,17 +97,17 @@ func (l *link) window() int64 {
 // stride says, in blocks, how to fetch for a reader.
 type stride struct {
 	length int64 // of a run
-	depth  int64 // how far ahead of the reader to go; far, so that one late run does not idle the link
+	depth  int64 // how far ahead of the reader to go
 	room   int64 // how much to add now; little, so that the next reader does not queue for long
 }
 
-func (l *link) stride() stride {
+func (l *link) stride(windows int64) stride {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sample()
 	return stride{
 		length: max(content.Blocks(min(int64(l.rate*windowSlack.Seconds()), maxRun)), 1),
-		depth:  content.Blocks(readerWindows * l.window()),
+		depth:  content.Blocks(windows * l.window()),
 		room:   l.room() / content.BlockSize,
 	}
 }

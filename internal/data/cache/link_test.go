@@ -54,7 +54,7 @@ func (w *wire) stage(t *testing.T, runs *sync.WaitGroup, period time.Duration) f
 	w.mu.Unlock()
 	began := time.Now()
 	for time.Since(began) < period {
-		length := w.link.stride().length
+		length := w.link.stride(aheadWindows).length
 		admitted := make(chan struct{})
 		runs.Go(func() { w.transfer(t, &ticket{}, length, func() { close(admitted) }) })
 		<-admitted

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"slices"
 	"sync"
+	"sync/atomic"
 )
 
 // A connection is added when each has this much asked of it: pipeStep for each that there is,
@@ -17,7 +18,7 @@ const (
 // pipes are the connections to one server. Each carries many runs at once, so it never waits
 // for its next request and TCP treats it as one long transfer. A slow one is given less.
 type pipes struct {
-	open func() *http.Client
+	open func(*pipe) *http.Client
 
 	mu  sync.Mutex
 	all []*pipe
@@ -26,6 +27,7 @@ type pipes struct {
 // pipe is one HTTP/2 connection, made when it is first needed.
 type pipe struct {
 	client *http.Client
+	reads  atomic.Int64
 	asked  int64 // bytes of the runs on it
 }
 
@@ -38,7 +40,8 @@ func (p *pipes) take(bytes int64) *pipe {
 		least = slices.MinFunc(p.all, func(a, b *pipe) int { return cmp.Compare(a.asked, b.asked) })
 	}
 	if least == nil || least.asked >= min(int64(len(p.all))*pipeStep, pipeFull) {
-		least = &pipe{client: p.open()}
+		least = &pipe{}
+		least.client = p.open(least)
 		p.all = append(p.all, least)
 	}
 	least.asked += bytes

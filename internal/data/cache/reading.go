@@ -57,11 +57,11 @@ func (r *reading) next(buf []byte) ([]byte, error) {
 }
 
 // fetchAhead keeps enough of the rest in flight for one reader to fill the link.
-func (r *reading) fetchAhead() {
+func (r *reading) fetchAhead(windows int64) {
 	if r.ahead >= r.end {
 		return
 	}
-	s, _ := r.cache.stride(r.entry)
+	s, _ := r.cache.stride(r.entry, windows)
 	for r.ahead = max(r.ahead, r.at); r.ahead < min(r.end, r.at+s.depth) && (s.room > 0 || r.ahead <= r.at+s.length); {
 		limit := min(r.end, r.at+s.depth+s.length)
 		run, err := r.cache.claim(r.file, r.entry, r.ahead, limit, true, 0)
@@ -98,7 +98,7 @@ func (r *reading) await(ctx context.Context) error {
 		var hungry <-chan struct{}
 		if r.tries.failures == 0 && r.ahead < r.end {
 			hungry = c.link.hungry()
-			r.fetchAhead()
+			r.fetchAhead(lateWindows)
 		}
 		err = run.await(ctx, r.file, r.at, hungry)
 	}

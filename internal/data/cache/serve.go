@@ -76,7 +76,7 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 				return err
 			}
 		case !req.GetHeldOnly():
-			r.fetchAhead()
+			r.fetchAhead(aheadWindows)
 		}
 	}
 	return nil

@@ -23,6 +23,8 @@ import (
 const (
 	// stalledAfter is for a server that sends only heartbeats; the last that can be asked gets lastStalledAfter.
 	stalledAfter, lastStalledAfter = 3, 10
+	// cutAfter is for a connection that is silent while others to its server are not.
+	cutAfter = 4
 	// stuckAfter is for a run that gets no block while its server seems well.
 	stuckAfter = 40
 )
@@ -60,7 +62,7 @@ func (u *upstream) close() {
 
 func (u *upstream) source(address string) *source {
 	s := &source{}
-	s.open = func() *http.Client {
+	s.open = func(p *pipe) *http.Client {
 		t := u.node.Dialer.Bulk(u.role)
 		t.Protocols = new(http.Protocols)
 		t.Protocols.SetHTTP2(true)
@@ -70,7 +72,7 @@ func (u *upstream) source(address string) *source {
 			if err != nil {
 				return nil, err
 			}
-			return countedConn{conn, s, u.link}, nil
+			return countedConn{conn, p, s, u.link}, nil
 		}
 		return dial.WithToken(t, func() string { return u.node.Token(auth.Data) })
 	}
@@ -80,6 +82,7 @@ func (u *upstream) source(address string) *source {
 
 type countedConn struct {
 	net.Conn
+	pipe   *pipe
 	source *source
 	link   *link
 }
@@ -87,6 +90,7 @@ type countedConn struct {
 func (c countedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
+		c.pipe.reads.Add(1)
 		c.source.reads.Add(1)
 		c.link.received.Add(int64(n))
 	}
@@ -98,7 +102,10 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, patience time.Dur
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	server, own := u.source(f.Address), new(atomic.Int64)
+	pipe := server.take(f.Count * content.BlockSize)
+	defer func() { server.give(pipe, f.Count*content.BlockSize, ctx.Err() != nil) }()
 	go func() {
+		piped := lull{count: &pipe.reads}
 		heard, served, got := lull{count: &server.reads}, lull{count: &server.blocks}, lull{count: own}
 		for {
 			select {
@@ -107,8 +114,8 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, patience time.Dur
 				return
 			}
 			// Counting two halves keeps a freeze of this process from looking like the server's.
-			switch silent, stalled, stuck := heard.halves()/2, served.halves()/2, got.halves()/2; {
-			case silent >= 1:
+			switch silent, cut, stalled, stuck := heard.halves()/2, piped.halves()/2, served.halves()/2, got.halves()/2; {
+			case silent >= 1, cut >= cutAfter:
 				cancel(content.ErrSilent)
 			case stalled >= stalledAfter && !last, stalled >= lastStalledAfter, stuck >= stuckAfter:
 				cancel(errStalled)
@@ -116,8 +123,6 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, patience time.Dur
 		}
 	}()
 	f.Beat, f.Patience = patience/4, 2*stuckAfter*patience
-	pipe := server.take(f.Count * content.BlockSize)
-	defer func() { server.give(pipe, f.Count*content.BlockSize, ctx.Err() != nil) }()
 	err := f.Do(ctx, pipe.client, func(file content.File, b content.Block) error {
 		own.Add(1)
 		server.blocks.Add(1)
