@@ -4,8 +4,6 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
-	"os/exec"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -49,12 +47,8 @@ The peers' scripts install what they lack; set XROOTD_PREFIX and NGINX_BIN to us
 		if o.Parts = parts; len(parts) == 0 {
 			o.Parts = []string{"serve"}
 		}
-		if o.Tess == "" {
-			out, err := exec.CommandContext(cmd.Context(), "go", "tool", "-n", "example.org/tess/cmd/tess").Output()
-			if err != nil {
-				return fmt.Errorf("build tess, or pass --tess: %w", err)
-			}
-			o.Tess = strings.TrimSpace(string(out))
+		if o.Tess, err = tessBinary(cmd.Context(), o.Tess); err != nil {
+			return err
 		}
 		return cachebench.Run(cmd.Context(), o, func(figure cachebench.Figure) {
 			if *asJSON {

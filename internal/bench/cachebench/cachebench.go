@@ -11,6 +11,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"example.org/tess/internal/bench/flow"
 )
 
 // Options says what to measure, and with what.
@@ -99,11 +101,11 @@ func (b *bench) archive() string { return filepath.Join(b.dir, "archive") }
 func fileName(i int) string { return fmt.Sprintf("file%04d", i) }
 
 // writeArchive makes files of noise, which differ from each other.
-func (b *bench) writeArchive(files int, size int64) error {
+func (b *bench) writeArchive(ctx context.Context, files int, size int64) error {
 	if err := os.MkdirAll(b.archive(), 0o755); err != nil {
 		return err
 	}
-	return inParallel(files, 16, func(i int) error {
+	return flow.Parallel(ctx, files, 16, func(_ context.Context, i int) error {
 		f, err := os.Create(filepath.Join(b.archive(), fileName(i)))
 		if err != nil {
 			return err

@@ -13,6 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.org/tess/internal/bench/flow"
+	"example.org/tess/internal/bench/proc"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
 )
@@ -20,7 +22,7 @@ import (
 // disk reads files that the cache holds only on disk, and compares that with reading the same bytes straight from the disk.
 func (b *bench) disk(ctx context.Context) error {
 	files := int(max(b.DataBytes/servedFileSize, 1))
-	if err := b.writeArchive(files, servedFileSize); err != nil {
+	if err := b.writeArchive(ctx, files, servedFileSize); err != nil {
 		return err
 	}
 	return b.withGrid(ctx, "grid", b.spec(1, 2*int64(files)*servedFileSize), files, func(g *grid) error {
@@ -37,7 +39,7 @@ func (b *bench) disk(ctx context.Context) error {
 			served := Figure{Name: fmt.Sprintf("served from disk, %d readers", readers), Unit: "GB/s"}
 			direct := Figure{Name: "  the disk itself, 4 MiB direct reads", Unit: "GB/s"}
 			timed := func(f *Figure, read func() error) error {
-				if err := inParallel(len(segments), 16, func(i int) error { return uncache(segments[i]) }); err != nil {
+				if err := flow.Parallel(ctx, len(segments), 16, func(_ context.Context, i int) error { return uncache(segments[i]) }); err != nil {
 					return err
 				}
 				began := time.Now()
@@ -49,7 +51,7 @@ func (b *bench) disk(ctx context.Context) error {
 				err := errors.Join(
 					timed(&served, func() error { return g.readAll(ctx, readers) }),
 					timed(&direct, func() error {
-						return inParallel(len(segments), readers, func(i int) error { return readDirect(segments[i]) })
+						return flow.Parallel(ctx, len(segments), readers, func(_ context.Context, i int) error { return readDirect(segments[i]) })
 					}))
 				if err != nil {
 					return err
@@ -89,7 +91,7 @@ func readDirect(path string) error {
 // start kills a cache that holds many files, and times its restart up to the first verified read.
 func (b *bench) start(ctx context.Context) error {
 	const capacity = 1 << 40
-	if err := b.writeArchive(1, 1<<20); err != nil {
+	if err := b.writeArchive(ctx, 1, 1<<20); err != nil {
 		return err
 	}
 	return b.withGrid(ctx, "grid", b.spec(1, capacity), 1, func(g *grid) error {
@@ -118,10 +120,7 @@ func (b *bench) start(ctx context.Context) error {
 				return err
 			}
 			took.Runs = append(took.Runs, time.Since(began).Seconds())
-			peak, err := peakMemory(pid)
-			if err != nil {
-				return err
-			}
+			_, peak := proc.Memory(pid)
 			memory.Runs = append(memory.Runs, float64(peak)/1e6)
 			g.Kill(cacheName(0))
 		}
@@ -138,7 +137,7 @@ func addFiles(ctx context.Context, dir string, capacity int64, files int) error 
 		return err
 	}
 	defer store.Close()
-	return inParallel(files, 4, func(i int) error {
+	return flow.Parallel(ctx, files, 4, func(_ context.Context, i int) error {
 		data := fmt.Sprint("file number ", i)
 		tree, err := content.BuildTree(strings.NewReader(data), int64(len(data)))
 		if err != nil || ctx.Err() != nil {

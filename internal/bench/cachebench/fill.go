@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/units"
 )
 
@@ -31,14 +32,14 @@ func (b *bench) fillAt(ctx context.Context, rate float64) error {
 	}
 	defer link.close()
 	size, files := int64(rate*fillSeconds), 1+b.Repeats
-	if err := b.writeArchive(files, size); err != nil {
+	if err := b.writeArchive(ctx, files, size); err != nil {
 		return err
 	}
 	spec := b.spec(1, 4<<30)
 	spec.Nodes[1].Address, spec.Nodes[1].Listen = farAddress, nearAddress
 	return b.withGrid(ctx, "grid", spec, files, func(g *grid) error {
 		// Reading a last byte makes the origin hash the file, which is not the link's doing.
-		if err := inParallel(files, files, func(i int) error { return g.read(ctx, io.Discard, i, size-1, 1) }); err != nil {
+		if err := flow.Parallel(ctx, files, files, func(_ context.Context, i int) error { return g.read(ctx, io.Discard, i, size-1, 1) }); err != nil {
 			return err
 		}
 		var used []float64

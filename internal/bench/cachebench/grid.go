@@ -10,6 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/localgrid"
 )
@@ -90,7 +91,7 @@ func (g *grid) read(ctx context.Context, w io.Writer, file int, offset, length i
 
 // readAll reads every file once.
 func (g *grid) readAll(ctx context.Context, readers int) error {
-	return inParallel(len(g.inputs), readers, func(i int) error {
+	return flow.Parallel(ctx, len(g.inputs), readers, func(_ context.Context, i int) error {
 		return g.read(ctx, io.Discard, i, 0, g.inputs[i].GetFile().GetSize())
 	})
 }

@@ -9,13 +9,14 @@ import (
 	"strings"
 	"time"
 
+	"example.org/tess/internal/bench/proc"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/units"
 )
 
 // large runs a job on one file that is ten times the cache's size, staged and then streamed, and reports each node's peak memory.
 func (b *bench) large(ctx context.Context) error {
-	if err := b.writeArchive(1, b.LargeBytes); err != nil {
+	if err := b.writeArchive(ctx, 1, b.LargeBytes); err != nil {
 		return err
 	}
 	want, err := exec.CommandContext(ctx, "cksum", filepath.Join(b.archive(), fileName(0))).Output()
@@ -55,10 +56,7 @@ func (b *bench) large(ctx context.Context) error {
 			b.report(Figure{fmt.Sprintf("job on %s, %s", units.Size(b.LargeBytes).Human(), way[0]), "s", []float64{took.Seconds()}})
 		}
 		for _, name := range []string{originName, cacheName(0), "pilot"} {
-			peak, err := peakMemory(g.Process(name).PID)
-			if err != nil {
-				return err
-			}
+			_, peak := proc.Memory(g.Process(name).PID)
 			b.report(Figure{"  peak memory of " + name, "MB", []float64{float64(peak) / 1e6}})
 		}
 		return nil

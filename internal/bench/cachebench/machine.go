@@ -8,8 +8,6 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/prometheus/procfs"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 )
 
@@ -47,33 +45,4 @@ func pin(pid int, cores []int) error {
 	return nil
 }
 
-// cpuSeconds is the processor time used by a process and, with children, by its living children.
-func cpuSeconds(pid int, children bool) (seconds float64) {
-	all, _ := procfs.AllProcs() // without /proc the figure is 0
-	for _, p := range all {
-		if stat, err := p.Stat(); err == nil && (p.PID == pid || children && stat.PPID == pid) {
-			seconds += stat.CPUTime()
-		}
-	}
-	return seconds
-}
-
-func peakMemory(pid int) (bytes uint64, err error) {
-	p, err := procfs.NewProc(pid)
-	if err != nil {
-		return 0, err
-	}
-	status, err := p.NewStatus()
-	return status.VmHWM, err
-}
-
 func noise(seed int) io.Reader { return rand.NewChaCha8([32]byte{byte(seed), byte(seed >> 8)}) }
-
-func inParallel(n, workers int, do func(i int) error) error {
-	var g errgroup.Group
-	g.SetLimit(workers)
-	for i := range n {
-		g.Go(func() error { return do(i) })
-	}
-	return g.Wait()
-}

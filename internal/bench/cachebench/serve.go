@@ -15,6 +15,9 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/bench/flow"
+	"example.org/tess/internal/bench/proc"
 )
 
 const servedFileSize = 64 << 20
@@ -34,7 +37,7 @@ func Servers() []string { return []string{"tess", "xcache-checking", "xcache", "
 // serve gives each server, in turn and on the same cores, the same reads of files that it holds in memory.
 func (b *bench) serve(ctx context.Context) error {
 	files := int(max(b.DataBytes/servedFileSize, 1))
-	if err := b.writeArchive(files, servedFileSize); err != nil {
+	if err := b.writeArchive(ctx, files, servedFileSize); err != nil {
 		return err
 	}
 	for _, name := range b.Servers {
@@ -85,12 +88,12 @@ func (b *bench) measure(ctx context.Context, name string, s server, files int) e
 		rate, server, reader := Figure{Name: name + ", " + w.name, Unit: "GB/s"}, 0.0, 0.0
 		var total float64
 		for range b.Repeats {
-			server, reader = server-cpuSeconds(s.pid, true), reader-cpuSeconds(os.Getpid(), false)
+			server, reader = server-proc.FamilyCPUSeconds(s.pid), reader-proc.CPUSeconds(os.Getpid())
 			run, gigabytes, err := b.load(ctx, b.Readers, w, files, func(int) readFunc { return s.read })
 			if err != nil {
 				return err
 			}
-			server, reader = server+cpuSeconds(s.pid, true), reader+cpuSeconds(os.Getpid(), false)
+			server, reader = server+proc.FamilyCPUSeconds(s.pid), reader+proc.CPUSeconds(os.Getpid())
 			rate.Runs, total = append(rate.Runs, run), total+gigabytes
 		}
 		b.report(rate)
@@ -124,7 +127,7 @@ func (b *bench) load(ctx context.Context, readers int, w workload, files int, re
 		ended.Store(true)
 		close(counted)
 	})
-	err = inParallel(readers, readers, func(i int) error {
+	err = flow.Parallel(ctx, readers, readers, func(_ context.Context, i int) error {
 		for read := reader(i); !ended.Load(); {
 			offset := rand.Int64N((servedFileSize-w.length)/w.step+1) * w.step
 			if err := read(ctx, &got, rand.IntN(files), offset, w.length); err != nil {
@@ -140,7 +143,7 @@ func (b *bench) load(ctx context.Context, readers int, w workload, files int, re
 // wrongFiles counts the files that are served whole with content other than the archive's.
 func wrongFiles(ctx context.Context, s server, files int) (int64, error) {
 	var wrong atomic.Int64
-	err := inParallel(files, 8, func(i int) error {
+	err := flow.Parallel(ctx, files, 8, func(_ context.Context, i int) error {
 		got, want := crc32.NewIEEE(), crc32.NewIEEE()
 		if err := s.read(ctx, got, i, 0, servedFileSize); err != nil {
 			return err
@@ -178,7 +181,7 @@ func flipBytes(dir string) error {
 // crowd has thousands of readers read one file, from one cache and then from several, each on a core of its own.
 func (b *bench) crowd(ctx context.Context) error {
 	const readers = 2000
-	if err := b.writeArchive(1, servedFileSize); err != nil {
+	if err := b.writeArchive(ctx, 1, servedFileSize); err != nil {
 		return err
 	}
 	for _, caches := range []int{1, b.Cores} {
