@@ -96,7 +96,11 @@ func (t *draft) add(plan *queue.Plan) (err error) {
 	}
 	t.info.Span++
 	t.info.Total++
-	t.info.Mixed = t.info.GetMixed() || plan.GetNeeds().GetResources() != nil || len(plan.GetNeeds().GetTags()) > 0
+	if own := plan.GetNeeds(); own != nil && !t.info.GetMixed() {
+		task := t.info.GetSpec().GetNeeds()
+		job := queue.Override(task, own).GetResources()
+		t.info.Mixed = job.GetCores() < task.GetResources().GetCores() || job.GetMemoryBytes() < task.GetResources().GetMemoryBytes() || len(own.GetTags()) > 0
+	}
 	if t.pager.Size() > split.MaxPlanBytes {
 		return invalid("the jobs' inputs and arguments take more than %s: split the task", units.Size(split.MaxPlanBytes).Human())
 	}

@@ -14,7 +14,7 @@ type Task struct {
 	User      string
 	Group     string     // the user's first, or empty
 	Jobs      uint32     // job numbers are below this; a retry does not use them all
-	Mixed     bool       // some job has resources or tags of its own
+	Mixed     bool       // some job may fit a pilot that Needs does not
 	Needs     *api.Needs // of jobs that have none of their own
 	Stream    bool
 	Submitted time.Time

@@ -943,7 +943,7 @@ type Info struct {
 	Bundle         uint64                 `protobuf:"varint,14,opt,name=bundle,proto3" json:"bundle,omitempty"` // file ids
 	Image          uint64                 `protobuf:"varint,15,opt,name=image,proto3" json:"image,omitempty"`
 	Submitter      string                 `protobuf:"bytes,16,opt,name=submitter,proto3" json:"submitter,omitempty"`                        // whose key it is, in a retry, which an admin may make for the user
-	Mixed          bool                   `protobuf:"varint,17,opt,name=mixed,proto3" json:"mixed,omitempty"`                               // some job has resources or tags of its own
+	Mixed          bool                   `protobuf:"varint,17,opt,name=mixed,proto3" json:"mixed,omitempty"`                               // some job may fit a pilot that the task's needs do not
 	DraftAge       int64                  `protobuf:"varint,18,opt,name=draft_age,json=draftAge,proto3" json:"draft_age,omitempty"`         // when its first part was logged
 	ReadUploads    []string               `protobuf:"bytes,19,rep,name=read_uploads,json=readUploads,proto3" json:"read_uploads,omitempty"` // the objects of the uploaded datasets that it reads
 	Warnings       []string               `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`                          // kept for a repeat of the submission, since the first reply may be lost

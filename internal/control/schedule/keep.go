@@ -13,6 +13,9 @@ func (p *planner) keep(f *file) {
 		if copies == 0 || copies == 1 && parts == Whole {
 			rank = Ordinary
 		}
+		if f.staged && f.reads == 1 && len(f.readers) == 0 {
+			rank = ScannedOnce
+		}
 		for i := 0; i < len(f.readers) && rank < NeededSoon; i += f.sample() {
 			switch j := f.readers[i].job; {
 			case j.home == r:

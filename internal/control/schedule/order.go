@@ -72,11 +72,7 @@ func (p *planner) weigh(j *job) {
 
 func (p *planner) pressure(j *job) float64 { return float64(j.urgency) / p.remaining() }
 
-// pressed holds once j is late, or reclaimable slots stand idle where it is ready.
-func (p *planner) pressed(j *job) bool {
-	idle := j.home != nil && j.home.cores-j.home.busy > j.home.homedCores
-	return !j.class.steady || idle || p.pressure(j) > pressureRisk
-}
+func (p *planner) pressed(j *job) bool { return !j.class.steady || p.pressure(j) > pressureRisk }
 
 // lag is the part of its due that u has not had, if u has so much work that one region could not make that up.
 func (p *planner) lag(u *user) float64 {

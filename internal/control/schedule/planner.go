@@ -125,6 +125,7 @@ func (p *planner) started(j *job, r *region) {
 	}
 	for _, in := range j.inputs {
 		in.file.stake(r).runs++
+		in.file.reads = min(in.file.reads+1, 2)
 		p.activate(in.file)
 		p.rank(in.file, r, Pinned)
 	}

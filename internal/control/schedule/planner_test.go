@@ -213,6 +213,10 @@ func TestCachesAreToldWhatToKeep(t *testing.T) {
 	g.hold("a", 1, 2, 3, 4)
 	g.hold("b", 4)
 	g.join(Machine{Region: "a", Cores: 1})
+	g.submit(Task{User: "u"}, reading(5))
+	g.carry("a", 1)
+	g.match()
+	g.finish(1)
 	g.submit(Task{User: "u"}, reading(1))
 	g.match()
 	g.submit(Task{User: "u"}, reading(2))
@@ -225,7 +229,7 @@ func TestCachesAreToldWhatToKeep(t *testing.T) {
 			}
 		}
 	}
-	if [...]Rank{ranks[1], ranks[2], ranks[3], ranks[4]} != [...]Rank{Pinned, NeededSoon, Ordinary, HeldElsewhere} {
+	if [...]Rank{ranks[1], ranks[2], ranks[3], ranks[4], ranks[5]} != [...]Rank{Pinned, NeededSoon, Ordinary, HeldElsewhere, ScannedOnce} {
 		t.Errorf("ranks: %v", ranks)
 	}
 }

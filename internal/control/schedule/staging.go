@@ -102,7 +102,7 @@ func (r *region) shuns(o *origin) bool {
 func (p *planner) order(f *file, r *region) {
 	parts := ^f.parts(r)
 	fl := &flight{file: f, region: r, left: f.bytes(parts), moved: p.now}
-	f.stake(r).flight = fl
+	f.stake(r).flight, f.staged = fl, true
 	r.flights = append(r.flights, fl)
 	r.flying, r.kept, r.keeping = r.flying+fl.left, r.kept+f.size, r.keeping+f.size
 	r.orders.Stage = append(r.orders.Stage, Stage{f.id, parts})

@@ -55,6 +55,8 @@ type file struct {
 	origin          *origin
 	density         float32 // waiting core-seconds per byte
 	stamp           uint32
+	reads           uint8 // jobs that have started on it, up to two
+	staged          bool
 	active, hurried bool
 }
 

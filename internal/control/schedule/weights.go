@@ -9,8 +9,8 @@ const (
 	tolerance = 0.1
 	// It also yields to one that does not hold it, if that has less than hungry times its level and the job's
 	// data carries at least mobility times the work per byte of what that link is staging.
-	hungry   = 0.6
-	mobility = 0.4
+	hungry   = 0.5
+	mobility = 0.7
 	// coldPrice stands for the price of a job with no home.
 	coldPrice = 2
 	// insurance is the gain of a second copy where no price asks for one, since slots may move.
@@ -36,17 +36,17 @@ const (
 	// has finished; and of a typical length if it is its task's scout.
 	ageWeight     = 0.04
 	widthWeight   = 0.5
-	unsavedWeight = 1
-	unknownWeight = 0.3
+	unsavedWeight = 0.75
+	unknownWeight = 0.2
 	scoutWeight   = 3
 
 	// A job's pressure is its urgency over the time that the queue will take. Past these it goes first among its
 	// user's jobs; goes before fair share; is no longer yielded; may risk a reclaim; and has pilots drain for it.
 	pressureFirst    = 0.4
 	pressureCritical = 0.6
-	pressureNoYield  = 0.8
+	pressureNoYield  = 1.0
 	pressureRisk     = 1.0
-	pressureDrain    = 1.3
+	pressureDrain    = 1.1
 	// drainWaste is the idle time worth spending on a job at pressure 1, over a typical job's of its width.
 	drainWaste = 0.1
 
