@@ -28,9 +28,9 @@ type simulation struct {
 
 func newSimulateCommand() *cobra.Command {
 	var (
-		policies      []string
-		seeds         []uint
-		size          generate.Options
+		policies            []string
+		seeds               []uint
+		size                generate.Options
 		asJSON, trace, full bool
 	)
 	cmd := &cobra.Command{

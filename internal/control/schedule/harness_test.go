@@ -20,12 +20,13 @@ type grid struct {
 	running []Binding
 	orders  []Orders
 	origin  func(uint64) string
-	reads   int // jobs that the scheduler has read
+	ranks   map[string]map[uint64]Rank // as each cache was last told
+	reads   int                        // jobs that the scheduler has read
 	nextID  uint64
 }
 
 func newGrid(t testing.TB, cfg Config) *grid {
-	g := &grid{t: t, waiting: map[JobID]Job{}, origin: func(uint64) string { return "" }}
+	g := &grid{t: t, waiting: map[JobID]Job{}, ranks: map[string]map[uint64]Rank{}, origin: func(uint64) string { return "" }}
 	cfg.Lease, cfg.HalfLife = lease, 86400
 	var err error
 	if g.Scheduler, err = New(cfg, g); err != nil {
@@ -88,6 +89,7 @@ func withHost(m Machine) Machine {
 func (g *grid) hold(region string, files ...uint64) {
 	if g.caches[region] == nil {
 		g.AddCache(region, region)
+		g.ranks[region] = map[uint64]Rank{}
 		g.SetTraffic(region, Traffic{Capacity: 1000 * gib})
 	}
 	for _, f := range files {
@@ -100,6 +102,11 @@ func (g *grid) match() (bound []Binding) {
 		var next []Binding
 		next, more = g.Match()
 		orders, morePlans := g.Plan()
+		for _, o := range orders {
+			for _, rk := range o.Ranks {
+				g.ranks[rk.Cache][rk.File] = rk.Rank
+			}
+		}
 		bound, g.orders, more = append(bound, next...), append(g.orders, orders...), more || morePlans
 	}
 	for _, b := range bound {

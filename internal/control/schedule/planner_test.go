@@ -1,6 +1,7 @@
 package schedule
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"testing"
@@ -221,14 +222,8 @@ func TestCachesAreToldWhatToKeep(t *testing.T) {
 	g.match()
 	g.submit(Task{User: "u"}, reading(2))
 	g.pass(3)
-	ranks := map[uint64]Rank{1: Ordinary, 2: Ordinary, 3: Ordinary, 4: Ordinary}
-	for _, o := range g.orders {
-		for _, rk := range o.Ranks {
-			if rk.Cache == "a" {
-				ranks[rk.File] = rk.Rank
-			}
-		}
-	}
+	ranks := g.ranks["a"]
+	ranks[3] = cmp.Or(ranks[3], Ordinary)
 	if [...]Rank{ranks[1], ranks[2], ranks[3], ranks[4], ranks[5]} != [...]Rank{Pinned, NeededSoon, Ordinary, HeldElsewhere, ScannedOnce} {
 		t.Errorf("ranks: %v", ranks)
 	}
