@@ -38,6 +38,7 @@ func (h *Handle) Place(first, count int64, urgent bool) (*Writer, error) {
 		seg = s.newSegment(f, first/s.segmentBlocks*s.segmentBlocks, rand.Uint64())
 	}
 	seg.writers++
+	seg.unseen = false // Prepare makes its file if it is missing, perhaps behind the sweep
 	w := &Writer{store: s, seg: seg, first: first, count: count, from: int64(seg.length)}
 	placed := int64(seg.placed)
 	for i := first; i < first+count; i++ {

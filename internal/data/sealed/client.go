@@ -116,9 +116,10 @@ func (c *Client) do(ctx context.Context, f Fetch, deliver func(content.File, con
 		}
 		stop := context.AfterFunc(ctx, func() { conn.raw.Close() })
 		err = conn.exchange(f, buf[:], deliver)
+		answered := conn.answered // once released, conn is another request's
 		c.release(f.Address, conn, stop() && conn.clean)
 		// The cache may have closed an idle connection long ago. That is no failure of the cache.
-		if err == nil || !reused || conn.answered || ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		if err == nil || !reused || answered || ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) {
 			return cause(ctx, err)
 		}
 	}
