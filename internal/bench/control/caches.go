@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/dial"
 )
 
@@ -118,7 +119,7 @@ func (c *cache) tell(ctx context.Context) error {
 			return err
 		}
 		if reset = resp.NeedSnapshot; !reset && !req.Partial {
-			_ = sleep(ctx, tellEvery) // the loop checks ctx
+			_ = flow.Sleep(ctx, tellEvery) // the loop checks ctx
 		}
 	}
 	return nil

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/bench/flow"
+	"example.org/tess/internal/bench/proc"
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/localgrid"
 )
@@ -20,7 +22,7 @@ func (r *run) failover(ctx context.Context) error {
 		return err
 	}
 	f.setPace(r.Rate, r.Pilots)
-	if err := errors.Join(sleep(ctx, r.Duration/2), r.noteMemory(ctx)); err != nil {
+	if err := errors.Join(flow.Sleep(ctx, r.Duration/2), r.noteMemory(ctx)); err != nil {
 		return err
 	}
 	lost, killed := f.stopped.Load()+f.retried.Load(), time.Now()
@@ -40,7 +42,7 @@ func (r *run) failover(ctx context.Context) error {
 	}
 	// Slowly enough that many of the jobs that ran at the kill must outlast a lease.
 	f.setPace(min(r.Rate, float64(r.Pilots)/r.Lease.Seconds()/2), r.Pilots)
-	err = errors.Join(sleep(ctx, r.Lease*5/4-time.Since(killed)), r.quiesce(ctx))
+	err = errors.Join(flow.Sleep(ctx, r.Lease*5/4-time.Since(killed)), r.quiesce(ctx))
 	result.LeasesLost, r.result.Failover = f.stopped.Load()+f.retried.Load()-lost, result
 	return err
 }
@@ -57,7 +59,7 @@ func (r *run) reclaim(ctx context.Context) error {
 			if result.Reclaimed == victims {
 				break
 			}
-			if err := sleep(ctx, r.Lease*time.Duration(result.Reclaimed)/time.Duration(victims)-time.Since(began)); err != nil {
+			if err := flow.Sleep(ctx, r.Lease*time.Duration(result.Reclaimed)/time.Duration(victims)-time.Since(began)); err != nil {
 				return err
 			}
 			notice := result.Reclaimed%3 != 0
@@ -77,7 +79,7 @@ func (r *run) reclaim(ctx context.Context) error {
 	result.Rebound, result.StaleReports, result.MatchP99S = int(f.rebound.Load()), len(stale), waits.quantile(0.99)
 	r.result.Reclaim = result
 	var mu sync.Mutex
-	return inParallel(ctx, len(stale), callers, func(ctx context.Context, i int) error {
+	return flow.Parallel(ctx, len(stale), callers, func(ctx context.Context, i int) error {
 		page, err := r.grid.admin.Tasks.Jobs(ctx, &api.JobsRequest{Task: stale[i].Task, From: stale[i].Job, Limit: 1, WithoutInputs: true})
 		if err != nil {
 			return err
@@ -119,6 +121,6 @@ func (r *run) replace(ctx context.Context) error {
 		return err
 	}
 	result.MatchP99S, r.result.Replace = waits.quantile(0.99), result
-	result.RSS, err = memory(r.grid.Process(follower.Name).PID, "VmHWM")
-	return err
+	_, result.RSS = proc.Memory(r.grid.Process(follower.Name).PID)
+	return nil
 }

@@ -4,9 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"os"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sync/errgroup"
 
@@ -83,32 +80,4 @@ func (g *grid) impersonate(ctx context.Context, background *errgroup.Group, role
 func (g *grid) leader(ctx context.Context) (localgrid.Process, error) {
 	state, err := g.admin.Overview.Grid(ctx, new(api.GridRequest))
 	return g.Process(state.GetLeader()), err
-}
-
-// memory reads a field of /proc/PID/status, such as VmRSS.
-func memory(pid int, field string) (bytes int64, err error) {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-	if err != nil {
-		return 0, err
-	}
-	_, rest, _ := strings.Cut(string(status), "\n"+field+":")
-	_, err = fmt.Sscan(rest, &bytes)
-	return bytes << 10, err
-}
-
-func cpuSeconds(pid int) (float64, error) {
-	stat, err := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid))
-	if err != nil {
-		return 0, err
-	}
-	const userTime, ticksPerSecond = 11, 100 // its place after the command's name; the system time follows
-	fields, total := strings.Fields(string(stat[strings.LastIndexByte(string(stat), ')')+1:])), 0.0
-	for _, field := range fields[userTime : userTime+2] {
-		ticks, err := strconv.ParseFloat(field, 64)
-		if err != nil {
-			return 0, err
-		}
-		total += ticks / ticksPerSecond
-	}
-	return total, nil
 }

@@ -8,6 +8,9 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"example.org/tess/internal/bench/flow"
+	"example.org/tess/internal/bench/proc"
 )
 
 const (
@@ -52,7 +55,7 @@ func (r *run) await(ctx context.Context, what string, done func() bool) error {
 		if time.Now().After(deadline) {
 			return fmt.Errorf("gave up waiting until %s; %d slots stand empty", what, r.fleet.idle.Load())
 		}
-		if err := sleep(ctx, 2*time.Millisecond); err != nil {
+		if err := flow.Sleep(ctx, 2*time.Millisecond); err != nil {
 			return err
 		}
 	}
@@ -64,10 +67,9 @@ func (r *run) noteMemory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	now, err1 := memory(leader.PID, "VmRSS")
-	highest, err2 := memory(leader.PID, "VmHWM")
+	now, highest := proc.Memory(leader.PID)
 	r.result.RSSByPhase, r.result.LeaderRSS = append(r.result.RSSByPhase, now), max(r.result.LeaderRSS, highest)
-	return errors.Join(err1, err2)
+	return nil
 }
 
 func (r *run) fill(ctx context.Context) error {
@@ -80,7 +82,7 @@ func (r *run) fill(ctx context.Context) error {
 		return err
 	}
 	r.result.FillS = time.Since(began).Seconds()
-	if err := errors.Join(sleep(ctx, min(r.Duration, 2*time.Second)), r.noteMemory(ctx)); err != nil {
+	if err := errors.Join(flow.Sleep(ctx, min(r.Duration, 2*time.Second)), r.noteMemory(ctx)); err != nil {
 		return err
 	}
 	r.result.RSSPerQueued = float64(r.result.RSSByPhase[1]-r.result.RSSByPhase[0]) / float64(r.Queued+r.Pilots)
@@ -112,27 +114,25 @@ func (r *run) fullSpeed(ctx context.Context) error {
 		return err
 	}
 	f.setPace(1e9, fullSpeedWindow)
-	if err := sleep(ctx, r.Duration/5); err != nil {
+	if err := flow.Sleep(ctx, r.Duration/5); err != nil {
 		return err
 	}
-	cpuBefore, err := cpuSeconds(leader.PID)
+	cpuBefore := proc.CPUSeconds(leader.PID)
 	began, commits, starts := time.Now(), f.committed.Load(), f.started.Load()
 	r.result.SlowestPerS = math.Inf(1)
 	for err == nil && time.Since(began) < r.Duration {
 		from, before := time.Now(), f.committed.Load()
-		err = sleep(ctx, min(time.Second, r.Duration))
+		err = flow.Sleep(ctx, min(time.Second, r.Duration))
 		r.result.SlowestPerS = min(r.result.SlowestPerS, float64(f.committed.Load()-before)/time.Since(from).Seconds())
 		if tenths := &r.result.RSSAtFullSpeed; err == nil && len(*tenths) < int(10*time.Since(began)/r.Duration) {
-			var rss int64
-			rss, err = memory(leader.PID, "VmRSS")
+			rss, _ := proc.Memory(leader.PID)
 			*tenths = append(*tenths, rss)
 		}
 	}
 	took := time.Since(began).Seconds()
 	r.result.CommitsPerS, r.result.StartsPerS = float64(f.committed.Load()-commits)/took, float64(f.started.Load()-starts)/took
-	cpuAfter, cpuErr := cpuSeconds(leader.PID)
-	r.result.LeaderCores = (cpuAfter - cpuBefore) / took
-	return errors.Join(err, cpuErr, r.quiesce(ctx))
+	r.result.LeaderCores = (proc.CPUSeconds(leader.PID) - cpuBefore) / took
+	return errors.Join(err, r.quiesce(ctx))
 }
 
 // timeMatches runs the fleet at half of peak during work, and returns every slot's wait, however long it lasts.

@@ -12,6 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/bench/flow"
 )
 
 const (
@@ -65,7 +66,7 @@ func newUsers(ctx context.Context, o Options, admin *client.Client) (*users, err
 	o.Progress("registering users and datasets")
 	u := &users{Options: o, admin: admin, clients: make([]*client.Client, o.Users), rand: rand.New(rand.NewPCG(o.Seed, 1))}
 	u.heavy = rand.NewZipf(u.rand, 1.3, 2, uint64(o.Users-1))
-	err := inParallel(ctx, o.Users, callers, func(ctx context.Context, i int) error {
+	err := flow.Parallel(ctx, o.Users, callers, func(ctx context.Context, i int) error {
 		issued, err := admin.Admin.IssueToken(ctx, &api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: fmt.Sprint("user", i)})
 		u.clients[i] = admin.As(issued.GetToken())
 		return err
@@ -82,7 +83,7 @@ func newUsers(ctx context.Context, o Options, admin *client.Client) (*users, err
 	for left := o.Catalogue; left > 0; left -= bigTaskJobs {
 		all = append(all, dataset{fmt.Sprint("archive", left), min(left, bigTaskJobs)})
 	}
-	return u, inParallel(ctx, len(all), 4, func(ctx context.Context, i int) error { return u.register(ctx, all[i]) })
+	return u, flow.Parallel(ctx, len(all), 4, func(ctx context.Context, i int) error { return u.register(ctx, all[i]) })
 }
 
 func (u *users) register(ctx context.Context, d dataset) error {
@@ -141,7 +142,7 @@ func (u *users) next(limit int64) (*client.Client, *api.TaskSpec) {
 
 // submitUpTo submits tasks until limit jobs have been submitted in all.
 func (u *users) submitUpTo(ctx context.Context, limit func() int64) error {
-	return inParallel(ctx, callers, callers, func(ctx context.Context, _ int) error {
+	return flow.Parallel(ctx, callers, callers, func(ctx context.Context, _ int) error {
 		for {
 			user, spec := u.next(limit())
 			if spec == nil {
@@ -160,7 +161,7 @@ func (u *users) submitUpTo(ctx context.Context, limit func() int64) error {
 
 // refill replaces the jobs that have started, until ctx ends.
 func (u *users) refill(ctx context.Context, started func() int64) error {
-	for sleep(ctx, 20*time.Millisecond) == nil {
+	for flow.Sleep(ctx, 20*time.Millisecond) == nil {
 		if err := u.submitUpTo(ctx, func() int64 { return int64(u.Queued) + max(started(), int64(u.Pilots)) }); err != nil {
 			return err
 		}
@@ -182,7 +183,7 @@ func (u *users) timeBigTask(ctx context.Context) (time.Duration, error) {
 
 // timeStatus makes the calls of `tess status` and `tess status TASK` for some user, until ctx ends.
 func (u *users) timeStatus(ctx context.Context, times *samples) error {
-	for sleep(ctx, 20*time.Millisecond) == nil {
+	for flow.Sleep(ctx, 20*time.Millisecond) == nil {
 		u.mu.Lock()
 		s := u.recent[u.rand.IntN(len(u.recent))]
 		u.mu.Unlock()

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/bench/users"
 )
@@ -86,10 +87,10 @@ func RunShare(ctx context.Context, s *scenario.Scenario, share Share, o Options)
 		err = m.setUpShare(ctx, share.Zero, func(context.Context) error { return nil })
 	}
 	if err == nil {
-		err = users.Sleep(ctx, time.Until(share.Zero))
+		err = flow.Sleep(ctx, time.Until(share.Zero))
 	}
 	if err == nil {
-		m.night(ctx, share.Zero, func() { _ = users.Sleep(ctx, time.Until(share.Zero)+scenario.Seconds(s.LimitS)+lingering) })
+		m.night(ctx, share.Zero, func() { _ = flow.Sleep(ctx, time.Until(share.Zero)+scenario.Seconds(s.LimitS)+lingering) })
 	}
 	return err
 }
@@ -121,7 +122,7 @@ func (m *machine) awaitDatasets(ctx context.Context) {
 	}
 	for {
 		list, _ := m.admin.Datasets.ListDatasets(ctx, new(api.ListDatasetsRequest))
-		if len(list.GetDatasets()) >= len(names) || users.Sleep(ctx, 200*time.Millisecond) != nil {
+		if len(list.GetDatasets()) >= len(names) || flow.Sleep(ctx, 200*time.Millisecond) != nil {
 			return
 		}
 	}
@@ -165,7 +166,7 @@ func (m *machine) leadShare(ctx context.Context, p *plan, self string, zero time
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(m.applyCaps(ctx, p.Policy, 0), u.Load(ctx, time.Until(zero)), users.Sleep(ctx, time.Until(zero))); err != nil {
+	if err := errors.Join(m.applyCaps(ctx, p.Policy, 0), u.Load(ctx, time.Until(zero)), flow.Sleep(ctx, time.Until(zero))); err != nil {
 		return err
 	}
 	m.night(ctx, zero, func() { m.drive(ctx, u, zero, p.Policy) })
@@ -176,7 +177,7 @@ func (m *machine) leadShare(ctx context.Context, p *plan, self string, zero time
 			back = max(back, move.TimeS+move.DurationS)
 		}
 	}
-	_ = users.Sleep(ctx, max(0, time.Until(zero.Add(scenario.Seconds(back))))+scenario.Seconds(3*m.scenario.LeaseS()))
+	_ = flow.Sleep(ctx, max(0, time.Until(zero.Add(scenario.Seconds(back))))+scenario.Seconds(3*m.scenario.LeaseS()))
 	m.say("collecting results")
 	return errors.Join(u.Collect(ctx, filepath.Join(m.out, "results")), ctx.Err())
 }

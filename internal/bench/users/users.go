@@ -241,6 +241,3 @@ func (u *Users) Run(ctx context.Context, zero time.Time) {
 
 // Committed is how many commits the users have seen.
 func (u *Users) Committed() int { return int(u.committed.Load()) }
-
-// Sleep is flow.Sleep.
-func Sleep(ctx context.Context, d time.Duration) error { return flow.Sleep(ctx, d) }
