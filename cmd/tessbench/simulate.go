@@ -40,12 +40,13 @@ func newSimulateCommand() *cobra.Command {
 			"An argument is a scenario folder, or a name to generate for each seed: " + strings.Join(generate.Names(), ", ") + ".",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			atOnce := runtime.GOMAXPROCS(0)
 			if full {
-				size = generate.FullSize()
+				size, atOnce = generate.FullSize(), 1
 			}
 			var rows [][]simulation // by scenario and policy, then by seed
 			var g errgroup.Group
-			g.SetLimit(runtime.GOMAXPROCS(0))
+			g.SetLimit(atOnce)
 			for _, name := range args {
 				_, err := os.Stat(name)
 				isFolder, runs := err == nil, seeds
@@ -57,6 +58,9 @@ func newSimulateCommand() *cobra.Command {
 					rows = append(rows, row)
 					for i, seed := range runs {
 						g.Go(func() (err error) {
+							if err := cmd.Context().Err(); err != nil {
+								return err
+							}
 							var s *scenario.Scenario
 							if isFolder {
 								s, err = scenario.Load(name)
@@ -71,7 +75,7 @@ func newSimulateCommand() *cobra.Command {
 								o.Sample = func(s virtual.Sample) { printSample(cmd.ErrOrStderr(), s) }
 							}
 							row[i] = simulation{Scenario: name, Seed: seed, Policy: policy}
-							row[i].Result, err = virtual.Run(s, o)
+							row[i].Result, err = virtual.Run(cmd.Context(), s, o)
 							return err
 						})
 					}

@@ -7,6 +7,7 @@ package virtual
 
 import (
 	"container/heap"
+	"context"
 	"math"
 	"runtime"
 	"time"
@@ -51,7 +52,7 @@ type world struct {
 }
 
 // Run plays s to its end or its limit.
-func Run(s *scenario.Scenario, o Options) (*Result, error) {
+func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) {
 	if o.Latency == 0 {
 		o.Latency = 0.05
 	}
@@ -77,6 +78,9 @@ func Run(s *scenario.Scenario, o Options) (*Result, error) {
 		w.at(m.TimeS, func() { w.move(m) })
 	}
 	for nextSample := 0.0; w.left > 0 && w.now < s.LimitS; w.now += w.step {
+		if err := ctx.Err(); err != nil {
+			return nil, err
+		}
 		w.tick()
 		if w.now >= nextSample {
 			nextSample += s.Bounds.FinishS / 100

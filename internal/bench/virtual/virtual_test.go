@@ -14,7 +14,7 @@ func run(t *testing.T, name, policy string) *Result {
 	if err != nil {
 		t.Fatal(err)
 	}
-	r, err := Run(s, Options{Policy: policy})
+	r, err := Run(t.Context(), s, Options{Policy: policy})
 	if err != nil {
 		t.Fatal(err)
 	}

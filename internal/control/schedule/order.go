@@ -25,7 +25,7 @@ func (p *planner) post(j *job, r *region) (tier, float64) {
 	if j.express || j.id.Attempt > 1 {
 		return expressTier, float64(j.task.ID)
 	}
-	yields, anchor := p.judge.yields(j, r)
+	yields, anchor := p.yields(j, r)
 	pressure := p.pressure(j)
 	yields = yields && pressure < pressureNoYield
 	switch {
@@ -110,6 +110,9 @@ func (p *planner) overtake(r *region, t tier, q *query, first *job) *job {
 // drains reports whether the pilot should stand idle until j fits. That is worth more, the later j is.
 func (p *planner) drains(pl *pilot, j *job) bool {
 	pressure := p.pressure(j)
+	if j.express { // a small task cannot wait for its class to starve
+		pressure = max(pressure, pressureDrain+10*(p.now-j.entered)/p.length)
+	}
 	if pressure < pressureDrain {
 		return false
 	}

@@ -13,7 +13,6 @@ import "slices"
 // Events update only what they touch. Everything else is brought up to date by a sweep (sweep.go).
 type planner struct {
 	*Scheduler
-	judge judge
 
 	arrivals []*job  // that have yet to be greeted
 	urgent   []*file // to be valued before the sweep reaches them
@@ -55,10 +54,8 @@ type prospect struct {
 
 func (j *job) work() float64 { return float64(j.length) * float64(j.need.cores) }
 
-func newPlanner(s *Scheduler, newJudge func(*planner) judge) *planner {
-	p := &planner{Scheduler: s, length: s.cfg.Lease, scarce: map[float64]float64{}, sweep: sweep{scarce: map[float64]float64{}}}
-	p.judge = newJudge(p)
-	return p
+func newPlanner(s *Scheduler) *planner {
+	return &planner{Scheduler: s, length: s.cfg.Lease, scarce: map[float64]float64{}, sweep: sweep{scarce: map[float64]float64{}}}
 }
 
 // remaining is how long all the work that waits will take.

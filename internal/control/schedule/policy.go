@@ -6,7 +6,7 @@ import (
 )
 
 // Policies returns the names that Config.Policy accepts, the default first.
-func Policies() []string { return []string{"planned", "greedy", "warm-first", "blind"} }
+func Policies() []string { return []string{"planned", "warm-first", "blind"} }
 
 // A tier is one of a region's boards. Pilots take from the lowest that has a job for them.
 type tier int
@@ -47,9 +47,7 @@ type policy interface {
 func newPolicy(name string, s *Scheduler) (policy, error) {
 	switch name {
 	case "", "planned":
-		return newPlanner(s, func(p *planner) judge { return prices{p} }), nil
-	case "greedy":
-		return newPlanner(s, func(p *planner) judge { return greedy{p} }), nil
+		return newPlanner(s), nil
 	case "warm-first":
 		return warmFirst{}, nil
 	case "blind":

@@ -41,7 +41,7 @@ func (p *planner) fits(j *job, r *region) bool {
 	return j.need.disk <= most.disk && (j.need.time == 0 || j.need.time <= most.deadline-p.now)
 }
 
-// level works out how long each region has work for, and has the judge price that.
+// level works out how long each region has work for, and prices that.
 func (p *planner) level() {
 	if p.counted > 0 {
 		p.length = max(p.lengths/float64(p.counted), 1e-3)
@@ -58,7 +58,7 @@ func (p *planner) level() {
 	p.horizon = max(p.work, 0)/p.capacity + p.length/2
 	p.strain = min(p.fetching/p.horizon, 1)
 	p.horizon = max(p.horizon, p.fetching+p.length/2)
-	p.judge.reprice()
+	p.reprice()
 }
 
 // rehome counts j toward the cheapest region where it is placed. Since that raises the region's level,
@@ -103,30 +103,16 @@ func (j *job) nearness(r *region) float64 {
 	return x * x * x
 }
 
-// A judge is the part of the planner that tells regions apart.
-type judge interface {
-	// reprice is called once the regions' levels have changed.
-	reprice()
-	// gain is what it is worth, for each core-second of j, that it be ready in r too.
-	gain(j *job, r *region) float64
-	// yields reports whether r should leave j, which is ready there, to other regions. Its anchor is the
-	// bytes that would have to move for each core-second of it to run in the regions that want work.
-	yields(j *job, r *region) (yields bool, anchor float64)
-}
-
-// prices judges by what a core-second costs in each region, and a byte on each link.
-//
-// A region's price rises steeply with the time that its own work will take, and is 1 where that is the
-// grid's average. A link's price is the value of what it is staging now.
-type prices struct{ *planner }
-
-func (p prices) reprice() {
+// reprice sets what a core-second costs in each region. That rises steeply with the time that the region's
+// own work will take, and is 1 where that is the grid's average.
+func (p *planner) reprice() {
 	for _, r := range p.regions {
 		r.price = math.Pow(min(r.level/p.horizon, 4), steepness)
 	}
 }
 
-func (p prices) gain(j *job, r *region) float64 {
+// gain is what it is worth, for each core-second of j, that it be ready in r too.
+func (p *planner) gain(j *job, r *region) float64 {
 	home := j.home
 	if home == nil {
 		// Another region that is nearer to having all of j's inputs will probably finish the job.
@@ -144,7 +130,9 @@ func (p prices) gain(j *job, r *region) float64 {
 	return lagGain*p.lag(j.task.user)/float64(j.places) + max(home.price-r.price, 0) + insurance*max(0, 1.5-r.price)/float64(j.places)/float64(j.places)
 }
 
-func (p prices) yields(j *job, r *region) (yields bool, anchor float64) {
+// yields reports whether r should leave j, which is ready there, to other regions. Its anchor is the
+// bytes that would have to move for each core-second of it to run in the regions that want work.
+func (p *planner) yields(j *job, r *region) (yields bool, anchor float64) {
 	for i, other := range p.regions {
 		if other == r {
 			continue
@@ -164,18 +152,3 @@ func (p prices) yields(j *job, r *region) (yields bool, anchor float64) {
 	}
 	return yields && j.thin != r, anchor * (p.horizon + p.length) / p.capacity / float64(j.density+1e-20)
 }
-
-// greedy judges without prices: a link takes the bytes that unlock the most compute, and a job counts
-// for less with each region that can run it already.
-type greedy struct{ *planner }
-
-func (greedy) reprice() {}
-
-func (g greedy) gain(j *job, r *region) float64 {
-	if j.home == nil {
-		return j.nearness(r)
-	}
-	return 1 / float64(1+int(j.places)*int(j.places))
-}
-
-func (greedy) yields(j *job, _ *region) (bool, float64) { return false, 4 / float64(max(j.places, 1)) }

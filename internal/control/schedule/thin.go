@@ -89,7 +89,7 @@ func (p *planner) considerThin(j *job) {
 		if r.missLoad > 1 && r.missLoad+rate > r.missBudget() {
 			continue
 		}
-		value, toBeat := p.judge.gain(j, r)*j.work()/(ratio*lack), max(r.marginal, egress)
+		value, toBeat := p.gain(j, r)*j.work()/(ratio*lack), max(r.marginal, egress)
 		switch {
 		case j.home != nil && (r.cores-r.busy <= r.homedCores || j.home.level <= r.level):
 			continue // a stall is only better than an idle slot

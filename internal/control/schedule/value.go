@@ -57,7 +57,7 @@ func (p *planner) value(f *file, r *region) float64 {
 		if !p.fits(j, r) || lack <= 0 || j.thin != nil || j.home == nil && j.nearest == nil || r.overflows(j) {
 			continue
 		}
-		v := p.judge.gain(j, r) * j.work() / lack
+		v := p.gain(j, r) * j.work() / lack
 		if ratio := p.ratio(j); ratio < 1 {
 			thinValue, thinShare = thinValue+v, thinShare+ratio*float64(step)
 			continue

@@ -43,7 +43,7 @@ const (
 	// A job's pressure is its urgency over the time that the queue will take. Past these it goes first among its
 	// user's jobs; goes before fair share; is no longer yielded; may risk a reclaim; and has pilots drain for it.
 	pressureFirst    = 0.4
-	pressureCritical = 0.6
+	pressureCritical = 0.5
 	pressureNoYield  = 1.0
 	pressureRisk     = 1.0
 	pressureDrain    = 1.1
