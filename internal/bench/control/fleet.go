@@ -20,8 +20,9 @@ import (
 	"example.org/tess/internal/node"
 )
 
-// connectionsPerRelay spreads a relay's pilots, so that no one connection's loop is the limit.
-const connectionsPerRelay = 4
+// connections is how many the pilots share. Go's HTTP/2 server looks at every open stream of a
+// connection for each frame it writes, so with few the relays would do work that real pilots do not cause.
+const connections = 4000
 
 // A fleet is all the pilots, and what they have seen.
 type fleet struct {
@@ -95,11 +96,11 @@ func (f *fleet) arrive(ctx context.Context) error {
 }
 
 func (f *fleet) relayClient(address string) api.RelayClient {
-	key := relayKey{address, rand.IntN(connectionsPerRelay)}
+	key := relayKey{address, rand.IntN(1 + connections/(f.Regions*f.Relays))}
 	c, ok := f.relays.Load(key)
 	if !ok {
 		transport := f.grid.admin.Dialer().Control(api.Role_ROLE_RELAY, time.Minute)
-		transport.MaxConnsPerHost = 1 + f.Pilots/10_000 // or a crowd's first calls would each open one
+		transport.MaxConnsPerHost = 1 // or a crowd's first calls would each open one
 		c, _ = f.relays.LoadOrStore(key, api.NewRelayClient(sessions{transport}, "https://"+address, uncompressed()))
 	}
 	return c.(api.RelayClient)

@@ -50,16 +50,17 @@ func (r *reign) pilot(id uint64, claims *api.Claims) *pilot {
 type urgency uint8
 
 const (
-	notDue  urgency = iota
-	routine         // it only renews its lease, which hearing it has done already
-	urgent
+	notDue     urgency = iota
+	routine            // it only renews its lease, which hearing it has done already
+	urgent             // it reports, or could take work
+	answerable         // the log has news for it, which must not wait behind a backlog of others' reports
 )
 
 // pilotsPerTurn bounds a turn, for each urgency. After an election every pilot speaks at
 // once, and commits must not wait until all have been understood.
 const pilotsPerTurn = 1000
 
-func (r *reign) touch(p *pilot) { r.enqueue(p, urgent) }
+func (r *reign) touch(p *pilot) { r.enqueue(p, answerable) }
 
 func (r *reign) enqueue(p *pilot, u urgency) {
 	if p.due < u && p.request != nil {
@@ -69,8 +70,12 @@ func (r *reign) enqueue(p *pilot, u urgency) {
 }
 
 func (r *reign) reconcileDue() {
-	for _, u := range []urgency{urgent, routine} {
-		for n := 0; n < pilotsPerTurn && len(r.due[u]) > 0; n++ {
+	limit := pilotsPerTurn
+	for _, u := range []urgency{answerable, urgent, routine} {
+		if u == routine && len(r.due[urgent]) > 0 {
+			limit /= 10
+		}
+		for n := 0; n < limit && len(r.due[u]) > 0; n++ {
 			p := r.due[u][0]
 			if r.due[u][0], r.due[u] = nil, r.due[u][1:]; p.due == u {
 				p.due = notDue

@@ -40,7 +40,7 @@ type reign struct {
 	attempts map[schedule.AttemptID]*attempt
 	orphans  map[schedule.JobID]*attempt // live in the log, but their pilots' leases have run out
 	pilots   map[uint64]*pilot           // by incarnation
-	due      [urgent + 1][]*pilot        // to be reconciled, by urgency
+	due      [answerable + 1][]*pilot    // to be reconciled, by urgency
 	relays   map[string]*relay           // by session
 	contact  map[string]*contact         // by region
 	caches   map[string]*cache

@@ -33,10 +33,11 @@ type relay struct {
 	leader  api.DispatchClient
 	session string
 	wake    chan struct{} // tells a pusher that something is due
+	renew   chan struct{} // likewise for renewals
 
 	mu      sync.Mutex
 	polls   map[uint64]*poll // the newest request of each pilot that waits here, by incarnation
-	due     [2][]*poll       // to be pushed: those with reports, then the rest
+	due     [lanes][]*poll   // to be pushed
 	hangups []*api.Hangup
 	reign   uint64
 	heard   time.Time // when a pull last returned
@@ -57,6 +58,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		leader:  api.NewDispatchClient(n.Control, dial.MatchmakerURL, connect.WithAcceptCompression("gzip", nil, nil)),
 		session: rand.Text(),
 		wake:    make(chan struct{}, 1),
+		renew:   make(chan struct{}, 1),
 		polls:   map[uint64]*poll{},
 		heard:   time.Now(),
 	}
@@ -70,7 +72,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 			return float64(len(r.polls))
 		}))
 	// With several calls under way, nothing waits a round trip for the one before it.
-	return n.Serve(ctx, r.push, r.push, r.push, r.push, r.pull, r.pull, r.pull)
+	return n.Serve(ctx, r.push, r.push, r.push, r.push, r.pushRenewals, r.pull, r.pull, r.pull)
 }
 
 // Sync implements api.RelayHandler.
@@ -157,7 +159,10 @@ func (r *relay) release(p *poll, hungUp bool) {
 	delete(r.polls, req.Incarnation)
 	p.answer <- &api.SyncResponse{LeaderSilent: time.Since(r.heard) > r.node.Directory().Lease()/2}
 	if hungUp {
+		if p.queued { // a hangup must not overtake its request
+			r.due[asking] = append(r.due[asking], p)
+		}
 		r.hangups = append(r.hangups, &api.Hangup{Incarnation: req.Incarnation, Seq: req.Seq})
-		r.signal()
+		signal(r.wake)
 	}
 }

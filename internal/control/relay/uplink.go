@@ -2,6 +2,7 @@ package relay
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.org/tess/api"
@@ -17,86 +18,148 @@ const (
 	longestPause = 100 * time.Millisecond
 )
 
+// A request waits in one of three lanes.
+const (
+	reporting = iota // it has reports, which go first
+	asking           // its pilot could take work
+	renewing         // nothing waits for it
+	lanes
+)
+
+// Renewals are gathered for this part of a lease, and sent in batches of maxRenewals.
+const (
+	renewalsPerLease = 200
+	maxRenewals      = 500
+)
+
+func laneOf(req *api.SyncRequest) int {
+	freed := func(h *api.Held) bool { return h.GetPhase() == api.Held_PHASE_UPLOADING }
+	switch {
+	case len(req.Reports) > 0:
+		return reporting
+	case len(req.Held) < int(req.Machine.Total.Cores), req.Leaving, len(req.Peeked) > 0, slices.ContainsFunc(req.Held, freed):
+		return asking
+	}
+	return renewing
+}
+
 // enqueue makes p due. The caller holds r.mu.
 func (r *relay) enqueue(p *poll) {
 	if p.queued {
 		return
 	}
 	p.queued = true
-	urgency := 1
-	if len(p.ask.Request.Reports) > 0 {
-		urgency = 0
+	lane := laneOf(p.ask.Request)
+	if r.due[lane] = append(r.due[lane], p); lane == renewing {
+		signal(r.renew)
+	} else {
+		signal(r.wake)
 	}
-	r.due[urgency] = append(r.due[urgency], p)
-	r.signal()
 }
 
-func (r *relay) signal() {
+func signal(wake chan<- struct{}) {
 	select {
-	case r.wake <- struct{}{}:
+	case wake <- struct{}{}:
 	default:
 	}
 }
 
-// batch takes the next requests that are due, or returns nil.
-func (r *relay) batch() (*api.PushRequest, []*poll) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	req := &api.PushRequest{RelaySession: r.session}
-	var polls []*poll
-	items := 0
-	for i := range r.due {
-		for len(r.due[i]) > 0 && len(polls) < maxBatch && items < maxBatchItems {
-			p := r.due[i][0]
-			r.due[i][0], r.due[i] = nil, r.due[i][1:]
-			if p.queued = false; !p.stale {
-				polls, req.Asks = append(polls, p), append(req.Asks, p.ask)
-				items += len(p.ask.Request.Held) + len(p.ask.Request.Reports)
-			}
-		}
-	}
-	if len(r.due[0])+len(r.due[1]) > 0 {
-		r.signal()
-	} else { // a hangup must not arrive before its request
-		req.Hangups, r.hangups = r.hangups, nil
-	}
-	if len(req.Asks)+len(req.Hangups) == 0 {
-		return nil, nil
-	}
-	return req, polls
+// A batch is one push in the making.
+type batch struct {
+	polls   []*poll
+	items   int
+	hangups []*api.Hangup
 }
 
-// push sends whatever is due as soon as it is. Batches form by themselves while all pushers are busy.
+// take moves requests from a lane to b, until it has limit. The caller holds r.mu.
+func (r *relay) take(b *batch, lane, limit int) {
+	for len(r.due[lane]) > 0 && len(b.polls) < limit && b.items < maxBatchItems {
+		p := r.due[lane][0]
+		r.due[lane][0], r.due[lane] = nil, r.due[lane][1:]
+		if p.queued && !p.stale {
+			b.polls = append(b.polls, p)
+			b.items += len(p.ask.Request.Held) + len(p.ask.Request.Reports)
+		}
+		p.queued = false
+	}
+}
+
+func (r *relay) nextUrgent() (b batch) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.take(&b, reporting, maxBatch)
+	r.take(&b, asking, maxBatch)
+	if len(r.due[reporting])+len(r.due[asking]) > 0 {
+		signal(r.wake)
+	} else { // a hangup must not arrive before its request
+		b.hangups, r.hangups = r.hangups, nil
+	}
+	return b
+}
+
+func (r *relay) nextRenewals() (b batch, more bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.take(&b, renewing, maxRenewals)
+	return b, len(r.due[renewing]) > 0
+}
+
+// push sends whatever is urgent as soon as it is due. Batches form by themselves while all pushers are busy.
 func (r *relay) push(ctx context.Context) error {
 	for failures := 0; ; {
 		select {
 		case <-r.wake:
+			failures = r.send(ctx, r.nextUrgent(), failures)
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		req, polls := r.batch()
-		if req == nil {
-			continue
-		}
-		call, cancel := r.deadline(ctx)
-		_, err := r.leader.Push(call, req)
-		cancel()
-		if err == nil {
-			failures = 0
-			continue
-		}
-		failures++
-		if err := dial.Pause(ctx, failures, longestPause); err != nil {
-			return err
-		}
-		r.mu.Lock()
-		for _, p := range polls {
-			if r.polls[p.ask.Request.Incarnation] == p {
-				r.enqueue(p)
-			}
-		}
-		r.mu.Unlock()
 	}
+}
+
+// pushRenewals sends the requests of pilots that are fully busy, which are most. Sent one by
+// one they would cost the leader more than the jobs do, and after an election they would bury the reports.
+func (r *relay) pushRenewals(ctx context.Context) error {
+	for failures := 0; ; {
+		select {
+		case <-r.renew:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		select {
+		case <-time.After(r.node.Directory().Lease() / renewalsPerLease):
+		case <-ctx.Done():
+		}
+		for more := true; more && ctx.Err() == nil; {
+			var b batch
+			b, more = r.nextRenewals()
+			failures = r.send(ctx, b, failures)
+		}
+	}
+}
+
+// send pushes b, or makes its requests due again. It returns the number of failures in a row.
+func (r *relay) send(ctx context.Context, b batch, failures int) int {
+	if len(b.polls)+len(b.hangups) == 0 {
+		return failures
+	}
+	req := &api.PushRequest{RelaySession: r.session, Hangups: b.hangups}
+	for _, p := range b.polls {
+		req.Asks = append(req.Asks, p.ask)
+	}
+	call, cancel := r.deadline(ctx)
+	defer cancel()
+	if _, err := r.leader.Push(call, req); err == nil {
+		return 0
+	}
+	_ = dial.Pause(ctx, failures+1, longestPause) // the caller checks ctx
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, p := range b.polls {
+		if r.polls[p.ask.Request.Incarnation] == p {
+			r.enqueue(p)
+		}
+	}
+	return failures + 1
 }
 
 // deadline bounds a call to the leader. Pings notice a dead one sooner; this is for one that is stuck.
