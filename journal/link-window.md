@@ -7,15 +7,32 @@ read, and files that arrive side by side all unlock their jobs late.
 
 ## The window
 
-A fixed number of parallel fetches cannot do both, and was not built. The window is twice what the link was measured to carry in the least round trip seen plus 10 ms.
-While the window limits the rate it grows; once the link does, it stops. `tessbench cache fill --link-rates 125e6`, one reader, 150 ms, on a busy machine:
+A fixed number of parallel fetches cannot do both, and was not built. The window is a small multiple of what the link was measured to carry in the least round trip
+seen plus 10 ms. While the window limits the rate it grows; once the link does, it stops.
 
-| | Share of the link, worst of three files | Median |
-|---|---|---|
-| Gain 2, runs of up to 16 MiB (4ab15b8) | 0.87 | 0.94 |
-| **Gain 4 while the rate still rises, runs of up to 4 MiB** (ef51f32) | 0.91 | 0.97 |
+The first benchmark delayed byte streams in a proxy, and said that the job was done: 0.97 of a 125 MB/s, 150 ms link (ef51f32). That left TCP out. With packets delayed and dropped
+instead, the same design got under 0.6, while eight plain TCP streams got 0.93. Share of that link with CUBIC, for a 20 s file from an idle link and then for later ones:
 
-The two changes were not measured apart. The delay came from a proxy, since that machine's kernel had no `netem`; TCP's own slow start is not in these figures.
+| Design | First file | Later files | What we saw |
+|---|---|---|---|
+| HTTP/1.1, a connection for each run (9fe4d2d) | 0.54 | 0.60 | Our reading: each connection idles a round trip between runs and needs several for one, so a gain of 2 never opens the window. |
+| The same, with the gain rising to 10 while replies meet no queue (ddc25e9) | 0.50 | 0.61 | Over 40 connections, some with congestion windows of a few packets. The rate swung between 1% and 95%. |
+| HTTP/2, a few connections kept busy, short runs (25be1b9) | 0.66 | 0.89, 0.93 | Steady at 100%, with dips that we put down to one late run stopping the reader's read-ahead. |
+| **The same, reading far ahead past a late run** (190de0d) | 0.85 | 0.95 to 0.97 | |
+
+All are single runs on a machine whose other load varied, and the last had the least of it, so the last step is not established. BBR got 0.76 and then 0.89 at 25be1b9. With a 30 ms router queue, where eight
+plain streams got 0.86, HTTP/2 got 0.35 to 0.81 and was not improved further. Smaller gains and more connections could not be told from the noise.
+
+## A window that stayed open
+
+Replays broke the fetch-once promise in 5 of 30 runs, by up to 4.2 times, with no fault: the same blocks were sent again every 15 to 35 s. Each transfer was judged alone, by whole TLS
+records, and with enough of them on a starved link all looked silent. Judging a run by every byte from its server (ddc25e9) ended the refetching, but one region still had 11 MB in flight on a 240 kB/s link, and
+starved the others of the origin.
+
+The first guess, that blocks arriving in a bunch passed for a high rate, led to longer samples, which could only make an old rate last longer. The second was that the caches had been warmed over an unlimited link and remembered its rate.
+Now the rate is counted at the sockets and fades with time, idle or not (25be1b9). The same replay then had under 0.2 MB in flight for each region, and 1.000 origin bytes for each distinct one.
+
+## Waiting origins
 
 An origin that is hashing a file holds the window while sending nothing. Its heartbeats tell that from a full link, and the run lends its share to the next file. Lending is bounded
 at four windows, or an origin that is slow for everyone would get ever more requests.

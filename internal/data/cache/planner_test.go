@@ -13,7 +13,11 @@ import (
 
 // planner is the leader's side of Warmth, for one cache.
 type planner struct {
+	t *testing.T
 	orders chan *api.OrdersResponse
+	// calling is held through each call of Orders, and guards sent.
+	calling sync.Mutex
+	sent *api.OrdersResponse
 
 	mu          sync.Mutex
 	seq         uint64
@@ -22,7 +26,7 @@ type planner struct {
 }
 
 func (r *region) startPlanner() *planner {
-	p := &planner{orders: make(chan *api.OrdersResponse)}
+	p := &planner{t: r.t, orders: make(chan *api.OrdersResponse)}
 	path, handler := api.NewWarmthHandler(p)
 	r.Matchmaker.Handle(path, handler, auth.Control, api.Role_ROLE_CACHE)
 	return p
@@ -43,11 +47,18 @@ func (p *planner) Tell(_ context.Context, req *api.TellRequest) (*api.TellRespon
 	return &api.TellResponse{}, nil
 }
 
+// Orders repeats its last answer until the cache confirms it, as the leader does: a reply may be lost.
 func (p *planner) Orders(ctx context.Context, req *api.OrdersRequest) (*api.OrdersResponse, error) {
+	p.calling.Lock()
+	defer p.calling.Unlock()
+	if req.GetSeq() != p.sent.GetSeq() {
+		p.t.Log("a reply with orders was lost")
+		return p.sent, nil
+	}
 	select {
-	case orders := <-p.orders:
-		orders.Seq = req.GetSeq() + 1
-		return orders, nil
+	case p.sent = <-p.orders:
+		p.sent.Seq = req.GetSeq() + 1
+		return p.sent, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
