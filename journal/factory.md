@@ -43,3 +43,7 @@ free cores, and was not committed.
 What remains is in pilots that are partly busy. Most have four slots, and a pilot cannot give back three of them while its last job runs.
 That happens after each burst of ready data and at the end of the night. Starting fewer pilots for a burst would trade it against the
 other aim, and against the time to finish, which matters more. The last row changes two things at once, so it does not say how much is due to each.
+
+The figures in `docs/sites.md` are worse than that row: about 9% with no job at all. To save time I ran six replays at once, expecting each
+to need three cores, and they saturated the machine. A pilot's start counts as idle, and in an earlier run it was already 40% of the time with
+no job, so saturation is the likely cause. That is not shown: the aim of 5% has been met in one run only.
