@@ -15,6 +15,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
+	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/node"
@@ -92,7 +93,7 @@ func (f *fleet) arrive(ctx context.Context) error {
 		matchmakers := f.grid.admin.Dialer().Matchmakers(func() []string { return invitation.Matchmakers })
 		sites[i] = api.NewGridClient(dial.WithToken(matchmakers, func() string { return invitation.Token }), dial.MatchmakerURL, uncompressed())
 	}
-	return inParallel(ctx, len(f.pilots), 20_000, func(ctx context.Context, i int) error { return f.pilots[i].arrive(ctx, sites[f.pilots[i].site]) })
+	return flow.Parallel(ctx, len(f.pilots), 20_000, func(ctx context.Context, i int) error { return f.pilots[i].arrive(ctx, sites[f.pilots[i].site]) })
 }
 
 func (f *fleet) relayClient(address string) api.RelayClient {
@@ -138,7 +139,7 @@ func (f *fleet) setPace(rate float64, window int) {
 // meets the same load as a fast one.
 func (f *fleet) pace() {
 	due, last := 0.0, time.Now()
-	for sleep(f.ctx, time.Millisecond) == nil {
+	for flow.Sleep(f.ctx, time.Millisecond) == nil {
 		now := time.Now()
 		due, last = due+float64(f.rate.Load())*now.Sub(last).Seconds(), now
 		for n := len(f.running); n > 0 && due >= 1 && f.idle.Load() < f.window.Load(); n-- {

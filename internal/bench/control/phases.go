@@ -41,15 +41,6 @@ func (s *samples) quantile(q float64) float64 {
 	return s.times[int(math.Ceil(q*float64(len(s.times))))-1].Seconds()
 }
 
-func sleep(ctx context.Context, d time.Duration) error {
-	select {
-	case <-time.After(d):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
 func (r *run) await(ctx context.Context, what string, done func() bool) error {
 	for deadline := time.Now().Add(patience); !done(); {
 		if time.Now().After(deadline) {

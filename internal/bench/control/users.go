@@ -8,8 +8,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/bench/flow"
@@ -46,19 +44,6 @@ type dataset struct {
 type submission struct {
 	user *client.Client
 	task uint64
-}
-
-// inParallel calls do for each number below n.
-func inParallel(ctx context.Context, n, limit int, do func(ctx context.Context, i int) error) error {
-	g, inner := errgroup.WithContext(ctx)
-	g.SetLimit(limit)
-	for i := 0; i < n && inner.Err() == nil; i++ {
-		g.Go(func() error { return do(inner, i) })
-	}
-	if err := g.Wait(); err != nil {
-		return err
-	}
-	return ctx.Err()
 }
 
 // newUsers issues the users' tokens and registers the catalogue.
