@@ -27,6 +27,10 @@ Cells. No mount changes between jobs: the pilot fills and empties the cell's fol
 is alive. What emptying might miss (System V memory, keys) could only reach the same user, since a cell never serves another.
 The price is a Go process for each running job, and a new cell whenever the user changes.
 
+Two later attempts to make a new cell cheaper did not show in the time from submission to start, which stayed at 39 ms: starting
+the keeper before more of the binary's packages are initialised (c409a60, 13.3 to 11.2 ms of CPU), and building the cell while the
+inputs are fetched (c54133d). A spare cell kept ready was not built, since it would add a process to every idle pilot.
+
 ## A root pilot
 
 With uid 0 mapped to the job, dropping capabilities is not enough: root owns `/etc/shadow` and passes the peer checks of local
@@ -40,6 +44,8 @@ sockets. So jobs become `nobody`. That broke `--mount` of a folder from `mktemp 
 - Nice 10 alone would have done nothing: with the kernel's automatic groups, priority counts only within a session, and each job
   had its own. The pilot now also lowers the priority of the cell's session.
 - `/bin/true` would have reported the keeper's memory as its peak, because a child's `ru_maxrss` starts at its parent's.
+- A sent file was accepted as an output of the same name, on purpose at first. A review showed the cost: a histogram left from a
+  trial run is committed when the program writes none, and a merge adds it in at every level. It never counts now (360984b).
 
 Control groups could not be tried on the development machine, which has version 1 only. They were tested as an unprivileged
 user in a delegated group, on Debian's Linux 6.1 under QEMU.
