@@ -39,5 +39,5 @@ The first attempt was at scale 0.4 on 6 and 2 cores, with a lease of 1 s. After 
 jobs, and some none. The CPU was full, so leases lapsed, inputs were staged again, and that filled the CPU. Those runs said nothing
 about policies and were stopped. They led to the 2 s lease, to a cheaper job program (`replay.md`), and to back-offs in caches and pilots.
 
-Since `4c98c91`, nine tasks in ten save on a signal instead of exiting at each interval. The baseline does not know that option and
+Since `4c98c91`, jobs save on a signal instead of exiting at each interval (at first nine tasks in ten, later all). The baseline does not know that option and
 restarts them all, which costs it more CPU and some slot time. Compare the two builds only on a machine that the baseline does not saturate.

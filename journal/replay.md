@@ -49,6 +49,9 @@ lone `tessbench` could not build it.
 So the restarts had to go. `--save-signal` lets a program save without exiting, which real programs with a slow start need too. With it on nine
 tasks in ten, and the pilot's own savings of the same hour, a replay of 400 busy slots fell from 7 to 9 cores to 5.3 to 6.
 
+The tenth that still restarted then set the night's end whenever CPU was short: in one full-size run on a saturated machine, a 5.5 s job with 15 saves took
+97 s, and the night ended at 187 s with 90% done at 91 s. That measures the machine, so it became `--exit-on-save`, which the CI night and the fault runs use.
+
 ## Ports
 
 Ports picked because they were free were taken by outgoing connections before a late server started, in 5 of 30 runs on machines whose

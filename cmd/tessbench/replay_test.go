@@ -26,7 +26,7 @@ func TestSmallNightKeepsEveryPromise(t *testing.T) {
 	}
 	run("go", "build", "-buildvcs=false", "-o", binary, ".")
 	run(binary, "generate", "night", "1", night, "--scale", "0.02", "--length", "0.12", "--regions", "2")
-	run(binary, "replay", night, "--out", out, "--work", dir, "--limit", "400") // speed is not what is tested
+	run(binary, "replay", night, "--out", out, "--work", dir, "--exit-on-save", "10", "--limit", "400") // speed is not what is tested
 	run(binary, "plot", out)
 
 	var report check.Report

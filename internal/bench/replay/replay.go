@@ -48,6 +48,8 @@ type Options struct {
 	Progress io.Writer
 	// MaxQueued, if not 0, lowers the grid's limit on queued jobs, so that submissions are refused.
 	MaxQueued uint64
+	// ExitOnSave, if not 0, has one task in so many exit 85 at each save instead of saving on a signal.
+	ExitOnSave int
 }
 
 func newMachine(s *scenario.Scenario, o Options, work, historyFile string) (m *machine, err error) {
@@ -172,6 +174,7 @@ func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.User
 	if err != nil {
 		return nil, err
 	}
+	u.ExitOnSave(o.ExitOnSave)
 	if err := u.Register(setUp); err != nil {
 		return nil, err
 	}

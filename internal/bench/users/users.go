@@ -41,8 +41,7 @@ type batch struct {
 	jobs   []*scenario.Job
 	parked int
 	bytes  int // about the size of its request
-	// restarts has its jobs exit at each save, and not save in place. That costs
-	// ten times the CPU, so only one task in ten keeps the path under test.
+	// restarts has its jobs exit at each save, and not save in place.
 	restarts bool
 
 	task     uint64
@@ -86,7 +85,7 @@ func New(ctx context.Context, s *scenario.Scenario, admin *client.Client, log *h
 			j := &s.Jobs[i]
 			w := way{j.SubmitS, j.Checkpoints, j.Streams()}
 			if ways[w] == nil || ways[w].bytes > batchBytes {
-				ways[w] = &batch{key: fmt.Sprintf("%s-%d", plainName(t.Name), len(u.batches)), restarts: len(u.batches)%10 == 0, recorded: map[uint32]string{}}
+				ways[w] = &batch{key: fmt.Sprintf("%s-%d", plainName(t.Name), len(u.batches)), recorded: map[uint32]string{}}
 				u.batches, byUser[t.User] = append(u.batches, ways[w]), append(byUser[t.User], ways[w])
 			}
 			ways[w].jobs = append(ways[w].jobs, j)
@@ -111,6 +110,13 @@ func New(ctx context.Context, s *scenario.Scenario, admin *client.Client, log *h
 
 func each[T any](ctx context.Context, items []T, do func(context.Context, T) error) error {
 	return flow.Parallel(ctx, len(items), parallel, func(ctx context.Context, i int) error { return do(ctx, items[i]) })
+}
+
+// ExitOnSave has one task in n exit and restart at each save, at ten times the CPU. With 0, none does.
+func (u *Users) ExitOnSave(n int) {
+	for i, b := range u.batches {
+		b.restarts = n > 0 && i%n == 0
+	}
 }
 
 // Register adds the scenario's datasets to the catalogue.
