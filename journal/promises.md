@@ -1,0 +1,36 @@
+# Checking the promises under load
+
+The replay and its checker were written by a model that wrote none of the product, from the promises' wording and the public API.
+`docs/promises.md` lists what is checked. This is what the checks found, and where they themselves were wrong.
+
+## Found in the product
+
+| Seen | Cause | Fix |
+|---|---|---|
+| P4 broke in 5 of the baseline's 30 runs, by up to 4.2 times (`baseline.md`). | A cache kept the window that it had measured while being warmed over an unlimited link. On the slow link, hundreds of fetches then timed out and were sent again. The replay's warming provoked it, but any link that slows down would. | `ddc25e9`. The same scenario, seed and policy then gave 1.000 in every region, and finished. |
+| With too little CPU, a night stopped for good: at most a dozen commits in 110 s on several machines. | Timeouts caused reconnections, takeovers and staging again, which took more CPU. | Back-offs in pilots, and `e323e65` in caches. |
+| Sound jobs lost tries: 35 attempts in one small night. | The signal for a save reached a restarted program before it had a handler. | `13a024e` |
+| A link ran at a third to two thirds of its rate while its region's slots were stalled. | Each cache kept to its own share of the cap. | `9fe4d2d` |
+
+A wrong guess about the first: that a slow transfer looked silent only because TLS delivers 16 kB at a time. The trouble was how many transfers there were.
+
+## Found in the checks
+
+No limit, seed or workload was changed to make a run pass. The checker did change, and a second model read each change:
+
+| Change | Why |
+|---|---|
+| P4 became stricter (`e0209d6`). | An origin's fault had excused refetches of any block. The five fault histories recorded until then still passed. |
+| Executions end at their pilot's kill (`5b17101`), and work done after a pause is not counted as lost (`e884647`). | Both had been reported as lost saves. |
+| Two caches failing one just after the other excuse a lost save (`5876d75`). | Both copies were gone, which P6 does not cover. The reader found this too loose, since long-dead caches counted; `fa8d741` tightened it. |
+
+The lease in replays went from 1 s to 2 s (`4804225`), because of the collapse above and not of a failed check.
+
+`faults` lets the faults of one kind take turns, so `storm` was added to strike two matchmakers, a store, both origins, a region's relays and a
+region's caches at once.
+
+## What a replay cannot show
+
+A killed process keeps its page cache, so power loss is left to the simulation, the disk tests and runs on separate machines. There are no full
+disks, clock jumps, cancellations or removals in a replay. Corruption is not applied to a pilot's disk in `faults`, and an origin or relay often has no file
+large enough to corrupt, which the report says.
