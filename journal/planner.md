@@ -1,0 +1,71 @@
+# Planning the links
+
+## The problem
+
+At the baseline `warm-first` took 2.7 to 4.1 times the bound in virtual time, with 38 to 56% of bound slot time stalled
+(medians of seeds 1 to 3). A region that ran out of warm work gave every slot a cold job, and they all waited on one link.
+
+All figures here are finish time over the bound, from `tessbench simulate`, unless they say "real". Tuning used seeds 1 to 24,
+and a table cell is the mean of 5 to 16 of them, with a standard error near 0.02. Seeds 101 to 105 were not tuned on.
+The two planners share the machinery: bind only ready jobs, give each missing file the sum of its readers' gain per missing byte, and order the best.
+They differ in what a job gains, and in which region should run it.
+
+## The options
+
+| Planner | A copy gains | A slot takes |
+|---|---|---|
+| Greedy value per byte (last in d8df584, as `--policy greedy`) | The job's work, over one plus the square of the regions that have it | Any ready job; within a user, those with fewest copies first |
+| **Prices per region and link** | The job's work times the difference in price between its home and this region | Not what a cheaper region can run, or a hungry link is about to copy |
+| A periodic flow or LP | Not built. A file's cost is shared by all its readers, so the problem is not a flow, and a solve over a million jobs would have to leave the leader's loop. The prices are an incremental stand-in for its duals. | |
+
+Seeds 101 to 105 at d8df584, median (worst):
+
+| | `night` | `stampede` | `reclaim-wave` | Bytes entering regions over bytes read, the same three |
+|---|---|---|---|---|
+| Greedy | 1.207 (1.277) | 1.403 (1.462) | 1.208 (1.339) | 1.98%, 1.94%, 2.25% |
+| **Prices** | 1.193 (1.208) | 1.395 (1.440) | 1.192 (1.224) | 1.77%, 1.63%, 1.95% |
+
+REALCOMPARE
+
+Prices were kept for the better worst seeds and the fewer bytes. The medians are within the noise. I had expected prices to win
+by far; nearly all the gain came from what both share, below.
+
+## What mattered
+
+The first version of both (2e1abb2) gave 1.41, 1.98 and 1.47 on the three scenarios.
+
+| Change | Evidence |
+|---|---|
+| **Origins' egress is given out in turns.** | Twelve links drew on one origin at 0.42 of their rate each, the empty region's among them. My first budget counted each link at its measured rate, and so agreed with any sharing. With the cap counted, the new region's link went from 57% to 70% busy. |
+| **Sparse readers are not let in where the file will be staged anyway.** | They had spread slivers of the hot dataset over eleven regions, at some 13 core-seconds a megabyte against 350 for staging. With this, and due jobs waiting their turn at the origin, `stampede` went from 1.84 to 1.65 and its link to 99%. |
+| **Bytes that no region has go early**, except on links of regions that are running dry. | By value alone they came last, and the jobs that read most files are also the longest. Raising the bonus from 4 to 16 took `night` from 1.28 to 1.21. |
+| Pilots drain for late wide jobs. | Without it 1.25 and 1.26 on `night` and `reclaim-wave`, against 1.22 and 1.21. It is one cause of the missed target for a free slot's wait. |
+| Steady machines take jobs that cannot save first. | About a third of nights ended on such a job's second attempt. 1.207 to 1.184 on `night`. |
+| Only the latest jobs go before fair share, and users who lag get more copies (9ebce6b). | Four users with equal demand differed by 1.64 times in the first half of the night, and now by 1.04. (The first figure counted committed work, the second computing.) It cost about 0.02. |
+
+## What did not
+
+- **Making jobs due as their deadline nears.** Completing jobs one by one scatters a dataset: `stampede` went from 1.51 to 1.66. A rule that made a job due for every user with nothing ready also cost, and went.
+- **Ignoring fair share** to run the hardest jobs to move first: no better than with it (1.41 against 1.34 at the time).
+- **Keeping short jobs for the end, or promoting an overloaded region's jobs:** under 0.01, and removed.
+- **Tuning.** Two randomised searches, of about 680 and 640 runs, moved 26 and 20 weights up and down at once. Nearly every effect was under 1%.
+
+## What is left, and why the stampede misses 1.25
+
+Means of seeds 1 to 6, with parts of the problem taken away:
+
+| | `night` | `reclaim-wave` | `stampede` |
+|---|---|---|---|
+| As generated | 1.19 | 1.23 | 1.40 |
+| Exact run times given | 1.16 | 1.18 | 1.32 |
+| Origins four times as fast | 1.19 | 1.20 | 1.34 |
+| Links and origins four times as fast | 1.15 | 1.13 | 1.15 |
+| Both, and exact run times | 1.10 | 1.06 | 1.09 |
+
+The bound counts the new region's 400 slots as busy from the moment they join. But a job reads about seven files, so the first is ready after 10 s
+or more, and half the work has not been submitted yet, so early files unlock less than the link must supply. The region fills only after about a minute, though its link is 97% busy.
+I have no proof that 1.25 is out of reach there. Preempting jobs that save, and racing those that cannot, were not tried; giving every job the ability to save was worth 0.01 to 0.04.
+
+## A mistake in measuring
+
+`simulate` ignored `SIGTERM` until 625426d. Five full-size runs that I believed ended filled the machine's memory, and replays made meanwhile were thrown away.
