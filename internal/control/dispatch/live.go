@@ -20,7 +20,7 @@ func (r *reign) live() *api.GridState {
 	state := &api.GridState{}
 	regions := map[string]*api.RegionState{}
 	for _, region := range r.dir.GetLayout().GetRegions() {
-		regions[region.GetName()] = &api.RegionState{Name: region.GetName(), LinkCapacityBytesPerS: region.GetLinkBytesPerS()}
+		regions[region.GetName()] = &api.RegionState{Name: region.GetName(), LinkCapacityBytesPerS: r.sched.LinkRate(region.GetName())}
 		state.Regions = append(state.Regions, regions[region.GetName()])
 	}
 	for _, site := range r.dir.GetLayout().GetSites() {

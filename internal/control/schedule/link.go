@@ -61,7 +61,7 @@ func (s *Scheduler) meter(r *region, bytes int64) {
 	}
 	memory := max(s.cfg.Lease/10, 3)
 	if r.awaited == 0 && dt > 0 { // the first moments say little, so they are weighed against the assumption
-		r.arrived, r.awaited = r.arrived+r.rate()*memory/10, memory/10
+		r.arrived, r.awaited = r.rate()*memory/10, memory/10
 	}
 	fade := memory / (memory + dt)
 	r.arrived, r.awaited = r.arrived*fade+float64(bytes), r.awaited*fade+dt
@@ -164,4 +164,14 @@ func (p *planner) timeFetching() {
 		}
 	}
 	p.fetching = max(p.fetching, bytes/max(rate, 1))
+}
+
+// LinkRate returns what a region's link has been measured to carry while it was in use, or its cap until then.
+func (s *Scheduler) LinkRate(region string) float64 {
+	for _, r := range s.regions {
+		if r.name == region && r.awaited > 0 {
+			return r.rate()
+		}
+	}
+	return s.cfg.Links[region]
 }
