@@ -46,6 +46,16 @@ func TestAWSRenewsItsTokenAndIgnoresThisMachinesClock(t *testing.T) {
 	})
 }
 
+func TestAWSHibernationLeavesNoTime(t *testing.T) {
+	watch(t, "aws", leastNotice, func(w http.ResponseWriter, r *http.Request, _ int64) {
+		if r.Method == http.MethodPut {
+			fmt.Fprint(w, "token")
+			return
+		}
+		fmt.Fprintf(w, `{"action": "hibernate", "time": %q}`, time.Now().Add(2*time.Minute).Format(time.RFC3339))
+	})
+}
+
 func TestGCPWaitsForTheChangeThroughAnOutage(t *testing.T) {
 	watch(t, "gcp", 30*time.Second, func(w http.ResponseWriter, r *http.Request, n int64) {
 		switch query := r.URL.Query(); {
@@ -62,12 +72,18 @@ func TestGCPWaitsForTheChangeThroughAnOutage(t *testing.T) {
 	})
 }
 
-func TestAzureHeedsOnlyThisMachinesPreemption(t *testing.T) {
+func TestAzureHeedsOnlyThisMachinesNearestEnd(t *testing.T) {
+	for _, kind := range []string{"Preempt", "Terminate", "Reboot", "Redeploy"} {
+		t.Run(kind, func(t *testing.T) { testAzure(t, kind) })
+	}
+}
+
+func testAzure(t *testing.T, kind string) {
 	event := func(kind, machine string, in time.Duration) string {
 		return fmt.Sprintf(`{"EventType": %q, "Resources": [%q], "NotBefore": %q}`, kind, machine, time.Now().Add(in).UTC().Format(http.TimeFormat))
 	}
 	watch(t, "azure", 30*time.Second, func(w http.ResponseWriter, r *http.Request, n int64) {
-		others := event("Preempt", "pool_2", time.Hour) + "," + event("Freeze", "pool_1", time.Hour)
+		others := event("Preempt", "pool_2", time.Minute) + "," + event("Freeze", "pool_1", time.Minute) + "," + event("Terminate", "pool_1", 15*time.Minute)
 		switch {
 		case r.Header.Get("Metadata") != "true" || !r.URL.Query().Has("api-version"):
 			w.WriteHeader(http.StatusBadRequest)
@@ -76,7 +92,7 @@ func TestAzureHeedsOnlyThisMachinesPreemption(t *testing.T) {
 		case n < 4:
 			fmt.Fprintf(w, `{"DocumentIncarnation": 1, "Events": [%s]}`, others)
 		default:
-			fmt.Fprintf(w, `{"DocumentIncarnation": 2, "Events": [%s,%s]}`, others, event("Preempt", "pool_1", 30*time.Second))
+			fmt.Fprintf(w, `{"DocumentIncarnation": 2, "Events": [%s,%s,%s]}`, others, event("Reboot", "pool_1", time.Minute), event(kind, "pool_1", 30*time.Second))
 		}
 	})
 }

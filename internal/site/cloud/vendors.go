@@ -34,9 +34,15 @@ func (v *aws) look(ctx context.Context, w *Watcher) (time.Duration, bool, error)
 	case err != nil:
 		return 0, false, err
 	}
-	var action struct{ Time time.Time }
+	var action struct {
+		Action string
+		Time   time.Time
+	}
 	if err := json.Unmarshal(a.body, &action); err != nil {
 		return 0, false, fmt.Errorf("read the instance action: %w", err)
+	}
+	if action.Action == "hibernate" { // which begins at once
+		return leastNotice, true, nil
 	}
 	return a.until(action.Time), true, nil
 }
@@ -62,6 +68,10 @@ func (v *gcp) look(ctx context.Context, w *Watcher) (time.Duration, bool, error)
 // azure polls Scheduled Events, which also lists those of neighbouring machines.
 type azure struct{ name string }
 
+// azureHorizon is how near an event must be to count as notice. Some are announced days ahead, and may yet be
+// cancelled or overtaken by a preemption; a pilot on notice takes no work, and stops watching.
+const azureHorizon = 2 * time.Minute
+
 func (v *azure) look(ctx context.Context, w *Watcher) (time.Duration, bool, error) {
 	if v.name == "" {
 		a, err := w.ask(ctx, quick, http.MethodGet, "/metadata/instance/compute/name?api-version=2021-02-01&format=text", "Metadata", "true")
@@ -84,12 +94,14 @@ func (v *azure) look(ctx context.Context, w *Watcher) (time.Duration, bool, erro
 	if err := json.Unmarshal(a.body, &scheduled); err != nil {
 		return 0, false, fmt.Errorf("read the scheduled events: %w", err)
 	}
+	left := azureHorizon
 	for _, event := range scheduled.Events {
 		ours := slices.ContainsFunc(event.Resources, func(name string) bool { return strings.EqualFold(name, v.name) })
-		if ours && (event.EventType == "Preempt" || event.EventType == "Terminate") {
+		// A Freeze keeps the machine's memory; these do not.
+		if ours && slices.Contains([]string{"Preempt", "Terminate", "Reboot", "Redeploy"}, event.EventType) {
 			start, _ := http.ParseTime(event.NotBefore) // blank once the event has started
-			return a.until(start), true, nil
+			left = min(left, a.until(start))
 		}
 	}
-	return 0, false, nil
+	return left, left < azureHorizon, nil
 }
