@@ -207,7 +207,7 @@ func TestAServerThatMisbehavesForAWhileOnlyDelaysReads(t *testing.T) {
 			files.ServeHTTP(w, r)
 			return
 		}
-		fault, _ := faults.Load(requests.Add(1))
+		fault, _ := faults.LoadAndDelete(requests.Add(1))
 		good := httptest.NewRecorder()
 		files.ServeHTTP(good, r)
 		w.Header().Set("Content-Range", good.Header().Get("Content-Range"))
@@ -230,9 +230,35 @@ func TestAServerThatMisbehavesForAWhileOnlyDelaysReads(t *testing.T) {
 	for _, fault := range []string{"down", "token expired", "other range", "cut short", "flipped"} {
 		for _, when := range []int64{1, 2} { // while hashing, and while sending
 			s.entry.Id++
-			faults.Store(requests.Load()+when, fault)
+			at := requests.Load() + when
+			faults.Store(at, fault)
 			if err := s.outcome(); err != nil {
 				t.Fatalf("%s at request %d: %v", fault, when, err)
+			}
+			if _, waiting := faults.Load(at); waiting || requests.Load() < at-when+3 {
+				t.Fatalf("%s at request %d spoiled no request", fault, when)
+			}
+		}
+	}
+}
+
+func TestAServerThatFailsTheListingBeforeAHashOnlyDelaysReads(t *testing.T) {
+	t.Parallel()
+	var faults sync.Map // a status, by method
+	s := newSite(t, func(files http.Handler, w http.ResponseWriter, r *http.Request) {
+		if status, ok := faults.LoadAndDelete(r.Method); ok {
+			w.WriteHeader(status.(int))
+			return
+		}
+		files.ServeHTTP(w, r)
+	})
+	for _, method := range []string{"PROPFIND", http.MethodHead} {
+		for _, status := range []int{http.StatusServiceUnavailable, http.StatusForbidden} {
+			s.entry.Id++
+			faults.Store(method, status)
+			s.check(s.outcome())
+			if _, waiting := faults.Load(method); waiting || s.stamp.Load() == 0 {
+				t.Fatalf("%d to %s: the fault never happened, or the hash was logged without a stamp", status, method)
 			}
 		}
 	}
