@@ -212,6 +212,10 @@ func (n *Node) poll(ctx context.Context) error {
 	if err != nil || resp.Directory == nil {
 		return err
 	}
+	// Keys come with the directory that lists them: a relay renews each pilot's session once, as it passes that on.
+	if !slices.Equal(resp.Directory.KeyIds, n.Directory().KeyIds) {
+		return n.join(ctx)
+	}
 	identity := proto.CloneOf(c.identity)
 	identity.Grant.Directory = resp.Directory
 	return n.keep(identity)

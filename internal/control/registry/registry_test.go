@@ -80,6 +80,23 @@ func TestFolderServesOneNode(t *testing.T) {
 	}
 }
 
+func TestAServerHasANewKeyBeforeItShowsTheDirectoryThatListsIt(t *testing.T) {
+	g := nodetest.New(t, nil)
+	n, _ := serve(g, cache("a"), "")
+	g.Settle(n)
+	for want := uint32(2); want < 12; want++ {
+		if _, err := g.Registry.RotateKey(t.Context(), new(api.RotateKeyRequest)); err != nil {
+			t.Fatal(err)
+		}
+		for changed := n.Changed(); n.Directory().KeyIds[0] != want; changed = n.Changed() {
+			<-changed
+		}
+		if got := auth.KeyID(n.Keys.Sign(auth.Data, new(api.Claims))); got != want {
+			t.Fatalf("its directory lists key %d, and it signs with %d", want, got)
+		}
+	}
+}
+
 func TestKeyRotationOverlaps(t *testing.T) {
 	g := nodetest.New(t, nil)
 	a, _ := serve(g, cache("a"), "")
