@@ -119,7 +119,7 @@ func newKeyCommand() *cobra.Command {
 		}))
 	}
 	add("rotate", "Sign with a new key, and have every server renew its certificate; older tokens stay good", false,
-		"Issue new tokens to admins, users and sites, let running jobs end, then run `tess admin key retire`.")
+		"Issue new tokens to admins, users and sites, restart pilots and factories with them, let running jobs end, then run `tess admin key retire`.")
 	add("retire", "Refuse everything that was signed with an older key", true, "")
 	return cmd
 }
