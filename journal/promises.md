@@ -10,6 +10,7 @@ The replay and its checker were written by a model that wrote none of the produc
 | P4 broke in 5 of the baseline's 30 runs, by up to 4.2 times (`baseline.md`). | A cache kept the window that it had measured while being warmed over an unlimited link. On the slow link, hundreds of fetches then timed out and were sent again. The replay's warming provoked it, but any link that slows down would. | `ddc25e9`. The same scenario, seed and policy then gave 1.000 in every region, and finished. |
 | With too little CPU, a night stopped for good: at most a dozen commits in 110 s on several machines. | Timeouts caused reconnections, takeovers and staging again, which took more CPU. | Back-offs in pilots, and `e323e65` in caches. |
 | Sound jobs lost tries: 35 attempts in one small night. | The signal for a save reached a restarted program before it had a handler. | `13a024e` |
+| P6 broke in a full-size night on a quiet machine: 7 of 685 interruptions cost up to two intervals. | In the rush at time 0, some 540 programs were killed by their first save signal and rerun with twice the interval. Only an exit 85 reset that, so those that save on a signal kept it for life. Small nights have no such rush. | The first save restores the interval. |
 | A link ran at a third to two thirds of its rate while its region's slots were stalled. | Each cache kept to its own share of the cap. | `9fe4d2d` |
 
 A wrong guess about the first: that a slow transfer looked silent only because TLS delivers 16 kB at a time. The trouble was how many transfers there were.

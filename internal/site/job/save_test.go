@@ -110,3 +110,12 @@ func TestLiveSaverMustCatchItsSignalAndSaveOneFile(t *testing.T) {
 	m.run(savingLive("trap '' USR1; mkdir ckpt/n; sleep 600")).ends(failed, "must be one file")
 	m.run(savingLive("sleep 600")).ends(failed, "must catch its --save-signal")
 }
+
+func TestALongerIntervalEndsWithTheFirstLiveSave(t *testing.T) {
+	// Its slow start stretches the interval to 1.6 s, at which eight more saves would take 13 s.
+	b := savingLive(`sleep 0.9; n=0; trap 'n=$((n+1)); echo $n > new; mv new ckpt/n' USR1
+until [ $n -ge 1 ]; do sleep 0.01; done; from=$(date +%s)
+until [ $n -ge 9 ]; do sleep 0.01; done; [ $(($(date +%s) - from)) -lt 8 ] && echo soon > out`)
+	b.Program.SaveEveryS = 0.05
+	newMachine(t).run(b).gives(map[string]string{"out": "soon\n"})
+}

@@ -57,13 +57,17 @@ func (a *Attempt) runOnce(ctx context.Context, args []string, result string) err
 	return end.failure()
 }
 
+func (a *Attempt) saveEvery() time.Duration {
+	if every := api.Duration(a.b.GetProgram().GetSaveEveryS()); every > 0 {
+		return every
+	}
+	return defaultSaveEvery
+}
+
 // runSaving runs a program that saves its own state. Every start is from a clean
 // directory and the last save, so it behaves alike whether or not it has moved.
 func (a *Attempt) runSaving(ctx context.Context, args []string) error {
-	every := api.Duration(a.b.GetProgram().GetSaveEveryS())
-	if every <= 0 {
-		every = defaultSaveEvery
-	}
+	every := a.saveEvery()
 	a.markFoothold()
 	for unsaved, empty := 0, a.cell.Clear; ; empty = a.cell.ClearWork {
 		if err := a.furnish(empty, a.state); err != nil {

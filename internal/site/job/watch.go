@@ -88,6 +88,9 @@ func (w *watch) askToSave(ctx context.Context, noticed bool) error {
 		taken, err := w.live.take(ctx)
 		if w.awaiting = !taken; err != nil {
 			return err
+		} else if taken {
+			// The interval may have been stretched to let the program start, which it now has.
+			w.saveAfter = w.a.saveEvery()
 		}
 	}
 	switch due := w.worked >= w.saveAfter; {
