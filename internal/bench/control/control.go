@@ -66,10 +66,10 @@ type Result struct {
 
 // FailoverResult describes the killing of the leader at peak.
 type FailoverResult struct {
-	ResumeS    float64 `json:"resume_s"`    // until a report sent after the kill was committed
-	RebindS    float64 `json:"rebind_s"`    // until a pilot that reported after the kill had its next job
-	RecoverS   float64 `json:"recover_s"`   // until under a tenth of a second's slots stood empty
-	LeasesLost int64   `json:"leases_lost"` // running attempts stopped, or bound elsewhere, within a lease and a quarter
+	ResumeS    float64  `json:"resume_s"`    // until a report sent after the kill was committed
+	RebindS    float64  `json:"rebind_s"`    // until a pilot that reported after the kill had its next job
+	RecoverS   *float64 `json:"recover_s"`   // until under a tenth of a second's slots stood empty; null if over half a lease
+	LeasesLost int64    `json:"leases_lost"` // running attempts stopped, or bound elsewhere, within a lease and a quarter
 }
 
 // ReplaceResult describes a follower's return with an empty disk, at half of peak.

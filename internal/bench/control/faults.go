@@ -33,12 +33,17 @@ func (r *run) failover(ctx context.Context) error {
 	if err := r.await(ctx, "commits resume", func() bool { return o.commit.Load() != 0 && o.binding.Load() != 0 }); err != nil {
 		return err
 	}
-	if err := r.await(ctx, "the backlog is gone", func() bool { return float64(f.idle.Load()) < r.Rate/10 }); err != nil {
-		return err
-	}
 	result := &FailoverResult{
 		ResumeS: (dying + time.Duration(o.commit.Load())).Seconds(), RebindS: (dying + time.Duration(o.binding.Load())).Seconds(),
-		RecoverS: time.Since(killed).Seconds(),
+	}
+	r.Progress("commits resumed after %.2f s, and bindings after %.2f s", result.ResumeS, result.RebindS)
+	// A leader that cannot keep up with the peak never clears its backlog.
+	recovered := func() bool { return float64(f.idle.Load()) < r.Rate/10 }
+	if err := r.await(ctx, "the backlog is gone", func() bool { return recovered() || time.Since(killed) > r.Lease/2 }); err != nil {
+		return err
+	}
+	if recovered() {
+		result.RecoverS = new(time.Since(killed).Seconds())
 	}
 	// Slowly enough that many of the jobs that ran at the kill must outlast a lease.
 	f.setPace(min(r.Rate, float64(r.Pilots)/r.Lease.Seconds()/2), r.Pilots)

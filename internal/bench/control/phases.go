@@ -123,6 +123,7 @@ func (r *run) fullSpeed(ctx context.Context) error {
 	took := time.Since(began).Seconds()
 	r.result.CommitsPerS, r.result.StartsPerS = float64(f.committed.Load()-commits)/took, float64(f.started.Load()-starts)/took
 	r.result.LeaderCores = (proc.CPUSeconds(leader.PID) - cpuBefore) / took
+	r.Progress("%.0f commits a second", r.result.CommitsPerS)
 	return errors.Join(err, r.quiesce(ctx))
 }
 
