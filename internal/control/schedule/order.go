@@ -81,7 +81,7 @@ func (p *planner) lag(u *user) float64 {
 
 // overtake changes the order of a board in two ways.
 //
-// A user who asks for little goes before the critical jobs of others, so that cutting the tail only reorders
+// A user who asks for little, or lags, goes before the critical jobs of others, so that cutting the tail only reorders
 // the work of those who have most. And room for a job that few slots fit goes to one, if its user's turn has
 // about come: once other jobs have the room, it can only be had again by leaving slots idle.
 func (p *planner) overtake(r *region, t tier, q *query, first *job) *job {
@@ -89,7 +89,7 @@ func (p *planner) overtake(r *region, t tier, q *query, first *job) *job {
 		return nil
 	}
 	if t == criticalTier {
-		if j := r.boards[plainTier].first(q); j != nil && j.task.user.claim() < lightClaim*p.meanClaim {
+		if j := r.boards[plainTier].first(q); j != nil && (j.task.user.claim() < lightClaim*p.meanClaim || p.lag(j.task.user) > lagFirst) {
 			return j
 		}
 	}
@@ -113,7 +113,9 @@ func (p *planner) drains(pl *pilot, j *job) bool {
 	if j.express { // a small task cannot wait for its class to starve
 		pressure = max(pressure, pressureDrain+10*(p.now-j.entered)/p.length)
 	}
-	if pressure < pressureDrain {
+	if p.lag(j.task.user) > lagFirst {
+		pressure = max(pressure, lagPressure)
+	} else if pressure < pressureDrain {
 		return false
 	}
 	ends := slices.SortedStableFunc(slices.Values(pl.runs), func(a, b *run) int { return cmp.Compare(p.left(a), p.left(b)) })

@@ -43,7 +43,7 @@ const (
 	// A job's pressure is its urgency over the time that the queue will take. Past these it goes first among its
 	// user's jobs; goes before fair share; is no longer yielded; may risk a reclaim; and has pilots drain for it.
 	pressureFirst    = 0.4
-	pressureCritical = 0.5
+	pressureCritical = 0.6
 	pressureNoYield  = 1.0
 	pressureRisk     = 1.0
 	pressureDrain    = 1.1
@@ -55,8 +55,11 @@ const (
 	// A wide job takes room from a narrow one if its user's share is within this factor of the waterline.
 	turnMargin = 1.05
 	// A user's lag counts in full from 1.5/lagFrom of the window's work. It adds lagGain times itself to the gain
-	// of a copy, and above lagNoYield that user's jobs are not yielded.
-	lagFrom    = 8
-	lagGain    = 4
-	lagNoYield = 0.05
+	// of a copy, and above lagNoYield that user's jobs are not yielded. Above lagFirst they go before
+	// others' critical jobs, and pilots drain for the wide ones as for a job at lagPressure.
+	lagFrom     = 8
+	lagGain     = 4
+	lagNoYield  = 0.05
+	lagFirst    = 0.015
+	lagPressure = 0.7
 )
