@@ -25,7 +25,10 @@ Seeds 101 to 105 at d8df584, median (worst):
 | Greedy | 1.207 (1.277) | 1.403 (1.462) | 1.208 (1.339) | 1.98%, 1.94%, 2.25% |
 | **Prices** | 1.193 (1.208) | 1.395 (1.440) | 1.192 (1.224) | 1.77%, 1.63%, 1.95% |
 
-REALCOMPARE
+Real replays of `night` at 120 slots in 6 regions, one run each on a machine that was saturated about half the time, did not
+favour prices: seeds 101 and 102 gave 1.63 and 1.39 for greedy (d8df584), and 1.86 and 1.43 for prices (625426d), with 2.9% and 3.1% against
+2.9% and 2.7% of bytes read coming in. They came after greedy had been removed, and are too few and too disturbed to overturn the choice, but they do not confirm it.
+The two were not compared on real processes at 1,000 slots.
 
 Prices were kept for the better worst seeds and the fewer bytes. The medians are within the noise. I had expected prices to win
 by far; nearly all the gain came from what both share, below.
@@ -42,6 +45,11 @@ The first version of both (2e1abb2) gave 1.41, 1.98 and 1.47 on the three scenar
 | Pilots drain for late wide jobs. | Without it 1.25 and 1.26 on `night` and `reclaim-wave`, against 1.22 and 1.21. It is one cause of the missed target for a free slot's wait. |
 | Steady machines take jobs that cannot save first. | About a third of nights ended on such a job's second attempt. 1.207 to 1.184 on `night`. |
 | Only the latest jobs go before fair share, and users who lag get more copies (9ebce6b). | Four users with equal demand differed by 1.64 times in the first half of the night, and now by 1.04. (The first figure counted committed work, the second computing.) It cost about 0.02. |
+
+That last result did not last. After more tuning for the tail, which watched only finish times, equal users were 1.24 times apart on the
+held-out seeds. The one with two-core jobs was first in line but rarely fitted, once pilots drained only for late jobs. A lagging user now overtakes critical jobs
+and has pilots drain (873ff88): 1.03 to 1.07. On those seeds `reclaim-wave` went from 1.15 to 1.23 and `stampede` from 1.31 to 1.35, while `night` stayed at 1.16;
+on the tuning seeds a like change cost 0.01 or less.
 
 ## What did not
 
@@ -64,7 +72,7 @@ Means of seeds 1 to 6, with parts of the problem taken away:
 
 The bound counts the new region's 400 slots as busy from the moment they join. But a job reads about seven files, so the first is ready after 10 s
 or more, and half the work has not been submitted yet, so early files unlock less than the link must supply. The region fills only after about a minute, though its link is 97% busy.
-I have no proof that 1.25 is out of reach there. Preempting jobs that save, and racing those that cannot, were not tried; giving every job the ability to save was worth 0.01 to 0.04.
+I have no proof that 1.25 is out of reach there. Staging from another region's cache would use the links that stand idle while an origin is the limit. That, preempting jobs that save, and racing those that cannot, were not tried; giving every job the ability to save was worth 0.01 to 0.04.
 
 ## A mistake in measuring
 
