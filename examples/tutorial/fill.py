@@ -14,7 +14,7 @@ def masses(path: str, scale: float) -> np.ndarray:
         p = file["Pairs"].arrays(library="np")
     pt1, pt2 = scale * p["pt1"], scale * p["pt2"]
     mass = np.sqrt(2 * pt1 * pt2 * (np.cosh(p["eta1"] - p["eta2"]) - np.cos(p["phi1"] - p["phi2"])))
-    return mass[(pt1 > 20) & (pt2 > 20)]
+    return np.asarray(mass[(pt1 > 20) & (pt2 > 20)])
 
 
 values = np.concatenate([masses(path, SCALES[sys.argv[1]]) for path in sys.argv[3:]])
