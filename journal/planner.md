@@ -76,4 +76,4 @@ I have no proof that 1.25 is out of reach there. Staging from another region's c
 
 ## A mistake in measuring
 
-`simulate` ignored `SIGTERM` until 625426d. Five full-size runs that I believed ended filled the machine's memory, and replays made meanwhile were thrown away.
+`simulate` ignored `SIGTERM` until 625426d. Five full-size runs that I believed ended filled the machine's memory (they grew to 20 GB and more, probably through tracing of mine that kept every job; without it a run stays under 6 GB), and replays made meanwhile were thrown away.

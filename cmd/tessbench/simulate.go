@@ -94,7 +94,7 @@ func newSimulateCommand() *cobra.Command {
 	f.StringSliceVar(&policies, "policy", schedule.Policies()[:1], "policies to compare, of "+strings.Join(schedule.Policies(), ", "))
 	f.UintSliceVar(&seeds, "seeds", []uint{1}, "seeds for generated scenarios")
 	f.Float64Var(&size.Scale, "scale", 0, "as for generate")
-	f.BoolVar(&full, "full-size", false, "generate at the real size: 250,000 slots and 2M jobs; needs up to 14 GB with GOMEMLIMIT=14GiB")
+	f.BoolVar(&full, "full-size", false, "generate at the real size: 250,000 slots and 2M jobs; a run takes some 6 GB and 15 minutes")
 	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")
 	f.BoolVar(&trace, "trace", false, "print slots and links over time to standard error; for one run at a time")
 	return cmd
