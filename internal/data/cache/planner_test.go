@@ -13,11 +13,11 @@ import (
 
 // planner is the leader's side of Warmth, for one cache.
 type planner struct {
-	t *testing.T
+	t      *testing.T
 	orders chan *api.OrdersResponse
 	// calling is held through each call of Orders, and guards sent.
 	calling sync.Mutex
-	sent *api.OrdersResponse
+	sent    *api.OrdersResponse
 
 	mu          sync.Mutex
 	seq         uint64
