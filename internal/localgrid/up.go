@@ -19,6 +19,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/auth"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/units"
 )
@@ -223,9 +224,25 @@ func (g *Grid) reshape(ctx context.Context, admin *client.Client, before, after 
 	if _, err := admin.Admin.Apply(ctx, &api.ApplyRequest{Layout: d.Layout}); err != nil {
 		return err
 	}
+	if err := g.dropRetiredTokens(d); err != nil {
+		return err
+	}
 	return g.issueTokens(func(req *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
 		return admin.Admin.IssueToken(ctx, req)
 	})
+}
+
+// dropRetiredTokens removes the join tokens whose key an admin has retired, so that they are issued again.
+func (g *Grid) dropRetiredTokens(d *api.Directory) error {
+	for _, n := range g.spec.Nodes {
+		path := n.tokenPath(g.Dir)
+		if invitation, err := auth.ReadInvitation("@" + path); err == nil && !slices.Contains(d.KeyIds, auth.KeyID(invitation.Token)) {
+			if err := os.Remove(path); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // install copies the binary into the grid's folder, so that processes.json stays good after `go run` has removed its own.
