@@ -1,0 +1,121 @@
+package e2e
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/localgrid/gridtest"
+)
+
+// readColdFiles keeps jobs running on files that no cache has, with a sent script, until the returned function is called.
+func readColdFiles(t *testing.T, g *gridtest.Grid) (stop func()) {
+	g.Write(g.Work, "show.sh", []byte(`cat "$1"`))
+	ctx, cancel := context.WithCancel(t.Context())
+	var user sync.WaitGroup
+	user.Go(func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			name := fmt.Sprint("cold", i)
+			for file := range 4 {
+				g.Write(g.Archive, fmt.Sprint(name, "/", file), []byte(name))
+			}
+			try := func(args ...string) string {
+				stdout, stderr, code := g.Try(args...)
+				if code != 0 {
+					t.Errorf("tess %s: exit code %d: %s", strings.Join(args, " "), code, stderr)
+					cancel()
+				}
+				return strings.TrimSpace(stdout)
+			}
+			try("dataset", "add", name, name)
+			task := try("submit", "--wait", "--dataset", name, "--send", "show.sh", "--", "sh", "show.sh", "{input}")
+			if got := try("logs", "--stdout", task+".3"); got != name {
+				t.Errorf("job %s.3 read %q, want %q", task, got, name)
+			}
+		}
+	})
+	stop = func() { cancel(); user.Wait() }
+	t.Cleanup(stop)
+	return stop
+}
+
+func TestKeysAreRotatedAndRetiredUnderLoad(t *testing.T) {
+	t.Parallel()
+	shape := gridtest.Small()
+	shape.Caches, shape.Pilots, shape.Mounts = 2, 2, []string{t.TempDir()}
+	g := gridtest.Start(t, shape)
+	early := g.As("early")
+	flag := filepath.Join(shape.Mounts[0], "go")
+	across := g.Run("submit", "--", "sh", "-c", `until [ -e "$0" ]; do sleep 0.05; done; echo done`, flag)
+	g.Eventually("the long job runs", func() bool { return strings.Contains(g.Run("jobs", across), "running") })
+
+	g.Run("admin", "key", "rotate")
+	if _, stderr, code := g.Try("admin", "key", "retire"); code != 1 || !strings.Contains(stderr, "your own token") {
+		t.Fatalf("an admin locked themselves out: exit code %d: %s", code, stderr)
+	}
+	g.Run("admin", "token", "issue", "admin", "admin", "--save", localgrid.ConfigPath(g.Dir))
+	early.Run("status")
+	g.Admin = g.Admin.As(g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_ADMIN, Name: "admin"}))
+	user := g.As("alice")
+	l := &ledger{t: t, g: user}
+	stop, stopReading := l.load(), readColdFiles(t, user)
+	l.complete()
+	g.Eventually("the old key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire"); return code == 0 })
+	g.Eventually("the old token is refused", func() bool { _, _, code := early.Try("status"); return code == 1 })
+	l.complete()
+	g.Write(shape.Mounts[0], "go", nil)
+	g.Run("wait", across)
+	if got := g.Run("logs", "--stdout", across+".0"); got != "done" {
+		t.Errorf("the job that began under the old key printed %q", got)
+	}
+	stop()
+	stopReading()
+	l.audit(l.tasks...)
+	for _, p := range g.Processes() {
+		if !g.Running(p.Name) {
+			t.Errorf("%s has stopped", p.Name)
+		}
+	}
+
+	// The tokens that `up` keeps for its pilots were signed with the old key.
+	if err := g.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = localgrid.Down(g.Dir) })
+	g.Run("up", "--dir", g.Dir, "--detach")
+	l.complete()
+}
+
+func TestServersAreDrainedAndRemovedUnderLoad(t *testing.T) {
+	t.Parallel()
+	shape := gridtest.Small()
+	shape.Caches, shape.Pilots = 2, 2
+	g := gridtest.Start(t, shape)
+	l := &ledger{t: t, g: g}
+	stop, stopReading := l.load(), readColdFiles(t, g)
+	l.complete()
+	if _, stderr, code := g.Try("admin", "node", "remove", "store-0"); code != 1 || !strings.Contains(stderr, "drain it") {
+		t.Fatalf("removing a store that was not drained: exit code %d: %s", code, stderr)
+	}
+	for _, name := range []string{"r0-cache-0", "r0-relay-0", "store-0"} {
+		g.Run("admin", "node", "drain", name)
+		l.complete()
+		g.Eventually(name+" is removed", func() bool { _, _, code := g.Try("admin", "node", "remove", name); return code == 0 })
+		g.Eventually(name+" stops", func() bool { return !g.Running(name) })
+		if err := os.RemoveAll(g.Process(name).Dir); err != nil {
+			t.Fatal(err)
+		}
+		l.complete()
+	}
+	stop()
+	stopReading()
+	awaitHealthy(g)
+	g.Kill("store-1") // so each output must be on both that are left
+	l.audit(l.tasks...)
+}
