@@ -52,6 +52,7 @@ func newMachine(t *testing.T, change ...func(*sandbox.Config, *Config)) *machine
 	cfg.Cells, err = sandbox.New(box)
 	must(t, err)
 	t.Cleanup(cfg.Cells.Close)
+	cfg.StartTime = 2 * time.Second
 	m.runner, err = NewRunner(cfg)
 	must(t, err)
 	t.Cleanup(m.runner.Close)

@@ -88,7 +88,8 @@ func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duratio
 	})
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()
 	result, err := a.cell.Run(ctx, a.inImage(sandbox.Command{
-		Args: args, Env: a.env, Memory: memory, Stdout: a.stdout, Stderr: a.stderr, Terminate: w.terminate, Signals: w.signals,
+		Args: args, Env: a.env, Memory: memory, StartTime: a.runner.cfg.StartTime,
+		Stdout: a.stdout, Stderr: a.stderr, Terminate: w.terminate, Signals: w.signals,
 	}))
 	close(w.done)
 	watching.Wait()

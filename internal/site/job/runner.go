@@ -6,9 +6,11 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"os"
 	"path/filepath"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
@@ -36,6 +38,9 @@ type Config struct {
 	Settings func() *api.Settings
 	// SoftwareBytes bounds the bundles and images kept for later jobs.
 	SoftwareBytes int64
+	// StartTime is how long a program may take to catch its signals; 0 is 30 s.
+	// On an overloaded machine even a small one has been seen to need several seconds.
+	StartTime time.Duration
 	// CVMFS says where each repository on offer is.
 	CVMFS map[string]string
 	// Apptainer is the full path of the program that runs images, if there is one.
@@ -54,6 +59,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 	if err := sandbox.RemoveAll(cfg.Dir); err != nil {
 		return nil, err
 	}
+	cfg.StartTime = cmp.Or(cfg.StartTime, answerTime)
 	r := &Runner{cfg: cfg, software: newSoftware(filepath.Join(cfg.Dir, "software"), cfg.SoftwareBytes)}
 	return r, os.MkdirAll(r.software.dir, 0o700)
 }

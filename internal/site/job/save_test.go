@@ -113,9 +113,20 @@ func TestLiveSaverMustCatchItsSignalAndSaveOneFile(t *testing.T) {
 
 func TestALongerIntervalEndsWithTheFirstLiveSave(t *testing.T) {
 	// Its slow start stretches the interval to 1.6 s, at which eight more saves would take 13 s.
-	b := savingLive(`sleep 0.9; n=0; trap 'n=$((n+1)); echo $n > new; mv new ckpt/n' USR1
+	b := savingLive(`trap 'trap - USR1; kill -USR1 $$' USR1; sleep 0.9 & wait; n=0; trap 'n=$((n+1)); echo $n > new; mv new ckpt/n' USR1
 until [ $n -ge 1 ]; do sleep 0.01; done; from=$(date +%s)
 until [ $n -ge 9 ]; do sleep 0.01; done; [ $(($(date +%s) - from)) -lt 8 ] && echo soon > out`)
 	b.Program.SaveEveryS = 0.05
 	newMachine(t).run(b).gives(map[string]string{"out": "soon\n"})
+}
+
+func TestASlowStartCostsNoTry(t *testing.T) {
+	const slow = "sleep 2.5; echo started > out"
+	for _, b := range []*api.Binding{saving(slow, 0.6), savingLive(slow)} {
+		t.Run("signal "+b.GetProgram().GetSaveSignal(), func(t *testing.T) {
+			m := newMachine(t)
+			m.runner.cfg.StartTime = answerTime // the default
+			m.run(b).gives(map[string]string{"out": "started\n"})
+		})
+	}
 }

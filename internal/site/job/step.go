@@ -14,11 +14,10 @@ const (
 
 	defaultSaveEvery = 5 * time.Minute
 	// A program is blamed for answering SIGTERM with anything but a save once it
-	// has done so maxUnsaved times in a row, the last after at least startTime, or
+	// has done so maxUnsaved times in a row, the last after at least Config.StartTime, or
 	// answerTime if it has shown that it can save. One that runs on for an
 	// interval and answerTime is taken to ignore the signal.
 	maxUnsaved = 3
-	startTime  = 2 * time.Second
 	answerTime = 30 * time.Second
 )
 
@@ -89,7 +88,7 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 		default:
 			// The signal may have crossed the program's start or its end, so it runs again
 			// with a longer interval. Whatever it wrote since its last save may be partial.
-			enough := startTime
+			enough := a.runner.cfg.StartTime
 			if len(a.state) > 0 {
 				enough = answerTime
 			}

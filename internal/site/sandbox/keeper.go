@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/signal"
 	"strconv"
+	"strings"
 	"syscall"
 	"time"
 
@@ -130,7 +131,7 @@ func (k *keeper) run(d delivery) Result {
 		return Result{StartError: err.Error(), ExitCode: 127}
 	}
 	var result Result
-	k.supervise(pid, d.Run.Memory, &result)
+	k.supervise(pid, d.Run, &result)
 	// Whatever the program left running ends with it.
 	for reap(pid, unix.WNOHANG, &result) != noChildren {
 		k.killAll()
@@ -143,8 +144,18 @@ func (k *keeper) run(d delivery) Result {
 	return result
 }
 
+// catches reports whether the process has a handler for the signal.
+func catches(pid int, signal syscall.Signal) bool {
+	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status")
+	_, rest, _ := strings.Cut(string(status), "\nSigCgt:\t")
+	digits, _, _ := strings.Cut(rest, "\n")
+	mask, _ := strconv.ParseUint(digits, 16, 64)
+	return mask>>(signal-1)&1 == 1
+}
+
 // supervise returns when the program has ended or must.
-func (k *keeper) supervise(pid int, limit int64, result *Result) {
+func (k *keeper) supervise(pid int, cmd *Command, result *Result) {
+	limit, began := cmd.Memory, time.Now()
 	look := time.NewTimer(nextWatch(limit, 0))
 	defer look.Stop()
 	for {
@@ -159,6 +170,9 @@ func (k *keeper) supervise(pid int, limit int64, result *Result) {
 			}
 			if reapProgram(pid, result) {
 				return
+			}
+			if d.Signal != unix.SIGTERM && time.Since(began) < cmd.StartTime && !catches(pid, d.Signal) {
+				continue
 			}
 			if unix.Kill(pid, d.Signal) == nil && d.Signal == unix.SIGTERM {
 				result.Terminated = true

@@ -19,6 +19,8 @@ type Command struct {
 	Env []string
 	// Memory, if not zero, is the most that all its processes may hold, in bytes.
 	Memory int64
+	// StartTime is for how long Signals are dropped if the program has yet to catch them.
+	StartTime time.Duration
 
 	Stdout, Stderr io.Writer `json:"-"`
 	// Terminate, once closed, has SIGTERM sent to the program.
