@@ -151,7 +151,7 @@ func TestColdFilesCrossEachLinkOnce(t *testing.T) {
 	shape.Regions, shape.Slots = 3, 8
 	g := gridtest.Start(t, shape)
 	sums, total := addDataset(g, "hot", 4, 400_000)
-	task := g.Run("submit", "--dataset", "hot", "--files-per-job", "4", "--each", "copy="+numbers(500), "--env", "COPY={copy}",
+	task := g.Run("submit", "--dataset", "hot", "--files-per-job", "4", "--each", "copy="+numbers(500),
 		"--", "sh", "-c", hashJob, "{copy}", "{inputs}")
 	checkHashes(t, g, task, 500, func(int) []string { return sums })
 

@@ -79,8 +79,9 @@ func TestStoppedAttemptIsKilledAndCanBeWatchedUntilThen(t *testing.T) {
 }
 
 func TestPilotDrainsBeforeItsEnd(t *testing.T) {
+	t.Parallel() // it waits for the serial tests, so it comes before the clock is read
 	end := time.Now().Add(8 * time.Second)
-	s := newScript(t, 60, pilot.Config{AnyUser: true, End: end, Notice: time.Minute})
+	s := startScript(t, 60, pilot.Config{AnyUser: true, End: end, Notice: time.Minute})
 	c := s.next()
 	if left := c.GetTimeLeftS(); left <= 0 || left > 6.5 {
 		t.Errorf("offers %v s of 8, which leaves no time to drain", left)
@@ -121,8 +122,9 @@ func TestIdlePilotSaysGoodbye(t *testing.T) {
 func TestOrphanEndsItselfAndItsJobs(t *testing.T) {
 	s := newScript(t, 0.2, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
 	mark := fmt.Sprint("802.", os.Getpid())
-	for c := s.next(); !sleeping(mark); c = s.next() {
-		c.bind(s.binding(0, "ada", "exec sleep "+mark))
+	// Looking through a busy machine's processes can outlast the idle time, so the binding goes first.
+	for started := false; !started; started = sleeping(mark) {
+		s.next().bind(s.binding(0, "ada", "exec sleep "+mark))
 	}
 	for {
 		select {

@@ -60,6 +60,10 @@ func (s *script) Sync(ctx context.Context, req *api.SyncRequest) (*api.SyncRespo
 
 func newScript(t *testing.T, lease float64, cfg pilot.Config) *script {
 	t.Parallel()
+	return startScript(t, lease, cfg)
+}
+
+func startScript(t *testing.T, lease float64, cfg pilot.Config) *script {
 	s := &script{t: t, grid: nodetest.New(t, &api.Settings{LeaseS: lease}), calls: make(chan *call), left: make(chan error, 1)}
 	relay := s.grid.Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
 	path, handler := api.NewRelayHandler(s)
