@@ -129,7 +129,9 @@ func (n *Night) beyondP6(j *job, e *history.Execution, resumedS float64) bool {
 		for _, c := range region.CacheNodes {
 			switch {
 			case !slices.Contains(f.v.Nodes, c.Name):
-			case f.v.Action == scenario.Join && over:
+			case f.v.Action == scenario.Join && !over && len(failed) == len(region.CacheNodes):
+				return true
+			case f.v.Action == scenario.Join && (over || !failed[c.Name]):
 				delete(failed, c.Name)
 			case f.v.Stops() || f.v.Action != scenario.Join && !over:
 				failed[c.Name] = !over
