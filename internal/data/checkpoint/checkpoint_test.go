@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net/http"
 	"os"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -240,4 +241,29 @@ func BenchmarkSave(b *testing.B) {
 			}
 		})
 	}
+}
+
+// lateCaches fails the first call to each of its addresses.
+type lateCaches struct {
+	http.RoundTripper
+	late sync.Map
+}
+
+func (l *lateCaches) RoundTrip(r *http.Request) (*http.Response, error) {
+	if _, late := l.late.LoadAndDelete(r.URL.Host); late {
+		return nil, os.ErrDeadlineExceeded
+	}
+	return l.RoundTripper.RoundTrip(r)
+}
+
+func TestAnEmptyCacheDoesNotSpeakForTwoSlowOnes(t *testing.T) {
+	r := newRegion(t, 3)
+	r.save(attempt(0, 1), 1, r.keeper(0, 0), r.keeper(0, 1))
+	direct := r.Matchmaker.Dialer.Bulk(api.Role_ROLE_CACHE)
+	defer direct.CloseIdleConnections()
+	transport := &lateCaches{RoundTripper: direct}
+	transport.late.Store(r.keeper(0, 0).Address, true)
+	transport.late.Store(r.keeper(0, 1).Address, true)
+	r.client = NewClient(&http.Client{Transport: transport}, "r0", r.Directory)
+	r.mustResume(0, []uint32{1}, 1, 1)
 }

@@ -152,7 +152,10 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 		patience := c.patience() << (2 * round)
 		offers, err := c.find(ctx, capability, id, resume, c.patience()<<round)
 		failures = []error{err}
-		again := len(offers) == 0 && err != nil
+		if err != nil && round < rounds-1 {
+			continue // an older save, or none, is a last resort
+		}
+		again := false
 		for _, o := range offers {
 			m, err := c.unpack(ctx, capability, id, o, dir, patience)
 			if err == nil {
@@ -181,7 +184,8 @@ type offer struct {
 }
 
 // find asks the caches what they have, and returns it best first. Once one has
-// a checkpoint of the newest attempt, the others get only a moment more.
+// a checkpoint of the newest attempt, the others get only a moment more. The error
+// says that a better one may lie with caches that did not answer.
 func (c *Client) find(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, patience time.Duration) ([]offer, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -225,8 +229,9 @@ func (c *Client) find(ctx context.Context, capability string, id *api.AttemptID,
 		}
 	}
 	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.Serial, a.Serial)) })
-	if len(failures) < len(addresses) {
-		failures = nil // waiting for the rest would cost more than the work that they might save
+	// Fewer silent caches than a save has copies cannot hide it, so they are not worth waiting for.
+	if len(offers) > 0 && offers[0].rank == 0 || len(failures) < min(copies, len(addresses)) {
+		failures = nil
 	}
 	return offers, errors.Join(failures...)
 }
