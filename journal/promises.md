@@ -20,12 +20,17 @@ A wrong guess about the first: that a slow transfer looked silent only because T
 
 `faults` seeds 1001 to 1020 and `storm` 1001 to 1004, all new, twelve at a time on 32 cores. That was meant to save time, and put the load
 average near 1,000, which found the last bug above. On `6b3f270` the first twelve all failed for that one reason, and the others were
-stopped. On `3b0db46`, with the same seeds and settings, all 24 passed; `docs/promises.md` has the totals. The first attempt had the test suite running
+stopped. On `3b0db46`, with the same seeds and settings, all 24 passed, with 20,204 commits. The first attempt had the test suite running
 beside it and the second did not.
 
 **Open:** in those runs 25 of 2,629 interruptions cost more than one save, up to 8 s at an interval of 0.6 s. Of the three worst, two
 programs had been asked to save too seldom or never, so their pilots were presumably starved. The third had saved 14 times, moved to
 another region with no fault near, and began again from nothing. Whether its saves never reached a cache, or loading them timed out, is not known.
+
+Reading the loader showed one way for that to happen: any one cache's answer ended the search, even an empty cache's while both keepers
+were slow. `15476e8` asks again when enough caches are silent to hide a save. Twenty new seeds followed; `docs/promises.md` has the totals.
+Six with room on the machine had no overrun. Fourteen at once, a heavier load than before, had 5% against the earlier 1%, so that cause was not
+the main one. Those 74 have not been examined. The guess is that starved pilots ask for and store saves late, while their programs only sleep and so keep pace.
 
 ## Found in the checks
 
