@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 
@@ -14,6 +13,7 @@ import (
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/waittest"
 )
 
 func cache(name string) *api.Node {
@@ -23,15 +23,6 @@ func cache(name string) *api.Node {
 func serve(g *nodetest.Grid, who *api.Node, dir string) (*node.Node, func()) {
 	n := g.Join(who, dir)
 	return n, g.Run(n, func(ctx context.Context) error { return n.Serve(ctx) })
-}
-
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting until %s", what)
-		}
-	}
 }
 
 func TestServersLearnOfEachOtherAndOfMoves(t *testing.T) {
@@ -44,7 +35,7 @@ func TestServersLearnOfEachOtherAndOfMoves(t *testing.T) {
 	}
 	stop()
 	moved, _ := serve(g, cache("b"), b.Dir)
-	eventually(t, "a learns b's new address", func() bool { return a.Directory().Node("b").Address == moved.Address })
+	waittest.Until(t, "a learns b's new address", func() bool { return a.Directory().Node("b").Address == moved.Address })
 }
 
 func TestRemovedServerStopsAndStaysOut(t *testing.T) {
@@ -115,12 +106,12 @@ func TestKeyRotationOverlaps(t *testing.T) {
 	g.Run(late, func(ctx context.Context) error { return late.Serve(ctx) })
 	fresh := g.Keyring().Sign(auth.Data, new(api.Claims))
 	accepts := func(token string) bool { _, err := late.Keys.Verify(auth.Data, token); return err == nil }
-	eventually(t, "the new key arrives", func() bool { return accepts(fresh) })
+	waittest.Until(t, "the new key arrives", func() bool { return accepts(fresh) })
 	if !accepts(old) {
 		t.Error("the old key did not overlap")
 	}
-	eventually(t, "retiring is allowed", func() bool { return rotate(true) == nil })
-	eventually(t, "the old key is refused", func() bool { return !accepts(old) && accepts(fresh) })
+	waittest.Until(t, "retiring is allowed", func() bool { return rotate(true) == nil })
+	waittest.Until(t, "the old key is refused", func() bool { return !accepts(old) && accepts(fresh) })
 }
 
 func TestApply(t *testing.T) {
@@ -161,7 +152,7 @@ func TestStoresAreNotRemovedUnsafely(t *testing.T) {
 	for _, name := range []string{"a", "b", "c"} {
 		serve(g, &api.Node{Name: name, Role: api.Role_ROLE_STORE}, "")
 	}
-	eventually(t, "all report", func() bool {
+	waittest.Until(t, "all report", func() bool {
 		return !slices.ContainsFunc(g.Registry.Nodes(), func(n *api.NodeState) bool { return !n.Up })
 	})
 	set := func(name string, state api.SetNodeStateRequest_State) error {

@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/waittest"
 )
 
 // grid is some stores, a log of tombstones and a client.
@@ -163,7 +164,7 @@ func (g *grid) holders(stored *api.Stored) (holders []*testStore) {
 func (g *grid) awaitSites(sites int, all []*api.Stored) {
 	g.t.Helper()
 	for _, stored := range all {
-		nodetest.Await(g.t, "copies of "+stored.Object, func() bool {
+		waittest.Until(g.t, "copies of "+stored.Object, func() bool {
 			holders, at := g.holders(stored), map[string]bool{}
 			for _, s := range holders {
 				at[s.Site] = true

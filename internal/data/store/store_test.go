@@ -23,7 +23,7 @@ import (
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/waittest"
 )
 
 func TestAnUploadIsAtTwoSitesWhenItReturns(t *testing.T) {
@@ -108,7 +108,7 @@ func (g *grid) load() (next func() []*api.Stored, stop func() []*api.Stored) {
 	}
 	next = func() []*api.Stored {
 		want := len(sofar()) + 20
-		nodetest.Await(g.t, "uploads to go on", func() bool { return len(sofar()) >= want })
+		waittest.Until(g.t, "uploads to go on", func() bool { return len(sofar()) >= want })
 		return sofar()
 	}
 	return next, func() []*api.Stored { cancel(); wg.Wait(); return sofar() }
@@ -153,7 +153,7 @@ func TestALostSiteIsRepairedAroundAndThenBackTo(t *testing.T) {
 	g.wipe(g.stores[0])
 	g.wipe(g.stores[1])
 	g.mustRead(all)
-	nodetest.Await(t, "the single copies to be reported", func() bool { return g.Status(g.stores[2].Name).GetSingleCopies() == 60 })
+	waittest.Until(t, "the single copies to be reported", func() bool { return g.Status(g.stores[2].Name).GetSingleCopies() == 60 })
 }
 
 func TestAFrozenStoreStopsNeitherUploadsNorReads(t *testing.T) {
@@ -204,15 +204,15 @@ func TestAnObjectWithNoGoodCopyIsReportedUntilItIsDeleted(t *testing.T) {
 		parceltest.Flip(t, s.Dir, output(victim.Object)["result"])
 		g.start(s)
 	}
-	nodetest.Await(t, "the report", reported)
+	waittest.Until(t, "the report", reported)
 	for _, s := range holders {
 		s.stop()
 		g.start(s)
 	}
 	began := time.Now()
-	nodetest.Await(t, "a report from after the restarts", func() bool { return time.Since(began) > 2*g.Directory().Lease() && reported() })
+	waittest.Until(t, "a report from after the restarts", func() bool { return time.Since(began) > 2*g.Directory().Lease() && reported() })
 	g.bury(victim.Object)
-	nodetest.Await(t, "the report to end", func() bool { return !reported() })
+	waittest.Until(t, "the report to end", func() bool { return !reported() })
 }
 
 func TestOnlyATombstoneDeletesAndNothingBringsBack(t *testing.T) {
@@ -224,7 +224,7 @@ func TestOnlyATombstoneDeletesAndNothingBringsBack(t *testing.T) {
 	g.bury(api.TaskObjects(1))
 	awaitGone := func() {
 		for _, stored := range doomed {
-			nodetest.Await(t, "the deletion of "+stored.Object, func() bool { return len(g.holders(stored)) == 0 })
+			waittest.Until(t, "the deletion of "+stored.Object, func() bool { return len(g.holders(stored)) == 0 })
 		}
 	}
 	awaitGone()
@@ -250,10 +250,10 @@ func TestFullStoresSaySoAndUploadsWaitForRoom(t *testing.T) {
 		_, err := g.put("task/2/0/1/", parceltest.Files{"f": parceltest.Noise("", 700_000)}.Parcel(t))
 		done <- err
 	}()
-	nodetest.Await(t, "both to be full", func() bool { return g.Status(g.stores[0].Name).GetFull() && g.Status(g.stores[1].Name).GetFull() })
+	waittest.Until(t, "both to be full", func() bool { return g.Status(g.stores[0].Name).GetFull() && g.Status(g.stores[1].Name).GetFull() })
 	g.bury(api.TaskObjects(1))
 	check(t, <-done)
-	nodetest.Await(t, "both to have room", func() bool { return !g.Status(g.stores[0].Name).GetFull() && !g.Status(g.stores[1].Name).GetFull() })
+	waittest.Until(t, "both to have room", func() bool { return !g.Status(g.stores[0].Name).GetFull() && !g.Status(g.stores[1].Name).GetFull() })
 }
 
 func TestADrainedStoreCanBeRemoved(t *testing.T) {
@@ -266,12 +266,12 @@ func TestADrainedStoreCanBeRemoved(t *testing.T) {
 	g.Settle(g.stores[0].Node, g.stores[1].Node, g.stores[2].Node)
 	g.awaitSites(2, all)
 	for _, stored := range all {
-		nodetest.Await(t, "two copies elsewhere", func() bool {
+		waittest.Until(t, "two copies elsewhere", func() bool {
 			h := g.holders(stored)
 			return slices.Contains(h, g.stores[0]) && slices.Contains(h, g.stores[2])
 		})
 	}
-	nodetest.Await(t, "the drain to be reported", func() bool { return g.Status(leaving.Name).GetSingleCopies() == 0 })
+	waittest.Until(t, "the drain to be reported", func() bool { return g.Status(leaving.Name).GetSingleCopies() == 0 })
 }
 
 func TestMembersAreServedAsProvedBlocks(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/waittest"
 )
 
 const commandLimit = 5 * time.Minute
@@ -158,9 +159,5 @@ func (g *Grid) Write(dir, name string, content []byte) {
 // Eventually waits until done returns true, and fails the test if that takes two minutes.
 func (g *Grid) Eventually(what string, done func() bool) {
 	g.t.Helper()
-	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(25 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			g.t.Fatalf("gave up waiting until %s", what)
-		}
-	}
+	waittest.Within(g.t, 2*time.Minute, what, done)
 }

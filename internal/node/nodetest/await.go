@@ -2,19 +2,15 @@ package nodetest
 
 import (
 	"testing"
-	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/waittest"
 )
 
 // Await polls until done, and fails the test if that takes a minute.
 func Await(t testing.TB, what string, done func() bool) {
 	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(10 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting for %s", what)
-		}
-	}
+	waittest.Until(t, what, done)
 }
 
 // Status is what the named server last reported, or nil.
