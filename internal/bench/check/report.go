@@ -47,6 +47,7 @@ type Report struct {
 	UserShare map[scenario.Label]float64 `json:"user_share"`
 
 	Loans    *Loans                `json:"factories,omitempty"`
+	Turnover Turnover              `json:"turnover"`
 	Reclaims Reclaims              `json:"reclaims"`
 	Regions  map[string]RegionData `json:"regions"`
 	Roles    map[string]RoleUse    `json:"roles"`
@@ -110,6 +111,7 @@ func (n *Night) Judge() *Report {
 	n.measureReclaims(r)
 	n.measureExposure(r)
 	n.measureFairness(r)
+	r.Turnover = n.turnover()
 	r.SlotWaitP99S = spread(n.slotWaits()).P99
 	r.SmallTaskExtraP99S = spread(n.smallTaskExtras()).P99
 	if n.Bounds.ReadBytes > 0 {

@@ -29,13 +29,15 @@ type workDir string
 func (w workDir) path(parts ...string) string {
 	return filepath.Join(string(w), filepath.Join(parts...))
 }
-func (w workDir) grid() string                   { return w.path("grid") }
-func (w workDir) archive(origin string) string   { return w.path("archive", origin) }
-func (w workDir) accessLog(origin string) string { return w.path("archive", origin+".access.jsonl") }
-func (w workDir) snapshot(node string) string    { return w.path("time-0", node) }
+func (w workDir) grid() string                 { return w.path("grid") }
+func (w workDir) archive(origin string) string { return w.path("archive", origin) }
+func (w workDir) snapshot(node string) string  { return w.path("time-0", node) }
+
+// accessLog lies with the records and not with the disks, which a power cut may take.
+func accessLog(out, node string) string { return filepath.Join(out, node+".access.jsonl") }
 
 // nodes lists the scenario's processes. Jobs are shown the program at jobProgram.
-func nodes(t *scenario.Topology, work workDir, jobProgram string) (all []node) {
+func nodes(t *scenario.Topology, work workDir, out, jobProgram string) (all []node) {
 	add := func(kind, name, region, site string, args ...string) {
 		all = append(all, node{shaper.Host{Name: name, Kind: kind, Region: region, Site: site}, args})
 	}
@@ -43,7 +45,7 @@ func nodes(t *scenario.Topology, work workDir, jobProgram string) (all []node) {
 		add(scenario.KindControl, matchmakerName(i), "", "")
 	}
 	for _, o := range t.Origins {
-		add(scenario.KindOrigin, o.Name, "", "", "--archive", work.archive(o.Name), "--access-log", work.accessLog(o.Name))
+		add(scenario.KindOrigin, o.Name, "", "", "--archive", work.archive(o.Name), "--access-log", accessLog(out, o.Name))
 	}
 	for i := range scenario.Stores {
 		add(scenario.KindStore, scenario.StoreName(i), "", fmt.Sprintf("central-%d", i))

@@ -102,7 +102,7 @@ func (m *machine) copyAccessLogs(from time.Time) error {
 	}
 	for _, o := range m.scenario.Origins {
 		var lines []line
-		if err := scenario.ReadLines(m.work.accessLog(o.Name), line{}, &lines); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := scenario.ReadLines(accessLog(m.out, o.Name), line{}, &lines); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		for _, l := range lines {

@@ -56,7 +56,10 @@ func newMachine(s *scenario.Scenario, o Options, work, historyFile string) (m *m
 	if err := errors.Join(os.MkdirAll(o.Out, 0o755), os.MkdirAll(work, 0o755)); err != nil {
 		return nil, err
 	}
-	m = &machine{scenario: s, moves: s.Timeline(), work: workDir(work), out: o.Out, progress: o.Progress}
+	m = &machine{scenario: s, moves: s.Timeline(), work: workDir(work), progress: o.Progress}
+	if m.out, err = filepath.Abs(o.Out); err != nil {
+		return nil, err
+	}
 	m.name, _ = os.Hostname()
 	m.log, err = history.Create(filepath.Join(o.Out, historyFile))
 	return m, err
@@ -136,7 +139,7 @@ func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.User
 	if err := errors.Join(err, install(self)); err != nil {
 		return nil, err
 	}
-	m.nodes = nodes(&m.scenario.Topology, m.work, self)
+	m.nodes = nodes(&m.scenario.Topology, m.work, m.out, self)
 	m.adopt(func(node) bool { return true })
 	m.network = shaper.New(&m.scenario.Topology)
 	if m.proxy, err = shaper.Listen(ctx, m.network); err != nil {
