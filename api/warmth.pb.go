@@ -193,6 +193,8 @@ type CacheStats struct {
 	ServedBytes        int64                  `protobuf:"varint,5,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`
 	FetchingS          float64                `protobuf:"fixed64,6,opt,name=fetching_s,json=fetchingS,proto3" json:"fetching_s,omitempty"`                             // time with a fetch in flight
 	DemandBacklogBytes int64                  `protobuf:"varint,7,opt,name=demand_backlog_bytes,json=demandBacklogBytes,proto3" json:"demand_backlog_bytes,omitempty"` // that readers wait for now
+	RegionBytes        int64                  `protobuf:"varint,8,opt,name=region_bytes,json=regionBytes,proto3" json:"region_bytes,omitempty"`                        // fetched from other regions' caches; not among origin_bytes
+	LentBytes          int64                  `protobuf:"varint,9,opt,name=lent_bytes,json=lentBytes,proto3" json:"lent_bytes,omitempty"`                              // sent to other regions' caches; not among served_bytes
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -272,6 +274,20 @@ func (x *CacheStats) GetFetchingS() float64 {
 func (x *CacheStats) GetDemandBacklogBytes() int64 {
 	if x != nil {
 		return x.DemandBacklogBytes
+	}
+	return 0
+}
+
+func (x *CacheStats) GetRegionBytes() int64 {
+	if x != nil {
+		return x.RegionBytes
+	}
+	return 0
+}
+
+func (x *CacheStats) GetLentBytes() int64 {
+	if x != nil {
+		return x.LentBytes
 	}
 	return 0
 }
@@ -526,9 +542,12 @@ func (x *OrdersResponse) GetRanks() []*Ranked {
 }
 
 type Stage struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	File          *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
-	Parts         uint64                 `protobuf:"fixed64,2,opt,name=parts,proto3" json:"parts,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	File  *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
+	Parts uint64                 `protobuf:"fixed64,2,opt,name=parts,proto3" json:"parts,omitempty"`
+	// A region whose caches are believed to hold the parts. They are asked first, and whatever
+	// they do not send promptly comes from an origin. Empty means the origins.
+	FromRegion    string `protobuf:"bytes,3,opt,name=from_region,json=fromRegion,proto3" json:"from_region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -575,6 +594,13 @@ func (x *Stage) GetParts() uint64 {
 		return x.Parts
 	}
 	return 0
+}
+
+func (x *Stage) GetFromRegion() string {
+	if x != nil {
+		return x.FromRegion
+	}
+	return ""
 }
 
 type Ranked struct {
@@ -642,7 +668,7 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x03(\x04R\x05files\x12\x14\n" +
 	"\x05parts\x18\x06 \x03(\x06R\x05parts\x12)\n" +
 	"\x05stats\x18\a \x01(\v2\x13.tess.v1.CacheStatsR\x05stats\x126\n" +
-	"\vunavailable\x18\b \x03(\v2\x14.tess.v1.UnavailableR\vunavailable\"\x8c\x02\n" +
+	"\vunavailable\x18\b \x03(\v2\x14.tess.v1.UnavailableR\vunavailable\"\xce\x02\n" +
 	"\n" +
 	"CacheStats\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -653,7 +679,10 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\fserved_bytes\x18\x05 \x01(\x03R\vservedBytes\x12\x1d\n" +
 	"\n" +
 	"fetching_s\x18\x06 \x01(\x01R\tfetchingS\x120\n" +
-	"\x14demand_backlog_bytes\x18\a \x01(\x03R\x12demandBacklogBytes\"9\n" +
+	"\x14demand_backlog_bytes\x18\a \x01(\x03R\x12demandBacklogBytes\x12!\n" +
+	"\fregion_bytes\x18\b \x01(\x03R\vregionBytes\x12\x1d\n" +
+	"\n" +
+	"lent_bytes\x18\t \x01(\x03R\tlentBytes\"9\n" +
 	"\vUnavailable\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"3\n" +
@@ -670,10 +699,12 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x05reset\x18\x03 \x01(\bR\x05reset\x12$\n" +
 	"\x05stage\x18\x04 \x03(\v2\x0e.tess.v1.StageR\x05stage\x12\x18\n" +
 	"\aunstage\x18\x05 \x03(\x04R\aunstage\x12%\n" +
-	"\x05ranks\x18\x06 \x03(\v2\x0f.tess.v1.RankedR\x05ranks\"@\n" +
+	"\x05ranks\x18\x06 \x03(\v2\x0f.tess.v1.RankedR\x05ranks\"a\n" +
 	"\x05Stage\x12!\n" +
 	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\x12\x14\n" +
-	"\x05parts\x18\x02 \x01(\x06R\x05parts\"?\n" +
+	"\x05parts\x18\x02 \x01(\x06R\x05parts\x12\x1f\n" +
+	"\vfrom_region\x18\x03 \x01(\tR\n" +
+	"fromRegion\"?\n" +
 	"\x06Ranked\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12!\n" +
 	"\x04rank\x18\x02 \x01(\x0e2\r.tess.v1.RankR\x04rank*\x86\x01\n" +
