@@ -47,6 +47,7 @@ type region struct {
 	backlog  float64 // bytes of demand
 	credit   float64 // that the link has carried toward the next part
 	outbound float64 // when the link has sent the outputs given to it
+	spare    float64 // bytes that it can send to other regions in this step, beside those
 
 	fetched, distinct float64
 	busy              float64 // seconds' worth of the link that were used
@@ -67,6 +68,7 @@ type replica struct {
 type transfer struct {
 	file  int32
 	parts uint64
+	from  *region // nil is the origin
 }
 
 func (w *world) loadData() {
@@ -127,12 +129,13 @@ func (r *region) touch(id int32) *replica {
 	return c
 }
 
-func (r *region) obey(o schedule.Orders) {
+func (w *world) obey(o schedule.Orders) {
+	r := w.byName[o.Region]
 	for _, id := range o.Unstage {
 		r.staging = slices.DeleteFunc(r.staging, func(t transfer) bool { return t.file == int32(id) })
 	}
 	for _, st := range o.Stage {
-		r.staging = append(r.staging, transfer{int32(st.File), st.Parts})
+		r.staging = append(r.staging, transfer{int32(st.File), st.Parts, w.byName[st.From]})
 	}
 	for _, rk := range o.Ranks {
 		id := int32(rk.File)
@@ -183,7 +186,7 @@ func (w *world) ask(r *region, c *replica, parts uint64) float64 {
 	bytes := w.files[c.file].bytes(parts)
 	c.asked |= parts
 	r.backlog += bytes
-	r.demand = append(r.demand, transfer{c.file, parts})
+	r.demand = append(r.demand, transfer{c.file, parts, nil})
 	return bytes
 }
 
@@ -191,6 +194,9 @@ func (w *world) ask(r *region, c *replica, parts uint64) float64 {
 func (w *world) flow() {
 	for i := range w.origins {
 		w.origins[i].budget = min(w.origins[i].budget, 0) + w.origins[i].rate*w.step
+	}
+	for _, r := range w.regions {
+		r.spare = r.rate * (w.step - min(max(r.outbound-w.now, 0), w.step))
 	}
 	w.turn++
 	for i := range w.regions {
@@ -209,6 +215,11 @@ func (w *world) flow() {
 	}
 }
 
+// holds reports whether r, which may be nil, can send the parts to another region.
+func (r *region) holds(id int32, parts uint64) bool {
+	return r != nil && r.online && r.copies[id] != nil && parts&^r.copies[id].parts == 0
+}
+
 // carry spends the link's budget on a queue of transfers, and returns what is left of it.
 func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 	for len(*queue) > 0 {
@@ -221,8 +232,12 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 			continue
 		}
 		f := &w.files[t.file]
-		sent := max(0, min(budget, f.origin.budget, f.bytes(t.parts)-r.credit))
-		budget, f.origin.budget, r.credit = budget-sent, f.origin.budget-sent, r.credit+sent
+		egress := &f.origin.budget
+		if t.from.holds(t.file, t.parts) {
+			egress = &t.from.spare
+		}
+		sent := max(0, min(budget, *egress, f.bytes(t.parts)-r.credit))
+		budget, *egress, r.credit = budget-sent, *egress-sent, r.credit+sent
 		var landed uint64
 		for part := f.bytes(1); t.parts != 0 && r.credit >= part*(1-1e-9); r.credit -= part {
 			landed |= t.parts & -t.parts

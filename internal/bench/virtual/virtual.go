@@ -125,7 +125,7 @@ func (w *world) tick() {
 		w.bind(b)
 	}
 	for _, o := range orders {
-		w.after(w.Latency/2, func() { w.byName[o.Region].obey(o) })
+		w.after(w.Latency/2, func() { w.obey(o) })
 	}
 	w.account()
 }

@@ -31,7 +31,7 @@ type cache struct {
 	down         bool // it must start again with a snapshot
 	heard        float64
 	stats        *api.CacheStats
-	rate         float64 // of origin bytes, lately
+	rate         float64 // of bytes that came over the link, lately
 	rateFrom     struct{ at, bytes float64 }
 
 	sent    *api.OrdersResponse // not yet known to be obeyed
@@ -82,13 +82,13 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 	if stats := req.GetStats(); stats != nil {
 		traffic := schedule.Traffic{Capacity: stats.GetCapacityBytes(), Backlog: stats.GetDemandBacklogBytes()}
 		if c.stats == nil {
-			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(stats.GetOriginBytes())
+			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(fetched(stats))
 		} else {
-			traffic.Fetched = max(0, stats.GetOriginBytes()-c.stats.GetOriginBytes())
+			traffic.Fetched = max(0, fetched(stats)-fetched(c.stats))
 		}
 		if dt := r.now - c.rateFrom.at; dt >= min(r.lease(), 5) {
-			c.rate = max(0, float64(stats.GetOriginBytes())-c.rateFrom.bytes) / dt
-			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(stats.GetOriginBytes())
+			c.rate = max(0, float64(fetched(stats))-c.rateFrom.bytes) / dt
+			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(fetched(stats))
 		}
 		c.stats = stats
 		r.sched.SetTraffic(c.name, traffic)
@@ -102,6 +102,9 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 	c.deliver(r.id)
 	return true
 }
+
+// fetched returns the bytes that have come over the link to a cache.
+func fetched(stats *api.CacheStats) int64 { return stats.GetOriginBytes() + stats.GetRegionBytes() }
 
 // warmthKnown reports whether binding may begin: right after an election, unknown is not cold.
 func (r *reign) warmthKnown() bool {
@@ -145,7 +148,7 @@ func (r *reign) order(all []schedule.Orders) {
 		for _, st := range o.Stage {
 			if file, err := catalog.File(r.db, st.File); r.check(err) {
 				to := owner(st.File)
-				to.Stage = append(to.Stage, &api.Stage{File: file, Parts: st.Parts})
+				to.Stage = append(to.Stage, &api.Stage{File: file, Parts: st.Parts, FromRegion: st.From})
 			}
 		}
 		for _, rk := range o.Ranks {

@@ -99,14 +99,13 @@ func (p *planner) undue(j *job) {
 
 // nextDue returns a file that r lacks for one of the jobs that are due there: small tasks first, and then
 // the user who has had the fewest bytes this way.
-func (p *planner) nextDue(r *region) *file {
+func (p *planner) nextDue(r *region) (next *file, from *outlet) {
 	r.due = slices.DeleteFunc(r.due, func(j *job) bool {
 		if j.due && (j.home != nil || !p.fits(j, r)) {
 			p.undue(j)
 		}
 		return !j.due
 	})
-	var next *file
 	var first *job
 	var least float64
 	for _, j := range r.due {
@@ -118,16 +117,19 @@ func (p *planner) nextDue(r *region) *file {
 		if at < 0 {
 			continue
 		}
-		o, bid := p.originOf(j.inputs[at].file), max(r.marginal, p.firstCopyBonus(r))
+		bid := max(r.marginal, p.firstCopyBonus(r))
 		if j.express {
 			bid *= 1e6
 		}
-		if !r.shuns(o) && (j.express || r.roomy() || r.flying == 0) && p.spares(o, r, bid) {
-			first, least, next = j, cost, j.inputs[at].file
+		if !j.express && !r.roomy() && r.flying > 0 {
+			continue
+		}
+		if o := p.supplier(j.inputs[at].file, r, bid); o != nil {
+			first, least, next, from = j, cost, j.inputs[at].file, o
 		}
 	}
 	if next != nil {
 		first.task.user.linkBytes += float64(next.size)
 	}
-	return next
+	return next, from
 }

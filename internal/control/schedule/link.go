@@ -14,13 +14,15 @@ type link struct {
 	peak    float64
 	metered float64 // when that time was last counted
 
+	outlet *outlet // the way out
+
 	flights []*flight
 	flying  int64 // bytes still to come, of the flights that are not stuck
 
-	wishes   []wishList // by origin
+	wishes   []wishList // by outlet
 	marginal float64    // the value of what it stages now; 0 while it has nothing to stage
 	density  float64    // core-seconds per byte, of what it has staged for its value lately
-	awaits   *origin    // whose egress it waits for, if any
+	awaits   *outlet    // whose egress it waits for, if any
 	bid      float64    // the value of what it would stage from there
 
 	due       []*job
@@ -81,62 +83,6 @@ func (r *region) overflows(j *job) bool {
 	return j.bytes > capacity/3
 }
 
-// An origin's egress is shared by all links.
-type origin struct {
-	name    string
-	index   int
-	lacking float64 // bytes that must come from it, as this round has it so far
-}
-
-func (p *planner) originOf(f *file) *origin {
-	if f.origin != nil {
-		return f.origin
-	}
-	name := p.source.Origin(f.id)
-	for _, o := range p.origins {
-		if o.name == name {
-			f.origin = o
-			return o
-		}
-	}
-	f.origin = &origin{name: name, index: len(p.origins)}
-	p.origins = append(p.origins, f.origin)
-	return f.origin
-}
-
-// spares reports whether o has egress for r's link. Links that shared it would all be slow, and the one that
-// matters most with them. So they take turns, and the best use goes first: the more valuable, in the region
-// with less work. One more link may take what the others leave, unless that slows a much better use.
-func (p *planner) spares(o *origin, r *region, value float64) bool {
-	limit := p.cfg.Egress[o.name]
-	if limit == 0 {
-		return true
-	}
-	claim := func(r *region, value float64) float64 { return value / r.level / r.level }
-	own, best, taken := claim(r, value), 0.0, 0.0
-	for _, other := range p.regions {
-		drawing := slices.ContainsFunc(other.flights, func(fl *flight) bool { return !fl.stuck && fl.file.origin == o })
-		if other != r && (drawing || other.awaits == o && claim(other, other.bid) > own) {
-			taken, best = taken+other.top(), max(best, claim(other, other.marginal))
-		}
-	}
-	need := 0.95 * r.top()
-	if best < holdOut*own {
-		need = 0.2 * r.top()
-	}
-	return taken == 0 || taken+need <= limit
-}
-
-// egressPrice is the value of the best use that waits for o's egress.
-func (p *planner) egressPrice(o *origin) (price float64) {
-	for _, r := range p.regions {
-		if r.awaits == o {
-			price = max(price, r.bid)
-		}
-	}
-	return price
-}
-
 // countLacking adds f to what must cross a link, once for each region that needs it to complete a job with no home.
 func (p *planner) countLacking(f *file) {
 	var few [8]*region
@@ -154,7 +100,7 @@ func (p *planner) countLacking(f *file) {
 func (p *planner) timeFetching() {
 	var bytes, rate float64
 	p.fetching = 0
-	for _, o := range p.origins {
+	for _, o := range p.outlets {
 		p.fetching = max(p.fetching, o.lacking/cmp.Or(p.cfg.Egress[o.name], never))
 		bytes, o.lacking = bytes+o.lacking, 0
 	}

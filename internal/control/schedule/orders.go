@@ -12,6 +12,7 @@ type Orders struct {
 type Stage struct {
 	File  uint64
 	Parts uint64
+	From  string // the region whose caches should send them; empty is the origin
 }
 
 // Rank orders eviction, lowest first.

@@ -17,7 +17,7 @@ type planner struct {
 	arrivals []*job  // that have yet to be greeted
 	urgent   []*file // to be valued before the sweep reaches them
 	active   []*file // those with readers, runs or orders, or whose ranks may be wrong
-	origins  []*origin
+	outlets  []*outlet
 	stamp    uint32 // marks the files that one pass has seen
 	sweep    sweep
 

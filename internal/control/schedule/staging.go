@@ -9,6 +9,7 @@ import (
 type flight struct {
 	file   *file
 	region *region
+	from   *outlet
 	left   int64
 	moved  float64 // when it was ordered, or last made progress
 	stuck  bool    // it has made none for a long time, so the link goes on without it
@@ -34,50 +35,54 @@ func (p *planner) stage() {
 		p.meter(r, 0)
 		p.watchFlights(r)
 		for len(r.caches) > 0 && len(r.flights) < maxFlights && float64(r.flying) < r.rate()*p.lookahead() {
-			f := p.next(r)
+			f, from := p.next(r)
 			if f == nil {
 				break
 			}
-			p.order(f, r)
+			p.order(f, r, from)
 		}
 	}
 }
 
 // next chooses the file for r's link. Jobs that are due and files of high value take turns, byte for byte.
-func (p *planner) next(r *region) *file {
+func (p *planner) next(r *region) (*file, *outlet) {
 	var best wish
+	var from *outlet
+	var list *wishList
 	r.awaits, r.bid = nil, 0
 	for i := range r.wishes {
-		l, o := &r.wishes[i], p.origins[i]
-		if len(l.wishes) == 0 || l.wishes[0].value <= best.value || !r.roomy() || r.shuns(o) {
+		l := &r.wishes[i]
+		if len(l.wishes) == 0 || l.wishes[0].value <= best.value || !r.roomy() {
 			continue
 		}
-		switch w, ok := p.best(l, r); {
-		case !ok || w.value <= best.value:
-		case p.spares(o, r, w.value):
-			best = w
-		case w.value > r.bid:
+		w, ok := p.best(l, r)
+		if !ok || w.value <= best.value {
+			continue
+		}
+		if o := p.supplier(w.file, r, w.value); o != nil {
+			best, from, list = w, o, l
+		} else if o = p.originOf(w.file); w.value > r.bid && !r.shuns(o) {
 			r.awaits, r.bid = o, w.value
 		}
 	}
 	r.marginal = max(best.value, r.bid)
 	if best.file == nil || r.dueCredit >= 0 {
-		if f := p.nextDue(r); f != nil {
+		if f, from := p.nextDue(r); f != nil {
 			r.dueCredit = max(r.dueCredit, 0) - float64(f.size)
 			r.awaits = nil
-			return f
+			return f, from
 		}
 	}
 	if r.bid > best.value*holdOut { // its turn at the other origin is worth waiting for
-		return nil
+		return nil, nil
 	}
 	if f := best.file; f != nil {
 		r.dueCredit = min(r.dueCredit+float64(f.size), r.rate()*p.length/4)
 		r.awaits = nil
-		r.wishes[f.origin.index].taken++
+		list.taken++
 		r.density += (float64(f.density) - r.density) / 3
 	}
-	return best.file
+	return best.file, from
 }
 
 // roomy reports whether r's caches can keep more for jobs that wait. If none is placed there, they have to.
@@ -89,23 +94,27 @@ func (r *region) roomy() bool {
 	return float64(r.kept) < keepShare*float64(capacity) || r.homedCores == 0 && r.busy == 0
 }
 
-func (r *region) shuns(o *origin) bool {
+func (r *region) shuns(o *outlet) bool {
 	stuck := 0
 	for _, fl := range r.flights {
-		if fl.stuck && fl.file.origin == o {
+		if fl.stuck && fl.from == o {
 			stuck++
 		}
 	}
 	return stuck >= maxStuck
 }
 
-func (p *planner) order(f *file, r *region) {
+func (p *planner) order(f *file, r *region, from *outlet) {
 	parts := ^f.parts(r)
-	fl := &flight{file: f, region: r, left: f.bytes(parts), moved: p.now}
+	fl := &flight{file: f, region: r, from: from, left: f.bytes(parts), moved: p.now}
 	f.stake(r).flight, f.staged = fl, true
 	r.flights = append(r.flights, fl)
 	r.flying, r.kept, r.keeping = r.flying+fl.left, r.kept+f.size, r.keeping+f.size
-	r.orders.Stage = append(r.orders.Stage, Stage{f.id, parts})
+	order := Stage{File: f.id, Parts: parts}
+	if from.region != nil {
+		order.From = from.name
+	}
+	r.orders.Stage = append(r.orders.Stage, order)
 	for _, rd := range f.readers {
 		p.relack(rd.job, r, -fl.left)
 	}

@@ -99,11 +99,11 @@ func (p *planner) appraise(f *file) {
 
 func (p *planner) wish(f *file, r *region) {
 	if v := p.value(f, r); v > 0 {
-		r.wishList(p.originOf(f)).add(wish{v, f})
+		r.wishList(p.shelf(f)).add(wish{v, f})
 	}
 }
 
-// A wishList is the files of one origin that a link might take next. Its values may be out of date,
+// A wishList is the files of one outlet that a link might take next. Its values may be out of date,
 // and a file may be in it more than once, so the head is valued again before it is ordered.
 type wishList struct {
 	wishes []wish
@@ -120,7 +120,7 @@ type wish struct {
 // leastWishes is how many files a list keeps, at least, when it has grown to twice as many.
 const leastWishes = 256
 
-func (r *region) wishList(o *origin) *wishList {
+func (r *region) wishList(o *outlet) *wishList {
 	for len(r.wishes) <= o.index {
 		r.wishes = append(r.wishes, wishList{})
 	}

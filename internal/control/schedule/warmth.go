@@ -52,7 +52,7 @@ type file struct {
 
 	// The planner's.
 	stakes          []stake
-	origin          *origin
+	origin          *outlet
 	density         float32 // waiting core-seconds per byte
 	stamp           uint32
 	reads           uint8 // jobs that have started on it, up to two

@@ -1,0 +1,123 @@
+package schedule
+
+import "slices"
+
+// An outlet is where staged bytes come from: an origin's egress, or the way out of a region whose caches hold them.
+// All links share it.
+type outlet struct {
+	name    string
+	region  *region // nil for an origin
+	index   int     // of its wish list in each region
+	lacking float64 // bytes that must come from it, as this round has it so far
+}
+
+func (p *planner) newOutlet(name string, r *region) *outlet {
+	o := &outlet{name: name, region: r, index: len(p.outlets)}
+	p.outlets = append(p.outlets, o)
+	return o
+}
+
+func (p *planner) originOf(f *file) *outlet {
+	if f.origin != nil {
+		return f.origin
+	}
+	name := p.source.Origin(f.id)
+	if at := slices.IndexFunc(p.outlets, func(o *outlet) bool { return o.region == nil && o.name == name }); at >= 0 {
+		f.origin = p.outlets[at]
+	} else {
+		f.origin = p.newOutlet(name, nil)
+	}
+	return f.origin
+}
+
+func (p *planner) outletOf(r *region) *outlet {
+	if r.outlet == nil {
+		r.outlet = p.newOutlet(r.name, r)
+	}
+	return r.outlet
+}
+
+// shelf returns the outlet under which wishes for f are listed, so that a busy one hides no file that another could send.
+func (p *planner) shelf(f *file) *outlet {
+	for _, h := range f.held {
+		if h.parts == Whole {
+			return p.outletOf(h.cache.region)
+		}
+	}
+	return p.originOf(f)
+}
+
+// egress is the rate at which o can send; 0 is no known limit.
+func (p *planner) egress(o *outlet) float64 {
+	if o.region != nil {
+		return o.region.rate()
+	}
+	return p.cfg.Egress[o.name]
+}
+
+// supplier returns an outlet that can send f to r now, or nil. The origin goes first, since a region's way out
+// also carries its outputs.
+func (p *planner) supplier(f *file, r *region, value float64) *outlet {
+	if o := p.originOf(f); !r.shuns(o) && p.spares(o, r, value) {
+		return o
+	}
+	var best *outlet
+	var most float64
+	for _, h := range f.held {
+		if h.parts != Whole || h.cache.region == r {
+			continue
+		}
+		o := p.outletOf(h.cache.region)
+		if free := p.egress(o) - p.drawn(o, r); (best == nil || free > most) && !r.shuns(o) && p.spares(o, r, value) {
+			best, most = o, free
+		}
+	}
+	return best
+}
+
+// draws reports whether r's link has an order with o that is moving.
+func (r *region) draws(o *outlet) bool {
+	return slices.ContainsFunc(r.flights, func(fl *flight) bool { return !fl.stuck && fl.from == o })
+}
+
+// drawn is what links other than r's take from o.
+func (p *planner) drawn(o *outlet, r *region) (rate float64) {
+	for _, other := range p.regions {
+		if other != r && other.draws(o) {
+			rate += other.top()
+		}
+	}
+	return rate
+}
+
+// spares reports whether o has egress for r's link. Links that shared it would all be slow, and the one that
+// matters most with them. So they take turns, and the best use goes first: the more valuable, in the region
+// with less work. One more link may take what the others leave, unless that slows a much better use.
+func (p *planner) spares(o *outlet, r *region, value float64) bool {
+	limit := p.egress(o)
+	if limit == 0 {
+		return true
+	}
+	claim := func(r *region, value float64) float64 { return value / r.level / r.level }
+	own, best, taken := claim(r, value), 0.0, 0.0
+	for _, other := range p.regions {
+		if other != r && (other.draws(o) || other.awaits == o && claim(other, other.bid) > own) {
+			taken, best = taken+other.top(), max(best, claim(other, other.marginal))
+		}
+	}
+	need := 0.95 * r.top()
+	if best < holdOut*own {
+		need = 0.2 * r.top()
+	}
+	return taken == 0 || taken+need <= limit
+}
+
+// egressPrice is the value of the best use that waits for o's egress.
+func (p *planner) egressPrice(o *outlet) (price float64) {
+	for _, r := range p.regions {
+		if r.awaits == o {
+			price = max(price, r.bid)
+		}
+	}
+	return price
+}
