@@ -143,8 +143,18 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 			st.early.Attempts[0].Outcome, st.early.Attempts[1].Outcome = history.Succeeded, "stopped"
 		},
 		"P2: a stale attempt committed": func(st *story) {
-			st.b.Attempts = append(st.b.Attempts, history.Attempt{ID: "1.1.2", BoundS: 1, EndedS: 10, Outcome: "stopped"}, history.Attempt{ID: "1.1.3", BoundS: 2, EndedS: 10, Outcome: "stopped"})
+			st.b.Attempts = append(st.b.Attempts, history.Attempt{ID: "1.1.2", BoundS: 1, EndedS: 10, Outcome: "stopped"})
 		},
+		"P2: bound after its commit": func(st *story) {
+			st.b.Attempts = append(st.b.Attempts, history.Attempt{ID: "1.1.2", BoundS: 10.5, EndedS: 11, Outcome: "stopped"})
+		},
+		"P2: an ended job changed":                      func(st *story) { st.early.State, st.early.Attempts[1].Outcome = history.Cancelled, "stopped" },
+		"P2: an ended job was not there at the end":     func(st *story) { st.a.Final = false },
+		"P1: an accepted task was not there at the end": func(st *story) { st.last.Code = "unavailable" },
+		"P1: a task id was given twice": func(st *story) {
+			st.add(12, history.Entry{Submit: &history.Submit{Key: "other", Jobs: 2, Task: 1}})
+		},
+		"counts: a sound job did not commit":            func(st *story) { st.b.State, st.b.Attempts[0].Outcome = history.Failed, "failed" },
 		"P2: a job ended and then had not":              func(st *story) { st.last.Committed, st.last.Queued = 0, 2 },
 		"P2: a committed output changed":                func(st *story) { st.fetched.SHA256 = "other" },
 		"P2: a committed output was lost":               func(st *story) { st.fetched.Error = "gone" },
@@ -188,27 +198,6 @@ func TestAFaultExcusesOnlyTheFetchesAroundIt(t *testing.T) {
 		st.add(c.at, history.Entry{Fault: &history.Fault{Event: scenario.Event{Action: scenario.Wipe, Kind: c.kind, Target: c.target}, Nodes: []string{c.target}}})
 		if got := st.judge().Violations; (len(got) == 0) != c.excused {
 			t.Errorf("%+v: %q", c, got)
-		}
-	}
-}
-
-func TestALostSaveIsExcusedOnlyByTwoCachesFailingNearIt(t *testing.T) {
-	for _, c := range []struct {
-		killedAt []float64 // of three caches; the job is lost at 3.5 s
-		want     int
-	}{{nil, 1}, {[]float64{3}, 1}, {[]float64{3, 3}, 0}, {[]float64{0.1, 0.1}, 1}, {[]float64{0.1, 0.1, 0.1}, 0}} {
-		st := newStory()
-		st.s.Regions[0].CacheNodes = []scenario.CacheNode{{Name: "0"}, {Name: "1"}, {Name: "2"}}
-		for _, e := range st.entries {
-			if e.Execution != nil {
-				e.Execution.ResumedS = 0
-			}
-		}
-		for i, at := range c.killedAt {
-			st.add(at, history.Entry{Fault: &history.Fault{Event: scenario.Event{Action: scenario.Kill}, Nodes: []string{fmt.Sprint(i)}}})
-		}
-		if got := st.judge().Reclaims.OverOneSave; got != c.want {
-			t.Errorf("%+v: %d cost over one save", c, got)
 		}
 	}
 }

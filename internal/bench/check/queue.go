@@ -120,18 +120,12 @@ func (n *Night) checkFence(j *job) {
 	if w == nil {
 		return
 	}
-	// A straggler may be raced by one attempt. Once a second rival is bound while
-	// the first still lives, or with the winner's machine dead, the winner is stale.
-	var rivals []history.Attempt
-	for _, a := range r.Attempts {
+	// The scheduler races no jobs, so binding an attempt makes all earlier ones stale.
+	for _, a := range r.Attempts[slices.Index(r.Attempts, *w)+1:] {
 		if a.BoundS > w.EndedS {
 			n.violate("P2", "bound after its commit", "%s of %s, at %.3f s", a.ID, j.Name, a.BoundS)
-		}
-		if a.ID != w.ID && a.BoundS >= w.BoundS {
-			if k := len(rivals) - 1; k >= 0 && (rivals[k].Outcome == "" || rivals[k].EndedS > a.BoundS) {
-				n.violate("P2", "a stale attempt committed", "%s of %s won after both %s and %s were bound", w.ID, j.Name, rivals[k].ID, a.ID)
-			}
-			rivals = append(rivals, a)
+		} else {
+			n.violate("P2", "a stale attempt committed", "%s of %s won after %s was bound", w.ID, j.Name, a.ID)
 		}
 	}
 }

@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"fmt"
-	"maps"
 	"math"
 	"slices"
 
@@ -22,6 +21,8 @@ type Reclaims struct {
 	// OverOneSave counts those that lost more than an interval and the time to store a save.
 	OverOneSave int      `json:"over_one_save"`
 	Examples    []string `json:"over_one_save_examples,omitempty"`
+	// Excused counts those that lost more than that, but no more than faults of their caches or network explain.
+	Excused int `json:"over_one_save_excused"`
 	// TriesUsed counts the attempts of any sound job that were charged to it.
 	TriesUsed int `json:"tries_used"`
 	// StaleResults counts the attempts that wrote a result and were not the one committed.
@@ -51,9 +52,10 @@ func (n *Night) measureReclaims(r *Report) {
 			if len(e.Results) > 0 && a.Outcome != history.Succeeded {
 				r.Reclaims.StaleResults++
 			}
-			if before != nil && j.Checkpoints && outcome != "stopped" && outcome != history.Succeeded {
+			if before != nil && j.Checkpoints && outcome != history.Succeeded {
 				// A stale attempt may run on after its successor starts; that is not lost to the reclaim.
-				ranOn := scenario.Length(scenario.Span{From: n.staleFrom(j, before, a.BoundS), To: math.Inf(1)}.Clip(before.Busy))
+				staleS := n.staleFrom(j, before, a.BoundS)
+				ranOn := scenario.Length(scenario.Span{From: staleS, To: math.Inf(1)}.Clip(before.Busy))
 				lost := max(0, before.ReachedS-ranOn-e.ResumedS)
 				r.Reclaims.Interruptions++
 				if outcome == "reclaimed" {
@@ -61,7 +63,11 @@ func (n *Night) measureReclaims(r *Report) {
 				} else {
 					unwarned, resumeUnwarned = append(unwarned, lost), append(resumeUnwarned, max(0, e.FromS-before.ToS))
 				}
-				if lost > 1.25*n.CheckpointIntervalS && !n.beyondP6(j, before, e.FromS) {
+				switch {
+				case lost <= oneSave*n.CheckpointIntervalS:
+				case lost <= n.allowedLoss(j, before, staleS, a, e.FromS):
+					r.Reclaims.Excused++
+				default:
 					if r.Reclaims.OverOneSave++; r.Reclaims.OverOneSave <= 10*examples {
 						r.Reclaims.Examples = append(r.Reclaims.Examples, fmt.Sprintf("%s was %s at %.2f s, and %s in %s at %.2f s lacked %.2f s of its %.2f",
 							before.Attempt, outcome, before.ToS, a.ID, a.Region, e.FromS, lost, before.ReachedS))
@@ -109,40 +115,6 @@ func (n *Night) staleFrom(j *job, e *history.Execution, replacedS float64) float
 		}
 	}
 	return replacedS
-}
-
-// beyondP6 reports whether an execution's saves met faults that are no reclaim: its machine
-// computed on behind a partition, both copies of a save may have gone, or the region had no cache left.
-func (n *Night) beyondP6(j *job, e *history.Execution, resumedS float64) bool {
-	a := j.attempt(e)
-	region := n.Regions[max(0, slices.IndexFunc(n.Regions, func(r scenario.Region) bool { return r.Name == a.Region }))]
-	failed := map[string]bool{} // true if lately; saves go round a cache that has long been down
-	for _, f := range n.faults {
-		// The last save that counts was made up to an interval before the end.
-		over := f.t+f.v.DurationS < e.ToS-2*n.CheckpointIntervalS
-		if f.t > resumedS || f.v.Action == scenario.Throttle {
-			continue
-		}
-		if f.v.Action == scenario.Partition && slices.Contains(f.v.Nodes, a.Pilot) && f.t+f.v.DurationS > e.FromS {
-			return true
-		}
-		for _, c := range region.CacheNodes {
-			switch {
-			case !slices.Contains(f.v.Nodes, c.Name):
-			case f.v.Action == scenario.Join && !over && len(failed) == len(region.CacheNodes):
-				return true
-			case f.v.Action == scenario.Join && (over || !failed[c.Name]):
-				delete(failed, c.Name)
-			case f.v.Stops() || f.v.Action != scenario.Join && !over:
-				failed[c.Name] = !over
-			}
-		}
-	}
-	if len(failed) == len(region.CacheNodes) {
-		return true
-	}
-	maps.DeleteFunc(failed, func(_ string, lately bool) bool { return !lately })
-	return len(failed) >= 2
 }
 
 // retryBytes is what origins sent of files that their region read only for

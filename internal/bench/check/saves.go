@@ -1,0 +1,77 @@
+package check
+
+import (
+	"math"
+	"slices"
+
+	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/scenario"
+)
+
+const (
+	// oneSave is what P6 lets an interruption cost, in save intervals: one, and the time to store a save.
+	oneSave = 1.25
+	// restartLeases is how long a killed cache may take to serve again after its join.
+	restartLeases = 0.25
+)
+
+// allowedLoss is the work that P6 lets a job lose between an execution and the next, which the attempt `next` starts at resumedS.
+// It is one save, plus what was done since the last moment at which a save was sure to be stored and found again.
+// The execution counts as far as endS.
+func (n *Night) allowedLoss(j *job, e *history.Execution, endS float64, next history.Attempt, resumedS float64) float64 {
+	a, window := j.attempt(e), oneSave*n.CheckpointIntervalS
+	i := slices.IndexFunc(n.Regions, func(r scenario.Region) bool { return r.Name == a.Region })
+	if i < 0 {
+		return window
+	}
+	// A pause moves the end of an execution but not of its work.
+	if busy := (scenario.Span{From: e.FromS, To: endS}).Clip(e.Busy); len(busy) > 0 {
+		endS = busy[len(busy)-1].To
+	}
+	for at := min(endS, e.ToS); at > 0; at -= window / 10 {
+		saving, loading := scenario.Span{From: at - window, To: at}, scenario.Span{From: next.BoundS, To: resumedS}
+		var sound, lost int
+		for _, c := range n.Regions[i].CacheNodes {
+			away := scenario.Length(saving.Clip(n.away(c.Name, a.Pilot)))
+			switch {
+			case away > 0.999*window: // saves go round it
+			case n.damaged(c.Name, scenario.Span{From: saving.From, To: resumedS}) || len(loading.Clip(n.away(c.Name, next.Pilot))) > 0:
+				lost++
+			case away == 0:
+				sound++
+			}
+		}
+		if sound > 0 && lost < 2 { // a save has two copies
+			return window + scenario.Length(scenario.Span{From: at, To: endS}.Clip(e.Busy))
+		}
+	}
+	return math.Inf(1)
+}
+
+// away is when a pilot could not reach a cache.
+func (n *Night) away(cache, pilot string) (spans []scenario.Span) {
+	for i, f := range n.faults {
+		hit := slices.Contains(f.v.Nodes, cache)
+		switch {
+		case f.v.Action == scenario.Partition && hit != slices.Contains(f.v.Nodes, pilot), f.v.Action == scenario.Pause && hit:
+			spans = append(spans, scenario.Span{From: f.t, To: f.t + f.v.DurationS})
+		case f.v.Stops() && hit:
+			down := scenario.Span{From: f.t, To: math.Inf(1)}
+			if k := slices.IndexFunc(n.faults[i:], func(o timed[history.Fault]) bool {
+				return o.v.Action == scenario.Join && slices.Contains(o.v.Nodes, cache)
+			}); k >= 0 {
+				down.To = n.faults[i+k].t + restartLeases*n.start.LeaseS
+			}
+			spans = append(spans, down)
+		}
+	}
+	return scenario.Union(spans)
+}
+
+// damaged reports whether a cache's disk was wiped, rolled back or corrupted within a span.
+func (n *Night) damaged(cache string, within scenario.Span) bool {
+	return slices.ContainsFunc(n.faults, func(f timed[history.Fault]) bool {
+		onDisk := f.v.Action == scenario.Wipe || f.v.Action == scenario.Rollback || f.v.Action == scenario.Corrupt
+		return onDisk && f.t >= within.From && f.t <= within.To && slices.Contains(f.v.Nodes, cache)
+	})
+}

@@ -1,0 +1,90 @@
+package check
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/scenario"
+)
+
+// interrupted is a story in which job a, which saves each second, computes on pilot p from 10 s to 20 s.
+// Pilot q is given it at 22 s and starts it at 22.5 s, with that much of its work lost.
+func interrupted(caches int, lost float64) *story {
+	st := newStory()
+	st.s.Regions[0].CacheNodes = nil
+	for i := range caches {
+		st.s.Regions[0].CacheNodes = append(st.s.Regions[0].CacheNodes, scenario.CacheNode{Name: fmt.Sprint(i)})
+	}
+	first, second := &st.a.Attempts[0], &st.a.Attempts[1]
+	first.BoundS, first.EndedS, second.BoundS, second.EndedS, second.Pilot = 10, 22, 22, 40, "q"
+	st.add(30, history.Entry{Execution: &history.Execution{Job: "a", Attempt: first.ID, FromS: 10, ToS: 20, ReachedS: 10, Busy: []scenario.Span{{From: 10, To: 20}}}})
+	st.add(40, history.Entry{Execution: &history.Execution{Job: "a", Attempt: second.ID, FromS: 22.5, ToS: 40, ResumedS: 10 - lost}})
+	return st
+}
+
+func TestAFaultExcusesOnlyTheSavesThatItCost(t *testing.T) {
+	const all = 10
+	for _, c := range []struct {
+		name    string
+		caches  int
+		faults  string // of each: action, nodes, time and duration
+		allowed float64
+	}{
+		{"no fault", 3, "", 1.25},
+		{"one keeper is wiped", 3, "wipe 0 21 0", 1.25},
+		{"both keepers are wiped", 3, "wipe 0,1 21 0; join 0,1 21.1 0", all},
+		{"both keepers rot", 3, "corrupt 0,1 21 0", all},
+		{"both keepers are down at the resume", 3, "kill 0,1 19.9 0", all},
+		{"both are frozen at the resume", 3, "pause 0,1 21 5", all},
+		{"both restart before the resume", 3, "kill 0,1 20 0; join 0,1 21 0", 1.25},
+		{"both fail after the resume", 3, "wipe 0,1 23 0", 1.25},
+		{"two have long been dead", 3, "kill 0,1 1 0", 1.25},
+		{"two have long been dead and return", 3, "kill 0,1 1 0; join 0,1 21 0", 1.25},
+		{"two were wiped long ago", 3, "wipe 0,1 12 0; join 0,1 13 0", 1.25},
+		{"one has long been dead, and another dies", 3, "kill 0 1 0; kill 1 21 0", 1.25},
+		{"one has long been dead, and the only other dies", 2, "kill 0 1 0; kill 1 21 0", all},
+		{"one returns just before the only other dies", 2, "kill 0 1 0; join 0 15 0; kill 1 21 0", 1.25},
+		{"all have long been dead and return", 3, "kill 0,1,2 1 0; join 0,1,2 21 0", all},
+		{"all are down for the last 3 s", 3, "kill 0,1,2 17 0; join 0,1,2 21 0", 4.25},
+		{"the only cache freezes for the last 2 s", 1, "pause 0 18 2.5", 3.25},
+		{"the pilot is cut off for the last 3 s", 3, "partition p 17 9", 4.25},
+		{"the pilot was cut off earlier", 3, "partition p 12 3", 1.25},
+		{"the whole region is cut off", 3, "partition 0,1,2,p,q 12 20", 1.25},
+		{"the job moves out of a region that is cut off", 3, "partition 0,1,2,p 12 20", all},
+		{"the next pilot is cut off", 3, "partition q 22.1 0.3", all},
+	} {
+		for lost, want := range map[float64]int{c.allowed: 0, c.allowed + 0.2: 1} {
+			if lost > all {
+				continue
+			}
+			st := interrupted(c.caches, lost)
+			for text := range strings.SplitSeq(c.faults, ";") {
+				var f history.Fault
+				var nodes string
+				if _, err := fmt.Sscan(text, &f.Action, &nodes, &f.TimeS, &f.DurationS); err == nil {
+					f.Nodes = strings.Split(nodes, ",")
+					st.add(f.TimeS, history.Entry{Fault: &f})
+				}
+			}
+			if got := st.judge().Reclaims.OverOneSave; got != want {
+				t.Errorf("%s: losing %g s counts as %d overruns, not %d", c.name, lost, got, want)
+			}
+		}
+	}
+}
+
+func TestEachBreachOfP6IsReported(t *testing.T) {
+	charged, preempted := interrupted(3, 1), interrupted(3, 2)
+	charged.a.Attempts[0].UsedTry, preempted.a.Attempts[0].Outcome = true, "stopped"
+	const overrun = "P6: 1 interruptions cost more than one save"
+	for st, want := range map[*story][]string{
+		interrupted(3, 1): nil, interrupted(3, 2): {overrun}, preempted: {overrun}, charged: {"1 attempts of sound jobs used up a try"},
+	} {
+		if got := st.judge().Warnings; !slices.Equal(got, want) {
+			t.Errorf("the warnings are %q, not %q", got, want)
+		}
+	}
+}
