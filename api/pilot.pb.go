@@ -1260,6 +1260,136 @@ func (x *Answer) GetResponse() *SyncResponse {
 	return nil
 }
 
+// LineCall is Relay.Sync on a line: a connection to a relay that carries nothing else, and costs it far less than
+// HTTP. With no id it is a ping, which gets an empty reply. With no request it hangs up on an earlier call.
+type LineCall struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // not used before on this line
+	Session       string                 `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
+	Request       *SyncRequest           `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LineCall) Reset() {
+	*x = LineCall{}
+	mi := &file_api_pilot_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LineCall) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LineCall) ProtoMessage() {}
+
+func (x *LineCall) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
+func (*LineCall) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *LineCall) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LineCall) GetSession() string {
+	if x != nil {
+		return x.Session
+	}
+	return ""
+}
+
+func (x *LineCall) GetRequest() *SyncRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+type LineReply struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Response      *SyncResponse          `protobuf:"bytes,2,opt,name=response,proto3" json:"response,omitempty"`
+	Code          uint32                 `protobuf:"varint,3,opt,name=code,proto3" json:"code,omitempty"` // Connect's, if the call failed
+	Error         string                 `protobuf:"bytes,4,opt,name=error,proto3" json:"error,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LineReply) Reset() {
+	*x = LineReply{}
+	mi := &file_api_pilot_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LineReply) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LineReply) ProtoMessage() {}
+
+func (x *LineReply) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
+func (*LineReply) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *LineReply) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LineReply) GetResponse() *SyncResponse {
+	if x != nil {
+		return x.Response
+	}
+	return nil
+}
+
+func (x *LineReply) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *LineReply) GetError() string {
+	if x != nil {
+		return x.Error
+	}
+	return ""
+}
+
 var File_api_pilot_proto protoreflect.FileDescriptor
 
 const file_api_pilot_proto_rawDesc = "" +
@@ -1363,7 +1493,16 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\aanswers\x18\x02 \x03(\v2\x0f.tess.v1.AnswerR\aanswers\"]\n" +
 	"\x06Answer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
-	"\bresponse\x18\x02 \x01(\v2\x15.tess.v1.SyncResponseR\bresponse*\x91\x02\n" +
+	"\bresponse\x18\x02 \x01(\v2\x15.tess.v1.SyncResponseR\bresponse\"d\n" +
+	"\bLineCall\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x18\n" +
+	"\asession\x18\x02 \x01(\tR\asession\x12.\n" +
+	"\arequest\x18\x03 \x01(\v2\x14.tess.v1.SyncRequestR\arequest\"x\n" +
+	"\tLineReply\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
+	"\bresponse\x18\x02 \x01(\v2\x15.tess.v1.SyncResponseR\bresponse\x12\x12\n" +
+	"\x04code\x18\x03 \x01(\rR\x04code\x12\x14\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error*\x91\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x01\x12\x12\n" +
@@ -1396,7 +1535,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_api_pilot_proto_goTypes = []any{
 	(Outcome)(0),         // 0: tess.v1.Outcome
 	(Held_Phase)(0),      // 1: tess.v1.Held.Phase
@@ -1415,63 +1554,67 @@ var file_api_pilot_proto_goTypes = []any{
 	(*PullRequest)(nil),  // 14: tess.v1.PullRequest
 	(*PullResponse)(nil), // 15: tess.v1.PullResponse
 	(*Answer)(nil),       // 16: tess.v1.Answer
-	nil,                  // 17: tess.v1.Binding.LabelsEntry
-	(*Resources)(nil),    // 18: tess.v1.Resources
-	(*Peeked)(nil),       // 19: tess.v1.Peeked
-	(*AttemptID)(nil),    // 20: tess.v1.AttemptID
-	(*Stored)(nil),       // 21: tess.v1.Stored
-	(*Directory)(nil),    // 22: tess.v1.Directory
-	(*Peek)(nil),         // 23: tess.v1.Peek
-	(*Program)(nil),      // 24: tess.v1.Program
-	(*Needs)(nil),        // 25: tess.v1.Needs
-	(*Input)(nil),        // 26: tess.v1.Input
-	(*Node)(nil),         // 27: tess.v1.Node
-	(*Claims)(nil),       // 28: tess.v1.Claims
+	(*LineCall)(nil),     // 17: tess.v1.LineCall
+	(*LineReply)(nil),    // 18: tess.v1.LineReply
+	nil,                  // 19: tess.v1.Binding.LabelsEntry
+	(*Resources)(nil),    // 20: tess.v1.Resources
+	(*Peeked)(nil),       // 21: tess.v1.Peeked
+	(*AttemptID)(nil),    // 22: tess.v1.AttemptID
+	(*Stored)(nil),       // 23: tess.v1.Stored
+	(*Directory)(nil),    // 24: tess.v1.Directory
+	(*Peek)(nil),         // 25: tess.v1.Peek
+	(*Program)(nil),      // 26: tess.v1.Program
+	(*Needs)(nil),        // 27: tess.v1.Needs
+	(*Input)(nil),        // 28: tess.v1.Input
+	(*Node)(nil),         // 29: tess.v1.Node
+	(*Claims)(nil),       // 30: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	18, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	20, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	2,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	4,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	6,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	19, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
-	20, // 5: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	21, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	22, // 5: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	1,  // 6: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
 	5,  // 7: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	20, // 8: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	22, // 8: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	0,  // 9: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	21, // 10: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	23, // 10: tess.v1.Report.stored:type_name -> tess.v1.Stored
 	5,  // 11: tess.v1.Report.usage:type_name -> tess.v1.Usage
 	8,  // 12: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	20, // 13: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	20, // 14: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	22, // 15: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	23, // 16: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	20, // 17: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	24, // 18: tess.v1.Binding.program:type_name -> tess.v1.Program
-	25, // 19: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	26, // 20: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	26, // 21: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	22, // 13: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	22, // 14: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	24, // 15: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	25, // 16: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	22, // 17: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	26, // 18: tess.v1.Binding.program:type_name -> tess.v1.Program
+	27, // 19: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	28, // 20: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	28, // 21: tess.v1.Binding.bundle:type_name -> tess.v1.Input
 	9,  // 22: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	17, // 23: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	26, // 24: tess.v1.Binding.image:type_name -> tess.v1.Input
-	27, // 25: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	19, // 23: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	28, // 24: tess.v1.Binding.image:type_name -> tess.v1.Input
+	29, // 25: tess.v1.Resume.caches:type_name -> tess.v1.Node
 	12, // 26: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
 	11, // 27: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	28, // 28: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	30, // 28: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
 	3,  // 29: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
 	16, // 30: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
 	7,  // 31: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	3,  // 32: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
-	10, // 33: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	14, // 34: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	7,  // 35: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
-	13, // 36: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	15, // 37: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	35, // [35:38] is the sub-list for method output_type
-	32, // [32:35] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	3,  // 32: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	7,  // 33: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	3,  // 34: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
+	10, // 35: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	14, // 36: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	7,  // 37: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
+	13, // 38: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	15, // 39: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	37, // [37:40] is the sub-list for method output_type
+	34, // [34:37] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -1489,7 +1632,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -2,7 +2,7 @@
 // replication and fsync. Users, pilots and caches are simulated here, and speak the real protocols.
 //
 // Simulated pilots run nothing: a job ends when the benchmark says so, and its output's receipts are
-// signed with the keys of two stores that have joined the grid. They share HTTP/2 connections to their
+// signed with the keys of two stores that have joined the grid. They share connections to their
 // relays, since one process cannot hold a socket for each.
 package control
 
@@ -40,19 +40,23 @@ type Result struct {
 	Pilots int `json:"pilots"`
 	Queued int `json:"queued"`
 
-	FillS        float64 `json:"fill_s"`        // to submit the whole queue
-	Submit100kS  float64 `json:"submit_100k_s"` // one task of 100,000 jobs over a dataset
-	AllMatchedS  float64 `json:"all_matched_s"` // from all pilots arriving at once until each has a job
-	StatusP99S   float64 `json:"status_p99_s"`  // the calls of `tess status`, under load
-	CommitsPerS  float64 `json:"commits_per_s"` // with jobs ending as fast as slots are refilled
-	StartsPerS   float64 `json:"starts_per_s"`
-	SlowestPerS  float64 `json:"slowest_second_commits"`
-	LeaderCores  float64 `json:"leader_cores"` // busy meanwhile
-	MatchRate    float64 `json:"match_commits_per_s"`
-	MatchP50S    float64 `json:"match_p50_s"` // from a pilot's report of a free slot to its next binding
-	MatchP99S    float64 `json:"match_p99_s"`
-	LeaderRSS    int64   `json:"leader_rss_bytes"` // its highest
-	RSSPerQueued float64 `json:"rss_per_queued_bytes"`
+	FillS         float64 `json:"fill_s"`        // to submit the whole queue
+	Submit100kS   float64 `json:"submit_100k_s"` // one task of 100,000 jobs over a dataset
+	AllMatchedS   float64 `json:"all_matched_s"` // from all pilots arriving at once until each has a job
+	StatusP99S    float64 `json:"status_p99_s"`  // the calls of `tess status`, under load
+	CommitsPerS   float64 `json:"commits_per_s"` // with jobs ending as fast as slots are refilled
+	StartsPerS    float64 `json:"starts_per_s"`
+	SlowestPerS   float64 `json:"slowest_second_commits"`
+	LeaderCores   float64 `json:"leader_cores"` // busy meanwhile
+	RelayCores    float64 `json:"relay_cores"`  // all relays together
+	FollowerCores float64 `json:"follower_cores"`
+	BenchCores    float64 `json:"bench_cores"` // the simulated pilots, users and caches
+	MatchRate     float64 `json:"match_commits_per_s"`
+	MatchP50S     float64 `json:"match_p50_s"` // from a pilot's report of a free slot to its next binding
+	MatchP99S     float64 `json:"match_p99_s"`
+	MatchMaxS     float64 `json:"match_max_s"`
+	LeaderRSS     int64   `json:"leader_rss_bytes"` // its highest
+	RSSPerQueued  float64 `json:"rss_per_queued_bytes"`
 	// RSSByPhase is the leader's memory when empty, filled, matched, and after each measurement.
 	RSSByPhase []int64 `json:"rss_by_phase_bytes"`
 
@@ -66,10 +70,11 @@ type Result struct {
 
 // FailoverResult describes the killing of the leader at peak.
 type FailoverResult struct {
-	ResumeS    float64  `json:"resume_s"`    // until a report sent after the kill was committed
-	RebindS    float64  `json:"rebind_s"`    // until a pilot that reported after the kill had its next job
-	RecoverS   *float64 `json:"recover_s"`   // until under a tenth of a second's slots stood empty; null if over half a lease
-	LeasesLost int64    `json:"leases_lost"` // running attempts stopped, or bound elsewhere, within a lease and a quarter
+	ResumeS     float64  `json:"resume_s"`              // until a report sent after the kill was committed
+	RebindS     float64  `json:"rebind_s"`              // until a pilot that reported after the kill had its next job
+	RecoverS    *float64 `json:"recover_s"`             // until under a tenth of a second's slots stood empty; null if over half a lease
+	BacklogPerS float64  `json:"backlog_commits_per_s"` // from RebindS until then
+	LeasesLost  int64    `json:"leases_lost"`           // running attempts stopped, or bound elsewhere, within a lease and a quarter
 }
 
 // ReplaceResult describes a follower's return with an empty disk, at half of peak.

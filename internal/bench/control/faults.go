@@ -38,10 +38,12 @@ func (r *run) failover(ctx context.Context) error {
 	}
 	r.Progress("commits resumed after %.2f s, and bindings after %.2f s", result.ResumeS, result.RebindS)
 	// A leader that cannot keep up with the peak never clears its backlog.
+	resumed, commits := time.Now(), f.committed.Load()
 	recovered := func() bool { return float64(f.idle.Load()) < r.Rate/10 }
 	if err := r.await(ctx, "the backlog is gone", func() bool { return recovered() || time.Since(killed) > r.Lease/2 }); err != nil {
 		return err
 	}
+	result.BacklogPerS = float64(f.committed.Load()-commits) / time.Since(resumed).Seconds()
 	if recovered() {
 		result.RecoverS = new(time.Since(killed).Seconds())
 	}

@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"math/rand/v2"
-	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -17,12 +16,12 @@ import (
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/line"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/node"
 )
 
-// connections is how many the pilots share. Go's HTTP/2 server looks at every open stream of a
-// connection for each frame it writes, so with few the relays would do work that real pilots do not cause.
+// connections is how many the pilots share. With few, calls would share writes as those of real pilots cannot.
 const connections = 4000
 
 // A fleet is all the pilots, and what they have seen.
@@ -32,7 +31,7 @@ type fleet struct {
 	grid   *grid
 	stores [2]*node.Node
 	pilots []*pilot
-	relays sync.Map // of api.RelayClient, by relayKey
+	lines  sync.Map // of *line.Client, by lineKey
 
 	running chan *pilot // those with a job, oldest first
 	rate    atomic.Int64
@@ -46,8 +45,7 @@ type fleet struct {
 }
 
 type (
-	sessionKey struct{}
-	relayKey   struct {
+	lineKey struct {
 		address    string
 		connection int
 	}
@@ -96,27 +94,20 @@ func (f *fleet) arrive(ctx context.Context) error {
 	return flow.Parallel(ctx, len(f.pilots), 20_000, func(ctx context.Context, i int) error { return f.pilots[i].arrive(ctx, sites[f.pilots[i].site]) })
 }
 
-func (f *fleet) relayClient(address string) api.RelayClient {
-	key := relayKey{address, rand.IntN(1 + connections/(f.Regions*f.Relays))}
-	c, ok := f.relays.Load(key)
+// line returns one of the clients that a relay's pilots share.
+func (f *fleet) line(address string) *line.Client {
+	key := lineKey{address, rand.IntN(1 + connections/(f.Regions*f.Relays))}
+	c, ok := f.lines.Load(key)
 	if !ok {
-		transport := f.grid.admin.Dialer().Control(api.Role_ROLE_RELAY, time.Minute)
-		transport.MaxConnsPerHost = 1 // or a crowd's first calls would each open one
-		c, _ = f.relays.LoadOrStore(key, api.NewRelayClient(sessions{transport}, "https://"+address, uncompressed()))
+		client := line.NewClient(f.grid.admin.Dialer(), time.Minute)
+		context.AfterFunc(f.ctx, client.Close)
+		c, _ = f.lines.LoadOrStore(key, client)
 	}
-	return c.(api.RelayClient)
+	return c.(*line.Client)
 }
 
 // uncompressed is how real pilots and caches call.
 func uncompressed() connect.ClientOption { return connect.WithAcceptCompression("gzip", nil, nil) }
-
-// sessions sends each request with the session of the pilot that makes it.
-type sessions struct{ http.RoundTripper }
-
-func (s sessions) Do(r *http.Request) (*http.Response, error) {
-	auth.SetBearer(r, r.Context().Value(sessionKey{}).(string))
-	return s.RoundTrip(r)
-}
 
 // store makes up an output, with the receipts of two stores.
 func (f *fleet) store(id *api.AttemptID) *api.Stored {

@@ -4,11 +4,13 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"os"
 
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/bench/proc"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/node"
 )
@@ -80,4 +82,19 @@ func (g *grid) impersonate(ctx context.Context, background *errgroup.Group, role
 func (g *grid) leader(ctx context.Context) (localgrid.Process, error) {
 	state, err := g.admin.Overview.Grid(ctx, new(api.GridRequest))
 	return g.Process(state.GetLeader()), err
+}
+
+// cpuUse is the processor time that each kind of process has used so far, in seconds.
+type cpuUse struct{ leader, followers, relays, bench float64 }
+
+func (g *grid) cpuSeconds(leader localgrid.Process) cpuUse {
+	use := cpuUse{leader: proc.CPUSeconds(leader.PID), bench: proc.CPUSeconds(os.Getpid())}
+	for _, p := range g.Processes() {
+		if p.Role == "relay" {
+			use.relays += proc.CPUSeconds(p.PID)
+		} else if p.Role == leader.Role && p.Name != leader.Name {
+			use.followers += proc.CPUSeconds(p.PID)
+		}
+	}
+	return use
 }

@@ -108,7 +108,7 @@ func (r *run) fullSpeed(ctx context.Context) error {
 	if err := flow.Sleep(ctx, r.Duration/5); err != nil {
 		return err
 	}
-	cpuBefore := proc.CPUSeconds(leader.PID)
+	before := r.grid.cpuSeconds(leader)
 	began, commits, starts := time.Now(), f.committed.Load(), f.started.Load()
 	r.result.SlowestPerS = math.Inf(1)
 	for err == nil && time.Since(began) < r.Duration {
@@ -122,7 +122,9 @@ func (r *run) fullSpeed(ctx context.Context) error {
 	}
 	took := time.Since(began).Seconds()
 	r.result.CommitsPerS, r.result.StartsPerS = float64(f.committed.Load()-commits)/took, float64(f.started.Load()-starts)/took
-	r.result.LeaderCores = (proc.CPUSeconds(leader.PID) - cpuBefore) / took
+	after := r.grid.cpuSeconds(leader)
+	r.result.LeaderCores, r.result.FollowerCores = (after.leader-before.leader)/took, (after.followers-before.followers)/took
+	r.result.RelayCores, r.result.BenchCores = (after.relays-before.relays)/took, (after.bench-before.bench)/took
 	r.Progress("%.0f commits a second", r.result.CommitsPerS)
 	return errors.Join(err, r.quiesce(ctx))
 }
@@ -145,6 +147,7 @@ func (r *run) halfPeak(ctx context.Context) error {
 	})
 	r.result.MatchRate = float64(r.fleet.committed.Load()-commits) / r.Duration.Seconds()
 	r.result.MatchP50S, r.result.MatchP99S, r.result.StatusP99S = waits.quantile(0.5), waits.quantile(0.99), statuses.quantile(0.99)
+	r.result.MatchMaxS = waits.quantile(1)
 	return err
 }
 

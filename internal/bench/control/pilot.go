@@ -10,6 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/line"
 )
 
 // A pilot has one slot. Like a real one it keeps a request waiting at its relay, and
@@ -20,11 +21,12 @@ type pilot struct {
 	name        string
 	incarnation uint64
 	machine     *api.Machine
-	relay       api.RelayClient
+	relay       string // its address
+	client      *line.Client
 
 	mu       sync.Mutex
-	session  context.Context // carries its token
-	hangUp   context.CancelFunc
+	session  string
+	hangUp   func() // on its newest request
 	epoch    uint64
 	seq      uint64
 	acted    uint64 // the highest seq of a response that was acted on
@@ -50,14 +52,10 @@ func (p *pilot) arrive(ctx context.Context, grid api.GridClient) error {
 	relays := resp.Directory.Servers(api.Role_ROLE_RELAY, resp.Region)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.relay, p.epoch = p.relayClient(relays[rand.IntN(len(relays))].Address), resp.Directory.Epoch
-	p.connect(resp.Session)
+	p.relay, p.session, p.epoch = relays[rand.IntN(len(relays))].Address, resp.Session, resp.Directory.Epoch
+	p.client = p.line(p.relay)
 	p.sync()
 	return nil
-}
-
-func (p *pilot) connect(session string) {
-	p.session, p.hangUp = context.WithCancel(context.WithValue(p.ctx, sessionKey{}, session))
 }
 
 // sync sends the pilot's state. The caller holds mu.
@@ -74,18 +72,27 @@ func (p *pilot) sync() {
 	if p.report != nil {
 		req.Reports = []*api.Report{p.report}
 	}
-	session := p.session
-	go func() {
-		resp, err := p.relay.Sync(session, req)
-		if err != nil && dial.Pause(session, 3, time.Second) != nil {
+	seq := p.seq
+	p.hangUp = p.client.Start(p.relay, p.session, req, func(resp *api.SyncResponse, err error) {
+		if err == nil {
+			p.hear(seq, resp)
 			return
 		}
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if !p.silent && (p.obey(resp) || req.Seq == p.seq) && (!p.leaving || p.report != nil) {
-			p.sync()
-		}
-	}()
+		go func() {
+			if dial.Pause(p.ctx, 3, time.Second) == nil {
+				p.hear(seq, nil)
+			}
+		}()
+	})
+}
+
+// hear takes the response to a request, or nil if that failed.
+func (p *pilot) hear(seq uint64, resp *api.SyncResponse) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.silent && (p.obey(resp) || seq == p.seq) && (!p.leaving || p.report != nil) && p.ctx.Err() == nil {
+		p.sync()
+	}
 }
 
 // obey acts on a response, and reports whether the pilot's state has changed.
@@ -165,7 +172,6 @@ func (p *pilot) returnStale() {
 	defer p.mu.Unlock()
 	if p.silent {
 		p.silent, p.stale = false, true
-		p.connect(p.session.Value(sessionKey{}).(string))
 		p.end(api.Outcome_OUTCOME_SUCCEEDED)
 		p.idle.Add(-1)
 	}

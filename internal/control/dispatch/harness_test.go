@@ -18,8 +18,10 @@ import (
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/replica/replicatest"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/line"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/waittest"
 )
 
 // grid is a real log, queue, dispatcher and relay. The test plays the pilots and caches.
@@ -123,11 +125,7 @@ func (g *grid) job(task uint64) (j *queue.Job) {
 
 func (g *grid) eventually(what string, done func() bool) {
 	g.t.Helper()
-	for deadline := time.Now().Add(30 * time.Second); !done(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			g.t.Fatalf("gave up waiting until %s", what)
-		}
-	}
+	waittest.Within(g.t, 30*time.Second, what, done)
 }
 
 type pilot struct {
@@ -140,10 +138,24 @@ type pilot struct {
 func (g *grid) pilot(name string) *pilot {
 	g.pilots++
 	session := g.Keyring().Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_PILOT, Name: name, Site: "s0", Region: "r0"})
+	if g.pilots%2 == 1 { // the others call over HTTP, as older pilots do
+		lines := line.NewClient(g.Matchmaker.Dialer, 10*time.Second)
+		g.t.Cleanup(lines.Close)
+		return &pilot{g: g, id: g.pilots, client: onLine{lines, g.relay.Address, session}}
+	}
 	transport := g.Matchmaker.Dialer.Control(api.Role_ROLE_RELAY, 10*time.Second)
 	g.t.Cleanup(transport.CloseIdleConnections)
 	client := dial.WithToken(transport, func() string { return session })
 	return &pilot{g: g, id: g.pilots, client: api.NewRelayClient(client, "https://"+g.relay.Address)}
+}
+
+type onLine struct {
+	lines            *line.Client
+	address, session string
+}
+
+func (l onLine) Sync(ctx context.Context, req *api.SyncRequest) (*api.SyncResponse, error) {
+	return l.lines.Sync(ctx, l.address, l.session, req)
 }
 
 func (p *pilot) request(req *api.SyncRequest) *api.SyncRequest {

@@ -18,15 +18,12 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/line"
 	"example.org/tess/internal/node"
 )
 
-const (
-	// sessionLife is how long a renewed session lasts. It is renewed when half of that is left.
-	sessionLife = 24 * time.Hour
-	// maxRequest bounds a pilot's request, in bytes.
-	maxRequest = 2 << 20
-)
+// sessionLife is how long a renewed session lasts. It is renewed when half of that is left.
+const sessionLife = 24 * time.Hour
 
 type relay struct {
 	node    *node.Node
@@ -46,9 +43,10 @@ type relay struct {
 // A poll is one request that a pilot waits on.
 type poll struct {
 	ask    *api.Ask
-	answer chan *api.SyncResponse // gets one value, from whoever takes the poll out of relay.polls
-	queued bool                   // it is in relay.due
-	stale  bool                   // a newer request has replaced it
+	done   line.Done   // called by whoever takes the poll out of relay.polls
+	timer  *time.Timer // releases it
+	queued bool        // it is in relay.due
+	stale  bool        // a newer request has replaced it
 }
 
 // Serve runs a relay on n until ctx ends.
@@ -62,8 +60,9 @@ func Serve(ctx context.Context, n *node.Node) error {
 		polls:   map[uint64]*poll{},
 		heard:   time.Now(),
 	}
-	path, handler := api.NewRelayHandler(r, connect.WithReadMaxBytes(maxRequest), connect.WithCompressMinBytes(maxRequest))
+	path, handler := api.NewRelayHandler(r, connect.WithReadMaxBytes(line.MaxRequest), connect.WithCompressMinBytes(line.MaxRequest))
 	n.Handle(path, handler, auth.Relay, api.Role_ROLE_PILOT)
+	n.Handle(line.Path, line.Handler(r.call), auth.Relay, api.Role_ROLE_PILOT)
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "tess_relay_pilots", Help: "Pilots with a request waiting at this relay."},
 		func() float64 {
@@ -72,46 +71,64 @@ func Serve(ctx context.Context, n *node.Node) error {
 			return float64(len(r.polls))
 		}))
 	// With several calls under way, nothing waits a round trip for the one before it.
-	return n.Serve(ctx, r.push, r.push, r.push, r.push, r.pushRenewals, r.pull, r.pull, r.pull)
+	return n.Serve(ctx, r.announce, r.push, r.push, r.push, r.push, r.pushRenewals, r.pull, r.pull, r.pull)
 }
 
-// Sync implements api.RelayHandler.
+// Sync implements api.RelayHandler, for callers that have no line.
 func (r *relay) Sync(ctx context.Context, req *api.SyncRequest) (*api.SyncResponse, error) {
-	claims := auth.Caller(ctx)
-	changed := r.node.Changed()
-	dir := r.node.Directory()
-	p := &poll{ask: &api.Ask{Pilot: claims, Request: req}, answer: make(chan *api.SyncResponse, 1)}
-	if err := r.hold(p); err != nil {
-		return nil, err
-	}
+	return line.Await(ctx, func(done line.Done) func() { return r.hold(auth.Caller(ctx), req, done) })
+}
 
+// call is the line.Handler. A line may outlast a session, or its site's token, so each call is checked.
+func (r *relay) call(session string, req *api.SyncRequest, done line.Done) (hangUp func()) {
+	claims, err := r.node.Authorize(session, auth.Relay, api.Role_ROLE_PILOT)
+	if err != nil {
+		done(nil, err)
+		return nil
+	}
+	return r.hold(claims, req, done)
+}
+
+// hold makes req its pilot's waiting request, and answers the older of the two if there was one.
+func (r *relay) hold(claims *api.Claims, req *api.SyncRequest, done line.Done) (hangUp func()) {
+	if req.Incarnation == 0 || req.GetMachine().GetTotal().GetCores() == 0 {
+		done(nil, connect.NewError(connect.CodeInvalidArgument, errors.New("a pilot's request needs an incarnation and a machine with cores")))
+		return nil
+	}
+	p := &poll{ask: &api.Ask{Pilot: claims, Request: req}, done: done}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if old := r.polls[req.Incarnation]; old != nil {
+		if old.ask.Pilot.Site != claims.Site || old.ask.Pilot.Name != claims.Name {
+			done(nil, connect.NewError(connect.CodePermissionDenied, errors.New("another pilot uses this incarnation")))
+			return nil
+		}
+		if old.ask.Request.Seq > req.Seq {
+			done(&api.SyncResponse{}, nil)
+			return nil
+		}
+		old.stale = true
+		r.answer(old, &api.SyncResponse{})
+	}
+	dir := r.node.Directory()
 	wait := dir.Lease() / 3
 	if dir.GetEpoch() > req.DirectoryEpoch {
 		wait = 0
 	} else if req.HoldS < wait.Seconds() {
 		wait = api.Duration(req.HoldS)
 	}
-	timer := time.NewTimer(wait)
-	defer timer.Stop()
-	var resp *api.SyncResponse
-	for resp == nil {
-		select {
-		case resp = <-p.answer:
-		case <-timer.C:
-			r.release(p, false)
-			resp = <-p.answer
-		case <-changed:
-			changed = r.node.Changed()
-			if dir = r.node.Directory(); dir.GetEpoch() > req.DirectoryEpoch {
-				timer.Reset(0)
-			}
-		case <-ctx.Done():
-			r.release(p, true)
-			return nil, connect.NewError(connect.CodeUnavailable, ctx.Err())
-		}
-	}
+	p.timer = time.AfterFunc(wait, func() { r.release(p, false) })
+	r.polls[req.Incarnation] = p
+	r.enqueue(p)
+	return func() { r.release(p, true) }
+}
 
-	if dir.GetEpoch() > req.DirectoryEpoch {
+// answer ends the wait of p, which is in r.polls. The caller holds r.mu.
+func (r *relay) answer(p *poll, resp *api.SyncResponse) {
+	claims, req := p.ask.Pilot, p.ask.Request
+	delete(r.polls, req.Incarnation)
+	p.timer.Stop()
+	if dir := r.node.Directory(); dir.GetEpoch() > req.DirectoryEpoch {
 		resp.Directory = dir.ForRegion(claims.Region)
 	}
 	// A new directory may bring a new signing key.
@@ -120,31 +137,7 @@ func (r *relay) Sync(ctx context.Context, req *api.SyncRequest) (*api.SyncRespon
 		renewed.ExpiresMs = time.Now().Add(sessionLife).UnixMilli()
 		resp.Session = r.node.Keys.Sign(auth.Relay, renewed)
 	}
-	return resp, nil
-}
-
-// hold makes p its pilot's waiting request, and answers the older of the two if there was one.
-func (r *relay) hold(p *poll) error {
-	req := p.ask.Request
-	if req.Incarnation == 0 || req.GetMachine().GetTotal().GetCores() == 0 {
-		return connect.NewError(connect.CodeInvalidArgument, errors.New("a pilot's request needs an incarnation and a machine with cores"))
-	}
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if old := r.polls[req.Incarnation]; old != nil {
-		if old.ask.Pilot.Site != p.ask.Pilot.Site || old.ask.Pilot.Name != p.ask.Pilot.Name {
-			return connect.NewError(connect.CodePermissionDenied, errors.New("another pilot uses this incarnation"))
-		}
-		if old.ask.Request.Seq > req.Seq {
-			p.answer <- &api.SyncResponse{}
-			return nil
-		}
-		old.stale = true
-		old.answer <- &api.SyncResponse{}
-	}
-	r.polls[req.Incarnation] = p
-	r.enqueue(p)
-	return nil
+	p.done(resp, nil)
 }
 
 // release answers p, empty, unless it has been answered already. It is still pushed if it is due,
@@ -156,13 +149,32 @@ func (r *relay) release(p *poll, hungUp bool) {
 	if r.polls[req.Incarnation] != p {
 		return
 	}
-	delete(r.polls, req.Incarnation)
-	p.answer <- &api.SyncResponse{LeaderSilent: time.Since(r.heard) > r.node.Directory().Lease()/2}
+	r.answer(p, &api.SyncResponse{LeaderSilent: time.Since(r.heard) > r.node.Directory().Lease()/2})
 	if hungUp {
 		if p.queued { // a hangup must not overtake its request
 			r.due[asking] = append(r.due[asking], p)
 		}
 		r.hangups = append(r.hangups, &api.Hangup{Incarnation: req.Incarnation, Seq: req.Seq})
 		signal(r.wake)
+	}
+}
+
+// announce ends the waits of pilots whose directory has become old.
+func (r *relay) announce(ctx context.Context) error {
+	for {
+		changed := r.node.Changed()
+		epoch := r.node.Directory().GetEpoch()
+		r.mu.Lock()
+		for _, p := range r.polls {
+			if p.ask.Request.DirectoryEpoch < epoch {
+				p.timer.Reset(0)
+			}
+		}
+		r.mu.Unlock()
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
 	}
 }

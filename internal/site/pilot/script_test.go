@@ -11,6 +11,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/store"
+	"example.org/tess/internal/line"
 	"example.org/tess/internal/node/nodetest"
 	"example.org/tess/internal/site/pilot"
 )
@@ -66,8 +67,11 @@ func newScript(t *testing.T, lease float64, cfg pilot.Config) *script {
 func startScript(t *testing.T, lease float64, cfg pilot.Config) *script {
 	s := &script{t: t, grid: nodetest.New(t, &api.Settings{LeaseS: lease}), calls: make(chan *call), left: make(chan error, 1)}
 	relay := s.grid.Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
-	path, handler := api.NewRelayHandler(s)
-	relay.Handle(path, handler, auth.Relay, api.Role_ROLE_PILOT)
+	relay.Handle(line.Path, line.Handler(func(_ string, req *api.SyncRequest, done line.Done) func() {
+		ctx, hangUp := context.WithCancel(t.Context())
+		go func() { done(s.Sync(ctx, req)) }()
+		return hangUp
+	}), auth.Relay, api.Role_ROLE_PILOT)
 	s.grid.Run(relay, func(ctx context.Context) error { return relay.Serve(ctx) })
 	s.grid.Settle(relay)
 	var err error

@@ -14,6 +14,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/line"
 )
 
 // silence is how long a relay may ignore pings before its connection is dropped.
@@ -27,14 +28,13 @@ type uplink struct {
 	region string
 	grid   api.GridClient
 	toGrid *http.Client
-	client *http.Client // to relays
+	lines  *line.Client // to relays
 
 	mu       sync.Mutex
 	session  string
 	dir      *api.Directory
 	entered  time.Time
 	address  string // of the relay in use
-	relay    api.RelayClient
 	lateness int
 }
 
@@ -48,7 +48,7 @@ func newUplink(cfg Config) (*uplink, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &uplink{dialer: dialer, name: cfg.Name}
+	u := &uplink{dialer: dialer, name: cfg.Name, lines: line.NewClient(dialer, silence)}
 	u.toGrid = dial.WithToken(dialer.Matchmakers(func() []string {
 		if known := u.directory().Servers(api.Role_ROLE_MATCHMAKER, ""); len(known) > 0 {
 			return api.Addresses(known)
@@ -71,7 +71,6 @@ func (p *Pilot) enter(ctx context.Context) (*uplink, error) {
 		err := u.renew(ctx)
 		switch {
 		case err == nil:
-			u.client = dial.WithToken(u.dialer.Control(api.Role_ROLE_RELAY, silence), u.token)
 			return u, nil
 		case ctx.Err() != nil:
 			return nil, nil //nolint:nilerr // leaving is no failure
@@ -148,16 +147,16 @@ func (u *uplink) noteLateness(change int) {
 }
 
 // choose returns the relay in use, picking one at random if there is none.
-func (u *uplink) choose() (string, api.RelayClient) {
+func (u *uplink) choose() (address string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if addresses := u.relays(); !slices.Contains(addresses, u.address) {
 		if len(addresses) == 0 {
-			return "", nil
+			return ""
 		}
-		u.use(addresses[rand.IntN(len(addresses))])
+		u.address = addresses[rand.IntN(len(addresses))]
 	}
-	return u.address, u.relay
+	return u.address
 }
 
 // abandon moves to the next relay, unless the pilot has left that one already.
@@ -165,7 +164,7 @@ func (u *uplink) abandon(address string) {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if addresses := u.relays(); address == u.address && len(addresses) > 0 {
-		u.use(addresses[(slices.Index(addresses, address)+1)%len(addresses)])
+		u.address = addresses[(slices.Index(addresses, address)+1)%len(addresses)]
 	}
 }
 
@@ -178,18 +177,13 @@ func (u *uplink) relays() []string {
 	return api.Addresses(all)
 }
 
-func (u *uplink) use(address string) {
-	u.address = address
-	u.relay = api.NewRelayClient(u.client, "https://"+address, connect.WithAcceptCompression("gzip", nil, nil))
-}
-
 // sync makes one call. After a failure, or word that the relay has lost the
 // leader, the next call goes to another relay. So it does if the answer is
 // overdue, and then late is called while this call goes on: hanging up on a
 // relay that is only slow would tell the leader that the pilot has died.
 func (u *uplink) sync(ctx context.Context, req *api.SyncRequest, late func()) (*api.SyncResponse, error) {
-	address, relay := u.choose()
-	if relay == nil {
+	address := u.choose()
+	if address == "" {
 		return nil, fmt.Errorf("region %s has no relay", u.region)
 	}
 	due := api.Duration(req.GetHoldS()) + u.grace()
@@ -200,7 +194,7 @@ func (u *uplink) sync(ctx context.Context, req *api.SyncRequest, late func()) (*
 		u.abandon(address)
 		late()
 	})
-	resp, err := relay.Sync(ctx, req)
+	resp, err := u.lines.Sync(ctx, address, u.token(), req)
 	switch {
 	case !overdue.Stop():
 	case err != nil || resp.GetLeaderSilent():
@@ -227,4 +221,4 @@ func (u *uplink) needsRenewal(err error, failures int) bool {
 	return !errors.Is(err, errOverdue) && failures > len(u.relays()) && since > max(lease, silence)
 }
 
-func (u *uplink) close() { u.client.CloseIdleConnections() }
+func (u *uplink) close() { u.lines.Close() }
