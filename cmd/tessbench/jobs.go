@@ -18,7 +18,7 @@ func newJobsCommand() *cobra.Command {
 	var o jobsbench.Options
 	cmd := &cobra.Command{
 		Use:   "jobs",
-		Short: "Measure trivial jobs through tess submit and tess wait, beside Slurm",
+		Short: "Measure trivial jobs through tess submit and tess wait, beside Slurm and HTCondor",
 		Long: `Measure the rate of /bin/true jobs, the time from submission to start and an idle pilot's memory, on a local grid
 with everything on: TLS, fsync, three matchmakers, two copies of each output, isolation. Use taskset to choose the cores.`,
 		Args: cobra.NoArgs,
@@ -31,6 +31,7 @@ with everything on: TLS, fsync, three matchmakers, two copies of each output, is
 	f.IntVar(&o.Slots, "slots", 16, "slots of each pilot")
 	f.IntVar(&o.Repeats, "repeats", 3, "runs of each measurement")
 	f.StringVar(&o.Slurm, "slurm", "", "also measure Slurm with this `script`, peers/slurm.sh")
+	f.StringVar(&o.HTCondor, "htcondor", "", "also measure HTCondor with this `script`, peers/htcondor.sh")
 	f.BoolVar(&o.Reclaim, "reclaim", false, "also measure what a reclaim costs a job with 100 MB of state; takes minutes")
 	asJSON := f.Bool("json", false, "print one object, with each figure's values")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
@@ -51,7 +52,7 @@ with everything on: TLS, fsync, three matchmakers, two copies of each output, is
 		}
 		for _, name := range names {
 			v := slices.Sorted(slices.Values(values[name]))
-			fmt.Fprintf(cmd.OutOrStdout(), "%-26s %8.4g  (%.4g to %.4g)\n", name, v[len(v)/2], v[0], v[len(v)-1])
+			fmt.Fprintf(cmd.OutOrStdout(), "%-28s %8.4g  (%.4g to %.4g)\n", name, v[len(v)/2], v[0], v[len(v)-1])
 		}
 		return nil
 	}

@@ -26,8 +26,9 @@ type Options struct {
 	Pilots  int
 	Slots   int // of each pilot
 	Repeats int
-	Slurm   string // the peer's script; empty leaves it out
-	Reclaim bool
+	// Slurm and HTCondor are those peers' scripts; empty leaves one out.
+	Slurm, HTCondor string
+	Reclaim         bool
 }
 
 // Report takes one measurement. A name comes again with each repeat.
@@ -40,7 +41,7 @@ type bench struct {
 	report Report
 }
 
-// Run measures tess and then, on the same cores, Slurm.
+// Run measures tess and then, on the same cores, the peers.
 func Run(ctx context.Context, o Options, report Report) (err error) {
 	if o.Dir, err = os.MkdirTemp(o.Dir, "tessbench-jobs-"); err != nil {
 		return err
@@ -55,10 +56,7 @@ func Run(ctx context.Context, o Options, report Report) (err error) {
 			return err
 		}
 	}
-	if o.Slurm == "" {
-		return nil
-	}
-	return b.slurm()
+	return errors.Join(b.peer("slurm", o.Slurm), b.peer("htcondor", o.HTCondor))
 }
 
 func (b *bench) onGrid(name string, pilots, slots int, measure func() error) (err error) {
@@ -135,13 +133,16 @@ func (b *bench) rate() error {
 	return nil
 }
 
-// slurm runs the peer's own benchmark, with a tenth of the jobs since it is slower.
-func (b *bench) slurm() (err error) {
+// peer runs the benchmark of the script at path, with a tenth of the jobs since the peers are slower.
+func (b *bench) peer(name, path string) (err error) {
+	if path == "" {
+		return nil
+	}
 	if err := os.Chmod(b.Dir, 0o755); err != nil { // as root, it runs as another user
 		return err
 	}
 	script := func(ctx context.Context, command string, args ...string) (string, error) {
-		return output(exec.CommandContext(ctx, b.Slurm, append([]string{command, filepath.Join(b.Dir, "slurm")}, args...)...))
+		return output(exec.CommandContext(ctx, path, append([]string{command, filepath.Join(b.Dir, name)}, args...)...))
 	}
 	if _, err := script(b.ctx, "up", strconv.Itoa(b.Pilots*b.Slots)); err != nil {
 		return err
@@ -157,10 +158,10 @@ func (b *bench) slurm() (err error) {
 		}
 		var start, jobs, took, rate float64
 		if _, err := fmt.Sscanf(printed, "submit_to_start_s %g\njobs %g seconds %g jobs_per_s %g", &start, &jobs, &took, &rate); err != nil {
-			return fmt.Errorf("read Slurm's figures %q: %w", printed, err)
+			return fmt.Errorf("read the figures of %s, %q: %w", name, printed, err)
 		}
-		b.report("slurm_submit_to_start_s", start)
-		b.report("slurm_jobs_per_s", rate)
+		b.report(name+"_submit_to_start_s", start)
+		b.report(name+"_jobs_per_s", rate)
 	}
 	return nil
 }
