@@ -39,7 +39,8 @@ type Attempt struct {
 
 	cell   *sandbox.Cell
 	inputs *inputs
-	bundle string  // the tar file's path, if there is one
+	bundle stamp   // of the tar file, if there is one
+	shown  []stamp // of the files that the program is given
 	held   []*item // software to release at the end
 	sent   map[string]bool
 	saver  *saver
@@ -159,9 +160,11 @@ func (a *Attempt) prepare(ctx context.Context) error {
 			if a.bundle, err = a.bring(ctx, a.b.GetBundle(), nil); err != nil {
 				return err
 			}
-			if tenant.Image, err = a.bring(ctx, a.b.GetImage(), func(it *item) error { return a.unpackImage(ctx, tenant, it) }); err != nil {
+			image, err := a.bring(ctx, a.b.GetImage(), func(it *item) error { return a.unpackImage(ctx, tenant, it) })
+			if err != nil {
 				return err
 			}
+			tenant.Image = image.path
 			return a.resume(ctx)
 		})
 		if err != nil {
@@ -176,16 +179,16 @@ func (a *Attempt) prepare(ctx context.Context) error {
 }
 
 // bring returns where a bundle or image is on this machine, or nothing if in is nil.
-func (a *Attempt) bring(ctx context.Context, in *api.Input, unpack func(*item) error) (string, error) {
+func (a *Attempt) bring(ctx context.Context, in *api.Input, unpack func(*item) error) (stamp, error) {
 	if in == nil {
-		return "", nil
+		return stamp{}, nil
 	}
-	it, err := a.runner.software.get(ctx, in, a.runner.cfg.Source, unpack)
+	it, good, err := a.runner.software.get(ctx, in, a.runner.cfg.Source, unpack)
 	if err != nil {
-		return "", err
+		return stamp{}, err
 	}
 	a.held = append(a.held, it)
-	return it.path, nil
+	return good, nil
 }
 
 // vacate undoes as much of prepare as was done.

@@ -2,6 +2,7 @@ package job
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -88,7 +89,7 @@ func (a *Attempt) unpackImage(ctx context.Context, t sandbox.Tenant, it *item) e
 	} else {
 		err = a.unpackSIF(ctx, cell)
 	}
-	if err != nil {
+	if err := cmp.Or(intact(it.stamp), err); err != nil {
 		return err
 	}
 	it.size = cell.DiskUsed()

@@ -2,7 +2,7 @@ package job
 
 import (
 	"context"
-	"errors"
+	"io"
 	"os"
 	"path"
 	"path/filepath"
@@ -10,7 +10,6 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
 )
@@ -32,8 +31,9 @@ type inputs struct {
 }
 
 type staged struct {
-	done chan struct{}
-	err  error
+	done  chan struct{}
+	stamp stamp
+	err   error
 }
 
 func (a *Attempt) openInputs(ctx context.Context) (*inputs, error) {
@@ -62,7 +62,7 @@ func (a *Attempt) openInputs(ctx context.Context) (*inputs, error) {
 		in.fetching.Go(func() {
 			for i := int(next.Add(1) - 1); i < len(all); i = int(next.Add(1) - 1) {
 				if in.staged[i].err = ctx.Err(); in.staged[i].err == nil {
-					in.staged[i].err = in.fetch(ctx, i)
+					in.staged[i].stamp, in.staged[i].err = in.fetch(ctx, i)
 				}
 				close(in.staged[i].done)
 			}
@@ -84,25 +84,23 @@ func (in *inputs) name(i int) string {
 	return in.a.cell.Inside(in.path(i))
 }
 
-func (in *inputs) fetch(ctx context.Context, i int) error {
+func (in *inputs) fetch(ctx context.Context, i int) (stamp, error) {
 	if err := sandbox.MkdirAll(filepath.Dir(in.path(i))); err != nil {
-		return err
+		return stamp{}, err
 	}
-	return download(in.path(i), in.a.b.GetInputs()[i], func(f *os.File, input *api.Input) error {
-		return in.a.meter.copy(ctx, f, input, 0, input.GetFile().GetSize())
-	})
+	input := in.a.b.GetInputs()[i]
+	return download(in.path(i), func(w io.Writer) error { return in.a.meter.copy(ctx, w, input, 0, input.GetFile().GetSize()) })
 }
 
-// download creates a file that programs can read, and has fill write input to it.
-func download(path string, input *api.Input, fill func(*os.File, *api.Input) error) error {
-	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o444)
-	if err != nil {
-		return err
+// stamps are those of a step's files, once await has returned.
+func (in *inputs) stamps(step int) (stamps []stamp) {
+	if in.staged != nil {
+		from, to := in.a.plan.inputs(step)
+		for _, s := range in.staged[from:to] {
+			stamps = append(stamps, s.stamp)
+		}
 	}
-	if err = f.Chmod(0o444); err == nil {
-		err = fill(f, input)
-	}
-	return errors.Join(err, f.Close())
+	return stamps
 }
 
 // await returns when a step's inputs are there.

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -78,7 +79,7 @@ func (l *liveSaves) take(ctx context.Context) (taken bool, err error) {
 		l.a.spool.drop([]file{state})
 		return false, statErr
 	}
-	if err != nil {
+	if err := cmp.Or(err, intact(l.a.shown...)); err != nil {
 		return false, err
 	}
 	f, l.last, l.lastInfo = l.last, f, info

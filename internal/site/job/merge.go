@@ -13,18 +13,21 @@ import (
 
 // merge runs the merge command once for each output name, on that name's parts in step order.
 func (a *Attempt) merge(ctx context.Context) ([]file, error) {
-	parts := map[string][]string{}
+	parts, stamps := map[string][]string{}, map[string][]stamp{}
 	for step, outputs := range a.done {
 		for _, f := range outputs {
 			at := filepath.Join(a.cell.Inputs(), "step-"+strconv.Itoa(step), f.name)
-			if err := f.place(at); err != nil {
+			placed, err := f.place(at)
+			if err != nil {
 				return nil, err
 			}
+			stamps[f.name] = append(stamps[f.name], placed)
 			parts[f.name] = append(parts[f.name], a.cell.Inside(at))
 		}
 	}
 	var merged []file
 	for _, name := range slices.Sorted(maps.Keys(parts)) {
+		a.shown = stamps[name]
 		result, err := a.mergeOne(ctx, name, parts[name])
 		if err != nil {
 			return nil, fmt.Errorf("merge of %s: %w", name, err)

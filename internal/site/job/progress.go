@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -110,6 +111,9 @@ func (a *Attempt) resume(ctx context.Context) error {
 	if err == nil {
 		found, err = readSave(loaded.Manifest, dir, a.plan.steps())
 	}
+	if errors.Is(err, errDamaged) {
+		return err
+	}
 	if found == nil {
 		if !errors.Is(err, checkpoint.ErrNone) && ctx.Err() == nil {
 			slog.Warn("starting a job afresh", "attempt", a.b.GetId(), "error", err)
@@ -151,8 +155,14 @@ func readSave(manifest *parcel.Manifest, dir string, steps int) (*save, error) {
 		return nil, fmt.Errorf("the checkpoint covers %d steps of %d", n.Steps, steps)
 	}
 	s := &save{progress: progress{done: make([][]file, n.Steps), ran: n.Ran}}
+	var all []file
 	for _, member := range manifest.Files {
-		f := file{name: member.Name, size: member.Size, executable: member.Executable, path: filepath.Join(dir, member.Name)}
+		stamp, err := stampOf(filepath.Join(dir, member.Name))
+		if err != nil {
+			return nil, err
+		}
+		f := file{name: member.Name, executable: member.Executable, stamp: stamp}
+		all = append(all, f)
 		switch kind, rest, _ := strings.Cut(member.Name, "/"); kind {
 		case "state":
 			f.name = rest
@@ -168,6 +178,14 @@ func readSave(manifest *parcel.Manifest, dir string, steps int) (*save, error) {
 		default:
 			s.logs = append(s.logs, sources("", []file{f})...)
 		}
+	}
+	// The files were verified before they were stamped, so they are read once more.
+	again, err := parcel.New(sources("", all), manifest.Note)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(again.Files, manifest.Files, func(a, b parcel.File) bool { return a.Hash == b.Hash }) {
+		return nil, stamp{path: dir}.damaged()
 	}
 	return s, nil
 }

@@ -104,7 +104,7 @@ func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duratio
 			end.cutShort = result.Signal
 		}
 	}
-	switch {
+	switch err := cmp.Or(err, intact(a.shown...)); {
 	case ctx.Err() != nil:
 		return end, context.Cause(ctx)
 	case err != nil:

@@ -2,7 +2,7 @@ package job
 
 import (
 	"context"
-	"os"
+	"io"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -35,6 +35,7 @@ type item struct {
 
 	turn  chan struct{} // holds a token while someone fetches or prepares the item
 	ready bool
+	stamp stamp // of the file as fetched
 	size  int64
 }
 
@@ -42,25 +43,25 @@ func newSoftware(dir string, limit int64) *software {
 	return &software{dir: dir, limit: limit, items: map[uint64]*item{}}
 }
 
-// get returns the item for in, which the caller must release. unpack, if set,
+// get returns the item for in, which the caller must release, and its file's stamp. unpack, if set,
 // transforms it once it is fetched. If the job that is doing either goes away,
 // the next one to want it starts again.
-func (s *software) get(ctx context.Context, in *api.Input, source stream.Source, unpack func(*item) error) (*item, error) {
+func (s *software) get(ctx context.Context, in *api.Input, source stream.Source, unpack func(*item) error) (*item, stamp, error) {
+	var good stamp
 	it := s.hold(in.GetFile().GetId())
-	err := it.exclusively(ctx, func() error {
-		if it.ready {
+	err := it.exclusively(ctx, func() (err error) {
+		if good = it.stamp; it.ready && (unpack != nil || intact(good) == nil) {
 			return nil
 		}
+		it.ready = false
 		if err := sandbox.RemoveAll(it.dir); err != nil {
 			return err
 		}
 		if err := sandbox.MkdirAll(it.dir); err != nil {
 			return err
 		}
-		err := download(it.path, in, func(f *os.File, in *api.Input) error {
-			return source.Copy(ctx, f, in, 0, in.GetFile().GetSize())
-		})
-		if err != nil {
+		good, err = download(it.path, func(w io.Writer) error { return source.Copy(ctx, w, in, 0, in.GetFile().GetSize()) })
+		if it.stamp = good; err != nil {
 			return readFailure(in, err)
 		}
 		if it.size = in.GetFile().GetSize(); unpack != nil {
@@ -71,9 +72,9 @@ func (s *software) get(ctx context.Context, in *api.Input, source stream.Source,
 	})
 	if err != nil {
 		it.release()
-		return nil, err
+		return nil, good, err
 	}
-	return it, nil
+	return it, good, nil
 }
 
 func (it *item) exclusively(ctx context.Context, do func() error) error {

@@ -2,7 +2,6 @@ package job
 
 import (
 	"bytes"
-	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -27,34 +26,39 @@ const (
 // file is an output or a piece of state that has left its cell. It never changes.
 type file struct {
 	name       string
-	size       int64
 	executable bool
 	data       []byte
-	path       string // if set, the bytes are here and not in data
+	stamp      // if its path is set, the bytes are there and not in data
 }
 
 func (f file) open() (io.ReadCloser, error) {
 	if f.path == "" {
 		return io.NopCloser(bytes.NewReader(f.data)), nil
 	}
-	return os.Open(f.path)
+	r, err := os.Open(f.path)
+	if err != nil {
+		return nil, err
+	}
+	return stampedReader{r, f.stamp}, nil
 }
 
 // place makes the file appear at path, for programs to read.
-func (f file) place(path string) error {
+func (f file) place(path string) (placed stamp, err error) {
 	if err := sandbox.MkdirAll(filepath.Dir(path)); err != nil {
-		return err
+		return placed, err
 	}
-	var err error
 	if f.path == "" {
-		err = os.WriteFile(path, f.data, 0o600)
+		placed, err = download(path, func(w io.Writer) error {
+			_, err := w.Write(f.data)
+			return err
+		})
 	} else {
-		err = os.Link(f.path, path)
+		placed, err = stamp{path, f.size, f.modified}, os.Link(f.path, path)
 	}
 	if err != nil {
-		return err
+		return placed, err
 	}
-	return os.Chmod(path, mode(f.executable))
+	return placed, os.Chmod(path, mode(f.executable))
 }
 
 func sources(prefix string, files []file) []parcel.Source {
@@ -150,7 +154,7 @@ func (s *spool) copy(name string, f *os.File, info fs.FileInfo) (file, error) {
 }
 
 func (s *spool) keep(name string, f *os.File, info fs.FileInfo, link bool) (kept file, err error) {
-	kept = file{name: name, size: info.Size(), executable: info.Mode()&0o100 != 0}
+	kept = file{name: name, executable: info.Mode()&0o100 != 0, stamp: stamp{size: info.Size(), modified: info.ModTime()}}
 	if s.hold(kept.size) {
 		kept.data = make([]byte, kept.size)
 		_, err = io.ReadFull(f, kept.data)
@@ -163,12 +167,13 @@ func (s *spool) keep(name string, f *os.File, info fs.FileInfo, link bool) (kept
 	if link && unix.Linkat(unix.AT_FDCWD, fmt.Sprintf("/proc/self/fd/%d", f.Fd()), unix.AT_FDCWD, kept.path, unix.AT_SYMLINK_FOLLOW) == nil {
 		return kept, nil
 	}
-	out, err := os.Create(kept.path) // some file systems have no links between folders
-	if err != nil {
-		return kept, err
-	}
-	_, err = io.CopyN(out, f, kept.size)
-	return kept, errors.Join(err, out.Close())
+	// Some file systems have no links between folders.
+	copied, err := download(kept.path, func(w io.Writer) error {
+		_, err := io.CopyN(w, f, kept.size)
+		return err
+	})
+	kept.modified = copied.modified
+	return kept, err
 }
 
 // drop frees files that nothing needs any more.

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -26,6 +27,7 @@ func (a *Attempt) runStep(ctx context.Context, step int) ([]file, error) {
 	if err := a.inputs.await(ctx, step); err != nil {
 		return nil, err
 	}
+	a.shown = a.inputs.stamps(step)
 	args := a.plan.command(step, a.inputs.name)
 	var err error
 	if a.b.GetProgram().GetCheckpoint() == "" {
@@ -142,7 +144,7 @@ func (a *Attempt) furnish(empty func() error, state []file) error {
 	if err := empty(); err != nil {
 		return err
 	}
-	if a.bundle == "" && len(state) == 0 && a.b.GetProgram().GetCheckpoint() == "" {
+	if a.bundle.path == "" && len(state) == 0 && a.b.GetProgram().GetCheckpoint() == "" {
 		return nil
 	}
 	work, err := openWork(a.cell)
@@ -150,8 +152,9 @@ func (a *Attempt) furnish(empty func() error, state []file) error {
 		return err
 	}
 	defer work.Close()
-	if a.bundle != "" {
-		if a.sent, err = work.unpack(a.bundle); err != nil {
+	if a.bundle.path != "" {
+		a.sent, err = work.unpack(a.bundle.path)
+		if err := cmp.Or(intact(a.bundle), err); err != nil {
 			return err
 		}
 	}

@@ -1,0 +1,90 @@
+package job
+
+import (
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+)
+
+var errDamaged = errors.New("it changed on this machine's disk after it was verified")
+
+// A stamp tells whether anything has written to a file since it was known to be good.
+// What a program made from a changed file is never kept, and the machine is blamed.
+type stamp struct {
+	path     string
+	size     int64
+	modified time.Time
+}
+
+func stampOf(path string) (stamp, error) {
+	info, err := os.Stat(path)
+	if err != nil {
+		return stamp{}, err
+	}
+	return stamp{path, info.Size(), info.ModTime()}, nil
+}
+
+func (s stamp) damaged() error { return &fs.PathError{Op: "read", Path: s.path, Err: errDamaged} }
+
+func intact(stamps ...stamp) error {
+	for _, s := range stamps {
+		now, err := stampOf(s.path)
+		if err != nil {
+			return err
+		}
+		if now.size != s.size || !now.modified.Equal(s.modified) {
+			return s.damaged()
+		}
+	}
+	return nil
+}
+
+// stampedReader fails at the end of a file that has changed.
+type stampedReader struct {
+	io.ReadCloser
+	stamp stamp
+}
+
+func (r stampedReader) Read(p []byte) (int, error) {
+	n, err := r.ReadCloser.Read(p)
+	if errors.Is(err, io.EOF) {
+		if err := intact(r.stamp); err != nil {
+			return n, err
+		}
+	}
+	return n, err
+}
+
+// download creates a file that programs can read, and has fill write verified bytes to it.
+// It reads them back after taking the stamp, so there is no moment at which a change goes unseen.
+func download(path string, fill func(io.Writer) error) (s stamp, err error) {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o444)
+	if err != nil {
+		return s, err
+	}
+	defer func() { err = errors.Join(err, f.Close()) }()
+	written, read := crc32.NewIEEE(), crc32.NewIEEE()
+	if err := f.Chmod(0o444); err != nil {
+		return s, err
+	}
+	if err := fill(io.MultiWriter(f, written)); err != nil {
+		return s, err
+	}
+	// File times are coarse. Set back, this one differs from that of any later write.
+	if err := os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)); err != nil {
+		return s, err
+	}
+	if s, err = stampOf(path); err != nil {
+		return s, err
+	}
+	if _, err := io.Copy(read, io.NewSectionReader(f, 0, s.size)); err != nil {
+		return s, err
+	}
+	if read.Sum32() != written.Sum32() {
+		return s, s.damaged()
+	}
+	return s, nil
+}
