@@ -100,6 +100,58 @@ func (Role) EnumDescriptor() ([]byte, []int) {
 	return file_api_common_proto_rawDescGZIP(), []int{0}
 }
 
+type Claims_Holder int32
+
+const (
+	Claims_HOLDER_UNSPECIFIED Claims_Holder = 0 // not a user, or a token of the first release
+	Claims_HOLDER_PERSON      Claims_Holder = 1 // given by an admin
+	Claims_HOLDER_LOGIN       Claims_Holder = 2 // named by the login provider
+	Claims_HOLDER_ROBOT       Claims_Holder = 3
+)
+
+// Enum value maps for Claims_Holder.
+var (
+	Claims_Holder_name = map[int32]string{
+		0: "HOLDER_UNSPECIFIED",
+		1: "HOLDER_PERSON",
+		2: "HOLDER_LOGIN",
+		3: "HOLDER_ROBOT",
+	}
+	Claims_Holder_value = map[string]int32{
+		"HOLDER_UNSPECIFIED": 0,
+		"HOLDER_PERSON":      1,
+		"HOLDER_LOGIN":       2,
+		"HOLDER_ROBOT":       3,
+	}
+)
+
+func (x Claims_Holder) Enum() *Claims_Holder {
+	p := new(Claims_Holder)
+	*p = x
+	return p
+}
+
+func (x Claims_Holder) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Claims_Holder) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_common_proto_enumTypes[1].Descriptor()
+}
+
+func (Claims_Holder) Type() protoreflect.EnumType {
+	return &file_api_common_proto_enumTypes[1]
+}
+
+func (x Claims_Holder) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Claims_Holder.Descriptor instead.
+func (Claims_Holder) EnumDescriptor() ([]byte, []int) {
+	return file_api_common_proto_rawDescGZIP(), []int{9, 0}
+}
+
 // Resources is what a job needs or a machine has.
 type Resources struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -785,8 +837,9 @@ type Claims struct {
 	Region        string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	Site          string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	Groups        []string               `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
-	Id            string                 `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`                                          // for revocation; a session carries its site token's
-	ExpiresMs     int64                  `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"`          // 0 is never
+	Id            string                 `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`                                 // for revocation; a session carries its site token's
+	ExpiresMs     int64                  `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"` // 0 is never
+	Holder        Claims_Holder          `protobuf:"varint,14,opt,name=holder,proto3,enum=tess.v1.Claims_Holder" json:"holder,omitempty"`
 	Attempt       *AttemptID             `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`                                // data capability: may read this job's checkpoints and write this attempt's
 	FileDigest    []byte                 `protobuf:"bytes,9,opt,name=file_digest,json=fileDigest,proto3" json:"file_digest,omitempty"`        // data capability: may read the file with this File.Digest
 	WriteObject   string                 `protobuf:"bytes,10,opt,name=write_object,json=writeObject,proto3" json:"write_object,omitempty"`    // store capability: may create this object
@@ -874,6 +927,13 @@ func (x *Claims) GetExpiresMs() int64 {
 		return x.ExpiresMs
 	}
 	return 0
+}
+
+func (x *Claims) GetHolder() Claims_Holder {
+	if x != nil {
+		return x.Holder
+	}
+	return Claims_HOLDER_UNSPECIFIED
 }
 
 func (x *Claims) GetAttempt() *AttemptID {
@@ -994,7 +1054,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06result\x18\x0e \x01(\tR\x06result\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x87\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x90\x04\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1003,7 +1063,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\tR\x06groups\x12\x0e\n" +
 	"\x02id\x18\x06 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
-	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12,\n" +
+	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12.\n" +
+	"\x06holder\x18\x0e \x01(\x0e2\x16.tess.v1.Claims.HolderR\x06holder\x12,\n" +
 	"\aattempt\x18\b \x01(\v2\x12.tess.v1.AttemptIDR\aattempt\x12\x1f\n" +
 	"\vfile_digest\x18\t \x01(\fR\n" +
 	"fileDigest\x12!\n" +
@@ -1012,7 +1073,12 @@ const file_api_common_proto_rawDesc = "" +
 	"\tmax_bytes\x18\v \x01(\x03R\bmaxBytes\x12\x1f\n" +
 	"\vread_prefix\x18\f \x01(\tR\n" +
 	"readPrefix\x12#\n" +
-	"\rstored_digest\x18\r \x01(\fR\fstoredDigest*\xd7\x01\n" +
+	"\rstored_digest\x18\r \x01(\fR\fstoredDigest\"W\n" +
+	"\x06Holder\x12\x16\n" +
+	"\x12HOLDER_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rHOLDER_PERSON\x10\x01\x12\x10\n" +
+	"\fHOLDER_LOGIN\x10\x02\x12\x10\n" +
+	"\fHOLDER_ROBOT\x10\x03*\xd7\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1045,36 +1111,38 @@ func file_api_common_proto_rawDescGZIP() []byte {
 	return file_api_common_proto_rawDescData
 }
 
-var file_api_common_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_common_proto_goTypes = []any{
-	(Role)(0),         // 0: tess.v1.Role
-	(*Resources)(nil), // 1: tess.v1.Resources
-	(*Needs)(nil),     // 2: tess.v1.Needs
-	(*AttemptID)(nil), // 3: tess.v1.AttemptID
-	(*File)(nil),      // 4: tess.v1.File
-	(*Input)(nil),     // 5: tess.v1.Input
-	(*Manifest)(nil),  // 6: tess.v1.Manifest
-	(*Member)(nil),    // 7: tess.v1.Member
-	(*Stored)(nil),    // 8: tess.v1.Stored
-	(*Program)(nil),   // 9: tess.v1.Program
-	(*Claims)(nil),    // 10: tess.v1.Claims
-	nil,               // 11: tess.v1.File.StampsEntry
-	nil,               // 12: tess.v1.Program.EnvEntry
+	(Role)(0),          // 0: tess.v1.Role
+	(Claims_Holder)(0), // 1: tess.v1.Claims.Holder
+	(*Resources)(nil),  // 2: tess.v1.Resources
+	(*Needs)(nil),      // 3: tess.v1.Needs
+	(*AttemptID)(nil),  // 4: tess.v1.AttemptID
+	(*File)(nil),       // 5: tess.v1.File
+	(*Input)(nil),      // 6: tess.v1.Input
+	(*Manifest)(nil),   // 7: tess.v1.Manifest
+	(*Member)(nil),     // 8: tess.v1.Member
+	(*Stored)(nil),     // 9: tess.v1.Stored
+	(*Program)(nil),    // 10: tess.v1.Program
+	(*Claims)(nil),     // 11: tess.v1.Claims
+	nil,                // 12: tess.v1.File.StampsEntry
+	nil,                // 13: tess.v1.Program.EnvEntry
 }
 var file_api_common_proto_depIdxs = []int32{
-	1,  // 0: tess.v1.Needs.resources:type_name -> tess.v1.Resources
-	11, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
-	4,  // 2: tess.v1.Input.file:type_name -> tess.v1.File
-	7,  // 3: tess.v1.Manifest.members:type_name -> tess.v1.Member
-	12, // 4: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
+	2,  // 0: tess.v1.Needs.resources:type_name -> tess.v1.Resources
+	12, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
+	5,  // 2: tess.v1.Input.file:type_name -> tess.v1.File
+	8,  // 3: tess.v1.Manifest.members:type_name -> tess.v1.Member
+	13, // 4: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
 	0,  // 5: tess.v1.Claims.role:type_name -> tess.v1.Role
-	3,  // 6: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	1,  // 6: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
+	4,  // 7: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_common_proto_init() }
@@ -1088,7 +1156,7 @@ func file_api_common_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_common_proto_rawDesc), len(file_api_common_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -76,8 +76,9 @@ func (d *Directory) ForRegion(region string) *Directory {
 	return trimmed
 }
 
-// Refuses reports whether the token has been revoked or its user banned.
+// Refuses reports whether the token has been revoked, its user banned, or its login's name given to a robot.
 func (d *Directory) Refuses(c *Claims) bool {
 	return slices.Contains(d.GetRevoked(), c.GetId()) ||
-		c.GetRole() == Role_ROLE_USER && slices.Contains(d.GetBanned(), c.GetName())
+		c.GetRole() == Role_ROLE_USER && slices.Contains(d.GetBanned(), c.GetName()) ||
+		c.GetHolder() == Claims_HOLDER_LOGIN && slices.Contains(d.GetRobots(), c.GetName())
 }

@@ -84,6 +84,7 @@ type Directory struct {
 	Revoked       []string               `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`                     // token ids
 	Banned        []string               `protobuf:"bytes,5,rep,name=banned,proto3" json:"banned,omitempty"`                       // user names
 	KeyIds        []uint32               `protobuf:"varint,6,rep,packed,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"` // the signing keys in use, newest first
+	Robots        []string               `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`                       // user names that no person may have, sorted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -156,6 +157,13 @@ func (x *Directory) GetBanned() []string {
 func (x *Directory) GetKeyIds() []uint32 {
 	if x != nil {
 		return x.KeyIds
+	}
+	return nil
+}
+
+func (x *Directory) GetRobots() []string {
+	if x != nil {
+		return x.Robots
 	}
 	return nil
 }
@@ -1179,6 +1187,7 @@ type NodeStatus struct {
 	Problems             []string               `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`                              // for `tess grid --check`
 	CertificateExpiresMs int64                  `protobuf:"varint,6,opt,name=certificate_expires_ms,json=certificateExpiresMs,proto3" json:"certificate_expires_ms,omitempty"`
 	KeyId                uint32                 `protobuf:"varint,7,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"` // the newest key it holds
+	Vocabulary           uint32                 `protobuf:"varint,8,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"`    // of a matchmaker: rises with each release that adds commands to the log
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1258,6 +1267,13 @@ func (x *NodeStatus) GetCertificateExpiresMs() int64 {
 func (x *NodeStatus) GetKeyId() uint32 {
 	if x != nil {
 		return x.KeyId
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetVocabulary() uint32 {
+	if x != nil {
+		return x.Vocabulary
 	}
 	return 0
 }
@@ -1626,6 +1642,7 @@ type IssueTokenRequest struct {
 	Site          string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	Groups        []string               `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	LifetimeS     float64                `protobuf:"fixed64,6,opt,name=lifetime_s,json=lifetimeS,proto3" json:"lifetime_s,omitempty"` // 0 is for ever
+	Robot         bool                   `protobuf:"varint,7,opt,name=robot,proto3" json:"robot,omitempty"`                           // of a user: no person may have this name from now on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1700,6 +1717,13 @@ func (x *IssueTokenRequest) GetLifetimeS() float64 {
 		return x.LifetimeS
 	}
 	return 0
+}
+
+func (x *IssueTokenRequest) GetRobot() bool {
+	if x != nil {
+		return x.Robot
+	}
+	return false
 }
 
 type IssueTokenResponse struct {
@@ -2068,14 +2092,15 @@ var File_api_grid_proto protoreflect.FileDescriptor
 
 const file_api_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\"\xba\x01\n" +
+	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\"\xd2\x01\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +
 	"\x06layout\x18\x03 \x01(\v2\x0f.tess.v1.LayoutR\x06layout\x12\x18\n" +
 	"\arevoked\x18\x04 \x03(\tR\arevoked\x12\x16\n" +
 	"\x06banned\x18\x05 \x03(\tR\x06banned\x12\x17\n" +
-	"\akey_ids\x18\x06 \x03(\rR\x06keyIds\"\xc6\x01\n" +
+	"\akey_ids\x18\x06 \x03(\rR\x06keyIds\x12\x16\n" +
+	"\x06robots\x18\a \x03(\tR\x06robots\"\xc6\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x16\n" +
@@ -2155,7 +2180,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1f\n" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
-	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\"\xec\x01\n" +
+	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\"\x8c\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2166,7 +2191,10 @@ const file_api_grid_proto_rawDesc = "" +
 	"\rsingle_copies\x18\x04 \x01(\x04R\fsingleCopies\x12\x1a\n" +
 	"\bproblems\x18\x05 \x03(\tR\bproblems\x124\n" +
 	"\x16certificate_expires_ms\x18\x06 \x01(\x03R\x14certificateExpiresMs\x12\x15\n" +
-	"\x06key_id\x18\a \x01(\rR\x05keyId\"h\n" +
+	"\x06key_id\x18\a \x01(\rR\x05keyId\x12\x1e\n" +
+	"\n" +
+	"vocabulary\x18\b \x01(\rR\n" +
+	"vocabulary\"h\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.tess.v1.NodeStatusR\x06status\x12\x15\n" +
@@ -2187,7 +2215,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x06layout\x18\x01 \x01(\v2\x0f.tess.v1.LayoutR\x06layout\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\")\n" +
 	"\rApplyResponse\x12\x18\n" +
-	"\achanges\x18\x01 \x03(\tR\achanges\"\xad\x01\n" +
+	"\achanges\x18\x01 \x03(\tR\achanges\"\xc3\x01\n" +
 	"\x11IssueTokenRequest\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2195,7 +2223,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04site\x18\x04 \x01(\tR\x04site\x12\x16\n" +
 	"\x06groups\x18\x05 \x03(\tR\x06groups\x12\x1d\n" +
 	"\n" +
-	"lifetime_s\x18\x06 \x01(\x01R\tlifetimeS\":\n" +
+	"lifetime_s\x18\x06 \x01(\x01R\tlifetimeS\x12\x14\n" +
+	"\x05robot\x18\a \x01(\bR\x05robot\":\n" +
 	"\x12IssueTokenResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"`\n" +

@@ -38,7 +38,7 @@ func (c *Client) AddDataset(ctx context.Context, name string, paths ...string) (
 }
 
 // AddFiles registers any number of files whose path and size, and perhaps adler32 and origins, are
-// known. No origin is asked; each checks a file when it first reads it.
+// known. No origin need be up; each checks a file when it first reads it.
 func (c *Client) AddFiles(ctx context.Context, name string, files []*api.File) (*api.Dataset, error) {
 	files = slices.Clone(files)
 	slices.SortFunc(files, func(a, b *api.File) int { return strings.Compare(a.GetPath(), b.GetPath()) })

@@ -28,4 +28,17 @@ The cost is warmth, never an answer. A file that is registered both with and wit
 touched is cold once it is added again. Having origins log the adler32 that they read would avoid most of the first, at the price of
 computing it for every file.
 
-One case is left: a file replaced by another of the same size, and added again from a list with no adler32. Nothing in that request tells.
+## A list with only sizes
+
+That left one case: a file replaced by another of the same size, and added again from a list with no adler32. Nothing in that request tells,
+so it was documented. On a running grid the new version's job printed the old bytes. The rule is now the other way round: an entry that has been
+read is shared only on proof, which is an equal adler32 or an equal stamp.
+
+- **Always a new entry.** Right, and one line. But every overlapping list would make a read file cold, and cache it twice.
+- **Ask the origins about every file of a list.** A million requests to the archive for a list whose point is to need none.
+- **Ask only about the files that would be taken for one already read.** Chosen. A new list costs one lookup a file on the leader. An origin that is down,
+  slow or has no stamps costs warmth and does not fail the request.
+
+The obvious way to log this was a flag on `Append`. But matchmakers are upgraded one at a time, and an old one would ignore the flag and number its files
+differently from the leader, for good. So the stricter rule is a command of its own, which an old member refuses, and it is used only when some file stays
+unproven. Members report which commands they know, and until all know this one such a request is told to wait.

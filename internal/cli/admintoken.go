@@ -43,7 +43,7 @@ func newIssueCommand() *cobra.Command {
 		func(cmd *cobra.Command, c *client.Client, args []string) error {
 			req.Role, req.Name = api.ParseRole(args[0]), args[1]
 			if args[0] == "robot" {
-				req.Role = api.Role_ROLE_USER
+				req.Role, req.Robot = api.Role_ROLE_USER, true
 			} else if req.Role == api.Role_ROLE_USER && !cmd.Flags().Changed("lifetime") {
 				life = personLife
 			}
@@ -75,7 +75,8 @@ func newIssueCommand() *cobra.Command {
 	cmd.Long = cmd.Short + `.
 
 A user's, robot's or admin's token goes into client.yaml. A server's goes to its --join, and a site's to the
---join of its pilots and factory. A server that joins with a new token replaces any earlier one of its name.`
+--join of its pilots and factory. A server that joins with a new token replaces any earlier one of its name.
+A robot's name is closed to people from then on, whether they log in or are issued a token.`
 	f := cmd.Flags()
 	f.StringVar(&req.Region, "region", "", "a relay's or cache's region")
 	f.StringVar(&req.Site, "site", "", "where a store stands; copies go to stores at different sites")

@@ -3,10 +3,13 @@ package e2e
 import (
 	"bytes"
 	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 
 	"example.org/tess/api"
@@ -28,6 +31,23 @@ func reads(t *testing.T, g *gridtest.Grid, want string, source ...string) {
 	if got := g.Run("logs", task+".0"); got != want {
 		t.Errorf("a job over %v read %q, want %q", source, got, want)
 	}
+}
+
+// storedBytes is what `tess usage` counts against a user's quota.
+func storedBytes(t *testing.T, g *gridtest.Grid, user string) int64 {
+	t.Helper()
+	for line := range strings.Lines(g.Run("usage", "--by", "user", "--json")) {
+		var row struct {
+			Name   string
+			Stored int64 `json:"stored_bytes"`
+		}
+		if err := json.Unmarshal([]byte(line), &row); err != nil {
+			t.Fatalf("usage says %s: %v", line, err)
+		} else if row.Name == user {
+			return row.Stored
+		}
+	}
+	return 0
 }
 
 func TestDatasetsAndUsers(t *testing.T) {
@@ -63,6 +83,62 @@ func TestDatasetsAndUsers(t *testing.T) {
 		}
 	})
 
+	t.Run("so can one that a list gives only the size of", func(t *testing.T) {
+		g := grid.With(t).As("ada")
+		entries := func() string { return g.Run("dataset", "show", "sized", "--files", "--json") }
+		g.Write(g.Work, "list", []byte("sized/f\t3"))
+		for _, content := range []string{"one", "two"} {
+			g.Write(g.Archive, "sized/f", []byte(content))
+			g.Run("dataset", "add", "sized", "--from", "list")
+			reads(t, g, content, "--dataset", "sized")
+		}
+		before := entries()
+		if g.Run("dataset", "add", "sized", "--from", "list"); entries() != before {
+			t.Error("an unchanged file got a new entry, and so lost its warmth")
+		}
+
+		// A list is taken with no origin to ask, too.
+		g.Write(g.Archive, "sized/f", []byte("six"))
+		origins := named(g, "origin")
+		for _, name := range origins {
+			g.Kill(name)
+		}
+		g.Run("dataset", "add", "sized", "--from", "list")
+		startNodes(t, g, origins...)
+		reads(t, g, "six", "--dataset", "sized")
+		reads(t, g, "one", "--dataset", "sized@1")
+	})
+
+	t.Run("those who lose the race for a name get their space back", func(t *testing.T) {
+		g := grid.With(t)
+		g.Write(g.Work, "f", []byte("12345"))
+		racers := []*gridtest.Grid{g.As("racer0"), g.As("racer1"), g.As("racer2"), g.As("racer3")}
+		for round := range 10 {
+			name := fmt.Sprint("prize", round)
+			var winners atomic.Int32
+			var race sync.WaitGroup
+			for _, racer := range racers {
+				race.Go(func() {
+					if _, stderr, code := racer.Try("dataset", "upload", name, "f"); code == 0 {
+						winners.Add(1)
+					} else if !strings.Contains(stderr, "choose another name") {
+						t.Errorf("a loser was told %q", stderr)
+					}
+				})
+			}
+			if race.Wait(); winners.Load() != 1 {
+				t.Fatalf("%d users got the name %s", winners.Load(), name)
+			}
+			reads(t, g, "12345", "--dataset", name)
+			g.Run("dataset", "rm", name)
+		}
+		for i := range racers {
+			if stored := storedBytes(t, g, fmt.Sprint("racer", i)); stored != 0 {
+				t.Errorf("racer%d has no dataset, and is charged for %d bytes", i, stored)
+			}
+		}
+	})
+
 	t.Run("removing an upload frees its space", func(t *testing.T) {
 		g := grid.With(t)
 		cyd, dee := g.As("cyd", "higgs"), g.As("dee", "higgs")
@@ -85,14 +161,8 @@ func TestDatasetsAndUsers(t *testing.T) {
 			t.Errorf("the next version is %s", version)
 		}
 		cyd.Run("dataset", "rm", "up@3", "up")
-		for line := range strings.Lines(g.Run("usage", "--by", "user", "--json")) {
-			var row struct {
-				Name   string
-				Stored int64 `json:"stored_bytes"`
-			}
-			if err := json.Unmarshal([]byte(line), &row); err != nil || row.Name == "cyd" && row.Stored != 0 {
-				t.Errorf("usage says %s", line)
-			}
+		if stored := storedBytes(t, g, "cyd"); stored != 0 {
+			t.Errorf("cyd is still charged for %d bytes", stored)
 		}
 		if list := cyd.Run("dataset", "list"); strings.Contains(list, "up@") {
 			t.Errorf("still listed:\n%s", list)

@@ -60,11 +60,14 @@ func TestLogin(t *testing.T) {
 	g.Run("admin", "apply", "grid.yaml")
 	g.Write(g.Work, "mine.yaml", []byte(g.Run("admin", "config")))
 	g.Run("admin", "ban", "mallory")
+	g.Run("admin", "token", "issue", "robot", "nightly")
 
 	member := []string{"/cms", "/cms/higgs"}
 	for want, c := range map[string]map[string]any{
 		"only members of /cms": {"sub": "eve", "groups": []string{"/atlas"}},
 		"banned":               {"sub": "mallory", "groups": member},
+		"nightly is a robot":   {"sub": "nightly", "groups": member},
+		"admin is a robot":     {"sub": "admin", "groups": member},
 		"audience":             {"sub": "alice", "groups": member, "aud": "another-service"},
 		"expired":              {"sub": "alice", "groups": member, "exp": 1},
 	} {
@@ -85,4 +88,20 @@ func TestLogin(t *testing.T) {
 	if user := status(t, g, task).User; user != "alice" {
 		t.Errorf("the task is %s's", user)
 	}
+
+	// A robot's name is its own from the moment it is given, and stays so.
+	claims.Store(&map[string]any{"sub": "ci", "groups": member})
+	g.Run("login", "--config", "mine.yaml")
+	g.Run("admin", "token", "issue", "robot", "ci", "--save", "ci.yaml")
+	task = g.Run("submit", "--config", "ci.yaml", "--require", "nowhere", "--", "true")
+	refuses(t, g, "ci", "cancel", "--config", "mine.yaml", task)
+	refuses(t, g, "ci is a robot", "admin", "token", "issue", "user", "ci")
+	g.Run("admin", "token", "issue", "robot", "ci", "--save", "ci.yaml")
+	g.Run("cancel", "--config", "ci.yaml", task)
+
+	// A person may hold an issued token and a login at once.
+	task = g.As("bob").Run("submit", "--require", "nowhere", "--", "true")
+	claims.Store(&map[string]any{"sub": "bob", "groups": member})
+	g.Run("login", "--config", "mine.yaml")
+	g.Run("cancel", "--config", "mine.yaml", task)
 }

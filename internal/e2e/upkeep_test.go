@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -117,5 +118,37 @@ func TestServersAreDrainedAndRemovedUnderLoad(t *testing.T) {
 	stopReading()
 	awaitHealthy(g)
 	g.Kill("store-1") // so each output must be on both that are left
+	l.audit(l.tasks...)
+}
+
+func TestDrainedMatchmakersGiveUpTheLead(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	leader := func() string { return must(g.Admin.Overview.Grid(t.Context(), &api.GridRequest{})).GetLeader() }
+	l := &ledger{t: t, g: g}
+	stop := l.load()
+	var drained []string
+	for range 2 {
+		drained = append(drained, leader())
+		g.Run("admin", "node", "drain", drained[len(drained)-1])
+		awaitHealthy(g)
+		if now := leader(); slices.Contains(drained, now) {
+			t.Fatalf("%v are drained and the check passes, but %s leads", drained, now)
+		}
+		l.complete()
+	}
+	last := leader()
+	refuses(t, g, "must be left to lead", "admin", "node", "drain", last)
+
+	// The drained ones still vote, and lead when nobody else can.
+	g.Kill(last)
+	l.complete()
+	startNodes(t, g, last)
+	g.Eventually(last+" leads again", func() bool { return leader() == last })
+
+	g.Run("admin", "node", "resume", drained[1])
+	g.Run("admin", "node", "remove", drained[0])
+	l.complete()
+	stop()
 	l.audit(l.tasks...)
 }

@@ -31,7 +31,8 @@ func placeKey(f *api.File) record.Key    { return record.Key("cp").Text(f.GetObj
 func datasetsKey() record.Key            { return record.Key("cd") }
 func nameKey(name string) record.Key     { return datasetsKey().Text(name) }
 func pagesKey(dataset uint64) record.Key { return record.Key("cm").U64(dataset) }
-func draftKey(a *Append) record.Key      { return record.Key("ck").Text(a.GetOwner()).Text(a.GetKey()) }
+
+func draftKey(owner, key string) record.Key { return record.Key("ck").Text(owner).Text(key) }
 
 // versionKey sorts the newest version first.
 func versionKey(name string, v uint32) record.Key { return nameKey(name).U32(^v) }
@@ -75,7 +76,9 @@ func (*Catalog) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	var result Result
 	switch {
 	case c.GetVersion() == version && c.GetAppend() != nil:
-		result.Dataset, result.Err = appendFiles(tx, now, c.GetAppend())
+		result.Dataset, result.Err = appendFiles(tx, now, c.GetAppend(), false)
+	case c.GetVersion() == version && c.GetWaryAppend() != nil:
+		result.Dataset, result.Err = appendFiles(tx, now, c.GetWaryAppend(), true)
 	case c.GetVersion() == version && c.GetSetHash() != nil:
 		result.Hash, result.Err = setHash(tx, c.GetSetHash())
 	default:
@@ -97,9 +100,9 @@ func SkipIDs(tx *record.Txn, n uint64) {
 	tx.Put(countersKey(), c)
 }
 
-func appendFiles(tx *record.Txn, now time.Time, a *Append) (*api.Dataset, error) {
+func appendFiles(tx *record.Txn, now time.Time, a *Append, wary bool) (*api.Dataset, error) {
 	h := &Header{Dataset: &api.Dataset{Name: a.GetName(), Owner: a.GetOwner()}}
-	known := tx.Get(draftKey(a), h)
+	known := tx.Get(draftKey(a.GetOwner(), a.GetKey()), h)
 	d := h.GetDataset()
 	end := a.GetOffset() + uint64(len(a.GetFiles()))
 	repeat := known && end <= d.GetFiles()
@@ -108,6 +111,8 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append) (*api.Dataset, error)
 		return nil, record.Refuse(record.ErrConflict, "key %q was used for another list of files: start again with another key", a.GetKey())
 	}
 	switch {
+	case h.GetRemoved():
+		return nil, record.Refuse(record.ErrConflict, "the request with key %q has been given up: start again with another key", a.GetKey())
 	case d.GetName() != a.GetName():
 		return nil, record.Refuse(record.ErrConflict, "key %q was used for the dataset %s: choose another key", a.GetKey(), d.GetName())
 	case d.GetVersion() > 0 && repeat && (a.GetSeal() == nil || end == d.GetFiles()):
@@ -142,7 +147,7 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append) (*api.Dataset, error)
 		if a.GetHearsay() {
 			claimant = a.GetOwner()
 		}
-		page := &Page{Files: Register(tx, claimant, a.GetFiles()...), Names: a.GetNames(), Variants: a.GetVariants()}
+		page := &Page{Files: register(tx, claimant, wary, a.GetFiles()), Names: a.GetNames(), Variants: a.GetVariants()}
 		for _, f := range a.GetFiles() {
 			page.Sizes = append(page.Sizes, f.GetSize())
 			d.Bytes += f.GetSize()
@@ -150,7 +155,7 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append) (*api.Dataset, error)
 		tx.Put(pagesKey(h.GetId()).U64(end), page)
 	}
 	h.LastName, h.Seal, d.Files, d.AddedMs = last, a.GetSeal(), end, now.UnixMilli()
-	tx.Put(draftKey(a), h)
+	tx.Put(draftKey(a.GetOwner(), a.GetKey()), h)
 	if a.GetSeal() == nil {
 		return nil, nil
 	}
@@ -193,4 +198,21 @@ func Remove(tx *record.Txn, h *Header, key string) {
 	h.Removed, h.RemovalKey = true, key
 	tx.Put(versionKey(h.GetDataset().GetName(), h.GetDataset().GetVersion()), h)
 	tx.DeleteAll(pagesKey(h.GetId()))
+}
+
+// Holds reports whether the dataset that owner began under key was sealed, with its files in the upload named.
+func Holds(r pebble.Reader, owner, key, upload string) (bool, error) {
+	h := &Header{}
+	_, err := record.Get(r, draftKey(owner, key), h)
+	return h.GetDataset().GetVersion() > 0 && h.GetSeal().GetUpload() == upload, err
+}
+
+// Abandon spoils a key that has made no dataset, so that a late copy of the request cannot make one either.
+func Abandon(tx *record.Txn, owner, key string) {
+	h := &Header{}
+	if tx.Get(draftKey(owner, key), h) && h.GetDataset().GetVersion() > 0 {
+		return
+	}
+	tx.DeleteAll(pagesKey(h.GetId()))
+	tx.Put(draftKey(owner, key), &Header{Removed: true})
 }

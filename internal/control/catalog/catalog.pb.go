@@ -31,6 +31,7 @@ type Command struct {
 	//
 	//	*Command_Append
 	//	*Command_SetHash
+	//	*Command_WaryAppend
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -98,6 +99,15 @@ func (x *Command) GetSetHash() *api.SetHashRequest {
 	return nil
 }
 
+func (x *Command) GetWaryAppend() *Append {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_WaryAppend); ok {
+			return x.WaryAppend
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -110,9 +120,15 @@ type Command_SetHash struct {
 	SetHash *api.SetHashRequest `protobuf:"bytes,3,opt,name=set_hash,json=setHash,proto3,oneof"`
 }
 
+type Command_WaryAppend struct {
+	WaryAppend *Append `protobuf:"bytes,4,opt,name=wary_append,json=waryAppend,proto3,oneof"` // gives each file that is Unproven an entry of its own
+}
+
 func (*Command_Append) isCommand_Kind() {}
 
 func (*Command_SetHash) isCommand_Kind() {}
+
+func (*Command_WaryAppend) isCommand_Kind() {}
 
 // Append adds files to the dataset that `owner` is building under `key`. Repeating it changes nothing.
 type Append struct {
@@ -691,11 +707,13 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\x94\x01\n" +
+	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xd0\x01\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\x06append\x124\n" +
-	"\bset_hash\x18\x03 \x01(\v2\x17.tess.v1.SetHashRequestH\x00R\asetHashB\x06\n" +
+	"\bset_hash\x18\x03 \x01(\v2\x17.tess.v1.SetHashRequestH\x00R\asetHash\x12:\n" +
+	"\vwary_append\x18\x04 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\n" +
+	"waryAppendB\x06\n" +
 	"\x04kind\"\xf8\x01\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
@@ -783,19 +801,20 @@ var file_internal_control_catalog_catalog_proto_goTypes = []any{
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
 	1,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
 	11, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
-	12, // 2: tess.catalog.v1.Append.files:type_name -> tess.v1.File
-	2,  // 3: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
-	3,  // 4: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
-	9,  // 5: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
-	13, // 6: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
-	2,  // 7: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
-	6,  // 8: tess.catalog.v1.Place.sightings:type_name -> tess.catalog.v1.Sighting
-	10, // 9: tess.catalog.v1.Sighting.stamps:type_name -> tess.catalog.v1.Sighting.StampsEntry
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	1,  // 2: tess.catalog.v1.Command.wary_append:type_name -> tess.catalog.v1.Append
+	12, // 3: tess.catalog.v1.Append.files:type_name -> tess.v1.File
+	2,  // 4: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
+	3,  // 5: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
+	9,  // 6: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
+	13, // 7: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
+	2,  // 8: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
+	6,  // 9: tess.catalog.v1.Place.sightings:type_name -> tess.catalog.v1.Sighting
+	10, // 10: tess.catalog.v1.Sighting.stamps:type_name -> tess.catalog.v1.Sighting.StampsEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -806,6 +825,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 	file_internal_control_catalog_catalog_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Append)(nil),
 		(*Command_SetHash)(nil),
+		(*Command_WaryAppend)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

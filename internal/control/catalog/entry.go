@@ -20,6 +20,10 @@ const maxSightings = 8
 // Register returns the files' ids. A file that is already known keeps its id, and so its warmth. Tasks frozen
 // before a file got a new entry keep the old. claimant is the user on whose word alone the files exist, if any.
 func Register(tx *record.Txn, claimant string, files ...*api.File) []uint64 {
+	return register(tx, claimant, false, files)
+}
+
+func register(tx *record.Txn, claimant string, wary bool, files []*api.File) []uint64 {
 	c := counters(tx)
 	ids := make([]uint64, len(files))
 	for i, f := range files {
@@ -27,7 +31,7 @@ func Register(tx *record.Txn, claimant string, files ...*api.File) []uint64 {
 		f.Stamps = nil
 		place := &Place{}
 		tx.Get(placeKey(f), place)
-		s := place.match(tx, f, stamps)
+		s := place.match(tx, f, stamps, wary)
 		if s == nil {
 			c.Files++
 			f.Id, s = c.GetFiles(), &Sighting{File: c.GetFiles(), Claimant: claimant}
@@ -47,14 +51,12 @@ func Register(tx *record.Txn, claimant string, files ...*api.File) []uint64 {
 	return ids
 }
 
-// match finds the newest entry that f is known to be a listing of, and adds f's origins to it.
-func (p *Place) match(tx *record.Txn, f *api.File, stamps map[string]uint64) *Sighting {
+// match finds the newest entry that f can be a listing of, and adds f's origins to it.
+func (p *Place) match(tx *record.Txn, f *api.File, stamps map[string]uint64, wary bool) *Sighting {
 	for _, s := range slices.Backward(p.GetSightings()) {
 		entry := &api.File{}
 		tx.Get(fileKey(s.GetFile()), entry)
-		sameSum := f.Adler32 != nil && entry.Adler32 != nil && f.GetAdler32() == entry.GetAdler32() ||
-			f.Adler32 == nil && (entry.Adler32 == nil || len(entry.GetHash()) > 0) // a hash proves the sum
-		if entry.GetSize() != f.GetSize() || !sameSum || s.replaced(stamps) {
+		if !s.fits(entry, f, stamps) || wary && s.unproven(entry, f, stamps) {
 			continue
 		}
 		if AddOrigins(entry, f) {
@@ -63,6 +65,39 @@ func (p *Place) match(tx *record.Txn, f *api.File, stamps map[string]uint64) *Si
 		return s
 	}
 	return nil
+}
+
+// fits reports whether nothing tells a listing from the sighting's entry.
+func (s *Sighting) fits(entry, f *api.File, stamps map[string]uint64) bool {
+	sameSum := f.Adler32 != nil && entry.Adler32 != nil && f.GetAdler32() == entry.GetAdler32() ||
+		f.Adler32 == nil && (entry.Adler32 == nil || len(entry.GetHash()) > 0) // a hash proves the sum
+	return entry.GetSize() == f.GetSize() && sameSum && !s.replaced(stamps)
+}
+
+// unproven reports, of a listing that fits, whether only its size ties it to bytes that were read from the archive before.
+func (s *Sighting) unproven(entry, f *api.File, stamps map[string]uint64) bool {
+	for origin := range stamps {
+		if _, known := s.GetStamps()[origin]; known {
+			return false
+		}
+	}
+	return f.Adler32 == nil && len(entry.GetHash()) > 0
+}
+
+// Unproven reports whether a plain Append would take a file of the archive for one that has been read, on its size alone.
+// If the file has been replaced since, jobs would then get the old bytes from a cache.
+func Unproven(r pebble.Reader, f *api.File) (bool, error) {
+	if f.Adler32 != nil {
+		return false, nil
+	}
+	place := &Place{}
+	_, err := record.Get(r, placeKey(f), place)
+	for _, s := range slices.Backward(place.GetSightings()) {
+		if entry, err := File(r, s.GetFile()); err != nil || s.fits(entry, f, f.GetStamps()) {
+			return s.unproven(entry, f, f.GetStamps()), err
+		}
+	}
+	return false, err
 }
 
 // add appends a sighting, and if there are too many forgets the oldest claim, or else the oldest.

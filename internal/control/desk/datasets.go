@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
 	"maps"
 	"slices"
 	"strings"
@@ -26,14 +27,24 @@ type listing struct {
 	variants []uint32
 	seal     *catalog.Seal
 	hearsay  bool
+	wary     bool // some files would pass for ones already read, with nothing to prove it
 }
 
 // AddDataset implements api.DatasetsHandler.
 func (d *Desk) AddDataset(ctx context.Context, req *api.AddDatasetRequest) (*api.Dataset, error) {
+	dataset, err := d.addDataset(ctx, req)
+	if req.GetUpload() != nil && (errors.Is(err, record.ErrDenied) || errors.Is(err, record.ErrConflict)) {
+		// The name or the key is taken for good. If this fails, the upload goes when it is a day old.
+		d.note(ctx, "free an upload", d.abandon(ctx, uploadKeep(ctx, req)))
+	}
+	return dataset, err
+}
+
+func (d *Desk) addDataset(ctx context.Context, req *api.AddDatasetRequest) (*api.Dataset, error) {
 	if err := cmp.Or(checkAdd(req), d.checkDisk()); err != nil {
 		return nil, err
 	}
-	// The log checks this too, but only once the files are registered and an upload is kept for good.
+	// The log checks this too, but only once the files are registered and an upload is kept.
 	caller := auth.Caller(ctx)
 	_, err := read(ctx, d, func(r pebble.Reader) (uint32, error) {
 		return catalog.NextVersion(r, req.GetName(), caller.GetName(), isAdmin(caller))
@@ -52,13 +63,17 @@ func (d *Desk) AddDataset(ctx context.Context, req *api.AddDatasetRequest) (*api
 	l := &listing{seal: &catalog.Seal{Admin: isAdmin(caller)}}
 	switch {
 	case len(req.GetPaths()) > 0:
-		l.files, err = d.listArchive(ctx, req.GetPaths())
+		if l.files, err = d.listArchive(ctx, req.GetPaths()); err == nil {
+			l.wary, err = d.needWary(ctx, l.files)
+		}
 	case req.GetFromTask() != 0:
 		err = d.listOutputs(ctx, req, l)
 	case req.GetUpload() != nil:
 		err = d.listUpload(ctx, req, l)
 	default:
-		l.files, err = d.listTrusted(req.GetFiles())
+		if l.files, err = d.listTrusted(req.GetFiles()); err == nil {
+			l.wary, err = d.prove(ctx, l.files)
+		}
 		l.hearsay = !isAdmin(caller)
 	}
 	if err != nil {
@@ -98,7 +113,11 @@ func (d *Desk) appendListing(ctx context.Context, req *api.AddDatasetRequest, l 
 		if last && !req.GetMore() {
 			a.Seal = l.seal
 		}
-		result, err := d.proposeCatalog(ctx, &catalog.Command{Kind: &catalog.Command_Append{Append: a}})
+		command := &catalog.Command{Kind: &catalog.Command_Append{Append: a}}
+		if l.wary {
+			command.Kind = &catalog.Command_WaryAppend{WaryAppend: a}
+		}
+		result, err := d.proposeCatalog(ctx, command)
 		if last || err != nil {
 			return cmp.Or(result.Dataset, &api.Dataset{}), err
 		}
@@ -145,23 +164,6 @@ func distinct(files []*api.File) ([]*api.File, error) {
 		proto.Merge(first, &api.File{Adler32: f.Adler32, Stamps: f.GetStamps()})
 	}
 	return out, nil
-}
-
-func (d *Desk) listUpload(ctx context.Context, req *api.AddDatasetRequest, l *listing) error {
-	u, caller := req.GetUpload(), auth.Caller(ctx)
-	if err := d.checkUpload(u); err != nil {
-		return err
-	}
-	for _, m := range u.GetManifest().GetMembers() {
-		l.files = append(l.files, queue.MemberFile(u.GetStored(), m))
-	}
-	if l.seal.Restricted = true; !req.GetPrivate() {
-		l.seal.Groups = caller.GetGroups()
-	}
-	keep := &queue.Keep{User: caller.GetName(), Object: u.GetStored().GetObject(), Keeper: req.GetKey()}
-	l.seal.Upload, l.seal.Keeper = keep.GetObject(), keep.GetKeeper()
-	_, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Keep{Keep: keep}})
-	return err
 }
 
 // RemoveDataset implements api.DatasetsHandler.

@@ -32,6 +32,8 @@ type Live interface {
 	WarmBytes(ctx context.Context, files []uint64, sizes []int64) map[string]int64
 }
 
+var errUpgrading = errors.New("this must wait until every matchmaker has been upgraded")
+
 // Config names the parts that a desk works with.
 type Config struct {
 	Node      *node.Node
@@ -39,6 +41,7 @@ type Config struct {
 	Queue     *queue.Queue
 	Directory func() *api.Directory // the logged one, which may be newer than the node's
 	Live      Live
+	Upgraded  func() bool // whether every member knows the commands added since the first release
 }
 
 // A Desk serves the API.

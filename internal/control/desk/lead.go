@@ -28,6 +28,7 @@ func (d *Desk) Lead(ctx context.Context) {
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	chores.Go(func() { d.growTrees(ctx) })
+	chores.Go(func() { d.abandonStrays(ctx) })
 	for swept := time.Now(); ; {
 		// Commits bring a merge up at once. This finds those that a store's absence, or another leader, left waiting.
 		d.trees.add(d.Queue.BlockedTasks())

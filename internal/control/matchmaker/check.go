@@ -70,6 +70,9 @@ func findProblems(state *api.GridState, group replica.Status, now time.Time) (pr
 		if !n.Up {
 			continue
 		}
+		if n.Node.Draining && n.Node.Name == group.Leader {
+			add(checkServer, "%s is draining, and still leads", name)
+		}
 		if status.GetSingleCopies() > 0 {
 			add(checkSingleCopy, "%s holds %d outputs that have one copy", name, status.SingleCopies)
 		}

@@ -54,10 +54,10 @@ func Run(ctx context.Context, n *node.Node) error {
 
 	front := newFront(n, log)
 	defer front.transport.CloseIdleConnections()
-	handle := func(pattern string, h http.Handler, roles ...api.Role) {
-		n.Mux.Handle(pattern, front.leaderOnly(n.Guard(h, auth.Control, roles...)))
-	}
 	members := registry.NewService(m.registry, log)
+	handle := func(pattern string, h http.Handler, roles ...api.Role) {
+		n.Mux.Handle(pattern, front.leaderOnly(n.Guard(members.ListRobots(h), auth.Control, roles...)))
+	}
 	members.Mount(handle)
 	quorum{n, log, m.registry}.mount(front, members)
 	path, h := members.Login()
@@ -66,6 +66,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	dispatcher.Mount(handle)
 	frontDesk := desk.New(desk.Config{
 		Node: n, Log: log, Queue: m.queue, Live: dispatcher,
+		Upgraded:  func() bool { return upgraded(members.Nodes()) },
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	frontDesk.Mount(handle)
@@ -85,6 +86,7 @@ func Run(ctx context.Context, n *node.Node) error {
 				var chores sync.WaitGroup
 				defer chores.Wait()
 				chores.Go(func() { frontDesk.Lead(ctx) })
+				chores.Go(func() { abdicateWhenDrained(ctx, n.Name, log, m.registry) })
 				dispatcher.Lead(ctx)
 			})
 			return nil

@@ -27,7 +27,11 @@ type quorum struct {
 // mount adds the calls that repair a group, and the backup.
 func (q quorum) mount(front *front, members *registry.Service) {
 	n := q.node
-	n.SetStatus(q.diskStatus)
+	n.SetStatus(func() *api.NodeStatus {
+		status := q.diskStatus()
+		status.Vocabulary = vocabulary
+		return status
+	})
 	path, h := api.NewQuorumHandler(q)
 	n.Handle(path, h, auth.Control, api.Role_ROLE_ADMIN)
 	n.Mux.Handle("GET "+backupPath, front.leaderOnly(n.Guard(serveBackup(q.log), auth.Control, api.Role_ROLE_ADMIN)))

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -85,6 +86,46 @@ func (s *step) keep(c *Keep) error {
 		s.use(c.GetObject(), +1)
 	}
 	return err
+}
+
+// abandon frees an upload that was meant for a dataset. The same step spoils the dataset's key, so a seal comes before it or is refused.
+func (s *step) abandon(c *Keep) {
+	r := &Reservation{}
+	if !s.Get(uploadKey(uploadID(c.GetObject())), r) || r.GetUser() != c.GetUser() {
+		return
+	}
+	held, err := catalog.Holds(s.Batch, c.GetUser(), c.GetKeeper(), c.GetObject())
+	switch s.Check(err); {
+	case held:
+	case r.GetUses() == 0:
+		s.use(c.GetObject(), 0)
+	case slices.Contains(r.GetKeepers(), c.GetKeeper()):
+		catalog.Abandon(&s.Txn, c.GetUser(), c.GetKeeper())
+		s.letGo(c.GetObject(), c.GetKeeper())
+	}
+}
+
+// Strays lists the uploads older than UploadLife that are kept for a dataset which was never sealed.
+func Strays(r pebble.Reader) (strays []*Keep, err error) {
+	counters := &Counters{}
+	if _, err := record.Get(r, countersKey(), counters); err != nil {
+		return nil, err
+	}
+	err = record.Each(r, uploadKey(0), uploadKey(math.MaxUint64), func(key record.Key, upload *Reservation) (bool, error) {
+		if counters.GetAge()-upload.GetMadeAge() < UploadLife.Milliseconds() {
+			return false, nil // later ones are younger still
+		}
+		for _, keeper := range upload.GetKeepers() {
+			keep := &Keep{User: upload.GetUser(), Object: api.UploadObject(key.LastU64()), Keeper: keeper}
+			if held, err := catalog.Holds(r, keep.GetUser(), keeper, keep.GetObject()); err != nil {
+				return false, err
+			} else if !held {
+				strays = append(strays, keep)
+			}
+		}
+		return true, nil
+	})
+	return strays, err
 }
 
 // removeDataset buries an upload in the step that hides its dataset, so a submission comes before it or is refused.

@@ -93,6 +93,8 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		result.ID, result.Err = s.reserve(kind.Reserve)
 	case *Command_Keep:
 		result.Err = s.keep(kind.Keep)
+	case *Command_Abandon:
+		s.abandon(kind.Abandon)
 	case *Command_RemoveDataset:
 		result.Dataset, result.Err = s.removeDataset(kind.RemoveDataset)
 	case *Command_Unblock:

@@ -94,6 +94,7 @@ type Command struct {
 	//	*Command_Sweep
 	//	*Command_Restored
 	//	*Command_RemoveDataset
+	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -224,6 +225,15 @@ func (x *Command) GetRemoveDataset() *RemoveDataset {
 	return nil
 }
 
+func (x *Command) GetAbandon() *Keep {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Abandon); ok {
+			return x.Abandon
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -264,6 +274,10 @@ type Command_RemoveDataset struct {
 	RemoveDataset *RemoveDataset `protobuf:"bytes,10,opt,name=remove_dataset,json=removeDataset,proto3,oneof"`
 }
 
+type Command_Abandon struct {
+	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
+}
+
 func (*Command_Batch) isCommand_Kind() {}
 
 func (*Command_Submit) isCommand_Kind() {}
@@ -281,6 +295,8 @@ func (*Command_Sweep) isCommand_Kind() {}
 func (*Command_Restored) isCommand_Kind() {}
 
 func (*Command_RemoveDataset) isCommand_Kind() {}
+
+func (*Command_Abandon) isCommand_Kind() {}
 
 // Batch is the dispatcher's command. Its operations apply in order, and each gets a Verdict.
 type Batch struct {
@@ -2330,7 +2346,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x0fapi/tasks.proto\"\xfd\x03\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x0fapi/tasks.proto\"\xae\x04\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -2342,7 +2358,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05sweep\x18\b \x01(\v2\x14.tess.queue.v1.SweepH\x00R\x05sweep\x125\n" +
 	"\brestored\x18\t \x01(\v2\x17.tess.queue.v1.RestoredH\x00R\brestored\x12E\n" +
 	"\x0eremove_dataset\x18\n" +
-	" \x01(\v2\x1c.tess.queue.v1.RemoveDatasetH\x00R\rremoveDatasetB\x06\n" +
+	" \x01(\v2\x1c.tess.queue.v1.RemoveDatasetH\x00R\rremoveDataset\x12/\n" +
+	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
 	"\x04kind\"Z\n" +
 	"\x05Batch\x12#\n" +
 	"\x03ops\x18\x01 \x03(\v2\x11.tess.queue.v1.OpR\x03ops\x12,\n" +
@@ -2601,32 +2618,33 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	21, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
 	22, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
 	19, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
-	3,  // 9: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	6,  // 10: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	28, // 11: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	29, // 12: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	4,  // 13: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	5,  // 14: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	30, // 15: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	31, // 16: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	11, // 17: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	8,  // 18: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	9,  // 19: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	32, // 20: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	26, // 21: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	27, // 22: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	33, // 23: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	13, // 24: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	34, // 25: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	6,  // 26: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	13, // 27: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	0,  // 28: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	35, // 29: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	18, // 9: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,  // 10: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	6,  // 11: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	28, // 12: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	29, // 13: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	4,  // 14: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	5,  // 15: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	30, // 16: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	31, // 17: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	11, // 18: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	8,  // 19: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	9,  // 20: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	32, // 21: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	26, // 22: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	27, // 23: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	33, // 24: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	13, // 25: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	34, // 26: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	6,  // 27: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	13, // 28: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	0,  // 29: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	35, // 30: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -2644,6 +2662,7 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_Sweep)(nil),
 		(*Command_Restored)(nil),
 		(*Command_RemoveDataset)(nil),
+		(*Command_Abandon)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -43,6 +43,11 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}
+	if req.Role == api.Role_ROLE_USER && (req.Robot || state.isRobot(req.Name)) {
+		if _, err := s.change(ctx, func(next *State) error { return next.assignName(req.Name, req.Robot) }); err != nil {
+			return nil, err
+		}
+	}
 	return resp, nil
 }
 
@@ -87,9 +92,12 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 	}
 	_, err = s.change(ctx, func(next *State) error {
 		if target.Role == api.Role_ROLE_STORE && req.State != api.SetNodeStateRequest_STATE_ACTIVE {
-			if err := s.storeMayLeave(next.Directory, req.Name, removing); err != nil {
+			if err := s.storeMayLeave(next.Directory, target, removing); err != nil {
 				return err
 			}
+		}
+		if target.Role == api.Role_ROLE_MATCHMAKER && req.State == api.SetNodeStateRequest_STATE_DRAINING && staying(next.Directory, target) == 0 {
+			return errors.New("one matchmaker must be left to lead; add or resume another first")
 		}
 		if removing {
 			next.remove(req.Name)
@@ -101,15 +109,15 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 	return new(api.SetNodeStateResponse), err
 }
 
+// staying counts the other servers of a leaver's role that are not draining.
+func staying(d *api.Directory, leaver *api.Node) int {
+	return len(slices.DeleteFunc(d.Servers(leaver.Role, ""), func(n *api.Node) bool { return n.Name == leaver.Name || n.Draining }))
+}
+
 // storeMayLeave refuses a change that would stop commits, or remove a store that may hold an object's only copy.
-func (s *Service) storeMayLeave(d *api.Directory, name string, removing bool) error {
-	active := 0
-	for _, n := range d.Servers(api.Role_ROLE_STORE, "") {
-		if n.Name != name && !n.Draining {
-			active++
-		}
-	}
-	if active < 2 {
+func (s *Service) storeMayLeave(d *api.Directory, target *api.Node, removing bool) error {
+	name := target.Name
+	if active := staying(d, target); active < 2 {
 		return fmt.Errorf("every output needs two stores, and %d would be left; add one first", active)
 	}
 	for _, n := range s.Nodes() {

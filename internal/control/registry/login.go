@@ -98,11 +98,13 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 		err = errors.New("the provider has not verified your email address")
 	case slices.Contains(state.Directory.Banned, name):
 		err = fmt.Errorf("an admin has banned %s", name)
+	case name == FirstAdmin || state.isRobot(name):
+		err = fmt.Errorf("%w: ask an admin for a token", errRobot(name))
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, err)
 	}
-	issued, err := state.Issue(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: name, Groups: groups, LifetimeS: LoginLife.Seconds()})
+	issued, err := state.issue(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: name, Groups: groups, LifetimeS: LoginLife.Seconds()}, api.Claims_HOLDER_LOGIN)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the provider's claim %q: %w", config.UserClaim, err))
 	}

@@ -33,6 +33,7 @@ type State struct {
 	CaKey         []byte                 `protobuf:"bytes,4,opt,name=ca_key,json=caKey,proto3" json:"ca_key,omitempty"`
 	Masters       map[uint32][]byte      `protobuf:"bytes,5,rep,name=masters,proto3" json:"masters,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // by key id
 	NodeTokens    map[string]string      `protobuf:"bytes,6,rep,name=node_tokens,json=nodeTokens,proto3" json:"node_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the id of the token with which each server last joined
+	Guesses       map[string]bool        `protobuf:"bytes,7,rep,name=guesses,proto3" json:"guesses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                        // names once taken for robots' by their tokens: true until an admin says either way
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,11 +110,18 @@ func (x *State) GetNodeTokens() map[string]string {
 	return nil
 }
 
+func (x *State) GetGuesses() map[string]bool {
+	if x != nil {
+		return x.Guesses
+	}
+	return nil
+}
+
 var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\x96\x03\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\x92\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -121,13 +129,17 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\x06ca_key\x18\x04 \x01(\fR\x05caKey\x12>\n" +
 	"\amasters\x18\x05 \x03(\v2$.tess.registry.v1.State.MastersEntryR\amasters\x12H\n" +
 	"\vnode_tokens\x18\x06 \x03(\v2'.tess.registry.v1.State.NodeTokensEntryR\n" +
-	"nodeTokens\x1a:\n" +
+	"nodeTokens\x12>\n" +
+	"\aguesses\x18\a \x03(\v2$.tess.registry.v1.State.GuessesEntryR\aguesses\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a=\n" +
 	"\x0fNodeTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B,Z*example.org/tess/internal/control/registryb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
+	"\fGuessesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01B,Z*example.org/tess/internal/control/registryb\x06proto3"
 
 var (
 	file_internal_control_registry_registry_proto_rawDescOnce sync.Once
@@ -141,22 +153,24 @@ func file_internal_control_registry_registry_proto_rawDescGZIP() []byte {
 	return file_internal_control_registry_registry_proto_rawDescData
 }
 
-var file_internal_control_registry_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_control_registry_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_control_registry_registry_proto_goTypes = []any{
 	(*State)(nil),         // 0: tess.registry.v1.State
 	nil,                   // 1: tess.registry.v1.State.MastersEntry
 	nil,                   // 2: tess.registry.v1.State.NodeTokensEntry
-	(*api.Directory)(nil), // 3: tess.v1.Directory
+	nil,                   // 3: tess.registry.v1.State.GuessesEntry
+	(*api.Directory)(nil), // 4: tess.v1.Directory
 }
 var file_internal_control_registry_registry_proto_depIdxs = []int32{
-	3, // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
+	4, // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
 	1, // 1: tess.registry.v1.State.masters:type_name -> tess.registry.v1.State.MastersEntry
 	2, // 2: tess.registry.v1.State.node_tokens:type_name -> tess.registry.v1.State.NodeTokensEntry
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	3, // 3: tess.registry.v1.State.guesses:type_name -> tess.registry.v1.State.GuessesEntry
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_registry_registry_proto_init() }
@@ -170,7 +184,7 @@ func file_internal_control_registry_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_registry_registry_proto_rawDesc), len(file_internal_control_registry_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

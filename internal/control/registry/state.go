@@ -59,10 +59,21 @@ func (s *State) keys(role api.Role) []*api.Key {
 // Keyring holds all the grid's keys.
 func (s *State) Keyring() *auth.Keyring { return auth.NewKeyring(s.keys(api.Role_ROLE_MATCHMAKER)) }
 
-// Issue makes a token for a person, a site or a server.
+// Issue makes a token for a person, a robot, a site or a server.
 func (s *State) Issue(req *api.IssueTokenRequest) (*api.IssueTokenResponse, error) {
+	switch {
+	case req.Role != api.Role_ROLE_USER:
+		return s.issue(req, api.Claims_HOLDER_UNSPECIFIED)
+	case req.Robot:
+		return s.issue(req, api.Claims_HOLDER_ROBOT)
+	default:
+		return s.issue(req, api.Claims_HOLDER_PERSON)
+	}
+}
+
+func (s *State) issue(req *api.IssueTokenRequest, holder api.Claims_Holder) (*api.IssueTokenResponse, error) {
 	claims := &api.Claims{
-		Role: req.Role, Name: req.Name, Region: req.Region, Site: req.Site, Groups: req.Groups,
+		Role: req.Role, Name: req.Name, Region: req.Region, Site: req.Site, Groups: req.Groups, Holder: holder,
 		Id: strings.ToLower(rand.Text()[:tokenIDLength]),
 	}
 	if req.LifetimeS > 0 {

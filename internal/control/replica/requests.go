@@ -166,11 +166,11 @@ func (r *Replica) Lead(ctx context.Context, fn func(ctx context.Context)) {
 	}
 }
 
-// HandOver, on a leader that is about to stop, passes leadership on and waits a
+// HandOver, on a leader that is about to stop, passes leadership to a member not named in avoid and waits a
 // moment for that to happen. Handler must still be served.
-func (r *Replica) HandOver(ctx context.Context) {
+func (r *Replica) HandOver(ctx context.Context, avoid ...string) {
 	var asked bool
-	r.do(func() { asked = r.core.HandOver() })
+	r.do(func() { asked = r.core.HandOver(avoid...) })
 	if asked {
 		ctx, cancel := context.WithTimeout(ctx, r.cfg.ElectionTimeout)
 		defer cancel()

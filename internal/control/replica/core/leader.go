@@ -110,13 +110,15 @@ func (c *Core) tickLeader() {
 	}
 }
 
-// HandOver asks the most advanced voter to take over, and reports whether there is one.
-func (c *Core) HandOver() bool { return c.role == raft.StateLeader && c.handOver(1) }
+// HandOver asks the most advanced voter not named in avoid to take over, and reports whether there is one.
+func (c *Core) HandOver(avoid ...string) bool {
+	return c.role == raft.StateLeader && c.handOver(1, avoid...)
+}
 
-func (c *Core) handOver(atLeast uint64) bool {
+func (c *Core) handOver(atLeast uint64, avoid ...string) bool {
 	var heir uint64
 	for _, m := range c.applied.Membership.Members {
-		if match := c.progress(m.Id).Match; m.Id != c.id() && m.Voter && c.sound(m.Id) && !c.peers[m.Id].lagging && match >= atLeast {
+		if match := c.progress(m.Id).Match; m.Id != c.id() && m.Voter && c.sound(m.Id) && !c.peers[m.Id].lagging && match >= atLeast && !slices.Contains(avoid, m.Name) {
 			heir, atLeast = m.Id, match+1
 		}
 	}

@@ -1,0 +1,58 @@
+package desk
+
+import (
+	"context"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/queue"
+)
+
+// An upload is kept before its dataset is sealed, so that no dataset ever lacks its files.
+// Whatever comes between the two leaves an upload that belongs to nothing, which must be abandoned.
+
+func uploadKeep(ctx context.Context, req *api.AddDatasetRequest) *queue.Keep {
+	return &queue.Keep{User: auth.Caller(ctx).GetName(), Object: req.GetUpload().GetStored().GetObject(), Keeper: req.GetKey()}
+}
+
+func (d *Desk) listUpload(ctx context.Context, req *api.AddDatasetRequest, l *listing) error {
+	u, caller := req.GetUpload(), auth.Caller(ctx)
+	if err := d.checkUpload(u); err != nil {
+		return err
+	}
+	for _, m := range u.GetManifest().GetMembers() {
+		l.files = append(l.files, queue.MemberFile(u.GetStored(), m))
+	}
+	if l.seal.Restricted = true; !req.GetPrivate() {
+		l.seal.Groups = caller.GetGroups()
+	}
+	keep := uploadKeep(ctx, req)
+	l.seal.Upload, l.seal.Keeper = keep.GetObject(), keep.GetKeeper()
+	_, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Keep{Keep: keep}})
+	return err
+}
+
+func (d *Desk) abandon(ctx context.Context, keep *queue.Keep) error {
+	if !d.Upgraded() {
+		return errUpgrading
+	}
+	_, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Abandon{Abandon: keep}})
+	return err
+}
+
+// abandonStrays frees the uploads of requests that never came to an end, as when a leader and then the client died.
+func (d *Desk) abandonStrays(ctx context.Context) {
+	for pause := time.Minute; ; pause = time.Hour {
+		select {
+		case <-time.After(pause): // by the first turn every member has said what it knows
+		case <-ctx.Done():
+			return
+		}
+		strays, err := browse(ctx, d, queue.Strays)
+		for i := 0; i < len(strays) && err == nil; i++ {
+			err = d.abandon(ctx, strays[i])
+		}
+		d.note(ctx, "free the uploads that no dataset holds", err)
+	}
+}
