@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"sync"
 	"time"
@@ -12,10 +11,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/dial"
 )
-
-// orphanLeases is how many leases a pilot that may leave by itself keeps its
-// jobs and outputs with no word from the leader: an hour, by default.
-const orphanLeases = 60
 
 var (
 	errOverdue      = errors.New("the relay's answer is overdue")
@@ -44,6 +39,7 @@ type loop struct {
 	renewing   bool
 	heard      time.Time // from a leader
 	busy       time.Time // when it last held anything
+	computed   time.Time // when a job was last seen computing
 }
 
 type reply struct {
@@ -194,7 +190,6 @@ func (l *loop) mayGo(r reply) bool {
 
 // review counts the newest request's outcome, and decides whether to stay.
 func (l *loop) review(ctx context.Context, r reply) error {
-	lease := l.uplink.lease()
 	l.overdue = errors.Is(r.err, errOverdue)
 	switch {
 	case r.err == nil && !r.resp.GetLeaderSilent():
@@ -216,25 +211,5 @@ func (l *loop) review(ctx context.Context, r reply) error {
 			l.log.Warn("out of touch with the grid; jobs go on", "error", cmp.Or(r.err, errLeaderSilent))
 		}
 	}
-	limit := l.idleLimit()
-	if limit > 0 && len(l.slots) == 0 && time.Since(l.busy) >= limit {
-		l.LeaveBy(time.Now().Add(max(lease/6, time.Second)), "no work")
-	}
-	if silent := time.Since(l.heard); l.cfg.IdleExit > 0 && silent > max(l.cfg.IdleExit, orphanLeases*lease) {
-		return fmt.Errorf("no word from the grid for %s: giving up %d jobs", silent.Round(time.Second), len(l.slots))
-	}
-	return nil
-}
-
-// idleLimit is how long the pilot stays with nothing to do; 0 is for ever. One
-// that serves one user makes way as soon as that user has no more work.
-func (l *loop) idleLimit() time.Duration {
-	if l.user == "" {
-		return l.cfg.IdleExit
-	}
-	limit := l.uplink.lease() / 6
-	if l.cfg.IdleExit > 0 {
-		return min(limit, l.cfg.IdleExit)
-	}
-	return limit
+	return l.reviewStay()
 }

@@ -79,9 +79,8 @@ func TestStoppedAttemptIsKilledAndCanBeWatchedUntilThen(t *testing.T) {
 }
 
 func TestPilotDrainsBeforeItsEnd(t *testing.T) {
-	t.Parallel() // it waits for the serial tests, so it comes before the clock is read
-	end := time.Now().Add(8 * time.Second)
-	s := startScript(t, 60, pilot.Config{AnyUser: true, End: end, Notice: time.Minute})
+	s := newGrid(t, 60)
+	s.startPilot(pilot.Config{AnyUser: true, End: time.Now().Add(8 * time.Second), Notice: time.Minute})
 	c := s.next()
 	if left := c.GetTimeLeftS(); left <= 0 || left > 6.5 {
 		t.Errorf("offers %v s of 8, which leaves no time to drain", left)
@@ -126,16 +125,41 @@ func TestOrphanEndsItselfAndItsJobs(t *testing.T) {
 	for started := false; !started; started = sleeping(mark) {
 		s.next().bind(s.binding(0, "ada", "exec sleep "+mark))
 	}
-	for {
+	if err := s.silence(); err == nil || !strings.Contains(err.Error(), "no word from the grid") || sleeping(mark) {
+		t.Errorf("left with %v", err)
+	}
+}
+
+// silence answers as a relay that has lost the leader, until the pilot leaves.
+func (s *script) silence() error {
+	for timeout := time.After(time.Minute); ; {
 		select {
 		case c := <-s.calls:
 			c.answer <- &api.SyncResponse{LeaderSilent: true}
 		case err := <-s.left:
-			if err == nil || !strings.Contains(err.Error(), "no word from the grid") || sleeping(mark) {
-				t.Errorf("left with %v", err)
-			}
-			return
+			return err
+		case <-timeout:
+			s.t.Fatal("the pilot stays")
 		}
+	}
+}
+
+func TestOrphanWithNothingLeavesByItsIdleLimit(t *testing.T) {
+	s := newScript(t, 60, pilot.Config{AnyUser: true, IdleExit: time.Second})
+	must(t, s.silence())
+}
+
+// Sixty leases would be two minutes, which is longer than silence waits.
+func TestOrphanHoldsAResultForAsLongAsItTookToCompute(t *testing.T) {
+	s := newScript(t, 2, pilot.Config{AnyUser: true, IdleExit: 2 * time.Second})
+	c := s.next()
+	began := time.Now()
+	c.bind(s.binding(0, "ada", "sleep 5; echo result"))
+	if err := s.silence(); err == nil || !strings.Contains(err.Error(), "no word from the grid") {
+		t.Errorf("left with %v", err)
+	}
+	if stayed := time.Since(began); stayed < 8*time.Second {
+		t.Errorf("gave up a result of 5 s only %v after its job began", stayed)
 	}
 }
 

@@ -60,11 +60,13 @@ func (s *script) Sync(ctx context.Context, req *api.SyncRequest) (*api.SyncRespo
 }
 
 func newScript(t *testing.T, lease float64, cfg pilot.Config) *script {
-	t.Parallel()
-	return startScript(t, lease, cfg)
+	s := newGrid(t, lease)
+	s.startPilot(cfg)
+	return s
 }
 
-func startScript(t *testing.T, lease float64, cfg pilot.Config) *script {
+func newGrid(t *testing.T, lease float64) *script {
+	t.Parallel()
 	s := &script{t: t, grid: nodetest.New(t, &api.Settings{LeaseS: lease}), calls: make(chan *call), left: make(chan error, 1)}
 	relay := s.grid.Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
 	relay.Handle(line.Path, line.Handler(func(_ string, req *api.SyncRequest, done line.Done) func() {
@@ -74,6 +76,11 @@ func startScript(t *testing.T, lease float64, cfg pilot.Config) *script {
 	}), auth.Relay, api.Role_ROLE_PILOT)
 	s.grid.Run(relay, func(ctx context.Context) error { return relay.Serve(ctx) })
 	s.grid.Settle(relay)
+	return s
+}
+
+func (s *script) startPilot(cfg pilot.Config) {
+	t := s.t
 	var err error
 	cfg.Invitation, err = auth.ReadInvitation(s.grid.Invitation(&api.Node{Name: "s0", Role: api.Role_ROLE_SITE, Site: "s0"}))
 	must(t, err)
@@ -87,7 +94,6 @@ func startScript(t *testing.T, lease float64, cfg pilot.Config) *script {
 		s.left <- s.pilot.Run(t.Context())
 	}()
 	t.Cleanup(func() { <-ended })
-	return s
 }
 
 // startStores brings two stores, of which the pilot learns from the answer to c.

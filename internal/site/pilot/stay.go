@@ -1,0 +1,61 @@
+package pilot
+
+import (
+	"fmt"
+	"time"
+
+	"example.org/tess/api"
+)
+
+// orphanLeases is the longest that a pilot that may leave by itself keeps its
+// jobs with no word from the leader: an hour, by default.
+const orphanLeases = 60
+
+// reviewStay gives notice if the pilot has been idle for too long. It returns
+// an error if the grid has been silent for longer than the pilot's work is worth.
+func (l *loop) reviewStay() error {
+	now, lease := time.Now(), l.uplink.lease()
+	if len(l.slots) == 0 {
+		if limit := l.idleLimit(); limit > 0 && now.Sub(l.busy) >= limit {
+			l.LeaveBy(now.Add(max(lease/6, time.Second)), "no work")
+		}
+		return nil
+	}
+	oldest := now
+	for _, s := range l.slots {
+		if s.computing() {
+			l.computed = now
+		}
+		if s.began.Before(oldest) {
+			oldest = s.began
+		}
+	}
+	// Waiting for as long as the work took wastes at most as much again as the better choice would have,
+	// whenever the grid returns. So an outage costs no long job, and a grid that is gone holds no site.
+	silent, worth := now.Sub(l.heard), max(l.computed.Sub(oldest), l.cfg.IdleExit, lease)
+	tried := l.failures > 2 // a pilot that was frozen has heard nothing either
+	if l.cfg.IdleExit > 0 && tried && (min(silent, now.Sub(l.computed)) > worth || silent > max(l.cfg.IdleExit, orphanLeases*lease)) {
+		return fmt.Errorf("no word from the grid for %s: giving up %d jobs", silent.Round(time.Second), len(l.slots))
+	}
+	return nil
+}
+
+// computing reports whether the slot's job is neither finished nor waiting to start.
+func (s *slot) computing() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.report == nil && s.phase == api.Held_PHASE_RUNNING
+}
+
+// idleLimit is how long the pilot stays with nothing to do; 0 is for ever. One
+// that serves one user makes way as soon as that user has no more work.
+func (l *loop) idleLimit() time.Duration {
+	if l.user == "" {
+		return l.cfg.IdleExit
+	}
+	limit := l.uplink.lease() / 6
+	if l.cfg.IdleExit > 0 {
+		return min(limit, l.cfg.IdleExit)
+	}
+	return limit
+}
