@@ -32,7 +32,6 @@ type ReadRequest struct {
 	BeatMs        uint32                 `protobuf:"varint,4,opt,name=beat_ms,json=beatMs,proto3" json:"beat_ms,omitempty"`       // how often to show that the cache is alive while it waits for a block
 	MayRefer      bool                   `protobuf:"varint,5,opt,name=may_refer,json=mayRefer,proto3" json:"may_refer,omitempty"` // the reader has other caches that it could ask
 	View          uint64                 `protobuf:"varint,6,opt,name=view,proto3" json:"view,omitempty"`                         // from a cache that takes this one for the owner: stands for its list of members
-	HeldOnly      bool                   `protobuf:"varint,7,opt,name=held_only,json=heldOnly,proto3" json:"held_only,omitempty"` // fetch nothing, and stop at the first block that is not held
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -109,26 +108,18 @@ func (x *ReadRequest) GetView() uint64 {
 	return 0
 }
 
-func (x *ReadRequest) GetHeldOnly() bool {
-	if x != nil {
-		return x.HeldOnly
-	}
-	return false
-}
-
 var File_api_read_proto protoreflect.FileDescriptor
 
 const file_api_read_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/read.proto\x12\atess.v1\x1a\x10api/common.proto\"\xc6\x01\n" +
+	"\x0eapi/read.proto\x12\atess.v1\x1a\x10api/common.proto\"\xaf\x01\n" +
 	"\vReadRequest\x12$\n" +
 	"\x05input\x18\x01 \x01(\v2\x0e.tess.v1.InputR\x05input\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\x03R\x05first\x12\x14\n" +
 	"\x05count\x18\x03 \x01(\x03R\x05count\x12\x17\n" +
 	"\abeat_ms\x18\x04 \x01(\rR\x06beatMs\x12\x1b\n" +
 	"\tmay_refer\x18\x05 \x01(\bR\bmayRefer\x12\x12\n" +
-	"\x04view\x18\x06 \x01(\x04R\x04view\x12\x1b\n" +
-	"\theld_only\x18\a \x01(\bR\bheldOnlyB\x16Z\x14example.org/tess/apib\x06proto3"
+	"\x04view\x18\x06 \x01(\x04R\x04viewJ\x04\b\a\x10\bB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_read_proto_rawDescOnce sync.Once

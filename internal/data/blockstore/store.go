@@ -153,6 +153,19 @@ func (s *Store) File(id uint64, want content.File) *Handle {
 	return &Handle{store: s, file: f}
 }
 
+// Held opens entry id only if some of it is stored and agrees with want, and otherwise returns
+// nil. Unlike File, it drops nothing, so want may be anybody's word.
+func (s *Store) Held(id uint64, want content.File) *Handle {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f := s.files[id]
+	if f == nil || f.stored == 0 || want.Admits(f.File) != nil {
+		return nil
+	}
+	f.handles++
+	return &Handle{store: s, file: f}
+}
+
 func (s *Store) fileFor(id uint64, want content.File) *file {
 	f := s.files[id]
 	var told uint64

@@ -8,13 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
+	"example.org/tess/internal/waittest"
 )
 
 const block = content.BlockSize
@@ -31,15 +31,6 @@ func open(t *testing.T, dir string, capacity int64) *Store {
 	s, err := Open(dir, capacity, slog.New(slog.DiscardHandler))
 	must(t, err)
 	return s
-}
-
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatalf("gave up waiting for %s", what)
-		}
-	}
 }
 
 // The store takes its callers' word that blocks are verified, so these need no real hashes.
@@ -150,7 +141,7 @@ func TestRandomWorkWithPowerCuts(t *testing.T) {
 		}
 		for range 5 {
 			s := open(t, dir, capacity)
-			eventually(t, "the sweep", func() bool { used, _ := s.Usage(); return onDisk(dir) <= used+minLogBytes })
+			waittest.Until(t, "the sweep", func() bool { used, _ := s.Usage(); return onDisk(dir) <= used+minLogBytes })
 			var oldIndex []byte
 			for step := range 30 {
 				f := files[random.IntN(len(files))]
@@ -225,7 +216,7 @@ func TestDamageToTheIndexLosesOnlyItsEntry(t *testing.T) {
 	if held != 19 {
 		t.Errorf("%d of 20 files are left", held)
 	}
-	eventually(t, "the orphan's removal", func() bool { return len(regularFiles(dir)) == 19+1 })
+	waittest.Until(t, "the orphan's removal", func() bool { return len(regularFiles(dir)) == 19+1 })
 }
 
 func TestDamagedSecretEmptiesTheStore(t *testing.T) {

@@ -6,7 +6,8 @@
 // whichever cache it reaches, and the origin still sends each block once.
 //
 // Readers and the planner's staging orders share one table of runs in flight (fill.go), which
-// wait their turn on the link (link.go).
+// wait their turn on the link (link.go). An order may name another region to copy from, whose
+// caches lend what they hold (lend.go); the origins supply the rest (sources.go).
 package cache
 
 import (
@@ -19,6 +20,7 @@ import (
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cacheclient"
+	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
@@ -32,17 +34,18 @@ type Cache struct {
 	node     *node.Node
 	capacity int64
 	// incarnation tells this start of the cache from the others.
-	incarnation uint64
-	members     *members
-	link        *link
-	pacer       *pacer
-	stager      *stager
-	demand      demand
-	counters    counters
-	buffers     sync.Pool
+	incarnation       uint64
+	members           *members
+	link              *link
+	inbound, outbound *pacer
+	stager            *stager
+	demand            demand
+	counters          counters
+	buffers           sync.Pool
 
-	peers           *sealed.Client
-	origins, stores *upstream
+	peers                    *sealed.Client
+	origins, stores, lenders *upstream
+	accessLog                *content.AccessLog
 
 	// life ends when the cache stops. Runs last that long, whatever becomes of their readers.
 	life    context.Context
@@ -54,14 +57,25 @@ type Cache struct {
 	runs map[uint64][]*run // by file; they never overlap
 }
 
-// New opens the cache in the node's directory, which it keeps within capacity, and adds its handlers to n.
-func New(n *node.Node, capacity int64) (*Cache, error) {
-	blocks, err := blockstore.Open(n.Dir, capacity, n.Log)
+// Config is a cache's own settings.
+type Config struct {
+	Capacity  int64  // the most that the node's directory may hold
+	AccessLog string // a file to which a JSON line is appended for each run of blocks sent to another region; empty for none
+}
+
+// New opens the cache in the node's directory, and adds its handlers to n.
+func New(n *node.Node, cfg Config) (*Cache, error) {
+	accessLog, err := content.OpenAccessLog(cfg.AccessLog, n.Log)
 	if err != nil {
 		return nil, err
 	}
+	blocks, err := blockstore.Open(n.Dir, cfg.Capacity, n.Log)
+	if err != nil {
+		accessLog.Close()
+		return nil, err
+	}
 	c := &Cache{
-		Blocks: blocks, node: n, capacity: capacity, incarnation: rand.Uint64() | 1, runs: map[uint64][]*run{},
+		Blocks: blocks, node: n, capacity: cfg.Capacity, accessLog: accessLog, incarnation: rand.Uint64() | 1, runs: map[uint64][]*run{},
 		peers:   sealed.NewClient(n.Dialer),
 		buffers: sync.Pool{New: func() any { return new(readBuffer) }},
 	}
@@ -69,14 +83,15 @@ func New(n *node.Node, capacity int64) (*Cache, error) {
 	c.members = newMembers(n, dial.WithToken(n.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return n.Token(auth.Data) }), c.diskFailed)
 	c.link = newLink()
 	c.origins, c.stores = newUpstream(n, api.Role_ROLE_ORIGIN, c.link), newUpstream(n, api.Role_ROLE_STORE, c.link)
-	c.pacer = &pacer{members: c.members, limit: func() float64 { return n.Directory().Region(n.Region).GetLinkBytesPerS() }}
+	c.lenders = newUpstream(n, api.Role_ROLE_CACHE, c.link)
+	c.inbound, c.outbound = newPacer(n, c.members, inboundPath), newPacer(n, c.members, outboundPath)
 	c.stager = newStager(c)
 	c.loadCounters()
 	c.registerMetrics()
 	n.SetStatus(c.status)
 	n.Mux.Handle(sealed.Route, sealed.Handler(c.serve))
+	n.Handle(content.Route, content.Handler(c.lend), auth.Data, api.Role_ROLE_CACHE)
 	n.Handle("POST "+membersPath, c.members, auth.Data, api.Role_ROLE_CACHE)
-	n.Handle("POST "+pacePath, c.pacer, auth.Data, api.Role_ROLE_CACHE)
 	return c, nil
 }
 
@@ -89,6 +104,8 @@ func (c *Cache) Serve(ctx context.Context, loops ...func(context.Context) error)
 	c.members.client.CloseIdleConnections()
 	c.origins.close()
 	c.stores.close()
+	c.lenders.close()
+	c.accessLog.Close()
 	c.saveCounters(c.stats())
 	c.Blocks.Close()
 	return err

@@ -13,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/waittest"
 )
 
 func TestCrowdCostsOneFetchPerBlock(t *testing.T) {
@@ -90,7 +91,7 @@ func TestFetchOutlivesItsFirstReader(t *testing.T) {
 		t.Fatal(err)
 	}
 	close(left)
-	r.eventually("the fetch to end", r.caches["c0"].idle)
+	waittest.Until(t, "the fetch to end", r.caches["c0"].idle)
 	r.origins[0].stop()
 	r.read(f)
 	r.wantSent(0, f)
@@ -108,9 +109,9 @@ func TestSizeLimitHoldsUnderLoad(t *testing.T) {
 	huge := r.add(3 * capacity)
 	readers.Go(func() { r.read(huge) })
 	readers.Wait()
-	r.eventually("the fetches to end", c.idle)
+	waittest.Until(t, "the fetches to end", c.idle)
 	r.read(huge)
-	r.eventually("the fetches to end", c.idle)
+	waittest.Until(t, "the fetches to end", c.idle)
 	if used := c.onDisk(); used > capacity || used < capacity*3/4 {
 		t.Errorf("a full cache of %d bytes takes %d", capacity, used)
 	}
@@ -131,7 +132,7 @@ func TestRestartKeepsBlocksAndCounts(t *testing.T) {
 	c := r.restart(r.caches["c0"])
 	r.read(f)
 	r.wantSent(0, f)
-	r.eventually("the counts", func() bool {
+	waittest.Until(t, "the counts", func() bool {
 		return c.stats().GetOriginBytes() == f.entry.GetSize() && c.stats().GetServedBytes() == 2*f.entry.GetSize()
 	})
 }

@@ -20,6 +20,7 @@ import (
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
+	"example.org/tess/internal/waittest"
 )
 
 func must(t *testing.T, err error) {
@@ -49,7 +50,7 @@ func TestDamagedBlocksAreFetchedAgain(t *testing.T) {
 	} {
 		f, another := r.add(8*block), r.add(8*block)
 		r.read(f, another)
-		r.eventually("the fetches to end", c.idle)
+		waittest.Until(t, "the fetches to end", c.idle)
 		path := c.segments(f)[0]
 		stored, err := os.ReadFile(path)
 		must(t, err)
@@ -88,7 +89,7 @@ func TestPlaceThatKeepsFailingIsGivenUp(t *testing.T) {
 	r := newRegion(t, longLease, 1, 1, 1<<30)
 	c, f := r.caches["c0"], r.add(2*block)
 	r.read(f)
-	r.eventually("the fetches to end", c.idle)
+	waittest.Until(t, "the fetches to end", c.idle)
 	path := c.segments(f)[0]
 	r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
 		if _, err := os.Stat(path); err == nil { // the fill has opened it by now, and will write to a file with no name
@@ -108,7 +109,10 @@ func TestPlaceThatKeepsFailingIsGivenUp(t *testing.T) {
 
 // once makes a single request for all of f, with no retry.
 func (r *region) once(c *testCache, f *file) error {
-	req := &api.ReadRequest{Input: r.Matchmaker.Keys.Input(f.entry, 0), Count: content.Blocks(f.entry.GetSize())}
+	return r.send(c, f, &api.ReadRequest{Input: r.Matchmaker.Keys.Input(f.entry, 0), Count: content.Blocks(f.entry.GetSize())})
+}
+
+func (r *region) send(c *testCache, f *file, req *api.ReadRequest) error {
 	fetch := sealed.Fetch{Address: c.node.Address, Request: req, File: f.tree.File, Patience: c.patience()}
 	w := &exact{r.t, f.data}
 	return c.peers.Do(r.t.Context(), fetch, func(_ content.File, b content.Block) error {
@@ -264,7 +268,7 @@ func TestNextCacheTakesOver(t *testing.T) {
 			f := r.add(30 * block)
 			owners := r.owners(f)
 			r.read(f)
-			r.eventually("the fetches to end", owners[0].idle)
+			waittest.Until(t, "the fetches to end", owners[0].idle)
 			fail(t, owners[0])
 			var readers sync.WaitGroup
 			readers.Go(r.crowd(30, f))
@@ -306,7 +310,7 @@ func TestShortAbsenceCostsNoFetch(t *testing.T) {
 	r.read(f)
 	owners[0].stop()
 	wait := r.crowd(10, f)
-	r.eventually("readers to reach the second cache", func() bool { return !owners[1].idle() })
+	waittest.Until(t, "readers to reach the second cache", func() bool { return !owners[1].idle() })
 	r.restart(owners[0])
 	wait()
 	r.wantSent(0, f)
@@ -354,7 +358,7 @@ func TestCachesThatDisagreeOnMembers(t *testing.T) {
 		}
 	}
 	for _, c := range r.caches {
-		r.eventually("the newer list to spread", func() bool { return c.members.current().list.GetEpoch() == newer.GetEpoch() })
+		waittest.Until(t, "the newer list to spread", func() bool { return c.members.current().list.GetEpoch() == newer.GetEpoch() })
 	}
 	f := r.add(4 * block)
 	for _, c := range r.caches {

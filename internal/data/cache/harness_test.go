@@ -2,6 +2,7 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -21,6 +22,7 @@ import (
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/waittest"
 )
 
 const (
@@ -60,7 +62,9 @@ type origin struct {
 type testCache struct {
 	*Cache
 	stop   func()
-	frozen *sync.RWMutex // locked, it makes the cache's connections hang
+	frozen sync.RWMutex // locked, it makes the cache's connections hang
+	// wrap, if set, is applied to the connections that the cache accepts.
+	wrap atomic.Pointer[func(net.Conn) net.Conn]
 }
 
 func newRegion(t *testing.T, leaseS float64, origins, caches int, capacity int64) *region {
@@ -105,16 +109,21 @@ func (r *region) honest(_ context.Context, req content.Request, out *content.Sen
 func (o *origin) answer(serve serveFunc) { o.instead.Store(&serve) }
 
 func (r *region) startCache(who *api.Node, dir string) *testCache {
-	who.Role, who.Region = api.Role_ROLE_CACHE, "r0"
+	who.Role, who.Region = api.Role_ROLE_CACHE, cmp.Or(who.GetRegion(), "r0")
 	n := r.Join(who, dir)
-	frozen := new(sync.RWMutex)
-	n.Listener = wrapping{n.Listener, func(conn net.Conn) net.Conn { return frozenConn{conn, frozen} }}
-	c, err := New(n, who.GetCapacityBytes())
-	if err != nil {
-		r.t.Fatal(err)
-	}
-	r.caches[n.Name] = &testCache{c, r.Run(n, func(ctx context.Context) error { return c.Serve(ctx) }), frozen}
-	return r.caches[n.Name]
+	c := &testCache{}
+	n.Listener = wrapping{n.Listener, func(conn net.Conn) net.Conn {
+		if wrap := c.wrap.Load(); wrap != nil {
+			conn = (*wrap)(conn)
+		}
+		return frozenConn{conn, &c.frozen}
+	}}
+	var err error
+	c.Cache, err = New(n, Config{Capacity: who.GetCapacityBytes()})
+	must(r.t, err)
+	c.stop = r.Run(n, func(ctx context.Context) error { return c.Serve(ctx) })
+	r.caches[n.Name] = c
+	return c
 }
 
 // restart starts a stopped cache again on its disk.
@@ -125,7 +134,7 @@ func (r *region) restart(c *testCache) *testCache {
 func (r *region) settle() {
 	for _, c := range r.caches {
 		r.Settle(c.node)
-		r.eventually("a cache to adopt the directory", func() bool { return c.members.current().list.GetEpoch() >= r.Directory().GetEpoch() })
+		waittest.Until(r.t, "a cache to adopt the directory", func() bool { return c.members.current().list.GetEpoch() >= r.Directory().GetEpoch() })
 	}
 }
 
@@ -216,15 +225,6 @@ func (r *region) wantSent(extra int, files ...*file) {
 	for _, f := range files {
 		if got, want := f.sent.Load(), int64(len(f.data)+extra); got != want {
 			r.t.Errorf("origins sent %d bytes of %s, want %d", got, f.entry.GetPath(), want)
-		}
-	}
-}
-
-func (r *region) eventually(what string, done func() bool) {
-	r.t.Helper()
-	for deadline := time.Now().Add(time.Minute); !done(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			r.t.Fatalf("gave up waiting for %s", what)
 		}
 	}
 }

@@ -30,6 +30,9 @@ const (
 	// is slow or idle meanwhile. What it could carry a while ago says little.
 	rateDecay    = 0.85
 	maxRoundTrip = time.Second
+	// A server that has not replied for routeMemory of its round trips no longer widens the window:
+	// one file from a distant region would otherwise leave a long queue on the link for good.
+	routeMemory = 32
 )
 
 // link decides when each fetch from outside the region may start. It keeps just enough in
@@ -41,8 +44,9 @@ type link struct {
 	mu sync.Mutex
 	// Runs that readers wait for have a window of their own. Staging gets what they leave of one.
 	urgent, staging lane
-	roundTrips      map[string]time.Duration // the least seen, by server
-	rate            float64                  // bytes a second, lately
+	routes          map[string]route // by server
+	roundTrip       time.Duration    // the longest of the routes in use
+	rate            float64          // bytes a second, lately
 	gain            float64
 	// leastDelay is the shortest time that a run of this sample spent in queues, or -1.
 	leastDelay  time.Duration
@@ -51,6 +55,12 @@ type link struct {
 	hunger      chan struct{}
 	busySince   time.Time
 	busy        time.Duration
+}
+
+// route is the way to one server.
+type route struct {
+	least time.Duration // of its round trips
+	heard time.Time
 }
 
 type lane struct {
@@ -79,19 +89,11 @@ const (
 )
 
 func newLink() *link {
-	return &link{gain: maxGain, leastDelay: -1, roundTrips: map[string]time.Duration{}}
-}
-
-func (l *link) roundTrip() time.Duration {
-	var longest time.Duration
-	for _, rtt := range l.roundTrips {
-		longest = max(longest, rtt)
-	}
-	return longest
+	return &link{gain: maxGain, leastDelay: -1, routes: map[string]route{}}
 }
 
 func (l *link) window() int64 {
-	return int64(min(max(l.gain*l.rate*(l.roundTrip()+windowSlack).Seconds(), minWindow), maxWindow))
+	return int64(min(max(l.gain*l.rate*(l.roundTrip+windowSlack).Seconds(), minWindow), maxWindow))
 }
 
 // stride says, in blocks, how to fetch for a reader.
@@ -234,7 +236,7 @@ func (l *link) arrived(t *ticket, bytes int64) (urgent bool) {
 
 // sample brings the rate and the gain up to date, once a round trip.
 func (l *link) sample() {
-	took, period := time.Since(l.sampleStart), l.roundTrip()+windowSlack
+	took, period := time.Since(l.sampleStart), l.roundTrip+windowSlack
 	if took < period {
 		return
 	}
@@ -246,7 +248,7 @@ func (l *link) sample() {
 
 func (l *link) adjustGain() {
 	switch {
-	case l.leastDelay > l.roundTrip()/4+windowSlack:
+	case l.leastDelay > l.roundTrip/4+windowSlack:
 		l.gain = max(l.gain*gainDown, minGain)
 	case l.leastDelay >= 0 && len(l.urgent.waiting)+len(l.staging.waiting) > 0:
 		l.gain = min(l.gain*gainUp, maxGain)
@@ -258,10 +260,18 @@ func (l *link) adjustGain() {
 func (l *link) noteReply(server string, paced, rtt time.Duration) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if least, ok := l.roundTrips[server]; !ok || rtt < least {
-		l.roundTrips[server] = min(rtt, maxRoundTrip)
+	r, known := l.routes[server]
+	if !known || rtt < r.least {
+		r.least = min(rtt, maxRoundTrip)
 	}
-	if delay := paced + rtt - l.roundTrips[server]; l.leastDelay < 0 || delay < l.leastDelay {
+	r.heard = time.Now()
+	l.routes[server], l.roundTrip = r, 0
+	for _, other := range l.routes {
+		if r.heard.Sub(other.heard) < routeMemory*(other.least+windowSlack) {
+			l.roundTrip = max(l.roundTrip, other.least)
+		}
+	}
+	if delay := paced + rtt - r.least; l.leastDelay < 0 || delay < l.leastDelay {
 		l.leastDelay = delay
 	}
 }

@@ -138,6 +138,20 @@ func TestBunchedArrivalsDoNotOpenTheWindow(t *testing.T) {
 	})
 }
 
+func TestDistantServerWidensTheWindowOnlyWhileInUse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLink()
+		l.noteReply("far", 0, 200*time.Millisecond)
+		l.noteReply("near", 0, 10*time.Millisecond)
+		both := l.roundTrip
+		time.Sleep(10 * time.Second)
+		l.noteReply("near", 0, 50*time.Millisecond)
+		if both != 200*time.Millisecond || l.roundTrip != 10*time.Millisecond {
+			t.Errorf("the round trip was %v with both servers in use, and %v with only the near one", both, l.roundTrip)
+		}
+	})
+}
+
 func TestRateOfAnEarlierTimeIsForgotten(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var runs sync.WaitGroup

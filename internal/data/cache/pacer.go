@@ -9,20 +9,24 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/node"
 )
 
 const (
-	// pacePath takes ?bytes=N&urgent=BOOL, and answers in waitHeader how long to wait before fetching them.
-	pacePath   = "/v1/pace"
-	waitHeader = "Tess-Wait"
+	// Each path takes ?bytes=N&urgent=BOOL, and answers in waitHeader how long to wait before moving them.
+	inboundPath  = "/v1/pace"
+	outboundPath = "/v1/pace-out"
+	waitHeader   = "Tess-Wait"
 	// paceBurst is how much of the link's unused time may be made up for.
 	paceBurst = 50 * time.Millisecond
 )
 
-// pacer keeps the region under its operator's cap. One cache keeps the schedule for all, so
+// pacer keeps one direction of the region's link under its operator's cap. One cache keeps the schedule for all, so
 // that any cache can have the whole link while the others are idle.
 type pacer struct {
 	members *members
+	path    string
 	limit   func() float64 // bytes a second, or 0 for none
 
 	mu sync.Mutex
@@ -33,7 +37,13 @@ type pacer struct {
 	allUntil, urgentUntil time.Time
 }
 
-// wait returns when bytes may be fetched.
+func newPacer(n *node.Node, m *members, path string) *pacer {
+	p := &pacer{members: m, path: path, limit: func() float64 { return n.Directory().Region(n.Region).GetLinkBytesPerS() }}
+	n.Handle("POST "+path, p, auth.Data, api.Role_ROLE_CACHE)
+	return p
+}
+
+// wait returns when bytes may cross.
 func (p *pacer) wait(ctx context.Context, bytes int64, urgent bool) error {
 	if p.limit() == 0 {
 		return nil
@@ -74,7 +84,7 @@ func (p *pacer) reserve(ctx context.Context, bytes int64, urgent bool) time.Dura
 func (p *pacer) ask(ctx context.Context, keeper *api.Node, bytes int64, urgent bool) (time.Duration, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Second)
 	defer cancel()
-	url := fmt.Sprintf("https://%s%s?bytes=%d&urgent=%t", keeper.GetAddress(), pacePath, bytes, urgent)
+	url := fmt.Sprintf("https://%s%s?bytes=%d&urgent=%t", keeper.GetAddress(), p.path, bytes, urgent)
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, url, nil)
 	if err != nil {
 		return 0, err

@@ -9,9 +9,10 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/waittest"
 )
 
-// planner is the leader's side of Warmth, for one cache.
+// planner is the leader's side of Warmth, for the one cache of r0. It ignores the other regions.
 type planner struct {
 	t      *testing.T
 	orders chan *api.OrdersResponse
@@ -32,7 +33,10 @@ func (r *region) startPlanner() *planner {
 	return p
 }
 
-func (p *planner) Tell(_ context.Context, req *api.TellRequest) (*api.TellResponse, error) {
+func (p *planner) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResponse, error) {
+	if auth.Caller(ctx).GetRegion() != "r0" {
+		return &api.TellResponse{}, nil
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if req.GetReset_() {
@@ -49,6 +53,10 @@ func (p *planner) Tell(_ context.Context, req *api.TellRequest) (*api.TellRespon
 
 // Orders repeats its last answer until the cache confirms it, as the leader does: a reply may be lost.
 func (p *planner) Orders(ctx context.Context, req *api.OrdersRequest) (*api.OrdersResponse, error) {
+	if auth.Caller(ctx).GetRegion() != "r0" {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	p.calling.Lock()
 	defer p.calling.Unlock()
 	if req.GetSeq() != p.sent.GetSeq() {
@@ -88,8 +96,8 @@ func TestStagingIsToldAndSharesFetchesWithReaders(t *testing.T) {
 	p.stage(content.AllParts, whole, tiny)
 	r.crowd(10, whole)()
 	p.stage(0xf00f, partial)
-	r.eventually("the whole files", func() bool { return p.knows(whole, content.AllParts)() && p.knows(tiny, content.AllParts)() })
-	r.eventually("the parts", p.knows(partial, 0xf00f))
+	waittest.Until(t, "the whole files", func() bool { return p.knows(whole, content.AllParts)() && p.knows(tiny, content.AllParts)() })
+	waittest.Until(t, "the parts", p.knows(partial, 0xf00f))
 	r.wantSent(0, whole, tiny)
 	r.wantSent(-112*block, partial)
 
@@ -97,7 +105,7 @@ func TestStagingIsToldAndSharesFetchesWithReaders(t *testing.T) {
 	p.parts = nil // as after an election
 	p.mu.Unlock()
 	r.read(r.add(1))
-	r.eventually("a snapshot", p.knows(partial, 0xf00f))
+	waittest.Until(t, "a snapshot", p.knows(partial, 0xf00f))
 }
 
 func TestPinnedFileOutlastsAScanAndEvictionIsTold(t *testing.T) {
@@ -106,11 +114,11 @@ func TestPinnedFileOutlastsAScanAndEvictionIsTold(t *testing.T) {
 	pinned, ordinary := r.add(20*block), r.add(20*block)
 	p.orders <- &api.OrdersResponse{Ranks: []*api.Ranked{{File: pinned.entry.GetId(), Rank: api.Rank_RANK_PINNED}}}
 	p.stage(content.AllParts, pinned, ordinary)
-	r.eventually("staging", func() bool { return p.knows(pinned, content.AllParts)() && p.knows(ordinary, content.AllParts)() })
+	waittest.Until(t, "staging", func() bool { return p.knows(pinned, content.AllParts)() && p.knows(ordinary, content.AllParts)() })
 	scanned := r.add(300 * block)
 	r.read(scanned, pinned)
 	r.wantSent(0, pinned, scanned)
-	r.eventually("word of the eviction", p.knows(ordinary, 0))
+	waittest.Until(t, "word of the eviction", p.knows(ordinary, 0))
 }
 
 func TestStagingGoesPastFilesThatCannotCome(t *testing.T) {
@@ -129,17 +137,17 @@ func TestStagingGoesPastFilesThatCannotCome(t *testing.T) {
 		return r.honest(ctx, req, out)
 	})
 	p.stage(content.AllParts, missing, hashing, dropped, good)
-	r.eventually("the last file", p.knows(good, content.AllParts))
+	waittest.Until(t, "the last file", p.knows(good, content.AllParts))
 	p.orders <- &api.OrdersResponse{Unstage: []uint64{dropped.entry.GetId()}}
 	p.orders <- &api.OrdersResponse{} // taken only once the last has been obeyed
 	close(hashed)
-	r.eventually("the slow file", p.knows(hashing, content.AllParts))
-	r.eventually("word of the missing file", func() bool {
+	waittest.Until(t, "the slow file", p.knows(hashing, content.AllParts))
+	waittest.Until(t, "word of the missing file", func() bool {
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		return len(p.unavailable) == 1 && p.unavailable[0].GetFile() == missing.entry.GetId() && strings.Contains(p.unavailable[0].GetReason(), "no such file")
 	})
-	r.eventually("the fetches to end", r.caches["c0"].idle)
+	waittest.Until(t, "the fetches to end", r.caches["c0"].idle)
 	if sent := dropped.sent.Load(); sent >= dropped.entry.GetSize() {
 		t.Errorf("all %d bytes of a file were staged after its order was withdrawn", sent)
 	}

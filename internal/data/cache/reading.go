@@ -1,6 +1,7 @@
 package cache
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,11 +31,8 @@ type reading struct {
 }
 
 func (c *Cache) newReading(entry *api.File, first, count int64) (*reading, error) {
-	if err := checkSize(entry); err != nil {
+	if err := cmp.Or(checkSize(entry), checkRange(entry, first, count)); err != nil {
 		return nil, err
-	}
-	if count <= 0 || first < 0 || count > content.Blocks(entry.GetSize())-first {
-		return nil, fmt.Errorf("a file of %d bytes has no %d blocks from block %d: %w", entry.GetSize(), count, first, content.ErrBadRequest)
 	}
 	r := &reading{cache: c, entry: entry, file: c.Blocks.File(entry.GetId(), content.FileOf(entry)), at: first, end: first + count}
 	r.ahead, count = r.file.Missing(r.at, r.end)

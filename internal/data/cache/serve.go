@@ -17,8 +17,6 @@ import (
 // readBuffer is small enough to stay in a core's own cache between the read, the check and the send.
 type readBuffer [4 * sealed.MaxRecordLen]byte
 
-var errNotHeld = errors.New("block is not held here")
-
 // authorize checks that the input's token may read its file, and reports whether it is another cache's.
 func (c *Cache) authorize(in *api.Input) (peer bool, err error) {
 	claims, err := c.node.Authorize(in.GetCapability(), auth.Data, api.Role_ROLE_CAPABILITY, api.Role_ROLE_CACHE)
@@ -42,12 +40,19 @@ func checkSize(entry *api.File) error {
 	return nil
 }
 
+func checkRange(entry *api.File, first, count int64) error {
+	if count <= 0 || first < 0 || count > content.Blocks(entry.GetSize())-first {
+		return fmt.Errorf("a file of %d bytes has no %d blocks from block %d: %w", entry.GetSize(), count, first, content.ErrBadRequest)
+	}
+	return nil
+}
+
 func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.Reply) error {
 	peer, err := c.authorize(req.GetInput())
 	if err != nil {
 		return err
 	}
-	if peer && !req.GetHeldOnly() && req.GetView() != c.members.current().id {
+	if peer && req.GetView() != c.members.current().id {
 		return errOtherView
 	}
 	entry := req.GetInput().GetFile()
@@ -68,15 +73,10 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 		if !peer {
 			c.counters.served.Add(min(r.at*content.BlockSize, entry.GetSize()) - from*content.BlockSize)
 		}
-		switch {
-		case r.at == from && req.GetHeldOnly():
-			return errNotHeld
-		case r.at == from:
-			if err := r.await(reply.Waiting(ctx)); err != nil {
-				return err
-			}
-		case !req.GetHeldOnly():
+		if r.at > from {
 			r.fetchAhead(aheadWindows)
+		} else if err := r.await(reply.Waiting(ctx)); err != nil {
+			return err
 		}
 	}
 	return nil

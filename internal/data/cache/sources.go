@@ -1,7 +1,6 @@
 package cache
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"net/http/httptrace"
@@ -21,33 +20,69 @@ const minOriginPatience = 3 * time.Second
 
 type deliverFunc = func(content.File, content.Block) error
 
-// fetch gets a run's blocks from the file's owner or, if that is this cache, from outside.
+// fetch gets a run's blocks from the file's owner or, if that is this cache, from whoever else has them.
 func (c *Cache) fetch(r *run, deliver deliverFunc) error {
 	view := c.members.current()
 	owner, earlier := c.members.aroundIn(view, r.entry.GetId())
 	if owner != nil {
-		// Caches forward only to one that has the same view and comes earlier in it, and stop
-		// when the view changes. So they never wait for each other in a ring.
-		if err := c.askPeer(view.ctx, owner, &api.ReadRequest{View: view.id}, r, deliver); err != nil {
-			c.members.doubt(owner)
-			return fmt.Errorf("cache %s: %w", owner.GetName(), err)
-		}
-		return nil
+		return c.askOwner(view, owner, r, deliver)
 	}
+	f, err := content.NewFetch(r.entry, "")
+	if err != nil {
+		return err
+	}
+	f.File, f.Patience = r.want, c.patience()
 	for _, former := range earlier {
-		if err := c.askPeer(c.life, former, &api.ReadRequest{HeldOnly: true}, r, deliver); err == nil || local(err) {
+		if err := r.rest(f, former).Do(c.life, c.members.client, deliver); err == nil || local(err) {
 			return err
 		} else if errors.Is(err, content.ErrSilent) {
 			c.members.doubt(former)
 		}
 	}
-	return c.fetchOutside(r, deliver)
+	f.Patience = max(c.node.Directory().Lease()/4, minOriginPatience) << min(r.failures, 3)
+	if err := c.borrow(f, r, deliver); err == nil || local(err) {
+		return err
+	}
+	return c.fetchOriginal(f, r, deliver)
 }
 
-// askPeer requests what remains of a run from another cache.
-func (c *Cache) askPeer(ctx context.Context, peer *api.Node, req *api.ReadRequest, r *run, deliver deliverFunc) error {
-	req.Input, req.First, req.Count = &api.Input{File: r.entry, Capability: c.node.Token(auth.Data)}, r.next, r.end-r.next
-	return c.peers.Do(ctx, sealed.Fetch{Address: peer.GetAddress(), Request: req, File: r.want, Patience: c.patience()}, deliver)
+// rest aims f at a server, for the blocks of the run that have not come.
+func (r *run) rest(f content.Fetch, server *api.Node) content.Fetch {
+	f.Address, f.First, f.Count = server.GetAddress(), r.next, r.end-r.next
+	return f
+}
+
+// askOwner forwards only to a cache that has the same view and comes earlier in it, and stops
+// when the view changes. So caches never wait for each other in a ring.
+func (c *Cache) askOwner(v *view, owner *api.Node, r *run, deliver deliverFunc) error {
+	req := &api.ReadRequest{Input: &api.Input{File: r.entry, Capability: c.node.Token(auth.Data)}, First: r.next, Count: r.end - r.next, View: v.id}
+	if err := c.peers.Do(v.ctx, sealed.Fetch{Address: owner.GetAddress(), Request: req, File: r.want, Patience: c.patience()}, deliver); err != nil {
+		c.members.doubt(owner)
+		return fmt.Errorf("cache %s: %w", owner.GetName(), err)
+	}
+	return nil
+}
+
+// borrow asks the region that a staging order names for the file, if there is one: its owner
+// there, and then the caches that may stand in for that one or have owned the file before.
+// Their errors say nothing about the file, since the origins decide that.
+func (c *Cache) borrow(f content.Fetch, r *run, deliver deliverFunc) error {
+	o := c.stager.loanFor(r.entry.GetId())
+	if o == nil || r.want.Hash.IsZero() { // only an origin's word is taken for a hash
+		return errNotHeld
+	}
+	lenders := content.Owners(r.entry.GetId(), c.node.Directory().Servers(api.Role_ROLE_CACHE, o.GetFromRegion()))
+	for _, lender := range lenders[:min(len(lenders), 1+formerOwners)] {
+		if _, lacks := o.lacking.Load(lender.GetName()); lacks || c.lenders.failed.Has(lender.GetAddress()) {
+			continue
+		}
+		err := c.cross(c.lenders, lender, f, false, r, deliver)
+		if err == nil || local(err) {
+			return err
+		}
+		o.lacking.Store(lender.GetName(), true)
+	}
+	return errNotHeld
 }
 
 // local reports whether err arose in this cache, so that another source would not help.
@@ -67,24 +102,16 @@ func (c *Cache) sources(entry *api.File) (u *upstream, servers []*api.Node) {
 	return u, u.failed.Last(content.Owners(entry.GetId(), servers))
 }
 
-// fetchOutside tries each source once. Its error has a class only if every source's had one.
-func (c *Cache) fetchOutside(r *run, deliver deliverFunc) error {
+// fetchOriginal tries each origin or store once. Its error has a class only if every one's had.
+func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) error {
 	u, servers := c.sources(r.entry)
 	if len(servers) == 0 {
 		return errors.New("no server that holds it has joined the grid")
 	}
-	f, err := content.NewFetch(r.entry, "")
-	if err != nil {
-		return err
-	}
-	f.File = r.want
-	patience := max(c.node.Directory().Lease()/4, minOriginPatience) << min(r.failures, 3)
 	var reasons []string
 	refused, corrupt := 0, false
 	for i, server := range servers {
-		err := c.cross(server, f, r, deliver, func(ctx context.Context, f content.Fetch, deliver deliverFunc) error {
-			return u.fetch(ctx, f, patience, i == len(servers)-1, deliver)
-		})
+		err := c.cross(u, server, f, i == len(servers)-1, r, deliver)
 		switch {
 		case err == nil || local(err):
 			return err
@@ -92,11 +119,6 @@ func (c *Cache) fetchOutside(r *run, deliver deliverFunc) error {
 			refused++
 		case errors.Is(err, content.ErrCorrupt):
 			refused, corrupt = refused+1, true
-			u.failed.Add(server.GetAddress(), 8*patience, c.longestPause())
-		case errors.Is(err, errStalled):
-			u.failed.Add(server.GetAddress(), 8*patience, c.longestPause())
-		default:
-			u.failed.Add(server.GetAddress(), 0, c.longestPause())
 		}
 		reasons = append(reasons, fmt.Sprintf("%s %s: %v", server.GetRole().Word(), server.GetName(), err))
 	}
@@ -111,8 +133,9 @@ func (c *Cache) fetchOutside(r *run, deliver deliverFunc) error {
 	}
 }
 
-// cross requests what remains of a run over the link, in its turn.
-func (c *Cache) cross(server *api.Node, f content.Fetch, r *run, deliver deliverFunc, do func(context.Context, content.Fetch, deliverFunc) error) error {
+// cross requests what remains of a run over the link, in its turn, and shuns a server that fails.
+// last says that no other could be asked.
+func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error {
 	defer c.link.leave(&r.ticket)
 	due := min(r.end*content.BlockSize, r.want.Size) - r.next*content.BlockSize
 	urgent, err := c.link.enter(c.life, &r.ticket, due)
@@ -121,10 +144,10 @@ func (c *Cache) cross(server *api.Node, f content.Fetch, r *run, deliver deliver
 	}
 	r.launch()
 	admitted := time.Now()
-	if err := c.pacer.wait(c.life, due, urgent); err != nil {
+	if err := c.inbound.wait(c.life, due, urgent); err != nil {
 		return err
 	}
-	defer func() { c.pacer.refund(due) }()
+	defer func() { c.inbound.refund(due) }()
 	paced, asked, parked := time.Since(admitted), time.Now(), false
 	// A new connection's handshakes are no part of the round trip.
 	ctx := httptrace.WithClientTrace(c.life, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { asked = time.Now() }})
@@ -140,11 +163,18 @@ func (c *Cache) cross(server *api.Node, f content.Fetch, r *run, deliver deliver
 			c.link.noteReply(server.GetName(), paced, time.Since(asked))
 		}
 	}
-	f.Address, f.First, f.Count = server.GetAddress(), r.next, r.end-r.next
-	return do(ctx, f, func(file content.File, b content.Block) error {
+	err = u.fetch(ctx, r.rest(f, server), last, func(file content.File, b content.Block) error {
 		due -= int64(len(b.Data))
 		urgent := c.link.arrived(&r.ticket, int64(len(b.Data)))
-		c.counters.fetched(r.entry, int64(len(b.Data)), urgent)
+		c.counters.fetched(u.role, int64(len(b.Data)), urgent)
 		return deliver(file, b)
 	})
+	switch {
+	case err == nil, local(err), errors.Is(err, content.ErrUnavailable):
+	case errors.Is(err, content.ErrCorrupt), errors.Is(err, errStalled): // it would pass a probe
+		u.failed.Add(server.GetAddress(), 8*f.Patience, c.longestPause())
+	default:
+		u.failed.Add(server.GetAddress(), 0, c.longestPause())
+	}
+	return err
 }

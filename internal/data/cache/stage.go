@@ -25,12 +25,14 @@ type stager struct {
 	unavailable []*api.Unavailable
 }
 
-// order is guarded by stager.mu, except that tries belongs to the goroutine that stages it.
+// order is guarded by stager.mu, except that tries belongs to the goroutine that stages it, and lacking guards itself.
 type order struct {
 	*api.Stage
 	cancel    context.CancelFunc // set while it is being staged
 	notBefore time.Time
 	tries     tries
+	// lacking names the caches of FromRegion that have failed this pass, so that each costs a round trip once and not for every run.
+	lacking sync.Map
 }
 
 func newStager(c *Cache) *stager { return &stager{cache: c, wake: make(chan struct{}, 1)} }
@@ -148,6 +150,7 @@ func (s *stager) finish(o *order, err error) {
 	if err != nil {
 		if err = o.tries.fail(err, s.cache.patience()); err == nil {
 			pause := min(10*time.Millisecond<<min(o.tries.failures, 10), s.cache.longestPause())
+			o.lacking.Clear()
 			o.notBefore = time.Now().Add(pause)
 			time.AfterFunc(pause, func() { signal(s.wake) })
 			return
@@ -155,6 +158,19 @@ func (s *stager) finish(o *order, err error) {
 		s.unavailable = append(s.unavailable, &api.Unavailable{File: o.GetFile().GetId(), Reason: err.Error()})
 	}
 	s.queue = slices.DeleteFunc(s.queue, func(other *order) bool { return other == o })
+}
+
+// loanFor returns the first order that names another region to copy a file from, or nil.
+// It holds for readers too: they are fetching what the planner chose that region for.
+func (s *stager) loanFor(file uint64) *order {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, o := range s.queue {
+		if from := o.GetFromRegion(); o.GetFile().GetId() == file && from != "" && from != s.cache.node.Region {
+			return o
+		}
+	}
+	return nil
 }
 
 func (s *stager) takeUnavailable() []*api.Unavailable {

@@ -18,18 +18,21 @@ const countersFile = "counters.v1"
 
 // counters count from the cache's first start.
 type counters struct {
-	origin, staged, store, served atomic.Int64
-	fetchingBefore                float64 // seconds, until this start
+	origin, staged, store, region, served, lent atomic.Int64
+	fetchingBefore                              float64 // seconds, until this start
 }
 
-func (c *counters) fetched(entry *api.File, bytes int64, urgent bool) {
-	if entry.GetObject() != "" {
+func (c *counters) fetched(from api.Role, bytes int64, urgent bool) {
+	switch from {
+	case api.Role_ROLE_STORE:
 		c.store.Add(bytes)
-		return
-	}
-	c.origin.Add(bytes)
-	if !urgent {
-		c.staged.Add(bytes)
+	case api.Role_ROLE_CACHE:
+		c.region.Add(bytes)
+	default:
+		c.origin.Add(bytes)
+		if !urgent {
+			c.staged.Add(bytes)
+		}
 	}
 }
 
@@ -39,6 +42,7 @@ func (c *Cache) stats() *api.CacheStats {
 	return &api.CacheStats{
 		CapacityBytes: c.capacity, UsedBytes: used,
 		OriginBytes: c.counters.origin.Load(), StagedBytes: c.counters.staged.Load(), ServedBytes: c.counters.served.Load(),
+		RegionBytes: c.counters.region.Load(), LentBytes: c.counters.lent.Load(),
 		FetchingS: c.counters.fetchingBefore + busy.Seconds(), DemandBacklogBytes: backlog,
 	}
 }
@@ -59,6 +63,8 @@ func (c *Cache) loadCounters() {
 		c.counters.origin.Store(saved.GetOriginBytes())
 		c.counters.staged.Store(saved.GetStagedBytes())
 		c.counters.served.Store(saved.GetServedBytes())
+		c.counters.region.Store(saved.GetRegionBytes())
+		c.counters.lent.Store(saved.GetLentBytes())
 		c.counters.fetchingBefore = saved.GetFetchingS()
 	}
 }
@@ -99,6 +105,8 @@ func (c *Cache) registerMetrics() {
 	counter("origin_bytes_total", "Bytes of files fetched from origins.", c.counters.origin.Load)
 	counter("staged_bytes_total", "Of the bytes from origins, those that no reader was waiting for.", c.counters.staged.Load)
 	counter("store_bytes_total", "Bytes of bundles, images and outputs fetched from stores.", c.counters.store.Load)
+	counter("region_bytes_total", "Bytes fetched from other regions' caches.", c.counters.region.Load)
+	counter("lent_bytes_total", "Bytes sent to other regions' caches.", c.counters.lent.Load)
 	counter("served_bytes_total", "Bytes sent to readers, other caches aside.", c.counters.served.Load)
 	counter("damaged_blocks_total", "Stored blocks that failed their check.", func() int64 { _, n := c.Blocks.Usage(); return n })
 	gauge("used_bytes", "Bytes on disk.", func() int64 { n, _ := c.Blocks.Usage(); return n })

@@ -97,8 +97,9 @@ func (c countedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// fetch does f, and gives up only on a server that is silent for patience or has stalled.
-func (u *upstream) fetch(ctx context.Context, f content.Fetch, patience time.Duration, last bool, deliver deliverFunc) error {
+// fetch does f, and gives up only on a server that is silent for f.Patience or has stalled.
+func (u *upstream) fetch(ctx context.Context, f content.Fetch, last bool, deliver deliverFunc) error {
+	patience := f.Patience
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	server, own := u.source(f.Address), new(atomic.Int64)

@@ -54,6 +54,7 @@ func (c *Cache) tell(ctx context.Context) error {
 
 func differ(a, b *api.CacheStats) bool {
 	return a.GetServedBytes() != b.GetServedBytes() || a.GetOriginBytes() != b.GetOriginBytes() ||
+		a.GetRegionBytes() != b.GetRegionBytes() || a.GetLentBytes() != b.GetLentBytes() ||
 		a.GetUsedBytes() != b.GetUsedBytes() || a.GetDemandBacklogBytes() != b.GetDemandBacklogBytes()
 }
 

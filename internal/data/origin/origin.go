@@ -8,12 +8,9 @@ package origin
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,19 +35,17 @@ type server struct {
 	archive   archive.Archive
 	trees     *trees
 	egress    *rate.Limiter
-	accessLog *os.File
+	accessLog *content.AccessLog
 	sentBytes *prometheus.CounterVec
 }
 
 // Run serves as an origin until ctx ends.
 func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	s := &server{Node: n, archive: cfg.Archive, egress: rate.NewLimiter(rate.Inf, content.BlockSize)}
-	if cfg.AccessLog != "" {
-		if s.accessLog, err = os.OpenFile(cfg.AccessLog, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644); err != nil {
-			return err
-		}
-		defer s.accessLog.Close()
+	if s.accessLog, err = content.OpenAccessLog(cfg.AccessLog, n.Log); err != nil {
+		return err
 	}
+	defer s.accessLog.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if s.trees, err = openTrees(ctx, n, cfg.Archive); err != nil {
@@ -115,7 +110,9 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 		}
 		return n, err
 	}))
-	s.record(auth.Caller(ctx).GetRegion(), file.GetPath(), offset, out.Sent())
+	region := auth.Caller(ctx).GetRegion()
+	s.sentBytes.WithLabelValues(region).Add(float64(out.Sent()))
+	s.accessLog.Record(region, file.GetPath(), offset, out.Sent())
 	if errors.Is(err, content.ErrCorrupt) {
 		// The tree, the replica or only this transfer may be the bad one. Hashing again tells which.
 		s.trees.forget(file)
@@ -127,24 +124,6 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
-
-func (s *server) record(region, path string, offset, length int64) {
-	s.sentBytes.WithLabelValues(region).Add(float64(length))
-	if s.accessLog == nil || length == 0 {
-		return
-	}
-	// An Encoder makes one write, which O_APPEND keeps apart from others.
-	err := json.NewEncoder(s.accessLog).Encode(struct {
-		Time   int64  `json:"time_ns"`
-		Region string `json:"region"`
-		Path   string `json:"path"`
-		Offset int64  `json:"offset"`
-		Length int64  `json:"length"`
-	}{time.Now().UnixNano(), region, path, offset, length})
-	if err != nil {
-		s.Log.Warn("cannot write the access log", "error", err)
-	}
-}
 
 func stamps(origin string, e archive.Entry) map[string]uint64 {
 	if e.Stamp == 0 {

@@ -26,6 +26,7 @@ import (
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/waittest"
 )
 
 // site is an origin over one file, and the catalogue's hashes.
@@ -109,7 +110,7 @@ func (s *site) read() error {
 
 // outcome reads as a cache would, until it succeeds or is told to go elsewhere.
 func (s *site) outcome() (err error) {
-	nodetest.Await(s.t, "a final answer", func() bool { err = s.read(); return err == nil || content.Permanent(err) })
+	waittest.Until(s.t, "a final answer", func() bool { err = s.read(); return err == nil || content.Permanent(err) })
 	return err
 }
 
@@ -118,7 +119,7 @@ func (s *site) mustBeSetAside(reason string) {
 	if err := s.outcome(); !errors.Is(err, content.ErrUnavailable) || !strings.Contains(err.Error(), reason) {
 		s.t.Fatalf("got %v, want it set aside for its %s", err, reason)
 	}
-	nodetest.Await(s.t, "the report", func() bool { return strings.Contains(strings.Join(s.Status("origin").GetProblems(), ""), reason) })
+	waittest.Until(s.t, "the report", func() bool { return strings.Contains(strings.Join(s.Status("origin").GetProblems(), ""), reason) })
 }
 
 func TestACrowdCostsOneHashingAndEveryByteIsCounted(t *testing.T) {
@@ -134,7 +135,7 @@ func TestACrowdCostsOneHashingAndEveryByteIsCounted(t *testing.T) {
 			}
 		})
 	}
-	nodetest.Await(t, "the hash", func() bool { return s.setHashes.Load() > 0 })
+	waittest.Until(t, "the hash", func() bool { return s.setHashes.Load() > 0 })
 	s.gate.Unlock()
 	wg.Wait()
 	s.stop()
@@ -164,8 +165,8 @@ func TestAReplicaThatIsNotTheCataloguesIsSetAside(t *testing.T) {
 			spoil(s)
 			s.mustBeSetAside(reason)
 			s.write(s.data)
-			nodetest.Await(t, "the mended replica", func() bool { return s.read() == nil })
-			nodetest.Await(t, "the report to end", func() bool { return len(s.Status("origin").GetProblems()) == 0 })
+			waittest.Until(t, "the mended replica", func() bool { return s.read() == nil })
+			waittest.Until(t, "the report to end", func() bool { return len(s.Status("origin").GetProblems()) == 0 })
 		})
 	}
 }

@@ -260,7 +260,7 @@ func (c *conn) exchange(f Fetch, buf []byte, deliver func(content.File, content.
 		if _, err := io.ReadFull(c.in, record[1:]); err != nil {
 			return err
 		}
-		b, err := cipher.open(record, file, block)
+		b, err := cipher.Open(record, file, block)
 		if err == nil {
 			err = deliver(file, b)
 		}

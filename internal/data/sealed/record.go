@@ -99,8 +99,8 @@ func (c Cipher) Seal(buf []byte, b content.Block) []byte {
 	return binary.LittleEndian.AppendUint32(buf, checksum(c.key.check(), b.Index, buf))
 }
 
-// open decrypts a record in place, and verifies its block.
-func (c Cipher) open(record []byte, f content.File, block int64) (content.Block, error) {
+// Open decrypts a record in place, and verifies its block.
+func (c Cipher) Open(record []byte, f content.File, block int64) (content.Block, error) {
 	plain, err := c.aead.Open(record[1:1], nonce(uint64(block)), record[1:len(record)-checksumLen], nil)
 	if err != nil {
 		return content.Block{}, fmt.Errorf("block %d: %w: %w", block, err, content.ErrCorrupt)

@@ -81,6 +81,13 @@ func (l *List) healthy(ctx context.Context, address string) bool {
 	return resp.StatusCode == http.StatusOK
 }
 
+// Has reports whether a server is shunned.
+func (l *List) Has(address string) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.shunned[address]
+}
+
 // Last moves the shunned servers to the end of nodes, which otherwise keep their order.
 func (l *List) Last(nodes []*api.Node) []*api.Node {
 	l.mu.Lock()

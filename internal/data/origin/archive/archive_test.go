@@ -18,7 +18,7 @@ import (
 	"golang.org/x/net/webdav"
 
 	"example.org/tess/internal/data/parcel/parceltest"
-	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/waittest"
 )
 
 func check(t *testing.T, err error) {
@@ -108,7 +108,7 @@ func stampsChange(t *testing.T, a Archive, replace func(name string, data []byte
 		t.Fatalf("the stamp is %d alone and %d in its folder", before, stampIn("run/deep"))
 	}
 	// Some servers give only whole seconds.
-	nodetest.Await(t, "a new stamp", func() bool { replace(name, []byte("DEEP")); return stampIn(name) != before })
+	waittest.Until(t, "a new stamp", func() bool { replace(name, []byte("DEEP")); return stampIn(name) != before })
 	replace(name, sample()[name])
 }
 

@@ -14,6 +14,7 @@ import (
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 
 	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/waittest"
 )
 
 func TestRealXRootD(t *testing.T) {
@@ -64,9 +65,9 @@ func TestRealS3(t *testing.T) {
 		resp, err := http.DefaultClient.Do(req)
 		return err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
 	}
-	nodetest.Await(t, "the bucket", func() bool { return put("bucket", nil) })
+	waittest.Until(t, "the bucket", func() bool { return put("bucket", nil) })
 	for name, data := range sample() {
-		nodetest.Await(t, name, func() bool { return put("bucket/pre fix/"+name, data) })
+		waittest.Until(t, name, func() bool { return put("bucket/pre fix/"+name, data) })
 	}
 
 	cfg := Config{Location: fmt.Sprintf("s3+http://%s/bucket/pre%%20fix", address), Credentials: dir + "/keys"}

@@ -1,0 +1,80 @@
+package cache
+
+import (
+	"context"
+	"fmt"
+
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/blockstore"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/sealed"
+)
+
+var errNotHeld = fmt.Errorf("%w: this cache does not hold the block", content.ErrUnavailable)
+
+// lend answers another cache as an origin would, but only with what is held: it stops at the
+// first block that is not, and neither fetches nor forwards. So no request can go round in a
+// ring, or make this region pay for another's file. The borrower is a file's new owner in this
+// region, or its owner in another.
+func (c *Cache) lend(ctx context.Context, req content.Request, out *content.Sender) error {
+	entry, err := content.Entry(req)
+	if err != nil {
+		return err
+	}
+	file := c.Blocks.Held(entry.GetId(), content.FileOf(entry))
+	if file == nil {
+		return errNotHeld
+	}
+	defer file.Close()
+	if err := checkRange(entry, req.First, req.Count); err != nil {
+		return err
+	}
+	end, _ := file.Missing(req.First, req.First+req.Count)
+	if end == req.First {
+		return errNotHeld
+	}
+	if region := auth.Caller(ctx).GetRegion(); region != c.node.Region {
+		offset, length := content.Request{First: req.First, Count: end - req.First}.Range(entry.GetSize())
+		if err := c.outbound.wait(ctx, length, false); err != nil {
+			return err
+		}
+		defer func() {
+			c.outbound.refund(length - out.Sent())
+			c.counters.lent.Add(out.Sent())
+			if entry.GetObject() == "" {
+				c.accessLog.Record(region, entry.GetPath(), offset, out.Sent())
+			}
+		}()
+	}
+	return c.sendOpened(file, req, out)
+}
+
+// sendOpened decrypts the stored records, which are under this cache's own key, and proves each block before it leaves.
+func (c *Cache) sendOpened(file *blockstore.Handle, req content.Request, out *content.Sender) error {
+	buf := c.buffers.Get().(*readBuffer)
+	defer c.buffers.Put(buf)
+	known := file.Content()
+	if err := out.Begin(known); err != nil {
+		return err
+	}
+	for at, end := req.First, req.First+req.Count; at < end; {
+		records, blocks, err := file.Read(at, end, buf[:])
+		if err != nil {
+			return err
+		} else if blocks == 0 {
+			return errNotHeld
+		}
+		for cipher := file.Key().Cipher(); len(records) > 0; at++ {
+			length := sealed.RecordLen(known.Size, at)
+			b, err := cipher.Open(records[:length], known, at)
+			if err == nil {
+				err = out.Block(b)
+			}
+			if err != nil {
+				return err
+			}
+			records = records[length:]
+		}
+	}
+	return nil
+}
