@@ -84,11 +84,12 @@ func (n *Night) checkDisks() {
 	}
 }
 
-// RegionData is one region's traffic from the origins, as they logged it.
+// RegionData is one region's traffic from the origins and other regions' caches, as they logged it.
 type RegionData struct {
 	OriginBytes    int64   `json:"origin_bytes"`
 	DistinctBytes  int64   `json:"distinct_bytes"`
 	UnexcusedBytes int64   `json:"unexcused_bytes"` // refetched with no fault to explain it
+	BorrowedBytes  int64   `json:"borrowed_bytes"`  // from other regions' caches; not among the above
 	InboundBytes   int64   `json:"inbound_bytes"`   // counted on the link
 	LinkBusy       float64 `json:"link_busy"`       // inbound, from its first pilot's arrival to the end
 }
@@ -110,10 +111,15 @@ func (n *Night) checkFetches(r *Report) {
 	for _, region := range n.Regions {
 		blocks[region.Name] = map[blockID][]fetch{}
 	}
+	borrowed := map[string]int64{}
 	for _, s := range n.sent {
 		f, region := n.files[s.v.File], blocks[s.v.Region]
 		if f == nil || region == nil {
-			n.violate("P4", "an origin served a stranger", "%+v", *s.v)
+			n.violate("P4", "an origin or a cache served a stranger", "%+v", *s.v)
+			continue
+		}
+		if s.v.Lender != "" {
+			borrowed[s.v.Region] += s.v.Length
 			continue
 		}
 		for at, end := s.v.Offset, s.v.Offset+s.v.Length; at < end; {
@@ -124,7 +130,7 @@ func (n *Night) checkFetches(r *Report) {
 	}
 	r.Regions = map[string]RegionData{}
 	for _, region := range n.Regions {
-		d := n.regionData(region, blocks[region.Name])
+		d := n.regionData(region, blocks[region.Name], borrowed[region.Name])
 		r.Regions[region.Name] = d
 		r.InboundBytes += d.InboundBytes
 		r.OriginBytes += d.OriginBytes
@@ -134,7 +140,8 @@ func (n *Night) checkFetches(r *Report) {
 	}
 }
 
-func (n *Night) regionData(region scenario.Region, blocks map[blockID][]fetch) (d RegionData) {
+func (n *Night) regionData(region scenario.Region, blocks map[blockID][]fetch, borrowed int64) (d RegionData) {
+	d.BorrowedBytes = borrowed
 	excuses := n.excuses(region)
 	for id, fetches := range blocks {
 		fresh, left := min(scenario.ChunkBytes, id.file.Size-id.index*scenario.ChunkBytes), slices.Clone(excuses)
@@ -151,7 +158,7 @@ func (n *Night) regionData(region scenario.Region, blocks map[blockID][]fetch) (
 			}
 		}
 	}
-	held := d.DistinctBytes
+	held := d.DistinctBytes + d.BorrowedBytes
 	for _, w := range n.Warm {
 		if w.Region == region.Name {
 			held += n.files[w.File].Size
@@ -166,7 +173,7 @@ func (n *Night) regionData(region scenario.Region, blocks map[blockID][]fetch) (
 			region.Name, d.OriginBytes, d.DistinctBytes, d.UnexcusedBytes, 100*allowance)
 	}
 
-	d.InboundBytes = d.OriginBytes // all that is known when the links are shaped from outside
+	d.InboundBytes = d.OriginBytes + d.BorrowedBytes // all that is known when the links are shaped from outside
 	if totals := n.linkTotals(); totals != nil {
 		link := totals[region.Name]
 		d.InboundBytes = link.In

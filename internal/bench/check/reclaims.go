@@ -132,7 +132,7 @@ func (n *Night) retryBytes() (bytes int64) {
 		}
 	}
 	for _, s := range n.sent {
-		if onlyRetries[[2]string{s.v.Region, s.v.File}] {
+		if s.v.Lender == "" && onlyRetries[[2]string{s.v.Region, s.v.File}] {
 			bytes += s.v.Length
 		}
 	}

@@ -58,7 +58,7 @@ func (n *Night) Series(title string) *Series {
 			add(l.Out, float64(now.Out-was.Out)/full, span)
 		}
 		for _, sent := range n.sent {
-			if n.links == nil && sent.v.Region == r.Name { // shaped from outside: the origins' log is all there is
+			if n.links == nil && sent.v.Region == r.Name { // shaped from outside: the senders' logs are all there is
 				width := 4 * s.StepS
 				add(l.In, float64(sent.v.Length)/r.LinkBytesPerS/width, scenario.Span{From: sent.t - width, To: sent.t})
 			}

@@ -155,12 +155,13 @@ type Execution struct {
 	Failure  string          `json:"failure,omitempty"`
 }
 
-// Sent is a line of an origin's access log, from after the caches were warm.
+// Sent is a line of an origin's or a cache's access log, from after the caches were warm.
 type Sent struct {
 	Region string `json:"region"`
 	File   string `json:"file"`
 	Offset int64  `json:"offset"`
 	Length int64  `json:"length"`
+	Lender string `json:"lender,omitempty"` // the other region's cache that sent it; empty for an origin
 }
 
 // Disk is the most that a cache's folder was seen to hold.

@@ -52,7 +52,7 @@ func nodes(t *scenario.Topology, work workDir, out, jobProgram string) (all []no
 	}
 	for _, r := range t.Regions {
 		for _, c := range r.CacheNodes {
-			add(scenario.KindCache, c.Name, r.Name, "", "--size", strconv.FormatInt(c.Bytes, 10)+"B")
+			add(scenario.KindCache, c.Name, r.Name, "", "--size", strconv.FormatInt(c.Bytes, 10)+"B", "--access-log", accessLog(out, c.Name))
 		}
 		for i := range scenario.RelaysPerRegion {
 			add(scenario.KindRelay, scenario.RelayName(r.Name, i), r.Name, "")

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"runtime"
 	"slices"
@@ -89,7 +90,7 @@ func (m *machine) watchLoad(ctx context.Context) {
 	m.log.Add(history.Entry{Machine: load})
 }
 
-// copyAccessLogs puts what this machine's origins sent after `from` into the history.
+// copyAccessLogs puts what this machine's origins and caches sent to regions after `from` into the history.
 func (m *machine) copyAccessLogs(from time.Time) error {
 	names := map[string]string{}
 	for _, f := range m.scenario.Files {
@@ -100,14 +101,17 @@ func (m *machine) copyAccessLogs(from time.Time) error {
 		TimeNs int64  `json:"time_ns"`
 		Path   string `json:"path"`
 	}
-	for _, o := range m.scenario.Origins {
+	for _, name := range slices.Sorted(maps.Keys(m.processes)) {
 		var lines []line
-		if err := scenario.ReadLines(accessLog(m.out, o.Name), line{}, &lines); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := scenario.ReadLines(accessLog(m.out, name), line{}, &lines); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 		for _, l := range lines {
 			if at := time.Unix(0, l.TimeNs); at.After(from) {
 				l.File = names[l.Path]
+				if m.processes[name].Kind == scenario.KindCache {
+					l.Lender = name
+				}
 				m.log.Later(at, func() history.Entry { return history.Entry{Sent: &l.Sent} })
 			}
 		}
