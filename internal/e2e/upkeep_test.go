@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
@@ -16,29 +18,41 @@ import (
 )
 
 // readColdFiles keeps jobs running on files that no cache has, with a sent script, until the returned function is called.
+// No two files are alike and each has several blocks, so a block of the wrong file or at the wrong place shows in some job's output.
 func readColdFiles(t *testing.T, g *gridtest.Grid) (stop func()) {
-	g.Write(g.Work, "show.sh", []byte(`cat "$1"`))
+	const files, blockSize = 4, 64 << 10
+	g.Write(g.Work, "hash.sh", []byte(`sha256sum <"$1"`))
 	ctx, cancel := context.WithCancel(t.Context())
+	try := func(args ...string) string {
+		stdout, stderr, code := g.Try(args...)
+		if code != 0 {
+			t.Errorf("tess %s: exit code %d: %s", strings.Join(args, " "), code, stderr)
+			cancel()
+		}
+		return strings.TrimSpace(stdout)
+	}
+	round := func(name string) {
+		source := rand.NewChaCha8(sha256.Sum256([]byte(name)))
+		var sums []string
+		for file := range files {
+			content := make([]byte, 2*blockSize+1+rand.New(source).IntN(4*blockSize))
+			_, _ = source.Read(content)
+			g.Write(g.Archive, fmt.Sprint(name, "/", file), content)
+			sums = append(sums, fmt.Sprintf("%x  -\n", sha256.Sum256(content)))
+		}
+		try("dataset", "add", name, name)
+		task := try("submit", "--wait", "--dataset", name, "--send", "hash.sh", "--", "sh", "hash.sh", "{input}")
+		try("get", task, name)
+		for job, want := range sums {
+			if got, err := os.ReadFile(filepath.Join(g.Work, name, fmt.Sprint(job), "stdout")); string(got) != want {
+				t.Errorf("job %s.%d printed %q (%v), want %q", task, job, got, err, want)
+			}
+		}
+	}
 	var user sync.WaitGroup
 	user.Go(func() {
-		for i := 0; ctx.Err() == nil; i++ {
-			name := fmt.Sprint("cold", i)
-			for file := range 4 {
-				g.Write(g.Archive, fmt.Sprint(name, "/", file), []byte(name))
-			}
-			try := func(args ...string) string {
-				stdout, stderr, code := g.Try(args...)
-				if code != 0 {
-					t.Errorf("tess %s: exit code %d: %s", strings.Join(args, " "), code, stderr)
-					cancel()
-				}
-				return strings.TrimSpace(stdout)
-			}
-			try("dataset", "add", name, name)
-			task := try("submit", "--wait", "--dataset", name, "--send", "show.sh", "--", "sh", "show.sh", "{input}")
-			if got := try("logs", "--stdout", task+".3"); got != name {
-				t.Errorf("job %s.3 read %q, want %q", task, got, name)
-			}
+		for i := 0; i == 0 || ctx.Err() == nil; i++ {
+			round(fmt.Sprint("cold", i))
 		}
 	})
 	stop = func() { cancel(); user.Wait() }

@@ -138,7 +138,7 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 	}
 	spec := shape.spec(dir)
 	spec.Program, spec.Detach = []string{filepath.Join(dir, "bin", "tess")}, detach
-	if err := install(program, spec.Program[0]); err != nil {
+	if err := Install(program, spec.Program[0]); err != nil {
 		return nil, err
 	}
 	g, err := Prepare(dir, spec)
@@ -245,8 +245,9 @@ func (g *Grid) dropRetiredTokens(d *api.Directory) error {
 	return nil
 }
 
-// install copies the binary into the grid's folder, so that processes.json stays good after `go run` has removed its own.
-func install(from, to string) error {
+// Install copies a binary in one step, so that it may replace one that is running.
+// A grid runs a copy, so that processes.json stays good after `go run` has removed its own.
+func Install(from, to string) error {
 	source, err := os.Open(from)
 	if err != nil {
 		return err

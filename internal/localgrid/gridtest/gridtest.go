@@ -58,9 +58,15 @@ func Start(t testing.TB, shape localgrid.Shape) *Grid {
 	if shape.Archive == "" {
 		shape.Archive = t.TempDir()
 	}
-	g := &Grid{t: t, program: Build(t), Archive: shape.Archive, Work: t.TempDir()}
+	return Open(t, t.TempDir(), shape, Build(t))
+}
+
+// Open is Start in a folder that may have held a grid before, with program as the tess binary of servers and users alike.
+func Open(t testing.TB, dir string, shape localgrid.Shape, program string) *Grid {
+	t.Helper()
+	g := &Grid{t: t, program: program, Archive: shape.Archive, Work: t.TempDir()}
 	var err error
-	if g.Grid, err = localgrid.Up(t.Context(), t.TempDir(), shape, g.program, false); err != nil {
+	if g.Grid, err = localgrid.Up(t.Context(), dir, shape, g.program, false); err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {

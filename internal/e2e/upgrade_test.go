@@ -1,0 +1,175 @@
+package e2e
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/localgrid/gridtest"
+)
+
+// firstRelease is the commit whose stored state and running servers every later build must get along with.
+const firstRelease = "0fdb869"
+
+// buildFirstRelease builds it from the repository's history, since a stored grid's certificates would expire.
+func buildFirstRelease(t *testing.T) string {
+	if err := exec.Command("git", "cat-file", "-e", firstRelease).Run(); err != nil {
+		t.Skipf("needs git, and a clone that goes back to %s", firstRelease)
+	}
+	dir := t.TempDir()
+	build := exec.Command("sh", "-c", `git -C ../.. archive "$0" | tar -xC "$1" && go build -C "$1" -o tess ./cmd/tess`, firstRelease, dir)
+	if out, err := build.CombinedOutput(); err != nil {
+		t.Fatalf("build the first release: %v\n%s", err, out)
+	}
+	return filepath.Join(dir, "tess")
+}
+
+// A legacy is a running grid that the first release has founded and used.
+type legacy struct {
+	*gridtest.Grid
+	shape localgrid.Shape
+	sums  []string // of the dataset "run"
+
+	done, failed, held string // tasks
+}
+
+func foundLegacy(t *testing.T, program string) *legacy {
+	dir, shape := t.TempDir(), gridtest.Small()
+	shape.Archive, shape.Mounts, shape.Caches, shape.Factory = t.TempDir(), []string{t.TempDir()}, 2, true
+	t.Cleanup(func() { _ = localgrid.Down(dir) })
+	for _, args := range [][]string{{"up", "--detach", "--regions", "1", "--caches", "2", "--pilots", "1"}, {"down"}} {
+		if out, err := exec.Command(program, append(args, "--dir", dir)...).CombinedOutput(); err != nil {
+			t.Fatalf("tess %v: %v\n%s", args, err, out)
+		}
+	}
+	g := &legacy{Grid: gridtest.Open(t, dir, shape, program), shape: shape}
+	g.sums, _ = addDataset(g.Grid, "run", 12, 200_000)
+	g.done = g.Run("submit", "--key", "once", "--dataset", "run", "--", "sh", "-c", hashJob, "sh", "{inputs}")
+	g.checkHashes(t, g.Grid, g.done)
+	g.Write(g.Work, "notes", []byte("uploaded"))
+	g.Run("dataset", "upload", "notes", "notes")
+	g.Write(g.Work, "hash.sh", []byte(hashJob))
+	g.held = g.Run("submit", "--dataset", "run", "--send", "hash.sh", "--require", "nowhere", "--", "sh", "hash.sh", "{inputs}")
+	g.Run("hold", g.held)
+	g.failed = g.Run("submit", "--", "sh", "-c", `echo broken; test -e "$0"/mended`, shape.Mounts[0])
+	refuses(t, g.Grid, "failed", "wait", g.failed)
+	return g
+}
+
+func (g *legacy) checkHashes(t *testing.T, through *gridtest.Grid, task string) {
+	t.Helper()
+	checkHashes(t, through, task, len(g.sums), func(job int) []string { return g.sums[job:][:1] })
+}
+
+// checkRecords demands that all that foundLegacy left is there, and can be built on.
+func (g *legacy) checkRecords(t *testing.T, now *gridtest.Grid) {
+	g.checkHashes(t, now, g.done)
+	if again := now.Run("submit", "--key", "once", "--dataset", "run", "--", "sh", "-c", hashJob, "sh", "{inputs}"); again != g.done {
+		t.Errorf("the key of task %s now makes task %s", g.done, again)
+	}
+	reads(t, now, "uploaded", "--dataset", "notes")
+	if s := status(t, now, g.held); int(s.GetHeld()) != len(g.sums) {
+		t.Errorf("the held task is now %v", s)
+	}
+	if log := now.Run("logs", "--stdout", g.failed+".0"); log != "broken" {
+		t.Errorf("the failed job's log is %q", log)
+	}
+	now.Write(g.shape.Mounts[0], "mended", nil)
+	now.Run("retry", g.failed)
+	now.Run("wait", g.failed)
+}
+
+func TestUpgradeFromTheFirstRelease(t *testing.T) {
+	t.Parallel()
+	old := buildFirstRelease(t)
+
+	t.Run("after a crash of the whole grid", func(t *testing.T) {
+		t.Parallel()
+		g := foundLegacy(t, old)
+		g.Run("admin", "token", "issue", "robot", "nightly", "--save", "robot.yaml")
+		g.Write(g.Work, "step.sh", []byte(`echo $1 $TESS_ATTEMPT; until [ $1 = 0 ] || [ -e "$2"/go ]; do sleep 0.05; done`))
+		halfway := g.Run("submit", "--slices", "2", "--send", "step.sh", "--", "sh", "step.sh", "{slice}", g.shape.Mounts[0])
+		g.Eventually("the second step runs", func() bool { out, _, _ := g.Try("logs", "--stdout", halfway+".0"); return strings.Contains(out, "1 1") })
+		for _, name := range slices.Concat(named(g.Grid, "factory"), named(g.Grid, "pilot")) {
+			g.Signal(name, syscall.SIGTERM)
+			g.Wait(name)
+		}
+		g.Eventually("the job has saved and let go", func() bool { return status(t, g.Grid, halfway).GetQueued() == 1 })
+		for _, p := range g.Processes() {
+			g.Kill(p.Name)
+		}
+
+		// Only the factory brings pilots now, and only the caches have the first file.
+		g.shape.Pilots = 0
+		if err := os.Remove(filepath.Join(g.Archive, "run/f0000")); err != nil {
+			t.Fatal(err)
+		}
+		g.Write(g.shape.Mounts[0], "go", nil)
+		now := gridtest.Open(t, g.Dir, g.shape, gridtest.Build(t))
+		g.checkRecords(t, now)
+		g.checkHashes(t, now, now.Run("submit", "--dataset", "run", "--", "sh", "-c", hashJob, "sh", "{inputs}"))
+		if now.Run("wait", halfway); now.Run("logs", "--stdout", halfway+".0") != "0 1\n1 2" {
+			t.Errorf("the job did not resume from its saved step: it printed %q", now.Run("logs", "--stdout", halfway+".0"))
+		}
+
+		// With the caches emptied, the origin proves a file against what the first release hashed.
+		wipe(t, now, named(now, "cache")...)
+		startNodes(t, now, named(now, "cache")...)
+		if got := now.Run("cat", "run", "run/f0001", "--region", "r0"); fmt.Sprintf("%x", sha256.Sum256([]byte(got))) != g.sums[1] {
+			t.Error("the origin served other bytes")
+		}
+
+		now.Run("status", "--config", filepath.Join(g.Work, "robot.yaml"))
+		robots := func() []string {
+			return must(now.Admin.Admin.GetDirectory(t.Context(), &api.GetDirectoryRequest{})).GetRobots()
+		}
+		if !slices.Equal(robots(), []string{"nightly"}) {
+			t.Errorf("the robots are %v", robots())
+		}
+		now.Run("admin", "token", "issue", "user", "nightly")
+		if now.Run("status", "--config", filepath.Join(g.Work, "robot.yaml")); len(robots()) > 0 {
+			t.Error("an admin could not correct the guess")
+		}
+	})
+
+	t.Run("a server at a time, under load, with old clients", func(t *testing.T) {
+		t.Parallel()
+		g := foundLegacy(t, old)
+		if err := localgrid.Install(gridtest.Build(t), g.Processes()[0].Argv[0]); err != nil {
+			t.Fatal(err)
+		}
+		l := &ledger{t: t, g: g.Grid}
+		stop, stopReading := l.load(), readColdFiles(t, g.Grid)
+		stranger := g.As("stranger")
+		for _, p := range g.Processes() {
+			g.Signal(p.Name, syscall.SIGTERM)
+			if state := g.Wait(p.Name); !state.Success() {
+				t.Errorf("%s ended with %v", p.Name, state)
+			}
+			startNodes(t, g.Grid, p.Name)
+			if p.Role == "matchmaker" {
+				awaitVoting(g.Grid, p.Name)
+			}
+			awaitHealthy(g.Grid)
+			l.complete()
+			refuses(t, stranger, "belongs to", "dataset", "upload", "notes", "notes") // which a new leader follows with a new command
+		}
+		stop()
+		stopReading()
+		l.audit(l.tasks...)
+		g.checkRecords(t, g.Grid)
+		for _, p := range g.Processes() {
+			if !g.Running(p.Name) {
+				t.Errorf("%s has stopped", p.Name)
+			}
+		}
+	})
+}
