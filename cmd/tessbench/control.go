@@ -67,6 +67,7 @@ func newControlCommand() *cobra.Command {
 	f.Float64Var(&o.Rate, "rate", 10_000, "jobs a second at peak; latency is measured at half of it")
 	f.Var((*units.Duration)(&o.Duration), "duration", "length of each measurement")
 	f.Var((*units.Duration)(&o.Lease), "lease", "the pilots' lease")
+	f.Var((*units.Duration)(&o.Soak), "soak", "also run at half of peak for this long, watching the leader's memory")
 	f.BoolVar(&o.Failover, "failover", false, "also kill the leader at peak")
 	f.BoolVar(&o.Reclaim, "reclaim", false, "also reclaim 30% of one site's pilots within a lease, a third of them coming back stale")
 	f.BoolVar(&o.Replace, "replace", false, "also empty a follower's disk under load")

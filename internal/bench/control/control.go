@@ -28,9 +28,10 @@ type Options struct {
 	Rate     float64       // jobs a second at peak; latency is measured at half of it
 	Duration time.Duration // of each measurement
 	Lease    time.Duration
-	Failover bool // kill the leader at peak
-	Reclaim  bool // reclaim 30% of one site's pilots within a lease
-	Replace  bool // empty a follower's disk under load
+	Soak     time.Duration // how long to watch the leader's memory at half of peak
+	Failover bool          // kill the leader at peak
+	Reclaim  bool          // reclaim 30% of one site's pilots within a lease
+	Replace  bool          // empty a follower's disk under load
 
 	Progress func(format string, args ...any)
 }
@@ -63,9 +64,17 @@ type Result struct {
 	// RSSAtFullSpeed is the same at each tenth of that measurement.
 	RSSAtFullSpeed []int64 `json:"rss_at_full_speed_bytes"`
 
+	Soak     *SoakResult     `json:"soak,omitempty"`
 	Replace  *ReplaceResult  `json:"replace,omitempty"`
 	Failover *FailoverResult `json:"failover,omitempty"`
 	Reclaim  *ReclaimResult  `json:"reclaim,omitempty"`
+}
+
+// SoakResult describes a long run at half of peak.
+type SoakResult struct {
+	Commits   int64   `json:"commits"`
+	RSS       []int64 `json:"rss_bytes"` // the leader's highest in each tenth of it
+	MatchP99S float64 `json:"match_p99_s"`
 }
 
 // FailoverResult describes the killing of the leader at peak.
@@ -156,6 +165,7 @@ func (r *run) measure(ctx context.Context, background *errgroup.Group) (err erro
 		{"pilots arrive", true, r.arrive},
 		{"full speed", true, r.fullSpeed},
 		{"half of peak", true, r.halfPeak},
+		{"soak", r.Soak > 0, r.soak},
 		{"reclaim", r.Reclaim, r.reclaim},
 		{"replace a follower", r.Replace, r.replace},
 		{"failover", r.Failover, r.failover},

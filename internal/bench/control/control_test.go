@@ -11,12 +11,12 @@ func TestSmallFleetRidesOutAReclaimAndAFailover(t *testing.T) {
 	r, err := Run(t.Context(), Options{
 		Dir: t.TempDir(), Program: []string{gridtest.Build(t)}, Seed: 1, Progress: t.Logf,
 		Pilots: 60, Queued: 2000, Users: 20, Shapes: 30, Regions: 2, Relays: 1, Matchmakers: 3,
-		Rate: 200, Duration: time.Second, Lease: 4 * time.Second, Failover: true, Reclaim: true, Replace: true,
+		Rate: 200, Duration: time.Second, Soak: time.Second, Lease: 4 * time.Second, Failover: true, Reclaim: true, Replace: true,
 	})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if r.CommitsPerS == 0 || r.MatchP99S == 0 || r.LeaderRSS == 0 {
+	if r.CommitsPerS == 0 || r.MatchP99S == 0 || r.LeaderRSS == 0 || r.Soak.RSS[9] == 0 {
 		t.Errorf("a figure is missing from %+v", r)
 	}
 	if c := r.Reclaim; c.StaleReports == 0 || c.Rebound != c.Reclaimed || c.StaleCommits != 0 {

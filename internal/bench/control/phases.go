@@ -151,6 +151,30 @@ func (r *run) halfPeak(ctx context.Context) error {
 	return err
 }
 
+func (r *run) soak(ctx context.Context) error {
+	const tenths, looks = 10, 50
+	leader, err := r.grid.leader(ctx)
+	if err != nil {
+		return err
+	}
+	result, commits := &SoakResult{RSS: make([]int64, tenths)}, r.fleet.committed.Load()
+	waits, err := r.timeMatches(ctx, func() error {
+		for i := range tenths * looks {
+			if err := flow.Sleep(ctx, r.Soak/(tenths*looks)); err != nil {
+				return err
+			}
+			rss, _ := proc.Memory(leader.PID)
+			result.RSS[i/looks] = max(result.RSS[i/looks], rss)
+		}
+		return nil
+	})
+	result.Commits, result.MatchP99S, r.result.Soak = r.fleet.committed.Load()-commits, waits.quantile(0.99), result
+	if now, lookErr := r.grid.leader(ctx); lookErr == nil && now.Name != leader.Name {
+		return fmt.Errorf("%s stopped leading, so its memory says nothing", leader.Name)
+	}
+	return err
+}
+
 // audit demands that the log holds a commit for each report that the pilots saw settled, since those were counted.
 func (r *run) audit(ctx context.Context) error {
 	seen := r.fleet.committed.Load()
