@@ -11,8 +11,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"hash"
 	"slices"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -64,7 +66,25 @@ const (
 
 // A Keyring holds a server's keys. It is safe for concurrent use and stays current through a rotation.
 type Keyring struct {
-	keys atomic.Pointer[[]*api.Key]
+	keys atomic.Pointer[[]*key]
+}
+
+// A key keeps its HMAC states, which cost more to set up than to use.
+type key struct {
+	*api.Key
+	states sync.Pool
+}
+
+// appendMAC appends the HMAC of data to dst.
+func (k *key) appendMAC(dst, data []byte) []byte {
+	h, ok := k.states.Get().(hash.Hash)
+	if !ok {
+		h = hmac.New(sha256.New, k.Secret)
+	}
+	defer k.states.Put(h)
+	h.Reset()
+	h.Write(data)
+	return h.Sum(dst)
 }
 
 // NewKeyring returns a keyring with the keys, which come newest first.
@@ -75,7 +95,13 @@ func NewKeyring(keys []*api.Key) *Keyring {
 }
 
 // Replace swaps in new keys, newest first.
-func (k *Keyring) Replace(keys []*api.Key) { k.keys.Store(&keys) }
+func (k *Keyring) Replace(keys []*api.Key) {
+	held := make([]*key, len(keys))
+	for i := range keys {
+		held[i] = &key{Key: keys[i]}
+	}
+	k.keys.Store(&held)
+}
 
 // DeriveKeys computes a role's keys from one of the grid's master secrets.
 func DeriveKeys(role api.Role, id uint32, master []byte) []*api.Key {
@@ -89,12 +115,12 @@ func DeriveKeys(role api.Role, id uint32, master []byte) []*api.Key {
 // Sign makes a token with the audience's newest key. It panics if this server's role has no such key.
 func (k *Keyring) Sign(a Audience, claims *api.Claims) string {
 	keys := *k.keys.Load()
-	return sign(keys[slices.IndexFunc(keys, func(key *api.Key) bool { return key.Audience == string(a) })], claims)
+	return sign(keys[slices.IndexFunc(keys, func(key *key) bool { return key.Audience == string(a) })], claims)
 }
 
 // SignOldest makes a token that a peer accepts even if it has missed the newest rotation.
 func (k *Keyring) SignOldest(a Audience, claims *api.Claims) string {
-	var oldest *api.Key
+	var oldest *key
 	for _, key := range *k.keys.Load() {
 		if key.Audience == string(a) {
 			oldest = key
@@ -103,12 +129,12 @@ func (k *Keyring) SignOldest(a Audience, claims *api.Claims) string {
 	return sign(oldest, claims)
 }
 
-func sign(key *api.Key, claims *api.Claims) string {
-	body, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(nil, key.Id), claims)
+func sign(key *key, claims *api.Claims) string {
+	body, err := proto.MarshalOptions{}.MarshalAppend(binary.BigEndian.AppendUint32(make([]byte, 0, 128), key.Id), claims)
 	if err != nil {
 		panic(fmt.Sprintf("auth: claims hold text that is not UTF-8: %v", err))
 	}
-	return tokenPrefix + base64.RawURLEncoding.EncodeToString(append(body, mac(key.Secret, body)...))
+	return tokenPrefix + base64.RawURLEncoding.EncodeToString(key.appendMAC(body, body))
 }
 
 // Verify returns the claims of a good, unexpired token of the audience.
@@ -123,7 +149,7 @@ func (k *Keyring) Verify(a Audience, token string) (*api.Claims, error) {
 			continue
 		}
 		newest = max(newest, key.Id)
-		if key.Id == id && hmac.Equal(sum, mac(key.Secret, signed)) {
+		if key.Id == id && hmac.Equal(sum, key.appendMAC(nil, signed)) {
 			if claims.ExpiresMs != 0 && claims.ExpiresMs < time.Now().UnixMilli() {
 				return nil, ErrExpired
 			}

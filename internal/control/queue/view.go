@@ -27,6 +27,7 @@ type View struct {
 	plans      []byte // what follows the last plan read
 	plansFrom  uint32 // plans covers jobs from this one to plansLast, unless it is nil
 	plansLast  uint32
+	planned    bool // some plan has been read
 }
 
 // Read opens a view of a task, open or ended.
@@ -169,34 +170,45 @@ func (v *View) history(job uint32, st state) (*History, error) {
 
 // Plan reads what a job has of its own.
 func (v *View) Plan(job uint32) (*Plan, error) {
-	if v.plans == nil || job < v.plansFrom || job > v.plansLast {
-		v.plans, v.plansLast = []byte{}, math.MaxUint32
-		err := record.Scan(v.r, plansKey(v.ID).U32(job), plansKey(v.ID).End(), func(key record.Key, plans []byte) (bool, error) {
-			v.plans, v.plansLast = slices.Clone(plans), key.LastU32()
-			return false, nil
-		})
-		if err != nil {
-			v.plans = nil
-			return nil, err
-		}
-	}
-	v.plansFrom = job
 	plan := &Plan{Job: job}
-	for len(v.plans) > 0 {
-		number, n := protowire.ConsumeVarint(v.plans)
-		body, m := protowire.ConsumeBytes(v.plans[max(n, 0):])
-		if n < 0 || m < 0 {
-			return nil, fmt.Errorf("plans of task %d: %w", v.ID, errCorrupt)
-		}
-		if number == uint64(job) {
-			return plan, proto.UnmarshalOptions{Merge: true}.Unmarshal(body, plan)
-		}
-		if number > uint64(job) {
-			break
-		}
-		v.plans = v.plans[n+m:]
+	var err error
+	if v.plans != nil && job >= v.plansFrom && job <= v.plansLast {
+		v.plansFrom = job
+		v.plans, err = v.findPlan(v.plans, plan)
+		return plan, err
 	}
-	return plan, nil
+	// Most views are opened for one job, so a page is copied only from the second on.
+	keep := v.planned
+	v.plans, v.plansFrom, v.plansLast, v.planned = []byte{}, job, math.MaxUint32, true
+	err = record.Scan(v.r, plansKey(v.ID).U32(job), plansKey(v.ID).End(), func(key record.Key, page []byte) (bool, error) {
+		rest, err := v.findPlan(page, plan)
+		if v.plans, v.plansLast = nil, key.LastU32(); keep {
+			v.plans = slices.Clone(rest)
+		}
+		return false, err
+	})
+	if err != nil {
+		v.plans = nil
+	}
+	return plan, err
+}
+
+// findPlan fills plan if the page has its job, and returns the page from that job on.
+func (v *View) findPlan(page []byte, plan *Plan) ([]byte, error) {
+	for len(page) > 0 {
+		number, n := protowire.ConsumeVarint(page)
+		body, m := protowire.ConsumeBytes(page[max(n, 0):])
+		switch {
+		case n < 0 || m < 0:
+			return nil, fmt.Errorf("plans of task %d: %w", v.ID, errCorrupt)
+		case number == uint64(plan.GetJob()):
+			return page, proto.UnmarshalOptions{Merge: true}.Unmarshal(body, plan)
+		case number > uint64(plan.GetJob()):
+			return page, nil
+		}
+		page = page[n+m:]
+	}
+	return page, nil
 }
 
 var errCorrupt = errors.New("corrupt on disk")
