@@ -163,6 +163,9 @@ func TestEachBrokenPromiseIsCaught(t *testing.T) {
 		"P3: wrong answer":                              func(st *story) { st.s.Files[1].ContentSeed = "3" },
 		"P3: a cache served wrong bytes":                func(st *story) { st.read.SHA256 = "00" },
 		"P4: blocks were fetched again":                 func(st *story) { st.refetch(7) },
+		"P4: a region with room did not keep its blocks": func(st *story) {
+			st.add(7, history.Entry{Sent: &history.Sent{Region: "r", File: "warm", Length: fileSize, Lender: "elsewhere"}})
+		},
 		"P4: the origins' log understates": func(st *story) {
 			st.add(10.5, history.Entry{Links: map[string]shaper.Counts{"r": {FromOrigin: 2 * fileSize}}})
 		},
