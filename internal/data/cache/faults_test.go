@@ -18,6 +18,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
 	"example.org/tess/internal/waittest"
@@ -314,6 +315,25 @@ func TestShortAbsenceCostsNoFetch(t *testing.T) {
 	r.restart(owners[0])
 	wait()
 	r.wantSent(0, f)
+}
+
+func TestReadEndsWhenTheCachesAreGoneButNotWhileAnOriginIs(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 2, 64<<20)
+	r.client.GiveUp = 50 * time.Millisecond
+	f, began := r.add(block), time.Now()
+	r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+		if time.Since(began) < 20*r.client.GiveUp {
+			return errors.New("the archive is not mounted")
+		}
+		return r.honest(ctx, req, out)
+	})
+	r.read(f)
+	for _, c := range r.caches {
+		c.stop()
+	}
+	if err := r.try(t.Context(), r.client, f, 0, block); !errors.Is(err, cacheclient.ErrUnreachable) || content.Permanent(err) {
+		t.Errorf("with no cache left: %v", err)
+	}
 }
 
 func TestNewOwnerAsksTheOldOne(t *testing.T) {

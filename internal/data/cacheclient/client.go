@@ -2,6 +2,7 @@
 package cacheclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,12 +20,17 @@ import (
 // maxCorrupt is how many rounds of the caches in a row may end in wrong bytes before a read fails.
 const maxCorrupt = 5
 
+// giveUpAfter, in periods of Patience, is how long a read goes on after the first round of the caches
+// that brought nothing. A region may never get its caches back, and its jobs must then go elsewhere.
+// A cache that waits for an origin sends heartbeats, so that round does not end.
+const giveUpAfter = 20
+
 // Patience is how long a cache may be silent or away before the next one takes its place.
 func Patience(d *api.Directory) time.Duration { return max(d.Lease()/4, time.Second) }
 
 // Client is safe for concurrent use.
 type Client struct {
-	// GiveUp, if set before the first read, ends a read with ErrUnreachable when no cache has answered for so long.
+	// GiveUp, if set before the first read, replaces giveUpAfter.
 	GiveUp time.Duration
 
 	region    string
@@ -35,7 +41,7 @@ type Client struct {
 	referrals referrals
 }
 
-// ErrUnreachable is the error of a read that reached Client.GiveUp.
+// ErrUnreachable is the error of a read that every cache of the region has kept failing.
 var ErrUnreachable = errors.New("no cache answers")
 
 var errNoCache = errors.New("the region has no cache")
@@ -58,8 +64,8 @@ func (c *Client) Close() {
 type MissCounter interface{ Missed(bytes int64) }
 
 // Copy writes length bytes of a file, from offset, to w. Only verified bytes are written,
-// and memory does not grow with length. It waits out any trouble that may pass, so its
-// error is ctx's, or w's, or one for which content.Permanent is true.
+// and memory does not grow with length. It waits out trouble, so its
+// error is ctx's, or w's, or ErrUnreachable, or one for which content.Permanent is true.
 func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
 	entry := in.GetFile()
 	if offset < 0 || length < 0 || length > entry.GetSize()-offset {
@@ -69,7 +75,7 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, l
 	if counter, ok := w.(MissCounter); ok {
 		r.fetch.Missed = counter.Missed
 	}
-	corrupt, lastGood := 0, time.Now()
+	corrupt, deadline := 0, time.Time{}
 	for failures := 0; r.at < r.end; failures++ {
 		before := r.at
 		switch err := c.round(ctx, r); {
@@ -82,12 +88,14 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, l
 		case final(err):
 			return fmt.Errorf("read %s: %w", entry.GetPath(), err)
 		case r.at > before:
-			failures, corrupt, lastGood = 0, 0, time.Now()
+			failures, corrupt, deadline = 0, 0, time.Time{}
 		case errors.Is(err, content.ErrCorrupt):
 			if corrupt++; corrupt == maxCorrupt {
 				return fmt.Errorf("read %s: %w", entry.GetPath(), err)
 			}
-		case c.GiveUp > 0 && time.Since(lastGood) > c.GiveUp:
+		case deadline.IsZero():
+			deadline = time.Now().Add(cmp.Or(c.GiveUp, giveUpAfter*Patience(c.directory())))
+		case time.Now().After(deadline):
 			return fmt.Errorf("%w in region %s: %w", ErrUnreachable, c.region, err)
 		}
 		if err := dial.Pause(ctx, failures, min(Patience(c.directory())/2, time.Second)); err != nil {
