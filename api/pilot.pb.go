@@ -37,7 +37,7 @@ const (
 	Outcome_OUTCOME_SYSTEM_FAULT      Outcome = 7  // ours or the machine's
 	Outcome_OUTCOME_INPUT_UNAVAILABLE Outcome = 8  // no origin can supply an input; fails the job
 	Outcome_OUTCOME_LOST              Outcome = 9  // the leader's word for an expired lease or an undone binding
-	Outcome_OUTCOME_STOPPED           Outcome = 10 // cancelled, held, or beaten by another attempt
+	Outcome_OUTCOME_STOPPED           Outcome = 10 // cancelled, held, displaced, or beaten by another attempt
 )
 
 // Enum value maps for Outcome.
@@ -353,7 +353,8 @@ type Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Phase         Held_Phase             `protobuf:"varint,2,opt,name=phase,proto3,enum=tess.v1.Held_Phase" json:"phase,omitempty"`
-	Usage         *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"` // so far
+	Usage         *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`       // so far
+	Movable       bool                   `protobuf:"varint,10,opt,name=movable,proto3" json:"movable,omitempty"` // it has saved, would save again and leave if asked, and has not been asked
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -407,6 +408,13 @@ func (x *Held) GetUsage() *Usage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *Held) GetMovable() bool {
+	if x != nil {
+		return x.Movable
+	}
+	return false
 }
 
 type Usage struct {
@@ -611,6 +619,7 @@ type SyncResponse struct {
 	Directory     *Directory             `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`                            // if newer than the pilot's
 	Session       string                 `protobuf:"bytes,6,opt,name=session,proto3" json:"session,omitempty"`                                // a renewed one
 	LeaderSilent  bool                   `protobuf:"varint,7,opt,name=leader_silent,json=leaderSilent,proto3" json:"leader_silent,omitempty"` // the relay has not heard from a leader lately
+	Displace      []*AttemptID           `protobuf:"bytes,21,rep,name=displace,proto3" json:"displace,omitempty"`                             // held and movable: have it save and leave, and report it stopped
 	Peeks         []*Peek                `protobuf:"bytes,20,rep,name=peeks,proto3" json:"peeks,omitempty"`                                   // to answer in the next request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -693,6 +702,13 @@ func (x *SyncResponse) GetLeaderSilent() bool {
 		return x.LeaderSilent
 	}
 	return false
+}
+
+func (x *SyncResponse) GetDisplace() []*AttemptID {
+	if x != nil {
+		return x.Displace
+	}
+	return nil
 }
 
 func (x *SyncResponse) GetPeeks() []*Peek {
@@ -1414,11 +1430,13 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x04user\x18\n" +
 	" \x01(\tR\x04user\x12'\n" +
 	"\x06peeked\x18\x14 \x03(\v2\x0f.tess.v1.PeekedR\x06peekedB\x0e\n" +
-	"\f_time_left_s\"\xd7\x01\n" +
+	"\f_time_left_s\"\xf1\x01\n" +
 	"\x04Held\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12)\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x13.tess.v1.Held.PhaseR\x05phase\x12$\n" +
-	"\x05usage\x18\x03 \x01(\v2\x0e.tess.v1.UsageR\x05usage\"Z\n" +
+	"\x05usage\x18\x03 \x01(\v2\x0e.tess.v1.UsageR\x05usage\x12\x18\n" +
+	"\amovable\x18\n" +
+	" \x01(\bR\amovable\"Z\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
@@ -1442,7 +1460,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x06stored\x18\x03 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12$\n" +
-	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\"\xba\x02\n" +
+	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\"\xea\x02\n" +
 	"\fSyncResponse\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
 	"\bbindings\x18\x02 \x03(\v2\x10.tess.v1.BindingR\bbindings\x12&\n" +
@@ -1450,7 +1468,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\asettled\x18\x04 \x03(\v2\x12.tess.v1.AttemptIDR\asettled\x120\n" +
 	"\tdirectory\x18\x05 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x18\n" +
 	"\asession\x18\x06 \x01(\tR\asession\x12#\n" +
-	"\rleader_silent\x18\a \x01(\bR\fleaderSilent\x12#\n" +
+	"\rleader_silent\x18\a \x01(\bR\fleaderSilent\x12.\n" +
+	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12#\n" +
 	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\"\xb3\x04\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
@@ -1586,35 +1605,36 @@ var file_api_pilot_proto_depIdxs = []int32{
 	22, // 13: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
 	22, // 14: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
 	24, // 15: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	25, // 16: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	22, // 17: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	26, // 18: tess.v1.Binding.program:type_name -> tess.v1.Program
-	27, // 19: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	28, // 20: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	28, // 21: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	9,  // 22: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	19, // 23: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	28, // 24: tess.v1.Binding.image:type_name -> tess.v1.Input
-	29, // 25: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	12, // 26: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	11, // 27: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	30, // 28: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	3,  // 29: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	16, // 30: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	7,  // 31: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	3,  // 32: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	7,  // 33: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	3,  // 34: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
-	10, // 35: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	14, // 36: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	7,  // 37: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
-	13, // 38: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	15, // 39: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	37, // [37:40] is the sub-list for method output_type
-	34, // [34:37] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	22, // 16: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	25, // 17: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	22, // 18: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	26, // 19: tess.v1.Binding.program:type_name -> tess.v1.Program
+	27, // 20: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	28, // 21: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	28, // 22: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	9,  // 23: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	19, // 24: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	28, // 25: tess.v1.Binding.image:type_name -> tess.v1.Input
+	29, // 26: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	12, // 27: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	11, // 28: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	30, // 29: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	3,  // 30: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	16, // 31: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	7,  // 32: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	3,  // 33: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	7,  // 34: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	3,  // 35: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
+	10, // 36: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	14, // 37: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	7,  // 38: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
+	13, // 39: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	15, // 40: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	38, // [38:41] is the sub-list for method output_type
+	35, // [35:38] is the sub-list for method input_type
+	35, // [35:35] is the sub-list for extension type_name
+	35, // [35:35] is the sub-list for extension extendee
+	0,  // [0:35] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }

@@ -18,12 +18,13 @@ type task struct {
 
 type job struct {
 	*scenario.Job
-	id      schedule.AttemptID // of the newest attempt, or of the next if it waits
-	inputs  []int32
-	waiting bool
-	failed  []schedule.Place
-	saved   float64 // seconds of compute that its checkpoint covers
-	savedIn string
+	id        schedule.AttemptID // of the newest attempt, or of the next if it waits
+	inputs    []int32
+	waiting   bool
+	failed    []schedule.Place
+	saved     float64 // seconds of compute that its checkpoint covers
+	savedIn   string
+	displaced int // times
 }
 
 type pilot struct {
@@ -114,7 +115,8 @@ func (w *world) Origin(file uint64) string { return w.Files[file].Origin }
 
 // spec is all that the scheduler is told of a job.
 func (w *world) spec(j *job) schedule.Job {
-	spec := schedule.Job{ID: j.id, Needs: needs(j.Job), Estimate: j.EstimateS, Saves: j.Checkpoints, Resume: j.savedIn, Done: j.saved, Avoid: j.failed}
+	spec := schedule.Job{ID: j.id, Needs: needs(j.Job), Estimate: j.EstimateS, Saves: j.Checkpoints, Resume: j.savedIn, Done: j.saved, Avoid: j.failed,
+		Displaced: j.displaced}
 	for _, f := range j.inputs {
 		spec.Inputs = append(spec.Inputs, schedule.Input{File: uint64(f), Size: w.files[f].size})
 	}
@@ -131,7 +133,41 @@ func (w *world) bind(b schedule.Binding) {
 		w.become(a, over)
 		return
 	}
-	w.after(w.Latency, func() { w.advance(a) })
+	start := w.Latency
+	for _, id := range b.Displaces {
+		start = w.Latency + w.leaveS()
+		w.after(start, func() { w.displace(p, id) })
+	}
+	if j.saved > 0 {
+		start += w.leaveS()
+	}
+	w.after(start, func() { w.advance(a) })
+	if j.Checkpoints {
+		w.after(start+w.CheckpointIntervalS+w.lease/6, func() {
+			if a.state != over {
+				w.sched.SetMovable(a.id)
+			}
+		})
+	}
+}
+
+// leaveS is the time that a job takes to save and exit, and again to resume. A notice is meant to allow for it.
+func (w *world) leaveS() float64 { return w.NoticeS }
+
+// displace has an attempt save and leave, unless it has ended meanwhile.
+func (w *world) displace(p *pilot, id schedule.AttemptID) {
+	at := slices.IndexFunc(p.attempts, func(a *attempt) bool { return a.id == id })
+	if at < 0 || p.attempts[at].state == over {
+		return
+	}
+	a := p.attempts[at]
+	p.attempts = slices.Delete(p.attempts, at, at+1)
+	w.interrupt(a, true)
+	w.after(w.Latency, func() {
+		w.sched.End(id, nil)
+		a.job.displaced++
+		w.requeue(a.job)
+	})
 }
 
 // become settles a's time in its old state.

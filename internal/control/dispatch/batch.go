@@ -72,6 +72,9 @@ func (r *reign) propose(b schedule.Binding) {
 	if old := r.orphans[b.ID.JobID]; old != nil {
 		r.lose(old, "its pilot fell silent")
 	}
+	for _, id := range b.Displaces {
+		r.displace(r.attempts[id])
+	}
 	a := r.track(b.ID, r.tasks[b.ID.Task], p)
 	r.log(&queue.Op{Bind: &queue.Run{
 		Attempt:     &api.Attempt{Id: wireID(b.ID), Region: p.region, Site: p.site.name, Pilot: p.name, Host: p.request.GetMachine().GetHost()},
@@ -85,6 +88,12 @@ func (r *reign) propose(b schedule.Binding) {
 		r.untrack(a)
 		r.offer(a.id.JobID)
 	})
+}
+
+// displace has a's pilot ask it to save and leave. That is not logged: a new leader lets it run on if it has not gone.
+func (r *reign) displace(a *attempt) {
+	a.displaced = true
+	r.touch(a.pilot)
 }
 
 // end logs the end of a live attempt. Its slot is free at once, so the next binding shares the same write to the log.

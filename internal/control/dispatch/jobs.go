@@ -14,15 +14,16 @@ import (
 
 // An attempt is proposed or live. It is in reign.attempts and in its pilot's list until the log has ended or refused it.
 type attempt struct {
-	id     schedule.AttemptID
-	task   *queue.Task
-	pilot  *pilot
-	cores  uint32
-	bound  float64 // when
-	logged bool
-	ending bool // its end is on its way to the log
-	seen   bool // its pilot has listed it
-	listed bool // in the pilot's newest request
+	id        schedule.AttemptID
+	task      *queue.Task
+	pilot     *pilot
+	cores     uint32
+	bound     float64 // when
+	logged    bool
+	ending    bool // its end is on its way to the log
+	displaced bool // it is to save and leave
+	seen      bool // its pilot has listed it
+	listed    bool // in the pilot's newest request
 
 	phase   api.Held_Phase
 	usage   *api.Usage
@@ -50,6 +51,7 @@ func (r *reign) follow(changes []queue.Change) {
 			r.tasks[id.Task] = c.Task
 			r.sched.CloseTask(id.Task)
 			r.sched.OpenTask(r.taskSpec(c.Task))
+			r.recallRuns(id.Task)
 		case queue.TaskStopped, queue.TaskEnded:
 			delete(r.tasks, id.Task)
 			r.sched.CloseTask(id.Task)
@@ -205,6 +207,9 @@ func jobSpec(task uint64, j *queue.Job) schedule.Job {
 		a := run.GetAttempt()
 		if j.Saves && (run.Live() || a.GetUsage().GetSaves() > 0) {
 			spec.Resume = a.GetRegion()
+		}
+		if a.GetOutcome() == api.Outcome_OUTCOME_STOPPED {
+			spec.Displaced++
 		}
 		if queue.CostsTry(a.GetOutcome()) || a.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT {
 			spec.Avoid = append(spec.Avoid, place(a.GetSite(), a.GetHost(), a.GetPilot()))

@@ -136,6 +136,8 @@ func (r *reign) reconcile(p *pilot) {
 	for _, h := range p.request.GetHeld() {
 		if r.isOver(p, h.GetId()) {
 			reply.response.Stop = append(reply.response.Stop, h.GetId())
+		} else if a := r.own(p, h.GetId()); a != nil && a.displaced && h.GetMovable() {
+			reply.response.Displace = append(reply.response.Displace, h.GetId())
 		}
 	}
 	for _, report := range p.request.GetReports() {
@@ -143,7 +145,7 @@ func (r *reign) reconcile(p *pilot) {
 			reply.response.Settled = append(reply.response.Settled, report.GetId())
 		}
 	}
-	if p.open && len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks) > 0 {
+	if p.open && len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks)+len(reply.response.Displace) > 0 {
 		p.open = false
 		p.relay.outbox = append(p.relay.outbox, reply)
 	}
@@ -220,6 +222,9 @@ func (r *reign) takeRequest(p *pilot) {
 		}
 		a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
 		r.sched.Observe(a.id, usage(a.usage))
+		if h.GetMovable() && !a.displaced {
+			r.sched.SetMovable(a.id)
+		}
 		if a.phase == api.Held_PHASE_UPLOADING {
 			r.sched.Release(a.id)
 		} else if !a.stalled {

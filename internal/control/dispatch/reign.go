@@ -132,6 +132,7 @@ func (r *reign) again() {
 func (r *reign) run() error {
 	go r.awaitBatches()
 	defer close(r.inFlight)
+	r.post(r.recallUsage)
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for {

@@ -1,6 +1,9 @@
 package schedule
 
-import "slices"
+import (
+	"cmp"
+	"slices"
+)
 
 // Binding proposes that a pilot run an attempt.
 type Binding struct {
@@ -8,6 +11,8 @@ type Binding struct {
 	Pilot        uint64
 	Cores        int
 	Memory, Disk int64
+	// Displaces are attempts on the pilot that must be asked to save and leave. Their cores and memory count as free already.
+	Displaces []AttemptID
 }
 
 // Match gives free pilots work. The attempts count as running until they are ended, also if the
@@ -23,6 +28,7 @@ func (s *Scheduler) Match() (bound []Binding, more bool) {
 		}
 	}
 	for _, r := range s.regions {
+		bound = s.policy.displace(r, bound)
 		for _, p := range r.fresh {
 			if p.isFresh = false; !p.gone && p.free.cores > 0 && p.reserved == nil {
 				s.joinOffer(p)
@@ -67,24 +73,37 @@ func (s *Scheduler) serve(p *pilot, b *board, bound []Binding) []Binding {
 		if j == nil {
 			break
 		}
-		j.class.starved = 0
-		if p.reserved == j {
-			j.class.starved = s.now - s.patience() // the next of its class need not wait to reserve
-		}
-		j.lacked = j.spots[p.shape.region.index].missing
-		s.begin(j, p)
-		s.drop(j)
-		s.start(j, p, s.now)
-		bound = append(bound, Binding{j.id, p.id, j.need.cores, j.need.memory, j.need.disk})
+		bound = append(bound, s.bind(j, p))
 	}
 	return bound
+}
+
+func (s *Scheduler) bind(j *job, p *pilot) Binding {
+	j.class.starved = 0
+	if p.reserved == j {
+		j.class.starved = s.now - s.patience() // the next of its class need not wait to reserve
+	}
+	j.lacked = j.spots[p.shape.region.index].missing
+	s.begin(j, p)
+	s.drop(j)
+	s.start(j, p, s.now)
+	b := Binding{j.id, p.id, j.need.cores, j.need.memory, j.need.disk, p.leaving}
+	p.leaving = nil
+	return b
+}
+
+// serves reports whether p may run j, if j fits.
+func (p *pilot) serves(j *job) bool {
+	u := j.task.user
+	return !u.capped && (p.only == nil || p.only == u) && !j.avoids(p)
 }
 
 // choose returns the job that p should start now, if any.
 //
 // Narrow jobs would fill every gap and keep a wide one waiting for ever. So when the job that is first
 // in line for the whole machine does not fit its free part, and its class has been overtaken like that
-// for a while, the pilot is reserved for it and takes nothing else. Any other pilot may still take the job.
+// for a while, room is made for it. Where no job can be displaced, the pilot is reserved for it and takes
+// nothing else. Any other pilot may still take the job.
 func (s *Scheduler) choose(p *pilot, b *board) *job {
 	p.free.time = s.timeLeft(p)
 	if j := p.reserved; j != nil {
@@ -100,10 +119,7 @@ func (s *Scheduler) choose(p *pilot, b *board) *job {
 	}
 	q := query{free: p.free, shape: p.shape, user: p.only}
 	q.free.cores, q.free.memory, q.free.disk = p.machine.Cores, p.machine.Memory, p.machine.Disk
-	q.takes = func(j *job) bool {
-		u := j.task.user
-		return (j.reserved == nil || j.need.fits(p.free)) && !u.capped && (p.only == nil || p.only == u) && !j.avoids(p)
-	}
+	q.takes = func(j *job) bool { return (j.reserved == nil || j.need.fits(p.free)) && p.serves(j) }
 	first := b.first(&q)
 	if first != nil {
 		if j := s.policy.overtake(p.shape.region, tier(b.index)%tiers, &query{p.free, p.shape, p.only, q.takes}, first); j != nil {
@@ -113,14 +129,17 @@ func (s *Scheduler) choose(p *pilot, b *board) *job {
 	switch {
 	case first == nil || first.need.fits(p.free):
 		return first
+	case s.policy.makesRoom(p, first):
+		if first.need.fits(p.free) {
+			return first
+		}
 	case first.class.starved > 0 && s.now-first.class.starved >= s.patience() || s.policy.drains(p, first):
 		p.reserved, first.reserved = first, p
 		s.charge(first.task.user, 0, first.need.cores)
 		s.leaveOffer(p)
 		return nil
-	case first.class.starved == 0:
-		first.class.starved = s.now
 	}
+	first.class.starved = cmp.Or(first.class.starved, s.now)
 	q.free = p.free
 	return b.first(&q)
 }

@@ -239,6 +239,7 @@ func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 		default:
 			if len(g.running) > 0 {
 				g.finish(500)
+				g.allSaved()
 			}
 		}
 		g.Advance(g.now + 10*rng.Float64())

@@ -22,7 +22,7 @@ func (p *planner) post(j *job, r *region) (tier, float64) {
 	if j.spots[r.index].missing > 0 && j.thin != r {
 		return unposted, 0
 	}
-	if j.express || j.id.Attempt > 1 {
+	if j.express || j.interrupted() || j.displaced > 0 && p.remaining() > endgameRuns*p.length {
 		return expressTier, float64(j.task.ID)
 	}
 	yields, anchor := p.yields(j, r)
@@ -49,23 +49,25 @@ func coarse(x float64) float64 { return math.Float64frombits(math.Float64bits(x)
 // weigh works out how long before the night's end j should be first in line.
 func (p *planner) weigh(j *job) {
 	length := float64(j.length)
-	urgency := length + ageWeight*(p.now-j.entered) + widthWeight*p.length*min(p.width(j)-1, 2)
+	urgency := p.worst(j, j.done) + ageWeight*(p.now-j.entered) + widthWeight*p.length*min(p.width(j)-1, 2)
 	if fit := p.reach(j.class).cores; fit > 0 && fit < p.capacity { // the queue for the few machines that fit it
 		urgency += p.scarce[fit] / fit * (1 - fit/p.capacity)
 	}
 	if !j.saves {
 		urgency += unsavedWeight * length
 	}
-	if t := j.task; t.finished == 0 {
+	t := j.task
+	if t.finished == 0 {
 		urgency += unknownWeight * length
 		if t.started { // its task's first job is still running, so they are at least as long as that has taken
 			urgency += min(max(0, 1.3*(p.now-t.startedAt)-length), 2*length)
-		} else if j.home != nil && (t.scout == nil || t.scout.home == nil) {
-			t.scout = j
 		}
-		if t.scout == j && t.Jobs > teachers {
-			urgency += scoutWeight * p.length
-		}
+	}
+	if float64(t.begun) < scouts && j.home != nil && (t.scout == nil || t.scout.home == nil) {
+		t.scout = j
+	}
+	if t.scout == j && int(t.Jobs) > teachers*(t.begun+1) {
+		urgency += scoutWeight * p.length
 	}
 	j.urgency = float32(urgency)
 }
@@ -79,6 +81,11 @@ func (p *planner) lag(u *user) float64 {
 	return max(0, 1-u.share/(p.waterline+1e-9)) * min(1, max(0, u.waiting/(p.work+1)*lagFrom-0.5))
 }
 
+// favoured reports whether u asks for little, or lags. Such a user's jobs do not give way to cut the tail.
+func (p *planner) favoured(u *user) bool {
+	return u.claim() < lightClaim*p.meanClaim || p.lag(u) > lagFirst
+}
+
 // overtake changes the order of a board in two ways.
 //
 // A user who asks for little, or lags, goes before the critical jobs of others, so that cutting the tail only reorders
@@ -89,7 +96,7 @@ func (p *planner) overtake(r *region, t tier, q *query, first *job) *job {
 		return nil
 	}
 	if t == criticalTier {
-		if j := r.boards[plainTier].first(q); j != nil && (j.task.user.claim() < lightClaim*p.meanClaim || p.lag(j.task.user) > lagFirst) {
+		if j := r.boards[plainTier].first(q); j != nil && p.favoured(j.task.user) {
 			return j
 		}
 	}

@@ -25,9 +25,10 @@ type pilot struct {
 	shape    *shape
 	free     size
 	only     *user
-	gone     bool   // takes no more work
-	reserved *job   // it drains until this fits
-	runs     []*run // that have its cores
+	gone     bool        // takes no more work
+	reserved *job        // it drains until this fits
+	runs     []*run      // that have its cores
+	leaving  []AttemptID // displaced for the job that is being bound
 	isFresh  bool
 	offer    *offer
 	inOffer  int
@@ -55,6 +56,7 @@ type run struct {
 	pilot    *pilot
 	started  float64
 	observed bool // its reading has been learned from
+	movable  int  // its place in its region's list, from 1; 0 if it cannot be displaced
 	released bool // its cores and memory are free again
 }
 
@@ -84,6 +86,9 @@ func (s *Scheduler) RemovePilot(id uint64) {
 		return
 	}
 	p.gone = true
+	for _, r := range p.runs {
+		r.unlist()
+	}
 	p.shape.region.busy -= p.machine.Cores - p.free.cores
 	delete(s.pilots, id)
 	s.leaveOffer(p)
@@ -140,6 +145,7 @@ func (s *Scheduler) start(j *job, p *pilot, at float64) {
 	r := &run{job: j, pilot: p, started: at}
 	s.runs[j.id], p.runs = r, append(p.runs, r)
 	j.spots = nil
+	j.task.begun++
 	p.occupy(j, 1)
 	p.free.disk -= j.need.disk
 	if p.machine.OneUser && p.only == nil {
@@ -153,6 +159,7 @@ func (s *Scheduler) start(j *job, p *pilot, at float64) {
 func (s *Scheduler) Release(id AttemptID) {
 	if r := s.runs[id]; r != nil && !r.released {
 		r.released = true
+		r.unlist()
 		r.pilot.runs = without(r.pilot.runs, r)
 		r.pilot.occupy(r.job, -1)
 		s.charge(r.job.task.user, 0, -r.job.need.cores)
@@ -181,9 +188,11 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 	if j.ranIn != nil {
 		s.policy.ended(j, j.ranIn)
 	}
-	if finished != nil && finished.Computed > 0 && j.resume == nil {
-		s.learnRun(j, finished.Computed)
-		s.learnReading(j, finished)
+	if finished != nil && finished.Computed > 0 {
+		s.learnRun(j, j.done+finished.Computed)
+		if j.resume == nil {
+			s.learnReading(j, finished)
+		}
 	}
 }
 

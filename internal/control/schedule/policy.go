@@ -29,6 +29,11 @@ type policy interface {
 	overtake(r *region, t tier, q *query, first *job) *job
 	// drains reports whether p should be reserved for j even though j's class is not starved.
 	drains(p *pilot, j *job) bool
+	// makesRoom takes word that j is first in line for p and does not fit. It may displace p's jobs at once.
+	// It reports whether displacing, now or later, makes a drain needless.
+	makesRoom(p *pilot, j *job) bool
+	// displace adds to bound the jobs that take the slots of others in r. Its free slots have been served.
+	displace(r *region, bound []Binding) []Binding
 	refit(j *job)    // its class has changed
 	admitted(j *job) // to the window
 	dropped(j *job)  // from it
@@ -64,6 +69,8 @@ func (passive) pressed(*job) bool                         { return true }
 func (passive) refit(*job)                                {}
 func (passive) overtake(*region, tier, *query, *job) *job { return nil }
 func (passive) drains(*pilot, *job) bool                  { return false }
+func (passive) makesRoom(*pilot, *job) bool               { return false }
+func (passive) displace(_ *region, b []Binding) []Binding { return b }
 func (passive) unavailable(*file)                         {}
 func (passive) explain(*job, *Wait)                       {}
 func (passive) admitted(*job)                             {}

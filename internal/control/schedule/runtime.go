@@ -84,6 +84,13 @@ func (f *forecast) learn(x [features]float64, y float64) {
 func (s *Scheduler) learnRun(j *job, seconds float64) {
 	t := j.task
 	s.typical.add(seconds)
+	miss := math.Log(seconds / s.whole(j))
+	if n := float64(t.finished); n == 0 {
+		s.firstMiss.add(miss * miss)
+	} else {
+		s.laterMiss.add(miss * miss / (1 + 1/n))
+		t.misses += miss * miss / (1 + 1/n)
+	}
 	t.ran, t.foretold = t.ran+seconds, t.foretold+j.basis()
 	if t.finished++; t.finished <= teachers {
 		s.forecast(j).learn(j.features(), math.Log(seconds))
@@ -98,8 +105,42 @@ func (j *job) basis() float64 {
 	return float64(j.bytes + 1)
 }
 
-// expected returns how long j has left to run. Its task's finished jobs say so if there are any, and else the forecast.
+// expected returns how long j has left to run. Having run for its expected time, it still has some.
 func (s *Scheduler) expected(j *job) float64 {
+	whole := s.whole(j)
+	if j.done == 0 {
+		return whole
+	}
+	return max((whole-j.done+math.Hypot(whole-j.done, whole/3))/2, whole/8)
+}
+
+// worst returns how long j has left after running for done, should it prove one of the longest of its kind. Run
+// times are taken to be log-normal, with the spread that its task has shown. The result is scaled so that a
+// fresh job of a usual, well-known task gets its expected time.
+func (s *Scheduler) worst(j *job, done float64) float64 {
+	usual := s.laterMiss.or(0.1)
+	variance := max(s.firstMiss.or(0.25), 2*usual)
+	if n := float64(j.task.finished); n > 0 {
+		variance = (j.task.misses + spreadPrior*usual) / (n - 1 + spreadPrior) * (1 + 1/n)
+	}
+	whole := s.whole(j)
+	over := math.Log(max(done/whole, 1))
+	end := whole * math.Exp(math.Sqrt(deviations*deviations*variance+overrun*over*over+1e-3))
+	return (end - done) / math.Exp(deviations*math.Sqrt(usual))
+}
+
+// RecallRuns tells a new Scheduler that so many of an open task's jobs have finished, in so many seconds.
+func (s *Scheduler) RecallRuns(task uint64, finished int, seconds float64) {
+	if t := s.tasks[task]; t != nil && t.finished == 0 && finished > 0 && seconds > 0 {
+		// They count as few, since their spread is not known, and nor is what their estimates said.
+		t.finished = min(finished, teachers)
+		t.ran, t.begun = seconds/float64(finished)*float64(t.finished), t.finished
+		s.typical.add(seconds / float64(finished))
+	}
+}
+
+// whole returns j's expected time from start to end. Its task's finished jobs say so if there are any, and else the forecast.
+func (s *Scheduler) whole(j *job) float64 {
 	var whole float64
 	switch t, f := j.task, s.forecast(j); {
 	case t.finished > 0:
@@ -114,7 +155,7 @@ func (s *Scheduler) expected(j *job) float64 {
 	default:
 		whole = s.typicalRun()
 	}
-	return max(whole-j.done, whole/16, 1e-3)
+	return max(whole, 1e-2)
 }
 
 func (s *Scheduler) typicalRun() float64 { return s.typical.or(10 * s.cfg.Lease) }

@@ -2,7 +2,7 @@
 //
 // It is pure: it has no clock, socket or goroutine, time arrives through Advance, and map order
 // decides nothing. Its decisions are proposals, which the queue checks again when they are logged.
-// All its state can be recomputed, so a new leader starts with a new Scheduler.
+// All its state can be recomputed or recalled, so a new leader starts with a new Scheduler.
 //
 // Jobs enter a bounded window (window.go). Each file in the window lists the jobs that read it, so a
 // change of warmth (warmth.go) touches only those. A policy (policy.go) posts each job on at most one
@@ -57,6 +57,7 @@ type Scheduler struct {
 	classList []*class
 	users     map[string]*user
 	userList  []*user
+	members   map[string]float64 // by group, its users that have work
 	tasks     map[uint64]*task
 	anyone    *user  // has the seats on boards that go by rank alone
 	version   int    // counts changes to the shapes
@@ -70,6 +71,8 @@ type Scheduler struct {
 	forecasts [4]forecast    // by whether a job has an estimate, and inputs
 	cautionAt int            // where in the window the review of caution has got to
 	typical   mean           // run time of recent jobs
+	// The squared logarithm of a run time over what was expected, for a task's first job and for its later ones.
+	firstMiss, laterMiss mean
 
 	pilots map[uint64]*pilot
 	runs   map[AttemptID]*run
@@ -87,6 +90,7 @@ func New(cfg Config, source Source) (*Scheduler, error) {
 		files:   map[uint64]*file{},
 		classes: map[classKey]*class{},
 		users:   map[string]*user{},
+		members: map[string]float64{},
 		tasks:   map[uint64]*task{},
 		jobs:    map[JobID]*job{},
 		pilots:  map[uint64]*pilot{},

@@ -49,6 +49,17 @@ func (s *Scheduler) user(name, group string) *user {
 	return u
 }
 
+// Recall adds to a user's account the core-seconds that they used under earlier leaders, decayed to now.
+func (s *Scheduler) Recall(name string, used float64) {
+	u := s.users[name]
+	if u == nil {
+		u = s.user(name, "")
+	}
+	s.charge(u, 0, 0)
+	u.used += used
+	s.charge(u, 0, 0)
+}
+
 // claim is what u's share would be once its jobs in the window have run.
 func (u *user) claim() float64 { return u.share + u.waiting/u.weight }
 
@@ -95,21 +106,25 @@ func (s *Scheduler) charge(u *user, jobs, cores int) {
 	}
 }
 
+func (s *Scheduler) reweigh(u *user) {
+	u.weight = 1
+	if w := s.cfg.GroupWeights[u.group]; w > 0 {
+		u.weight = w / max(s.members[u.group], 1)
+	}
+	s.charge(u, 0, 0)
+}
+
 // reviewShares divides each group's weight among its users that have work, settles every account,
 // and forgets users and classes that no longer matter. A user outside any group weighs 1.
 func (s *Scheduler) reviewShares() {
-	members := map[string]float64{}
+	clear(s.members)
 	for _, u := range s.userList {
 		if u.tasks > 0 {
-			members[u.group]++
+			s.members[u.group]++
 		}
 	}
 	s.userList = slices.DeleteFunc(s.userList, func(u *user) bool {
-		u.weight = 1
-		if w := s.cfg.GroupWeights[u.group]; w > 0 {
-			u.weight = w / max(members[u.group], 1)
-		}
-		s.charge(u, 0, 0)
+		s.reweigh(u)
 		if u.tasks > 0 || u.running > 0 {
 			return false
 		}

@@ -11,6 +11,7 @@ import (
 const Whole = math.MaxUint64
 
 type region struct {
+	roomSearch
 	name     string
 	index    int
 	caches   []*cache

@@ -31,24 +31,47 @@ const (
 	// missShare is the part of a link that jobs which are not ready may use while it has files to stage.
 	missShare = 0.4
 
-	// A job's urgency is its length, and more by these parts: of its wait; of a typical length for each
+	// A job's urgency is its length at worst, and more by these parts: of its wait; of a typical length for each
 	// further slot that it takes; of its own length if it cannot save, or if no job of its task
 	// has finished; and of a typical length if it is its task's scout.
-	ageWeight     = 0.04
+	ageWeight     = 0.02
 	widthWeight   = 0.5
 	unsavedWeight = 0.75
-	unknownWeight = 0.2
+	unknownWeight = 0.1
 	scoutWeight   = 3
+	// scouts is how many of a task's jobs go early, to show how long the others take.
+	scouts = 3
+	// A job's length is taken at so many deviations above its mean, and more once it has overrun that. Its
+	// task's spread is blended with the usual one as if spreadPrior jobs had shown that.
+	deviations  = 2.5
+	overrun     = 2
+	spreadPrior = 4
 
 	// A job's pressure is its urgency over the time that the queue will take. Past these it goes first among its
 	// user's jobs; goes before fair share; is no longer yielded; may risk a reclaim; and has pilots drain for it.
-	pressureFirst    = 0.4
-	pressureCritical = 0.6
+	pressureFirst    = 0.5
+	pressureCritical = 0.5
 	pressureNoYield  = 1.0
 	pressureRisk     = 1.0
 	pressureDrain    = 1.1
 	// drainWaste is the idle time worth spending on a job at pressure 1, over a typical job's of its width.
 	drainWaste = 0.1
+
+	// A job displaces others once its time is over pressureDisplace of the queue's, if they have displaceGap typical
+	// lengths less to go. One that cannot save counts unsavedLead of its length more. No job gives way
+	// more than maxDisplaced times, and until the queue is down to endgameRuns typical lengths it goes first afterwards.
+	pressureDisplace = 0.8
+	displaceGap      = 0.3
+	unsavedLead      = 0.3
+	maxDisplaced     = 3
+	endgameRuns      = 5
+	// A wide job displaces narrower ones past pressureCramp, or when its class has starved for crampAfter of the time
+	// that would start a drain. They must have less than crampLimit of the queue's time to go. Pilots
+	// drain instead where there are fewer than leastMovable movable runs to a busy core.
+	pressureCramp = 0.6
+	crampAfter    = 0.5
+	crampLimit    = 0.7
+	leastMovable  = 0.25
 
 	// A user is light whose claim is below this part of the average.
 	lightClaim = 0.5

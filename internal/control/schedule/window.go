@@ -25,6 +25,8 @@ type Job struct {
 	Resume   string  // the region that may hold its checkpoint
 	Done     float64 // run time that the checkpoint covers
 	Avoid    []Place // where it failed
+	// Displaced counts the earlier attempts that were stopped on purpose.
+	Displaced int
 }
 
 // Place names a pilot and its machine.
@@ -69,32 +71,35 @@ type task struct {
 	started   bool
 	startedAt float64
 	finished  int
+	begun     int     // attempts
+	misses    float64 // squares of the logarithms of its run times over what was expected
 	foretold  float64 // what estimates said of the same jobs
 }
 
 func (t *task) small() bool { return t.Jobs <= smallTask }
 
 type job struct {
-	id       AttemptID
-	serial   uint64
-	task     *task
-	feed     *feed
-	class    *class // the feed's, or its steady variant
-	need     size
-	estimate float64
-	done     float64
-	inputs   []input
-	bytes    int64
-	spots    []spot  // by region
-	resume   *region // where its checkpoint is
-	homing   bool    // only that region may take it yet
-	avoid    []Place
-	saves    bool
-	entered  float64
-	reserved *pilot // which is draining for it
-	ranIn    *region
-	lacked   int64 // bytes, there, when it started
-	largest  int64 // of its inputs
+	id        AttemptID
+	serial    uint64
+	task      *task
+	feed      *feed
+	class     *class // the feed's, or its steady variant
+	need      size
+	estimate  float64
+	done      float64
+	inputs    []input
+	bytes     int64
+	spots     []spot  // by region
+	resume    *region // where its checkpoint is
+	homing    bool    // only that region may take it yet
+	avoid     []Place
+	saves     bool
+	displaced int
+	entered   float64
+	reserved  *pilot // which is draining for it
+	ranIn     *region
+	lacked    int64 // bytes, there, when it started
+	largest   int64 // of its inputs
 	prospect
 	inWindow int32
 	inTask   int32
@@ -122,7 +127,10 @@ func (s *Scheduler) OpenTask(t Task) {
 		return
 	}
 	tk := &task{Task: t, user: s.user(t.User, t.Group)}
-	tk.user.tasks++
+	if tk.user.tasks++; tk.user.tasks == 1 {
+		s.members[t.Group]++
+		s.reweigh(tk.user)
+	}
 	s.tasks[t.ID] = tk
 	s.postpone(s.feed(tk.user, t.Needs), span{tk, 0, t.Jobs})
 }
@@ -261,7 +269,7 @@ func (s *Scheduler) newJob(t *task, f *feed, spec Job) *job {
 	j := &job{
 		id: spec.ID, serial: s.serial, task: t, feed: f, class: f.class,
 		need:     size{f.class.cores, spec.Needs.Memory, spec.Needs.Disk, spec.Needs.Time, f.class.bits},
-		estimate: spec.Estimate, done: spec.Done, avoid: spec.Avoid, saves: spec.Saves, entered: s.now,
+		estimate: spec.Estimate, done: spec.Done, avoid: spec.Avoid, saves: spec.Saves, displaced: spec.Displaced, entered: s.now,
 		inputs: make([]input, len(spec.Inputs)),
 	}
 	s.label(j)
@@ -270,6 +278,9 @@ func (s *Scheduler) newJob(t *task, f *feed, spec Job) *job {
 		f.size = in.Size
 		j.inputs[i].file = f
 		j.bytes, j.largest = j.bytes+in.Size, max(j.largest, in.Size)
+	}
+	if t.foretold == 0 { // any finished jobs were recalled, and are taken to have been like this one
+		t.foretold = float64(t.finished) * j.basis()
 	}
 	return j
 }

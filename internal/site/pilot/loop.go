@@ -22,6 +22,7 @@ type loop struct {
 	*Pilot
 	incarnation uint64
 	slots       map[attemptKey]*slot
+	room        *room
 	user        string // whom a one-user pilot serves
 
 	peeks []*api.Peek // to answer in the next request
@@ -50,7 +51,7 @@ type reply struct {
 
 func newLoop(p *Pilot) *loop {
 	return &loop{
-		Pilot: p, incarnation: rand.Uint64() | 1, slots: map[attemptKey]*slot{},
+		Pilot: p, incarnation: rand.Uint64() | 1, slots: map[attemptKey]*slot{}, room: newRoom(p.machine.GetTotal()),
 		changed: make(chan struct{}, 1), replies: make(chan reply), renewals: make(chan error),
 		heard: time.Now(), busy: time.Now(),
 	}
@@ -171,6 +172,11 @@ func (l *loop) obey(ctx context.Context, resp *api.SyncResponse) {
 	}
 	for _, id := range resp.GetSettled() {
 		l.forget(ctx, id, true)
+	}
+	for _, id := range resp.GetDisplace() {
+		if s := l.slots[keyOf(id)]; s != nil {
+			s.eviction.displace(l.uplink.lease())
+		}
 	}
 	for _, b := range resp.GetBindings() {
 		// A leaving pilot turns a binding down by not listing it.

@@ -24,11 +24,12 @@ func keyOf(id *api.AttemptID) attemptKey {
 
 // slot is an attempt that the pilot holds, from its binding until its report is settled.
 type slot struct {
-	binding *api.Binding
-	attempt *job.Attempt
-	stop    context.CancelFunc
-	changed chan<- struct{}
-	began   time.Time
+	binding  *api.Binding
+	attempt  *job.Attempt
+	stop     context.CancelFunc
+	eviction *eviction
+	changed  chan<- struct{}
+	began    time.Time
 	// Every job waits for its data for a moment. A wait shorter than brief is
 	// not worth two requests, and usage over less says nothing of the job.
 	brief time.Duration
@@ -42,7 +43,8 @@ type slot struct {
 func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 	s := &slot{binding: b, changed: l.changed, began: time.Now(), brief: l.uplink.lease() / 100, phase: api.Held_PHASE_RUNNING}
 	ctx, s.stop = context.WithCancel(ctx)
-	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: l.notice.forJobs(), Fetching: s.setFetching})
+	s.eviction = newEviction(ctx, l.notice)
+	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: s.eviction.forJob(), Fetching: s.setFetching})
 	if l.machine.GetOneUser() && l.user == "" {
 		l.user = b.GetUser()
 	}
@@ -52,7 +54,10 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 	}
 	l.working.Go(func() {
 		defer s.attempt.Close()
+		vacate := l.room.occupy(s.eviction.given, b.GetNeeds().GetResources())
 		report, result := s.attempt.Run(ctx)
+		vacate()
+		s.eviction.explain(report)
 		if result != nil && ctx.Err() == nil {
 			s.enter(api.Held_PHASE_UPLOADING)
 			l.store(ctx, b, report, result)
@@ -169,6 +174,8 @@ func (s *slot) describe(req *api.SyncRequest) {
 	held := &api.Held{Id: s.binding.GetId(), Phase: s.phase}
 	if time.Since(s.began) >= s.brief {
 		held.Usage = s.attempt.Usage()
+		// A job that saves only between steps would lose the one that it is in.
+		held.Movable = s.binding.GetProgram().GetCheckpoint() != "" && held.GetUsage().GetSaves() > 0 && s.eviction.given.Err() == nil
 	}
 	req.Held = append(req.Held, held)
 }
