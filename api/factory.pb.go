@@ -30,7 +30,8 @@ type OfferRequest struct {
 	TimeS         float64                `protobuf:"fixed64,3,opt,name=time_s,json=timeS,proto3" json:"time_s,omitempty"` // the longest that one pilot lives; 0 is no limit
 	Lendable      uint32                 `protobuf:"varint,4,opt,name=lendable,proto3" json:"lendable,omitempty"`         // how many pilots it could have beyond those connected; the planner counts them as slots
 	CycleS        float64                `protobuf:"fixed64,5,opt,name=cycle_s,json=cycleS,proto3" json:"cycle_s,omitempty"`
-	Problem       string                 `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"` // why the site is failing, for `tess grid`
+	Problem       string                 `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`            // why the site is failing, for `tess grid`
+	IdleS         float64                `protobuf:"fixed64,7,opt,name=idle_s,json=idleS,proto3" json:"idle_s,omitempty"` // how long a pilot may have cores to spare before it is emptied and dismissed; 0 is for ever
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -107,12 +108,21 @@ func (x *OfferRequest) GetProblem() string {
 	return ""
 }
 
+func (x *OfferRequest) GetIdleS() float64 {
+	if x != nil {
+		return x.IdleS
+	}
+	return 0
+}
+
 type OfferResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Pilots beyond those connected that would find work now: queued jobs that fit one and are ready in the
 	// region, less what idle pilots will take, shared among the factories that could run them. At most lendable.
 	Wanted        uint32   `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
 	Connected     []string `protobuf:"bytes,2,rep,name=connected,proto3" json:"connected,omitempty"` // the factory's pilots that hold a lease
+	Left          []string `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`           // those that joined and no longer hold one; each is named at least once
+	Largest       *Machine `protobuf:"bytes,4,opt,name=largest,proto3" json:"largest,omitempty"`     // the most memory and disk, and all the tags, of those heard lately; unset if there are none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -161,21 +171,38 @@ func (x *OfferResponse) GetConnected() []string {
 	return nil
 }
 
+func (x *OfferResponse) GetLeft() []string {
+	if x != nil {
+		return x.Left
+	}
+	return nil
+}
+
+func (x *OfferResponse) GetLargest() *Machine {
+	if x != nil {
+		return x.Largest
+	}
+	return nil
+}
+
 var File_api_factory_proto protoreflect.FileDescriptor
 
 const file_api_factory_proto_rawDesc = "" +
 	"\n" +
-	"\x11api/factory.proto\x12\atess.v1\x1a\x0fapi/pilot.proto\"\xba\x01\n" +
+	"\x11api/factory.proto\x12\atess.v1\x1a\x0fapi/pilot.proto\"\xd1\x01\n" +
 	"\fOfferRequest\x12\x18\n" +
 	"\afactory\x18\x01 \x01(\tR\afactory\x12*\n" +
 	"\amachine\x18\x02 \x01(\v2\x10.tess.v1.MachineR\amachine\x12\x15\n" +
 	"\x06time_s\x18\x03 \x01(\x01R\x05timeS\x12\x1a\n" +
 	"\blendable\x18\x04 \x01(\rR\blendable\x12\x17\n" +
 	"\acycle_s\x18\x05 \x01(\x01R\x06cycleS\x12\x18\n" +
-	"\aproblem\x18\x06 \x01(\tR\aproblem\"E\n" +
+	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x15\n" +
+	"\x06idle_s\x18\a \x01(\x01R\x05idleS\"\x85\x01\n" +
 	"\rOfferResponse\x12\x16\n" +
 	"\x06wanted\x18\x01 \x01(\rR\x06wanted\x12\x1c\n" +
-	"\tconnected\x18\x02 \x03(\tR\tconnected2@\n" +
+	"\tconnected\x18\x02 \x03(\tR\tconnected\x12\x12\n" +
+	"\x04left\x18\x03 \x03(\tR\x04left\x12*\n" +
+	"\alargest\x18\x04 \x01(\v2\x10.tess.v1.MachineR\alargest2@\n" +
 	"\x06Demand\x126\n" +
 	"\x05Offer\x12\x15.tess.v1.OfferRequest\x1a\x16.tess.v1.OfferResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 
@@ -199,13 +226,14 @@ var file_api_factory_proto_goTypes = []any{
 }
 var file_api_factory_proto_depIdxs = []int32{
 	2, // 0: tess.v1.OfferRequest.machine:type_name -> tess.v1.Machine
-	0, // 1: tess.v1.Demand.Offer:input_type -> tess.v1.OfferRequest
-	1, // 2: tess.v1.Demand.Offer:output_type -> tess.v1.OfferResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	2, // 1: tess.v1.OfferResponse.largest:type_name -> tess.v1.Machine
+	0, // 2: tess.v1.Demand.Offer:input_type -> tess.v1.OfferRequest
+	1, // 3: tess.v1.Demand.Offer:output_type -> tess.v1.OfferResponse
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_api_factory_proto_init() }

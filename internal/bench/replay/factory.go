@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -64,7 +65,7 @@ func (l *pool) configure(ctx context.Context, name string, like scenario.Pilot) 
 		"join": "@" + localgrid.TokenPath(m.work.grid(), api.Role_ROLE_SITE, site.Name), "name": name, "dir": name, "proxy": m.proxy.URL("factory@" + name),
 		"backend": "local", "max_pilots": len(m.scenario.Pilots), "cycle": scenario.Seconds(m.scenario.FactoryCycleS()).String(),
 		"timeout": scenario.Seconds(m.scenario.LeaseS()).String(),
-		"pilot": map[string]any{"cores": like.Slots, "idle": scenario.Seconds(2 * m.scenario.FactoryCycleS()).String(),
+		"pilot": map[string]any{"cores": like.Slots, "idle": scenario.Seconds(m.scenario.FactoryCycleS()).String(),
 			"memory": fmt.Sprint(like.MemoryMB*scenario.MB, "B"), "reclaimable": site.Reclaimable()},
 	})
 	path := m.work.path("factories", name+".yaml")
@@ -102,6 +103,15 @@ func (l *pool) follow(p *process, move scenario.Move) {
 	if move.Action == scenario.Join || move.Stops() && !move.AfterNotice || move.Action == scenario.Reclaim {
 		l.offered[p] = move.Action == scenario.Join
 	}
+}
+
+// leftInOrder reports whether a pilot that ended by itself was idle, or gave up on a grid that it could not hear.
+func (l *pool) leftInOrder(p *process, state *os.ProcessState) bool {
+	if state.ExitCode() != 1 {
+		return state.Success()
+	}
+	said := string(logTail(l.m.grid.LogPath(p.Name)))
+	return strings.Contains(said, "no word from the grid") || strings.Contains(said, "could not reach the grid")
 }
 
 // ended is told of every exit of a machine's pilot.

@@ -57,7 +57,7 @@ func (p *process) start(args ...string) error {
 		select {
 		case <-asked:
 		default:
-			if p.pool != nil && state.Success() { // it was idle
+			if p.pool != nil && p.pool.leftInOrder(p, state) {
 				break
 			}
 			exit.Unasked = fmt.Sprintf("%v: %s", state, logTail(p.m.grid.LogPath(p.Name)))

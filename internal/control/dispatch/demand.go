@@ -21,6 +21,12 @@ const offerCycles = 3
 type factory struct {
 	until   float64
 	problem string
+	left    []string // its pilots that have been forgotten since
+}
+
+func madeBy(factory, pilot string) bool {
+	rest, ok := strings.CutPrefix(pilot, factory)
+	return ok && strings.HasPrefix(rest, "-")
 }
 
 // Offer implements api.DemandHandler.
@@ -33,23 +39,48 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("an offer needs a factory's name, a machine with cores, and a cycle"))
 	}
 	return ask(ctx, s, func(r *reign) *api.OfferResponse {
-		at, key := r.site(site.GetName()), site.GetName()+"/"+req.GetFactory()
-		at.factories[key] = factory{r.now + offerCycles*req.GetCycleS(), req.GetProblem()}
+		at := r.site(site.GetName())
+		key := at.loan(req.GetFactory())
+		resp := at.census(req.GetFactory())
+		at.factories[req.GetFactory()] = &factory{until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem()}
 		const unknown = math.MaxInt64 / 2
 		m := machine(req.GetMachine(), site.GetRegion())
 		m.Memory, m.Disk = cmp.Or(m.Memory, unknown), cmp.Or(m.Disk, unknown)
 		r.sched.SetLoan(key, m, int(req.GetLendable()))
-
-		resp := &api.OfferResponse{}
 		if !r.storesFull {
 			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown)))
 		}
-		for _, p := range at.pilots {
-			if !p.expired && p.hungUp == 0 && !p.request.GetLeaving() && strings.HasPrefix(p.name, req.GetFactory()+"-") {
-				resp.Connected = append(resp.Connected, p.name)
-			}
-		}
-		slices.Sort(resp.Connected)
 		return resp
 	})
+}
+
+// census says what has become of a factory's pilots.
+func (s *site) census(factory string) *api.OfferResponse {
+	resp := &api.OfferResponse{}
+	if f := s.factories[factory]; f != nil {
+		resp.Left = f.left
+	}
+	for _, p := range s.pilots {
+		if !madeBy(factory, p.name) {
+			continue
+		}
+		if p.expired || p.hungUp > 0 || p.request.GetLeaving() {
+			resp.Left = append(resp.Left, p.name)
+		} else {
+			resp.Connected = append(resp.Connected, p.name)
+		}
+		resp.Largest = resp.GetLargest().Widened(p.request.GetMachine())
+	}
+	slices.Sort(resp.Connected)
+	return resp
+}
+
+// forget keeps a pilot's name for its factory, to which one that came and went within a cycle would look like a failure.
+func (s *site) forget(p *pilot) {
+	delete(s.pilots, p.name)
+	for name, f := range s.factories {
+		if madeBy(name, p.name) {
+			f.left = append(f.left, p.name)
+		}
+	}
 }

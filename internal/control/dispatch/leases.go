@@ -75,7 +75,7 @@ func (r *reign) checkLease(p *pilot) {
 func (r *reign) forget(p *pilot) {
 	delete(r.pilots, p.id)
 	if p.site.pilots[p.name] == p {
-		delete(p.site.pilots, p.name)
+		p.site.forget(p)
 	}
 }
 

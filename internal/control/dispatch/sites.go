@@ -14,16 +14,19 @@ type site struct {
 	lent      float64 // core-seconds that have yet to be logged
 	fault     string  // why one of its pilots was last rested, unless a job has succeeded there since
 	tally     tally
-	factories map[string]factory
+	factories map[string]*factory
 	pilots    map[string]*pilot // the newest incarnation of each name
 }
 
 func (r *reign) site(name string) *site {
 	if r.sites[name] == nil {
-		r.sites[name] = &site{name: name, factories: map[string]factory{}, pilots: map[string]*pilot{}}
+		r.sites[name] = &site{name: name, factories: map[string]*factory{}, pilots: map[string]*pilot{}}
 	}
 	return r.sites[name]
 }
+
+// loan is the scheduler's name for a factory's offer.
+func (s *site) loan(factory string) string { return s.name + "/" + factory }
 
 // problem says why the site is failing, if it is.
 func (s *site) problem() string {
@@ -48,7 +51,7 @@ func (r *reign) sweepSites() {
 		for key, f := range s.factories {
 			if r.now > f.until {
 				delete(s.factories, key)
-				r.sched.SetLoan(key, schedule.Machine{}, 0)
+				r.sched.SetLoan(s.loan(key), schedule.Machine{}, 0)
 			}
 		}
 	}

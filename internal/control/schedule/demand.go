@@ -42,9 +42,15 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64) int {
 	}
 	whole := size{m.Cores, m.Memory, m.Disk, life, l.shape.bits | narrowBit}
 	var pilots float64
+	counted := map[*user]int{}
 	for _, j := range s.window {
 		if j.spots[l.shape.region.index].lane == nil || !j.need.fits(whole) || !j.class.fits(l.shape) {
 			continue
+		}
+		if u := j.task.user; s.cfg.MaxRunning > 0 {
+			if counted[u]++; u.running+counted[u] > s.cfg.MaxRunning {
+				continue
+			}
 		}
 		lenders := 0
 		for _, sh := range j.class.shapes {

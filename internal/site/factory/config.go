@@ -9,6 +9,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -45,6 +46,7 @@ type Config struct {
 	Commands *backend.CommandsConfig `yaml:"commands"`
 
 	invitation *api.Invitation
+	tags       []string // that its pilots are known to have
 }
 
 // Budget is money, in any one currency. A zero Limit is no budget.
@@ -132,7 +134,7 @@ func (c *Config) complete(base string, need func(ok bool, key, format string, ar
 	need(c.Cycle.Std() >= 10*time.Millisecond, "cycle", "must be at least 10ms")
 	need(c.Timeout > 0, "timeout", "must be more than 0")
 	need(c.JoinWithin > 0, "join_within", "must be more than 0")
-	need(p.Idle >= 2*c.Cycle, "pilot.idle", "must be at least two cycles, or pilots that found no work would look like failures")
+	need(p.Idle >= c.Cycle, "pilot.idle", "must be at least a cycle, or pilots would leave faster than they can be replaced")
 	need(c.MaxPilots != 0 || c.MaxCores != 0, "max_pilots", "or max_cores must say how much the site lends")
 	need(c.MaxPilots >= 0, "max_pilots", "cannot be negative")
 	need(c.MaxPending >= 0, "max_pending", "cannot be negative")
@@ -173,10 +175,17 @@ func (c *Config) complete(base string, need func(ok bool, key, format string, ar
 		}
 		p.Program = cmp.Or(p.Program, "tess")
 	}
-	if p.Program == "" {
+	if c.tags = slices.Clone(p.Tags); p.Program == "" {
+		c.tags = append(c.tags, "arch="+runtime.GOARCH)
 		p.Program, err = os.Executable()
 		need(err == nil, "pilot.program", "is needed: %v", err)
 	}
+}
+
+// usableTime is the longest job that a new pilot takes. It needs a while to start, and drains before its end.
+func (p *PilotConfig) usableTime() time.Duration {
+	life := p.Time.Std()
+	return life - min(p.Notice.Std(), life/4) - min(life/10, overtime/2)
 }
 
 // limit is the most pilots that may exist, in any state.

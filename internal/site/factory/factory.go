@@ -7,8 +7,8 @@ package factory
 
 import (
 	"bytes"
+	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"io"
@@ -16,19 +16,13 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
-	"sync"
 	"time"
-
-	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/site/factory/backend"
 )
-
-// parallelCalls keeps a ramp quick without flooding a batch system.
-const parallelCalls = 8
 
 // Factory runs one site's file.
 type Factory struct {
@@ -41,6 +35,7 @@ type Factory struct {
 	saved       []byte // the ledger as it is on disk
 	listFailure string // why the last two or more lists failed
 	listFailed  bool
+	largest     *api.Machine // of the pilots that have joined since the factory started
 }
 
 // New prepares a factory. It calls nothing and writes nothing.
@@ -110,32 +105,30 @@ func (f *Factory) cycle(ctx context.Context) error {
 			f.listFailure = "its pilots cannot be listed: " + err.Error()
 		}
 		f.listFailed = true
-		_, _ = f.offer(ctx, 0, f.listFailure)
+		if answer, err := f.offer(ctx, 0, f.listFailure); err == nil {
+			f.hear(answer.GetConnected(), answer.GetLeft(), nil)
+		}
 		return err
 	}
 	f.listFailed, f.listFailure = false, ""
-	for _, e := range f.observe(now, listed) {
-		f.bury(now, e)
-	}
+	ended := f.observe(now, listed)
 	if l, ok := f.backend.(Lender); ok {
 		f.withheld = f.cfg.limit() - l.OnOffer()
 	}
-	var starts int
 	answer, offerErr := f.offer(ctx, f.lendable(now), f.problem())
 	if offerErr == nil {
-		f.connect(answer.GetConnected())
-		wanted := int(answer.GetWanted())
-		f.abandon(now)
-		f.withdraw(now, wanted)
-		starts = f.starts(now, wanted)
+		f.hear(answer.GetConnected(), answer.GetLeft(), ended)
+	} else {
+		f.excuse(ended)
+	}
+	for name, e := range ended {
+		f.bury(now, name, e)
+	}
+	var starts int
+	if offerErr == nil {
+		starts = f.decide(now, int(answer.GetWanted()))
 	}
 	return errors.Join(offerErr, f.stop(ctx, f.stops(now)), f.start(ctx, starts), f.save())
-}
-
-func (f *Factory) list(ctx context.Context) ([]backend.Pilot, error) {
-	ctx, cancel := context.WithTimeout(ctx, f.cfg.Timeout.Std())
-	defer cancel()
-	return f.backend.List(ctx)
 }
 
 func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api.OfferResponse, error) {
@@ -143,29 +136,40 @@ func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api
 	defer cancel()
 	p := f.cfg.Pilot
 	answer, err := dial.Retry(ctx, time.Second, f.demand.Offer, &api.OfferRequest{
-		Factory: f.cfg.id(), TimeS: p.Time.Std().Seconds(), CycleS: f.cfg.Cycle.Std().Seconds(), Lendable: uint32(lendable),
-		Problem: strings.ToValidUTF8(problem, "?"),
-		Machine: &api.Machine{Tags: p.Tags, Reclaimable: p.Reclaimable,
-			Total: &api.Resources{Cores: uint32(p.Cores), MemoryBytes: int64(p.Memory), DiskBytes: int64(p.Disk)}},
+		Factory: f.cfg.id(), Machine: f.machine(), TimeS: p.usableTime().Seconds(), Lendable: uint32(lendable),
+		CycleS: f.cfg.Cycle.Std().Seconds(), IdleS: p.Idle.Std().Seconds(), Problem: strings.ToValidUTF8(problem, "?"),
 	})
 	if err != nil {
 		return nil, fmt.Errorf("ask the matchmaker: %w", err)
 	}
+	f.largest = f.largest.Widened(answer.GetLargest())
 	return answer, nil
 }
 
+// machine describes a pilot. What the site's file leaves open is taken from the pilots that have
+// joined: if it stayed open, a job that fits none of them would have pilots started for ever.
+func (f *Factory) machine() *api.Machine {
+	p, seen := f.cfg.Pilot, f.largest.GetTotal()
+	return &api.Machine{
+		Tags: f.largest.Widened(&api.Machine{Tags: f.cfg.tags}).GetTags(), Reclaimable: p.Reclaimable,
+		Total: &api.Resources{
+			Cores: uint32(p.Cores), MemoryBytes: cmp.Or(int64(p.Memory), seen.GetMemoryBytes()), DiskBytes: cmp.Or(int64(p.Disk), seen.GetDiskBytes()),
+		},
+	}
+}
+
 // bury keeps the log of the last pilot that failed, and no other.
-func (f *Factory) bury(now time.Time, e ending) {
-	if !e.failed {
-		_ = os.Remove(f.job.Log(e.name))
+func (f *Factory) bury(now time.Time, name string, e *entry) {
+	if !e.failed() {
+		_ = os.Remove(f.job.Log(name))
 		return
 	}
 	cause, kept := "a pilot ended or vanished before it joined", filepath.Join(f.cfg.Dir, "last-failure.log")
-	if os.Rename(f.job.Log(e.name), kept) == nil {
+	if os.Rename(f.job.Log(name), kept) == nil {
 		text, _ := os.ReadFile(kept)
 		cause += fmt.Sprintf(", saying %q", bytes.TrimSpace(text[max(len(text)-300, 0):]))
 	}
-	f.log.Warn(cause, "pilot", e.name)
+	f.log.Warn(cause, "pilot", name)
 	f.fail(now, cause)
 }
 
@@ -179,68 +183,6 @@ func (f *Factory) save() error {
 	}
 	f.saved = text
 	return nil
-}
-
-func (f *Factory) newName() string { return f.job.Prefix + strings.ToLower(rand.Text()[:10]) }
-
-// start asks for up to n pilots. It begins no call after one has failed or the timeout
-// has passed, so whatever a crash leaves in doubt is settled within two timeouts.
-func (f *Factory) start(ctx context.Context, n int) error {
-	if n == 0 {
-		return nil
-	}
-	now, timeout := time.Now(), f.cfg.Timeout.Std()
-	names := make([]string, n)
-	for i := range names {
-		names[i] = f.newName()
-		f.ask(names[i], now, now.Add(2*timeout+f.backend.Lag()))
-	}
-	saveErr := f.save()
-	var mu sync.Mutex
-	var failure error
-	var g errgroup.Group
-	g.SetLimit(parallelCalls)
-	for _, name := range names {
-		g.Go(func() error {
-			mu.Lock()
-			skip := saveErr != nil || failure != nil || ctx.Err() != nil || time.Since(now) > timeout
-			mu.Unlock()
-			var err error
-			if !skip {
-				call, cancel := context.WithTimeout(ctx, timeout)
-				defer cancel()
-				err = f.backend.Start(call, name)
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if skip {
-				delete(f.Pilots, name)
-			} else if err == nil {
-				f.Pilots[name].DueBy = time.Now().Add(f.backend.Lag())
-			} else { // if it turns up after all, it is stopped
-				f.Pilots[name].Doomed, failure = true, err
-			}
-			return nil
-		})
-	}
-	_ = g.Wait()
-	if failure != nil && ctx.Err() == nil {
-		f.fail(time.Now(), failure.Error())
-	} else if saveErr == nil {
-		f.log.Info("asked for pilots", "count", n, "total", len(f.Pilots))
-	}
-	return errors.Join(saveErr, failure)
-}
-
-func (f *Factory) stop(ctx context.Context, pilots []backend.Pilot) error {
-	ctx, cancel := context.WithTimeout(ctx, f.cfg.Timeout.Std())
-	defer cancel()
-	var g errgroup.Group
-	g.SetLimit(parallelCalls)
-	for _, p := range pilots {
-		g.Go(func() error { return f.backend.Stop(ctx, p) })
-	}
-	return g.Wait()
 }
 
 // retire withdraws the offer, and stops the pilots that are this machine's own.
@@ -282,8 +224,8 @@ func (f *Factory) DryRun(ctx context.Context, w io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	f.connect(answer.GetConnected())
+	f.hear(answer.GetConnected(), answer.GetLeft(), nil)
 	fmt.Fprintf(w, "The site has %d of at most %d pilots, and there is work for %d more. This cycle would start %d and stop %d.\n",
-		len(f.Pilots), f.cfg.limit(), answer.GetWanted(), f.starts(now, int(answer.GetWanted())), len(f.stops(now)))
+		len(f.Pilots), f.cfg.limit(), answer.GetWanted(), f.decide(now, int(answer.GetWanted())), len(f.stops(now)))
 	return nil
 }

@@ -167,3 +167,38 @@ func TestPilotsThatSlurmAcknowledgedAndForgotAreReplaced(t *testing.T) {
 	cluster.Crash(t)
 	s.Run("wait", task, "--timeout", "2m")
 }
+
+// Each pilot is one user's and leaves a sixth of a lease after its job, which is well within the factory's cycle.
+func TestPilotsThatAreDoneWithinACycleAreNoFailure(t *testing.T) {
+	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 1\npilot: {cores: 1, args: [--no-namespaces]}", plain)
+	s.check(plain("sed", "-i", "s/^cycle.*/cycle: 2s/", s.dir+"/site.yaml").Run())
+	s.start()
+	s.Run("wait", s.Run("submit", "--", "true"), "--timeout", "1m")
+	s.Eventually("the factory to see its pilot's end", func() bool { return len(s.ledger().Pilots) == 0 })
+	if l := s.ledger(); l.Failures != 0 {
+		t.Errorf("the site is backed off from: %s", l.Cause)
+	}
+}
+
+func TestJobsThatFitNoPilotHaveNoneStartedForThem(t *testing.T) {
+	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 1\npilot: {cores: 1, time: 1h, idle: 200ms, args: [--memory, 2GB, --tag, found]}", plain)
+	s.Run("submit", "--time", "1h", "--", "true") // a pilot has less left by the time it asks
+	s.Run("submit", "--memory", "3GB", "--", "true")
+	s.start()
+	s.Run("wait", s.Run("submit", "--require", "found", "--", "true"), "--timeout", "1m")
+	var without int
+	s.Eventually("twenty cycles with no pilot", func() bool {
+		time.Sleep(200 * time.Millisecond)
+		if without++; len(s.ledger().Pilots) > 0 {
+			without = 0
+		}
+		return without == 20
+	})
+	s.Run("wait", s.Run("submit", "--require", "found", "--", "true"), "--timeout", "1m")
+}
+
+func (s *site) ledger() *ledger {
+	l, err := loadLedger(s.dir + "/tess-factory")
+	s.check(err)
+	return l
+}

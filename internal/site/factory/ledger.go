@@ -41,7 +41,8 @@ type entry struct {
 	DueBy   time.Time `json:"due_by,omitzero"`
 	Running time.Time `json:"running,omitzero"` // since
 	Joined  bool      `json:"joined,omitempty"`
-	Doomed  bool      `json:"doomed,omitempty"` // to be stopped, or already counted as a failure
+	Doomed  bool      `json:"doomed,omitempty"`  // to be stopped, or already counted as a failure
+	Excused bool      `json:"excused,omitempty"` // the grid was out of reach while it was coming
 
 	// These are fixed when it is asked for, whatever the site's file says later.
 	Cores    int     `json:"cores"`

@@ -20,6 +20,8 @@ type policy struct {
 	cfg *Config
 	// withheld is how much of the limit the site cannot lend just now.
 	withheld int
+	// wanted is the matchmaker's last answer; nil if there was none.
+	wanted *int
 }
 
 func (p policy) names() []string { return slices.Sorted(maps.Keys(p.Pilots)) }
@@ -29,17 +31,12 @@ func (p policy) ask(name string, now, dueBy time.Time) {
 	p.Pilots[name] = &entry{Asked: now, DueBy: dueBy, Cores: p.cfg.Pilot.Cores, Hourly: p.cfg.Budget.PilotHour, SetAside: p.cfg.fullCost()}
 }
 
-// ending is a pilot that has left the ledger.
-type ending struct {
-	name   string
-	failed bool // it never joined, and nobody stopped it
-}
-
-// observe reconciles the ledger with the back end's list, taken after the time now.
+// observe reconciles the ledger with the back end's list, taken after the time now. It returns the pilots that have ended.
 //
 // A pilot that still holds a lease stays, listed or not: a batch system that
 // has lost its state forgets jobs that are running.
-func (p policy) observe(now time.Time, listed []backend.Pilot) (ended []ending) {
+func (p policy) observe(now time.Time, listed []backend.Pilot) (ended map[string]*entry) {
+	ended = map[string]*entry{}
 	// A later period only: a clock that steps back must not renew the budget.
 	if period := now.UTC().Format(map[string]string{"day": "2006-01-02", "month": "2006-01"}[p.cfg.Budget.Per]); len(period) != len(p.Period) {
 		p.Period = period
@@ -63,26 +60,38 @@ func (p policy) observe(now time.Time, listed []backend.Pilot) (ended []ending) 
 		if e := p.Pilots[name]; e.listed == nil && !e.connected && now.After(e.DueBy) {
 			p.Spent += min(e.SetAside, e.Hourly*max(now.Sub(e.Asked), time.Minute).Hours())
 			delete(p.Pilots, name)
-			ended = append(ended, ending{name, !e.Joined && !e.Doomed})
+			ended[name] = e
 		}
 	}
 	return ended
 }
 
-// connect records which pilots hold a lease. A new one proves that the site works.
-func (p policy) connect(names []string) {
+// hear records which pilots hold a lease, and which have held one. A new one proves that the site works.
+func (p policy) hear(connected, left []string, ended map[string]*entry) {
 	for _, e := range p.Pilots {
 		e.connected = false
 	}
-	for _, name := range names {
-		if e := p.Pilots[name]; e != nil {
+	for i, name := range slices.Concat(connected, left) {
+		if e := cmp.Or(p.Pilots[name], ended[name]); e != nil {
 			if !e.Joined {
 				p.Failures, p.Cause, p.NotBefore = 0, "", time.Time{}
 			}
-			e.connected, e.Joined = true, true
+			e.connected, e.Joined = e.connected || i < len(connected), true
 		}
 	}
 }
+
+// excuse is for a cycle in which the matchmaker did not answer. That a pilot does
+// not join then is no fault of the site's, and must not pause it once the grid is back.
+func (p *policy) excuse(ended map[string]*entry) {
+	p.wanted = nil
+	for _, e := range slices.AppendSeq(p.coming(), maps.Values(ended)) {
+		e.Excused = true
+	}
+}
+
+// failed reports whether an ended pilot counts against the site.
+func (e *entry) failed() bool { return !e.Joined && !e.Doomed && !e.Excused }
 
 // fail backs off. Failures during a pause are of pilots asked for before it, and do not lengthen it.
 func (p policy) fail(now time.Time, cause string) {
@@ -157,16 +166,20 @@ func (p policy) problem() string {
 	return ""
 }
 
-// starts is how many pilots to ask for, when wanted of those lendable would find work.
-func (p policy) starts(now time.Time, wanted int) int {
-	coming := len(p.coming())
-	unmet := wanted - coming
-	// The pilots that are here go on taking the same work, so some of it will be gone before
-	// new ones join. That cannot matter when there is more than the site could take.
-	if wanted < p.lendable(now) {
-		unmet = (3*unmet + 3) / 4
+// decide takes the matchmaker's word that wanted of the lendable pilots would find work.
+// It dooms the pilots that are of no use, and returns how many to ask for.
+func (p *policy) decide(now time.Time, wanted int) int {
+	last := p.wanted
+	p.wanted = new(wanted)
+	p.abandon(now)
+	p.withdraw(now, wanted)
+	// The pilots that are here take a short burst of work before new ones could join, so demand must
+	// last a cycle. That cannot matter when there is more than the site could take.
+	if last != nil && wanted < p.lendable(now) {
+		wanted = min(wanted, *last)
 	}
-	return max(min(unmet, p.startable(now), cmp.Or(p.cfg.MaxPending, math.MaxInt32)-coming), 0)
+	coming := len(p.coming())
+	return max(min(wanted-coming, p.startable(now), cmp.Or(p.cfg.MaxPending, math.MaxInt32)-coming), 0)
 }
 
 // withdraw dooms the waiting pilots that have had no work in sight for as long as a running one would wait.

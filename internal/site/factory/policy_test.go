@@ -26,6 +26,8 @@ type world struct {
 	work         int // pilots' worth
 	lag          int // cycles for which a new pilot may go unlisted
 	broken, held bool
+	brief        bool // pilots that are broken join first
+	outage       bool
 }
 
 type machine struct {
@@ -56,17 +58,22 @@ func (w *world) cycle() {
 			listed = append(listed, backend.Pilot{Name: name, State: m.state})
 		}
 	}
-	for _, e := range w.observe(w.now, listed) {
-		if e.failed {
+	ended, connected := w.observe(w.now, listed), w.running()
+	wanted := min(max(w.work-len(connected), 0), w.lendable(w.now))
+	if w.outage {
+		w.excuse(ended)
+	} else if w.hear(connected, nil, ended); w.brief {
+		w.hear(connected, slices.Collect(maps.Keys(ended)), ended)
+	}
+	for _, e := range ended {
+		if e.failed() {
 			w.fail(w.now, "it ended")
 		}
 	}
-	connected := w.running()
-	wanted := min(max(w.work-len(connected), 0), w.lendable(w.now))
-	w.connect(connected)
-	w.abandon(w.now)
-	w.withdraw(w.now, wanted)
-	starts := w.starts(w.now, wanted)
+	var starts int
+	if !w.outage {
+		starts = w.decide(w.now, wanted)
+	}
 	for _, p := range w.stops(w.now) {
 		delete(w.machines, p.Name)
 	}
@@ -166,6 +173,40 @@ func TestAFailingSiteIsBackedOffFromAndRecovers(t *testing.T) {
 	w.broken = false
 	if w.cycles(36); len(w.running()) != 100 || w.problem() != "" {
 		t.Fatalf("%d pilots run after the site was mended, with the problem %q", len(w.running()), w.problem())
+	}
+}
+
+func TestABurstThatLastsUnderACycleStartsNoPilot(t *testing.T) {
+	w := newWorld(0, Config{MaxPilots: 100})
+	for _, w.work = range []int{0, 30, 0, 0, 50, 2} {
+		w.cycle()
+	}
+	if w.asked != 2 {
+		t.Fatalf("asked for %d pilots, and only the work of 2 lasted", w.asked)
+	}
+}
+
+func TestPilotsThatComeAndGoWithinACycleAreNoFailure(t *testing.T) {
+	w := newWorld(0, Config{MaxPilots: 10})
+	w.work, w.broken, w.brief = 100, true, true
+	if w.cycles(10); w.asked != 100 || w.Failures != 0 {
+		t.Fatalf("asked for %d pilots in ten cycles, with %d failures", w.asked, w.Failures)
+	}
+}
+
+func TestAnOutageOfTheGridIsNotHeldAgainstTheSite(t *testing.T) {
+	w := newWorld(0, Config{MaxPilots: 10})
+	w.work, w.held = 100, true
+	w.cycles(2)
+	w.outage = true
+	for _, name := range slices.Sorted(maps.Keys(w.machines)) { // each starts, finds no grid and ends
+		w.cycles(3)
+		w.restart()
+		delete(w.machines, name)
+	}
+	w.outage, w.held = false, false
+	if w.cycle(); len(w.running()) != 10 {
+		t.Fatalf("%d pilots run a cycle after the outage, with %d failures", len(w.running()), w.Failures)
 	}
 }
 

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"example.org/tess/internal/node/nodetest"
 	"example.org/tess/internal/site/factory/backend/slurmtest"
 	shell "example.org/tess/internal/site/job"
 	"example.org/tess/internal/units"
+	"example.org/tess/internal/waittest"
 )
 
 const (
@@ -46,7 +46,7 @@ func newJob(t *testing.T, dir string) Job {
 
 func awaitFile(t *testing.T, path string) string {
 	var text []byte
-	nodetest.Await(t, path, func() (ok bool) { text, _ = os.ReadFile(path); return len(text) > 0 })
+	waittest.Until(t, path, func() (ok bool) { text, _ = os.ReadFile(path); return len(text) > 0 })
 	return string(text)
 }
 
@@ -56,7 +56,7 @@ func conforms(t *testing.T, job Job, open func(Job) Backend) {
 	other.Prefix = "tess-b-"
 	awaitRunning := func(job Job, want ...string) (pilots []Pilot) {
 		t.Helper()
-		nodetest.Await(t, "exactly these to run: "+strings.Join(want, " "), func() bool {
+		waittest.Until(t, "exactly these to run: "+strings.Join(want, " "), func() bool {
 			var err error
 			pilots, err = open(job).List(t.Context())
 			check(t, err)
