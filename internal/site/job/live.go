@@ -20,7 +20,7 @@ type liveSaves struct {
 	work   workdir
 	name   string
 	signal syscall.Signal
-	// last is the file last taken from the path. While it is open no other can get its inode.
+	// last is the file last seen at the path. While it is open no other can get its inode.
 	last     *os.File
 	lastInfo fs.FileInfo
 	taken    int
@@ -40,8 +40,13 @@ func (a *Attempt) openLiveSaves() (*liveSaves, error) {
 	if l.work, err = openWork(a.cell); err != nil {
 		return nil, err
 	}
-	l.last, l.lastInfo = l.open()
 	return l, nil
+}
+
+// forget passes over what is at the path now, which is older than the request to save that follows.
+func (l *liveSaves) forget() {
+	l.last.Close()
+	l.last, l.lastInfo = l.open()
 }
 
 // open returns what is at the path, if anything that can be read.
@@ -59,7 +64,7 @@ func (l *liveSaves) open() (*os.File, fs.FileInfo) {
 }
 
 // take saves the state if the program has replaced it. ctx ends when the run can no longer be trusted.
-func (l *liveSaves) take(ctx context.Context) (taken bool, err error) {
+func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken bool, err error) {
 	f, info := l.open()
 	if f == nil {
 		return false, nil
@@ -84,7 +89,7 @@ func (l *liveSaves) take(ctx context.Context) (taken bool, err error) {
 	}
 	f, l.last, l.lastInfo = l.last, f, info
 	l.taken++
-	l.a.advance([]file{state})
+	l.a.advance([]file{state}, position)
 	return true, nil
 }
 
@@ -103,9 +108,4 @@ func (l *liveSaves) close() {
 		l.last.Close()
 		l.work.Close()
 	}
-}
-
-// nextLook returns the pause before looking again for a save that was asked for so long ago.
-func nextLook(asked time.Duration) time.Duration {
-	return min(max(asked, 20*time.Millisecond), time.Second)
 }

@@ -82,10 +82,15 @@ func (m *meter) noteSave(ran time.Duration, count uint32) {
 
 // Copy is the source's, for a program that waits on it.
 func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
-	defer m.stall()()
+	left, change := length, +1
+	m.wait(change)
+	defer func() { m.wait(-change) }()
 	return m.copy(ctx, writerFunc(func(p []byte) (int, error) {
-		m.wait(-1) // a slow reader is not stalled
-		defer m.wait(+1)
+		m.wait(-change) // a slow reader is not stalled, nor one that has it all
+		if left -= int64(len(p)); left <= 0 {
+			change = 0
+		}
+		defer m.wait(change)
 		return w.Write(p)
 	}), in, offset, length)
 }

@@ -23,10 +23,11 @@ import (
 //	state/NAME     what the program saved in the step that is under way
 //	stdout, stderr
 type progress struct {
-	done  [][]file // each finished step's outputs
-	state []file
-	ran   time.Duration // the programs' time, over all attempts
-	stale []file        // earlier states, which a save in flight may still read
+	done     [][]file // each finished step's outputs
+	state    []file
+	ran      time.Duration // the programs' time, over all attempts
+	position time.Duration // of this progress; see pace
+	stale    []file        // earlier states, which a save in flight may still read
 }
 
 const noteVersion = 1
@@ -59,7 +60,8 @@ func (a *Attempt) fallBack() {
 }
 
 // advance takes a program's new state, and saves it.
-func (a *Attempt) advance(state []file) {
+func (a *Attempt) advance(state []file, position time.Duration) {
+	a.position = position
 	a.setState(state)
 	a.markFoothold()
 	a.save()
@@ -68,6 +70,7 @@ func (a *Attempt) advance(state []file) {
 // save starts saving the progress so far.
 func (a *Attempt) save() {
 	if a.stdout.failed() != nil || a.stderr.failed() != nil {
+		a.saver.forgo(a.position)
 		return // a later attempt must not inherit a log with a hole
 	}
 	a.saver.offer(&save{progress: a.progress, logs: []parcel.Source{a.stdout.snapshot(), a.stderr.snapshot()}})

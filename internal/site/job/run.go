@@ -26,7 +26,8 @@ type ending struct {
 	afterSignal time.Duration  // how long it ran on after our SIGTERM
 	cutShort    syscall.Signal // the signal of ours that may have ended it before its work was done
 	liveSaves   int
-	lastWords   string // the last line on its stderr
+	position    time.Duration // see pace
+	lastWords   string        // the last line on its stderr
 }
 
 // code is the exit code as a shell would give it.
@@ -60,7 +61,7 @@ func (e ending) failure() error {
 }
 
 // run runs the program once in the furnished cell. If saveAfter is not zero the
-// program is asked to save after that much work, and gets SIGTERM on notice. It returns an error
+// program is asked to save within that much work, and gets SIGTERM on notice. It returns an error
 // whenever nothing that the run wrote can be trusted, whatever its exit code.
 func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duration) (ending, error) {
 	if err := context.Cause(ctx); err != nil {
@@ -75,11 +76,12 @@ func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duratio
 	defer w.live.close()
 	endReads := a.inputs.begin(func(err error) {
 		// A program that is told to stop may well abandon a read.
-		if !errors.Is(err, stream.ErrGaveUp) || !w.terminated() {
+		if !errors.Is(err, stream.ErrGaveUp) || !w.terminated.Load() {
 			kill(err)
 		}
 	})
 	before := a.stderr.mark().written
+	until := w.until
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		if err := w.loop(ctx); err != nil {
@@ -88,19 +90,19 @@ func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duratio
 	})
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()
 	result, err := a.cell.Run(ctx, a.inImage(sandbox.Command{
-		Args: args, Env: a.env, Memory: memory, StartTime: a.runner.cfg.StartTime,
-		Stdout: a.stdout, Stderr: a.stderr, Terminate: w.terminate, Signals: w.signals,
+		Args: args, Env: a.env, Memory: memory, Until: until,
+		Stdout: a.stdout, Stderr: a.stderr, Steering: w.steering,
 	}))
 	close(w.done)
 	watching.Wait()
 	endReads()
 	a.meter.ran(result)
-	end := ending{Result: result, afterSignal: w.afterSignal, lastWords: a.stderr.lastLine(before)}
+	end := ending{Result: result, afterSignal: w.afterSignal, position: w.reached(), lastWords: a.stderr.lastLine(before)}
 	if result.Terminated {
 		end.cutShort = syscall.SIGTERM
 	}
 	if w.live != nil {
-		if end.liveSaves = w.live.taken; w.asked > 0 && result.Signal == w.live.signal {
+		if end.liveSaves = w.live.taken; w.signalled && result.Signal == w.live.signal {
 			end.cutShort = result.Signal
 		}
 	}

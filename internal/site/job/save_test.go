@@ -74,7 +74,7 @@ func TestExitZeroAfterSignalIsNeverCommitted(t *testing.T) {
 }
 
 func TestSignalThatCrossesTheEndCostsNoTry(t *testing.T) {
-	b := saving(`trap '' TERM; echo once; sleep 1; echo whole > out`, 0.8)
+	b := saving(`trap : TERM; echo once; sleep 1; echo whole > out`, 0.8)
 	newMachine(t).run(b).gives(map[string]string{"out": "whole\n", "stdout": "once\n"})
 }
 
@@ -107,7 +107,7 @@ func TestLiveSaverStillSavesOnNotice(t *testing.T) {
 func TestLiveSaverMustCatchItsSignalAndSaveOneFile(t *testing.T) {
 	m := newMachine(t)
 	m.run(savingLive("sleep 0.4; trap '' USR1; sleep 0.5; echo late > out")).gives(map[string]string{"out": "late\n"})
-	m.run(savingLive("trap '' USR1; mkdir ckpt/n; sleep 600")).ends(failed, "must be one file")
+	m.run(savingLive("trap 'mkdir ckpt/n' USR1; sleep 600 & wait; sleep 600")).ends(failed, "must be one file")
 	m.run(savingLive("sleep 600")).ends(failed, "must catch its --save-signal")
 }
 

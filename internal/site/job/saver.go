@@ -2,16 +2,18 @@ package job
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"sync"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/dial"
 )
 
 // saver sends checkpoints while the job goes on. Each holds all progress, so of
-// those that wait only the newest is sent, and slow caches never slow a job.
+// those that wait only the newest is sent.
 type saver struct {
 	a      *Attempt
 	ctx    context.Context
@@ -21,10 +23,15 @@ type saver struct {
 	waiting *save
 	idle    chan struct{} // nil before the first save; closed while nothing is being sent
 	serial  uint64
+	cutOff  bool // the caches take no saves, so the job does not wait for them
+
+	settled time.Duration // see stored
+	news    chan struct{} // told when that rises
+	failing time.Time     // since when no cache has taken a save
 }
 
 func newSaver(ctx context.Context, a *Attempt) *saver {
-	s := &saver{a: a}
+	s := &saver{a: a, news: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	if a.saves() {
 		go a.runner.cfg.Checkpoints.Warm(s.ctx, a.b.GetId())
@@ -35,6 +42,7 @@ func newSaver(ctx context.Context, a *Attempt) *saver {
 func (s *saver) offer(next *save) {
 	if s.a.runner.cfg.Checkpoints == nil {
 		s.a.spool.drop(next.stale)
+		s.forgo(next.position)
 		return
 	}
 	s.mu.Lock()
@@ -43,6 +51,9 @@ func (s *saver) offer(next *save) {
 		next.stale = append(next.stale, s.waiting.stale...)
 	}
 	s.waiting = next
+	if s.cutOff {
+		s.settle(next.position)
+	}
 	if s.idle != nil {
 		select {
 		case <-s.idle:
@@ -76,20 +87,66 @@ func (s *saver) send() {
 	for current := s.next(nil); current != nil; current = s.next(current) {
 		s.a.spool.drop(current.stale)
 		current.stale = nil
+		began := time.Now()
 		p, err := current.parcel()
 		if err == nil {
 			err = s.a.runner.cfg.Checkpoints.Save(s.ctx, s.a.b.GetCheckpointCapability(), s.a.b.GetId(), s.serial, p)
 		}
+		s.judge(current, err, began)
 		switch failures++; {
 		case err == nil:
 			s.a.meter.noteSave(current.ran, 1)
 			current, failures = nil, 0
-		case failures == mostFailures:
+		case failures >= mostFailures && s.stored() >= current.position:
 			slog.Warn("a checkpoint was not saved", "attempt", s.a.b.GetId(), "error", err)
 			current, failures = nil, 0
 		default:
 			_ = dial.Pause(s.ctx, failures, s.lease()/4) // next sees the end of ctx
 		}
+	}
+}
+
+// silentLeases is how long a job waits for caches that are silent, as busy ones may be.
+const silentLeases = 5
+
+// judge decides, after a try at sending a save, whether the job must go on waiting for it.
+func (s *saver) judge(sent *save, err error, began time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if err == nil {
+		s.failing = time.Time{}
+	} else if s.failing.IsZero() {
+		s.failing = began
+	}
+	if err != nil && !s.cutOff && errors.Is(err, pulse.ErrSilent) && time.Since(s.failing) < silentLeases*s.lease() {
+		return
+	}
+	if s.cutOff = err != nil; s.cutOff && s.waiting != nil {
+		sent = s.waiting
+	}
+	s.settle(sent.position)
+}
+
+// stored is the position of the newest save that is on a cache, or that the job need not wait for.
+func (s *saver) stored() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.settled
+}
+
+// forgo lets the job go past a position that will not be saved.
+func (s *saver) forgo(position time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.settle(position)
+}
+
+// settle needs s.mu.
+func (s *saver) settle(position time.Duration) {
+	s.settled = max(s.settled, position)
+	select {
+	case s.news <- struct{}{}:
+	default:
 	}
 }
 

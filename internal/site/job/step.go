@@ -70,32 +70,37 @@ func (a *Attempt) saveEvery() time.Duration {
 func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	every := a.saveEvery()
 	a.markFoothold()
-	for unsaved, empty := 0, a.cell.Clear; ; empty = a.cell.ClearWork {
+	for unsaved, interval, empty := 0, every, a.cell.Clear; ; empty = a.cell.ClearWork {
 		if err := a.furnish(empty, a.state); err != nil {
 			return err
 		}
-		interval := every << unsaved
 		end, err := a.run(ctx, args, interval)
+		saved := false
+		if err == nil && end.ExitCode == exitSaved {
+			saved, err = a.keepState(end)
+		}
 		switch {
 		case err != nil:
 			return err
-		case end.ExitCode == exitSaved:
-			if err := a.keepState(end.liveSaves > 0); err != nil {
-				return err
-			}
-			unsaved = 0
-		case end.cutShort == 0:
+		case saved:
+			unsaved, interval = 0, every
+		case end.cutShort == 0 && end.ExitCode != exitSaved:
+			a.position = end.position
 			return end.failure()
-		case a.opts.Notice.given():
+		case a.opts.Notice.given(): // it may have had no time to get anywhere
 		default:
-			// The signal may have crossed the program's start or its end, so it runs again
-			// with a longer interval. Whatever it wrote since its last save may be partial.
+			// The signal may have crossed the program's start or its end, so it runs again.
+			// Whatever it wrote since its last save may be partial.
 			enough := a.runner.cfg.StartTime
-			if len(a.state) > 0 {
+			if len(a.state) > 0 && end.ExitCode != exitSaved {
 				enough = answerTime
 			}
-			if unsaved++; unsaved >= maxUnsaved && interval >= enough || end.afterSignal > max(every, answerTime) {
-				return end.ignoredSignal()
+			if unsaved++; end.cutShort == 0 || unsaved >= maxUnsaved && interval >= enough || end.afterSignal > max(every, answerTime) {
+				return end.didNotSave(a.b.GetProgram().GetCheckpoint())
+			}
+			// A longer interval risks more than one save, and a start that was slow once may not be again.
+			if unsaved > 1 || end.ExitCode == 0 {
+				interval *= 2
 			}
 			a.fallBack()
 		}
@@ -105,38 +110,30 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	}
 }
 
-func (e ending) ignoredSignal() error {
+func (e ending) didNotSave(path string) error {
 	f := blame("the program %s after SIGTERM, so its output may be partial: with --checkpoint it must save its state and exit %d", e.how(), exitSaved)
-	if !e.Terminated {
+	if e.ExitCode == exitSaved {
+		f = blame("the program exited %d without changing its state in %s", exitSaved, path)
+	} else if !e.Terminated {
 		f = blame("the program %s: it must catch its --save-signal", e.how())
 	}
 	f.exitCode = e.code()
 	return f
 }
 
-// keepState takes the state that a program has just written, and saves it.
-func (a *Attempt) keepState(savedLive bool) error {
-	path := a.b.GetProgram().GetCheckpoint()
-	state, err := a.gather([]string{path}, false)
+// keepState takes the state that a program has just written and saves it. It reports whether the run got anywhere.
+func (a *Attempt) keepState(end ending) (bool, error) {
+	state, err := a.gather([]string{a.b.GetProgram().GetCheckpoint()}, false)
 	if err != nil {
-		return fmt.Errorf("checkpoint: %w", err)
+		return false, fmt.Errorf("checkpoint: %w", err)
 	}
 	changed, err := differ(a.state, state)
-	switch {
-	case err != nil:
-		return err
-	case len(state) > 0 && changed:
-		a.advance(state)
-		return nil
-	case savedLive:
-		a.spool.drop(state)
-		return nil
-	case a.opts.Notice.given():
-		return reclaimed() // it may have had no time to get anywhere
+	if err == nil && changed && len(state) > 0 {
+		a.advance(state, end.position)
+		return true, nil
 	}
-	f := blame("the program exited %d without changing its state in %s", exitSaved, path)
-	f.exitCode = exitSaved
-	return f
+	a.spool.drop(state)
+	return end.liveSaves > 0, err
 }
 
 // furnish empties the cell, and puts in what was sent and the given state.

@@ -2,56 +2,52 @@ package job
 
 import (
 	"context"
+	"sync/atomic"
 	"syscall"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/units"
 )
 
-// watch holds a run to its time and disk, and asks it to save.
-type watch struct {
-	a         *Attempt
-	saveAfter time.Duration // zero if the program does not save
-	live      *liveSaves    // nil unless it saves without exiting
-	terminate chan struct{}
-	signals   chan syscall.Signal
-	done      chan struct{} // closed when the run has ended
+const shortestNap = 5 * time.Millisecond
 
-	// Times count only while the program is neither stalled on a read nor frozen.
-	worked      time.Duration // since the run began, or was last asked for a live save
+// watch holds a run to its time and disk, asks it to save, and keeps it in pace with its saves.
+type watch struct {
+	a        *Attempt
+	pace                // its interval is zero if the program does not save
+	live     *liveSaves // nil unless it saves without exiting
+	steering chan sandbox.Steer
+	done     chan struct{} // closed when the run has ended
+
+	// Times count only while the program is neither stalled on a read, stopped nor frozen.
+	worked      time.Duration // since the run began
 	afterSignal time.Duration // since SIGTERM
-	asked       int           // for a live save
-	awaiting    bool          // the last of those has not come
+	terminated  atomic.Bool
+	signalled   bool // it has been asked to save
+	awaiting    bool // the last live save asked for has not come
 }
 
-func (a *Attempt) newWatch(saveAfter time.Duration) (w *watch, err error) {
-	w = &watch{a: a, saveAfter: saveAfter, terminate: make(chan struct{}), done: make(chan struct{})}
-	if saveAfter > 0 {
-		w.signals = make(chan syscall.Signal, 1)
+func (a *Attempt) newWatch(interval time.Duration) (w *watch, err error) {
+	w = &watch{a: a, steering: make(chan sandbox.Steer), done: make(chan struct{})}
+	w.pace = pace{interval: interval, at: a.position, asked: a.position, advanced: time.Now(), stalled: a.meter.stalled()}
+	if interval > 0 {
+		w.until = w.advanced
+		w.grant(a.saver.stored(), false)
 		w.live, err = a.openLiveSaves()
 	}
 	return w, err
-}
-
-func (w *watch) terminated() bool {
-	select {
-	case <-w.terminate:
-		return true
-	default:
-		return false
-	}
 }
 
 // loop returns when the run has ended, or with the reason why it must.
 func (w *watch) loop(ctx context.Context) error {
 	limit := api.Duration(w.a.b.GetNeeds().GetTimeS())
 	for {
-		noticed, over := w.sleep(w.nap(limit))
-		if over {
+		if over := w.sleep(w.nap(limit)); over {
 			return nil
 		}
-		if err := w.askToSave(ctx, noticed); err != nil {
+		if err := w.steer(ctx); err != nil {
 			return err
 		}
 		if limit > 0 && w.a.ran >= limit {
@@ -63,73 +59,112 @@ func (w *watch) loop(ctx context.Context) error {
 	}
 }
 
-func (w *watch) maySave() bool { return w.saveAfter > 0 && !w.terminated() }
+func (w *watch) maySave() bool { return w.interval > 0 && !w.terminated.Load() }
 
 func (w *watch) nap(limit time.Duration) time.Duration {
 	nap := min(max(time.Until(w.a.nextDiskCheck), time.Second), 2*time.Second)
+	switch {
+	case !w.maySave():
+	case !w.until.After(w.advanced):
+		return nap // it is stopped until the saver has news
+	case w.awaiting:
+		nap = min(nap, w.at-w.asked, w.lead()/2, time.Second)
+	default:
+		nap = min(nap, w.toAsk()-time.Since(w.advanced))
+	}
 	if limit > 0 {
 		nap = min(nap, limit-w.a.ran)
 	}
-	switch {
-	case !w.maySave():
-	case w.live == nil:
-		// In two naps, so that a freeze cannot pass for a whole interval of work.
-		nap = min(nap, w.saveAfter/2, w.saveAfter-w.worked)
-	case w.awaiting:
-		nap = min(nap, nextLook(w.worked), w.saveAfter-w.worked)
-	default:
-		nap = min(nap, w.saveAfter-w.worked)
-	}
-	return max(nap, 5*time.Millisecond)
+	return max(nap, shortestNap)
 }
 
-func (w *watch) askToSave(ctx context.Context, noticed bool) error {
-	if w.awaiting && !noticed && w.maySave() {
-		taken, err := w.live.take(ctx)
+// steer takes a save that has come, asks for one that is due, and says how long the program may go on.
+func (w *watch) steer(ctx context.Context) error {
+	if !w.maySave() {
+		return nil
+	}
+	if w.a.opts.Notice.given() {
+		w.terminate()
+		return nil
+	}
+	if w.awaiting {
+		taken, err := w.live.take(ctx, w.asked)
 		if w.awaiting = !taken; err != nil {
 			return err
 		} else if taken {
 			// The interval may have been stretched to let the program start, which it now has.
-			w.saveAfter = w.a.saveEvery()
+			w.interval = w.a.saveEvery()
 		}
 	}
-	switch due := w.worked >= w.saveAfter; {
-	case !w.maySave():
-	case noticed || due && w.live == nil:
-		close(w.terminate)
-	case due:
-		w.worked, w.awaiting = 0, true
-		w.asked++
-		select {
-		case w.signals <- w.live.signal:
-		default: // the last one is still on its way
-		}
+	var signal syscall.Signal
+	switch {
+	case w.toAsk() > 0:
+	case w.starting():
+		w.at = w.asked // it has done nothing that a restart would not do again
+	case w.live == nil:
+		w.terminate()
+		return nil
+	default:
+		w.live.forget()
+		signal, w.asked, w.signalled, w.awaiting = w.live.signal, w.at, true, true
+	}
+	if w.grant(w.a.saver.stored(), w.awaiting) || signal != 0 {
+		w.send(signal)
 	}
 	return nil
 }
 
-// sleep waits for nap, a notice or the run's end, and counts the time that the program could use.
-func (w *watch) sleep(nap time.Duration) (noticed, over bool) {
-	var notice <-chan struct{}
-	if w.maySave() {
-		notice = w.a.opts.Notice.Given
+// starting reports whether the program may still be spared a signal that would kill it.
+func (w *watch) starting() bool {
+	signal := syscall.SIGTERM
+	if w.live != nil {
+		signal = w.live.signal
 	}
-	start, stalled := time.Now(), w.a.meter.stalled()
+	return !w.signalled && w.worked < w.a.runner.cfg.StartTime && !w.a.cell.Listens(signal)
+}
+
+func (w *watch) terminate() {
+	w.terminated.Store(true)
+	w.asked, w.until = w.at, time.Time{}
+	w.send(syscall.SIGTERM)
+}
+
+func (w *watch) send(signal syscall.Signal) {
+	select {
+	case w.steering <- sandbox.Steer{Signal: signal, Until: w.until}:
+	case <-w.done:
+	}
+}
+
+// sleep waits for nap, a notice, a stored save or the run's end, and counts the time that the program could use.
+func (w *watch) sleep(nap time.Duration) (over bool) {
+	var notice, stored <-chan struct{}
+	if w.maySave() {
+		notice, stored = w.a.opts.Notice.Given, w.a.saver.news
+	}
 	select {
 	case <-time.After(nap):
 	case <-notice:
-		noticed = true
+	case <-stored:
 	case <-w.done:
 		over = true
 	}
-	// Far more time than was asked for means that the machine was frozen.
-	worked := max(min(time.Since(start), nap+nap/2)-(w.a.meter.stalled()-stalled), 0)
+	// Far more time than was asked for means that the machine was frozen. The pace cannot count on that.
+	worked := min(w.advance(time.Now(), w.a.meter.stalled()), nap+nap/2)
 	w.worked += worked
 	w.a.ran += worked
-	if w.terminated() {
+	if w.terminated.Load() {
 		w.afterSignal += worked
 	}
-	return noticed, over
+	return over
+}
+
+// reached is the position of what the ended run has left. Time spent saving is not work.
+func (w *watch) reached() time.Duration {
+	if w.terminated.Load() {
+		return w.asked
+	}
+	return w.at
 }
 
 // checkDisk compares what the job has written with what it asked for. It looks

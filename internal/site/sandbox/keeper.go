@@ -5,7 +5,6 @@ import (
 	"os"
 	"os/signal"
 	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -131,10 +130,10 @@ func (k *keeper) run(d delivery) Result {
 		return Result{StartError: err.Error(), ExitCode: 127}
 	}
 	var result Result
-	k.supervise(pid, d.Run, &result)
+	k.supervise(pid, d.order, &result)
 	// Whatever the program left running ends with it.
 	for reap(pid, unix.WNOHANG, &result) != noChildren {
-		k.killAll()
+		k.signalAll(unix.SIGKILL)
 		reap(pid, 0, &result)
 	}
 	result.Disturbed = len(k.sigterm) > 0
@@ -144,18 +143,10 @@ func (k *keeper) run(d delivery) Result {
 	return result
 }
 
-// catches reports whether the process has a handler for the signal.
-func catches(pid int, signal syscall.Signal) bool {
-	status, _ := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status")
-	_, rest, _ := strings.Cut(string(status), "\nSigCgt:\t")
-	digits, _, _ := strings.Cut(rest, "\n")
-	mask, _ := strconv.ParseUint(digits, 16, 64)
-	return mask>>(signal-1)&1 == 1
-}
-
 // supervise returns when the program has ended or must.
-func (k *keeper) supervise(pid int, cmd *Command, result *Result) {
-	limit, began := cmd.Memory, time.Now()
+func (k *keeper) supervise(pid int, run order, result *Result) {
+	limit, hold := run.Run.Memory, k.newHold(run.Until)
+	defer hold.timer.Stop()
 	look := time.NewTimer(nextWatch(limit, 0))
 	defer look.Stop()
 	for {
@@ -164,19 +155,24 @@ func (k *keeper) supervise(pid int, cmd *Command, result *Result) {
 			if reapProgram(pid, result) {
 				return
 			}
+			if hold.stopped { // a batch system may have resumed every process
+				hold.stop()
+			}
+		case <-hold.timer.C:
+			hold.stop()
 		case d, ok := <-k.orders:
 			if !ok || d.Signal == unix.SIGKILL {
 				return
 			}
-			if reapProgram(pid, result) {
-				return
+			if d.Signal != 0 {
+				if reapProgram(pid, result) {
+					return
+				}
+				if unix.Kill(pid, d.Signal) == nil && d.Signal == unix.SIGTERM {
+					result.Terminated = true
+				}
 			}
-			if d.Signal != unix.SIGTERM && time.Since(began) < cmd.StartTime && !catches(pid, d.Signal) {
-				continue
-			}
-			if unix.Kill(pid, d.Signal) == nil && d.Signal == unix.SIGTERM {
-				result.Terminated = true
-			}
+			hold.set(d.Until)
 		case <-look.C:
 			used := memoryUsed(k.members(), limit)
 			result.PeakMemory = max(result.PeakMemory, used)
@@ -208,13 +204,13 @@ func (k *keeper) members() (pids []int) {
 	return pids
 }
 
-func (k *keeper) killAll() {
+func (k *keeper) signalAll(signal syscall.Signal) {
 	if k.Root != "" {
-		_ = unix.Kill(-1, unix.SIGKILL) // the cell's process namespace, less the keeper
+		_ = unix.Kill(-1, signal) // the cell's process namespace, less the keeper
 		return
 	}
 	for _, pid := range descendants() {
-		_ = unix.Kill(pid, unix.SIGKILL)
+		_ = unix.Kill(pid, signal)
 	}
 }
 

@@ -25,6 +25,7 @@ type order struct {
 	Run    *Command
 	Dir    string
 	Signal syscall.Signal
+	Until  instant
 }
 
 // link carries length-prefixed JSON and open files between a pilot and a keeper.

@@ -19,14 +19,12 @@ type Command struct {
 	Env []string
 	// Memory, if not zero, is the most that all its processes may hold, in bytes.
 	Memory int64
-	// StartTime is for how long Signals are dropped if the program has yet to catch them.
-	StartTime time.Duration
 
-	Stdout, Stderr io.Writer `json:"-"`
-	// Terminate, once closed, has SIGTERM sent to the program.
-	Terminate <-chan struct{} `json:"-"`
-	// Signals are sent to the program too.
-	Signals <-chan syscall.Signal `json:"-"`
+	// Until, if set, is when all its processes are stopped, as by SIGSTOP.
+	Until time.Time `json:"-"`
+	// Steering is read while the program runs.
+	Steering       <-chan Steer `json:"-"`
+	Stdout, Stderr io.Writer    `json:"-"`
 }
 
 // Result says how a program ended.
@@ -36,7 +34,7 @@ type Result struct {
 	// ExitCode is -1 if Signal ended the program.
 	ExitCode int
 	Signal   syscall.Signal
-	// Terminated is set if Command.Terminate's signal was sent in time to be seen.
+	// Terminated is set if a Steer's SIGTERM was sent in time to be seen.
 	Terminated bool
 	// Disturbed is set if the cell itself got SIGTERM, as when a batch system
 	// signals every process of the pilot's allocation.
@@ -63,12 +61,12 @@ func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
 		}
 	}
 	if err == nil {
-		err = c.link.send(order{Run: &cmd, Dir: c.Inside(c.Work())}, writing...)
+		err = c.link.send(order{Run: &cmd, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, writing...)
 	}
 	closeAll(writing)
 	var result Result
 	if err == nil {
-		result, err = c.await(ctx, cmd.Terminate, cmd.Signals)
+		result, err = c.await(ctx, cmd.Steering)
 	}
 	if err == nil {
 		err = reopen(c.Work())
@@ -118,19 +116,16 @@ func drain(w io.Writer, r *os.File) {
 	}
 }
 
-// await relays signals to the keeper until it reports the program's end.
-func (c *Cell) await(ctx context.Context, terminate <-chan struct{}, signals <-chan syscall.Signal) (Result, error) {
+// await relays steering to the keeper until it reports the program's end.
+func (c *Cell) await(ctx context.Context, steering <-chan Steer) (Result, error) {
 	done := make(chan struct{})
 	var relay sync.WaitGroup
 	relay.Go(func() {
 		// A failed send means that the keeper is gone, which receive reports.
 		for {
 			select {
-			case <-terminate:
-				terminate = nil
-				_ = c.link.send(order{Signal: syscall.SIGTERM})
-			case signal := <-signals:
-				_ = c.link.send(order{Signal: signal})
+			case s := <-steering:
+				_ = c.link.send(order{Signal: s.Signal, Until: instantOf(s.Until)})
 			case <-ctx.Done():
 				_ = c.link.send(order{Signal: syscall.SIGKILL})
 				return

@@ -13,6 +13,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"example.org/tess/internal/waittest"
 )
 
 func must(t testing.TB, err error) {
@@ -148,15 +150,6 @@ func sleepers(seconds string) int {
 	return n
 }
 
-func eventually(t *testing.T, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(20 * time.Second); !ok(); time.Sleep(5 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("timed out waiting until " + what)
-		}
-	}
-}
-
 func TestDaemonsEndWithTheirProgram(t *testing.T) {
 	bothModes(t, func(t *testing.T, c *Cell) {
 		mark := fmt.Sprintf("600.%d", os.Getpid())
@@ -179,10 +172,10 @@ func TestKilledPilotLeavesNoProcess(t *testing.T) {
 		pilot := exec.Command(os.Args[0], "-test.run=^"+t.Name()+"$")
 		pilot.Env = append(os.Environ(), "SANDBOX_MARK="+mark, "SANDBOX_DIR="+t.TempDir(), fmt.Sprint("SANDBOX_PLAIN=", plain))
 		must(t, pilot.Start())
-		eventually(t, "the job runs", func() bool { return sleepers(mark) == 2 })
+		waittest.Until(t, "the job runs", func() bool { return sleepers(mark) == 2 })
 		must(t, pilot.Process.Kill())
 		_ = pilot.Wait()
-		eventually(t, "the job is gone", func() bool { return sleepers(mark) == 0 })
+		waittest.Until(t, "the job is gone", func() bool { return sleepers(mark) == 0 })
 	}
 }
 
@@ -199,9 +192,9 @@ func whenReady(t *testing.T, do func()) io.Writer {
 
 func TestTerminateAndKill(t *testing.T) {
 	bothModes(t, func(t *testing.T, c *Cell) {
-		terminate := make(chan struct{})
-		cmd := script("trap 'exit 85' TERM; echo ready; sleep 600 & wait", whenReady(t, func() { close(terminate) }))
-		cmd.Terminate = terminate
+		steering := make(chan Steer, 1)
+		cmd := script("trap 'exit 85' TERM; echo ready; sleep 600 & wait", whenReady(t, func() { steering <- Steer{Signal: syscall.SIGTERM} }))
+		cmd.Steering = steering
 		result, err := c.Run(t.Context(), cmd)
 		if err != nil || result.ExitCode != 85 || !result.Terminated {
 			t.Errorf("terminated: %+v, %v", result, err)

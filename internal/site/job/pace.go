@@ -1,0 +1,54 @@
+package job
+
+import "time"
+
+// pace keeps a program from working more than one interval past its last stored save.
+//
+// The program runs only until a time that the pilot has granted, and its keeper
+// stops it then. So the pilot can put a ceiling on the work done, however late it is
+// itself: all the time granted that has passed, less stalls. A position is such a
+// ceiling, counted from the attempt's start. A save has the position at which it
+// was asked for, and so holds at least all the work before that.
+type pace struct {
+	interval time.Duration
+	at       time.Duration // the position when it was last advanced
+	asked    time.Duration // that of the last request to save, or of the run's start
+
+	advanced time.Time
+	stalled  time.Duration // the meter's reading then
+	until    time.Time     // zero if the program may run for ever
+}
+
+// lead is how long before the interval's end a save is asked for. One that is stored by then stops nothing.
+func (p *pace) lead() time.Duration { return p.interval / 16 }
+
+// toAsk is the work left before the next save is due.
+func (p *pace) toAsk() time.Duration { return p.asked + p.interval - p.lead() - p.at }
+
+// advance moves on to now, and returns how long the program may have worked meanwhile.
+func (p *pace) advance(now time.Time, stalled time.Duration) time.Duration {
+	passed := now.Sub(p.advanced)
+	granted := passed
+	if !p.until.IsZero() {
+		granted = min(passed, p.until.Sub(p.advanced))
+	}
+	// Stalls are taken to have fallen while it was stopped, as far as they can have.
+	worked := max(min(granted, passed-(stalled-p.stalled)), 0)
+	p.at, p.advanced, p.stalled = p.at+worked, now, stalled
+	return worked
+}
+
+// grant lets the program run until it is an interval past the stored position, and reports whether that is news.
+// One that has yet to answer a request to save cannot do so stopped, and gets a little more each time.
+func (p *pace) grant(stored time.Duration, answering bool) bool {
+	left := stored + p.interval - p.at
+	if answering {
+		left = max(left, p.lead())
+	}
+	until := p.advanced.Add(left)
+	if left <= 0 || !until.After(p.until) {
+		return false
+	}
+	p.until = until
+	return true
+}
