@@ -90,6 +90,7 @@ type program struct {
 	inputs  []string
 	replay  *os.File
 	events  events
+	left    *syscall.Timeval // of the current sleep; see Gauge
 }
 
 var errTerminated = errors.New("told to stop")
@@ -141,6 +142,9 @@ func (p *program) start(socket, name string) (err error) {
 		return err
 	}
 	p.replay = conn
+	if p.left, err = shareGauge(conn); err != nil {
+		return err
+	}
 	p.report(Hello, p.attempt+" "+name)
 	if p.Brief, err = readBrief(bufio.NewReader(conn)); err != nil {
 		return fmt.Errorf("ask the replay about job %s: %w", name, err)

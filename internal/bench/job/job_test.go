@@ -16,12 +16,14 @@ import (
 	"time"
 
 	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/waittest"
 )
 
 // A run is the program, started from the test's own binary, and the replay's end of its socket.
 type run struct {
 	*exec.Cmd
 	lines *bufio.Scanner
+	gauge Gauge
 }
 
 func start(t *testing.T, dir string, b Brief, inputs ...string) run {
@@ -41,8 +43,13 @@ func start(t *testing.T, dir string, b Brief, inputs ...string) run {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { conn.Close() })
+	gauge, err := ReceiveGauge(conn.(*net.UnixConn))
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { gauge.Close() })
 	fmt.Fprintln(conn, b)
-	return run{cmd, bufio.NewScanner(conn)}
+	return run{cmd, bufio.NewScanner(conn), gauge}
 }
 
 // await returns the time slept that the next message of that kind gives.
@@ -98,4 +105,29 @@ func TestAPauseStopsProgress(t *testing.T) {
 		t.Errorf("it slept for %v, but was awake for only %v", slept, awake)
 	}
 	_ = r.Wait()
+}
+
+func TestTheGaugeCountsSleepUpToADeathOrAStopBeforeIt(t *testing.T) {
+	const nap = 300 * time.Millisecond
+	for _, stopped := range []bool{false, true} {
+		began := time.Now()
+		r := start(t, t.TempDir(), Brief{Compute: steps * time.Hour})
+		r.await(t, Work)
+		waittest.Until(t, "it sleeps", func() bool {
+			call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", r.Process.Pid))
+			return bytes.Contains(call, []byte("poll")) || bytes.Contains(call, []byte("select"))
+		})
+		time.Sleep(nap)
+		var away time.Duration
+		if stopped {
+			_ = r.Process.Signal(syscall.SIGSTOP)
+			_, _ = syscall.Wait4(r.Process.Pid, nil, syscall.WUNTRACED, nil)
+			away = time.Second
+			time.Sleep(away)
+		}
+		_, _ = r.Process.Kill(), r.Wait()
+		if slept, awake := time.Hour-r.gauge.Left(), time.Since(began)-away; slept < nap || slept > awake {
+			t.Errorf("stopped %v: the gauge says %v, not between %v and %v", stopped, slept, nap, awake)
+		}
+	}
 }

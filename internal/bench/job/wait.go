@@ -14,6 +14,7 @@ const (
 	toldToStop = 'T'
 	toldToSave = 'S'
 	hasRead    = 'R'
+	resumed    = 'C' // after a stop, so that the replay is told when the sleep went on
 )
 
 // events is a pipe, so that one system call can wait for a time and for all of the above.
@@ -23,15 +24,18 @@ func (e events) post(event byte) { _, _ = syscall.Write(e[1], []byte{event}) }
 
 func catchSignals() (e events, err error) {
 	signals := make(chan os.Signal, 4)
-	signal.Notify(signals, syscall.SIGTERM, SaveSignal)
+	signal.Notify(signals, syscall.SIGTERM, SaveSignal, syscall.SIGCONT)
 	if err := syscall.Pipe(e[:]); err != nil {
 		return e, err
 	}
 	go func() {
 		for s := range signals {
-			if s == SaveSignal {
+			switch s {
+			case SaveSignal:
 				e.post(toldToSave)
-			} else {
+			case syscall.SIGCONT:
+				e.post(resumed)
+			default:
 				e.post(toldToStop)
 			}
 		}
@@ -84,12 +88,12 @@ func (p *program) read(part []byte) error {
 // each, which for a thousand jobs is six cores.
 func (p *program) sleepUntil(slept time.Duration) error {
 	for {
+		*p.left = syscall.NsecToTimeval(int64(max(0, slept-p.slept)))
 		p.report(Work, fmt.Sprint(int64(slept)))
 		var watched syscall.FdSet
 		watched.Bits[p.events[0]/64] = 1 << (p.events[0] % 64)
-		left := syscall.NsecToTimeval(int64(max(0, slept-p.slept)))
-		ready, err := syscall.Select(p.events[0]+1, &watched, nil, nil, &left)
-		p.slept = max(p.slept, slept-time.Duration(left.Nano()))
+		ready, err := syscall.Select(p.events[0]+1, &watched, nil, nil, p.left)
+		p.slept = max(p.slept, slept-time.Duration(p.left.Nano()))
 		if ready > 0 {
 			_, err = p.handle()
 		}

@@ -112,6 +112,11 @@ func (w *Witness) serve(conn net.Conn) {
 	defer conn.Close()
 	w.running.Add(1)
 	defer w.running.Add(-1)
+	gauge, err := job.ReceiveGauge(conn.(*net.UnixConn))
+	if err != nil { // it was killed as it started
+		return
+	}
+	defer gauge.Close()
 	lines := bufio.NewScanner(conn)
 	next := func() (m message, ok bool) {
 		if ok = lines.Scan(); ok {
@@ -136,7 +141,7 @@ func (w *Witness) serve(conn net.Conn) {
 		if m, alive = next(); !alive {
 			m.sleptS = last.sleptS
 			if last.what == job.Work { // it was killed in its sleep
-				m.sleptS = max(last.sleptS, min(last.sleptS+m.atS-last.atS, nanoseconds(last.detail)))
+				m.sleptS = max(last.sleptS, min(last.sleptS+m.atS-last.atS, nanoseconds(last.detail)-gauge.Left().Seconds()))
 			}
 		}
 		account(&run, last, m)
