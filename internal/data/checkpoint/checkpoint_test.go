@@ -9,12 +9,14 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/waittest"
 )
 
 const limit = 1 << 20
@@ -82,7 +84,7 @@ func (r *region) save(id *api.AttemptID, serial uint64, on ...*testCache) {
 	p := state(id, serial).Parcel(r.t)
 	r.check(r.client.Save(r.t.Context(), r.capability(id), id, serial, p))
 	for _, c := range on {
-		nodetest.Await(r.t, "a copy on "+c.Name, func() bool {
+		waittest.Until(r.t, "a copy on "+c.Name, func() bool {
 			_, err := os.Stat((&vault{dir: c.Dir + "/checkpoints"}).path(job{id.Task, id.Job}, Version{id.Attempt, serial, p.Hash}))
 			return err == nil
 		})
@@ -266,4 +268,45 @@ func TestAnEmptyCacheDoesNotSpeakForTwoSlowOnes(t *testing.T) {
 	transport.late.Store(r.keeper(0, 1).Address, true)
 	r.client = NewClient(&http.Client{Transport: transport}, "r0", r.Directory)
 	r.mustResume(0, []uint32{1}, 1, 1)
+}
+
+type roundTripper func(*http.Request) (*http.Response, error)
+
+func (f roundTripper) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+// through returns the region as seen by a client that calls before ahead of each request.
+func (r *region) through(before func(*http.Request)) *region {
+	direct := r.Matchmaker.Dialer.Bulk(api.Role_ROLE_CACHE)
+	r.t.Cleanup(direct.CloseIdleConnections)
+	seen := *r
+	seen.client = NewClient(&http.Client{Transport: roundTripper(func(req *http.Request) (*http.Response, error) {
+		before(req)
+		return direct.RoundTrip(req)
+	})}, "r0", r.Directory)
+	return &seen
+}
+
+func TestAQuickCacheWithAnOldSaveDoesNotSpeakForASlowOne(t *testing.T) {
+	r := newRegion(t, 2)
+	quick, slow := r.keeper(0, 0), r.keeper(0, 1)
+	r.save(attempt(0, 1), 1, quick, slow)
+	quick.stop()
+	r.save(attempt(0, 1), 2, slow)
+	r.start(quick)
+	r.through(func(req *http.Request) {
+		if req.URL.Host == slow.Address {
+			time.Sleep(r.client.patience() / 2)
+		}
+	}).mustResume(0, []uint32{1}, 1, 2)
+}
+
+func TestALoadOutlastsAStaleAttemptThatGoesOnSaving(t *testing.T) {
+	r, serial := newRegion(t, 1), uint64(1)
+	r.save(attempt(0, 1), serial)
+	r.through(func(req *http.Request) {
+		if req.URL.Path != jobPath(attempt(0, 1)) && serial < 6 {
+			serial++
+			r.save(attempt(0, 1), serial)
+		}
+	}).mustResume(0, []uint32{1}, 1, 6)
 }

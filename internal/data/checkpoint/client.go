@@ -12,6 +12,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
+	"maps"
 	"net/http"
 	"os"
 	"slices"
@@ -145,36 +147,48 @@ type Loaded struct {
 // Load unpacks the newest whole checkpoint of the attempts in resume into dir,
 // which it empties first. With ErrNone it leaves dir empty.
 func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*Loaded, error) {
-	const rounds = 3
+	// An attempt that has not heard of its successor goes on saving, and may replace what was just listed.
+	const rounds, mostReplaced = 3, 20
 	var failures []error
-	for round := range rounds {
-		// Later rounds wait longer, in case the checkpoint is behind a slow link.
-		patience := c.patience() << (2 * round)
-		offers, err := c.find(ctx, capability, id, resume, c.patience()<<round)
-		failures = []error{err}
-		if err != nil && round < rounds-1 {
-			continue // an older save, or none, is a last resort
+	for round, replaced := 0, 0; round < rounds; round++ {
+		offers, unheard := c.find(ctx, capability, id, resume, c.patience()<<round)
+		// An older save, or none, is a last resort. A lone cache that is unheard has a
+		// better one only if its partner was late for the last saves, so it gets less time.
+		last := round == rounds-1
+		if failures = unheard; !last && len(unheard) > round {
+			continue
 		}
-		again := false
+		var missed *offer // one that another round may bring
 		for _, o := range offers {
-			m, err := c.unpack(ctx, capability, id, o, dir, patience)
+			if missed != nil && missed.Version != o.Version && !last {
+				break
+			}
+			// Later rounds wait longer, in case the checkpoint is behind a slow link.
+			m, err := c.unpack(ctx, capability, id, o, dir, c.patience()<<(2*round))
 			if err == nil {
 				return &Loaded{o.Version, m}, nil
 			}
 			if errors.Is(err, parcel.ErrLocal) {
 				return nil, err
 			}
-			failures = append(failures, err)
-			again = again || !errors.Is(err, parcel.ErrCorrupt)
+			if failures = append(failures, err); !errors.Is(err, parcel.ErrCorrupt) {
+				missed = &o
+			}
 		}
-		if !again {
+		if missed == nil {
 			break
+		}
+		if pulse.Status(errors.Join(failures[len(unheard):]...)) == http.StatusNotFound && replaced < mostReplaced {
+			round, replaced = round-1, replaced+1
 		}
 	}
 	if err := errors.Join(ctx.Err(), empty(dir)); err != nil {
 		return nil, err
 	}
-	return nil, errors.Join(ErrNone, errors.Join(failures...))
+	if len(failures) > 0 {
+		slog.Warn("no checkpoint could be had", "attempt", id, "error", errors.Join(failures...))
+	}
+	return nil, ErrNone
 }
 
 type offer struct {
@@ -183,25 +197,24 @@ type offer struct {
 	rank    int // of its attempt in resume
 }
 
-// find asks the caches what they have, and returns it best first. Once one has
-// a checkpoint of the newest attempt, the others get only a moment more. The error
-// says that a better one may lie with caches that did not answer.
-func (c *Client) find(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, patience time.Duration) ([]offer, error) {
+// find asks the caches what they have, and returns it best first. A save counts as stored once one
+// cache has it, so all that may hold the newest attempt's are waited for. unheard says why some gave no answer.
+func (c *Client) find(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, patience time.Duration) (offers []offer, unheard []error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var addresses []string
-	for _, r := range resume {
-		addresses = append(addresses, api.Addresses(keepers(id, r.GetCaches()))...)
+	waiting := map[string]int{} // by cache, the rank of the newest attempt that may have saved there
+	for rank, r := range slices.Backward(resume) {
+		for _, n := range keepers(id, r.GetCaches()) {
+			waiting[n.GetAddress()] = rank
+		}
 	}
-	slices.Sort(addresses)
-	addresses = slices.Compact(addresses)
 	type answer struct {
 		address  string
 		versions []Version
 		err      error
 	}
-	answers := make(chan answer, len(addresses))
-	for _, address := range addresses {
+	answers := make(chan answer, len(waiting))
+	for address := range waiting {
 		go func() {
 			a := answer{address: address}
 			text, err := c.pulse.Fetch(ctx, pulse.Request{Method: http.MethodGet, Address: address, Path: jobPath(id), Token: capability}, patience)
@@ -211,29 +224,27 @@ func (c *Client) find(ctx context.Context, capability string, id *api.AttemptID,
 			answers <- a
 		}()
 	}
-	var offers []offer
-	var failures []error
-	for range addresses {
+	best := len(resume)
+	matters := func(rank int) bool { return rank <= best }
+	var failed []answer
+	for ranks := maps.Clone(waiting); slices.ContainsFunc(slices.Collect(maps.Values(ranks)), matters); {
 		a := <-answers
-		if a.err != nil {
-			failures = append(failures, fmt.Errorf("%s: %w", a.address, a.err))
+		if delete(ranks, a.address); a.err != nil {
+			failed = append(failed, a)
 		}
 		for _, v := range a.versions {
-			rank := slices.IndexFunc(resume, func(r *api.Resume) bool { return r.GetAttempt() == v.Attempt })
-			if rank >= 0 {
-				offers = append(offers, offer{v, a.address, rank})
+			if rank := slices.IndexFunc(resume, func(r *api.Resume) bool { return r.GetAttempt() == v.Attempt }); rank >= 0 {
+				offers, best = append(offers, offer{v, a.address, rank}), min(best, rank)
 			}
-			if rank == 0 {
-				defer time.AfterFunc(patience/4, cancel).Stop()
-			}
+		}
+	}
+	for _, a := range failed {
+		if matters(waiting[a.address]) {
+			unheard = append(unheard, fmt.Errorf("%s: %w", a.address, a.err))
 		}
 	}
 	slices.SortStableFunc(offers, func(a, b offer) int { return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.Serial, a.Serial)) })
-	// Fewer silent caches than a save has copies cannot hide it, so they are not worth waiting for.
-	if len(offers) > 0 && offers[0].rank == 0 || len(failures) < min(copies, len(addresses)) {
-		failures = nil
-	}
-	return offers, errors.Join(failures...)
+	return offers, unheard
 }
 
 func (c *Client) unpack(ctx context.Context, capability string, id *api.AttemptID, o offer, dir string, patience time.Duration) (*parcel.Manifest, error) {
