@@ -31,6 +31,8 @@ type machine struct {
 	reads map[uint64]int
 	saved []byte
 	hash  parcel.Hash
+	// onSave, if set before a run, comes first in each save and may fail it.
+	onSave func(context.Context) error
 }
 
 func must(t *testing.T, err error) {
@@ -44,7 +46,7 @@ func newMachine(t *testing.T, change ...func(*sandbox.Config, *Config)) *machine
 	t.Parallel()
 	m := &machine{t: t, files: map[uint64]string{}, reads: map[uint64]int{}, settings: &api.Settings{LeaseS: 60}}
 	box := sandbox.Config{Dir: t.TempDir(), MaxIdle: 4}
-	cfg := Config{Dir: t.TempDir(), Source: m, Checkpoints: m, Settings: func() *api.Settings { return m.settings }, SoftwareBytes: 1 << 20}
+	cfg := Config{Dir: t.TempDir(), Source: m, Checkpoints: m, Settings: func() *api.Settings { return m.settings }, SoftwareBytes: 1 << 20, StartTime: 2 * time.Second}
 	for _, f := range change {
 		f(&box, &cfg)
 	}
@@ -52,7 +54,6 @@ func newMachine(t *testing.T, change ...func(*sandbox.Config, *Config)) *machine
 	cfg.Cells, err = sandbox.New(box)
 	must(t, err)
 	t.Cleanup(cfg.Cells.Close)
-	cfg.StartTime = 2 * time.Second
 	m.runner, err = NewRunner(cfg)
 	must(t, err)
 	t.Cleanup(m.runner.Close)
@@ -93,7 +94,12 @@ func (m *machine) Copy(_ context.Context, w io.Writer, in *api.Input, offset, le
 
 func (*machine) Warm(context.Context, *api.AttemptID) {}
 
-func (m *machine) Save(_ context.Context, _ string, _ *api.AttemptID, _ uint64, p *parcel.Parcel) (err error) {
+func (m *machine) Save(ctx context.Context, _ string, _ *api.AttemptID, _ uint64, p *parcel.Parcel) (err error) {
+	if m.onSave != nil {
+		if err := m.onSave(ctx); err != nil {
+			return err
+		}
+	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.hash = p.Hash

@@ -1,10 +1,12 @@
 package job
 
 import (
+	"strings"
 	"testing"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/sandbox"
 )
 
 const reclaimedOutcome = api.Outcome_OUTCOME_RECLAIMED
@@ -120,13 +122,28 @@ until [ $n -ge 9 ]; do sleep 0.01; done; [ $(($(date +%s) - from)) -lt 8 ] && ec
 	newMachine(t).run(b).gives(map[string]string{"out": "soon\n"})
 }
 
-func TestASlowStartCostsNoTry(t *testing.T) {
-	const slow = "sleep 2.5; echo started > out"
+func TestTheDefaultTimeToStartIsThirtySeconds(t *testing.T) {
+	if got := newMachine(t, defaultStart).runner.cfg.StartTime; got != 30*time.Second {
+		t.Errorf("it is %v", got)
+	}
+}
+
+func defaultStart(_ *sandbox.Config, cfg *Config) { cfg.StartTime = 0 }
+
+func TestASlowStartCostsNoTryAndNoRestart(t *testing.T) {
+	const slow = "echo cue >&2; sleep 2.5; echo started > out"
 	for _, b := range []*api.Binding{saving(slow, 0.6), savingLive(slow)} {
 		t.Run("signal "+b.GetProgram().GetSaveSignal(), func(t *testing.T) {
-			m := newMachine(t)
-			m.runner.cfg.StartTime = answerTime // the default
-			m.run(b).gives(map[string]string{"out": "started\n"})
+			var printed strings.Builder
+			newMachine(t, defaultStart).runWith(b, Options{Stderr: &printed}).gives(map[string]string{"out": "started\n"})
+			if printed.String() != "cue\n" {
+				t.Errorf("it printed %q", printed.String())
+			}
 		})
 	}
+}
+
+func TestAnEarlySignalThatFindsNothingToSaveCostsNoTry(t *testing.T) {
+	b := saving(`trap 'exit 85' TERM; sleep 0.5 & wait; echo whole > out`, 0.3)
+	newMachine(t).run(b).gives(map[string]string{"out": "whole\n"})
 }

@@ -60,8 +60,10 @@ func (h *hold) set(until instant) {
 	}
 }
 
+// stop repeats itself, since others may continue a process too.
 func (h *hold) stop() {
 	h.stopped = true
+	h.timer.Reset(250 * time.Millisecond)
 	h.k.signalAll(unix.SIGSTOP)
 }
 

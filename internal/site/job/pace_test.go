@@ -1,0 +1,111 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/pulse"
+)
+
+// The pilot wakes at random, up to many intervals late. The program works whenever it may and is not stalled.
+func TestWorkStaysWithinAnIntervalHoweverLateThePilotIs(t *testing.T) {
+	const interval = 160
+	for seed := range uint64(200) {
+		rng, now := rand.New(rand.NewPCG(seed, 0)), time.Unix(1, 0)
+		p := pace{interval: interval, advanced: now, until: now}
+		p.grant(0, false)
+		var work, stalled, askedWork, storedWork, stored time.Duration
+		for range 300 {
+			for range rng.IntN(1 << rng.IntN(10)) {
+				if now = now.Add(1); rng.IntN(10) == 0 {
+					stalled++
+				} else if !now.After(p.until) {
+					work++
+				}
+			}
+			if work-storedWork > interval {
+				t.Fatalf("seed %d: %d of work is not stored", seed, work-storedWork)
+			}
+			if p.advance(now, stalled); rng.IntN(3) == 0 {
+				stored, storedWork = p.asked, askedWork
+			}
+			if p.toAsk() <= 0 {
+				p.asked, askedWork = p.at, work
+			}
+			p.grant(stored, false)
+		}
+		if storedWork < 10*interval {
+			t.Fatalf("seed %d: it got only to %d", seed, storedWork)
+		}
+	}
+}
+
+// tickers take 150 ticks of at least 10 ms, print a dot for each, and are to save every 0.3 s.
+func tickers() map[string]*api.Binding {
+	const loop = `n=$(cat ckpt/n 2>/dev/null || echo 0)
+while [ $n -lt 150 ]; do sleep 0.01; n=$((n+1)); printf . >&2; done; echo $n > out`
+	return map[string]*api.Binding{
+		"exits": saving(`trap 'echo $n > ckpt/n; exit 85' TERM; `+loop, 0.3),
+		"live":  savingLive(`trap 'echo $n > new; mv new ckpt/n' USR1; ` + loop),
+	}
+}
+
+func TestAProgramWaitsForASlowSave(t *testing.T) {
+	for name, b := range tickers() {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			var ticks, saves, ahead atomic.Int64
+			m.onSave = func(context.Context) error {
+				if saves.Add(1) == 1 {
+					before := ticks.Load()
+					time.Sleep(2 * time.Second)
+					ahead.Store(ticks.Load() - before)
+				}
+				return nil
+			}
+			m.runWith(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+				ticks.Add(int64(strings.Count(string(p), ".")))
+				return len(p), nil
+			})}).gives(map[string]string{"out": "150\n"})
+			if ahead.Load() > 15 || saves.Load() < 2 {
+				t.Errorf("it ran %d ticks past the first of %d saves before that was stored", ahead.Load(), saves.Load())
+			}
+		})
+	}
+}
+
+func TestAProgramGoesOnWhenItsCachesAreGone(t *testing.T) {
+	for _, failure := range []error{errors.New("refused"), pulse.ErrSilent} {
+		for name, b := range tickers() {
+			t.Run(name+" "+failure.Error(), func(t *testing.T) {
+				m := newMachine(t)
+				m.settings.LeaseS, m.onSave = 0.1, func(context.Context) error { return failure }
+				m.run(b).gives(map[string]string{"out": "150\n"})
+			})
+		}
+	}
+}
+
+func TestAStoppedProgramSavesOnNotice(t *testing.T) {
+	m, b := newMachine(t), tickers()["live"]
+	b.Program.Command[2] = `trap 'echo 150 > ckpt/n; exit 85' TERM; ` + b.GetProgram().GetCommand()[2]
+	given, deadline := make(chan struct{}), time.Now().Add(time.Minute)
+	var saves atomic.Int64
+	m.onSave = func(context.Context) error {
+		if saves.Add(1) == 1 {
+			time.Sleep(time.Second)
+			close(given)
+		}
+		return nil
+	}
+	m.runWith(b, Options{Notice: Notice{given, func() time.Time { return deadline }}}).ends(reclaimedOutcome, "reclaimed")
+	if !strings.HasSuffix(strings.Trim(string(m.saved), "."), "150\n") {
+		t.Errorf("the last save is %q", m.saved)
+	}
+}

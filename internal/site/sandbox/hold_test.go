@@ -1,0 +1,105 @@
+package sandbox
+
+import (
+	"bytes"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.org/tess/internal/waittest"
+)
+
+// background starts cmd, and returns a way to steer it and to wait for its exit code.
+func background(t *testing.T, c *Cell, cmd Command) (steering chan Steer, wait func() int) {
+	steering = make(chan Steer)
+	cmd.Steering = steering
+	var result Result
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		var err error
+		if result, err = c.Run(t.Context(), cmd); err != nil {
+			t.Error(err)
+		}
+	}()
+	t.Cleanup(func() { <-done })
+	return steering, func() int { <-done; return result.ExitCode }
+}
+
+// states returns the first letter of the state of each process whose command line has the mark.
+func states(mark string) (letters string, pids []string) {
+	files, _ := filepath.Glob("/proc/[0-9]*/cmdline")
+	for _, file := range files {
+		if line, _ := os.ReadFile(file); bytes.Contains(line, []byte(mark)) {
+			stat, _ := os.ReadFile(filepath.Dir(file) + "/stat")
+			if _, rest, ok := strings.Cut(string(stat), ") "); ok {
+				letters, pids = letters+rest[:1], append(pids, filepath.Base(filepath.Dir(file)))
+			}
+		}
+	}
+	return letters, pids
+}
+
+func TestAllProcessesStopWhenTheirTimeIsUp(t *testing.T) {
+	bothModes(t, func(t *testing.T, c *Cell) {
+		mark := "800." + time.Now().Format("150405.000000")[7:]
+		steering, wait := background(t, c, script("trap 'exit 85' TERM; setsid sleep "+mark+" & wait", io.Discard))
+		until := func(want string) {
+			waittest.Until(t, "the states are "+want, func() bool { got, _ := states(mark); return got == want })
+		}
+		until("SS")
+		steering <- Steer{Until: time.Now().Add(50 * time.Millisecond)}
+		until("TT")
+		_, pids := states(mark)
+		must(t, exec.Command("sh", "-c", "kill -CONT "+strings.Join(pids, " ")).Run())
+		until("TT")
+		steering <- Steer{Until: time.Now().Add(time.Hour)}
+		until("SS")
+		steering <- Steer{Until: time.Now()}
+		until("TT")
+		steering <- Steer{Signal: syscall.SIGTERM}
+		if code := wait(); code != 85 {
+			t.Errorf("exit code %d", code)
+		}
+	})
+}
+
+func TestListens(t *testing.T) {
+	if _, err := os.Stat("/usr/bin/python3"); err != nil {
+		t.Skip(err)
+	}
+	const block = "pthread_sigmask(SIG_BLOCK, [SIGUSR1]); "
+	bothModes(t, func(t *testing.T, c *Cell) {
+		for way, code := range map[string]string{
+			"handler":  "signal(SIGUSR1, lambda *_: os._exit(85)); time.sleep(600)",
+			"sigwait":  block + "sigwait([SIGUSR1])",
+			"signalfd": block + "os.read(ctypes.CDLL(None).signalfd(-1, (ctypes.c_uint64 * 16)(1 << SIGUSR1-1), 0), 128)",
+		} {
+			ready := make(chan struct{})
+			steering, wait := background(t, c, script(`exec python3 -c 'import ctypes, os, time; from signal import *; print(flush=True)
+while not os.path.exists("`+way+`"): time.sleep(0.01)
+`+code+`; os._exit(85)'`, whenReady(t, func() { close(ready) })))
+			if <-ready; c.Listens(syscall.SIGUSR1) {
+				t.Errorf("%s: it listens before it is set up", way)
+			}
+			must(t, os.WriteFile(c.Work()+"/"+way, nil, 0o644))
+			// Several looks in a row, so that the moment between blocking and waiting is not enough.
+			looks := 0
+			waittest.Until(t, "it listens by "+way, func() bool {
+				if looks++; !c.Listens(syscall.SIGUSR1) {
+					looks = 0
+				}
+				return looks == 20
+			})
+			steering <- Steer{Signal: syscall.SIGUSR1}
+			if code := wait(); code != 85 {
+				t.Errorf("%s: exit code %d", way, code)
+			}
+		}
+	})
+}
