@@ -616,6 +616,7 @@ type SyncResponse struct {
 	Bindings      []*Binding             `protobuf:"bytes,2,rep,name=bindings,proto3" json:"bindings,omitempty"`                              // logged for this incarnation and not listed in that request; may repeat
 	Stop          []*AttemptID           `protobuf:"bytes,3,rep,name=stop,proto3" json:"stop,omitempty"`                                      // held, but stale: kill and forget
 	Settled       []*AttemptID           `protobuf:"bytes,4,rep,name=settled,proto3" json:"settled,omitempty"`                                // reports that are logged or rejected: forget
+	Committed     []*AttemptID           `protobuf:"bytes,22,rep,name=committed,proto3" json:"committed,omitempty"`                           // some of settled that saved and won: their checkpoints may go
 	Directory     *Directory             `protobuf:"bytes,5,opt,name=directory,proto3" json:"directory,omitempty"`                            // if newer than the pilot's
 	Session       string                 `protobuf:"bytes,6,opt,name=session,proto3" json:"session,omitempty"`                                // a renewed one
 	LeaderSilent  bool                   `protobuf:"varint,7,opt,name=leader_silent,json=leaderSilent,proto3" json:"leader_silent,omitempty"` // the relay has not heard from a leader lately
@@ -679,6 +680,13 @@ func (x *SyncResponse) GetStop() []*AttemptID {
 func (x *SyncResponse) GetSettled() []*AttemptID {
 	if x != nil {
 		return x.Settled
+	}
+	return nil
+}
+
+func (x *SyncResponse) GetCommitted() []*AttemptID {
+	if x != nil {
+		return x.Committed
 	}
 	return nil
 }
@@ -1460,12 +1468,13 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x06stored\x18\x03 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12$\n" +
-	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\"\xea\x02\n" +
+	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\"\x9c\x03\n" +
 	"\fSyncResponse\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
 	"\bbindings\x18\x02 \x03(\v2\x10.tess.v1.BindingR\bbindings\x12&\n" +
 	"\x04stop\x18\x03 \x03(\v2\x12.tess.v1.AttemptIDR\x04stop\x12,\n" +
 	"\asettled\x18\x04 \x03(\v2\x12.tess.v1.AttemptIDR\asettled\x120\n" +
+	"\tcommitted\x18\x16 \x03(\v2\x12.tess.v1.AttemptIDR\tcommitted\x120\n" +
 	"\tdirectory\x18\x05 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x18\n" +
 	"\asession\x18\x06 \x01(\tR\asession\x12#\n" +
 	"\rleader_silent\x18\a \x01(\bR\fleaderSilent\x12.\n" +
@@ -1604,37 +1613,38 @@ var file_api_pilot_proto_depIdxs = []int32{
 	8,  // 12: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
 	22, // 13: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
 	22, // 14: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	24, // 15: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	22, // 16: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	25, // 17: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	22, // 18: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	26, // 19: tess.v1.Binding.program:type_name -> tess.v1.Program
-	27, // 20: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	28, // 21: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	28, // 22: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	9,  // 23: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	19, // 24: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	28, // 25: tess.v1.Binding.image:type_name -> tess.v1.Input
-	29, // 26: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	12, // 27: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	11, // 28: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	30, // 29: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	3,  // 30: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	16, // 31: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	7,  // 32: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	3,  // 33: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	7,  // 34: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	3,  // 35: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
-	10, // 36: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	14, // 37: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	7,  // 38: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
-	13, // 39: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	15, // 40: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	38, // [38:41] is the sub-list for method output_type
-	35, // [35:38] is the sub-list for method input_type
-	35, // [35:35] is the sub-list for extension type_name
-	35, // [35:35] is the sub-list for extension extendee
-	0,  // [0:35] is the sub-list for field type_name
+	22, // 15: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	24, // 16: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	22, // 17: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	25, // 18: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	22, // 19: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	26, // 20: tess.v1.Binding.program:type_name -> tess.v1.Program
+	27, // 21: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	28, // 22: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	28, // 23: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	9,  // 24: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	19, // 25: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	28, // 26: tess.v1.Binding.image:type_name -> tess.v1.Input
+	29, // 27: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	12, // 28: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	11, // 29: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	30, // 30: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	3,  // 31: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	16, // 32: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	7,  // 33: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	3,  // 34: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	7,  // 35: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	3,  // 36: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
+	10, // 37: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	14, // 38: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	7,  // 39: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
+	13, // 40: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	15, // 41: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	39, // [39:42] is the sub-list for method output_type
+	36, // [36:39] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }

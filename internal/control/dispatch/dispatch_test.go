@@ -63,9 +63,13 @@ func TestASilentPilotLosesItsJobOnlyWhenAnotherTakesIt(t *testing.T) {
 	if second.Id.Attempt != 2 || len(second.Resume) != 1 {
 		t.Fatalf("the heir got %v, resuming from %v", second.Id, second.Resume)
 	}
-	heir.succeed(second, "a", "b")
+	if len(heir.succeed(second, "a", "b").Committed) != 1 {
+		t.Error("the heir is not told that its checkpoints may go")
+	}
 	slow.until("the stale attempt is stopped", holding(first), func(r *api.SyncResponse) bool { return len(r.Stop) == 1 })
-	slow.succeed(first, "a", "b")
+	if len(slow.succeed(first, "a", "b").Committed) != 0 {
+		t.Error("the stale attempt is told that it committed")
+	}
 	g.expectCommitted(task, 2)
 }
 

@@ -191,14 +191,14 @@ func holding(b *api.Binding) *api.SyncRequest {
 }
 
 // succeed reports a success that the named stores vouch for, until it is settled.
-func (p *pilot) succeed(b *api.Binding, stores ...string) {
+func (p *pilot) succeed(b *api.Binding, stores ...string) *api.SyncResponse {
 	p.g.t.Helper()
 	stored := &api.Stored{Object: api.AttemptObject(b.Id), ManifestHash: []byte{1}}
 	for _, store := range stores {
 		stored.Receipts = append(stored.Receipts, p.g.Keyring().Receipt(store, stored))
 	}
-	req := &api.SyncRequest{Reports: []*api.Report{{Id: b.Id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored}}}
-	p.until("the report is settled", req, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
+	req := &api.SyncRequest{Reports: []*api.Report{{Id: b.Id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored, Usage: &api.Usage{SavedS: 1}}}}
+	return p.until("the report is settled", req, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
 }
 
 func (g *grid) expectCommitted(task uint64, attempt uint32) {

@@ -107,6 +107,9 @@ func (r *reign) ended(run *queue.Run, blamed []*queue.Run) {
 	if a := r.attempts[attemptID(run.GetAttempt().GetId())]; a != nil {
 		r.untrack(a)
 		a.pilot.over = append(a.pilot.over, a.id)
+		if outcome == api.Outcome_OUTCOME_SUCCEEDED && run.GetAttempt().GetUsage().GetSavedS() > 0 {
+			a.pilot.won = append(a.pilot.won, a.id)
+		}
 		r.judge(a.pilot, run.GetAttempt())
 		r.touch(a.pilot)
 	}

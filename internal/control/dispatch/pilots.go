@@ -28,6 +28,7 @@ type pilot struct {
 	peeks    []*peek
 	attempts []*attempt
 	over     []schedule.AttemptID // known to be stale or settled, and perhaps still mentioned by it
+	won      []schedule.AttemptID // those of over that committed and have checkpoints
 	doubting bool                 // it mentions attempts of which the log is being asked
 
 	strikes   int
@@ -143,6 +144,9 @@ func (r *reign) reconcile(p *pilot) {
 	for _, report := range p.request.GetReports() {
 		if r.isOver(p, report.GetId()) {
 			reply.response.Settled = append(reply.response.Settled, report.GetId())
+			if slices.Contains(p.won, attemptID(report.GetId())) {
+				reply.response.Committed = append(reply.response.Committed, report.GetId())
+			}
 		}
 	}
 	if p.open && len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks)+len(reply.response.Displace) > 0 {
@@ -201,6 +205,7 @@ func (r *reign) takeRequest(p *pilot) {
 	if len(p.over) > 0 {
 		ids := mentioned(p.request)
 		p.over = slices.DeleteFunc(p.over, func(id schedule.AttemptID) bool { return !slices.Contains(ids, id) })
+		p.won = slices.DeleteFunc(p.won, func(id schedule.AttemptID) bool { return !slices.Contains(ids, id) })
 	}
 	for _, a := range p.attempts {
 		a.listed = false

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -167,11 +168,11 @@ func (l *loop) obey(ctx context.Context, resp *api.SyncResponse) {
 		return
 	}
 	l.actedOn, l.peeks = resp.GetSeq(), resp.GetPeeks()
-	for _, id := range resp.GetStop() {
-		l.forget(ctx, id, false)
+	for _, id := range resp.GetCommitted() {
+		l.discardSaves(ctx, id)
 	}
-	for _, id := range resp.GetSettled() {
-		l.forget(ctx, id, true)
+	for _, id := range slices.Concat(resp.GetStop(), resp.GetSettled()) {
+		l.forget(id)
 	}
 	for _, id := range resp.GetDisplace() {
 		if s := l.slots[keyOf(id)]; s != nil {

@@ -103,16 +103,17 @@ func explained(report *api.Report, err error) *api.Report {
 }
 
 // forget drops an attempt, and kills it if it still runs.
-func (l *loop) forget(ctx context.Context, id *api.AttemptID, settled bool) {
-	s := l.slots[keyOf(id)]
-	if s == nil {
-		return
+func (l *loop) forget(id *api.AttemptID) {
+	if s := l.slots[keyOf(id)]; s != nil {
+		s.stop()
+		delete(l.slots, keyOf(id))
 	}
-	s.stop()
-	delete(l.slots, keyOf(id))
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if settled && s.report.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && s.report.GetUsage().GetSavedS() > 0 {
+}
+
+// discardSaves frees the checkpoints of an attempt that has committed. One that
+// merely succeeded may have been replaced, and its successor needs them.
+func (l *loop) discardSaves(ctx context.Context, id *api.AttemptID) {
+	if s := l.slots[keyOf(id)]; s != nil {
 		l.working.Go(func() { l.checkpoints.Discard(ctx, s.binding.GetCheckpointCapability(), id) })
 	}
 }
