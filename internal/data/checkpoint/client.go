@@ -152,10 +152,10 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 	var failures []error
 	for round, replaced := 0, 0; round < rounds; round++ {
 		offers, unheard := c.find(ctx, capability, id, resume, c.patience()<<round)
-		// An older save, or none, is a last resort. A lone cache that is unheard has a
-		// better one only if its partner was late for the last saves, so it gets less time.
+		// An older save, or none, is a last resort. A lone cache that is unheard has a better
+		// one than its partner only if that was late for the last saves, so it gets less time.
 		last := round == rounds-1
-		if failures = unheard; !last && len(unheard) > round {
+		if failures = unheard; !last && (len(unheard) > round || len(unheard) > 0 && len(offers) == 0) {
 			continue
 		}
 		var missed *offer // one that another round may bring
