@@ -3,7 +3,6 @@ package blockstore
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -163,89 +162,4 @@ func (s *Store) Release(bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.used -= bytes
-}
-
-// sweep reconciles the disk with the index after a start, while the store already serves.
-func (s *Store) sweep() {
-	defer s.emptyTrash()
-	dir, err := os.Open(s.segmentDir)
-	if err != nil {
-		s.log.Warn("cannot sweep the cache's directory", "error", err)
-		return
-	}
-	defer dir.Close()
-	for {
-		names, err := dir.Readdirnames(1024)
-		for _, name := range names {
-			s.reconcile(name)
-		}
-		s.emptyTrash()
-		if errors.Is(err, io.EOF) {
-			s.dropUnseen()
-		}
-		select {
-		case <-s.stop:
-			return
-		default:
-		}
-		if err != nil {
-			return
-		}
-	}
-}
-
-// reconcile removes a file that the index does not know, or the end of one that it thinks shorter.
-func (s *Store) reconcile(name string) {
-	var id, first, nonce uint64
-	_, _ = fmt.Sscanf(name, nameFormat, &id, &first, &nonce) // a stray name matches no segment
-	path := filepath.Join(s.segmentDir, name)
-	info, err := os.Lstat(path)
-	if err != nil {
-		return
-	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	seg := s.segmentAt(id, first)
-	if seg == nil || seg.nonce != nonce {
-		s.trash = append(s.trash, name)
-		return
-	}
-	seg.unseen = false
-	if info.Size() > int64(seg.length) && os.Truncate(path, int64(seg.length)) != nil {
-		s.drop(seg)
-	}
-}
-
-func (s *Store) segmentAt(id, first uint64) *segment {
-	if f, n := s.files[id], first/uint64(s.segmentBlocks); f != nil && n < uint64(len(f.segments)) {
-		return f.segments[n]
-	}
-	return nil
-}
-
-// dropUnseen forgets the segments that the index outlived, so that they are not reported as warm.
-func (s *Store) dropUnseen() {
-	s.eachFile(func(f *file) {
-		for _, seg := range f.segments {
-			if seg != nil && seg.unseen {
-				s.drop(seg)
-			}
-		}
-	}, func() {})
-}
-
-// eachFile visits every file under the lock, and calls pause without it every so often.
-// Files that come or go meanwhile may or may not be visited.
-func (s *Store) eachFile(visit func(*file), pause func()) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	visited := 0
-	for _, f := range s.files {
-		visit(f)
-		if visited++; visited%512 == 0 {
-			s.mu.Unlock()
-			pause()
-			s.mu.Lock()
-		}
-	}
 }

@@ -188,6 +188,29 @@ func (s *Store) fileFor(id uint64, want content.File) *file {
 	return f
 }
 
+func (s *Store) segmentAt(id, first uint64) *segment {
+	if f, n := s.files[id], first/uint64(s.segmentBlocks); f != nil && n < uint64(len(f.segments)) {
+		return f.segments[n]
+	}
+	return nil
+}
+
+// eachFile visits every file under the lock, and calls pause without it every so often.
+// Files that come or go meanwhile may or may not be visited.
+func (s *Store) eachFile(visit func(*file), pause func()) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	visited := 0
+	for _, f := range s.files {
+		visit(f)
+		if visited++; visited%512 == 0 {
+			s.mu.Unlock()
+			pause()
+			s.mu.Lock()
+		}
+	}
+}
+
 // Close releases the file.
 func (h *Handle) Close() {
 	h.closeSegment()

@@ -115,33 +115,3 @@ func (c *Cache) patience() time.Duration { return cacheclient.Patience(c.node.Di
 
 // longestPause bounds the wait between two tries at a block.
 func (c *Cache) longestPause() time.Duration { return min(c.patience()/2, time.Second) }
-
-// diskFailed reports whether writes have failed for so long that the other caches should take over.
-func (c *Cache) diskFailed() bool { return c.disk.failedFor(c.patience()) }
-
-// diskHealth follows a series of failed writes.
-type diskHealth struct {
-	mu          sync.Mutex
-	first, last time.Time // zero after a good write
-}
-
-// note records the outcome of a write, and reports whether it starts a series.
-func (d *diskHealth) note(err error) (began bool) {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	if err == nil {
-		d.first, d.last = time.Time{}, time.Time{}
-		return false
-	}
-	if d.last = time.Now(); d.first.IsZero() {
-		d.first = d.last
-	}
-	return d.first.Equal(d.last)
-}
-
-// failedFor forgives a disk that nobody has tried lately, since only a write can clear it.
-func (d *diskHealth) failedFor(patience time.Duration) bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.last.Sub(d.first) > patience && time.Since(d.last) < 8*patience
-}

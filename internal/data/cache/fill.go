@@ -3,7 +3,6 @@ package cache
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,8 +18,6 @@ const (
 	peerRun   = 64
 	peerDepth = 4 * peerRun
 )
-
-var errDisk = errors.New("cache cannot store blocks")
 
 // run is one try at fetching blocks [first, end) of a file. Everyone who wants one of them
 // waits for the same run, and whoever still wants one after it has failed starts another.
@@ -42,6 +39,7 @@ type run struct {
 	progress chan struct{} // closed when next or err changes; nil if nobody waits
 }
 
+// stride says how to fetch a file, and whether this cache owns it. A reader is never fetched for more than an eighth of the cache ahead.
 func (c *Cache) stride(entry *api.File, windows int64) (s stride, owned bool) {
 	s = stride{peerRun, peerDepth, peerDepth}
 	owner, _ := c.members.around(entry.GetId())
@@ -133,19 +131,6 @@ var errInterrupted = errors.New("wait was interrupted")
 
 // errRunEnded is the err of a run that fetched all its blocks.
 var errRunEnded = errors.New("run has ended")
-
-func (c *Cache) diskError(err error) error {
-	if errors.Is(err, blockstore.ErrReplaced) {
-		return err
-	}
-	if c.disk.note(err) {
-		c.node.Log.Warn("cannot store blocks", "error", err)
-	}
-	if err != nil {
-		return fmt.Errorf("%w: %w", errDisk, err)
-	}
-	return nil
-}
 
 func (r *run) advance(next int64, err error) {
 	r.mu.Lock()

@@ -13,6 +13,7 @@ import (
 	"example.org/tess/internal/dial"
 )
 
+// maxVanished is how often a block may come and be found bad or gone before its place on disk is given up.
 const maxVanished = 4
 
 // reading is one reader's way through blocks [at, end) of a file.
