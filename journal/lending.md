@@ -1,0 +1,34 @@
+# Lending: a cache answers another as an origin would
+
+## The problem
+
+A link idled whenever the files wanted behind it were all at one origin that was sending all it could, though other regions held many of them.
+[The planner's entry](planner.md) has what copying from those regions gains. The caches had to do it without giving up P3 or P4, and without
+becoming a way to make one region fetch for another.
+
+## Options
+
+Only the last was built.
+
+| Option | Outcome |
+|---|---|
+| Read the other region as a job does | It would fetch what it lacks, so one wrong order costs two links. Two regions ordered to copy from each other would wait in a ring. |
+| The readers' protocol, with the `held_only` flag that a new owner already used to ask the old one | The smallest change, and the first plan. But that protocol has one request on a connection at a time, and [the window](link-window.md) needs many runs on each. Counting bytes at the sockets, judging stalls and shunning would all have been written again. |
+| **Caches serve the origins' protocol, from what they hold** | A lender is one more server in front of the origins, under the same window, cap and rules. The hand-over between owners became the same request, and `held_only` went. |
+
+The price is that a lender decrypts each block and TLS encrypts it again, which is the cost that [sealing](sealed-blocks.md) avoids for readers.
+A region lends no more than its link carries, a fortieth of what it serves.
+
+## Details that reading the code turned up
+
+- Opening a file with a hash that disagrees drops the stored copy, since a reader's hash is the catalogue's. A borrower's is only its word, so lending opens files another way.
+- A file whose hash the order does not carry is not borrowed. Otherwise a lender's word would be taken, where only an origin's had been.
+- A lender that misses is left out for the rest of that order. Asking it again for every run would put a wasted round trip before each.
+- The window was sized by the longest round trip to any server ever asked. With two origins that was harmless. With a hundred lenders, one distant or
+  slow first reply would have kept a long queue on the link for good, so a server now counts only while it is in use.
+
+## What we know
+
+On real processes, `stampede` (seed 1, scale 0.12, one run on a saturated machine) copied 32 of the 254 MB that entered regions from other regions, with no violation.
+Each region's bytes from origins and lenders, as their logs had them, came to within 1% of the count on its link.
+Tests make a lender die, freeze, lose its connections, garble bytes, lose its disk, lie and stall while a crowd reads, and demand that each block is stored once.
