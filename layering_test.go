@@ -1,43 +1,101 @@
 package tess_test
 
 import (
+	"bytes"
+	"encoding/json"
+	"go/ast"
+	"go/parser"
+	"go/token"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
 )
 
-// TestLayering holds the import rules of docs/architecture.md. Tests are exempt.
-func TestLayering(t *testing.T) {
-	rules := []struct{ packages, mayNotImport, why string }{
-		{`^internal/control/(queue|catalog|schedule)$`, `^(net|os|crypto/rand)(/|$)|^internal/(node|dial|control/(replica|dispatch|desk))$`, "decisions do no I/O and replay alike from a seed"},
-		{`^internal/data/`, `^internal/(control|site)/`, "the data plane knows nothing of jobs"},
-		{`^internal/site/`, `^internal/control/|^internal/data/(cache|store|origin)$`, "a site reaches servers only through their clients"},
-		{`^internal/control/`, `^internal/site/|^internal/data/(cache|store|origin)$`, "the control plane moves no data"},
-		{`^client$`, `^internal/(control|site)/|^internal/data/(cache|store|origin)$`, "the client links no server"},
-		{`^(api|client|cmd/tess$|internal/(auth|cli|control|data|dial|localgrid|node|site|web))`, `^internal/bench/`, "the product does not know its benchmark"},
-		{`^internal/bench/check$`, `^internal/(control|site|data)/`, "the checker reads only what clients and links saw"},
-	}
-	out, err := exec.Command("go", "list", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./...").Output()
+// decisions are the packages that must give the same answers on every replica and in every replay.
+const decisions = `^internal/control/(queue|catalog|record|split|schedule|replica/core)$`
+
+type goPackage struct {
+	ImportPath, Dir, Doc string
+	GoFiles, Imports     []string
+}
+
+// packages lists those whose path from the module's root matches, less their tests.
+func packages(t *testing.T, pattern string) (matched []goPackage) {
+	out, err := exec.Command("go", "list", "-json=ImportPath,Dir,Doc,GoFiles,Imports", "./...").Output()
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, rule := range rules {
-		packages, banned, matched := regexp.MustCompile(rule.packages), regexp.MustCompile(rule.mayNotImport), false
-		for line := range strings.Lines(strings.ReplaceAll(string(out), "example.org/tess/", "")) {
-			words := strings.Fields(line)
-			if !packages.MatchString(words[0]) || strings.HasSuffix(words[0], "test") {
-				continue
-			}
-			matched = true
-			for _, imported := range words[1:] {
-				if banned.MatchString(imported) {
-					t.Errorf("%s imports %s, but %s", words[0], imported, rule.why)
+	for list := json.NewDecoder(bytes.NewReader(bytes.ReplaceAll(out, []byte(`"example.org/tess/`), []byte(`"`)))); list.More(); {
+		var p goPackage
+		if err := list.Decode(&p); err != nil {
+			t.Fatal(err)
+		}
+		if len(p.GoFiles) > 0 && regexp.MustCompile(pattern).MatchString(p.ImportPath) {
+			matched = append(matched, p)
+		}
+	}
+	if len(matched) == 0 {
+		t.Errorf("no package matches %s", pattern)
+	}
+	return matched
+}
+
+// TestLayering holds the import rules of docs/architecture.md. Tests, and packages that only help them, are exempt.
+func TestLayering(t *testing.T) {
+	const servers = `^internal/data/(cache|store|origin)$`
+	for _, rule := range []struct{ packages, mayNotImport, why string }{
+		{decisions, `^(net|os|crypto/rand)(/|$)|^internal/(node|dial|control/(replica|dispatch|desk))$`, "decisions do no I/O and replay alike from a seed"},
+		{`^internal/data/`, `^internal/(control|site)/`, "the data plane knows nothing of jobs"},
+		{`^internal/site/`, `^internal/control/|` + servers, "a site reaches servers only through their clients"},
+		{`^internal/control/`, `^internal/site/|` + servers, "the control plane moves no data"},
+		{`^client$`, `^internal/(control|site)/|` + servers, "the client links no server"},
+		{`^api$`, `^(client|internal)`, "the wire formats stand alone"},
+		{`^internal/(auth|dial|line|node|textfile|units)$`, `^client$|^internal/(control|data|site)/`, "every role builds on it"},
+		{`^internal/(control|data|site)/`, `^internal/(cli|demo|localgrid)$`, "a role does not know how it was started"},
+		{`^(api|client|cmd/tess$|internal/(auth|cli|condor|control|data|demo|dial|filelist|line|localgrid|node|site|textfile|units|web))`, `^internal/bench/`, "the product does not know its benchmark"},
+		{`^internal/bench/check$`, `^internal/(control|site|data)/`, "the checker reads only what clients and links saw"},
+		{``, `^testing$|^internal/.*test$`, "test helpers are for tests"},
+	} {
+		banned := regexp.MustCompile(rule.mayNotImport)
+		for _, p := range packages(t, rule.packages) {
+			for _, imported := range p.Imports {
+				if banned.MatchString(imported) && !strings.HasSuffix(p.ImportPath, "test") {
+					t.Errorf("%s imports %s, but %s", p.ImportPath, imported, rule.why)
 				}
 			}
 		}
-		if !matched {
-			t.Errorf("no package matches %s", rule.packages)
+	}
+}
+
+func TestDecisionsHaveNoClockOrGoroutine(t *testing.T) {
+	clock := regexp.MustCompile(`^(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$`)
+	files := token.NewFileSet()
+	for _, p := range packages(t, decisions) {
+		for _, name := range p.GoFiles {
+			file, err := parser.ParseFile(files, filepath.Join(p.Dir, name), nil, parser.SkipObjectResolution)
+			if err != nil {
+				t.Fatal(err)
+			}
+			for n := range ast.Preorder(file) {
+				switch n := n.(type) {
+				case *ast.GoStmt:
+					t.Errorf("%s starts a goroutine", files.Position(n.Pos()))
+				case *ast.SelectorExpr:
+					if from, _ := n.X.(*ast.Ident); from != nil && from.Name == "time" && clock.MatchString(n.Sel.Name) {
+						t.Errorf("%s reads the clock; time must arrive as data", files.Position(n.Pos()))
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
+	for _, p := range packages(t, ``) {
+		if p.Doc == "" {
+			t.Errorf("%s has no doc comment", p.ImportPath)
 		}
 	}
 }

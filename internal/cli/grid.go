@@ -49,7 +49,7 @@ func newGridCommand() *cobra.Command {
 func hitRate(origin, served int64) string { return percent(max(served-origin, 0), served) }
 
 func printGrid(out *table, grid *api.GridState) error {
-	out.row("REGION", "PILOTS", "CORES", "COMPUTING", "STALLED", "LINK", "CACHE", "FROM ORIGINS", "SERVED", "HIT RATE")
+	out.row("REGION", "PILOTS", "CORES", "COMPUTING", "STALLED", "LINK", "CACHE", "FETCHED", "SERVED", "HIT RATE")
 	for _, r := range grid.GetRegions() {
 		link := humanBytes(int64(r.GetLinkBytesPerS())) + "/s"
 		if capacity := r.GetLinkCapacityBytesPerS(); capacity > 0 {

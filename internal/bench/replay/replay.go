@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/netip"
 	"os"
 	"path/filepath"
 	"time"
@@ -32,7 +31,6 @@ const HistoryFile = "history.jsonl"
 const AsTess = "tess"
 
 const (
-	loopbackPort = 9200
 	setUpLimit   = 10 * time.Minute
 	loadPatience = 10 * time.Second
 )
@@ -63,11 +61,6 @@ func newMachine(s *scenario.Scenario, o Options, work, historyFile string) (m *m
 	m.name, _ = os.Hostname()
 	m.log, err = history.Create(filepath.Join(o.Out, historyFile))
 	return m, err
-}
-
-// install copies the running binary to path: `go run` and rebuilds take the original away.
-func install(path string) error {
-	return errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), copyFile("/proc/self/exe", path))
 }
 
 func (o Options) program(self string) ([]string, error) {
@@ -136,7 +129,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (err error) {
 func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.Users, error) {
 	self, socket := m.work.path("bin", "tessbench"), "@"+filepath.Base(string(m.work))
 	program, err := o.program(self)
-	if err := errors.Join(err, install(self)); err != nil {
+	if err := errors.Join(err, localgrid.Install("/proc/self/exe", self)); err != nil {
 		return nil, err
 	}
 	m.nodes = nodes(&m.scenario.Topology, m.work, m.out, self)
@@ -146,15 +139,8 @@ func (m *machine) setUpAlone(ctx, setUp context.Context, o Options) (*users.User
 		return nil, err
 	}
 	spec := localgrid.Spec{Layout: layout(&m.scenario.Topology, o.Policy), Program: program}
-	// On a loopback address of its own, no other replay or outgoing connection can take a server's port while it is down.
-	host := [4]byte{127, 0, 0, 1}
-	_, _ = rand.Read(host[1:3])
-	host[1] |= 1
-	for i, n := range m.nodes {
+	for _, n := range m.nodes {
 		ns := n.spec()
-		if !isPilot(n) {
-			ns.Address = netip.AddrPortFrom(netip.AddrFrom4(host), uint16(loopbackPort+i)).String()
-		}
 		ns.Proxy = m.proxy.URL(n.Name)
 		spec.Nodes = append(spec.Nodes, ns)
 	}

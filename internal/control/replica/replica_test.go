@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.org/tess/internal/control/replica/disk"
+	"example.org/tess/internal/waittest"
 )
 
 // journal is a machine that files each command under the next number.
@@ -94,15 +95,6 @@ func check(t testing.TB, err error) {
 	}
 }
 
-func eventually(t testing.TB, what string, ok func() bool) {
-	t.Helper()
-	for deadline := time.Now().Add(time.Minute); !ok(); time.Sleep(2 * time.Millisecond) {
-		if time.Now().After(deadline) {
-			t.Fatal("gave up waiting until ", what)
-		}
-	}
-}
-
 func (m *member) begin() {
 	l, err := net.Listen("tcp", m.cfg.Address)
 	check(m.t, err)
@@ -127,7 +119,7 @@ func (m *member) halt() {
 
 func (g *group) leader() (found *member) {
 	g.t.Helper()
-	eventually(g.t, "a member leads", func() bool {
+	waittest.Until(g.t, "a member leads", func() bool {
 		i := slices.IndexFunc(g.members, func(m *member) bool { return m.Replica != nil && m.Status().Leading })
 		if i >= 0 {
 			found = g.members[i]
@@ -144,7 +136,7 @@ func (g *group) followers() []*member {
 
 func (g *group) awaitVoters(n int) {
 	g.t.Helper()
-	eventually(g.t, fmt.Sprint(n, " members vote"), func() bool {
+	waittest.Until(g.t, fmt.Sprint(n, " members vote"), func() bool {
 		members := g.leader().Status().Members
 		return len(members) == n && !slices.ContainsFunc(members, func(m Member) bool { return !m.Healthy })
 	})
@@ -153,7 +145,7 @@ func (g *group) awaitVoters(n int) {
 // append commits at least n commands, and returns the journal's length.
 func (g *group) append(n int) (length uint64) {
 	g.t.Helper()
-	eventually(g.t, "commands commit", func() bool {
+	waittest.Until(g.t, "commands commit", func() bool {
 		leader, futures := g.leader(), make([]*Future, n)
 		for i := range futures {
 			futures[i] = leader.Submit(g.t.Context(), 'j', make([]byte, 1000))
@@ -177,7 +169,7 @@ func (g *group) awaitLength(length uint64) {
 	g.t.Helper()
 	for _, m := range g.members {
 		if m.Replica != nil {
-			eventually(g.t, m.cfg.Name+" has every command", func() bool { return m.journal.length.Load() >= length })
+			waittest.Until(g.t, m.cfg.Name+" has every command", func() bool { return m.journal.length.Load() >= length })
 		}
 	}
 }
@@ -214,7 +206,7 @@ func TestEmptyDiskJoinsBySnapshotAndLogStaysBounded(t *testing.T) {
 	check(t, os.RemoveAll(m.cfg.Dir))
 	g.append(3000)
 	m.begin()
-	eventually(t, "it votes", func() bool { return m.Status().Waiting == "" })
+	waittest.Until(t, "it votes", func() bool { return m.Status().Waiting == "" })
 	g.awaitVoters(3)
 	g.awaitLength(g.append(1))
 	if s := g.leader().Status(); m.Status().ID == oldID || s.LogBytes > 16*m.cfg.KeepLog {
@@ -231,7 +223,7 @@ func TestOldDiskWaitsForTheMemberThatHasTheEntry(t *testing.T) {
 	check(t, os.CopyFS(image, os.DirFS(forgetful.cfg.Dir)))
 	forgetful.begin()
 	g.awaitVoters(3)
-	eventually(t, "it votes", func() bool { return forgetful.Status().Waiting == "" })
+	waittest.Until(t, "it votes", func() bool { return forgetful.Status().Waiting == "" })
 	absent.halt()
 	length := g.append(5)
 
@@ -274,7 +266,7 @@ func TestRemovedMemberStopsAndMovedMemberIsFound(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 4, nil)
 	gone := g.leader()
-	eventually(t, "the leader is removed", func() bool { return g.leader().Remove(t.Context(), gone.cfg.Name) == nil })
+	waittest.Until(t, "the leader is removed", func() bool { return g.leader().Remove(t.Context(), gone.cfg.Name) == nil })
 	<-gone.Done()
 	if !errors.Is(gone.Err(), ErrRemoved) {
 		t.Errorf("it stopped with %v", gone.Err())
@@ -284,14 +276,14 @@ func TestRemovedMemberStopsAndMovedMemberIsFound(t *testing.T) {
 
 	rest := slices.DeleteFunc(g.followers(), func(m *member) bool { return m == gone })
 	rest[0].halt()
-	eventually(t, "the margin is gone", func() bool { return g.leader().Status().Margin() == 0 })
+	waittest.Until(t, "the margin is gone", func() bool { return g.leader().Status().Margin() == 0 })
 	if err := g.leader().Remove(t.Context(), rest[1].cfg.Name); err == nil {
 		t.Error("removed a member that the quorum needed")
 	}
 	rest[0].cfg.Address = gone.cfg.Address
 	rest[0].begin()
 	g.awaitVoters(3)
-	eventually(t, "the new address is logged", func() bool {
+	waittest.Until(t, "the new address is logged", func() bool {
 		return slices.ContainsFunc(rest[1].Status().Members, func(m Member) bool { return m.Address == gone.cfg.Address })
 	})
 }
@@ -308,7 +300,7 @@ func TestFullDiskStopsOneMemberAndSaysWhy(t *testing.T) {
 		return nil
 	}))
 	m.begin()
-	eventually(t, "it leads", func() bool {
+	waittest.Until(t, "it leads", func() bool {
 		if leader := g.leader(); leader != m {
 			leader.HandOver(t.Context())
 			g.append(1)
@@ -364,7 +356,7 @@ func TestRestoreMakesANewGroupFromABackup(t *testing.T) {
 	}
 	first.begin()
 	second.begin()
-	eventually(t, "the old member says what is wrong", func() bool { return strings.Contains(second.Status().Waiting, "another group") })
+	waittest.Until(t, "the old member says what is wrong", func() bool { return strings.Contains(second.Status().Waiting, "another group") })
 	second.halt()
 	second.cfg.Dir = t.TempDir()
 	second.begin()
