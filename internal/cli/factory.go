@@ -34,7 +34,7 @@ When the factory stops, local pilots stop too. Others carry on, and end themselv
 			if path == "" {
 				return usagef("a factory needs --config, with its site's file")
 			}
-			cfg, err := factory.Load(path)
+			cfg, err := factory.Load(path, parsePilotArgs)
 			if err != nil {
 				return usagef("%w", err)
 			}
@@ -51,4 +51,12 @@ When the factory stops, local pilots stop too. Others carry on, and end themselv
 	cmd.Flags().StringVar(&path, "config", "", "the site's `file`")
 	cmd.Flags().BoolVar(&dryRun, "dry-run", false, "print what one cycle would submit, and exit")
 	return cmd
+}
+
+func parsePilotArgs(args []string) error {
+	cmd := newPilotCommand()
+	if err := cmd.ParseFlags(args); err != nil {
+		return err
+	}
+	return cmd.ValidateArgs(cmd.Flags().Args())
 }

@@ -50,10 +50,11 @@ func DecodeYAML(text []byte, v any) error {
 
 var (
 	unknownKey = regexp.MustCompile(`^(line \d+): field (.*) not found in type (.*)$`)
+	reserved   = regexp.MustCompile(`^[^#"']*[:,\[-]\s+@`)
 	wrongKind  = regexp.MustCompile("^(line \\d+): cannot unmarshal !!(\\w+)(?: `(.*)`)? into (.*)$")
 )
 
-// invisible names a likely cause of a failure that the file's author cannot see, if there is one.
+// invisible names a likely cause of a failure that the file's author is unlikely to see, if there is one.
 func invisible(text []byte) error {
 	for i, line := range bytes.Split(text, []byte("\n")) {
 		switch {
@@ -61,6 +62,10 @@ func invisible(text []byte) error {
 			return fmt.Errorf("line %d is indented with a tab, and YAML needs spaces", i+1)
 		case bytes.ContainsRune(line, '\u00a0'):
 			return fmt.Errorf("line %d has a no-break space, and YAML needs a plain one", i+1)
+		case reserved.Match(line):
+			return fmt.Errorf("line %d has a value that starts with @, which YAML allows only in quotes", i+1)
+		case bytes.HasPrefix(line, []byte("```")):
+			return fmt.Errorf("line %d is a Markdown fence, which is not part of the file", i+1)
 		}
 	}
 	return nil

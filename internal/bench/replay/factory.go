@@ -72,7 +72,7 @@ func (l *pool) configure(ctx context.Context, name string, like scenario.Pilot) 
 	if err := errors.Join(err, os.MkdirAll(m.work.path("factories"), 0o755), os.WriteFile(path, text, 0o644)); err != nil {
 		return err
 	}
-	cfg, err := factory.Load(path)
+	cfg, err := factory.Load(path, nil)
 	if err != nil {
 		return err
 	}

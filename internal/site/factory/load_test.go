@@ -1,8 +1,10 @@
 package factory
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -19,7 +21,12 @@ func TestABadFileIsRefusedWithItsLineAndCause(t *testing.T) {
 				t.Fatal(err)
 			}
 		}
-		return Load(filepath.Join(dir, "site.yaml"))
+		return Load(filepath.Join(dir, "site.yaml"), func(args []string) error {
+			if slices.Contains(args, "--bogus") {
+				return errors.New("unknown flag")
+			}
+			return nil
+		})
 	}
 	const good = "join: '@token'\nbackend: slurm\nmax_cores: 64\npilot:\n  cores: 8\n  time: 4h\n"
 	for _, text := range []string{good, "\ufeff\r\n" + strings.ReplaceAll(good, "\n", "  \r\n\r\n")} {
@@ -43,6 +50,12 @@ func TestABadFileIsRefusedWithItsLineAndCause(t *testing.T) {
 		{"slurm", "ec2", "budget.limit must"},
 		{"slurm", "ec2", "ec2.credentials must"},
 		{"slurm", "commands", "commands.list is missing"},
+		{"'@token'", "@token", "line 1 has a value that starts with @"},
+		{"4h\n", "4h\n  memory: 4000\n", "line 7: pilot.memory is only 4000 bytes"},
+		{"4h\n", "4h\n  proxy: '::'\n", "line 7: pilot.proxy is no good"},
+		{"4h\n", "4h\n  args: [--slots=64]\n", "line 7: pilot.args cannot set --slots"},
+		{"4h\n", "4h\n  args: [--bogus]\n", "line 7: pilot.args must be arguments"},
+		{"slurm\nmax_cores: 64\npilot:\n", "local\nmax_cores: 64\npilot:\n  program: /no/tess\n", "line 5: pilot.program cannot be run"},
 		{"@token", "@absent", "line 1: join must"},
 		{"@token", "@store", "line 1: join is the token of a store"},
 		{good, "", "empty"},

@@ -1,0 +1,187 @@
+package factory
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"time"
+
+	"go.yaml.in/yaml/v3"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/dial"
+	"example.org/tess/internal/site/factory/backend"
+	"example.org/tess/internal/textfile"
+	"example.org/tess/internal/units"
+)
+
+// Load reads and checks a site's file. Its errors name the line.
+// parseArgs, if set, says whether this program's pilot would accept the file's pilot.args.
+func Load(path string, parseArgs func([]string) error) (*Config, error) {
+	c := &Config{Dir: "tess-factory", Cycle: units.Duration(30 * time.Second), Timeout: units.Duration(time.Minute),
+		JoinWithin: units.Duration(10 * time.Minute), Pilot: PilotConfig{Reclaimable: true, Notice: units.Duration(30 * time.Second)}}
+	l := &loader{Config: c, path: path, parseArgs: parseArgs}
+	if err := cmp.Or(textfile.ReadYAML(path, c), textfile.ReadYAML(path, &l.document)); err != nil {
+		return nil, err
+	}
+	var err error
+	if l.base, err = filepath.Abs(filepath.Dir(path)); err != nil {
+		return nil, err
+	}
+	l.factory()
+	l.limits()
+	l.site()
+	l.pilot()
+	return c, errors.Join(l.problems...)
+}
+
+// A loader checks a Config, and fills in the defaults that depend on other keys.
+type loader struct {
+	*Config
+	path, base string
+	parseArgs  func([]string) error
+	document   yaml.Node
+	problems   []error
+}
+
+// need notes a problem with a dotted key, at its line or else that of the section in which it is missing.
+func (l *loader) need(ok bool, key, format string, args ...any) {
+	if ok {
+		return
+	}
+	section := l.document.Content[0]
+	at := section.Line
+	for word := range strings.SplitSeq(key, ".") {
+		for pair := range slices.Chunk(section.Content, 2) {
+			if len(pair) == 2 && pair[0].Value == word {
+				at, section = pair[0].Line, pair[1]
+			}
+		}
+	}
+	l.problems = append(l.problems, fmt.Errorf("%s: line %d: %s %s", l.path, at, key, fmt.Sprintf(format, args...)))
+}
+
+func (l *loader) resolve(key, path string) string {
+	if rest, ok := strings.CutPrefix(path, "~/"); ok {
+		home, err := os.UserHomeDir()
+		l.need(err == nil, key, "starts with ~, but %v", err)
+		return filepath.Join(home, rest)
+	}
+	if filepath.IsAbs(path) {
+		return path
+	}
+	return filepath.Join(l.base, path)
+}
+
+func (l *loader) factory() {
+	l.need(len(l.Name) <= 24 && strings.Trim(l.Name, "abcdefghijklmnopqrstuvwxyz0123456789") == "", "name", "may have up to 24 small letters and digits")
+	l.Dir, l.Name = l.resolve("dir", l.Dir), cmp.Or(l.Name, l.Backend)
+	l.need(l.Cycle.Std() >= 10*time.Millisecond, "cycle", "must be at least 10ms")
+	l.need(l.Timeout > 0, "timeout", "must be more than 0")
+	l.need(l.JoinWithin > 0, "join_within", "must be more than 0")
+
+	if file, ok := strings.CutPrefix(l.Join, "@"); ok {
+		l.Join = "@" + l.resolve("join", file)
+	}
+	var err error
+	l.invitation, err = auth.ReadInvitation(l.Join)
+	l.need(err == nil, "join", `must be the site's token, or its file after an @ as in "@site.token": %v`, err)
+	if err != nil {
+		return
+	}
+	if claims, err := auth.Peek(l.invitation.GetToken()); err == nil {
+		l.need(claims.GetRole() == api.Role_ROLE_SITE, "join", "is the token of a %s; a factory needs a site's", claims.GetRole().Word())
+	}
+	for _, proxy := range [][2]string{{"proxy", l.Proxy}, {"pilot.proxy", l.Pilot.Proxy}} {
+		_, err := dial.New(l.invitation.GetCa(), proxy[1])
+		l.need(err == nil || proxy[1] == "", proxy[0], "is no good: %v", err)
+	}
+}
+
+func (l *loader) limits() {
+	l.need(l.MaxPilots != 0 || l.MaxCores != 0, "max_pilots", "or max_cores must say how much the site lends")
+	l.need(l.MaxPilots >= 0, "max_pilots", "cannot be negative")
+	l.need(l.MaxPending >= 0, "max_pending", "cannot be negative")
+	l.need(l.MaxCores == 0 || l.MaxCores >= l.Pilot.Cores, "max_cores", "is less than one pilot's %d", l.Pilot.Cores)
+	b := l.Budget
+	paid := l.Backend == "ec2" || b != (Budget{})
+	if paid {
+		l.need(b.Limit > 0 && !math.IsInf(b.Limit, 0), "budget.limit", "must say how much may be spent")
+		l.need(b.PilotHour > 0, "budget.pilot_hour", "must say the most that a pilot costs an hour")
+		l.need(slices.Contains([]string{"", "day", "month"}, b.Per), "budget.per", "must be day or month, or be left out for all time")
+		l.need(b.Limit <= 0 || b.Limit >= l.fullCost(), "budget.limit", "is less than the %.2f that is set aside for one pilot", l.fullCost())
+	}
+	l.need(l.Pilot.Time > 0 || !paid && l.Backend != "slurm", "pilot.time", "must say how long a pilot may run")
+}
+
+// site checks the back end and its section.
+func (l *loader) site() {
+	p := &l.Pilot
+	l.need(l.Slurm == nil || l.Backend == "slurm", "slurm", "is given, but the backend is %s", l.Backend)
+	l.need(l.EC2 == nil || l.Backend == "ec2", "ec2", "is given, but the backend is %s", l.Backend)
+	l.need(l.Commands == nil || l.Backend == "commands", "commands", "is given, but the backend is %s", l.Backend)
+	switch l.Backend {
+	case "local":
+		if filepath.IsAbs(p.Program) && p.Setup == "" { // which could fetch it
+			_, err := exec.LookPath(p.Program)
+			l.need(err == nil, "pilot.program", "cannot be run: %v", err)
+		}
+	case "slurm":
+		l.Slurm = cmp.Or(l.Slurm, &backend.SlurmConfig{})
+		l.need(l.Slurm.MinTime <= p.Time, "slurm.min_time", "is longer than pilot.time")
+	case "commands":
+		l.Commands = cmp.Or(l.Commands, &backend.CommandsConfig{})
+		l.Commands.Lag = cmp.Or(l.Commands.Lag, l.Timeout)
+		l.need(l.Commands.Start != "", "commands.start", "is missing")
+		l.need(l.Commands.List != "", "commands.list", "is missing")
+		l.need(l.Commands.Stop != "", "commands.stop", "is missing")
+	case "ec2":
+		l.EC2 = cmp.Or(l.EC2, &backend.EC2Config{})
+		l.need(l.MaxCores > 0, "max_cores", "must cap a cloud site")
+		l.need(l.EC2.Region != "", "ec2.region", "is missing")
+		l.need(l.EC2.InstanceType != "", "ec2.instance_type", "is missing")
+		l.need(l.EC2.Image != "" || l.EC2.LaunchTemplate != "", "ec2.image", "or launch_template is needed")
+		l.need(l.EC2.Credentials != "", "ec2.credentials", "must be a file with an access key and a secret key, or sdk to search the SDK's usual places")
+		l.need(p.TokenFile != "", "pilot.token_file", "must name a file on the instance that holds the site's token, since jobs can read an instance's user data")
+		if l.EC2.Credentials != "sdk" {
+			l.EC2.Credentials = l.resolve("ec2.credentials", l.EC2.Credentials)
+		}
+		p.Program = cmp.Or(p.Program, "tess")
+	default:
+		l.need(false, "backend", "must be local, slurm, ec2 or commands")
+	}
+}
+
+func (l *loader) pilot() {
+	p := &l.Pilot
+	p.Idle = cmp.Or(p.Idle, 4*l.Cycle)
+	l.need(p.Cores > 0 && p.Cores <= 1<<16, "pilot.cores", "must say how many cores each pilot lends")
+	l.need(p.Idle >= l.Cycle, "pilot.idle", "must be at least a cycle, or pilots would leave faster than they can be replaced")
+	// Batch systems count in megabytes, so a bare number is likely to mean those.
+	l.need(p.Memory == 0 || p.Memory >= 16*units.MiB, "pilot.memory", "is only %d bytes; give it a unit, like 16GB", int64(p.Memory))
+	l.need(p.Disk == 0 || p.Disk >= 16*units.MiB, "pilot.disk", "is only %d bytes; give it a unit, like 100GB", int64(p.Disk))
+	for _, arg := range p.Args {
+		flag, _, _ := strings.Cut(arg, "=")
+		l.need(!slices.Contains([]string{"--slots", "--name"}, flag), "pilot.args", "cannot set %s, by which the factory counts pilots against its limits", flag)
+	}
+	l.tags = slices.Clone(p.Tags)
+	if p.Program != "" {
+		return // it may be another version, or for other processors
+	}
+	l.tags = append(l.tags, "arch="+runtime.GOARCH)
+	var err error
+	p.Program, err = os.Executable()
+	l.need(err == nil, "pilot.program", "is needed: %v", err)
+	if l.parseArgs != nil {
+		err := l.parseArgs(p.Args)
+		l.need(err == nil, "pilot.args", "must be arguments of `tess pilot`, one to an item: %v", err)
+	}
+}
