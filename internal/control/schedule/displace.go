@@ -13,7 +13,7 @@ const (
 	// runsSampled is how many of a region's movable runs one search for room starts from. Searches take
 	// turns round the region, so their cost does not grow with it.
 	runsSampled = 32
-	// searchesPerRun is how often in a typical job's time a region searches again after finding nothing.
+	// searchesPerRun is how often in a typical job's time a region searches again after finding nothing, at least.
 	searchesPerRun = 100
 	// displacementsPerCall bounds what one Match does in a region, and claimsPerSearch the jobs tried for each.
 	displacementsPerCall = 16
@@ -22,10 +22,14 @@ const (
 
 // roomSearch is what a region keeps for displacing jobs.
 type roomSearch struct {
+	ends      float64 // the sum over busy cores of when they should be free
 	movable   []*run
 	movableAt int     // where the next search begins
 	searchAt  float64 // no sooner than this
 	cramped   *job    // was first in line for a pilot whose free part it did not fit
+	// expected is the cores of the runs that are moving here from other regions, which should have come by expectedUntil.
+	expected      int
+	expectedUntil float64
 }
 
 // SetMovable says that an attempt has saved, and would save again and leave if it were asked to.
@@ -47,6 +51,11 @@ func (r *run) unlist() {
 	n := len(in.movable) - 1
 	in.movable[r.movable-1], in.movable[n].movable = in.movable[n], r.movable
 	in.movable, r.movable = slices.Delete(in.movable, n, n+1), 0
+}
+
+func (r *region) nextMovable() *run {
+	r.movableAt = (r.movableAt + 1) % len(r.movable)
+	return r.movable[r.movableAt]
 }
 
 // interrupted reports whether an attempt of j has ended by accident.
@@ -83,16 +92,15 @@ type claim struct {
 
 func (p *planner) displace(r *region, bound []Binding) []Binding {
 	for n := 0; n < displacementsPerCall && p.now >= r.searchAt && len(r.movable) > 0; n++ {
-		was := len(bound)
-		for _, c := range p.claims(r) {
-			if b, ok := p.makeRoom(r, c); ok {
-				bound = append(bound, b)
-				r.stir() // those that leave may free more than was needed
-				break
-			}
+		b, found := p.migrate(r)
+		for claims := p.claims(r); !found && len(claims) > 0; claims = claims[1:] {
+			b, found = p.makeRoom(r, claims[0])
 		}
-		if len(bound) == was {
-			r.searchAt = p.now + p.length/searchesPerRun
+		if found {
+			bound = append(bound, b)
+			r.stir() // those that leave may free more than was needed
+		} else {
+			r.searchAt = p.now + p.length/max(searchesPerRun, float64(len(r.movable))/2)
 		}
 	}
 	return bound
@@ -109,7 +117,7 @@ func (p *planner) claims(r *region) (claims []claim) {
 		}
 		for _, l := range st.lanes {
 			if j := l.posts[0].job; !j.task.user.capped && p.timeNeeded(j) > horizon {
-				claims = append(claims, claim{job: j, limit: p.timeNeeded(j) - displaceGap*p.length})
+				claims = append(claims, claim{job: j, limit: min(p.timeNeeded(j)-displaceGap*p.length, slackLimit*horizon)})
 			}
 		}
 	}
@@ -143,8 +151,7 @@ func (p *planner) makeRoom(r *region, c claim) (Binding, bool) {
 	var on *pilot
 	least := never
 	for range min(runsSampled, len(r.movable)) {
-		r.movableAt = (r.movableAt + 1) % len(r.movable)
-		pl := r.movable[r.movableAt].pilot
+		pl := r.nextMovable().pilot
 		if runs, cost := p.roomOn(pl, c); cost < least {
 			leaving, on, least = runs, pl, cost
 		}
@@ -195,7 +202,7 @@ func (p *planner) roomOn(pl *pilot, c claim) (leaving []*run, cost float64) {
 // win its share of it again, and a wider one would need room made for it in turn.
 func (p *planner) givesWay(v *run, c claim) bool {
 	j := v.job
-	if v.movable == 0 || j.express || j.thin != nil {
+	if v.movable == 0 || j.express || j.thin != nil || float64(j.task.finished) < teachersKept && float64(j.task.begun) < float64(j.task.Jobs)/2 && !c.job.express {
 		return false
 	}
 	if c.wide {

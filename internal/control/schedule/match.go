@@ -163,6 +163,9 @@ func (j *job) avoids(p *pilot) bool {
 	if !slices.ContainsFunc(j.avoid, func(at Place) bool { return at.Host == p.machine.Host }) {
 		return false
 	}
+	if j.spots == nil { // it is running
+		return true
+	}
 	pilots := 0
 	for _, sh := range j.class.shapes {
 		if j.spots[sh.region.index].lane == nil {

@@ -62,7 +62,7 @@ const (
 	// more than maxDisplaced times, and until the queue is down to endgameRuns typical lengths it goes first afterwards.
 	pressureDisplace = 0.8
 	displaceGap      = 0.3
-	unsavedLead      = 0.3
+	unsavedLead      = 1
 	maxDisplaced     = 3
 	endgameRuns      = 5
 	// A wide job displaces narrower ones past pressureCramp, or when its class has starved for crampAfter of the time
@@ -72,6 +72,18 @@ const (
 	crampAfter    = 0.5
 	crampLimit    = 0.7
 	leastMovable  = 0.25
+
+	// A job gives way to cut the tail only if its own time is under slackLimit of the queue's, and not while fewer
+	// than teachersKept of its task's have finished. It moves to an idle region if it has migrateLeft typical lengths to go.
+	slackLimit   = 9
+	teachersKept = 0
+	migrateLeft  = 0.25
+	// ownRuns is the weight, in a region's level, of its own running jobs against typical ones. A job's
+	// pressure in a region is measured against ownLevel of that level, if the whole queue takes less.
+	ownRuns  = 0
+	ownLevel = 0
+	// awayWeight scales its urgency in a region that has more to do than its home.
+	awayWeight = 1
 
 	// A user is light whose claim is below this part of the average.
 	lightClaim = 0.5

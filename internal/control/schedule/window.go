@@ -96,7 +96,8 @@ type job struct {
 	saves     bool
 	displaced int
 	entered   float64
-	reserved  *pilot // which is draining for it
+	reserved  *pilot  // which is draining for it
+	endsAt    float64 // as was expected when it started
 	ranIn     *region
 	lacked    int64 // bytes, there, when it started
 	largest   int64 // of its inputs
