@@ -15,14 +15,6 @@ import (
 	"example.org/tess/client"
 )
 
-// newWorkCommands lists the physicist's commands.
-func newWorkCommands() []*cobra.Command {
-	return append(newControlCommands(),
-		newDatasetCommand(), newSubmitCommand(), newMergeCommand(), newStatusCommand(), newJobsCommand(), newWaitCommand(),
-		newGetCommand(), newShowCommand(), newLogsCommand(), newWhyCommand(), newGridCommand(),
-		newRunLocalCommand(), newWebCommand(), newDemoCommand(), newDemoJobCommand())
-}
-
 // clientFlag adds --config to a command, and returns the function that opens the grid it names.
 func clientFlag(cmd *cobra.Command) func() (*client.Client, error) {
 	cmd.Flags().String("config", "",

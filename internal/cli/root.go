@@ -39,26 +39,13 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 			root.AddCommand(c)
 		}
 	}
-	add(groupWork, newWorkCommands()...)
-
-	add(groupOperate, newUpCommand(), newDownCommand(), newAdminCommand())
-	add(groupWork, newLoginCommand())
-	add(groupWork, newCatCommand())
-	add(groupOperate, newUsageCommand())
-
-	// Roles.
-	add(groupRoles, newMatchmakerCommand())
-
-	add(groupRoles, newRelayCommand())
-
-	add(groupRoles, newCacheCommand())
-
-	add(groupRoles, newOriginCommand())
-	add(groupRoles, newStoreCommand())
-
-	add(groupRoles, newPilotCommand())
-
-	add(groupRoles, newFactoryCommand(), newGatewayCommand())
+	add(groupWork, newControlCommands()...)
+	add(groupWork, newDatasetCommand(), newSubmitCommand(), newMergeCommand(), newStatusCommand(), newJobsCommand(), newWaitCommand(),
+		newGetCommand(), newShowCommand(), newLogsCommand(), newWhyCommand(), newGridCommand(), newCatCommand(), newLoginCommand(),
+		newRunLocalCommand(), newWebCommand(), newDemoCommand(), newDemoJobCommand())
+	add(groupOperate, newUpCommand(), newDownCommand(), newAdminCommand(), newUsageCommand())
+	add(groupRoles, newMatchmakerCommand(), newRelayCommand(), newCacheCommand(), newOriginCommand(), newStoreCommand(),
+		newPilotCommand(), newFactoryCommand(), newGatewayCommand())
 	return root
 }
 

@@ -3,15 +3,10 @@ package e2e
 import (
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
 	"math/rand/v2"
-	"net"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -20,42 +15,15 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
-// lossyProxy tunnels to the grid's servers. While lossy it cuts some connections partway through what the server says,
-// so that requests take effect and their replies are lost.
-func lossyProxy(t *testing.T, g *gridtest.Grid, lossy *atomic.Bool) (url string) {
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !slices.ContainsFunc(g.Processes(), func(p localgrid.Process) bool { return p.Address == r.Host }) {
-			http.Error(w, "not a server of this grid", http.StatusForbidden)
-			return
-		}
-		far, err := net.Dial("tcp", r.Host)
-		if err != nil {
-			http.Error(w, err.Error(), http.StatusBadGateway)
-			return
-		}
-		defer far.Close()
-		near, _, err := http.NewResponseController(w).Hijack()
-		if err != nil {
-			return
-		}
-		defer near.Close()
-		_, _ = io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
-		go func() { _, _ = io.Copy(far, near); far.Close() }()
-		cuts, buffer := lossy.Load() && rand.IntN(2) == 0, make([]byte, 64<<10)
-		for {
-			n, err := far.Read(buffer)
-			if err != nil || cuts && rand.IntN(4) == 0 {
-				return
-			}
-			_, _ = near.Write(buffer[:n])
-		}
-	}))
-	t.Cleanup(server.Close)
-	return server.URL
+// lossyProxy cuts half of the connections that are made while lossy, partway through what the server says.
+func lossyProxy(g *gridtest.Grid, lossy *atomic.Bool) (url string) {
+	return g.LossyProxy(func() func() bool {
+		cuts := lossy.Load() && rand.IntN(2) == 0
+		return func() bool { return cuts && rand.IntN(4) == 0 }
+	})
 }
 
 // A nemesis breaks one node at a time. Of the disks that cannot be replaced it only ever damages one store's and

@@ -51,7 +51,7 @@ func TestPromisesHoldForUsersWhileNodesFail(t *testing.T) {
 	}()
 	var faulty atomic.Bool
 	faulty.Store(true)
-	g.Config.Proxy = lossyProxy(t, g, &faulty)
+	g.Config.Proxy = lossyProxy(g, &faulty)
 	n := &nemesis{Grid: g, t: t, rand: rand.New(rand.NewPCG(seed, 0)), lease: lease, record: log, copies: t.TempDir(), damaged: map[string]bool{}}
 	n.frail = map[string]string{"store": n.pick(named(g, "store")...), "matchmaker": n.pick(named(g, "matchmaker")...)}
 

@@ -3,6 +3,7 @@ package e2e
 import (
 	"context"
 	"crypto/sha256"
+	"crypto/x509"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -11,6 +12,9 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/localgrid"
@@ -165,4 +169,31 @@ func TestDrainedMatchmakersGiveUpTheLead(t *testing.T) {
 	l.complete()
 	stop()
 	l.audit(l.tasks...)
+}
+
+func TestAGridStartsAfterItsCertificatesHaveExpired(t *testing.T) {
+	t.Parallel()
+	shape := gridtest.Small()
+	shape.Archive = t.TempDir()
+	g := gridtest.Start(t, shape)
+	l := &ledger{t: t, g: g}
+	l.complete()
+	if err := g.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	for _, path := range must(filepath.Glob(filepath.Join(g.Dir, "nodes/*/identity"))) {
+		identity := new(api.Identity)
+		if err := proto.Unmarshal(must(os.ReadFile(path)), identity); err != nil {
+			t.Fatal(err)
+		}
+		// A peer looks at the dates before the signature, so the server's own will do.
+		leaf, key := must(x509.ParseCertificate(identity.Grant.Certificate)), must(x509.ParsePKCS8PrivateKey(identity.PrivateKey))
+		leaf.NotAfter = time.Now().Add(-time.Hour)
+		identity.Grant.Certificate = must(x509.CreateCertificate(nil, leaf, leaf, leaf.PublicKey, key))
+		g.Write("", path, must(proto.Marshal(identity)))
+	}
+	l.g = gridtest.Open(t, g.Dir, shape, gridtest.Build(t))
+	l.complete()
+	l.audit(l.tasks...)
+	awaitHealthy(l.g)
 }

@@ -8,10 +8,11 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 // stopWait is how long a process gets between SIGTERM and SIGKILL.
@@ -161,8 +162,12 @@ func end(processes []Process, signal syscall.Signal) bool {
 
 // exited reports whether the process has released its files: it is gone, or a zombie with no other thread.
 func exited(h *os.Process) bool {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", h.Pid))
-	return err != nil || strings.Contains(string(status), "\nState:\tZ") && strings.Contains(string(status), "\nThreads:\t1\n")
+	p, err := procfs.NewProc(h.Pid)
+	if err != nil {
+		return true
+	}
+	stat, err := p.Stat()
+	return err != nil || stat.State == "Z" && stat.NumThreads == 1
 }
 
 // findRunning finds processes by their command lines, which name their folders. A recorded pid
@@ -170,14 +175,12 @@ func exited(h *os.Process) bool {
 func findRunning(processes []Process) (pids []int) {
 	wanted := map[string]bool{}
 	for _, p := range processes {
-		wanted[strings.Join(p.Argv, "\x00")+"\x00"] = true
+		wanted[strings.Join(p.Argv, "\x00")] = true
 	}
-	entries, _ := os.ReadDir("/proc")
-	for _, entry := range entries {
-		if pid, err := strconv.Atoi(entry.Name()); err == nil {
-			if line, _ := os.ReadFile(filepath.Join("/proc", entry.Name(), "cmdline")); wanted[string(line)] {
-				pids = append(pids, pid)
-			}
+	all, _ := procfs.AllProcs()
+	for _, p := range all {
+		if argv, _ := p.CmdLine(); wanted[strings.Join(argv, "\x00")] {
+			pids = append(pids, p.PID)
 		}
 	}
 	return pids

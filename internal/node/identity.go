@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -134,6 +135,25 @@ func (n *Node) join(ctx context.Context) error {
 		return fmt.Errorf("join the grid: %w", err)
 	}
 	return n.keep(&api.Identity{Ca: n.invitation.Ca, PrivateKey: private, Grant: grant})
+}
+
+// Recertify has ca sign this node's certificate anew if it has run out. Call it before Serve. It is for matchmakers, which hold
+// the authority: after a long stop they could not reach each other, and so would never elect the leader that renews certificates.
+func (n *Node) Recertify(ca auth.CA) error {
+	const margin = time.Hour // to elect a leader in
+	c := n.current.Load()
+	if time.Until(c.certificate.Leaf.NotAfter) > margin {
+		return nil
+	}
+	host, _, err := net.SplitHostPort(n.Address)
+	if err != nil {
+		return err
+	}
+	identity := proto.CloneOf(c.identity)
+	if identity.Grant.Certificate, err = ca.Issue(n.Role, n.Name, host, c.certificate.Leaf.RawSubjectPublicKeyInfo); err != nil {
+		return fmt.Errorf("renew the expired certificate: %w", err)
+	}
+	return n.keep(identity)
 }
 
 // keep adopts an identity and saves it. A full disk costs only the saved copy.

@@ -37,8 +37,6 @@ func (r Rate) MarshalText() ([]byte, error) {
 
 // UnmarshalYAML reads a rate, and names the line of a bad one.
 func (r *Rate) UnmarshalYAML(node *yaml.Node) (err error) {
-	if *r, err = ParseRate(node.Value); err != nil {
-		return fmt.Errorf("line %d: %w", node.Line, err)
-	}
-	return nil
+	*r, err = ParseRate(node.Value)
+	return atLine(node, err)
 }

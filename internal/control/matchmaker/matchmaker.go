@@ -50,6 +50,11 @@ func Run(ctx context.Context, n *node.Node) error {
 		return err
 	}
 	defer log.Close()
+	if state := m.registry.State(); state.GetCaKey() != nil {
+		if err := n.Recertify(auth.CA{Certificate: state.GetCaCertificate(), Key: state.GetCaKey()}); err != nil {
+			return err
+		}
+	}
 	n.Handle(replica.Path, log.Handler(), auth.Control, api.Role_ROLE_MATCHMAKER)
 
 	front := newFront(n, log)

@@ -1,11 +1,7 @@
 package pilot_test
 
 import (
-	"io"
 	"math/rand/v2"
-	"net"
-	"net/http"
-	"net/http/httptest"
 	"os"
 	"strconv"
 	"sync"
@@ -17,45 +13,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
 )
-
-// lossyProxy is a site's gateway that breaks connections after passing a request on, in place of its reply.
-type lossyProxy struct {
-	mu     sync.Mutex
-	random *rand.Rand
-	broken atomic.Int64
-}
-
-func (p *lossyProxy) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	server, err := net.Dial("tcp", r.Host)
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusBadGateway)
-		return
-	}
-	defer server.Close()
-	client, _, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		return
-	}
-	defer client.Close()
-	_, _ = io.WriteString(client, "HTTP/1.1 200 OK\r\n\r\n")
-	go func() {
-		_, _ = io.Copy(server, client)
-		server.Close()
-	}()
-	for buf := make([]byte, 32<<10); ; {
-		n, err := server.Read(buf)
-		p.mu.Lock()
-		lose := p.random.IntN(20) == 0
-		p.mu.Unlock()
-		if lose {
-			p.broken.Add(1)
-			return
-		}
-		if _, writeErr := client.Write(buf[:n]); err != nil || writeErr != nil {
-			return
-		}
-	}
-}
 
 // checkEach checks that every job of a task printed its own number, and ended as said.
 func checkEach(t *testing.T, g *gridtest.Grid, task string, jobs int, want func(outcomes string) bool) {
@@ -75,13 +32,22 @@ func once(outcomes string) bool { return outcomes == "SUCCEEDED" }
 func TestLostRepliesRunNoJobTwice(t *testing.T) {
 	t.Parallel()
 	g := startGrid(t, 0)
-	proxy := &lossyProxy{random: rand.New(rand.NewPCG(1, 2))}
-	gateway := httptest.NewServer(proxy)
-	t.Cleanup(gateway.Close)
-	startPilot(t, g, "lossy", "--proxy", gateway.URL)
+	var mu sync.Mutex
+	var broken atomic.Int64
+	random := rand.New(rand.NewPCG(1, 2))
+	cut := func() bool {
+		mu.Lock()
+		defer mu.Unlock()
+		lose := random.IntN(20) == 0
+		if lose {
+			broken.Add(1)
+		}
+		return lose
+	}
+	startPilot(t, g, "lossy", "--proxy", g.LossyProxy(func() func() bool { return cut }))
 	checkEach(t, g, g.Run("submit", "--count", "200", "--", "echo", "{job}"), 200, once)
-	if proxy.broken.Load() < 20 {
-		t.Errorf("only %d replies were lost", proxy.broken.Load())
+	if broken.Load() < 20 {
+		t.Errorf("only %d replies were lost", broken.Load())
 	}
 }
 
