@@ -1,0 +1,120 @@
+package store
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/storeclient"
+)
+
+// copyPath takes a parcel from another store, and answers with a receipt.
+const copyPath = "/v1/copy"
+
+// opener gives a parcel and its size, once for each store that it is sent to.
+type opener func() (io.ReadCloser, int64, error)
+
+func (s *server) opener(id shelf.ID, wrap func(io.Reader) io.Reader) opener {
+	return func() (io.ReadCloser, int64, error) {
+		object, err := s.shelf.Open(id)
+		if err != nil {
+			return nil, 0, err
+		}
+		return struct {
+			io.Reader
+			io.Closer
+		}{wrap(object), object}, object.Size(), nil
+	}
+}
+
+// partners lists the other stores for an object's second copy: those at other sites first, draining ones last.
+func (s *server) partners(key string) []*api.Node {
+	others := slices.DeleteFunc(storeclient.Order(s.Directory(), key), func(n *api.Node) bool { return n.GetName() == s.Name })
+	rank := func(n *api.Node) int {
+		switch {
+		case n.GetDraining():
+			return 2
+		case s.sameSite(n):
+			return 1
+		}
+		return 0
+	}
+	slices.SortStableFunc(others, func(a, b *api.Node) int { return rank(a) - rank(b) })
+	return others
+}
+
+// sameSite takes stores with no stated site to be apart.
+func (s *server) sameSite(n *api.Node) bool { return s.Site != "" && n.GetSite() == s.Site }
+
+// secondCopy returns another store's receipt.
+func (s *server) secondCopy(ctx context.Context, id shelf.ID, open opener) (string, error) {
+	partners := s.partners(id.Key)
+	apart := len(partners) > 0 && !s.sameSite(partners[0])
+	failures, status := []string{"no other store took a copy"}, http.StatusServiceUnavailable
+	for _, peer := range s.peers.Prefer(partners, s.patience()) {
+		receipt, err := s.send(ctx, peer, id, shelf.Once, open)
+		if err == nil {
+			if apart && s.sameSite(peer) {
+				s.lonely.add(id)
+			}
+			return receipt, nil
+		}
+		if code := pulse.Status(err); code == http.StatusConflict || code == http.StatusGone {
+			return "", err
+		} else if code == http.StatusInsufficientStorage {
+			status = code
+		}
+		failures = append(failures, peer.GetName()+": "+err.Error())
+	}
+	s.lonely.add(id)
+	return "", refuse(status, "%s", strings.Join(failures, "; "))
+}
+
+func (s *server) send(ctx context.Context, peer *api.Node, id shelf.ID, mode shelf.Mode, open opener) (string, error) {
+	body, size, err := open()
+	if err != nil {
+		return "", err
+	}
+	path := copyPath + storeclient.Query(id.Key, id.Hash)
+	if mode == shelf.Beside {
+		path += "&repair=1"
+	}
+	receipt, err := s.peers.Fetch(ctx, pulse.Request{Method: http.MethodPut, Address: peer.GetAddress(), Path: path,
+		Token: s.Token(auth.Store), Body: body, Size: size}, s.patience())
+	switch pulse.Status(err) {
+	case http.StatusInsufficientStorage:
+		s.peers.Shun(peer.GetAddress(), 4*s.patience())
+	case http.StatusUnprocessableEntity:
+		err = s.doubt(id, err)
+	}
+	if err != nil {
+		return "", err
+	}
+	// An address can pass to another store, even this one, before the directory says so.
+	if claims, err := auth.Peek(string(receipt)); err != nil || claims.GetName() != peer.GetName() {
+		return "", fmt.Errorf("the server at %s is not %s", peer.GetAddress(), peer.GetName())
+	}
+	return string(receipt), nil
+}
+
+func (s *server) acceptCopy(r *http.Request, heart *pulse.Heart) ([]byte, error) {
+	id, m, body, err := arriving(r, heart)
+	if err != nil {
+		return nil, err
+	}
+	mode := shelf.Once
+	if r.URL.Query().Has("repair") {
+		mode = shelf.Beside
+	}
+	if err := s.keep(id, m, body, mode); err != nil {
+		return nil, err
+	}
+	return []byte(s.Keys.Receipt(s.Name, describe(id, m))), nil
+}
