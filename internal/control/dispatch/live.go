@@ -28,7 +28,7 @@ func (r *reign) live() *api.GridState {
 	}
 	for _, c := range r.caches {
 		if region := regions[c.region]; region != nil {
-			region.OriginBytes += c.stats.GetOriginBytes()
+			region.OriginBytes += fetched(c.stats)
 			region.ServedBytes += c.stats.GetServedBytes()
 			region.LinkBytesPerS += c.rate
 			if !c.down {
