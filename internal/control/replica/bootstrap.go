@@ -49,7 +49,7 @@ func offline(cfg Config, use func(*disk.Disk) error) error {
 		d, err := openDisk(cfg.withDefaults(), vfs.Default, func(err error) {
 			result <- fmt.Errorf("write to %s: %w", cfg.Dir, err)
 			select {}
-		})
+		}, func(error) {}) // the read that finds damage fails
 		if err == nil {
 			err = errors.Join(use(d), d.Discard(), d.Close())
 		}

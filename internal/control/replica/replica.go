@@ -52,11 +52,11 @@ type office struct {
 // catching up go on in the background, and need Handler to be served.
 func Start(cfg Config) (*Replica, error) { return start(cfg, vfs.Default) }
 
-func start(cfg Config, fs vfs.FS) (*Replica, error) {
-	r := &Replica{cfg: cfg.withDefaults(), wedged: make(chan struct{}), links: map[route]*link{}}
+func open(cfg Config, fs vfs.FS) (*Replica, error) {
+	r := &Replica{cfg: cfg, wedged: make(chan struct{}), links: map[route]*link{}}
 	r.life, r.stop = context.WithCancelCause(context.Background())
 	var err error
-	if r.disk, err = openDisk(r.cfg, fs, r.wedge); err != nil {
+	if r.disk, err = openDisk(r.cfg, fs, r.wedge, func(err error) { r.damaged(fs, err) }); err != nil {
 		return nil, err
 	}
 	saved, err := r.disk.Load()
@@ -75,8 +75,8 @@ func start(cfg Config, fs vfs.FS) (*Replica, error) {
 	return r, nil
 }
 
-func openDisk(cfg Config, fs vfs.FS, fatal func(error)) (*disk.Disk, error) {
-	return disk.Open(disk.Config{FS: fs, Dir: cfg.Dir, Machines: cfg.Machines, Logger: cfg.Logger, Memory: memory, Fatal: fatal})
+func openDisk(cfg Config, fs vfs.FS, fatal, damaged func(error)) (*disk.Disk, error) {
+	return disk.Open(disk.Config{FS: fs, Dir: cfg.Dir, Machines: cfg.Machines, Logger: cfg.Logger, Memory: memory, Fatal: fatal, Damaged: damaged})
 }
 
 func (r *Replica) tick() {

@@ -47,6 +47,9 @@ type Config struct {
 
 	// Fatal is called when a write that Pebble cannot undo has failed. It must not return.
 	Fatal func(error)
+
+	// Damaged is called when a read, which then fails, finds a table corrupt or missing. If it is nil, Fatal is.
+	Damaged func(error)
 }
 
 // A Disk is an open database. One Write, one Apply and any number of reads may run at once.
@@ -73,6 +76,9 @@ func Open(cfg Config) (*Disk, error) {
 		CacheSize: cfg.Memory, MemTableSize: uint64(cfg.Memory / 4), MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold: 64, LBaseMaxBytes: 4 * cfg.Memory,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+	}
+	if cfg.Damaged != nil {
+		d.opts.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { cfg.Damaged(info.Details) }}
 	}
 	d.opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	d.opts.EnsureDefaults()
@@ -183,7 +189,7 @@ func (d *Disk) scan(lo, hi uint64, visit func(*pb.Entry)) error {
 	return each(d.db, logKey(lo), logKey(hi), func(_, value []byte) error {
 		e := &pb.Entry{}
 		if err := proto.Unmarshal(value, e); err != nil || e.GetIndex() != lo {
-			return errors.Join(fmt.Errorf("log entry %d is damaged or missing; empty %s to rejoin", lo, d.cfg.Dir), err)
+			return errors.Join(fmt.Errorf("log entry %d is damaged or missing: %w", lo, pebble.ErrCorruption), err)
 		}
 		lo++
 		visit(e)

@@ -1,0 +1,48 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// damageMark is a file in the folder of a member that met damage while it ran. Opening
+// the database reads little of it, so the next start might not notice.
+const damageMark = "DAMAGED"
+
+// start opens the member. One whose files fail their checksums starts again with none, which the
+// gate makes safe: left to an operator, damage at different times would add up to a lost majority.
+func start(cfg Config, fs vfs.FS) (*Replica, error) {
+	cfg = cfg.withDefaults()
+	damage := errors.New("damage was found while it last ran")
+	if _, err := fs.Stat(fs.PathJoin(cfg.Dir, damageMark)); err != nil {
+		r, err := open(cfg, fs)
+		if !pebble.IsCorruptionError(err) {
+			return r, err
+		}
+		damage = err
+	}
+	if !slices.ContainsFunc(cfg.Seeds(), func(address string) bool { return address != cfg.Address }) {
+		return nil, fmt.Errorf("%s is damaged, and no other matchmaker is known to have a copy; restore a backup: %w", cfg.Dir, damage)
+	}
+	aside := cfg.Dir + ".damaged-" + time.Now().UTC().Format("20060102-150405.000")
+	if err := fs.Rename(cfg.Dir, aside); err != nil {
+		return nil, fmt.Errorf("set the damaged %s aside: %w", cfg.Dir, err)
+	}
+	cfg.Logger.Error("this matchmaker's state is damaged, so it copies the others'; check its disk, and delete the old folder once it votes again",
+		"old", aside, "damage", damage)
+	return open(cfg, fs)
+}
+
+// damaged stops the member, and has its next start discard the database.
+func (r *Replica) damaged(fs vfs.FS, damage error) {
+	mark, err := fs.Create(fs.PathJoin(r.cfg.Dir, damageMark), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = mark.Close()
+	}
+	r.stop(fmt.Errorf("the matchmaker's state in %s is damaged; start it again, and it copies the others': %w", r.cfg.Dir, errors.Join(damage, err)))
+}

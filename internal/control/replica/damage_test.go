@@ -1,0 +1,73 @@
+package replica
+
+import (
+	"io"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/tess/internal/waittest"
+)
+
+// rot flips a byte a tenth of the way into each file of m that matches.
+func (m *member) rot(pattern string) {
+	paths, _ := filepath.Glob(filepath.Join(m.cfg.Dir, pattern))
+	if len(paths) == 0 {
+		m.t.Fatalf("no file matches %s", pattern)
+	}
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
+		check(m.t, err)
+		if len(data) > 0 {
+			data[len(data)/10] ^= 0xff
+		}
+		check(m.t, os.WriteFile(path, data, 0o600))
+	}
+}
+
+func TestEveryMemberInTurnSurvivesDamage(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, nil)
+	var length uint64
+	for i, pattern := range []string{"*.sst", "MANIFEST-*", "*.sst"} {
+		m := g.members[i]
+		length = g.append(2000)
+		waittest.Until(t, "it has applied them", func() bool { return m.journal.length.Load() >= length })
+		m.halt()
+		m.begin() // which turns its write-ahead log into a table
+		m.halt()
+		m.rot(pattern)
+		m.begin()
+		if m.Export(io.Discard) != nil { // the damage lay where opening does not read
+			<-m.Done()
+			m.halt()
+			m.begin()
+		}
+		if aside, _ := filepath.Glob(m.cfg.Dir + ".damaged-*/" + pattern); len(aside) == 0 {
+			t.Fatalf("the damaged %s was not kept aside", pattern)
+		}
+		waittest.Until(t, "it has the state again", func() bool { return m.journal.length.Load() >= length })
+		g.awaitVoters(3)
+	}
+	if got := g.append(1); got <= length {
+		t.Fatalf("the journal has %d commands, and had %d", got, length)
+	}
+}
+
+func TestOnlyMemberKeepsItsDamagedState(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, nil)
+	m := g.members[0]
+	g.append(10)
+	m.halt()
+	m.rot("MANIFEST-*")
+	if _, err := start(m.cfg, vfs.Default); err == nil || !strings.Contains(err.Error(), "restore a backup") {
+		t.Fatalf("starting it gave %v", err)
+	}
+	if aside, _ := filepath.Glob(m.cfg.Dir + ".*"); len(aside) > 0 {
+		t.Fatalf("its only copy was moved to %s", aside)
+	}
+}
