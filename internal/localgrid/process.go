@@ -39,6 +39,9 @@ func (g *Grid) Start(name string, extra ...string) error {
 	defer log.Close()
 	cmd := exec.Command(p.Argv[0], slices.Concat(p.Argv[1:], extra)...)
 	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = g.Dir, append(os.Environ(), g.spec.Env...), log, log
+	if i := slices.IndexFunc(g.spec.Nodes, func(n Node) bool { return n.Name == name }); i >= 0 {
+		cmd.Env = append(cmd.Env, g.spec.Nodes[i].Env...)
+	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
 	if !g.spec.Detach {
 		cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL

@@ -39,6 +39,7 @@ type Node struct {
 	Listen                   string         // by default Address
 	Proxy                    string         // for --proxy
 	Args                     []string       // the role's own flags
+	Env                      []string       // added to Spec.Env
 	Settings                 map[string]any // a factory's site.yaml, less join, dir and proxy
 	Later                    bool           // StartAll leaves it out
 }

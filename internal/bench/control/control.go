@@ -41,23 +41,24 @@ type Result struct {
 	Pilots int `json:"pilots"`
 	Queued int `json:"queued"`
 
-	FillS         float64 `json:"fill_s"`        // to submit the whole queue
-	Submit100kS   float64 `json:"submit_100k_s"` // one task of 100,000 jobs over a dataset
-	AllMatchedS   float64 `json:"all_matched_s"` // from all pilots arriving at once until each has a job
-	StatusP99S    float64 `json:"status_p99_s"`  // the calls of `tess status`, under load
-	CommitsPerS   float64 `json:"commits_per_s"` // with jobs ending as fast as slots are refilled
-	StartsPerS    float64 `json:"starts_per_s"`
-	SlowestPerS   float64 `json:"slowest_second_commits"`
-	LeaderCores   float64 `json:"leader_cores"` // busy meanwhile
-	RelayCores    float64 `json:"relay_cores"`  // all relays together
-	FollowerCores float64 `json:"follower_cores"`
-	BenchCores    float64 `json:"bench_cores"` // the simulated pilots, users and caches
-	MatchRate     float64 `json:"match_commits_per_s"`
-	MatchP50S     float64 `json:"match_p50_s"` // from a pilot's report of a free slot to its next binding
-	MatchP99S     float64 `json:"match_p99_s"`
-	MatchMaxS     float64 `json:"match_max_s"`
-	LeaderRSS     int64   `json:"leader_rss_bytes"` // its highest
-	RSSPerQueued  float64 `json:"rss_per_queued_bytes"`
+	FillS            float64 `json:"fill_s"`        // to submit the whole queue
+	Submit100kS      float64 `json:"submit_100k_s"` // one task of 100,000 jobs over a dataset
+	AllMatchedS      float64 `json:"all_matched_s"` // from all pilots arriving at once until each has a job
+	StatusP99S       float64 `json:"status_p99_s"`  // the calls of `tess status`, under load
+	CommitsPerS      float64 `json:"commits_per_s"` // with jobs ending as fast as slots are refilled
+	StartsPerS       float64 `json:"starts_per_s"`
+	SlowestPerS      float64 `json:"slowest_second_commits"`
+	LeaderCores      float64 `json:"leader_cores"` // busy meanwhile
+	RelayCores       float64 `json:"relay_cores"`  // all relays together
+	FollowerCores    float64 `json:"follower_cores"`
+	BenchCores       float64 `json:"bench_cores"` // the simulated pilots, users and caches
+	MatchRate        float64 `json:"match_commits_per_s"`
+	MatchP50S        float64 `json:"match_p50_s"` // from a pilot's report of a free slot to its next binding
+	MatchP99S        float64 `json:"match_p99_s"`
+	MatchMaxS        float64 `json:"match_max_s"`
+	MatchStolenCores float64 `json:"match_stolen_cores"` // by the machine's host meanwhile; the tail grows with it
+	LeaderRSS        int64   `json:"leader_rss_bytes"`   // its highest
+	RSSPerQueued     float64 `json:"rss_per_queued_bytes"`
 	// RSSByPhase is the leader's memory when empty, filled, matched, and after each measurement.
 	RSSByPhase []int64 `json:"rss_by_phase_bytes"`
 

@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"runtime"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
@@ -27,6 +29,10 @@ func siteName(i int) string   { return regionName(i) + "-site" }
 func cacheName(i int) string  { return regionName(i) + "-cache" }
 func storeName(i int) string  { return fmt.Sprint("store-", i) }
 
+// machineOf tells a server that its machine has so many cores. Each would otherwise
+// take all of this one's for its garbage collections, and spin on them looking for work.
+func machineOf(cores int) []string { return []string{fmt.Sprint("GOMAXPROCS=", cores)} }
+
 func startGrid(ctx context.Context, o Options) (*grid, error) {
 	limit := uint64(2*(o.Queued+o.Pilots) + 1e6)
 	spec := localgrid.Spec{
@@ -34,7 +40,7 @@ func startGrid(ctx context.Context, o Options) (*grid, error) {
 		Layout:  &api.Layout{Settings: &api.Settings{Policy: o.Policy, LeaseS: o.Lease.Seconds(), MaxQueued: limit, MaxQueuedPerUser: limit}},
 	}
 	for i := range o.Matchmakers {
-		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint("matchmaker-", i), Role: "matchmaker"})
+		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint("matchmaker-", i), Role: "matchmaker", Env: machineOf(max(runtime.NumCPU()/2, 2))})
 	}
 	for i := range 2 {
 		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: storeName(i), Role: "store", Later: true})
@@ -45,7 +51,7 @@ func startGrid(ctx context.Context, o Options) (*grid, error) {
 		spec.Layout.Sites = append(spec.Layout.Sites, &api.Site{Name: siteName(i), Region: region})
 		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: cacheName(i), Role: "cache", Region: region, Later: true})
 		for j := range o.Relays {
-			spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint(region, "-relay-", j), Role: "relay", Region: region})
+			spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint(region, "-relay-", j), Role: "relay", Region: region, Env: machineOf(2)})
 		}
 	}
 	local, err := localgrid.Prepare(o.Dir, spec)
@@ -97,4 +103,11 @@ func (g *grid) cpuSeconds(leader localgrid.Process) cpuUse {
 		}
 	}
 	return use
+}
+
+// stolenSeconds is the processor time for which a virtual machine's host has kept it waiting, or 0 if that is unknown.
+func stolenSeconds() float64 {
+	fs, _ := procfs.NewDefaultFS()
+	stat, _ := fs.Stat()
+	return stat.CPUTotal.Steal
 }

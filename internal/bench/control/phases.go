@@ -139,7 +139,7 @@ func (r *run) timeMatches(ctx context.Context, work func() error) (*samples, err
 }
 
 func (r *run) halfPeak(ctx context.Context) error {
-	statuses, commits := new(samples), r.fleet.committed.Load()
+	statuses, commits, stolen := new(samples), r.fleet.committed.Load(), stolenSeconds()
 	waits, err := r.timeMatches(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, r.Duration)
 		defer cancel()
@@ -147,7 +147,7 @@ func (r *run) halfPeak(ctx context.Context) error {
 	})
 	r.result.MatchRate = float64(r.fleet.committed.Load()-commits) / r.Duration.Seconds()
 	r.result.MatchP50S, r.result.MatchP99S, r.result.StatusP99S = waits.quantile(0.5), waits.quantile(0.99), statuses.quantile(0.99)
-	r.result.MatchMaxS = waits.quantile(1)
+	r.result.MatchMaxS, r.result.MatchStolenCores = waits.quantile(1), (stolenSeconds()-stolen)/r.Duration.Seconds()
 	return err
 }
 
