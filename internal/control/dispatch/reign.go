@@ -188,6 +188,7 @@ func (r *reign) turn(inbox []func()) {
 		for _, b := range bound {
 			r.propose(b)
 		}
+		r.flush() // the log writes while the links are planned
 		if !r.snapshotsArriving() {
 			orders, morePlans := r.sched.Plan()
 			r.order(orders)

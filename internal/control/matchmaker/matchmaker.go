@@ -91,6 +91,7 @@ func Run(ctx context.Context, n *node.Node) error {
 				var chores sync.WaitGroup
 				defer chores.Wait()
 				chores.Go(func() { frontDesk.Lead(ctx) })
+				chores.Go(func() { spaceCollections(ctx) })
 				chores.Go(func() { abdicateWhenDrained(ctx, n.Name, log, m.registry) })
 				dispatcher.Lead(ctx)
 			})
