@@ -22,7 +22,6 @@ const (
 
 // roomSearch is what a region keeps for displacing jobs.
 type roomSearch struct {
-	ends      float64 // the sum over busy cores of when they should be free
 	movable   []*run
 	movableAt int     // where the next search begins
 	searchAt  float64 // no sooner than this
@@ -117,7 +116,7 @@ func (p *planner) claims(r *region) (claims []claim) {
 		}
 		for _, l := range st.lanes {
 			if j := l.posts[0].job; !j.task.user.capped && p.timeNeeded(j) > horizon {
-				claims = append(claims, claim{job: j, limit: min(p.timeNeeded(j)-displaceGap*p.length, slackLimit*horizon)})
+				claims = append(claims, claim{job: j, limit: p.timeNeeded(j) - displaceGap*p.length})
 			}
 		}
 	}
@@ -202,7 +201,7 @@ func (p *planner) roomOn(pl *pilot, c claim) (leaving []*run, cost float64) {
 // win its share of it again, and a wider one would need room made for it in turn.
 func (p *planner) givesWay(v *run, c claim) bool {
 	j := v.job
-	if v.movable == 0 || j.express || j.thin != nil || float64(j.task.finished) < teachersKept && float64(j.task.begun) < float64(j.task.Jobs)/2 && !c.job.express {
+	if v.movable == 0 || j.express || j.thin != nil {
 		return false
 	}
 	if c.wide {

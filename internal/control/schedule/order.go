@@ -26,23 +26,19 @@ func (p *planner) post(j *job, r *region) (tier, float64) {
 		return expressTier, float64(j.task.ID)
 	}
 	yields, anchor := p.yields(j, r)
-	urgency := float64(j.urgency)
-	if j.home != r && j.home != nil && j.home.level < r.level {
-		urgency *= awayWeight
-	}
-	pressure := urgency / max(p.remaining(), ownLevel*r.level)
+	pressure := p.pressure(j)
 	yields = yields && pressure < pressureNoYield
 	switch {
 	case j.thin == r && r.missLoad > r.missBudget()/2: // it holds a share of the link that others wait for
 		return criticalTier, -coarse(float64(j.urgency) + p.length)
 	case pressure > pressureCritical && !yields:
-		return criticalTier, -coarse(urgency)
+		return criticalTier, -coarse(float64(j.urgency))
 	case yields && p.lag(j.task.user) < lagNoYield:
 		return yieldedTier, -coarse(anchor)
 	case p.small(j):
 		return plainTier, -never
 	case pressure > pressureFirst || j.task.scout == j:
-		return plainTier, -coarse(urgency)
+		return plainTier, -coarse(float64(j.urgency))
 	}
 	return plainTier, coarse(1 / (anchor + 1e-9))
 }
@@ -144,10 +140,4 @@ func (p *planner) drains(pl *pilot, j *job) bool {
 // left is how much longer r is expected to run.
 func (p *planner) left(r *run) float64 {
 	return max(r.started+float64(r.job.length)-p.now, float64(r.job.length)/8)
-}
-
-// underWay is how long the jobs that are running in r will go on, as an average over its cores.
-func (p *planner) underWay(r *region) float64 {
-	own := max((r.ends-float64(r.busy)*p.now)/max(r.capacity, 1), p.length/8)
-	return ownRuns*own + (1-ownRuns)*p.length/2
 }

@@ -88,7 +88,6 @@ func (s *Scheduler) RemovePilot(id uint64) {
 	p.gone = true
 	for _, r := range p.runs {
 		r.unlist()
-		p.shape.region.ends -= float64(r.job.need.cores) * r.job.endsAt
 	}
 	p.shape.region.busy -= p.machine.Cores - p.free.cores
 	delete(s.pilots, id)
@@ -139,7 +138,6 @@ func (p *pilot) occupy(j *job, times int) {
 	p.free.memory -= int64(times) * j.need.memory
 	if !p.gone {
 		p.shape.region.busy += times * j.need.cores
-		p.shape.region.ends += float64(times*j.need.cores) * j.endsAt
 	}
 }
 
@@ -148,7 +146,6 @@ func (s *Scheduler) start(j *job, p *pilot, at float64) {
 	s.runs[j.id], p.runs = r, append(p.runs, r)
 	j.spots = nil
 	j.task.begun++
-	j.endsAt = at + s.expected(j)
 	p.occupy(j, 1)
 	p.free.disk -= j.need.disk
 	if p.machine.OneUser && p.only == nil {

@@ -52,7 +52,7 @@ func (p *planner) level() {
 		p.capacity += r.capacity
 		// Jobs that idle cores will take as soon as their inputs land do not wait for anything.
 		queued := max(0, 1-float64(r.cores-r.busy)/float64(max(r.homedCores, 1)))
-		r.level = max(r.work, 0)*min(queued, 1)/max(r.capacity, 1) + p.underWay(r)
+		r.level = max(r.work, 0)*min(queued, 1)/max(r.capacity, 1) + p.length/2
 	}
 	p.capacity = max(p.capacity, 1)
 	p.horizon = max(p.work, 0)/p.capacity + p.length/2

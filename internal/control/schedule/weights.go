@@ -40,19 +40,19 @@ const (
 	unknownWeight = 0.1
 	scoutWeight   = 3
 	// scouts is how many of a task's jobs go early, to show how long the others take.
-	scouts = 3
+	scouts = 4
 	// A job's length is taken at so many deviations above its mean, and more once it has overrun that. Its
 	// task's spread is blended with the usual one as if spreadPrior jobs had shown that.
-	deviations  = 2.5
-	overrun     = 2
+	deviations  = 2
+	overrun     = 3
 	spreadPrior = 4
 
 	// A job's pressure is its urgency over the time that the queue will take. Past these it goes first among its
 	// user's jobs; goes before fair share; is no longer yielded; may risk a reclaim; and has pilots drain for it.
-	pressureFirst    = 0.5
-	pressureCritical = 0.5
-	pressureNoYield  = 1.0
-	pressureRisk     = 1.0
+	pressureFirst    = 0.3
+	pressureCritical = 0.4
+	pressureNoYield  = 0.9
+	pressureRisk     = 1.5
 	pressureDrain    = 1.1
 	// drainWaste is the idle time worth spending on a job at pressure 1, over a typical job's of its width.
 	drainWaste = 0.1
@@ -60,11 +60,11 @@ const (
 	// A job displaces others once its time is over pressureDisplace of the queue's, if they have displaceGap typical
 	// lengths less to go. One that cannot save counts unsavedLead of its length more. No job gives way
 	// more than maxDisplaced times, and until the queue is down to endgameRuns typical lengths it goes first afterwards.
-	pressureDisplace = 0.8
-	displaceGap      = 0.3
+	pressureDisplace = 1
+	displaceGap      = 0.4
 	unsavedLead      = 1
-	maxDisplaced     = 3
-	endgameRuns      = 5
+	maxDisplaced     = 4
+	endgameRuns      = 8
 	// A wide job displaces narrower ones past pressureCramp, or when its class has starved for crampAfter of the time
 	// that would start a drain. They must have less than crampLimit of the queue's time to go. Pilots
 	// drain instead where there are fewer than leastMovable movable runs to a busy core.
@@ -73,20 +73,11 @@ const (
 	crampLimit    = 0.7
 	leastMovable  = 0.25
 
-	// A job gives way to cut the tail only if its own time is under slackLimit of the queue's, and not while fewer
-	// than teachersKept of its task's have finished. It moves to an idle region if it has migrateLeft typical lengths to go.
-	slackLimit   = 9
-	teachersKept = 0
-	migrateLeft  = 0.25
-	// ownRuns is the weight, in a region's level, of its own running jobs against typical ones. A job's
-	// pressure in a region is measured against ownLevel of that level, if the whole queue takes less.
-	ownRuns  = 0
-	ownLevel = 0
-	// awayWeight scales its urgency in a region that has more to do than its home.
-	awayWeight = 1
+	// A running job moves to an idle region if it has migrateLeft typical lengths to go.
+	migrateLeft = 0.25
 
 	// A user is light whose claim is below this part of the average.
-	lightClaim = 0.5
+	lightClaim = 0.35
 	// A wide job takes room from a narrow one if its user's share is within this factor of the waterline.
 	turnMargin = 1.05
 	// A user's lag counts in full from 1.5/lagFrom of the window's work. It adds lagGain times itself to the gain
@@ -95,6 +86,6 @@ const (
 	lagFrom     = 8
 	lagGain     = 4
 	lagNoYield  = 0.05
-	lagFirst    = 0.015
+	lagFirst    = 0.03
 	lagPressure = 0.7
 )

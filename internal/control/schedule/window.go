@@ -96,8 +96,7 @@ type job struct {
 	saves     bool
 	displaced int
 	entered   float64
-	reserved  *pilot  // which is draining for it
-	endsAt    float64 // as was expected when it started
+	reserved  *pilot // which is draining for it
 	ranIn     *region
 	lacked    int64 // bytes, there, when it started
 	largest   int64 // of its inputs
