@@ -11,7 +11,7 @@ import (
 // It covers the first half of the bound, when work is plentiful.
 type Turnover struct {
 	CommitS Quantiles `json:"commit_s"` // from a program's end to its commit, the upload included
-	MatchS  Quantiles `json:"match_s"`  // from a commit to that pilot's next binding
+	MatchS  Quantiles `json:"match_s"`  // from a program's end to its pilot's next binding, which need not wait for the commit
 	StartS  Quantiles `json:"start_s"`  // from a binding to its program's start
 }
 
@@ -50,8 +50,8 @@ func (n *Night) turnover() Turnover {
 		}
 		commit = append(commit, s.attempt.EndedS-s.ran.ToS)
 		times := bindings[s.attempt.Pilot]
-		if i, _ := slices.BinarySearch(times, s.attempt.EndedS); i < len(times) {
-			match = append(match, times[i]-s.attempt.EndedS)
+		if i, _ := slices.BinarySearch(times, s.ran.ToS); i < len(times) {
+			match = append(match, times[i]-s.ran.ToS)
 		}
 	}
 	return Turnover{quantiles(commit), quantiles(match), quantiles(start)}
