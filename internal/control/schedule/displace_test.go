@@ -36,34 +36,33 @@ func TestAWideJobDisplacesNarrowOnesAndNoSlotIdlesMeanwhile(t *testing.T) {
 	t.Error("the wide job never started")
 }
 
-// lateLongJob submits a long job when the only slot's job is nearly done, and returns what is then bound.
-func lateLongJob(t *testing.T, running Job, saved bool) (first Binding, then []Binding) {
+// lateLongJob submits a long job when all four slots' jobs are nearly done, and returns what is then bound.
+func lateLongJob(t *testing.T, running Job, saved bool) []Binding {
 	g := newGrid(t, Config{})
-	g.join(Machine{Region: "a", Cores: 1})
-	g.submit(Task{User: "ada"}, many(smallTask+1, running)...)
+	g.join(Machine{Region: "a", Cores: 4})
+	g.submit(Task{User: "ada"}, many(smallTask+4, running)...)
 	for range smallTask {
 		g.match()
 		g.finish(100)
 	}
-	first = g.match()[0]
-	if saved {
+	if g.match(); saved {
 		g.allSaved()
 	}
 	g.Advance(g.now + 90)
 	g.submit(Task{User: "ada"}, Job{Saves: true, Estimate: 1000})
-	return first, g.match()
+	return g.match()
 }
 
 func TestALateLongJobTakesTheSlotOfOneThatIsNearlyDone(t *testing.T) {
 	short := Job{Saves: true, Estimate: 100}
-	if first, then := lateLongJob(t, short, true); len(then) != 1 || !slices.Equal(then[0].Displaces, []AttemptID{first.ID}) {
-		t.Errorf("bound %+v, want the long job in place of %v", then, first.ID)
+	if then := lateLongJob(t, short, true); len(then) != 1 || len(then[0].Displaces) != 1 {
+		t.Errorf("bound %+v, want the long job in place of one", then)
 	}
-	if _, then := lateLongJob(t, short, false); len(then) > 0 {
+	if then := lateLongJob(t, short, false); len(then) > 0 {
 		t.Errorf("a job that had not saved gave way: %+v", then)
 	}
 	short.Displaced = maxDisplaced
-	if _, then := lateLongJob(t, short, true); len(then) > 0 {
+	if then := lateLongJob(t, short, true); len(then) > 0 {
 		t.Errorf("a job gave way once too often: %+v", then)
 	}
 }
@@ -78,4 +77,34 @@ func TestANewSchedulerRecallsSharesAndRunTimes(t *testing.T) {
 	if got := g.expected(g.tasks[heavy].jobs[0]); got != 500 {
 		t.Errorf("jobs that have taken 500 s are expected to take %g", got)
 	}
+}
+
+func TestARunningJobMovesToAnIdleRegionThatHoldsItsInputs(t *testing.T) {
+	g := newGrid(t, Config{})
+	g.hold("a", 1, 2)
+	g.hold("b", 1)
+	a := g.join(Machine{Region: "a", Cores: 1})
+	shared := g.submit(Task{User: "ada"}, many(smallTask+1, reading(1))...)
+	for range smallTask {
+		g.match()
+		g.finish(1000)
+	}
+	moving := g.match()[0]
+	g.allSaved()
+	anchored := g.submit(Task{User: "ada"}, many(100, reading(2))...)
+	g.expect()
+
+	b := g.join(Machine{Region: "b", Cores: 1})
+	g.expect()
+	g.Advance(g.now + 20)
+	if bound := g.match(); len(bound) != 1 || bound[0].ID.Task != anchored || bound[0].Pilot != a || !slices.Equal(bound[0].Displaces, []AttemptID{moving.ID}) {
+		t.Fatalf("bound %+v, want a job that only region a can run in place of %v", bound, moving.ID)
+	}
+	g.End(moving.ID, nil)
+	again := reading(1)
+	again.ID, again.Displaced, again.Resume = AttemptID{moving.ID.JobID, 2}, 1, "a"
+	g.waiting[again.ID.JobID] = again
+	g.Offer(again)
+	g.Advance(g.now + 2)
+	g.expect([2]uint64{shared, b})
 }

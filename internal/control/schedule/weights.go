@@ -40,7 +40,7 @@ const (
 	unknownWeight = 0.1
 	scoutWeight   = 3
 	// scouts is how many of a task's jobs go early, to show how long the others take.
-	scouts = 4
+	scouts = 3
 	// A job's length is taken at so many deviations above its mean, and more once it has overrun that. Its
 	// task's spread is blended with the usual one as if spreadPrior jobs had shown that.
 	deviations  = 2
