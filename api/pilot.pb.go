@@ -621,6 +621,7 @@ type SyncResponse struct {
 	Session       string                 `protobuf:"bytes,6,opt,name=session,proto3" json:"session,omitempty"`                                // a renewed one
 	LeaderSilent  bool                   `protobuf:"varint,7,opt,name=leader_silent,json=leaderSilent,proto3" json:"leader_silent,omitempty"` // the relay has not heard from a leader lately
 	Displace      []*AttemptID           `protobuf:"bytes,21,rep,name=displace,proto3" json:"displace,omitempty"`                             // held and movable: have it save and leave, and report it stopped
+	Dismissed     bool                   `protobuf:"varint,23,opt,name=dismissed,proto3" json:"dismissed,omitempty"`                          // it gets no more work, and should leave once it holds nothing
 	Peeks         []*Peek                `protobuf:"bytes,20,rep,name=peeks,proto3" json:"peeks,omitempty"`                                   // to answer in the next request
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -717,6 +718,13 @@ func (x *SyncResponse) GetDisplace() []*AttemptID {
 		return x.Displace
 	}
 	return nil
+}
+
+func (x *SyncResponse) GetDismissed() bool {
+	if x != nil {
+		return x.Dismissed
+	}
+	return false
 }
 
 func (x *SyncResponse) GetPeeks() []*Peek {
@@ -1468,7 +1476,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x06stored\x18\x03 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12$\n" +
-	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\"\x9c\x03\n" +
+	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\"\xba\x03\n" +
 	"\fSyncResponse\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
 	"\bbindings\x18\x02 \x03(\v2\x10.tess.v1.BindingR\bbindings\x12&\n" +
@@ -1478,7 +1486,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\tdirectory\x18\x05 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x18\n" +
 	"\asession\x18\x06 \x01(\tR\asession\x12#\n" +
 	"\rleader_silent\x18\a \x01(\bR\fleaderSilent\x12.\n" +
-	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12#\n" +
+	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12\x1c\n" +
+	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12#\n" +
 	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\"\xb3\x04\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +

@@ -19,9 +19,10 @@ const offerCycles = 3
 
 // A factory is what one has last offered.
 type factory struct {
-	until   float64
-	problem string
-	left    []string // its pilots that have been forgotten since
+	until    float64
+	problem  string
+	patience float64  // how long its pilots may have cores to spare
+	left     []string // its pilots that have been forgotten since
 }
 
 func madeBy(factory, pilot string) bool {
@@ -42,13 +43,14 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		at := r.site(site.GetName())
 		key := at.loan(req.GetFactory())
 		resp := at.census(req.GetFactory())
-		at.factories[req.GetFactory()] = &factory{until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem()}
+		at.factories[req.GetFactory()] = &factory{until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem(), patience: req.GetIdleS()}
 		const unknown = math.MaxInt64 / 2
 		m := machine(req.GetMachine(), site.GetRegion())
 		m.Memory, m.Disk = cmp.Or(m.Memory, unknown), cmp.Or(m.Disk, unknown)
 		r.sched.SetLoan(key, m, int(req.GetLendable()))
 		if !r.storesFull {
 			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown)))
+			r.repack(site.GetRegion())
 		}
 		return resp
 	})
@@ -83,4 +85,39 @@ func (s *site) forget(p *pilot) {
 			f.left = append(f.left, p.name)
 		}
 	}
+}
+
+// repack empties and dismisses the factories' pilots that a region can do without. None of that is
+// logged: a new leader gives work to a pilot that has yet to go.
+func (r *reign) repack(region string) {
+	for _, d := range r.sched.Repack(region, r.patience) {
+		p := r.pilots[d.Pilot]
+		p.dismissed = true
+		r.disenrol(p)
+		r.touch(p)
+		for _, id := range d.Moves {
+			r.displace(r.attempts[id])
+		}
+	}
+}
+
+// patience is 0 for a pilot that no factory would replace.
+func (r *reign) patience(id uint64) float64 {
+	p := r.pilots[id]
+	for name, f := range p.site.factories {
+		if madeBy(name, p.name) {
+			return f.patience
+		}
+	}
+	return 0
+}
+
+// tellsToGo reports whether to answer p that it is dismissed. That is repeated in case
+// it was lost, but seldom, since an older pilot ignores it and asks again at once.
+func (r *reign) tellsToGo(p *pilot) bool {
+	if !p.dismissed || !p.open || len(p.attempts) > 0 || r.now < p.remindAt {
+		return false
+	}
+	p.remindAt = r.now + r.lease()
+	return true
 }

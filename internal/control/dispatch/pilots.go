@@ -23,7 +23,9 @@ type pilot struct {
 	heard        float64
 	hungUp       float64 // when its connection broke; 0 if it has not
 	expired      bool
-	enrolled     bool // the scheduler gives it work
+	dismissed    bool    // it is to leave once its attempts have ended
+	remindAt     float64 // when it may next be told so
+	enrolled     bool    // the scheduler gives it work
 
 	peeks    []*peek
 	attempts []*attempt
@@ -149,7 +151,8 @@ func (r *reign) reconcile(p *pilot) {
 			}
 		}
 	}
-	if p.open && len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks)+len(reply.response.Displace) > 0 {
+	reply.response.Dismissed = r.tellsToGo(p)
+	if p.open && (reply.response.Dismissed || len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks)+len(reply.response.Displace) > 0) {
 		p.open = false
 		p.relay.outbox = append(p.relay.outbox, reply)
 	}
@@ -241,7 +244,7 @@ func (r *reign) takeRequest(p *pilot) {
 // enrol tells the scheduler whether p takes work, and of any attempts on it that the scheduler does not know.
 func (r *reign) enrol(p *pilot) {
 	req := p.request
-	takesWork := !req.GetLeaving() && p.hungUp == 0 && r.now >= p.restUntil
+	takesWork := !req.GetLeaving() && !p.dismissed && p.hungUp == 0 && r.now >= p.restUntil
 	// While a pilot stays enrolled, the scheduler itself has made every attempt that is new on it.
 	known := takesWork && p.enrolled
 	if known && req.TimeLeftS == nil && !req.GetMachine().GetOneUser() {

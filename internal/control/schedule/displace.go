@@ -25,6 +25,7 @@ type roomSearch struct {
 	movable   []*run
 	movableAt int     // where the next search begins
 	searchAt  float64 // no sooner than this
+	moving    []*run  // off pilots that Repack dismissed
 	cramped   *job    // was first in line for a pilot whose free part it did not fit
 	// expected is the cores of the runs that are moving here from other regions, which should have come by expectedUntil.
 	expected      int

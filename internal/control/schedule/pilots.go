@@ -20,18 +20,19 @@ type Machine struct {
 }
 
 type pilot struct {
-	id       uint64
-	machine  Machine
-	shape    *shape
-	free     size
-	only     *user
-	gone     bool        // takes no more work
-	reserved *job        // it drains until this fits
-	runs     []*run      // that have its cores
-	leaving  []AttemptID // displaced for the job that is being bound
-	isFresh  bool
-	offer    *offer
-	inOffer  int
+	id         uint64
+	machine    Machine
+	shape      *shape
+	free       size
+	only       *user
+	gone       bool        // takes no more work
+	reserved   *job        // it drains until this fits
+	runs       []*run      // that have its cores
+	leaving    []AttemptID // displaced for the job that is being bound
+	spareSince float64     // when it last had no free core, or took a job
+	isFresh    bool
+	offer      *offer
+	inOffer    int
 }
 
 // An offer is the idle pilots of a region whose free parts are alike. One search answers for all of
@@ -64,7 +65,7 @@ type run struct {
 func (s *Scheduler) SetPilot(id uint64, m Machine) {
 	p := s.pilots[id]
 	if p == nil {
-		p = &pilot{id: id, machine: m}
+		p = &pilot{id: id, machine: m, spareSince: s.now}
 		p.shape = s.joinShape(p)
 		p.free = size{cores: m.Cores, memory: m.Memory, disk: m.Disk, tags: p.shape.bits | narrowBit}
 		s.pilots[id] = p
@@ -147,6 +148,7 @@ func (s *Scheduler) start(j *job, p *pilot, at float64) {
 	j.spots = nil
 	j.task.begun++
 	p.occupy(j, 1)
+	p.spareSince = s.now
 	p.free.disk -= j.need.disk
 	if p.machine.OneUser && p.only == nil {
 		p.only = j.task.user
@@ -161,6 +163,9 @@ func (s *Scheduler) Release(id AttemptID) {
 		r.released = true
 		r.unlist()
 		r.pilot.runs = without(r.pilot.runs, r)
+		if r.pilot.free.cores == 0 {
+			r.pilot.spareSince = s.now
+		}
 		r.pilot.occupy(r.job, -1)
 		s.charge(r.job.task.user, 0, -r.job.need.cores)
 		s.refresh(r.pilot)

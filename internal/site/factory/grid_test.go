@@ -202,3 +202,23 @@ func (s *site) ledger() *ledger {
 	s.check(err)
 	return l
 }
+
+func TestScatteredJobsAreGatheredAndTheSparePilotsLeave(t *testing.T) {
+	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 3\npilot: {cores: 4, memory: 4GB, idle: 2s, args: [--any-user]}", plain)
+	running := func(task string, n int) {
+		s.Eventually("jobs to run", func() bool { return strings.Count(s.Run("jobs", task, "--state", "running"), task+".") == n })
+	}
+	s.start()
+	// Each wide job has a pilot started and leaves one core of it, which a job that saves then gets.
+	wide := s.Run("submit", "--count", "3", "--cores", "3", "--memory", "100MB", "--", "sleep", "600")
+	running(wide, 3)
+	saving := s.Run("submit", "--count", "3", "--memory", "100MB", "--checkpoint", "state", "--save-every", "1s", "--", "sh", "-c",
+		`trap 'echo $TESS_ATTEMPT >> state; exit 85' TERM; [ $TESS_ATTEMPT = 1 ] || [ -s state ] || exit 1; sleep 600 & wait`)
+	running(saving, 3)
+	s.Run("cancel", wide)
+	s.Eventually("one pilot to be left", func() bool { return len(s.ledger().Pilots) == 1 })
+	running(saving, 3)
+	if l := s.ledger(); l.Failures != 0 || len(l.Pilots) != 1 {
+		t.Errorf("%d pilots run the three jobs, after %d failures", len(l.Pilots), l.Failures)
+	}
+}

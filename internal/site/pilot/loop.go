@@ -185,6 +185,9 @@ func (l *loop) obey(ctx context.Context, resp *api.SyncResponse) {
 			l.slots[keyOf(b.GetId())] = l.start(ctx, b)
 		}
 	}
+	if resp.GetDismissed() && len(l.slots) == 0 {
+		l.leaveIdle("the region can do without it")
+	}
 }
 
 // mayGo reports whether a leaving pilot holds nothing and has said so, or cannot.

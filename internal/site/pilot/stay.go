@@ -17,7 +17,7 @@ func (l *loop) reviewStay() error {
 	now, lease := time.Now(), l.uplink.lease()
 	if len(l.slots) == 0 {
 		if limit := l.idleLimit(); limit > 0 && now.Sub(l.busy) >= limit {
-			l.LeaveBy(now.Add(max(lease/6, time.Second)), "no work")
+			l.leaveIdle("no work")
 		}
 		return nil
 	}
@@ -38,6 +38,11 @@ func (l *loop) reviewStay() error {
 		return fmt.Errorf("no word from the grid for %s: giving up %d jobs", silent.Round(time.Second), len(l.slots))
 	}
 	return nil
+}
+
+// leaveIdle allows a pilot that holds nothing the time to say goodbye.
+func (l *loop) leaveIdle(why string) {
+	l.LeaveBy(time.Now().Add(max(l.uplink.lease()/6, time.Second)), why)
 }
 
 // computing reports whether the slot's job is neither finished nor waiting to start.
