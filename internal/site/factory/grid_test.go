@@ -117,6 +117,7 @@ func (s *site) survives(limit int, pilots func() []string, cancel func(id string
 func plain(argv ...string) *exec.Cmd { return exec.Command(argv[0], argv[1:]...) }
 
 func TestATaskFinishesOnLocalPilotsThroughCancelsAndCrashes(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, t.TempDir(), "backend: local\nmax_cores: 7\npilot: {cores: 2, memory: 1GiB, idle: 2s, notice: 500ms}", plain)
 	pilots := func() (pids []string) {
 		files, _ := filepath.Glob(s.dir + "/tess-factory/logs/*.pid")
@@ -145,6 +146,7 @@ func TestATaskFinishesOnRealSlurmThroughCancelsAndCrashes(t *testing.T) {
 }
 
 func TestAFailingSiteShowsInTheGridWithItsCause(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 2\npilot: {cores: 1, setup: 'echo the module is missing; false'}", plain)
 	s.Run("submit", "--count", "9", "--", "true")
 	s.start()
@@ -170,6 +172,7 @@ func TestPilotsThatSlurmAcknowledgedAndForgotAreReplaced(t *testing.T) {
 
 // Each pilot is one user's and leaves a sixth of a lease after its job, which is well within the factory's cycle.
 func TestPilotsThatAreDoneWithinACycleAreNoFailure(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 1\npilot: {cores: 1, args: [--no-namespaces]}", plain)
 	s.check(plain("sed", "-i", "s/^cycle.*/cycle: 2s/", s.dir+"/site.yaml").Run())
 	s.start()
@@ -181,6 +184,7 @@ func TestPilotsThatAreDoneWithinACycleAreNoFailure(t *testing.T) {
 }
 
 func TestJobsThatFitNoPilotHaveNoneStartedForThem(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 1\npilot: {cores: 1, time: 1h, idle: 200ms, args: [--memory, 2GB, --tag, found]}", plain)
 	s.Run("submit", "--time", "1h", "--", "true") // a pilot has less left by the time it asks
 	s.Run("submit", "--memory", "3GB", "--", "true")
@@ -204,6 +208,7 @@ func (s *site) ledger() *ledger {
 }
 
 func TestScatteredJobsAreGatheredAndTheSparePilotsLeave(t *testing.T) {
+	t.Parallel()
 	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 3\npilot: {cores: 4, memory: 4GB, idle: 2s, args: [--any-user]}", plain)
 	running := func(task string, n int) {
 		s.Eventually("jobs to run", func() bool { return strings.Count(s.Run("jobs", task, "--state", "running"), task+".") == n })

@@ -54,7 +54,8 @@ func newLoop(p *Pilot) *loop {
 	return &loop{
 		Pilot: p, incarnation: rand.Uint64() | 1, slots: map[attemptKey]*slot{}, room: newRoom(p.machine.GetTotal()),
 		changed: make(chan struct{}, 1), replies: make(chan reply), renewals: make(chan error),
-		heard: time.Now(), busy: time.Now(),
+		// A machine or grid so slow that joining took long will be slow with the first binding too.
+		heard: time.Now(), busy: time.Now().Add(min(time.Since(p.notice.born), p.uplink.lease())),
 	}
 }
 
