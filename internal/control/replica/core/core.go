@@ -74,8 +74,10 @@ type Core struct {
 	log     *Log
 	peers   map[uint64]*peer
 
-	silence   int // ticks since the leader was heard
-	countdown int // ticks until this member campaigns
+	silence   int    // ticks since the leader was heard
+	countdown int    // ticks until this member campaigns
+	elected   uint64 // the tick at which it last won; the first of its votes may be old by then
+	ledTerm   uint64 // the last term known to have had a leader
 
 	gate   gate
 	work   work
@@ -110,7 +112,7 @@ func (c *Core) Tick() {
 	c.tickGate()
 	switch {
 	case c.node == nil:
-	case c.role == raft.StateLeader && !c.hearsQuorum():
+	case c.role == raft.StateLeader && !c.hearsQuorum() && c.ticks-c.elected > ElectionTicks:
 		// Raft's own check can take two timeouts, during which a leader that can
 		// send but not hear keeps its followers from electing another.
 		c.restart(c.id(), c.ballot.Term, c.ballot.Vote)
@@ -124,7 +126,7 @@ func (c *Core) Tick() {
 		if c.silence >= ElectionTicks {
 			_ = c.node.ForgetLeader() // cannot fail on a follower
 		}
-		if c.countdown--; c.countdown <= 0 {
+		if c.countdown--; c.countdown <= -c.electionSlack() && c.work.write == nil {
 			c.campaign()
 		}
 	}
@@ -132,7 +134,7 @@ func (c *Core) Tick() {
 
 func (c *Core) campaign() {
 	c.countdown = ElectionTicks/4 + c.cfg.Rand.IntN(ElectionTicks)
-	if c.behind() || c.diskStalled() || !c.applied.GetMembership().isVoter(c.id()) {
+	if c.behind() || !c.applied.GetMembership().isVoter(c.id()) {
 		return
 	}
 	if !c.lagging() || c.silence > 2*ElectionTicks || c.alone() {

@@ -104,10 +104,7 @@ func (c *Core) tickLeader() {
 			l.oldCommit, l.recentCommit = l.recentCommit, c.ballot.Commit
 		}
 	}
-	// Heartbeats need no disk, so a leader whose disk hangs would keep office for ever.
-	if c.diskStalled() {
-		c.handOver(c.log.lastIndex() + 1)
-	}
+	c.abdicateIfStalled()
 }
 
 // HandOver asks the most advanced voter not named in avoid to take over, and reports whether there is one.

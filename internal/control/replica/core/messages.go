@@ -26,6 +26,7 @@ type peer struct {
 	clock     int64
 	behind    bool
 	lagging   bool
+	diskTicks uint64
 	contacted uint64 // tick of the last message of any kind
 	active    uint64 // tick until which its last Raft message counts as recent
 }
@@ -65,7 +66,7 @@ func (c *Core) hear(env *Envelope) *peer {
 		c.peers[env.From] = p
 	}
 	p.address, p.clock, p.contacted = env.Address, env.Clock, c.ticks
-	p.behind, p.lagging = env.Behind, env.Lagging
+	p.behind, p.lagging, p.diskTicks = env.Behind, env.Lagging, env.DiskTicks
 	return p
 }
 
@@ -145,7 +146,7 @@ func (c *Core) addressOf(id uint64) string {
 func (c *Core) send(o Outgoing, body isEnvelope_Body) {
 	o.Envelope = &Envelope{
 		Group: c.group, From: c.id(), Name: c.cfg.Name, Address: c.cfg.Address,
-		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), Body: body,
+		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), DiskTicks: c.diskTicks(), Body: body,
 	}
 	c.out.Send = append(c.out.Send, o)
 }

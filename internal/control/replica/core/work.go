@@ -46,13 +46,14 @@ type work struct {
 	last       *Position // of the log, once writes are done
 	lastChange uint64
 
-	writes      []*pb.Message // the first `writing` of them are in flight
-	writing     int
-	write       *Write
-	writeSince  uint64
-	ballotDirty bool
-	compact     *Position
-	snapshot    *Applied // accepted and not yet installed
+	writes       []*pb.Message // the first `writing` of them are in flight
+	writing      int
+	write        *Write
+	writeSince   uint64
+	slow, slowAt uint64 // the longest recent write, in ticks, and when that was last revised
+	ballotDirty  bool
+	compact      *Position
+	snapshot     *Applied // accepted and not yet installed
 
 	applies  []*pb.Message // the first `applying` of them are in flight
 	applying int
@@ -97,7 +98,13 @@ func (c *Core) drain() {
 			c.ballot = &Ballot{Name: c.cfg.Name, Id: c.id(), Term: hs.GetTerm(), Vote: hs.GetVote(), Commit: hs.GetCommit()}
 		}
 		if rd.SoftState != nil {
+			if c.role != raft.StateLeader && rd.RaftState == raft.StateLeader {
+				c.elected = c.ticks
+			}
 			c.role, c.lead = rd.RaftState, rd.Lead
+		}
+		if c.lead != raft.None {
+			c.ledTerm = c.ballot.Term
 		}
 		if c.leader != nil && (c.role != raft.StateLeader || c.leader.term != c.ballot.Term) {
 			c.resign()
@@ -183,7 +190,7 @@ func (c *Core) startWrite() bool {
 	w.write, w.writeSince = next, c.ticks
 	// A new commit index alone can wait for the next write.
 	if !w.ballotDirty && next.Install == nil && next.Compact == nil && len(next.Entries) == 0 {
-		c.Wrote()
+		c.finishWrite()
 		return true
 	}
 	w.ballotDirty, w.compact = false, nil
@@ -193,6 +200,11 @@ func (c *Core) startWrite() bool {
 
 // Wrote reports that the outstanding Write is on disk.
 func (c *Core) Wrote() {
+	c.noteWrite()
+	c.finishWrite()
+}
+
+func (c *Core) finishWrite() {
 	w := &c.work
 	if state := w.write.Install; state != nil {
 		c.log.Reset(state.Position)
@@ -217,10 +229,6 @@ func (c *Core) respond(done []*pb.Message) {
 			}
 		}
 	}
-}
-
-func (c *Core) diskStalled() bool {
-	return c.work.write != nil && c.ticks-c.work.writeSince > 2*ElectionTicks
 }
 
 func (c *Core) startApply() {

@@ -28,6 +28,7 @@ type member struct {
 	skew    time.Duration
 	slow    bool          // its disk takes up to seconds
 	backlog time.Duration // added to each apply
+	sync    time.Duration // each write takes one to two times this more
 
 	// A member that has lost data is harmed until it votes again and has applied up to owes.
 	harmed bool
@@ -141,7 +142,11 @@ func (l *life) diskTime() time.Duration {
 }
 
 func (l *life) write(w *core.Write) {
-	l.later(l.diskTime(), func() {
+	extra := l.sync
+	if extra > 0 {
+		extra += l.upTo(extra)
+	}
+	l.later(extra+l.diskTime(), func() {
 		must(l.disk.Write(w))
 		l.later(l.upTo(time.Millisecond), func() {
 			l.core.Wrote()

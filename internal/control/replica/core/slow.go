@@ -1,0 +1,62 @@
+package core
+
+import "slices"
+
+// A vote is synced before it is sent, so with disks that are slower than the election timeout every election
+// would be called off before it could end. Members therefore tell each other how long their writes take.
+
+// forgetSlowTicks is the half-life of the memory of a slow write, while the disk has been quicker since.
+const forgetSlowTicks = 10 * ElectionTicks
+
+// noteWrite records how long the write that has just ended took.
+func (c *Core) noteWrite() {
+	w := &c.work
+	if w.write.Install != nil { // an installation's length says nothing of a sync's
+		return
+	}
+	took := c.ticks - w.writeSince
+	if age := (c.ticks - w.slowAt) / forgetSlowTicks; age > 0 || took > w.slow {
+		w.slow, w.slowAt = max(took, w.slow>>age), c.ticks
+	}
+}
+
+// diskTicks is how long this member's next write may take.
+func (c *Core) diskTicks() uint64 {
+	w := &c.work
+	if w.write != nil {
+		return max(w.slow, c.ticks-w.writeSince)
+	}
+	return w.slow
+}
+
+// electionSlack is how many ticks to give an election that is under way, beyond the usual timeout.
+// It follows the fastest quorum, so one hung disk delays nothing.
+func (c *Core) electionSlack() int {
+	if c.ballot.GetTerm() == c.ledTerm {
+		return 0
+	}
+	times := []uint64{c.diskTicks()}
+	for _, m := range c.applied.GetMembership().GetMembers() {
+		if p := c.peers[m.Id]; m.Voter && m.Id != c.id() && p != nil && c.ticks-p.contacted < 2*ElectionTicks {
+			times = append(times, p.diskTicks)
+		}
+	}
+	slices.Sort(times)
+	return 3 * int(times[min(c.applied.GetMembership().voters()/2, len(times)-1)])
+}
+
+// abdicateIfStalled hands over to a member whose disk has got further and is much quicker.
+// Heartbeats need no disk, so a leader whose disk hangs would keep office for ever.
+func (c *Core) abdicateIfStalled() {
+	stalled := c.ticks - c.work.writeSince
+	if c.work.write == nil || stalled <= 2*ElectionTicks {
+		return
+	}
+	var slow []string
+	for _, m := range c.applied.Membership.Members {
+		if p := c.peers[m.Id]; p != nil && 3*p.diskTicks > stalled {
+			slow = append(slow, m.Name)
+		}
+	}
+	c.handOver(c.log.lastIndex()+1, slow...)
+}

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"testing"
+	"time"
+)
+
+// Disks that sync more slowly than the election timeout cost speed, and no more.
+func TestSlowDisksElectALeaderAndKeepIt(t *testing.T) {
+	for _, sync := range []time.Duration{time.Second, 3 * time.Second, 8 * time.Second} {
+		for seed := range uint64(8) {
+			w := newWorld(seed, 3+2*int(seed%2), false)
+			problem := w.play(func() {
+				w.awaitWhole()
+				old := w.leader()
+				for _, m := range w.members {
+					m.sync = sync
+				}
+				if seed%4 > 1 { // its quorum needs slow disks all the same
+					w.members[(old.number+1)%len(w.members)].sync = 0
+				}
+				old.stop(seed < 4)
+				// An election takes three writes in a row, of up to twice sync each. There is time for three.
+				if !w.runUntil(5*time.Second+3*6*sync, func() bool { return w.leader() != nil }) {
+					violate("no new leader")
+				}
+				w.tasks = make([]uint64, 10)
+				terms := len(w.leaders)
+				for key := range w.tasks {
+					w.ask(request{kind: submit, key: key})
+				}
+				if changes := len(w.leaders) - terms; changes > 1 || w.leader() == nil {
+					violate("the leader changed %d times in ten commands, and is now %v", changes, w.leader() != nil)
+				}
+				for _, m := range w.members {
+					m.sync = 0
+				}
+				w.runFor(2 * sync)
+			})
+			if problem != "" {
+				t.Errorf("syncs of %v, seed %d: %s", sync, seed, problem)
+			}
+		}
+	}
+}
+
+func TestLeaderWithTheOnlySlowDiskHandsOver(t *testing.T) {
+	w := newWorld(1, 3, false)
+	problem := w.play(func() {
+		w.awaitWhole()
+		old := w.leader()
+		old.sync, w.tasks = 8*time.Second, []uint64{0}
+		old.life.call(request{kind: submit}, func() {})
+		if !w.runUntil(3*time.Second, func() bool { return w.leader() != nil && w.leader() != old }) {
+			violate("it kept its office")
+		}
+		old.sync = 0
+	})
+	if problem != "" {
+		t.Error(problem)
+	}
+}
