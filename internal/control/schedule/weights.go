@@ -86,6 +86,6 @@ const (
 	lagFrom     = 8
 	lagGain     = 4
 	lagNoYield  = 0.05
-	lagFirst    = 0.03
+	lagFirst    = 0.015
 	lagPressure = 0.7
 )
