@@ -36,6 +36,7 @@ type Report struct {
 	OverheadSlotS float64  `json:"overhead_slot_s"` // the part of idle spent saving, restarting and uploading
 
 	SlotWaitP99S       float64            `json:"slot_wait_p99_s"`
+	SettledWaitP99S    float64            `json:"settled_slot_wait_p99_s"`
 	SmallTaskExtraP99S float64            `json:"small_task_extra_p99_s"`
 	RedoIntervals      Spread             `json:"redo_intervals"`
 	ControlGapS        float64            `json:"control_gap_s"`
@@ -112,7 +113,8 @@ func (n *Night) Judge() *Report {
 	n.measureExposure(r)
 	n.measureFairness(r)
 	r.Turnover = n.turnover()
-	r.SlotWaitP99S = spread(n.slotWaits()).P99
+	chances := n.chances()
+	r.SlotWaitP99S, r.SettledWaitP99S = spread(n.slotWaits(chances, false)).P99, spread(n.slotWaits(chances, true)).P99
 	r.SmallTaskExtraP99S = spread(n.smallTaskExtras()).P99
 	if n.Bounds.ReadBytes > 0 {
 		r.InboundOverRead = float64(r.InboundBytes) / n.Bounds.ReadBytes

@@ -19,8 +19,8 @@ func (r *Report) Summary() string {
 	fmt.Fprintf(&b, "slot-seconds: %.0f computing, %.0f stalled (%.1f%% of bound), %.0f idle (%.0f of it overhead), %.0f redone\n",
 		r.SlotS.Computing, r.SlotS.Stalled, 100*r.StalledShare, r.SlotS.Idle, r.OverheadSlotS, r.SlotS.Redone)
 	fmt.Fprintf(&b, "links: %.0f MB in, %.2f%% of bytes read; worst refetch ratio %.3f\n", float64(r.InboundBytes)/1e6, 100*r.InboundOverRead, r.WorstRefetchRatio)
-	fmt.Fprintf(&b, "p99: slot wait %.3f s, small task's extra %.1f s; redone intervals %.2f (p99 %.2f); control gap %.2f s\n",
-		r.SlotWaitP99S, r.SmallTaskExtraP99S, r.RedoIntervals.Mean, r.RedoIntervals.P99, r.ControlGapS)
+	fmt.Fprintf(&b, "p99: slot wait %.3f s (settled %.3f s), small task's extra %.1f s; redone intervals %.2f (p99 %.2f); control gap %.2f s\n",
+		r.SlotWaitP99S, r.SettledWaitP99S, r.SmallTaskExtraP99S, r.RedoIntervals.Mean, r.RedoIntervals.P99, r.ControlGapS)
 	if l := r.Loans; l != nil {
 		fmt.Fprintf(&b, "factories: %d pilots, empty %.1f%% of their time, with %.1f%% of their slots idle; slots that warm work waited for were %.1f%% filled three cycles after an offer, %.1f%% all night\n",
 			l.Pilots, 100*l.EmptyShare, 100*l.IdleShare, 100*l.FilledAtFirst, 100*l.Filled)

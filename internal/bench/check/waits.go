@@ -19,6 +19,7 @@ type room struct {
 type chance struct {
 	needs room
 	span  scenario.Span
+	saves bool
 }
 
 // warmSince gives the time at which each block entered each region. Evictions
@@ -80,7 +81,7 @@ func (n *Night) chances() map[string][]chance {
 			}
 			for _, span := range n.queued(j) {
 				if span.From = max(span.From, warm); span.From < span.To {
-					chances[region] = append(chances[region], chance{room{j.Cores, j.MemoryMB}, span})
+					chances[region] = append(chances[region], chance{room{j.Cores, j.MemoryMB}, span, j.Checkpoints})
 				}
 			}
 		}
@@ -94,7 +95,10 @@ func (n *Night) chances() map[string][]chance {
 // slotWaits has a sample for each binding: how long, since the pilot's previous
 // one, it had had room for a queued job that was wholly warm in its region.
 // A wait that no binding ends is a sample too.
-func (n *Night) slotWaits() (waits []float64) {
+//
+// The settled waits leave out two causes: a pilot's time from coming up to its first
+// binding, and jobs that cannot save while the pilot is one that can be reclaimed.
+func (n *Night) slotWaits(chances map[string][]chance, settled bool) (waits []float64) {
 	type change struct {
 		room
 		binds int
@@ -116,13 +120,14 @@ func (n *Night) slotWaits() (waits []float64) {
 	type key struct {
 		region string
 		room
+		saversOnly bool
 	}
-	chances, unions, regions := n.chances(), map[key][]scenario.Span{}, n.SiteRegions()
+	unions, regions := map[key][]scenario.Span{}, n.SiteRegions()
 	fitting := func(k key) []scenario.Span {
 		if _, ok := unions[k]; !ok {
 			var spans []scenario.Span
 			for _, c := range chances[k.region] {
-				if c.needs.cores <= k.cores && c.needs.memoryMB <= k.memoryMB {
+				if c.needs.cores <= k.cores && c.needs.memoryMB <= k.memoryMB && (c.saves || !k.saversOnly) {
 					spans = append(spans, c.span)
 				}
 			}
@@ -133,13 +138,18 @@ func (n *Night) slotWaits() (waits []float64) {
 	for _, p := range n.Pilots {
 		apply(p.Name, n.endS, 0, 0, 0)
 		free, from, wait := room{p.Slots, p.MemoryMB}, 0.0, 0.0
+		saversOnly := settled && slices.ContainsFunc(n.Sites, func(s scenario.Site) bool { return s.Name == p.Site && s.Reclaimable() })
+		lastBound := math.Inf(-1)
 		for _, at := range slices.Sorted(maps.Keys(changes[p.Name])) {
 			for _, present := range (scenario.Span{From: from, To: at}).Clip(n.presence[p.Name]) {
-				wait += scenario.Length(present.Clip(fitting(key{regions[p.Site], free})))
+				if !settled || len(scenario.Span{From: lastBound, To: present.To}.Clip(n.presence[p.Name])) == 1 && lastBound >= 0 {
+					wait += scenario.Length(present.Clip(fitting(key{regions[p.Site], free, saversOnly})))
+				}
 			}
 			c := changes[p.Name][at]
 			if c.binds > 0 {
 				waits, wait = append(waits, slices.Repeat([]float64{wait}, c.binds)...), 0
+				lastBound = at
 			}
 			free, from = room{free.cores + c.cores, free.memoryMB + c.memoryMB}, at
 		}
