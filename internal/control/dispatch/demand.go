@@ -47,6 +47,9 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		const unknown = math.MaxInt64 / 2
 		m := machine(req.GetMachine(), site.GetRegion())
 		m.Memory, m.Disk = cmp.Or(m.Memory, unknown), cmp.Or(m.Disk, unknown)
+		if req.GetTimeS() > 0 {
+			m.Deadline = r.now + req.GetTimeS()
+		}
 		r.sched.SetLoan(key, m, int(req.GetLendable()))
 		if !r.storesFull {
 			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown)))

@@ -68,7 +68,7 @@ func (r *reign) whyWaiting(task uint64, j *queue.Job) (lines []string) {
 		{w.LackCores, fmt.Sprintf("have too few cores (it needs %d)", n.Cores), "ask for fewer --cores"},
 		{w.LackMemory, "lack memory (it needs " + units.Size(n.Memory).Human() + ")", "ask for less --memory"},
 		{w.LackDisk, "lack disk (it needs " + units.Size(n.Disk).Human() + " with its inputs)", "use less --disk, fewer files per job, or --stream"},
-		{w.LackTime, "have too little time left (it needs " + human(n.Time) + ")", "ask for less --time, or let it save with --checkpoint"},
+		{w.LackTime, "have too little time left (it needs " + human(w.Time) + ")", "ask for less --time, or let it save with --checkpoint"},
 		{w.OtherUser, "serve another user", "they leave when that user has no more work"},
 		{w.Reclaimable, "may be reclaimed, and it cannot save its progress", "use --checkpoint or {input}"},
 	} {

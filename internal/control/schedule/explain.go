@@ -10,6 +10,8 @@ type Wait struct {
 	Pilots int // that take work
 	// Each pilot that could never run the job is counted under the first thing it lacks.
 	LackTags, LackCores, LackMemory, LackDisk, LackTime, OtherUser, Reclaimable int
+	// Time is what a pilot must have left: the job's limit, or else what it is expected to take.
+	Time float64
 
 	Fit      int  // pilots that could run it
 	FitFree  int  // of those, the ones that have room now
@@ -51,6 +53,9 @@ func (s *Scheduler) Explain(spec Job) Wait {
 	j := s.jobs[spec.ID.JobID]
 	w.Capped, w.Draining = t.user.capped, j != nil && j.reserved != nil
 	n, tags := spec.Needs, class{tags: spec.Needs.Tags}
+	if w.Time = n.Time; j != nil {
+		w.Time = j.need.time
+	}
 	fitsIn := make([]bool, len(s.regions))
 	for _, p := range s.pilots {
 		switch m := p.machine; {
@@ -62,7 +67,7 @@ func (s *Scheduler) Explain(spec Job) Wait {
 			w.LackMemory++
 		case m.Disk < n.Disk:
 			w.LackDisk++
-		case s.timeLeft(p) < n.Time:
+		case s.timeLeft(p) < w.Time:
 			w.LackTime++
 		case p.only != nil && p.only != t.user:
 			w.OtherUser++

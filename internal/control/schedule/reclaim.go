@@ -73,7 +73,7 @@ func (s *Scheduler) reviewCaution(elapsed float64) {
 		s.cautionAt = (s.cautionAt + 1) % len(s.window)
 		j := s.window[s.cautionAt]
 		cautious := s.risky(j) && (s.now-j.entered < cautionRuns*s.expected(j) || !s.policy.pressed(j))
-		if s.setCaution(j, cautious) {
+		if changed := s.setCaution(j, cautious); s.guessTime(j) || changed {
 			s.policy.refit(j)
 			s.place(j)
 		}

@@ -93,6 +93,7 @@ type job struct {
 	resume    *region // where its checkpoint is
 	homing    bool    // only that region may take it yet
 	avoid     []Place
+	guessed   bool // need.time is what it is expected to take, and not its user's limit
 	saves     bool
 	displaced int
 	entered   float64
@@ -309,6 +310,7 @@ func (s *Scheduler) admit(t *task, f *feed, spec Job) {
 		s.startHoming(j, s.region(spec.Resume))
 	}
 	s.setCaution(j, s.risky(j))
+	s.guessTime(j)
 	s.policy.admitted(j)
 	s.place(j)
 }
