@@ -18,6 +18,11 @@ type Reclaims struct {
 	ResumeS          Spread `json:"resume_s"` // from the program's end to its start elsewhere
 	ResumeUnwarnedS  Spread `json:"resume_without_notice_s"`
 	RetryOriginBytes int64  `json:"retry_origin_bytes"`
+	// RetryOriginShare is RetryOriginBytes over the rest of what origins sent.
+	RetryOriginShare float64 `json:"retry_origin_share"`
+	// Displaced counts the attempts that the grid ended to make room. They are held to one save, and are in no figure above.
+	Displaced      int    `json:"displaced"`
+	LostDisplacedS Spread `json:"lost_when_displaced_s"`
 	// OverOneSave counts those that lost more than an interval and the time to store a save.
 	OverOneSave int      `json:"over_one_save"`
 	Examples    []string `json:"over_one_save_examples,omitempty"`
@@ -34,7 +39,7 @@ type Reclaims struct {
 }
 
 func (n *Night) measureReclaims(r *Report) {
-	var redone, noticed, unwarned, resume, resumeUnwarned []float64
+	var redone, noticed, unwarned, displaced, resume, resumeUnwarned []float64
 	for _, j := range n.jobs {
 		if !j.Commits() {
 			continue
@@ -57,10 +62,12 @@ func (n *Night) measureReclaims(r *Report) {
 				staleS := n.staleFrom(j, before, a.BoundS)
 				ranOn := scenario.Length(scenario.Span{From: staleS, To: math.Inf(1)}.Clip(before.Busy))
 				lost := max(0, before.ReachedS-ranOn-e.ResumedS)
-				r.Reclaims.Interruptions++
-				if outcome == "reclaimed" {
+				switch outcome {
+				case "stopped":
+					displaced = append(displaced, lost)
+				case "reclaimed":
 					noticed, resume = append(noticed, lost), append(resume, e.FromS-before.ToS)
-				} else {
+				default:
 					unwarned, resumeUnwarned = append(unwarned, lost), append(resumeUnwarned, max(0, e.FromS-before.ToS))
 				}
 				switch {
@@ -85,6 +92,8 @@ func (n *Night) measureReclaims(r *Report) {
 	}
 	r.RedoIntervals, r.Reclaims.ResumeUnwarnedS, r.Reclaims.RetryOriginBytes = spread(redone), spread(resumeUnwarned), n.retryBytes()
 	r.Reclaims.LostNoticedS, r.Reclaims.LostUnwarnedS, r.Reclaims.ResumeS = spread(noticed), spread(unwarned), spread(resume)
+	r.Reclaims.Interruptions, r.Reclaims.Displaced, r.Reclaims.LostDisplacedS = len(noticed)+len(unwarned), len(displaced), spread(displaced)
+	r.Reclaims.RetryOriginShare = float64(r.Reclaims.RetryOriginBytes) / float64(max(r.OriginBytes-r.Reclaims.RetryOriginBytes, 1))
 }
 
 func (n *Night) measureExposure(r *Report) {
