@@ -24,7 +24,6 @@ type meter struct {
 	peakMemory int64
 	read       int64
 	missed     int64
-	parts      uint64
 	saves      uint32
 	saved      time.Duration
 }
@@ -37,7 +36,7 @@ func (m *meter) usage() *api.Usage {
 	defer m.mu.Unlock()
 	return &api.Usage{
 		WallS: time.Since(m.start).Seconds(), CpuS: m.cpu.Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
-		ReadBytes: m.read, MissedBytes: m.missed, PartsRead: m.parts, Saves: m.saves, SavedS: m.saved.Seconds(),
+		ReadBytes: m.read, MissedBytes: m.missed, Saves: m.saves, SavedS: m.saved.Seconds(),
 	}
 }
 
@@ -97,7 +96,7 @@ func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 
 // copy is the source's, counting the bytes.
 func (m *meter) copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
-	if err := m.source.Copy(ctx, &tally{m: m, w: w, size: in.GetFile().GetSize(), at: offset}, in, offset, length); err != nil {
+	if err := m.source.Copy(ctx, &tally{m: m, w: w}, in, offset, length); err != nil {
 		return readFailure(in, err)
 	}
 	return nil
@@ -105,21 +104,15 @@ func (m *meter) copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 
 // tally counts one read as it passes.
 type tally struct {
-	m        *meter
-	w        io.Writer
-	size, at int64
+	m *meter
+	w io.Writer
 }
 
 func (t *tally) Write(p []byte) (int, error) {
 	n, err := t.w.Write(p)
-	if n > 0 {
-		first, last := t.at*64/t.size, (t.at+int64(n)-1)*64/t.size
-		t.at += int64(n)
-		t.m.mu.Lock()
-		defer t.m.mu.Unlock()
-		t.m.read += int64(n)
-		t.m.parts |= ^uint64(0) << first & (^uint64(0) >> (63 - last))
-	}
+	t.m.mu.Lock()
+	defer t.m.mu.Unlock()
+	t.m.read += int64(n)
 	return n, err
 }
 

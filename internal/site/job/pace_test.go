@@ -57,7 +57,11 @@ while [ $n -lt 150 ]; do sleep 0.01; n=$((n+1)); printf . >&2; done; echo $n > o
 }
 
 func TestAProgramWaitsForASlowSave(t *testing.T) {
-	for name, b := range tickers() {
+	all := tickers()
+	all["slow to answer"] = tickers()["live"]
+	command := all["slow to answer"].GetProgram().GetCommand()
+	command[2] = strings.Replace(command[2], "mv new", "[ -e ckpt/n ] || sleep 0.29; mv new", 1)
+	for name, b := range all {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t)
 			var ticks, saves, ahead atomic.Int64

@@ -99,6 +99,7 @@ func (w *watch) steer(ctx context.Context) error {
 	var signal syscall.Signal
 	switch {
 	case w.toAsk() > 0:
+	case !w.awaiting && w.a.saver.stored() < w.asked: // one that is slow to answer would never be stopped
 	case w.starting():
 		w.at = w.asked // it has done nothing that a restart would not do again
 	case w.live == nil:
