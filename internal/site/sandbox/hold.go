@@ -2,6 +2,8 @@ package sandbox
 
 import (
 	"os"
+	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
@@ -81,13 +83,25 @@ func (c *Cell) Listens(signal syscall.Signal) bool {
 		return false
 	}
 	status := read(pid, "status")
-	for _, field := range []string{"\nSigCgt:\t", "\nSigBlk:\t"} {
-		_, rest, _ := strings.Cut(status, field)
+	has := func(field string, signal syscall.Signal) bool {
+		_, rest, _ := strings.Cut(status, "\n"+field+":\t")
 		digits, _, _ := strings.Cut(rest, "\n")
-		if mask, _ := strconv.ParseUint(digits, 16, 64); mask>>(signal-1)&1 == 1 {
-			return true
-		}
+		mask, _ := strconv.ParseUint(digits, 16, 64)
+		return mask>>(signal-1)&1 == 1
+	}
+	// A shell blocks every signal while it starts a command, which on a busy machine takes long.
+	likeAShell := has("SigBlk", unix.SIGSEGV) && strings.Contains(status, "\nThreads:\t1\n")
+	if has("SigCgt", signal) || has("SigBlk", signal) && (!likeAShell || hasSignalfd(pid)) {
+		return true
 	}
 	// A thread in sigwait shows the signals that it waits for as not blocked.
 	return strings.Contains(read(pid, "wchan"), "sigtimedwait")
+}
+
+func hasSignalfd(pid string) bool {
+	open, _ := filepath.Glob("/proc/" + pid + "/fd/*") // the pattern is good
+	return slices.ContainsFunc(open, func(fd string) bool {
+		target, _ := os.Readlink(fd)
+		return target == "anon_inode:[signalfd]"
+	})
 }

@@ -78,7 +78,8 @@ func TestListens(t *testing.T) {
 		for way, code := range map[string]string{
 			"handler":  "signal(SIGUSR1, lambda *_: os._exit(85)); time.sleep(600)",
 			"sigwait":  block + "sigwait([SIGUSR1])",
-			"signalfd": block + "os.read(ctypes.CDLL(None).signalfd(-1, (ctypes.c_uint64 * 16)(1 << SIGUSR1-1), 0), 128)",
+			"blocked":  block + "\nwhile not sigpending(): time.sleep(0.01)\npass",
+			"signalfd": "pthread_sigmask(SIG_BLOCK, valid_signals()); os.read(ctypes.CDLL(None).signalfd(-1, (ctypes.c_uint64 * 16)(1 << SIGUSR1-1), 0), 128)",
 		} {
 			ready := make(chan struct{})
 			steering, wait := background(t, c, script(`exec python3 -c 'import ctypes, os, time; from signal import *; print(flush=True)
@@ -102,4 +103,15 @@ while not os.path.exists("`+way+`"): time.sleep(0.01)
 			}
 		}
 	})
+}
+
+func TestAShellThatStartsCommandsDoesNotListen(t *testing.T) {
+	c, ready := acquire(t, newHost(t, Config{}), "ada"), make(chan struct{})
+	background(t, c, script("echo; while :; do /bin/true; done", whenReady(t, func() { close(ready) })))
+	<-ready
+	for look := range 2000 {
+		if c.Listens(syscall.SIGUSR1) {
+			t.Fatalf("it seemed to at look %d", look)
+		}
+	}
 }
