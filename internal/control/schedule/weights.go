@@ -60,8 +60,8 @@ const (
 	// A job displaces others once its time is over pressureDisplace of the queue's, if they have displaceGap typical
 	// lengths less to go. One that cannot save counts unsavedLead of its length more. No job gives way
 	// more than maxDisplaced times, and until the queue is down to endgameRuns typical lengths it goes first afterwards.
-	pressureDisplace = 1
-	displaceGap      = 0.4
+	pressureDisplace = 0.8
+	displaceGap      = 0.3
 	unsavedLead      = 1
 	maxDisplaced     = 4
 	endgameRuns      = 8
