@@ -112,7 +112,7 @@ func (s *Scheduler) choose(p *pilot, b *board) *job {
 		} else if j.need.fits(p.free) && !j.task.user.capped {
 			return j
 		}
-		return s.backfill(p, b)
+		return nil
 	}
 	if b.root == nil {
 		return nil
@@ -137,26 +137,11 @@ func (s *Scheduler) choose(p *pilot, b *board) *job {
 		p.reserved, first.reserved = first, p
 		s.charge(first.task.user, 0, first.need.cores)
 		s.leaveOffer(p)
-		return s.backfill(p, b)
+		return nil
 	}
 	first.class.starved = cmp.Or(first.class.starved, s.now)
 	q.free = p.free
 	return b.first(&q)
-}
-
-// backfill returns a job that should end before p's drain does.
-func (s *Scheduler) backfill(p *pilot, b *board) *job {
-	if p.reserved == nil || b.root == nil || backfillSlack == 0 {
-		return nil
-	}
-	left := func(r *run) float64 { return r.started + s.expected(r.job) - s.now }
-	free, until := p.free, 0.0
-	for _, r := range slices.SortedStableFunc(slices.Values(p.runs), func(a, b *run) int { return cmp.Compare(left(a), left(b)) }) {
-		if !p.reserved.need.fits(free) {
-			free.cores, free.memory, until = free.cores+r.job.need.cores, free.memory+r.job.need.memory, left(r)
-		}
-	}
-	return b.first(&query{p.free, p.shape, p.only, func(j *job) bool { return p.serves(j) && s.expected(j) < backfillSlack*until }})
 }
 
 // patience is how long a class may be overtaken before pilots drain for it.

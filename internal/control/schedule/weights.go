@@ -76,9 +76,6 @@ const (
 	// A running job moves to an idle region if it has migrateLeft typical lengths to go.
 	migrateLeft = 0.25
 
-	// A draining pilot takes jobs that should end within backfillSlack of the drain's time.
-	backfillSlack = 1
-
 	// A user is light whose claim is below this part of the average.
 	lightClaim = 0.35
 	// A wide job takes room from a narrow one if its user's share is within this factor of the waterline.
