@@ -147,13 +147,21 @@ func TestATaskFinishesOnRealSlurmThroughCancelsAndCrashes(t *testing.T) {
 
 func TestAFailingSiteShowsInTheGridWithItsCause(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 2\npilot: {cores: 1, setup: 'echo the module is missing; false'}", plain)
-	s.Run("submit", "--count", "9", "--", "true")
-	s.start()
-	s.Eventually("the problem", func() bool {
-		stdout, stderr, code := s.Try("grid", "--check")
-		return code == 1 && strings.Contains(stdout+stderr, "the module is missing")
-	})
+	for name, config := range map[string]string{
+		"pilots fail": "backend: local\npilot: {cores: 1, setup: 'echo the module is missing; false'}",
+		// A refused request keeps its place under the limit for the lag, in case it turns up.
+		"requests fail": "backend: commands\npilot: {cores: 1}\ncommands: {start: 'echo the module is missing >&2; false', list: ':', stop: ':', lag: 1h}",
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := newSite(t, t.TempDir(), "max_pilots: 2\n"+config, plain)
+			s.Run("submit", "--count", "9", "--", "true")
+			s.start()
+			s.Eventually("the problem", func() bool {
+				stdout, stderr, code := s.Try("grid", "--check")
+				return code == 1 && strings.Contains(stdout+stderr, "the module is missing")
+			})
+		})
+	}
 }
 
 func TestPilotsThatSlurmAcknowledgedAndForgotAreReplaced(t *testing.T) {

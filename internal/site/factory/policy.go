@@ -160,6 +160,8 @@ func (p policy) problem() string {
 	switch {
 	case p.Failures > 1:
 		return fmt.Sprintf("no pilot has joined in %d tries: %s", p.Failures, p.Cause)
+	case p.Failures > 0 && p.room(func(e *entry) bool { return e.Doomed }) <= 0: // so the second try is minutes away
+		return "its first try has failed: " + p.Cause
 	case p.affordable() == 0 && len(p.Pilots) == 0:
 		return fmt.Sprintf("its budget is used up: %.2f of %.2f", p.Spent, p.cfg.Budget.Limit)
 	}
