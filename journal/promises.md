@@ -16,21 +16,22 @@ The replay and its checker were written by a model that wrote none of the produc
 
 A wrong guess about the first: that a slow transfer looked silent only because TLS delivers 16 kB at a time. The trouble was how many transfers there were.
 
-## The final check
+## The check of the first release
 
 `faults` seeds 1001 to 1020 and `storm` 1001 to 1004, all new, twelve at a time on 32 cores. That was meant to save time, and put the load
 average near 1,000, which found the last bug above. On `6b3f270` the first twelve all failed for that one reason, and the others were
 stopped. On `3b0db46`, with the same seeds and settings, all 24 passed, with 20,204 commits. The first attempt had the test suite running
 beside it and the second did not.
 
-**Open:** in those runs 25 of 2,629 interruptions cost more than one save, up to 8 s at an interval of 0.6 s. Of the three worst, two
+In those runs 25 of 2,629 interruptions cost more than one save, up to 8 s at an interval of 0.6 s. Of the three worst, two
 programs had been asked to save too seldom or never, so their pilots were presumably starved. The third had saved 14 times, moved to
 another region with no fault near, and began again from nothing. Whether its saves never reached a cache, or loading them timed out, is not known.
 
 Reading the loader showed one way for that to happen: any one cache's answer ended the search, even an empty cache's while both keepers
 were slow. `15476e8` asks again when enough caches are silent to hide a save. Twenty new seeds followed; `docs/promises.md` has the totals.
 Six with room on the machine had no overrun. Fourteen at once, a heavier load than before, had 5% against the earlier 1%, so that cause was not
-the main one. Those 74 have not been examined. The guess is that starved pilots ask for and store saves late, while their programs only sleep and so keep pace.
+the main one. The guess was that starved pilots ask for and store saves late, while their programs only sleep and so keep pace.
+That was one cause of three; `saves.md` has them.
 
 ## Found in the checks
 
@@ -47,8 +48,54 @@ The lease in replays went from 1 s to 2 s (`4804225`), because of the collapse a
 `faults` lets the faults of one kind take turns, so `storm` was added to strike two matchmakers, a store, both origins, a region's relays and a
 region's caches at once.
 
+## Scenarios that the generator would not write
+
+The 48 generated runs of `faults` and `storm` above had passed, and all shared the generator's habits: every fault is undone, a corrupted
+matchmaker is wiped soon after, and no pilot is corrupted. A second model, which wrote neither product nor generator, wrote 25 small scenarios from the
+folder format alone: odd names and sizes, faults that never end, long outages, 150 ms links, one cache, tiny caches, flapping nodes, moves
+between regions. Three broke the first release. Each took under three minutes to show.
+
+| Scenario | Seen | Fix |
+|---|---|---|
+| `corrupt` on pilots | 6 of 92 jobs committed a wrong result: inputs were verified only on arrival. The docs had excluded this fault, which was no fix. | `15d94a0` |
+| All of a region's caches die, or freeze, for good | 8 of 252 jobs were still running, stalled, 68 leases later, beside idle regions. | `2bc2646` |
+| Two leaders' disks are corrupted 9 s apart, and a third leader restarts | The first two exited at each start. The third then waited at the gate for them, so there was never a leader again. | `1f363e2` |
+
+`cmd/tessbench/unrepaired_test.go` has all three faults in one folder. On the first release it shows the first two, as timing allows; the third has its own test in `replica`.
+
+One more broke P4's 1.3, with 1.65: caches of 12 MB under 12 slots that read random pairs of forty 1 MB files. The running jobs' inputs alone filled the
+cache, so it is stated as a limit. One-file jobs over 96 MB, with 20 MB in each of four regions, gave 1.04.
+
+## What the checker had been excusing
+
+| Excuse | Why it was too wide | Now |
+|---|---|---|
+| P6: any loss, if the pilot had been partitioned during the attempt or two caches had failed near its end | A partition that had long healed, or caches that restarted with their disks, excused a whole job. Its last three changes had each patched one case. | `f7f88b7` walks back to the last moment at which a save was sure to be stored and found again, and excuses only the work since. |
+| P2: a commit by an attempt that had one later rival, taken for a race | The scheduler never races, so this was exactly the stale commit that P2 forbids. | Any later binding makes the winner stale. |
+| P4: a warm or borrowed block that came again counted as distinct | A cache that dropped what it had would pass. | `ff6d3ba`, in regions under 80% full. |
+
+The first mattered. Six runs of the first release had no overrun by the old rule and two by the new. One was a job that had saved 19 times and began again from
+nothing, 7 s after its region's partition had healed. The other two rules found nothing in the product.
+
+A wrong guess: that P4's 30% allowance hid refetches, since generated nights always fill their caches. In three runs of `faults`, the bytes that no fault explained were 0 to 3% in each of 18 regions.
+
+## Planted bugs
+
+Spoiled histories show that the checker reads a history rightly, not that a replay would record the breach. So each of these was built into `tess` and replayed with `--tess`.
+
+| | Bug | Caught by |
+|---|---|---|
+| P1 | Every other task's key is not stored | `faults`: 22 repeats made a second task |
+| P2 | Stores never repair | **Not by `faults`**, on a seed that drew the same store for all three disk faults. With each store wiped or rolled back in turn: 543 of 961 outputs lost. |
+| P3 | The reader flips a bit in one block in 2,000 | `faults`: 6 wrong answers |
+| P4 | A cache keeps only 6 MiB | **Not by `faults`**, whose small caches were full anyway and so had the 30%. With roomy caches: all three regions. |
+| P5 | No `Retry-After` | `faults`: 569 refusals |
+| P6 | One job in four ignores its checkpoints | `faults`: 12 of 73 interruptions, against 0 or 1 in the other runs |
+
+So `faults` alone is a weak check of repair and of P4's "once", and the full check includes those two scenarios. No stale commit was planted; only a spoiled history shows that check.
+
 ## What a replay cannot show
 
 A killed process keeps its page cache, so power loss is left to the simulation, the disk tests and runs on separate machines. There are no full
-disks, clock jumps, cancellations or removals in a replay. Corruption is not applied to a pilot's disk in `faults`, and an origin or relay often has no file
+disks, clock jumps, cancellations or removals in a replay. An origin or relay often has no file
 large enough to corrupt, which the report says.
