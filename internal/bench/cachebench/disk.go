@@ -38,6 +38,7 @@ func (b *bench) disk(ctx context.Context) error {
 		for _, readers := range []int{1, 16} {
 			served := Figure{Name: fmt.Sprintf("served from disk, %d readers", readers), Unit: "GB/s"}
 			direct := Figure{Name: "  the disk itself, 4 MiB direct reads", Unit: "GB/s"}
+			buffered := Figure{Name: "  the disk through the page cache, 256 KiB reads", Unit: "GB/s"}
 			timed := func(f *Figure, read func() error) error {
 				if err := flow.Parallel(ctx, len(segments), 16, func(_ context.Context, i int) error { return uncache(segments[i]) }); err != nil {
 					return err
@@ -50,15 +51,15 @@ func (b *bench) disk(ctx context.Context) error {
 			for range b.Repeats {
 				err := errors.Join(
 					timed(&served, func() error { return g.readAll(ctx, readers) }),
-					timed(&direct, func() error {
-						return flow.Parallel(ctx, len(segments), readers, func(_ context.Context, i int) error { return readDirect(segments[i]) })
-					}))
+					timed(&direct, func() error { return readFiles(ctx, segments, readers, unix.O_DIRECT, 4<<20) }),
+					timed(&buffered, func() error { return readFiles(ctx, segments, readers, 0, 256<<10) }))
 				if err != nil {
 					return err
 				}
 			}
 			b.report(served)
 			b.report(direct)
+			b.report(buffered)
 		}
 		return nil
 	})
@@ -73,13 +74,17 @@ func uncache(path string) error {
 	return errors.Join(f.Sync(), unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED), f.Close())
 }
 
-func readDirect(path string) error {
-	f, err := os.OpenFile(path, os.O_RDONLY|unix.O_DIRECT, 0)
+func readFiles(ctx context.Context, paths []string, readers, flags, each int) error {
+	return flow.Parallel(ctx, len(paths), readers, func(_ context.Context, i int) error { return readFile(paths[i], flags, each) })
+}
+
+func readFile(path string, flags, each int) error {
+	f, err := os.OpenFile(path, os.O_RDONLY|flags, 0)
 	if err != nil {
 		return err
 	}
 	defer f.Close()
-	buf := make([]byte, 4<<20) // Go aligns an allocation this large to a page
+	buf := make([]byte, each) // Go aligns an allocation this large to a page
 	for n := len(buf); n == len(buf); {
 		if n, err = f.Read(buf); err != nil && !errors.Is(err, io.EOF) {
 			return err

@@ -14,7 +14,7 @@ import (
 	"example.org/tess/internal/units"
 )
 
-// large runs a job on one file that is ten times the cache's size, staged and then streamed, and reports each node's peak memory.
+// large runs a job on one file that is ten times the cache's size, staged and then streamed, and reports each node's peak memory over all the jobs.
 func (b *bench) large(ctx context.Context) error {
 	if err := b.writeArchive(ctx, 1, b.LargeBytes); err != nil {
 		return err
@@ -44,16 +44,19 @@ func (b *bench) large(ctx context.Context) error {
 			{"staged", "--", "cksum", "{input}"},
 			{"streamed", "--stream", "--", "sh", "-c", `curl -sf "$0" | cksum`, "{input}"},
 		} {
-			began := time.Now()
-			task, err := tess(append([]string{"submit", "--wait", "--dataset", dataset}, way[1:]...)...)
-			if err != nil {
-				return err
+			took := Figure{Name: fmt.Sprintf("job on %s, %s", units.Size(b.LargeBytes).Human(), way[0]), Unit: "s"}
+			for range b.Repeats {
+				began := time.Now()
+				task, err := tess(append([]string{"submit", "--wait", "--dataset", dataset}, way[1:]...)...)
+				if err != nil {
+					return err
+				}
+				took.Runs = append(took.Runs, time.Since(began).Seconds())
+				if got, err := tess("logs", "--stdout", task); err != nil || !strings.HasPrefix(got, sum) {
+					return fmt.Errorf("the %s job printed %q, want %q: %w", way[0], got, sum, err)
+				}
 			}
-			took := time.Since(began)
-			if got, err := tess("logs", "--stdout", task); err != nil || !strings.HasPrefix(got, sum) {
-				return fmt.Errorf("the %s job printed %q, want %q: %w", way[0], got, sum, err)
-			}
-			b.report(Figure{fmt.Sprintf("job on %s, %s", units.Size(b.LargeBytes).Human(), way[0]), "s", []float64{took.Seconds()}})
+			b.report(took)
 		}
 		for _, name := range []string{originName, cacheName(0), "pilot"} {
 			_, peak := proc.Memory(g.Process(name).PID)

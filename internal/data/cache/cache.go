@@ -41,6 +41,7 @@ type Cache struct {
 	stager            *stager
 	demand            demand
 	counters          counters
+	long              sealed.LongReplies
 	buffers           sync.Pool
 
 	peers                    *sealed.Client

@@ -2,9 +2,11 @@ package cache
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"sync"
 
 	"connectrpc.com/connect"
 
@@ -65,33 +67,72 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 	if req.GetMayRefer() && r.ahead > r.at && c.demand.hot(entry.GetId(), reply.Reader, req.GetCount()) {
 		return sealed.ErrBusy
 	}
+	out := &sender{reply: reply, buffers: &c.buffers}
+	var leave func()
+	out.spare, leave = c.long.Join(req.GetCount())
+	defer leave()
+	err = c.pour(ctx, r, out, peer)
+	return cmp.Or(out.wait(), err)
+}
+
+// pour sends a reading's blocks, as they come.
+func (c *Cache) pour(ctx context.Context, r *reading, out *sender, peer bool) error {
 	for r.at < r.end {
 		from := r.at
-		if err := c.sendHeld(r, reply, from == req.GetFirst()); err != nil {
+		if err := out.sendHeld(r); err != nil {
 			return err
 		}
 		if !peer {
-			c.counters.served.Add(min(r.at*content.BlockSize, entry.GetSize()) - from*content.BlockSize)
+			c.counters.served.Add(min(r.at*content.BlockSize, r.entry.GetSize()) - from*content.BlockSize)
 		}
 		if r.at > from {
 			r.fetchAhead(aheadWindows)
-		} else if err := r.await(reply.Waiting(ctx)); err != nil {
+		} else if err := r.await(out.reply.Waiting(ctx)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
+// sender writes one reply. While there are cores to spare, the disk is read as the blocks before go out.
+type sender struct {
+	reply   *sealed.Reply
+	buffers *sync.Pool
+	spare   func() bool
+	begun   bool
+	sending chan error // of the send in the background; nil if there is none
+}
+
 // sendHeld sends the next few blocks, if they are held.
-func (c *Cache) sendHeld(r *reading, reply *sealed.Reply, begin bool) error {
-	buf := c.buffers.Get().(*readBuffer)
-	defer c.buffers.Put(buf)
+func (s *sender) sendHeld(r *reading) error {
+	buf := s.buffers.Get().(*readBuffer)
 	records, err := r.next(buf[:])
-	if len(records) == 0 {
+	if err = cmp.Or(s.wait(), err); err != nil || len(records) == 0 {
+		s.buffers.Put(buf)
 		return err
 	}
-	if begin {
-		reply.Begin(r.file.Content(), r.file.Key(), r.missed)
+	if !s.begun {
+		s.begun = true
+		s.reply.Begin(r.file.Content(), r.file.Key(), r.missed)
 	}
-	return reply.Send(records)
+	if !s.spare() {
+		return s.send(buf, records)
+	}
+	sending := make(chan error, 1)
+	s.sending = sending
+	go func() { sending <- s.send(buf, records) }()
+	return nil
+}
+
+func (s *sender) send(buf *readBuffer, records []byte) error {
+	defer s.buffers.Put(buf)
+	return s.reply.Send(records)
+}
+
+// wait returns the outcome of the send in the background.
+func (s *sender) wait() (err error) {
+	if s.sending != nil {
+		err, s.sending = <-s.sending, nil
+	}
+	return err
 }

@@ -1,16 +1,9 @@
 package sealed
 
 import (
-	"bufio"
-	"bytes"
 	"context"
-	"crypto/tls"
-	"encoding/binary"
 	"errors"
-	"fmt"
 	"io"
-	"net"
-	"net/http"
 	"os"
 	"sync"
 	"time"
@@ -32,8 +25,9 @@ const (
 
 // Client reads from caches. It is safe for concurrent use.
 type Client struct {
-	dialer  *dial.Dialer
-	buffers sync.Pool
+	dialer         *dial.Dialer
+	buffers, rooms sync.Pool
+	long           LongReplies
 
 	mu sync.Mutex
 	// silences counts the recent ones. Each doubles the patience of later requests, so that an
@@ -45,7 +39,11 @@ type Client struct {
 
 // NewClient returns a client with no connections yet.
 func NewClient(dialer *dial.Dialer) *Client {
-	return &Client{dialer: dialer, idle: map[string][]*conn{}, buffers: sync.Pool{New: func() any { return new([MaxRecordLen]byte) }}}
+	return &Client{
+		dialer: dialer, idle: map[string][]*conn{},
+		buffers: sync.Pool{New: func() any { return new([MaxRecordLen]byte) }},
+		rooms:   sync.Pool{New: func() any { return new([batches]batch) }},
+	}
 }
 
 // Close drops the idle connections, and each of the others when its request ends.
@@ -115,7 +113,7 @@ func (c *Client) do(ctx context.Context, f Fetch, deliver func(content.File, con
 			return cause(ctx, err)
 		}
 		stop := context.AfterFunc(ctx, func() { conn.raw.Close() })
-		err = conn.exchange(f, buf[:], deliver)
+		err = c.exchange(conn, f, buf[:], deliver)
 		answered := conn.answered // once released, conn is another request's
 		c.release(f.Address, conn, stop() && conn.clean)
 		// The cache may have closed an idle connection long ago. That is no failure of the cache.
@@ -123,6 +121,26 @@ func (c *Client) do(ctx context.Context, f Fetch, deliver func(content.File, con
 			return cause(ctx, err)
 		}
 	}
+}
+
+func (c *Client) exchange(conn *conn, f Fetch, buf []byte, deliver func(content.File, content.Block) error) error {
+	r, held, err := conn.ask(f, buf)
+	if err != nil {
+		return err
+	}
+	r.deliver = deliver
+	spare, leave := c.long.Join(f.Request.GetCount())
+	defer leave()
+	// Blocks that trickle in over the link must not wait for the rest of a batch.
+	if held && spare() {
+		room := c.rooms.Get().(*[batches]batch)
+		defer c.rooms.Put(room)
+		err = r.inParallel(room)
+	} else {
+		err = r.inTurn(buf)
+	}
+	conn.clean = conn.clean || err == nil
+	return err
 }
 
 func cause(ctx context.Context, err error) error {
@@ -174,134 +192,5 @@ func (c *Client) release(address string, conn *conn, reusable bool) {
 	conn.raw.Close()
 	if !conn.answered {
 		c.dropIdle(address) // the others are as old or older
-	}
-}
-
-// conn is an upgraded connection.
-type conn struct {
-	raw      net.Conn
-	secure   *tls.Conn
-	in       *bufio.Reader // of conn itself
-	messages *messages
-	patience time.Duration
-	// answered and clean say whether the last request got any reply, and all of it.
-	answered, clean bool
-}
-
-// upgrade relies on the server sending nothing after its response until it is asked:
-// otherwise TLS could read ahead into the records.
-func upgrade(raw net.Conn, config *tls.Config, address string) (*conn, error) {
-	c := &conn{raw: raw, secure: tls.Client(raw, config)}
-	if _, err := fmt.Fprintf(c.secure, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", path, address, protocol); err != nil {
-		return nil, err
-	}
-	c.in = bufio.NewReaderSize(c.secure, 1024)
-	resp, err := http.ReadResponse(c.in, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusSwitchingProtocols {
-		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 256)) // the status alone will do
-		return nil, fmt.Errorf("asked for %s, and got %s: %s", protocol, resp.Status, bytes.TrimSpace(reason))
-	}
-	c.in.Reset(c)
-	c.messages, err = newMessages(c.secure)
-	return c, err
-}
-
-// Read reads from beside TLS. Patience runs only while it waits, so a slow consumer never exhausts it.
-func (c *conn) Read(p []byte) (int, error) {
-	n, err := c.readWithin(p, c.patience*3/4)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		// Go reports a deadline that has passed even if bytes are waiting, as after this process was starved or frozen.
-		return c.readWithin(p, c.patience/4)
-	}
-	return n, err
-}
-
-func (c *conn) readWithin(p []byte, limit time.Duration) (int, error) {
-	if err := c.raw.SetReadDeadline(time.Now().Add(limit)); err != nil {
-		return 0, err
-	}
-	return c.raw.Read(p)
-}
-
-func (c *conn) exchange(f Fetch, buf []byte, deliver func(content.File, content.Block) error) error {
-	c.patience, c.answered, c.clean = f.Patience, false, false
-	if err := writeRequest(c.secure, buf, f.Request); err != nil {
-		c.answered = errors.Is(err, content.ErrBadRequest)
-		return err
-	}
-	message, err := c.next(buf)
-	if err != nil {
-		return err
-	}
-	const hashEnd = 1 + 8 + len(content.Hash{})
-	if len(message) != hashEnd+keyLen+4 || message[0] != kindFile {
-		return fmt.Errorf("the reply does not start with the file: %w", content.ErrCorrupt)
-	}
-	file := content.File{Size: int64(binary.BigEndian.Uint64(message[1:])), Hash: content.Hash(message[1+8:])}
-	if err := f.File.Admits(file); err != nil {
-		return err
-	}
-	cipher := Key(message[hashEnd:]).Cipher()
-	if missed := binary.BigEndian.Uint32(message[hashEnd+keyLen:]); missed > 0 && f.Missed != nil {
-		f.Missed(min(int64(missed)*content.BlockSize, file.Size))
-	}
-	for i := range f.Request.GetCount() {
-		if message, err := c.next(buf); err != nil {
-			return err
-		} else if message != nil {
-			return fmt.Errorf("the reply has a message in place of a block: %w", content.ErrCorrupt)
-		}
-		block := f.Request.GetFirst() + i
-		record := buf[:RecordLen(file.Size, block)]
-		if _, err := io.ReadFull(c.in, record[1:]); err != nil {
-			return err
-		}
-		b, err := cipher.Open(record, file, block)
-		if err == nil {
-			err = deliver(file, b)
-		}
-		if err != nil {
-			return err
-		}
-	}
-	c.clean = true
-	return nil
-}
-
-// next skips heartbeats, and returns the next message, or nil once it has read the tag of a record.
-func (c *conn) next(buf []byte) ([]byte, error) {
-	for {
-		tag, err := c.in.ReadByte()
-		if err != nil {
-			return nil, err
-		}
-		if tag == recordTag {
-			return nil, nil
-		}
-		if tag != messageTag {
-			return nil, fmt.Errorf("the reply has the unknown tag %q: %w", tag, content.ErrCorrupt)
-		}
-		message, err := c.messages.read(c.in, buf)
-		if err != nil {
-			return nil, err
-		}
-		if message[0] == kindBeat {
-			continue
-		}
-		c.answered = true
-		switch message[0] {
-		case kindBusy:
-			c.clean = true
-			return nil, ErrBusy
-		case kindError:
-			c.clean = true
-			return nil, content.ReadError(bytes.NewReader(message[1:]))
-		default:
-			return message, nil
-		}
 	}
 }

@@ -68,27 +68,30 @@ type fixture struct {
 }
 
 func start(t *testing.T, before func(context.Context, *Reply) error) *fixture {
-	g := nodetest.New(t, nil)
-	f := &fixture{t: t, data: bytes.Repeat([]byte("private data "), 20), client: NewClient(g.Matchmaker.Dialer)}
-	t.Cleanup(f.client.Close)
-	tree, err := content.BuildTree(bytes.NewReader(f.data), int64(len(f.data)))
-	if err != nil {
-		t.Fatal(err)
-	}
-	f.file, f.key = tree.File, FileKey([]byte("secret"), tree.File)
-	record := f.key.Cipher().Seal(nil, content.Block{Data: f.data})
-	f.node = g.Join(&api.Node{Name: "c", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 1 << 30}, "")
-	f.wire = &wire{Listener: f.node.Listener}
-	f.node.Listener = f.wire
-	f.node.Mux.Handle(Route, Handler(func(ctx context.Context, _ *api.ReadRequest, reply *Reply) error {
+	data := bytes.Repeat([]byte("private data "), 20)
+	file, key, records := sealAll(t, data)
+	f := startWith(t, func(ctx context.Context, _ *api.ReadRequest, reply *Reply) error {
 		if before != nil {
 			if err := before(ctx, reply); err != nil {
 				return err
 			}
 		}
-		reply.Begin(f.file, f.key, 0)
-		return reply.Send(record)
-	}))
+		reply.Begin(file, key, 0)
+		return reply.Send(records[0])
+	})
+	f.data, f.file, f.key = data, file, key
+	return f
+}
+
+// startWith leaves the file to serve.
+func startWith(t *testing.T, serve func(context.Context, *api.ReadRequest, *Reply) error) *fixture {
+	g := nodetest.New(t, nil)
+	f := &fixture{t: t, client: NewClient(g.Matchmaker.Dialer)}
+	t.Cleanup(f.client.Close)
+	f.node = g.Join(&api.Node{Name: "c", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 1 << 30}, "")
+	f.wire = &wire{Listener: f.node.Listener}
+	f.node.Listener = f.wire
+	f.node.Mux.Handle(Route, Handler(serve))
 	g.Run(f.node, func(ctx context.Context) error { return f.node.Serve(ctx) })
 	return f
 }

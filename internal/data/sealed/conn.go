@@ -1,0 +1,128 @@
+package sealed
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"time"
+
+	"example.org/tess/internal/data/content"
+)
+
+// conn is a client's upgraded connection.
+type conn struct {
+	raw      net.Conn
+	secure   *tls.Conn
+	in       *bufio.Reader // of conn itself
+	messages *messages
+	patience time.Duration
+	// answered and clean say whether the last request got any reply, and all of it.
+	answered, clean bool
+}
+
+// upgrade relies on the server sending nothing after its response until it is asked:
+// otherwise TLS could read ahead into the records.
+func upgrade(raw net.Conn, config *tls.Config, address string) (*conn, error) {
+	c := &conn{raw: raw, secure: tls.Client(raw, config)}
+	if _, err := fmt.Fprintf(c.secure, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", path, address, protocol); err != nil {
+		return nil, err
+	}
+	c.in = bufio.NewReaderSize(c.secure, 1024)
+	resp, err := http.ReadResponse(c.in, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer resp.Body.Close()
+	if resp.StatusCode != http.StatusSwitchingProtocols {
+		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 256)) // the status alone will do
+		return nil, fmt.Errorf("asked for %s, and got %s: %s", protocol, resp.Status, bytes.TrimSpace(reason))
+	}
+	c.in.Reset(c)
+	c.messages, err = newMessages(c.secure)
+	return c, err
+}
+
+// Read reads from beside TLS. Patience runs only while it waits, so a slow consumer never exhausts it.
+func (c *conn) Read(p []byte) (int, error) {
+	n, err := c.readWithin(p, c.patience*3/4)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		// Go reports a deadline that has passed even if bytes are waiting, as after this process was starved or frozen.
+		return c.readWithin(p, c.patience/4)
+	}
+	return n, err
+}
+
+func (c *conn) readWithin(p []byte, limit time.Duration) (int, error) {
+	if err := c.raw.SetReadDeadline(time.Now().Add(limit)); err != nil {
+		return 0, err
+	}
+	return c.raw.Read(p)
+}
+
+// ask sends the request, and reads the reply up to its records. held says that the cache had all of them.
+func (c *conn) ask(f Fetch, buf []byte) (r *records, held bool, err error) {
+	c.patience, c.answered, c.clean = f.Patience, false, false
+	if err := writeRequest(c.secure, buf, f.Request); err != nil {
+		c.answered = errors.Is(err, content.ErrBadRequest)
+		return nil, false, err
+	}
+	message, err := c.next(buf)
+	if err != nil {
+		return nil, false, err
+	}
+	const hashEnd = 1 + 8 + len(content.Hash{})
+	if len(message) != hashEnd+keyLen+4 || message[0] != kindFile {
+		return nil, false, fmt.Errorf("the reply does not start with the file: %w", content.ErrCorrupt)
+	}
+	file := content.File{Size: int64(binary.BigEndian.Uint64(message[1:])), Hash: content.Hash(message[1+8:])}
+	if err := f.File.Admits(file); err != nil {
+		return nil, false, err
+	}
+	missed := binary.BigEndian.Uint32(message[hashEnd+keyLen:])
+	if missed > 0 && f.Missed != nil {
+		f.Missed(min(int64(missed)*content.BlockSize, file.Size))
+	}
+	first := f.Request.GetFirst()
+	return &records{conn: c, file: file, cipher: Key(message[hashEnd:]).Cipher(), at: first, end: first + f.Request.GetCount()}, missed == 0, nil
+}
+
+// next skips heartbeats, and returns the next message, or nil once it has read the tag of a record.
+func (c *conn) next(buf []byte) ([]byte, error) {
+	for {
+		tag, err := c.in.ReadByte()
+		if err != nil {
+			return nil, err
+		}
+		if tag == recordTag {
+			return nil, nil
+		}
+		if tag != messageTag {
+			return nil, fmt.Errorf("the reply has the unknown tag %q: %w", tag, content.ErrCorrupt)
+		}
+		message, err := c.messages.read(c.in, buf)
+		if err != nil {
+			return nil, err
+		}
+		if message[0] == kindBeat {
+			continue
+		}
+		c.answered = true
+		switch message[0] {
+		case kindBusy:
+			c.clean = true
+			return nil, ErrBusy
+		case kindError:
+			c.clean = true
+			return nil, content.ReadError(bytes.NewReader(message[1:]))
+		default:
+			return message, nil
+		}
+	}
+}
