@@ -27,6 +27,12 @@ A region lends no more than its link carries, a fortieth of what it serves.
 - The window was sized by the longest round trip to any server ever asked. With two origins that was harmless. With a hundred lenders, one distant or
   slow first reply would have kept a long queue on the link for good, so a server now counts only while it is in use.
 
+## What failed
+
+The test with a frozen lender passed, but took 16 s where one silence costs 3. Runs chose their source before queueing for the link, and the window
+shrank while nothing came, so the queue met the same dead lender a few runs at a time. Origins had always had this fault. A run now looks again
+when its turn comes, and the test took 6 s (one run each, on a busy machine).
+
 ## What we know
 
 On real processes, `stampede` (seed 1, scale 0.12, one run on a saturated machine) copied 32 of the 254 MB that entered regions from other regions, with no violation.

@@ -145,7 +145,9 @@ func TestOriginTakesOverFromAFailingLender(t *testing.T) {
 		"is garbled on the way": func(_ *loan, _ *file, _ net.Conn, p []byte) { p[len(p)/2] ^= 1 },
 		"has its disk damaged": func(l *loan, f *file, _ net.Conn, _ []byte) {
 			for _, path := range l.lenders[0].segments(f) {
-				_ = os.WriteFile(path, make([]byte, 70*block), 0o600) // if it fails, so does the test
+				if info, err := os.Stat(path); err == nil && info.Size() != 70*block {
+					_ = os.WriteFile(path, make([]byte, 70*block), 0o600) // if it fails, so does the test
+				}
 			}
 		},
 	} {
@@ -266,4 +268,25 @@ func TestOperatorsCapHoldsForWhatARegionLends(t *testing.T) {
 		t.Errorf("24 blocks at 40 a second took only %v", took)
 	}
 	l.wantSent(-2*block, files...)
+}
+
+// Runs choose their source before they queue for the link. Each would sit out the same silence in turn.
+func TestQueuedRunsPassOverALenderThatHasFailedMeanwhile(t *testing.T) {
+	l := newLoan(t, shortLease, "l0")
+	f, lender := l.held(40*block, 40), l.lenders[0]
+	var late atomic.Int32
+	lender.wrap.Store(new(func(conn net.Conn) net.Conn {
+		if l.borrower.lenders.failed.Has(lender.node.Address) {
+			late.Add(1)
+		}
+		return conn
+	}))
+	lender.frozen.Lock()
+	defer lender.frozen.Unlock()
+	l.order(f)
+	l.read(f)
+	l.wantSent(0, f)
+	if late.Load() > 1 { // one is the probe
+		t.Errorf("%d connections were made to a lender that was known to be silent", late.Load())
+	}
 }

@@ -18,6 +18,8 @@ import (
 // minOriginPatience allows for a few lost packets on a long link.
 const minOriginPatience = 3 * time.Second
 
+var errPassedOver = errors.New("it failed while this run waited for the link")
+
 type deliverFunc = func(content.File, content.Block) error
 
 // fetch gets a run's blocks from the file's owner or, if that is this cache, from whoever else has them.
@@ -138,9 +140,13 @@ func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) erro
 func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error {
 	defer c.link.leave(&r.ticket)
 	due := min(r.end*content.BlockSize, r.want.Size) - r.next*content.BlockSize
+	trusted := !u.failed.Has(server.GetAddress())
 	urgent, err := c.link.enter(c.life, &r.ticket, due)
 	if err != nil {
 		return err
+	}
+	if trusted && !last && u.failed.Has(server.GetAddress()) {
+		return errPassedOver // or every run in the queue would sit out the same silence in turn
 	}
 	r.launch()
 	admitted := time.Now()
