@@ -426,7 +426,8 @@ type Usage struct {
 	ReadBytes       int64                  `protobuf:"varint,5,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
 	MissedBytes     int64                  `protobuf:"varint,6,opt,name=missed_bytes,json=missedBytes,proto3" json:"missed_bytes,omitempty"` // of read_bytes, those that the cache had to fetch
 	Saves           uint32                 `protobuf:"varint,8,opt,name=saves,proto3" json:"saves,omitempty"`
-	SavedS          float64                `protobuf:"fixed64,9,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"` // run time covered by its newest save, earlier attempts included
+	SavedS          float64                `protobuf:"fixed64,9,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`          // run time covered by its newest save, earlier attempts included
+	SaveBytes       int64                  `protobuf:"varint,10,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"` // of the state in its newest save
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -513,6 +514,13 @@ func (x *Usage) GetSaves() uint32 {
 func (x *Usage) GetSavedS() float64 {
 	if x != nil {
 		return x.SavedS
+	}
+	return 0
+}
+
+func (x *Usage) GetSaveBytes() int64 {
+	if x != nil {
+		return x.SaveBytes
 	}
 	return 0
 }
@@ -1449,7 +1457,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x13\n" +
-	"\x0fPHASE_UPLOADING\x10\x03\"\xf3\x01\n" +
+	"\x0fPHASE_UPLOADING\x10\x03\"\x92\x02\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -1459,7 +1467,10 @@ const file_api_pilot_proto_rawDesc = "" +
 	"read_bytes\x18\x05 \x01(\x03R\treadBytes\x12!\n" +
 	"\fmissed_bytes\x18\x06 \x01(\x03R\vmissedBytes\x12\x14\n" +
 	"\x05saves\x18\b \x01(\rR\x05saves\x12\x17\n" +
-	"\asaved_s\x18\t \x01(\x01R\x06savedSJ\x04\b\a\x10\b\"\xdc\x01\n" +
+	"\asaved_s\x18\t \x01(\x01R\x06savedS\x12\x1d\n" +
+	"\n" +
+	"save_bytes\x18\n" +
+	" \x01(\x03R\tsaveBytesJ\x04\b\a\x10\b\"\xdc\x01\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12'\n" +

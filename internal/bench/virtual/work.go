@@ -145,7 +145,7 @@ func (w *world) bind(b schedule.Binding) {
 	if j.Checkpoints {
 		w.after(start+w.CheckpointIntervalS+w.lease/6, func() {
 			if a.state != over {
-				w.sched.SetMovable(a.id)
+				w.sched.SetMovable(a.id, 0, w.CheckpointBytes)
 			}
 		})
 	}

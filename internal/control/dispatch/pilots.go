@@ -231,7 +231,7 @@ func (r *reign) takeRequest(p *pilot) {
 		a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
 		r.sched.Observe(a.id, usage(a.usage))
 		if h.GetMovable() && !a.displaced {
-			r.sched.SetMovable(a.id)
+			r.sched.SetMovable(a.id, a.usage.GetStalledS(), a.usage.GetSaveBytes())
 		}
 		if a.phase == api.Held_PHASE_UPLOADING {
 			r.sched.Release(a.id)

@@ -32,9 +32,15 @@ type roomSearch struct {
 	expectedUntil float64
 }
 
-// SetMovable says that an attempt has saved, and would save again and leave if it were asked to.
-func (s *Scheduler) SetMovable(id AttemptID) {
-	if r := s.runs[id]; r != nil && !r.released && !r.pilot.gone && r.movable == 0 && float64(r.job.displaced) < maxDisplaced {
+// SetMovable says that an attempt has saved, and would save again and leave if it were asked to. It has
+// waited for its inputs for stalled seconds, which a restart would cost again, and its save has saveBytes.
+func (s *Scheduler) SetMovable(id AttemptID, stalled float64, saveBytes int64) {
+	r := s.runs[id]
+	if r == nil {
+		return
+	}
+	r.stalled, r.saveBytes = stalled, saveBytes
+	if !r.released && !r.pilot.gone && r.movable == 0 && float64(r.job.displaced) < maxDisplaced {
 		in := r.pilot.shape.region
 		in.movable = append(in.movable, r)
 		r.movable = len(in.movable)
@@ -198,11 +204,13 @@ func (p *planner) roomOn(pl *pilot, c claim) (leaving []*run, cost float64) {
 	return leaving, cost
 }
 
+func (p *planner) cheapToRestart(v *run) bool { return v.stalled < restartShare*p.length }
+
 // givesWay reports whether v is of a kind that c may displace. A run that is fed over the link would have to
 // win its share of it again, and a wider one would need room made for it in turn.
 func (p *planner) givesWay(v *run, c claim) bool {
 	j := v.job
-	if v.movable == 0 || j.express || j.thin != nil {
+	if v.movable == 0 || !p.cheapToRestart(v) || j.express || j.thin != nil {
 		return false
 	}
 	if c.wide {

@@ -8,7 +8,7 @@ import (
 // allSaved makes every running attempt movable.
 func (g *grid) allSaved() {
 	for _, b := range g.running {
-		g.SetMovable(b.ID)
+		g.SetMovable(b.ID, 0, 0)
 	}
 }
 
@@ -79,25 +79,38 @@ func TestANewSchedulerRecallsSharesAndRunTimes(t *testing.T) {
 	}
 }
 
-func TestARunningJobMovesToAnIdleRegionThatHoldsItsInputs(t *testing.T) {
-	g := newGrid(t, Config{})
+// idleNeighbour has a job running on pilot a, with a queue behind it. Pilot b is idle, and can run only that job.
+func idleNeighbour(t *testing.T, stalled float64, saveBytes int64) (g *grid, moving Binding, a, b uint64) {
+	g = newGrid(t, Config{})
 	g.hold("a", 1, 2)
 	g.hold("b", 1)
-	a := g.join(Machine{Region: "a", Cores: 1})
-	shared := g.submit(Task{User: "ada"}, many(smallTask+1, reading(1))...)
+	a = g.join(Machine{Region: "a", Cores: 1})
+	g.submit(Task{User: "ada"}, many(smallTask+1, reading(1))...)
 	for range smallTask {
 		g.match()
 		g.finish(1000)
 	}
-	moving := g.match()[0]
-	g.allSaved()
-	anchored := g.submit(Task{User: "ada"}, many(100, reading(2))...)
+	moving = g.match()[0]
+	g.SetMovable(moving.ID, stalled, saveBytes)
+	g.submit(Task{User: "ada"}, many(100, reading(2))...)
 	g.expect()
 
-	b := g.join(Machine{Region: "b", Cores: 1})
+	b = g.join(Machine{Region: "b", Cores: 1})
 	g.expect()
 	g.Advance(g.now + 20)
-	if bound := g.match(); len(bound) != 1 || bound[0].ID.Task != anchored || bound[0].Pilot != a || !slices.Equal(bound[0].Displaces, []AttemptID{moving.ID}) {
+	return g, moving, a, b
+}
+
+func TestAJobThatIsDearToMoveStays(t *testing.T) {
+	slow, _, _, _ := idleNeighbour(t, 500, 0)
+	slow.expect()
+	large, _, _, _ := idleNeighbour(t, 0, 1000*gib)
+	large.expect()
+}
+
+func TestARunningJobMovesToAnIdleRegionThatHoldsItsInputs(t *testing.T) {
+	g, moving, a, b := idleNeighbour(t, 0, 1000)
+	if bound := g.match(); len(bound) != 1 || bound[0].ID.Task == moving.ID.Task || bound[0].Pilot != a || !slices.Equal(bound[0].Displaces, []AttemptID{moving.ID}) {
 		t.Fatalf("bound %+v, want a job that only region a can run in place of %v", bound, moving.ID)
 	}
 	g.End(moving.ID, nil)
@@ -106,5 +119,5 @@ func TestARunningJobMovesToAnIdleRegionThatHoldsItsInputs(t *testing.T) {
 	g.waiting[again.ID.JobID] = again
 	g.Offer(again)
 	g.Advance(g.now + 2)
-	g.expect([2]uint64{shared, b})
+	g.expect([2]uint64{moving.ID.Task, b})
 }

@@ -21,10 +21,10 @@ func (p *planner) migrate(r *region) (Binding, bool) {
 	}
 	for n := 0; len(idle) > 0 && n < min(runsSampled, len(r.movable)); n++ {
 		v := r.nextMovable()
-		if v.job.express || v.pilot.reserved != nil || p.left(v) < migrateLeft*p.length {
+		if v.job.express || !p.cheapToRestart(v) || v.pilot.reserved != nil || p.left(v) < migrateLeft*p.length {
 			continue
 		}
-		at := slices.IndexFunc(idle, func(to *region) bool { return p.couldTake(to, v.job) })
+		at := slices.IndexFunc(idle, func(to *region) bool { return p.worthCarrying(v, to) && p.couldTake(to, v.job) })
 		if at < 0 {
 			continue
 		}
@@ -36,6 +36,12 @@ func (p *planner) migrate(r *region) (Binding, bool) {
 		}
 	}
 	return Binding{}, false
+}
+
+// worthCarrying reports whether v's save would cross r's link quickly, and bring more work than what it delays there.
+func (p *planner) worthCarrying(v *run, r *region) bool {
+	bytes, left := float64(v.saveBytes), p.left(v)
+	return bytes <= r.rate()*left/8 && (r.marginal == 0 || left*float64(v.job.need.cores) > bytes*r.density)
 }
 
 // couldTake reports whether r holds the inputs of j, which is running, and has an idle pilot for it.

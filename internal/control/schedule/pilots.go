@@ -53,12 +53,14 @@ type offerKey struct {
 
 // A run is an attempt that has been given a pilot.
 type run struct {
-	job      *job
-	pilot    *pilot
-	started  float64
-	observed bool // its reading has been learned from
-	movable  int  // its place in its region's list, from 1; 0 if it cannot be displaced
-	released bool // its cores and memory are free again
+	job       *job
+	pilot     *pilot
+	started   float64
+	observed  bool    // its reading has been learned from
+	movable   int     // its place in its region's list, from 1; 0 if it cannot be displaced
+	stalled   float64 // seconds, and
+	saveBytes int64   // as of when it last said that it was movable
+	released  bool    // its cores and memory are free again
 }
 
 // SetPilot lets a pilot take work, or brings its description up to date.

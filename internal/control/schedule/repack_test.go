@@ -15,7 +15,7 @@ func scattered(t *testing.T, loads ...int) (g *grid, pilots []uint64) {
 			g.nextID++
 			attempt := AttemptID{JobID{Task: g.nextID}, 1}
 			g.Adopt(id, Task{ID: attempt.Task, User: "u"}, Job{ID: attempt, Needs: Needs{Cores: 1, Memory: gib}, Saves: true, Estimate: 1e5}, 0)
-			g.SetMovable(attempt)
+			g.SetMovable(attempt, 0, 0)
 		}
 	}
 	g.match()

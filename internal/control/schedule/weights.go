@@ -75,6 +75,8 @@ const (
 
 	// A running job moves to an idle region if it has migrateLeft typical lengths to go.
 	migrateLeft = 0.25
+	// No job is displaced that has waited for its inputs for restartShare of a typical length.
+	restartShare = 0.1
 
 	// A user is light whose claim is below this part of the average.
 	lightClaim = 0.35

@@ -25,6 +25,7 @@ type meter struct {
 	read       int64
 	missed     int64
 	saves      uint32
+	saveBytes  int64
 	saved      time.Duration
 }
 
@@ -36,7 +37,7 @@ func (m *meter) usage() *api.Usage {
 	defer m.mu.Unlock()
 	return &api.Usage{
 		WallS: time.Since(m.start).Seconds(), CpuS: m.cpu.Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
-		ReadBytes: m.read, MissedBytes: m.missed, Saves: m.saves, SavedS: m.saved.Seconds(),
+		ReadBytes: m.read, MissedBytes: m.missed, Saves: m.saves, SavedS: m.saved.Seconds(), SaveBytes: m.saveBytes,
 	}
 }
 
@@ -71,12 +72,15 @@ func (m *meter) ran(result sandbox.Result) {
 	m.peakMemory = max(m.peakMemory, result.PeakMemory)
 }
 
-// noteSave records that progress worth ran is safe, by count new saves.
-func (m *meter) noteSave(ran time.Duration, count uint32) {
+// noteSave records that some progress is safe, by count new saves.
+func (m *meter) noteSave(p progress, count uint32) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.saves += count
-	m.saved = ran
+	m.saved, m.saveBytes = p.ran, 0
+	for _, f := range p.state {
+		m.saveBytes += f.size
+	}
 }
 
 // Copy is the source's, for a program that waits on it.

@@ -134,7 +134,7 @@ func (a *Attempt) resume(ctx context.Context) error {
 		}
 	}
 	a.progress = found.progress
-	a.meter.noteSave(a.ran, 0)
+	a.meter.noteSave(a.progress, 0)
 	return nil
 }
 

@@ -95,7 +95,7 @@ func (s *saver) send() {
 		s.judge(current, err, began)
 		switch failures++; {
 		case err == nil:
-			s.a.meter.noteSave(current.ran, 1)
+			s.a.meter.noteSave(current.progress, 1)
 			current, failures = nil, 0
 		case failures >= mostFailures && s.stored() >= current.position:
 			slog.Warn("a checkpoint was not saved", "attempt", s.a.b.GetId(), "error", err)
