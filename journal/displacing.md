@@ -1,0 +1,68 @@
+# Displacing jobs that save
+
+Figures are from virtual time unless they say "real", and finish times are over the bound. Seeds 1 to 40 were used for tuning. One run
+differs from the next by about 0.05 after any change at all, so a mean of four to six seeds shows only large effects.
+
+## The problem
+
+I counted every idle slot-second by its cause, as a share of the night's work. Means of seeds 1 to 4, before any change:
+
+| | Finish | Queue empty at | Idle after that | Region had no ready job | Drains | Kept for a steady machine | Fragments | Redone |
+|---|---|---|---|---|---|---|---|---|
+| `night` | 1.21 | 1.00 | 17% | 1.6% | 0.7% | 0 | 0.2% | 0.5% |
+| `reclaim-wave` | 1.25 | 1.05 | 17% | 3.4% | 0.9% | 2.3% | 0.4% | 0.1% |
+| `stampede` | 1.46 | 1.19 | 24% | 21% | 0.8% | 0 | 0.3% | 0.3% |
+
+So packing cost little, and the tail nearly all. The last jobs were mostly ordinary ones, expected to take 15 to 25 s, that started as the
+queue ran out and took half as long again. Longest-first needs short jobs to end on, and fair share and locality leave a region few of those.
+Drains cost little time, but they were why a free slot waited 3 to 8 s at p99.
+
+## The options
+
+A free slot's wait at p99, and the finish. Means of seeds 1 to 6 at 6b0ebd5. The second workload came from a script written for this, with 4- to 16-core
+pilots, 30% wide jobs, 25 equal users and run times that vary up to 0.5 in the logarithm within a task.
+
+| | `night`: wait | Finish | Wide workload: wait | Finish |
+|---|---|---|---|---|
+| Drain a pilot for a wide job | 3.2 s | 1.25 | 8.8 s | 1.29 |
+| Drain, and backfill with jobs that should end first (73cedd3) | 1.8 s | 1.23 | 5.7 s | 1.34 |
+| **Displace jobs that save** (c2d8abf) | 0.08 s | 1.23 | under 0.1 s | 1.28 |
+
+Backfill fails because a drain is mostly shorter than any waiting job. The finish times here are within the noise; the larger comparison is below.
+
+Displacing also makes the short jobs that the tail lacked. Near the end a long waiting job takes the slot of one that is nearly done, and the
+remainders run last. What is compared is a job's time left at worst, two deviations up, with each task's own measured spread:
+a job that has overrun is then not taken for one that is about to end, which my first version did.
+
+The new job is bound in the same turn, and the pilot holds it until the room is free. That saves a round trip, and no other job can take the room.
+The request to leave is not logged. If the leader dies between the two, the new job waits on the pilot as it would have in a drain.
+
+## What was tuned
+
+1,800 simulations in 900 pairs moved 29 weights at once. Effects on the finish, with a standard error of 0.003:
+
+| Change | `night`, `reclaim-wave`, `wrong-estimates` | `stampede` | |
+|---|---|---|---|
+| Move running jobs to an idle region that holds their inputs | -0.002 | -0.012 | Kept |
+| Displace a job up to four times, not two | -0.003 | -0.006 | Kept |
+| Displaced jobs wait by their length, not first in line | -0.007 | -0.002 | Kept |
+| Count a region's own running jobs in its level (66c0144) | 0 | +0.010 | Dropped |
+| Displace only jobs with much slack (66c0144) | +0.008 | +0.003 | Dropped |
+| Spare jobs whose task's length is not known yet (66c0144) | -0.002 | -0.002 | Dropped |
+| Let a user lag further before going first | -0.007 | +0.001 | Dropped: equal users ended 12% apart |
+
+Starting to displace sooner made no difference at 1,000 slots, where regions end unevenly. At 3,000 it gave 1.12 against 1.15, for 3.6 times
+the restarts. The setting kept lies between, since a restart counts as stalled time.
+
+## Wrong guesses
+
+- **Exact run times were the main thing missing**, or racing was. Racing helps only a job that cannot save and is lost late. That does end some
+  nights, but a twin can start only once slots are idle, which is a few seconds before the loss. It was not built.
+- **Search for room after the free slots are served.** The gap had then just gone to a job that had not saved yet, so that pilot could never make room.
+  The pilot that is asking is now tried first.
+- **Four seeds tell two settings apart.** My first four gave 1.16 against 1.21, and the next four did not.
+
+## After an election
+
+Fair share is recalled from the queue's daily accounts, and a task's run time from its committed jobs' total. Both were already logged, so no
+format changed. A decayed sum in the log would be exact, but every replica would have to compute `exp` to the same bit.
