@@ -50,10 +50,10 @@ region's caches at once.
 
 ## Scenarios that the generator would not write
 
-The 48 generated runs of `faults` and `storm` above had passed, and all shared the generator's habits: every fault is undone, a corrupted
+The runs of `faults` and `storm` above all shared the generator's habits: every fault is undone, a corrupted
 matchmaker is wiped soon after, and no pilot is corrupted. A second model, which wrote neither product nor generator, wrote 25 small scenarios from the
 folder format alone: odd names and sizes, faults that never end, long outages, 150 ms links, one cache, tiny caches, flapping nodes, moves
-between regions. Three broke the first release. Each took under three minutes to show.
+between regions. Three broke the first release.
 
 | Scenario | Seen | Fix |
 |---|---|---|
@@ -62,6 +62,7 @@ between regions. Three broke the first release. Each took under three minutes to
 | Two leaders' disks are corrupted 9 s apart, and a third leader restarts | The first two exited at each start. The third then waited at the gate for them, so there was never a leader again. | `1f363e2` |
 
 `cmd/tessbench/unrepaired_test.go` has all three faults in one folder. On the first release it shows the first two, as timing allows; the third has its own test in `replica`.
+`cmd/tessbench/testdata/hardships.py` writes most of the 25, merged into eleven.
 
 One more broke P4's 1.3, with 1.65: caches of 12 MB under 12 slots that read random pairs of forty 1 MB files. The running jobs' inputs alone filled the
 cache, so it is stated as a limit. One-file jobs over 96 MB, with 20 MB in each of four regions, gave 1.04.
@@ -92,7 +93,7 @@ Spoiled histories show that the checker reads a history rightly, not that a repl
 | P5 | No `Retry-After` | `faults`: 569 refusals |
 | P6 | One job in four ignores its checkpoints | `faults`: 12 of 73 interruptions, against 0 or 1 in the other runs |
 
-So `faults` alone is a weak check of repair and of P4's "once", and the full check includes those two scenarios. No stale commit was planted; only a spoiled history shows that check.
+So `faults` alone is a weak check of repair and of P4's "once", and the full check includes `stores-in-turn` and `roomy`. No stale commit was planted; only a spoiled history shows that check.
 
 ## What a replay cannot show
 
