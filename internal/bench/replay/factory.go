@@ -107,7 +107,7 @@ func (l *pool) follow(p *process, move scenario.Move) {
 
 // leftInOrder reports whether a pilot that ended by itself was idle, or gave up on a grid that it could not hear.
 func (l *pool) leftInOrder(p *process, state *os.ProcessState) bool {
-	if state.ExitCode() != 1 {
+	if state.Success() || !state.Exited() {
 		return state.Success()
 	}
 	said := string(logTail(l.m.grid.LogPath(p.Name)))
