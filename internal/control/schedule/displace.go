@@ -105,6 +105,9 @@ func (p *planner) displace(r *region, bound []Binding) []Binding {
 		if found {
 			bound = append(bound, b)
 			r.stir() // those that leave may free more than was needed
+			// A restart reads the job's inputs again, so a burst of them would slow every start in the region.
+			gap := p.length / (displacePace * float64(r.cores))
+			r.searchAt = max(r.searchAt, p.now-displacementsPerCall*gap/4) + gap
 		} else {
 			r.searchAt = p.now + p.length/max(searchesPerRun, float64(len(r.movable))/2)
 		}

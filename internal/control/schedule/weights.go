@@ -77,6 +77,8 @@ const (
 	migrateLeft = 0.25
 	// No job is displaced that has waited for its inputs for restartShare of a typical length.
 	restartShare = 0.1
+	// displacePace bounds the displacements in a region, for each core and typical length.
+	displacePace = 1
 
 	// A user is light whose claim is below this part of the average.
 	lightClaim = 0.35
