@@ -60,7 +60,7 @@ func TestAProgramWaitsForASlowSave(t *testing.T) {
 	all := tickers()
 	all["slow to answer"] = tickers()["live"]
 	command := all["slow to answer"].GetProgram().GetCommand()
-	command[2] = strings.Replace(command[2], "mv new", "[ -e ckpt/n ] || sleep 0.29; mv new", 1)
+	command[2] = strings.Replace(command[2], "echo $n > new; mv new", "[ -e slow ] || { touch slow; sleep 0.4; }; echo $n > new; mv new", 1)
 	for name, b := range all {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t)

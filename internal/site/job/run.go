@@ -64,7 +64,8 @@ func (e ending) failure() error {
 // program is asked to save within that much work, and gets SIGTERM on notice. It returns an error
 // whenever nothing that the run wrote can be trusted, whatever its exit code.
 func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duration) (ending, error) {
-	if err := context.Cause(ctx); err != nil {
+	// The time that a new cell takes is not the program's.
+	if err := cmp.Or(a.cell.Ready(), context.Cause(ctx)); err != nil {
 		return ending{}, err
 	}
 	ctx, kill := context.WithCancelCause(ctx)

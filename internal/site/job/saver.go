@@ -18,6 +18,7 @@ type saver struct {
 	a      *Attempt
 	ctx    context.Context
 	cancel context.CancelFunc
+	warmed bool
 
 	mu      sync.Mutex
 	waiting *save
@@ -33,10 +34,16 @@ type saver struct {
 func newSaver(ctx context.Context, a *Attempt) *saver {
 	s := &saver{a: a, news: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(ctx)
-	if a.saves() {
-		go a.runner.cfg.Checkpoints.Warm(s.ctx, a.b.GetId())
-	}
 	return s
+}
+
+// warm connects to the job's caches. It is called once the first inputs are there, which
+// are more urgent, and jobs that started together then share connections.
+func (s *saver) warm() {
+	if s.a.saves() && !s.warmed {
+		s.warmed = true
+		go s.a.runner.cfg.Checkpoints.Warm(s.ctx, s.a.b.GetId())
+	}
 }
 
 func (s *saver) offer(next *save) {

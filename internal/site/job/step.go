@@ -27,6 +27,7 @@ func (a *Attempt) runStep(ctx context.Context, step int) ([]file, error) {
 	if err := a.inputs.await(ctx, step); err != nil {
 		return nil, err
 	}
+	a.saver.warm()
 	a.shown = a.inputs.stamps(step)
 	args := a.plan.command(step, a.inputs.name)
 	var err error

@@ -28,6 +28,7 @@ type Cell struct {
 	keeper   *os.Process
 	link     *link
 	ready    bool
+	unlet    bool // it has never had a tenant, so any user may be its first
 	broken   bool
 	dirty    bool
 	expiry   *time.Timer
@@ -175,6 +176,15 @@ func (c *Cell) startKeeper(h *Host, plan []mount) error {
 		return fmt.Errorf("create namespaces, which the sysctl user.max_user_namespaces or a container may forbid: %w", err)
 	}
 	return c.link.send(setup)
+}
+
+// Ready returns once the cell is built, which Run otherwise waits for.
+func (c *Cell) Ready() error {
+	if err := c.awaitKeeper(); err != nil {
+		c.broken = true
+		return fmt.Errorf("the sandbox failed: %w", err)
+	}
+	return nil
 }
 
 // awaitKeeper returns once a new keeper has built the cell. The caller fetches inputs meanwhile.

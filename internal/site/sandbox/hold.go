@@ -58,15 +58,22 @@ func (h *hold) set(until instant) {
 	}
 	if h.stopped && (until == 0 || left > 0) {
 		h.stopped = false
-		h.k.signalAll(unix.SIGCONT)
+		h.signal(unix.SIGCONT)
 	}
 }
 
-// stop repeats itself, since others may continue a process too.
+// stop repeats itself, since one process may have just been forked, and another continued by someone else.
 func (h *hold) stop() {
 	h.stopped = true
 	h.timer.Reset(250 * time.Millisecond)
-	h.k.signalAll(unix.SIGSTOP)
+	h.signal(unix.SIGSTOP)
+}
+
+// signal names each process. Kill(-1) would walk all the machine's, under a lock that every fork needs.
+func (h *hold) signal(signal syscall.Signal) {
+	for _, pid := range h.k.members() {
+		_ = unix.Kill(pid, signal)
+	}
 }
 
 // Listens reports whether the running program is ready for the signal: it has a

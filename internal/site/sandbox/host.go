@@ -61,7 +61,7 @@ type Host struct {
 }
 
 // New prepares cfg.Dir and finds out, by building a cell, whether this machine
-// allows isolation.
+// allows isolation. That cell is kept for the first job.
 func New(cfg Config) (*Host, error) {
 	if err := RemoveAll(cfg.Dir); err != nil {
 		return nil, err
@@ -91,8 +91,12 @@ func New(cfg Config) (*Host, error) {
 	}
 	var probe *Cell
 	if probe, h.isolation = h.build(Tenant{}); probe != nil {
-		h.isolation = probe.awaitKeeper()
-		probe.destroy()
+		if h.isolation = probe.awaitKeeper(); h.isolation == nil {
+			probe.unlet = true
+			h.Release(probe)
+		} else {
+			probe.destroy()
+		}
 	}
 	return h, nil
 }
@@ -120,6 +124,9 @@ func (t Tenant) equal(o Tenant) bool {
 func (h *Host) Acquire(t Tenant) (*Cell, error) {
 	h.mu.Lock()
 	for i, c := range slices.Backward(h.idle) {
+		if c.unlet && t.equal(Tenant{User: t.User}) {
+			c.tenant, c.unlet = t, false
+		}
 		if c.tenant.equal(t) {
 			h.idle = slices.Delete(h.idle, i, i+1)
 			c.expiry.Stop()

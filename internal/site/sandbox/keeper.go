@@ -133,7 +133,7 @@ func (k *keeper) run(d delivery) Result {
 	k.supervise(pid, d.order, &result)
 	// Whatever the program left running ends with it.
 	for reap(pid, unix.WNOHANG, &result) != noChildren {
-		k.signalAll(unix.SIGKILL)
+		k.killAll()
 		reap(pid, 0, &result)
 	}
 	result.Disturbed = len(k.sigterm) > 0
@@ -204,13 +204,13 @@ func (k *keeper) members() (pids []int) {
 	return pids
 }
 
-func (k *keeper) signalAll(signal syscall.Signal) {
+func (k *keeper) killAll() {
 	if k.Root != "" {
-		_ = unix.Kill(-1, signal) // the cell's process namespace, less the keeper
+		_ = unix.Kill(-1, unix.SIGKILL) // the cell's process namespace, less the keeper
 		return
 	}
 	for _, pid := range descendants() {
-		_ = unix.Kill(pid, signal)
+		_ = unix.Kill(pid, unix.SIGKILL)
 	}
 }
 

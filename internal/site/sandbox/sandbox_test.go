@@ -138,6 +138,22 @@ func TestCellIsReusedEmptyAndOnlyByItsUser(t *testing.T) {
 	}
 }
 
+func TestTheProbeServesOneFirstTenantThatNeedsNothingMore(t *testing.T) {
+	h := newHost(t, Config{})
+	probe := h.idle[0]
+	probe.expiry.Stop()
+	for _, turn := range []struct {
+		tenant Tenant
+		gets   bool
+	}{{Tenant{User: "ada", Image: t.TempDir()}, false}, {Tenant{}, true}, {Tenant{User: "bob"}, false}} {
+		c, err := h.Acquire(turn.tenant)
+		must(t, err)
+		if h.Release(c); (c == probe) != turn.gets {
+			t.Errorf("%+v got the probe: %v", turn.tenant, c == probe)
+		}
+	}
+}
+
 // sleepers counts the machine's processes that sleep for the given, unusual time.
 func sleepers(seconds string) int {
 	files, _ := filepath.Glob("/proc/[0-9]*/cmdline")
