@@ -57,6 +57,7 @@ func newControlCommand() *cobra.Command {
 	}
 	f := cmd.Flags()
 	f.IntVar(&o.Pilots, "pilots", 20_000, "one-slot pilots")
+	f.IntVar(&o.Connections, "connections", 4000, "connections that the pilots share; with as many as pilots, each has its own")
 	f.IntVar(&o.Queued, "queued", 400_000, "jobs kept waiting, beyond those that run")
 	f.IntVar(&o.Users, "users", 4000, "users")
 	f.IntVar(&o.Shapes, "shapes", 500, "distinct needs of jobs")

@@ -26,6 +26,9 @@ const (
 	pingAfter = 2
 )
 
+// Silence is how long a pilot lets a relay ignore pings. With a lease too short for that, an overdue answer is the sign instead.
+const Silence = 6 * time.Second
+
 var (
 	errSilent = errors.New("it ignores pings")
 	errClosed = errors.New("the line was closed")

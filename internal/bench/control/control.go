@@ -25,6 +25,8 @@ type Options struct {
 	Pilots, Queued, Users, Shapes, Regions, Relays, Matchmakers int
 	Catalogue                                                   int // files registered beyond those that jobs read
 
+	Connections int // that the pilots share; with as many as pilots, each has its own
+
 	Rate     float64       // jobs a second at peak; latency is measured at half of it
 	Duration time.Duration // of each measurement
 	Lease    time.Duration
@@ -41,11 +43,12 @@ type Result struct {
 	Pilots int `json:"pilots"`
 	Queued int `json:"queued"`
 
-	FillS            float64 `json:"fill_s"`        // to submit the whole queue
-	Submit100kS      float64 `json:"submit_100k_s"` // one task of 100,000 jobs over a dataset
-	AllMatchedS      float64 `json:"all_matched_s"` // from all pilots arriving at once until each has a job
-	StatusP99S       float64 `json:"status_p99_s"`  // the calls of `tess status`, under load
-	CommitsPerS      float64 `json:"commits_per_s"` // with jobs ending as fast as slots are refilled
+	Elections        int     `json:"unprovoked_elections"` // phases that ended under another leader, though none was killed
+	FillS            float64 `json:"fill_s"`               // to submit the whole queue
+	Submit100kS      float64 `json:"submit_100k_s"`        // one task of 100,000 jobs over a dataset
+	AllMatchedS      float64 `json:"all_matched_s"`        // from all pilots arriving at once until each has a job
+	StatusP99S       float64 `json:"status_p99_s"`         // the calls of `tess status`, under load
+	CommitsPerS      float64 `json:"commits_per_s"`        // with jobs ending as fast as slots are refilled
 	StartsPerS       float64 `json:"starts_per_s"`
 	SlowestPerS      float64 `json:"slowest_second_commits"`
 	LeaderCores      float64 `json:"leader_cores"` // busy meanwhile
@@ -57,6 +60,7 @@ type Result struct {
 	MatchP99S        float64 `json:"match_p99_s"`
 	MatchMaxS        float64 `json:"match_max_s"`
 	MatchStolenCores float64 `json:"match_stolen_cores"` // by the machine's host meanwhile; the tail grows with it
+	RelayRSS         int64   `json:"relay_rss_bytes"`    // the first one's highest
 	LeaderRSS        int64   `json:"leader_rss_bytes"`   // its highest
 	RSSPerQueued     float64 `json:"rss_per_queued_bytes"`
 	// RSSByPhase is the leader's memory when empty, filled, matched, and after each measurement.
@@ -110,11 +114,12 @@ type run struct {
 	users  *users
 	fleet  *fleet
 	result *Result
+	led    string // who should lead; empty after a kill
 }
 
 // Run starts a grid in o.Dir, measures it and stops it.
 func Run(ctx context.Context, o Options) (_ *Result, err error) {
-	if min(o.Pilots, o.Queued, o.Users, o.Shapes, o.Regions, o.Relays, o.Matchmakers) < 1 || o.Rate <= 0 || o.Duration <= 0 || o.Lease <= 0 {
+	if min(o.Connections, o.Pilots, o.Queued, o.Users, o.Shapes, o.Regions, o.Relays, o.Matchmakers) < 1 || o.Rate <= 0 || o.Duration <= 0 || o.Lease <= 0 {
 		return nil, errors.New("every count, rate and time must be above zero")
 	}
 	if (o.Failover || o.Replace) && o.Matchmakers < 3 {

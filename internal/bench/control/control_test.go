@@ -10,7 +10,7 @@ import (
 func TestSmallFleetRidesOutAReclaimAndAFailover(t *testing.T) {
 	r, err := Run(t.Context(), Options{
 		Dir: t.TempDir(), Program: []string{gridtest.Build(t)}, Seed: 1, Progress: t.Logf,
-		Pilots: 60, Queued: 2000, Users: 20, Shapes: 30, Regions: 2, Relays: 1, Matchmakers: 3,
+		Pilots: 60, Connections: 10, Queued: 2000, Users: 20, Shapes: 30, Regions: 2, Relays: 1, Matchmakers: 3,
 		Rate: 200, Duration: time.Second, Soak: time.Second, Lease: 4 * time.Second, Failover: true, Reclaim: true, Replace: true,
 	})
 	if err != nil {

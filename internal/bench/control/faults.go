@@ -27,6 +27,7 @@ func (r *run) failover(ctx context.Context) error {
 	}
 	lost, killed := f.stopped.Load()+f.retried.Load(), time.Now()
 	r.grid.Kill(leader.Name)
+	r.led = ""
 	// What was asked until the process had gone may have been answered by it.
 	o, dying := &outage{began: time.Now()}, time.Since(killed)
 	f.outage.Store(o)

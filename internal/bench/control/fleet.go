@@ -21,9 +21,6 @@ import (
 	"example.org/tess/internal/node"
 )
 
-// connections is how many the pilots share. With few, calls would share writes as those of real pilots cannot.
-const connections = 4000
-
 // A fleet is all the pilots, and what they have seen.
 type fleet struct {
 	Options
@@ -94,16 +91,23 @@ func (f *fleet) arrive(ctx context.Context) error {
 	return flow.Parallel(ctx, len(f.pilots), 20_000, func(ctx context.Context, i int) error { return f.pilots[i].arrive(ctx, sites[f.pilots[i].site]) })
 }
 
-// line returns one of the clients that a relay's pilots share.
+// line returns a client for one of a relay's pilots.
 func (f *fleet) line(address string) *line.Client {
-	key := lineKey{address, rand.IntN(1 + connections/(f.Regions*f.Relays))}
+	if f.Pilots <= f.Connections {
+		return f.newLine(line.Silence)
+	}
+	key := lineKey{address, rand.IntN(1 + f.Connections/(f.Regions*f.Relays))}
 	c, ok := f.lines.Load(key)
 	if !ok {
-		client := line.NewClient(f.grid.admin.Dialer(), time.Minute)
-		context.AfterFunc(f.ctx, client.Close)
-		c, _ = f.lines.LoadOrStore(key, client)
+		c, _ = f.lines.LoadOrStore(key, f.newLine(time.Minute))
 	}
 	return c.(*line.Client)
+}
+
+func (f *fleet) newLine(silence time.Duration) *line.Client {
+	c := line.NewClient(f.grid.admin.Dialer(), silence)
+	context.AfterFunc(f.ctx, c.Close)
+	return c
 }
 
 // uncompressed is how real pilots and caches call.

@@ -24,10 +24,11 @@ type grid struct {
 	admin *client.Client
 }
 
-func regionName(i int) string { return fmt.Sprint("r", i) }
-func siteName(i int) string   { return regionName(i) + "-site" }
-func cacheName(i int) string  { return regionName(i) + "-cache" }
-func storeName(i int) string  { return fmt.Sprint("store-", i) }
+func regionName(i int) string   { return fmt.Sprint("r", i) }
+func siteName(i int) string     { return regionName(i) + "-site" }
+func cacheName(i int) string    { return regionName(i) + "-cache" }
+func relayName(i, j int) string { return fmt.Sprint(regionName(i), "-relay-", j) }
+func storeName(i int) string    { return fmt.Sprint("store-", i) }
 
 // machineOf tells a server that its machine has so many cores. Each would otherwise
 // take all of this one's for its garbage collections, and spin on them looking for work.
@@ -51,7 +52,7 @@ func startGrid(ctx context.Context, o Options) (*grid, error) {
 		spec.Layout.Sites = append(spec.Layout.Sites, &api.Site{Name: siteName(i), Region: region})
 		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: cacheName(i), Role: "cache", Region: region, Later: true})
 		for j := range o.Relays {
-			spec.Nodes = append(spec.Nodes, localgrid.Node{Name: fmt.Sprint(region, "-relay-", j), Role: "relay", Region: region, Env: machineOf(2)})
+			spec.Nodes = append(spec.Nodes, localgrid.Node{Name: relayName(i, j), Role: "relay", Region: region, Env: machineOf(2)})
 		}
 	}
 	local, err := localgrid.Prepare(o.Dir, spec)

@@ -58,6 +58,11 @@ func (r *run) noteMemory(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	if r.led != "" && r.led != leader.Name {
+		r.result.Elections++
+	}
+	r.led = leader.Name
+	_, r.result.RelayRSS = proc.Memory(r.grid.Process(relayName(0, 0)).PID)
 	now, highest := proc.Memory(leader.PID)
 	r.result.RSSByPhase, r.result.LeaderRSS = append(r.result.RSSByPhase, now), max(r.result.LeaderRSS, highest)
 	return nil

@@ -17,10 +17,6 @@ import (
 	"example.org/tess/internal/line"
 )
 
-// silence is how long a relay may ignore pings before its connection is dropped.
-// With a lease too short for that, an overdue answer is the sign instead.
-const silence = 6 * time.Second
-
 // uplink is a pilot's session and its choice of relay. It is safe for concurrent use.
 type uplink struct {
 	dialer *dial.Dialer
@@ -48,7 +44,7 @@ func newUplink(cfg Config) (*uplink, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &uplink{dialer: dialer, name: cfg.Name, lines: line.NewClient(dialer, silence)}
+	u := &uplink{dialer: dialer, name: cfg.Name, lines: line.NewClient(dialer, line.Silence)}
 	u.toGrid = dial.WithToken(dialer.Matchmakers(func() []string {
 		if known := u.directory().Servers(api.Role_ROLE_MATCHMAKER, ""); len(known) > 0 {
 			return api.Addresses(known)
@@ -187,7 +183,7 @@ func (u *uplink) sync(ctx context.Context, req *api.SyncRequest, late func()) (*
 		return nil, fmt.Errorf("region %s has no relay", u.region)
 	}
 	due := api.Duration(req.GetHoldS()) + u.grace()
-	ctx, cancel := context.WithTimeout(ctx, due+2*silence)
+	ctx, cancel := context.WithTimeout(ctx, due+2*line.Silence)
 	defer cancel()
 	overdue := time.AfterFunc(due, func() {
 		u.noteLateness(+1)
@@ -218,7 +214,7 @@ func (u *uplink) needsRenewal(err error, failures int) bool {
 	if dial.Final(err) || len(u.relays()) == 0 {
 		return since > min(lease/8, time.Second)
 	}
-	return !errors.Is(err, errOverdue) && failures > len(u.relays()) && since > max(lease, silence)
+	return !errors.Is(err, errOverdue) && failures > len(u.relays()) && since > max(lease, line.Silence)
 }
 
 func (u *uplink) close() { u.lines.Close() }
