@@ -32,8 +32,51 @@ and 10M queued, commits then resume in 0.46 s; an earlier run on a busy machine 
 - The failover phase waited for the backlog to clear. A machine that cannot sustain the offered rate never clears it, and three runs on
   the idle machine timed out with nothing printed. The wait is now bounded.
 
+## Was the backlog that never cleared a collapse?
+
+No. The failover phase offers 10,000 jobs a second whatever happens, and the machine could then do 7,000, so no backlog could clear.
+We did not run the old code again to watch it. Once calls were cheaper, 16 cores did 12,000 a second at best and 10,260 while a new
+leader was also rebuilding its scheduler, and the backlog went, in 24 s. The rate under backlog is now printed.
+
+## Pilots' calls: from HTTP/2 to a line
+
+The simulated pilots and the relays took 21 of 24 busy cores. At 10,000 jobs a second, 250,000 pilots make 34,000 calls a second: a
+report and an acknowledgement for each job, and a renewal from each pilot every 17 s. Each waited in goroutines at both ends.
+
+| Design | Pilots and relays | Commits a second |
+|---|---|---|
+| A Connect call over HTTP/2 (`d11e0f3`), 32 cores | 21 cores | 7,000 |
+| Messages on one upgraded connection (`6bcf415`), 16 cores | 8.4 cores | 12,000 |
+| The same on 32 cores, with each relay told that it has two | 8.7 cores | 24,300 |
+
+Each of the last two is one run. A waiting call is now a map entry and a timer, and means exactly what the HTTP call means, so the
+pilot's loop did not change and old pilots still work. A Connect stream for each pilot was not built: it would have kept HTTP/2's
+goroutines for each frame. The reply to a request that a newer one replaces looks wasted, but without it the pilot would call its relay overdue.
+
+## The tail of match latency
+
+Every step of the leader's loop, every log write and apply, and every wait over 50 ms was logged with its time, beside Go's trace
+of collections. We had suspected the planner's slices and Pebble. Three causes showed, and it was neither.
+
+1. **The leader's collections.** With 250,000 pilots 1 GB is live, half of it the scheduler's window. Marking it took 0.35 to 0.64 s
+   every 3 s, and every wait over 100 ms that we looked at began during one. Assists were a few ms: the loop itself ran several times slower.
+2. **27 processes that each took the machine for their own.** Idle mark workers and spinning threads of one delayed the others. That is the
+   benchmark's doing; relays are now told that they have two cores, and matchmakers half of the machine.
+3. **The host.** For seconds at a time every step ran about four times slower with no collection under way, in runs where the host
+   reported keeping the virtual machine waiting. The benchmark now prints the cores stolen. In three like runs 0.02, 0.12 and 1.9 of
+   them went with a p99 of 39, 33 and 82 ms. Another program that saturates the disk does the same, through syncs of up to 0.9 s.
+
+| Against collections | Result, one run each |
+|---|---|
+| Allocate less (`daaf6bd`): HMAC states kept, no page of plans copied to read one | p99 at 250,000 pilots 347 to 322 ms. The rest of the allocation is spread thin. |
+| `GOGC=400` | One collection in 25 s, but 7.8 and 8.5 GB resident. Refused. |
+| Headroom of four times what is live beyond 96 MB, at most 2 GB (`d38e20a`) | 3.7 GB resident. Kept. |
+
+The last landed together with the cure for cause 2, so their shares are not known. Two cores for relays alone gave a p99 of 37 ms with
+20,000 pilots, on 16 cores. Memory per queued job went from 27 B to about 90, all of it garbage.
+
 ## Not tried
 
 Keeping followers' schedulers warm would remove the 0.6 s in which a new leader rebuilds its pilots, at the price of the leader's
-memory on every member. A loop for each region would lift the bound on the rate, but fair share is global. The p99 of match latency,
-92 to 265 ms against a median of 12, has not been traced; garbage collection and the planner's slices are the suspects.
+memory on every member. A loop for each region would lift the bound on the rate, but fair share is global. A window without pointers
+would halve what a collection marks. A quarter of what the leader allocates is HTTP/2 for the relays' calls, which a line would save.
