@@ -80,11 +80,13 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 	if err != nil {
 		return nil, err
 	}
-	target := state.Directory.Node(req.Name)
-	if target == nil {
+	target, removing := state.Directory.Node(req.Name), req.State == api.SetNodeStateRequest_STATE_REMOVED
+	if target == nil && removing && slices.Contains(state.Removed, req.Name) {
+		// A repeat. A matchmaker that passes on its own removal may stop before it has passed on the answer.
+		return new(api.SetNodeStateResponse), nil
+	} else if target == nil {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no server named %q", req.Name))
 	}
-	removing := req.State == api.SetNodeStateRequest_STATE_REMOVED
 	if removing && target.Role == api.Role_ROLE_MATCHMAKER {
 		if err := s.log.Remove(ctx, req.Name); err != nil {
 			return nil, unavailable(err)

@@ -34,6 +34,7 @@ type State struct {
 	Masters       map[uint32][]byte      `protobuf:"bytes,5,rep,name=masters,proto3" json:"masters,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // by key id
 	NodeTokens    map[string]string      `protobuf:"bytes,6,rep,name=node_tokens,json=nodeTokens,proto3" json:"node_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the id of the token with which each server last joined
 	Guesses       map[string]bool        `protobuf:"bytes,7,rep,name=guesses,proto3" json:"guesses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                        // names once taken for robots' by their tokens: true until an admin says either way
+	Removed       []string               `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`                                                                                                   // names of servers that have ever been removed, sorted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,11 +118,18 @@ func (x *State) GetGuesses() map[string]bool {
 	return nil
 }
 
+func (x *State) GetRemoved() []string {
+	if x != nil {
+		return x.Removed
+	}
+	return nil
+}
+
 var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\x92\x04\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\xac\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -130,7 +138,8 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\amasters\x18\x05 \x03(\v2$.tess.registry.v1.State.MastersEntryR\amasters\x12H\n" +
 	"\vnode_tokens\x18\x06 \x03(\v2'.tess.registry.v1.State.NodeTokensEntryR\n" +
 	"nodeTokens\x12>\n" +
-	"\aguesses\x18\a \x03(\v2$.tess.registry.v1.State.GuessesEntryR\aguesses\x1a:\n" +
+	"\aguesses\x18\a \x03(\v2$.tess.registry.v1.State.GuessesEntryR\aguesses\x12\x18\n" +
+	"\aremoved\x18\b \x03(\tR\aremoved\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a=\n" +

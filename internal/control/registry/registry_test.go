@@ -55,6 +55,19 @@ func TestRemovedServerStopsAndStaysOut(t *testing.T) {
 	}
 }
 
+func TestARemovalMayBeRepeatedButNotMisspelt(t *testing.T) {
+	g := nodetest.New(t, nil)
+	_, stop := serve(g, cache("a"), "")
+	stop()
+	remove := func(name string) error {
+		_, err := g.Registry.SetNodeState(t.Context(), &api.SetNodeStateRequest{Name: name, State: api.SetNodeStateRequest_STATE_REMOVED})
+		return err
+	}
+	if first, again, typo := remove("a"), remove("a"), remove("b"); first != nil || again != nil || connect.CodeOf(typo) != connect.CodeNotFound {
+		t.Errorf("got %v, then %v, and for an unknown name %v", first, again, typo)
+	}
+}
+
 func TestFolderServesOneNode(t *testing.T) {
 	g := nodetest.New(t, nil)
 	a, stop := serve(g, cache("a"), "")

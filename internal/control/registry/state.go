@@ -165,6 +165,7 @@ func (s *State) remove(name string) {
 	d.Nodes = slices.DeleteFunc(d.Nodes, func(n *api.Node) bool { return n.Name == name })
 	d.Revoked = with(d.Revoked, s.NodeTokens[name])
 	delete(s.NodeTokens, name)
+	s.Removed = with(s.Removed, name)
 }
 
 // with adds a word to a sorted set.
