@@ -41,7 +41,7 @@ type region struct {
 	copies   map[int32]*replica
 	byRank   [schedule.Pinned + 1]list.List // least recently used first
 	ranks    map[int32]schedule.Rank
-	seen     map[int32]uint64 // parts ever fetched
+	seen     map[int32]uint64 // parts ever fetched from an origin
 	demand   []transfer
 	staging  []transfer
 	backlog  float64 // bytes of demand
@@ -49,10 +49,11 @@ type region struct {
 	outbound float64 // when the link has sent the outputs given to it
 	spare    float64 // bytes that it can send to other regions in this step, beside those
 
-	fetched, distinct float64
-	busy              float64 // seconds' worth of the link that were used
-	joined            float64
-	work              float64
+	fetched               float64
+	fromOrigins, distinct float64 // of those bytes
+	busy                  float64 // seconds' worth of the link that were used
+	joined                float64
+	work                  float64
 }
 
 // A replica is what a region has of a file.
@@ -246,8 +247,11 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 		id, done := t.file, t.parts == 0
 		if landed != 0 {
 			r.fetched += f.bytes(landed)
-			r.distinct += f.bytes(landed &^ r.seen[id])
-			r.seen[id] |= landed
+			if egress == &f.origin.budget {
+				r.fromOrigins += f.bytes(landed)
+				r.distinct += f.bytes(landed &^ r.seen[id])
+				r.seen[id] |= landed
+			}
 			w.store(r, id, landed)
 		}
 		if !done {

@@ -134,7 +134,7 @@ func (w *world) result() *Result {
 	r.StalledShare = w.seconds[stalled] / max(w.seconds[stalled]+w.seconds[computing], 1)
 	for _, reg := range w.regions {
 		r.InboundShare += reg.fetched / max(w.Bounds.ReadBytes, 1)
-		r.WorstRefetch = max(r.WorstRefetch, reg.fetched/max(reg.distinct, 1))
+		r.WorstRefetch = max(r.WorstRefetch, reg.fromOrigins/max(reg.distinct, 1))
 		r.WorkShare[reg.name] = reg.work / max(w.work, 1)
 	}
 	for i := range w.tasks {

@@ -117,7 +117,7 @@ func (p *planner) nextDue(r *region) (next *file, from *outlet) {
 		if at < 0 {
 			continue
 		}
-		bid := max(r.marginal, p.firstCopyBonus(r))
+		bid := max(r.marginal, r.bonus)
 		if j.express {
 			bid *= 1e6
 		}

@@ -20,6 +20,7 @@ type link struct {
 	flying  int64 // bytes still to come, of the flights that are not stuck
 
 	wishes   []wishList // by outlet
+	rounds   int        // of the sweep that have ended since it has had slots to stage for
 	marginal float64    // the value of what it stages now; 0 while it has nothing to stage
 	density  float64    // core-seconds per byte, of what it has staged for its value lately
 	awaits   *outlet    // whose egress it waits for, if any
@@ -90,8 +91,12 @@ func (p *planner) countLacking(f *file) {
 	for i := 0; i < len(f.readers); i += f.sample() {
 		j := f.readers[i].job
 		if r := j.nearest; j.home == nil && r != nil && p.ratio(j) == 1 && !slices.Contains(needy, r) && f.lacks(r) {
+			from := p.originOf(f)
+			if len(needy) > 0 || f.copied() { // another region can send it, so only the links bear it
+				from = p.outletOf(r)
+			}
 			needy = append(needy, r)
-			p.originOf(f).lacking += float64(f.bytes(^f.parts(r)))
+			from.lacking += float64(f.bytes(^f.parts(r)))
 		}
 	}
 }
@@ -101,7 +106,10 @@ func (p *planner) timeFetching() {
 	var bytes, rate float64
 	p.fetching = 0
 	for _, o := range p.outlets {
-		p.fetching = max(p.fetching, o.lacking/cmp.Or(p.cfg.Egress[o.name], never))
+		if o.region == nil {
+			t := o.lacking / cmp.Or(p.cfg.Egress[o.name], never)
+			p.fetching, o.strain = max(p.fetching, t), min(t/p.horizon, 1)
+		}
 		bytes, o.lacking = bytes+o.lacking, 0
 	}
 	for _, r := range p.regions {

@@ -5,10 +5,12 @@ import "slices"
 // An outlet is where staged bytes come from: an origin's egress, or the way out of a region whose caches hold them.
 // All links share it.
 type outlet struct {
-	name    string
-	region  *region // nil for an origin
-	index   int     // of its wish list in each region
-	lacking float64 // bytes that must come from it, as this round has it so far
+	name        string
+	region      *region // nil for an origin
+	index       int     // of its wish list in each region
+	strain      float64 // how long it needs for what only it has, over the horizon
+	sent, asked float64 // bytes, lately
+	lacking     float64 // bytes that must come from it, as this round has it so far
 }
 
 func (p *planner) newOutlet(name string, r *region) *outlet {
@@ -50,29 +52,80 @@ func (p *planner) shelf(f *file) *outlet {
 // egress is the rate at which o can send; 0 is no known limit.
 func (p *planner) egress(o *outlet) float64 {
 	if o.region != nil {
-		return o.region.rate()
+		return o.region.top()
 	}
 	return p.cfg.Egress[o.name]
 }
 
-// supplier returns an outlet that can send f to r now, or nil. The origin goes first, since a region's way out
-// also carries its outputs.
-func (p *planner) supplier(f *file, r *region, value float64) *outlet {
-	if o := p.originOf(f); !r.shuns(o) && p.spares(o, r, value) {
-		return o
-	}
-	var best *outlet
+// copied reports whether some cache holds all of f.
+func (f *file) copied() bool {
+	return slices.ContainsFunc(f.held, func(h holding) bool { return h.parts == Whole })
+}
+
+func (r *region) bit() uint64 { return 1 << (r.index % 64) }
+
+// supplier returns the outlet that should send f to r fastest now, or nil if none has room.
+//
+// The origin is preferred, since a region's way out also carries its outputs, unless it is needed for what only it has.
+// But a region that has evicted a file waits for another's copy, so that origins send little twice.
+func (p *planner) supplier(f *file, r *region, value float64) (best *outlet) {
 	var most float64
+	consider := func(o *outlet, preference float64) {
+		pace := p.pace(o, r)
+		if limit := p.egress(o); limit > 0 {
+			pace = min(pace, limit/(p.drawn(o, r)+r.top()))
+		}
+		if pace*preference > most && !r.shuns(o) && p.spares(o, r, value) {
+			best, most = o, pace*preference
+		}
+	}
+	lenders := false
 	for _, h := range f.held {
-		if h.parts != Whole || h.cache.region == r {
-			continue
+		if h.parts == Whole && h.cache.region != r {
+			o := p.outletOf(h.cache.region)
+			lenders = lenders || !r.shuns(o)
+			consider(o, 1)
 		}
-		o := p.outletOf(h.cache.region)
-		if free := p.egress(o) - p.drawn(o, r); (best == nil || free > most) && !r.shuns(o) && p.spares(o, r, value) {
-			best, most = o, free
-		}
+	}
+	switch origin := p.originOf(f); {
+	case lenders && f.fetchedBy&r.bit() != 0:
+	case origin.strain < originNeeded:
+		consider(origin, originFirst)
+	default:
+		consider(origin, originLast)
 	}
 	return best
+}
+
+// paceMemory is for how many lookaheads an outlet's pace is remembered.
+const paceMemory = 20
+
+// pace is the part of what links have lately asked of o that it has sent. That shows a limit which no cap
+// states: an origin's, or a region's way out being full of outputs. It only chooses between outlets and
+// never leaves a link idle, since a slow link would make a good outlet look slow too.
+func (p *planner) pace(o *outlet, r *region) float64 {
+	trust := r.top() * p.lookahead() * paceMemory / 8
+	return min((o.sent+trust)/(o.asked+trust), 1)
+}
+
+// meterOutlets counts what each link has asked of them since the last call. Old counts fade, so a slow outlet is tried again.
+func (p *planner) meterOutlets() {
+	dt, memory := p.now-p.metered, paceMemory*p.lookahead()
+	if p.metered = p.now; dt == 0 {
+		return
+	}
+	fade := memory / (memory + dt)
+	for _, o := range p.outlets {
+		o.sent, o.asked = o.sent*fade, o.asked*fade
+	}
+	for _, r := range p.regions {
+		if r.backlog() > 0 { // readers go first, so a slow order says nothing of its outlet
+			continue
+		}
+		for _, fl := range r.flights {
+			fl.from.asked += r.top() * dt / float64(len(r.flights))
+		}
+	}
 }
 
 // draws reports whether r's link has an order with o that is moving.

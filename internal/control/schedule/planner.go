@@ -17,9 +17,11 @@ type planner struct {
 	arrivals []*job  // that have yet to be greeted
 	urgent   []*file // to be valued before the sweep reaches them
 	active   []*file // those with readers, runs or orders, or whose ranks may be wrong
+	metered  float64 // when the outlets last were
 	outlets  []*outlet
 	stamp    uint32 // marks the files that one pass has seen
 	sweep    sweep
+	earmarks earmarks
 
 	lengths  float64 // expected run time of all waiting and running jobs
 	counted  int     // those jobs
@@ -28,6 +30,7 @@ type planner struct {
 	capacity float64 // cores, with those that could be lent
 	fetching float64 // how long the links need for the bytes that jobs with no home lack
 	horizon  float64 // how long the window's work will take: the slots' time, or the links' if that is longer
+	slack    float64 // 1 while the slots are what holds the night up, and 0 when the links are by far
 	strain   float64 // the links' time over the slots', up to 1
 
 	waterline float64 // the share of the users who are being served now
@@ -39,17 +42,18 @@ type planner struct {
 
 // prospect is what the planner knows of a job.
 type prospect struct {
-	length  float32 // expected
-	density float32 // waiting core-seconds per byte of its inputs
-	urgency float32 // the time that it needs before the night's end
-	load    float32 // on thin's link, in bytes a second
-	home    *region // the least loaded where it is placed; nil if there is none
-	nearest *region // where it lacks least, of the others
-	thin    *region // where it may run though it is not ready
-	places  uint8   // regions where it is placed
-	express bool
-	due     bool
-	waiting bool
+	length    float32 // expected
+	density   float32 // waiting core-seconds per byte of its inputs
+	urgency   float32 // the time that it needs before the night's end
+	load      float32 // on thin's link, in bytes a second
+	home      *region // the least loaded where it is placed; nil if there is none
+	nearest   *region // where it lacks least, of the others
+	thin      *region // where it may run though it is not ready
+	places    uint8   // regions where it is placed
+	express   bool
+	earmarked bool // for the needy regions, none of which is its home
+	due       bool
+	waiting   bool
 }
 
 func (j *job) work() float64 { return float64(j.length) * float64(j.need.cores) }
@@ -91,6 +95,9 @@ func (p *planner) measure(j *job) {
 	j.task.user.waiting += more
 	if j.home != nil {
 		j.home.work += more
+		if j.earmarked {
+			j.home.earmarked += more
+		}
 	}
 }
 

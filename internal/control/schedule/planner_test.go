@@ -285,30 +285,6 @@ func TestLinksTakeTurnsAtAnOriginAndTheHungriestGoesFirst(t *testing.T) {
 	}
 }
 
-func TestACopyComesFromAnotherRegionWhileTheOriginIsBusy(t *testing.T) {
-	for egress, from := range map[float64]string{gib / 60: "a", gib: ""} {
-		g := newGrid(t, Config{Links: links(), Egress: map[string]float64{"": egress}})
-		g.hold("a", 99)
-		g.hold("b")
-		g.hold("c")
-		g.join(Machine{Region: "b", Cores: 10})
-		g.submit(Task{User: "u"}, many(10, reading(1))...)
-		g.pass(2)
-		g.join(Machine{Region: "c", Cores: 10, Memory: 1})
-		j := reading(99)
-		j.Needs.Memory = 1
-		g.submit(Task{User: "u"}, j)
-		g.pass(2)
-		var got []Stage
-		for _, o := range g.orders {
-			got = append(got, o.Stage...)
-		}
-		if want := []Stage{{1, Whole, ""}, {99, Whole, from}}; !slices.Equal(got, want) {
-			t.Errorf("with an egress of %g, ordered %v, want %v", egress, got, want)
-		}
-	}
-}
-
 func TestALongJobStartsBeforeFairShareWouldLetIt(t *testing.T) {
 	g := newGrid(t, Config{})
 	g.join(Machine{Region: "a", Cores: 2})

@@ -9,6 +9,13 @@ type outlook struct {
 	homedCores int     // of the same jobs
 	level      float64 // how long they will take
 	price      float64
+	earmarked  float64 // of its work, the core-seconds that needy regions should have
+	needy      bool
+
+	bonus  float64 // of a byte that no region has
+	hunger float64 // up to 1: how far any work will do, whatever its price elsewhere
+	speed  float64 // its link's rate
+	tally  tally   // of the file that is being valued
 }
 
 // loanWeight is what a core that could be lent counts for, beside one that is there.
@@ -36,9 +43,11 @@ func (p *planner) reach(c *class) *reach {
 }
 
 // fits reports whether r has, or could be lent, a pilot for j.
-func (p *planner) fits(j *job, r *region) bool {
-	most := p.reach(j.class).most[r.index]
-	return j.need.disk <= most.disk && (j.need.time == 0 || j.need.time <= most.deadline-p.now)
+func (p *planner) fits(j *job, r *region) bool { return p.reach(j.class).fits(j, r, p.now) }
+
+func (c *reach) fits(j *job, r *region, now float64) bool {
+	most := &c.most[r.index]
+	return j.need.disk <= most.disk && (j.need.time == 0 || j.need.time <= most.deadline-now)
 }
 
 // level works out how long each region has work for, and prices that.
@@ -52,10 +61,11 @@ func (p *planner) level() {
 		p.capacity += r.capacity
 		// Jobs that idle cores will take as soon as their inputs land do not wait for anything.
 		queued := max(0, 1-float64(r.cores-r.busy)/float64(max(r.homedCores, 1)))
-		r.level = max(r.work, 0)*min(queued, 1)/max(r.capacity, 1) + p.length/2
+		r.level = p.ownWork(r)*min(queued, 1)/max(r.capacity, 1) + p.length/2
 	}
 	p.capacity = max(p.capacity, 1)
 	p.horizon = max(p.work, 0)/p.capacity + p.length/2
+	p.slack = ramp(p.fetching/p.horizon, slackUntil, slackBelow)
 	p.strain = min(p.fetching/p.horizon, 1)
 	p.horizon = max(p.horizon, p.fetching+p.length/2)
 	p.reprice()
@@ -72,7 +82,7 @@ func (p *planner) rehome(j *job) {
 		case !p.fits(j, r):
 		case lack == 0 || j.thin == r:
 			j.places = min(j.places+1, 100)
-			level := r.work / max(r.capacity, 1)
+			level := p.ownWork(r) / max(r.capacity, 1)
 			if r != j.home {
 				level += j.work() / max(r.capacity, 1)
 			}
@@ -89,10 +99,16 @@ func (p *planner) rehome(j *job) {
 func (p *planner) setHome(j *job, r *region) {
 	if old := j.home; old != nil {
 		old.work -= j.work()
+		if j.earmarked {
+			old.earmarked -= j.work()
+		}
 		old.homedCores -= j.need.cores
 	}
 	if j.home = r; r != nil {
 		r.work += j.work()
+		if j.earmarked = j.earmarked && !r.needy; j.earmarked {
+			r.earmarked += j.work()
+		}
 		r.homedCores += j.need.cores
 	}
 }
@@ -100,7 +116,8 @@ func (p *planner) setHome(j *job, r *region) {
 // nearness is 1 in the region that lacks least of a job with no home, and falls fast in the others.
 func (j *job) nearness(r *region) float64 {
 	x := float64(j.spots[j.nearest.index].lack) / float64(j.spots[r.index].lack)
-	return x * x * x
+	x *= x * x
+	return x * x
 }
 
 // reprice sets what a core-second costs in each region. That rises steeply with the time that the region's
@@ -108,18 +125,34 @@ func (j *job) nearness(r *region) float64 {
 func (p *planner) reprice() {
 	for _, r := range p.regions {
 		r.price = math.Pow(min(r.level/p.horizon, 4), steepness)
+		starving := p.slack * ramp(r.level-p.length/2, min(starveSpan*p.length, p.horizon), 0)
+		if r.hunger = starveGain * starving; r.needy {
+			r.hunger = max(r.hunger, starveGain*p.earmarks.firmness)
+		}
+		r.speed, r.bonus = r.rate(), p.firstCopyBonus(r)*(1-starveEase*starving)
 	}
 }
 
-// gain is what it is worth, for each core-second of j, that it be ready in r too.
-func (p *planner) gain(j *job, r *region) float64 {
+// gain is what it is worth, for each core-second of j, that it be ready in r too, given its user's lag.
+//
+// To a region whose slots stand idle one core-second is as good as another. If it followed the others' prices,
+// which change with every file that they order, it would start many runs of files and finish none.
+func (p *planner) gain(j *job, r *region, lag float64) float64 {
+	gain := p.pricedGain(j, r, lag)
+	if j.home == nil || gain > 0 && j.home.hunger < r.hunger/2 {
+		gain += r.hunger * (1 - gain)
+	}
+	return gain
+}
+
+func (p *planner) pricedGain(j *job, r *region, lag float64) float64 {
 	home := j.home
 	if home == nil {
 		// Another region that is nearer to having all of j's inputs will probably finish the job.
 		near := j.nearness(r)
-		return max(near*max(coldPrice-r.price, insurance), j.nearest.price-r.price) + near*lagGain*p.lag(j.task.user)
+		return max(near*max(coldPrice-r.price, insurance), j.nearest.price-r.price) + near*lagGain*lag
 	}
-	copying := float64(j.spots[r.index].lack) / r.rate()
+	copying := float64(j.spots[r.index].lack) / r.speed
 	if home.cores == 0 || p.now-j.entered > p.overdue() && r.cores-r.busy > r.homedCores {
 		// Its home has only been promised slots, or has not run it for whatever reason, and r could.
 		return max(home.price-r.price, insurance)
@@ -127,7 +160,7 @@ func (p *planner) gain(j *job, r *region) float64 {
 	if home.level-p.length/2 <= copying {
 		return 0 // it will have started before a copy could land
 	}
-	return lagGain*p.lag(j.task.user)/float64(j.places) + max(home.price-r.price, 0) + insurance*max(0, 1.5-r.price)/float64(j.places)/float64(j.places)
+	return lagGain*lag/float64(j.places) + max(home.price-r.price, 0) + insurance*max(0, 1.5-r.price)/float64(j.places)/float64(j.places)
 }
 
 // yields reports whether r should leave j, which is ready there, to other regions. Its anchor is the
@@ -150,5 +183,6 @@ func (p *planner) yields(j *job, r *region) (yields bool, anchor float64) {
 			yields = yields || other.level < hungry*r.level && other.marginal > 0 && float64(j.density) > mobility*share*other.density
 		}
 	}
+	yields = yields || p.discount(j, r) > earmarkDiscount/2
 	return yields && j.thin != r, anchor * (p.horizon + p.length) / p.capacity / float64(j.density+1e-20)
 }

@@ -22,7 +22,7 @@ const (
 	// leastLookahead covers the time from a file's landing to the next order's reaching the cache.
 	leastLookahead = 0.4
 	// keepShare is how much of a region's caches the planner fills with what waiting and running jobs need.
-	keepShare = 0.8
+	keepShare = 0.88
 )
 
 // lookahead is how many seconds of its link a region has on order. Any more would only commit to older plans.
@@ -30,6 +30,7 @@ func (p *planner) lookahead() float64 { return max(leastLookahead, min(p.length/
 
 // stage keeps each link full. The regions with least work choose first.
 func (p *planner) stage() {
+	p.meterOutlets()
 	byLevel := slices.SortedStableFunc(slices.Values(p.regions), func(a, b *region) int { return cmp.Compare(a.level, b.level) })
 	for _, r := range byLevel {
 		p.meter(r, 0)
@@ -113,6 +114,8 @@ func (p *planner) order(f *file, r *region, from *outlet) {
 	order := Stage{File: f.id, Parts: parts}
 	if from.region != nil {
 		order.From = from.name
+	} else {
+		f.fetchedBy |= r.bit()
 	}
 	r.orders.Stage = append(r.orders.Stage, order)
 	for _, rd := range f.readers {
@@ -146,6 +149,7 @@ func (p *planner) progress(fl *flight, bytes int64) {
 	}
 	fl.left, fl.moved = fl.left-bytes, p.now
 	r.flying -= bytes
+	fl.from.sent += float64(max(bytes, 0))
 	if bytes < 0 { // the order does not cover them
 		p.cancel(fl)
 	} else if fl.left == 0 {

@@ -19,6 +19,8 @@ const (
 	sweepPeriod  = 0.5
 	sweepThrift  = 15
 	sweepsPerJob = 8
+	// A round takes up to twice sweepPeriod rather than come more often than this in a job's time.
+	mostSweepsPerJob = 18
 	// sliceSize bounds the visits of one call.
 	sliceSize = 256
 )
@@ -34,7 +36,7 @@ func (p *planner) due() float64 {
 func (p *planner) advanceSweep() (behind bool) {
 	w := &p.sweep
 	size := float64(len(p.window) + len(p.active))
-	period := max(sweepPeriod, size/sweepRate, min(p.length/sweepsPerJob, sweepThrift*(size/sweepRate-1)))
+	period := max(sweepPeriod, min(p.length/mostSweepsPerJob, 2*sweepPeriod), size/sweepRate, min(p.length/sweepsPerJob, sweepThrift*(size/sweepRate-1)))
 	w.credit = min(w.credit+(p.now-w.at)*size/period, size)
 	w.at = p.now
 	for n := 0; w.credit >= 1 && n < sliceSize; n, w.credit = n+1, w.credit-1 {
@@ -66,6 +68,7 @@ func (p *planner) reviewJob(j *job) {
 	p.sweep.scarce[p.reach(j.class).cores] += j.work()
 
 	p.unthin(j)
+	p.considerEarmark(j)
 	p.rehome(j)
 	p.weigh(j)
 	p.considerThin(j)
@@ -99,8 +102,12 @@ func (p *planner) endRound() {
 	}
 	p.meanClaim = claims / max(users, 1)
 	p.timeFetching()
+	p.reviewEarmarks()
 	for _, r := range p.regions {
 		r.kept, r.keeping = r.keeping, 0
+		if r.rounds++; r.capacity == 0 {
+			r.rounds = 0
+		}
 		for i := range r.wishes {
 			l := &r.wishes[i]
 			l.floor, l.room, l.taken = 0.8*l.floor, 3*l.taken, 0

@@ -62,7 +62,7 @@ func (r *region) missBudget() float64 {
 		return 1.25 * r.rate()
 	}
 	if r.marginal == 0 {
-		return 2 * missShare * r.rate()
+		return idleMissShare * r.rate()
 	}
 	return missShare * r.rate()
 }
@@ -85,18 +85,21 @@ func (p *planner) considerThin(j *job) {
 		if !p.fits(j, r) || lack == 0 || len(r.caches) == 0 || ratio == 1 && !r.overflows(j) {
 			continue
 		}
+		if r.rounds < 2 && ratio < 1 && !j.express { // what else its link could carry is not known yet
+			continue
+		}
 		rate := ratio * lack / float64(j.length)
 		if r.missLoad > 1 && r.missLoad+rate > r.missBudget() {
 			continue
 		}
-		value, toBeat := p.gain(j, r)*j.work()/(ratio*lack), max(r.marginal, egress)
+		value, toBeat := p.gain(j, r, p.lag(j.task.user))*j.work()/(ratio*lack), max(r.marginal, egress)
 		switch {
 		case j.home != nil && (r.cores-r.busy <= r.homedCores || j.home.level <= r.level):
 			continue // a stall is only better than an idle slot
 		case j.home == nil && (j.express || late):
-			value += toBeat + p.firstCopyBonus(r)
+			value += toBeat + r.bonus
 		case j.home == nil && !staged:
-			value += 1.25 * p.firstCopyBonus(r)
+			value += 1.25 * r.bonus
 		case p.now-j.entered < 2*sweepPeriod: // the links have not had its files offered yet
 			continue
 		}

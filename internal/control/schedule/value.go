@@ -49,34 +49,60 @@ func (f *file) sample() int { return len(f.readers)/maxSample + 1 }
 // Bytes that no region has must cross some link whatever the prices are, so they get a bonus. It is measured
 // against the value at which r's link could just feed an average region's cores.
 func (p *planner) value(f *file, r *region) float64 {
-	var value, thinValue, thinShare, first float64
+	p.tally(f, p.regions[r.index:r.index+1])
+	return r.tally.value(f, r)
+}
+
+// A tally is a file's value to one region, while its readers are being added up.
+type tally struct {
+	whole, thin float64 // the gains per byte of readers that need all of it, and of those that could do with a part
+	thinShare   float64 // how many times the latter would fetch it
+	first       float64 // how much of the bonus for a first copy it earns
+}
+
+// tally adds up f's readers for some regions at once, since most of the cost is in visiting the readers.
+func (p *planner) tally(f *file, regions []*region) {
+	for _, r := range regions {
+		r.tally = tally{}
+	}
 	step := f.sample()
 	for i := 0; i < len(f.readers); i += step {
 		j := f.readers[i].job
-		lack := float64(j.spots[r.index].lack)
-		if !p.fits(j, r) || lack <= 0 || j.thin != nil || j.home == nil && j.nearest == nil || r.overflows(j) {
+		if j.thin != nil || j.home == nil && j.nearest == nil {
 			continue
 		}
-		v := p.gain(j, r) * j.work() / lack
-		if ratio := p.ratio(j); ratio < 1 {
-			thinValue, thinShare = thinValue+v, thinShare+ratio*float64(step)
-			continue
-		}
-		value += v
-		if j.home == nil {
-			near := j.nearness(r) // squared, since two regions that fetch the same first copy gain nothing
-			first = max(first, near*near*(1+float64(f.size)/lack/4)*(1+min(p.pressure(j), 1)))
+		ratio, lag, reach, late := p.ratio(j), p.lag(j.task.user), p.reach(j.class), min(p.pressure(j), 3)
+		for _, r := range regions {
+			lack := float64(j.spots[r.index].lack)
+			if lack <= 0 || !reach.fits(j, r, p.now) || r.overflows(j) {
+				continue
+			}
+			t, kept := &r.tally, 1-p.discount(j, r)
+			v := kept * p.gain(j, r, lag) * j.work() / lack * (1 + finishing*(1-lack/float64(j.bytes)))
+			if ratio < 1 {
+				t.thin, t.thinShare = t.thin+v, t.thinShare+ratio*float64(step)
+				continue
+			}
+			t.whole += v
+			if j.home == nil {
+				near := j.nearness(r) // squared, since two regions that fetch the same first copy gain nothing
+				t.first = max(t.first, kept*near*near*(1+firstDone*float64(f.size)/lack)*(1+late/2+lateGain*late*late))
+			}
 		}
 	}
-	if value > 0 || thinShare > 2 {
-		value += thinValue
+}
+
+func (t *tally) value(f *file, r *region) float64 {
+	value := t.whole
+	if value > 0 || t.thinShare > 2 {
+		value += t.thin
 	}
-	return value*float64(step) + first*p.firstCopyBonus(r)
+	return value*float64(f.sample()) + t.first*r.bonus
 }
 
 func (p *planner) firstCopyBonus(r *region) float64 {
 	ease := max(min(1, r.level/p.horizon), strainShare*p.strain*p.strain)
-	return firstCopy * math.Pow(ease, easeCurve) * p.capacity / float64(len(p.regions)) / r.rate()
+	return firstCopy * math.Pow(ease, easeCurve) * math.Pow(max(p.strain, 0.05), strainCurve) * p.capacity / float64(len(p.regions)) / r.rate()
 }
 
 // appraise offers f to each link that lacks it.
@@ -90,16 +116,26 @@ func (p *planner) appraise(f *file) {
 	if f.density = float32(density * float64(step)); len(f.readers) == 0 {
 		return
 	}
+	var few [16]*region
+	lacking := few[:0]
 	for _, r := range p.regions {
 		if r.capacity > 0 && len(r.caches) > 0 && f.lacks(r) {
-			p.wish(f, r)
+			lacking = append(lacking, r)
 		}
 	}
+	p.wish(f, lacking...)
 }
 
-func (p *planner) wish(f *file, r *region) {
-	if v := p.value(f, r); v > 0 {
-		r.wishList(p.shelf(f)).add(wish{v, f})
+func (p *planner) wish(f *file, regions ...*region) {
+	if len(regions) == 0 {
+		return
+	}
+	p.tally(f, regions)
+	shelf := p.shelf(f)
+	for _, r := range regions {
+		if v := r.tally.value(f, r); v > 0 {
+			r.wishList(shelf).add(wish{v, f})
+		}
 	}
 }
 
@@ -118,7 +154,7 @@ type wish struct {
 }
 
 // leastWishes is how many files a list keeps, at least, when it has grown to twice as many.
-const leastWishes = 256
+const leastWishes = 48
 
 func (r *region) wishList(o *outlet) *wishList {
 	for len(r.wishes) <= o.index {

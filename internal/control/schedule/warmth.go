@@ -56,7 +56,8 @@ type file struct {
 	origin          *outlet
 	density         float32 // waiting core-seconds per byte
 	stamp           uint32
-	reads           uint8 // jobs that have started on it, up to two
+	fetchedBy       uint64 // the bits of the regions that have ordered it from its origin
+	reads           uint8  // jobs that have started on it, up to two
 	staged          bool
 	active, hurried bool
 }

@@ -3,34 +3,6 @@ package schedule
 // The planner's weights. None has a unit: times are measured against the typical job's length or against
 // the time that the queue will take, and prices against the grid's average.
 const (
-	// A region's price is its level over the average, to this power.
-	steepness = 2.5
-	// A region yields a job to another that holds it and is this much cheaper.
-	tolerance = 0.1
-	// It also yields to one that does not hold it, if that has less than hungry times its level and the job's
-	// data carries at least mobility times the work per byte of what that link is staging.
-	hungry   = 0.5
-	mobility = 0.7
-	// coldPrice stands for the price of a job with no home.
-	coldPrice = 2
-	// insurance is the gain of a second copy where no price asks for one, since slots may move.
-	insurance = 0.08
-
-	// firstCopy scales the bonus of bytes that no region has. A region with less work than the average
-	// gets a part of it, its level's ratio to the power easeCurve, so that it feeds itself first; but at
-	// least strainShare of it when the links are what holds the night up.
-	firstCopy   = 16
-	easeCurve   = 1.5
-	strainShare = 0.3
-	// A link waits for its turn at an origin if what it wants there is worth holdOut times the alternative.
-	holdOut = 4
-	// hungerPenalty keeps jobs that are due off the links of regions that are running dry.
-	hungerPenalty = 5
-	// statedWait is the number of typical jobs' lengths after which a job with no home is due.
-	statedWait = 8
-	// missShare is the part of a link that jobs which are not ready may use while it has files to stage.
-	missShare = 0.4
-
 	// A job's urgency is its length at worst, and more by these parts: of its wait; of a typical length for each
 	// further slot that it takes; of its own length if it cannot save, or if no job of its task
 	// has finished; and of a typical length if it is its task's scout.

@@ -1,0 +1,122 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+)
+
+func TestACopyComesFromAnotherRegionWhileTheOriginIsBusy(t *testing.T) {
+	for egress, from := range map[float64]string{gib / 60: "a", gib: ""} {
+		g := newGrid(t, Config{Links: links(), Egress: map[string]float64{"": egress}})
+		g.hold("a", 99)
+		g.hold("b")
+		g.hold("c")
+		g.join(Machine{Region: "b", Cores: 10})
+		g.submit(Task{User: "u"}, many(10, reading(1))...)
+		g.pass(2)
+		g.join(Machine{Region: "c", Cores: 10, Memory: 1})
+		j := reading(99)
+		j.Needs.Memory = 1
+		g.submit(Task{User: "u"}, j)
+		g.pass(2)
+		var got []Stage
+		for _, o := range g.orders {
+			got = append(got, o.Stage...)
+		}
+		if want := []Stage{{1, Whole, ""}, {99, Whole, from}}; !slices.Equal(got, want) {
+			t.Errorf("with an egress of %g, ordered %v, want %v", egress, got, want)
+		}
+	}
+}
+
+// sources lands every order for a region at once, unless it names a slow source, and returns their sources.
+func (g *grid) sources(region string, slow ...string) (from []string) {
+	orders := g.orders
+	g.orders = nil
+	for _, o := range orders {
+		for _, st := range o.Stage {
+			if o.Region != region {
+				continue
+			}
+			if from = append(from, st.From); slices.Contains(slow, st.From) {
+				g.Advance(g.now + 25)
+				g.match()
+				g.SetWarmth(region, st.File, 1)
+				g.Advance(g.now + 25)
+				g.match()
+			}
+			g.hold(region, st.File)
+		}
+	}
+	return from
+}
+
+// lending has region a hold some files, and jobs that read them fit only in b.
+func lending(t *testing.T, files uint64) *grid {
+	g := newGrid(t, Config{Links: map[string]float64{"a": gib / 10, "b": gib / 10}})
+	g.hold("b")
+	g.join(Machine{Region: "b", Cores: 1})
+	var jobs []Job
+	for f := range files {
+		g.hold("a", f)
+		jobs = append(jobs, many(30, reading(f))...)
+	}
+	g.submit(Task{User: "u"}, jobs...)
+	return g
+}
+
+func TestAnOriginWithNoCapIsPassedOverOnceItProvesSlow(t *testing.T) {
+	for slow, last := range map[string]string{"": "a", "a": ""} {
+		g := lending(t, 8)
+		var from []string
+		for i := 0; i < 100 && len(from) < 8; i++ {
+			g.pass(1)
+			from = append(from, g.sources("b", slow)...)
+		}
+		if len(from) != 8 || from[0] != "" || from[7] != last {
+			t.Errorf("while %q was slow, files came from %q", slow, from)
+		}
+	}
+}
+
+func TestAnEvictedFileComesBackFromARegionAndNotFromItsOrigin(t *testing.T) {
+	g := lending(t, 1)
+	g.pass(3)
+	first := g.sources("b")
+	g.SetWarmth("b", 0, 0)
+	g.pass(3)
+	if from := append(first, g.sources("b")...); !slices.Equal(from, []string{"", "a"}) {
+		t.Errorf("came from %q", from)
+	}
+}
+
+func TestTheDensestJobsAreLeftForARegionThatNeedsThem(t *testing.T) {
+	g := newGrid(t, Config{Links: map[string]float64{"a": gib / 60, "b": gib / 600}})
+	g.hold("a", 1, 2)
+	g.hold("b")
+	g.join(Machine{Region: "a", Cores: 2})
+	g.join(Machine{Region: "b", Cores: 100})
+	var dense, sparse []Job
+	for f := range uint64(8) {
+		g.hold("a", 10+f)
+		dense = append(dense, many(40, reading(10+f))...)
+	}
+	for f := range uint64(40) {
+		g.hold("a", 100+f)
+		sparse = append(sparse, reading(100+f))
+	}
+	g.submit(Task{User: "u"}, slices.Concat(dense, sparse)...)
+	g.pass(10)
+	earmarked := 0
+	for _, j := range g.window {
+		if j.earmarked && int(j.id.Job) >= len(dense) {
+			t.Fatalf("job %v is earmarked, though it alone reads its file", j.id)
+		} else if j.earmarked {
+			earmarked++
+		}
+	}
+	if p := g.policy.(*planner); earmarked < len(dense)/2 || p.ownWork(g.regions[0]) > 0.7*g.regions[0].work {
+		t.Errorf("%d jobs are earmarked, with a firmness of %g", earmarked, p.earmarks.firmness)
+	}
+	g.audit()
+}
