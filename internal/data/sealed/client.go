@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// maxIdle is how many unused connections are kept to each cache.
-	maxIdle = 256
 	// Patience grows to maxPatience at most, and falls by half in each calmPeriod without a silence.
 	maxPatience = time.Minute
 	calmPeriod  = 30 * time.Second
@@ -34,13 +32,14 @@ type Client struct {
 	// overloaded cache is waited for, and not answered with more connections and repeated reads.
 	silences    int
 	lastSilence time.Time
-	idle        map[string][]*conn // by address; nil once closed
+	pools       map[string]*pool // by address
+	closed      bool
 }
 
 // NewClient returns a client with no connections yet.
 func NewClient(dialer *dial.Dialer) *Client {
 	return &Client{
-		dialer: dialer, idle: map[string][]*conn{},
+		dialer: dialer, pools: map[string]*pool{},
 		buffers: sync.Pool{New: func() any { return new([MaxRecordLen]byte) }},
 		rooms:   sync.Pool{New: func() any { return new([batches]batch) }},
 	}
@@ -50,17 +49,19 @@ func NewClient(dialer *dial.Dialer) *Client {
 func (c *Client) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for address := range c.idle {
-		c.dropIdle(address)
+	c.closed = true
+	for _, p := range c.pools {
+		p.drop()
 	}
-	c.idle = nil
 }
 
-func (c *Client) dropIdle(address string) {
-	for _, conn := range c.idle[address] {
-		conn.raw.Close()
+func (c *Client) pool(address string) *pool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.pools[address] == nil {
+		c.pools[address] = newPool()
 	}
-	delete(c.idle, address)
+	return c.pools[address]
 }
 
 // Fetch is one request.
@@ -107,15 +108,15 @@ func (c *Client) recentSilences() int {
 func (c *Client) do(ctx context.Context, f Fetch, deliver func(content.File, content.Block) error) error {
 	buf := c.buffers.Get().(*[MaxRecordLen]byte)
 	defer c.buffers.Put(buf)
-	for {
-		conn, reused, err := c.connect(ctx, f)
+	for pool := c.pool(f.Address); ; {
+		conn, reused, err := pool.get(ctx, f.Patience/2, func() (*conn, error) { return c.connect(ctx, f) })
 		if err != nil {
 			return cause(ctx, err)
 		}
 		stop := context.AfterFunc(ctx, func() { conn.raw.Close() })
 		err = c.exchange(conn, f, buf[:], deliver)
 		answered := conn.answered // once released, conn is another request's
-		c.release(f.Address, conn, stop() && conn.clean)
+		c.release(pool, conn, stop() && conn.clean)
 		// The cache may have closed an idle connection long ago. That is no failure of the cache.
 		if err == nil || !reused || answered || ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) {
 			return cause(ctx, err)
@@ -157,19 +158,12 @@ func cause(ctx context.Context, err error) error {
 	return err
 }
 
-func (c *Client) connect(ctx context.Context, f Fetch) (_ *conn, reused bool, err error) {
-	c.mu.Lock()
-	if idle := c.idle[f.Address]; len(idle) > 0 {
-		defer c.mu.Unlock()
-		c.idle[f.Address] = idle[:len(idle)-1]
-		return idle[len(idle)-1], true, nil
-	}
-	c.mu.Unlock()
+func (c *Client) connect(ctx context.Context, f Fetch) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(f.Patience, minConnect))
 	defer cancel()
 	raw, err := c.dialer.DialContext(ctx, "tcp", f.Address)
 	if err != nil {
-		return nil, false, err
+		return nil, err
 	}
 	stop := context.AfterFunc(ctx, func() { raw.Close() })
 	conn, err := upgrade(raw, c.dialer.TLS(api.Role_ROLE_CACHE), f.Address)
@@ -179,18 +173,18 @@ func (c *Client) connect(ctx context.Context, f Fetch) (_ *conn, reused bool, er
 	if err != nil {
 		raw.Close()
 	}
-	return conn, false, err
+	return conn, err
 }
 
-func (c *Client) release(address string, conn *conn, reusable bool) {
+func (c *Client) release(p *pool, conn *conn, reusable bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if reusable && c.idle != nil && len(c.idle[address]) < maxIdle {
-		c.idle[address] = append(c.idle[address], conn)
+	if reusable && !c.closed {
+		p.put(conn)
 		return
 	}
 	conn.raw.Close()
 	if !conn.answered {
-		c.dropIdle(address) // the others are as old or older
+		p.drop() // the others are no likelier to be alive
 	}
 }
