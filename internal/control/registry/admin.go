@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/replica"
 )
 
 // GetDirectory implements api.AdminHandler.
@@ -87,7 +88,8 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 	} else if target == nil {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no server named %q", req.Name))
 	}
-	if removing && target.Role == api.Role_ROLE_MATCHMAKER {
+	// A matchmaker leaves the group and then the directory, and an earlier try may have ended between the two.
+	if removing && slices.ContainsFunc(s.log.Status().Members, func(m replica.Member) bool { return m.Name == req.Name }) {
 		if err := s.log.Remove(ctx, req.Name); err != nil {
 			return nil, unavailable(err)
 		}

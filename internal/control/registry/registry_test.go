@@ -68,6 +68,16 @@ func TestARemovalMayBeRepeatedButNotMisspelt(t *testing.T) {
 	}
 }
 
+func TestAMatchmakerThatIsOutOfTheGroupAlreadyCanBeRemoved(t *testing.T) {
+	g := nodetest.New(t, nil)
+	_, stop := serve(g, &api.Node{Name: "half", Role: api.Role_ROLE_MATCHMAKER}, "")
+	stop()
+	_, err := g.Registry.SetNodeState(t.Context(), &api.SetNodeStateRequest{Name: "half", State: api.SetNodeStateRequest_STATE_REMOVED})
+	if err != nil || g.Directory().Node("half") != nil {
+		t.Errorf("it is still listed: %v", err)
+	}
+}
+
 func TestFolderServesOneNode(t *testing.T) {
 	g := nodetest.New(t, nil)
 	a, stop := serve(g, cache("a"), "")
