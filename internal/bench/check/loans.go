@@ -12,6 +12,8 @@ import (
 // Loans are the figures of a night whose pilots were started by factories.
 type Loans struct {
 	Pilots int `json:"pilots"`
+	// SlotS is all that was borrowed, from each pilot's submission to its exit.
+	SlotS float64 `json:"slot_s"`
 	// IdleShare is the part of the pilots' slot time in which no job was bound to the slot.
 	IdleShare float64 `json:"idle_share"`
 	// EmptyShare is the part in which the slot's pilot had no job at all, and so could have left.
@@ -51,22 +53,48 @@ func (n *Night) lend(entries []history.Entry) {
 	}
 }
 
-// measureLoans needs measureSlots to have run.
+// A loadChange is cores being bound to a machine, or with a negative number freed.
+type loadChange struct {
+	at    float64
+	cores int
+}
+
+// occupancy returns a machine's slot time with a job bound to the slot, and with one bound to any. A slot is bound
+// again while its last job uploads or makes way, and that overlap must not make up for idle time elsewhere.
+func occupancy(slots int, changes []loadChange) (bound, inUse float64) {
+	slices.SortFunc(changes, func(a, b loadChange) int { return cmp.Compare(a.at, b.at) })
+	var load int
+	var since float64
+	for _, c := range changes {
+		bound += float64(min(load, slots)) * (c.at - since)
+		inUse += float64(min(load, 1)*slots) * (c.at - since)
+		load, since = load+c.cores, c.at
+	}
+	return bound, inUse
+}
+
 func (n *Night) measureLoans(r *Report) {
 	if n.lent == 0 {
 		return
 	}
-	present := r.SlotS.Computing + r.SlotS.Stalled + r.SlotS.Redone + r.SlotS.Idle
-	r.Loans = &Loans{Pilots: n.lent, IdleShare: (r.SlotS.Idle - r.OverheadSlotS) / cmp.Or(present, 1)}
-	held := map[string][]scenario.Span{}
+	changes := map[string][]loadChange{}
 	for _, s := range n.stays() {
-		held[s.attempt.Pilot] = append(held[s.attempt.Pilot], s.held...)
+		for _, span := range s.held {
+			changes[s.attempt.Pilot] = append(changes[s.attempt.Pilot], loadChange{span.From, s.Cores}, loadChange{span.To, -s.Cores})
+		}
 	}
-	r.Loans.EmptyShare = 1
+	r.Loans = &Loans{Pilots: n.lent}
+	var bound, inUse float64
 	for _, p := range n.Pilots {
-		slices.SortFunc(held[p.Name], func(a, b scenario.Span) int { return cmp.Compare(a.From, b.From) })
-		r.Loans.EmptyShare -= float64(p.Slots) * scenario.Length(scenario.Union(held[p.Name])) / cmp.Or(present, 1)
+		r.Loans.SlotS += float64(p.Slots) * scenario.Length(scenario.Span{To: n.endS}.Clip(n.presence[p.Name]))
+		b, u := occupancy(p.Slots, changes[p.Name])
+		bound, inUse = bound+b, inUse+u
 	}
+	r.Loans.IdleShare, r.Loans.EmptyShare = 1-bound/cmp.Or(r.Loans.SlotS, 1), 1-inUse/cmp.Or(r.Loans.SlotS, 1)
+	r.Loans.FilledAtFirst, r.Loans.Filled = n.filled()
+}
+
+func (n *Night) filled() (atFirst, allNight float64) {
 	cycle, offers, regions := n.FactoryCycleS(), n.Presence(), n.SiteRegions()
 	var first, always [2]float64 // slots filled, and slots that should have been
 	for region, chances := range n.chances() {
@@ -98,5 +126,5 @@ func (n *Night) measureLoans(r *Report) {
 			}
 		}
 	}
-	r.Loans.FilledAtFirst, r.Loans.Filled = first[0]/cmp.Or(first[1], 1), always[0]/cmp.Or(always[1], 1)
+	return first[0] / cmp.Or(first[1], 1), always[0] / cmp.Or(always[1], 1)
 }
