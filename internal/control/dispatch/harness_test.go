@@ -86,6 +86,10 @@ const fileSize = 1 << 20
 
 // submit queues a task of one job, with the catalogue's given files as its inputs.
 func (g *grid) submit(memory int64, files ...uint64) uint64 {
+	return g.submitAs("ada", memory, files...)
+}
+
+func (g *grid) submitAs(user string, memory int64, files ...uint64) uint64 {
 	plan := &queue.Plan{Files: files}
 	for range files {
 		plan.Sizes = append(plan.Sizes, fileSize)
@@ -99,7 +103,7 @@ func (g *grid) submit(memory int64, files ...uint64) uint64 {
 		Needs:   &api.Needs{Resources: &api.Resources{Cores: 1, MemoryBytes: memory}},
 	}
 	return g.command(&queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{
-		Info: &queue.Info{User: "ada", Spec: spec, Span: 1, Total: 1}, Pages: pages.Take(), Seal: &queue.Seal{},
+		Info: &queue.Info{User: user, Spec: spec, Span: 1, Total: 1}, Pages: pages.Take(), Seal: &queue.Seal{},
 		MaxQueued: 100, MaxQueuedPerUser: 100,
 	}}}).ID
 }
