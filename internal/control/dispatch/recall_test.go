@@ -7,7 +7,7 @@ import (
 )
 
 func TestFairShareSurvivesAnElection(t *testing.T) {
-	g := start(t, nil)
+	g := start(t, &api.Settings{Policy: "blind"}) // the planner orders so short a queue by length
 	g.submitAs("heavy", 1)
 	p := g.pilot("p")
 	left := &api.SyncRequest{Leaving: true, Reports: []*api.Report{
