@@ -121,3 +121,24 @@ func TestARunningJobMovesToAnIdleRegionThatHoldsItsInputs(t *testing.T) {
 	g.Advance(g.now + 2)
 	g.expect([2]uint64{moving.ID.Task, b})
 }
+
+func TestALightUserIsNotStarvedByAShortQueueOfLongerJobs(t *testing.T) {
+	g := newGrid(t, Config{})
+	g.join(Machine{Region: "a", Cores: 100})
+	g.Recall("heavy", 1e8)
+	g.submit(Task{User: "heavy"}, many(150, Job{Saves: true, Estimate: 1000})...)
+	g.match()
+	light := g.submit(Task{User: "light"}, many(smallTask+5, Job{Saves: true, Estimate: 600})...)
+	for range 10 { // the scouts go first in any case
+		for range 10 {
+			g.Advance(g.now + 1)
+			g.match()
+		}
+		g.End(g.running[0].ID, nil)
+		g.running = g.running[1:]
+		g.match()
+	}
+	if last := g.running[len(g.running)-1]; last.ID.Task != light {
+		t.Errorf("the heavy user got the slot")
+	}
+}

@@ -31,6 +31,8 @@ func (p *planner) post(j *job, r *region) (tier, float64) {
 	switch {
 	case j.thin == r && r.missLoad > r.missBudget()/2: // it holds a share of the link that others wait for
 		return criticalTier, -coarse(float64(j.urgency) + p.length)
+	case pressure > pressureCritical && !yields && p.light(j.task.user): // or being late would put it behind longer jobs of others
+		return criticalTier, -coarse(float64(j.urgency) + lightLead*p.remaining())
 	case pressure > pressureCritical && !yields:
 		return criticalTier, -coarse(float64(j.urgency))
 	case yields && p.lag(j.task.user) < lagNoYield:
@@ -81,9 +83,11 @@ func (p *planner) lag(u *user) float64 {
 	return max(0, 1-u.share/(p.waterline+1e-9)) * min(1, max(0, u.waiting/(p.work+1)*lagFrom-0.5))
 }
 
+func (p *planner) light(u *user) bool { return u.claim() < lightClaim*p.meanClaim }
+
 // favoured reports whether u asks for little, or lags. Such a user's jobs do not give way to cut the tail.
 func (p *planner) favoured(u *user) bool {
-	return u.claim() < lightClaim*p.meanClaim || p.lag(u) > lagFirst
+	return p.light(u) || p.lag(u) > lagFirst
 }
 
 // overtake changes the order of a board in two ways.

@@ -54,6 +54,8 @@ const (
 
 	// A user is light whose claim is below this part of the average.
 	lightClaim = 0.35
+	// Among critical jobs, theirs count as longer by lightLead of the queue's time.
+	lightLead = 2
 	// A wide job takes room from a narrow one if its user's share is within this factor of the waterline.
 	turnMargin = 1.05
 	// A user's lag counts in full from 1.5/lagFrom of the window's work. It adds lagGain times itself to the gain
