@@ -9,7 +9,7 @@ func (p *planner) keep(f *file) {
 		}
 	})
 	f.eachRegion(func(r *region, parts uint64) {
-		rank := HeldElsewhere
+		rank, wanted := HeldElsewhere, false
 		if copies == 0 || copies == 1 && parts == Whole {
 			rank = Ordinary
 		}
@@ -20,6 +20,8 @@ func (p *planner) keep(f *file) {
 			switch j := f.readers[i].job; {
 			case j.home == r:
 				rank = NeededSoon
+			case j.home == nil && (j.nearest == r || copies == 1 && parts == Whole):
+				wanted = true
 			case j.home == nil || j.spots[r.index].lack == 0:
 				rank = Ordinary
 			}
@@ -29,6 +31,8 @@ func (p *planner) keep(f *file) {
 		}
 		if rank >= NeededSoon {
 			r.keeping += f.bytes(parts)
+		} else if wanted { // it does not count as kept, or staging would stop before any such job was completed
+			rank = NeededSoon
 		}
 		p.rank(f, r, rank)
 	})

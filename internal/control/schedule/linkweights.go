@@ -25,6 +25,8 @@ const (
 	// Idle slots cost nothing once the links need slackUntil times as long as the slots, and in full below slackBelow.
 	slackBelow = 0.8
 	slackUntil = 1.4
+	// copyToll comes off the gain of a second copy when idle slots cost nothing.
+	copyToll = 2
 
 	// A region is needy that wants needyShare of the work per byte of its link that the neediest does. Jobs are
 	// earmarked once feeding such regions takes earmarkFrom of their links' time, and firmly from earmarkFull.

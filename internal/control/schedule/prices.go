@@ -145,12 +145,15 @@ func (p *planner) gain(j *job, r *region, lag float64) float64 {
 	return gain
 }
 
+// toll is the difference in price that a second copy must beat, while it would take the link from bytes that the night waits for.
+func (p *planner) toll() float64 { return copyToll * (1 - p.slack) }
+
 func (p *planner) pricedGain(j *job, r *region, lag float64) float64 {
 	home := j.home
 	if home == nil {
 		// Another region that is nearer to having all of j's inputs will probably finish the job.
 		near := j.nearness(r)
-		return max(near*max(coldPrice-r.price, insurance), j.nearest.price-r.price) + near*lagGain*lag
+		return max(near*max(coldPrice-r.price, insurance), j.nearest.price-r.price-p.toll()) + near*lagGain*lag
 	}
 	copying := float64(j.spots[r.index].lack) / r.speed
 	if home.cores == 0 || p.now-j.entered > p.overdue() && r.cores-r.busy > r.homedCores {
@@ -160,7 +163,7 @@ func (p *planner) pricedGain(j *job, r *region, lag float64) float64 {
 	if home.level-p.length/2 <= copying {
 		return 0 // it will have started before a copy could land
 	}
-	return lagGain*lag/float64(j.places) + max(home.price-r.price, 0) + insurance*max(0, 1.5-r.price)/float64(j.places)/float64(j.places)
+	return lagGain*lag/float64(j.places) + max(home.price-r.price-p.toll(), 0) + p.slack*insurance*max(0, 1.5-r.price)/float64(j.places)/float64(j.places)
 }
 
 // yields reports whether r should leave j, which is ready there, to other regions. Its anchor is the

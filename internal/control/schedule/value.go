@@ -77,8 +77,8 @@ func (p *planner) tally(f *file, regions []*region) {
 			if lack <= 0 || !reach.fits(j, r, p.now) || r.overflows(j) {
 				continue
 			}
-			t, kept := &r.tally, 1-p.discount(j, r)
-			v := kept * p.gain(j, r, lag) * j.work() / lack * (1 + finishing*(1-lack/float64(j.bytes)))
+			t, kept, held := &r.tally, 1-p.discount(j, r), 1-lack/float64(j.bytes)
+			v := kept * p.gain(j, r, lag) * j.work() / lack * (1 + finishing*held)
 			if ratio < 1 {
 				t.thin, t.thinShare = t.thin+v, t.thinShare+ratio*float64(step)
 				continue
@@ -86,7 +86,8 @@ func (p *planner) tally(f *file, regions []*region) {
 			t.whole += v
 			if j.home == nil {
 				near := j.nearness(r) // squared, since two regions that fetch the same first copy gain nothing
-				t.first = max(t.first, kept*near*near*(1+firstDone*float64(f.size)/lack)*(1+late/2+lateGain*late*late))
+				done := (1 + firstDone*float64(f.size)/lack) * (1 + finishing*(1-p.slack)*held)
+				t.first = max(t.first, kept*near*near*done*(1+late/2+lateGain*late*late))
 			}
 		}
 	}
