@@ -30,6 +30,19 @@ pilots, 30% wide jobs, 25 equal users and run times that vary up to 0.5 in the l
 
 Backfill fails because a drain is mostly shorter than any waiting job. The finish times here are within the noise; the larger comparison is below.
 
+The same scheduler with displacing off and on, at a519723. Means of seeds 1 to 16, and of 8 for the two workloads from my script. The last has
+one- to four-slot pilots, 35% jobs that cannot save, and poor estimates.
+
+| | Finish, off | On | Free slot's wait at p99, off | On | Displacements |
+|---|---|---|---|---|---|
+| `night` | 1.195 | 1.169 | 2.7 s | 0.11 s | 1,560 |
+| `reclaim-wave` | 1.171 | 1.142 | 5.7 s | 1.9 s | 1,480 |
+| `stampede` | 1.292 | 1.255 | 2.2 s | 1.8 s | 1,290 |
+| Wide workload | 1.295 | 1.275 | 6.3 s | 0.04 s | 1,440 |
+| Narrow workload | 1.189 | 1.138 | 4.1 s | 0.47 s | 1,260 |
+
+These waits were sampled every 0.12 s. What remains of them is jobs that cannot save, beside idle machines that can be reclaimed.
+
 Displacing also makes the short jobs that the tail lacked. Near the end a long waiting job takes the slot of one that is nearly done, and the
 remainders run last. What is compared is a job's time left at worst, two deviations up, with each task's own measured spread:
 a job that has overrun is then not taken for one that is about to end, which my first version did.
@@ -54,12 +67,29 @@ The request to leave is not logged. If the leader dies between the two, the new 
 Starting to displace sooner made no difference at 1,000 slots, where regions end unevenly. At 3,000 it gave 1.12 against 1.15, for 3.6 times
 the restarts. The setting kept lies between, since a restart counts as stalled time.
 
+## What did not help
+
+None of these was committed.
+
+| Idea | Result |
+|---|---|
+| Price the queue for a region's steady machines, so that the data of jobs that cannot save is copied to where those are to spare | -0.004 over 68 pairs of runs, which is noise. It did mend the seed that prompted it, from 1.38 to 1.17. |
+| Whenever a job waits beside idle slots that it may not use, displace one that may | No change in the finish or the wait over 48 pairs. |
+
+## What real processes showed
+
+At bbca058 a real `night` of 1,000 slots took 1.19, against 1.11 in virtual time. In its last 25 s there were 3,400 starts, which took 0.6 to 0.8 s
+each instead of 0.09 s. That was 1.5% of all slot time, counted as stalled. The model gives a restart a fixed cost, so it could not show this.
+Displacements are now paced to one for each core in a typical job's time (45b1212), which cost nothing in virtual time.
+
 ## Wrong guesses
 
 - **Exact run times were the main thing missing**, or racing was. Racing helps only a job that cannot save and is lost late. That does end some
   nights, but a twin can start only once slots are idle, which is a few seconds before the loss. It was not built.
 - **Search for room after the free slots are served.** The gap had then just gone to a job that had not saved yet, so that pilot could never make room.
   The pilot that is asking is now tried first.
+- **Ranking critical jobs by length alone is harmless, since few are critical.** In a queue that stays short all of them are, and a light user's
+  shorter jobs waited behind a heavy user's. A test of something else showed it. Light users now go first there too (1c55178).
 - **Four seeds tell two settings apart.** My first four gave 1.16 against 1.21, and the next four did not.
 
 ## After an election
