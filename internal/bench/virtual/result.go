@@ -101,6 +101,7 @@ func (w *world) sample() {
 
 func (w *world) commit(j *job, r *region) {
 	w.committed++
+	w.sched.Uploaded(r.name, w.OutputBytes)
 	w.last = w.now
 	r.work += j.Work()
 	if w.work += j.Work(); w.most == 0 && w.work >= 0.9*w.Bounds.WorkSlotS {

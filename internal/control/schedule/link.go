@@ -14,7 +14,8 @@ type link struct {
 	peak    float64
 	metered float64 // when that time was last counted
 
-	outlet *outlet // the way out
+	outlet  *outlet // the way out
+	uploads float64 // bytes a second of outputs that take it, lately
 
 	flights []*flight
 	flying  int64 // bytes still to come, of the flights that are not stuck

@@ -55,6 +55,8 @@ const (
 	originFirst  = 1.25
 	originLast   = 0.6
 	originNeeded = 0.45
+	// A region lends nothing while its outputs leave less than leastLoan of its way out.
+	leastLoan = 0.4
 	// hungerPenalty keeps jobs that are due off the links of regions that are running dry.
 	hungerPenalty = 20
 	// statedWait is the number of typical jobs' lengths after which a job with no home is due.

@@ -49,10 +49,18 @@ func (p *planner) shelf(f *file) *outlet {
 	return p.originOf(f)
 }
 
-// egress is the rate at which o can send; 0 is no known limit.
+// uploadMemory is for how many leases outputs are remembered. They come in waves, which should not each stop the lending.
+const uploadMemory = 5
+
+// Uploaded counts the bytes of an output that has left a region.
+func (s *Scheduler) Uploaded(region string, bytes int64) {
+	s.region(region).uploads += float64(bytes) / (uploadMemory * s.cfg.Lease)
+}
+
+// egress is the rate at which o can send; 0 is no known limit. A region lends only what its outputs leave.
 func (p *planner) egress(o *outlet) float64 {
 	if o.region != nil {
-		return o.region.top()
+		return max(o.region.top()-o.region.uploads, o.region.top()/100)
 	}
 	return p.cfg.Egress[o.name]
 }
@@ -79,15 +87,17 @@ func (p *planner) supplier(f *file, r *region, value float64) (best *outlet) {
 			best, most = o, pace*preference
 		}
 	}
-	lenders := false
+	origin, lenders := p.originOf(f), false
 	for _, h := range f.held {
 		if h.parts == Whole && h.cache.region != r {
 			o := p.outletOf(h.cache.region)
-			lenders = lenders || !r.shuns(o)
-			consider(o, 1)
+			if p.egress(o) > leastLoan*o.region.top() || r.shuns(origin) {
+				lenders = lenders || !r.shuns(o)
+				consider(o, 1)
+			}
 		}
 	}
-	switch origin := p.originOf(f); {
+	switch {
 	case lenders && f.fetchedBy&r.bit() != 0:
 	case origin.strain < originNeeded:
 		consider(origin, originFirst)
@@ -119,6 +129,7 @@ func (p *planner) meterOutlets() {
 		o.sent, o.asked = o.sent*fade, o.asked*fade
 	}
 	for _, r := range p.regions {
+		r.uploads /= 1 + dt/(uploadMemory*p.cfg.Lease)
 		if r.backlog() > 0 { // readers go first, so a slow order says nothing of its outlet
 			continue
 		}

@@ -90,6 +90,18 @@ func TestAnEvictedFileComesBackFromARegionAndNotFromItsOrigin(t *testing.T) {
 	}
 }
 
+func TestARegionWhoseOutputsFillItsLinkLendsNothing(t *testing.T) {
+	g := lending(t, 1)
+	g.pass(3)
+	first := g.sources("b")
+	g.Uploaded("a", uploadMemory*lease*gib/10)
+	g.SetWarmth("b", 0, 0)
+	g.pass(3)
+	if from := append(first, g.sources("b")...); !slices.Equal(from, []string{"", ""}) {
+		t.Errorf("came from %q", from)
+	}
+}
+
 func TestTheDensestJobsAreLeftForARegionThatNeedsThem(t *testing.T) {
 	g := newGrid(t, Config{Links: map[string]float64{"a": gib / 60, "b": gib / 600}})
 	g.hold("a", 1, 2)
