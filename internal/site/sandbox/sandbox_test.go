@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -111,6 +112,23 @@ func TestProgramSeesOnlyWhatIsShared(t *testing.T) {
 	must(t, c.Clear())
 	if got := shell(t, c, "cat "+top+"/tool"); got != "tool" {
 		t.Errorf("after Clear the mount reads %q", got)
+	}
+}
+
+func TestTheHostsRootStaysCoveredInAProgramsOwnNamespace(t *testing.T) {
+	dir, err := os.MkdirTemp("", "covered")
+	must(t, err)
+	defer os.RemoveAll(dir)
+	must(t, errors.Join(os.Chmod(dir, 0o755), os.WriteFile(dir+"/notes", []byte("private"), 0o644)))
+	c := acquire(t, newHost(t, Config{}), "ada")
+	if shell(t, c, "unshare -Urm echo yes") != "yes" {
+		t.Skip("programs cannot make namespaces here")
+	}
+	look := "cat " + dir + "/notes /../.." + dir + "/notes ../../../.." + dir + "/notes /proc/1/root" + dir + "/notes"
+	for _, first := range []string{"true", "umount -l /", "mount --move / /tmp", "mount --rbind / /tmp; cd /tmp/job", "cd /; mount --rbind / /tmp; cd /tmp; pivot_root . tmp; umount -l /tmp"} {
+		if got := shell(t, c, "PATH=$PATH:/usr/sbin:/sbin unshare -Urm sh -c '"+first+"; "+look+"; echo done'"); got != "done" {
+			t.Errorf("after %s: %q", first, got)
+		}
 	}
 }
 
