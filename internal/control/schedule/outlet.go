@@ -107,6 +107,12 @@ func (p *planner) supplier(f *file, r *region, value float64) (best *outlet) {
 	return best
 }
 
+// lendable reports whether r would now be sent f by another region.
+func (p *planner) lendable(f *file, r *region) bool {
+	o := p.supplier(f, r, r.marginal)
+	return o != nil && o.region != nil
+}
+
 // paceMemory is for how many lookaheads an outlet's pace is remembered.
 const paceMemory = 20
 

@@ -102,6 +102,14 @@ func TestARegionWhoseOutputsFillItsLinkLendsNothing(t *testing.T) {
 	}
 }
 
+func TestAnOrderThatItsOriginDoesNotAnswerGoesToARegion(t *testing.T) {
+	g := lending(t, 1)
+	g.pass(lease)
+	if from := g.sources("b"); !slices.Equal(from, []string{"", "a"}) {
+		t.Errorf("ordered from %q", from)
+	}
+}
+
 func TestTheDensestJobsAreLeftForARegionThatNeedsThem(t *testing.T) {
 	g := newGrid(t, Config{Links: map[string]float64{"a": gib / 60, "b": gib / 600}})
 	g.hold("a", 1, 2)

@@ -174,7 +174,7 @@ func (p *planner) cancel(fl *flight) {
 }
 
 // watchFlights lets a link go on past orders that do not move, as when their origin is down or still hashing.
-// Much later such an order is withdrawn, so that another region or another try may have the file.
+// Much later such an order is withdrawn, so that another region or another try may have the file; at once, if a region could send it.
 func (p *planner) watchFlights(r *region) {
 	patience := 3*p.lookahead() + float64(r.backlog())/r.top()
 	var newest float64
@@ -183,7 +183,8 @@ func (p *planner) watchFlights(r *region) {
 		newest = max(newest, fl.moved) // it may simply be waiting behind an earlier one
 		slow := patience + float64(fl.file.size)/32/r.top()
 		switch {
-		case len(fl.file.readers) == 0 && fl.left == fl.file.size, fl.stuck && p.now-fl.moved > max(10*p.cfg.Lease, 10*slow):
+		case len(fl.file.readers) == 0 && fl.left == fl.file.size, fl.stuck && p.now-fl.moved > max(10*p.cfg.Lease, 10*slow),
+			fl.stuck && fl.from.region == nil && p.lendable(fl.file, r):
 			r.orders.Unstage = append(r.orders.Unstage, fl.file.id)
 			p.cancel(fl)
 			i--
