@@ -21,8 +21,9 @@ type Reclaims struct {
 	// RetryOriginShare is RetryOriginBytes over the rest of what origins sent.
 	RetryOriginShare float64 `json:"retry_origin_share"`
 	// Displaced counts the attempts that the grid ended to make room. They are held to one save, and are in no figure above.
-	Displaced      int    `json:"displaced"`
-	LostDisplacedS Spread `json:"lost_when_displaced_s"`
+	Displaced            int    `json:"displaced"`
+	LostDisplacedS       Spread `json:"lost_when_displaced_s"`
+	DisplacedOriginBytes int64  `json:"displaced_origin_bytes"`
 	// OverOneSave counts those that lost more than an interval and the time to store a save.
 	OverOneSave int      `json:"over_one_save"`
 	Examples    []string `json:"over_one_save_examples,omitempty"`
@@ -90,7 +91,8 @@ func (n *Night) measureReclaims(r *Report) {
 			redone = append(redone, (slept-useful)/n.CheckpointIntervalS)
 		}
 	}
-	r.RedoIntervals, r.Reclaims.ResumeUnwarnedS, r.Reclaims.RetryOriginBytes = spread(redone), spread(resumeUnwarned), n.retryBytes()
+	r.RedoIntervals, r.Reclaims.ResumeUnwarnedS = spread(redone), spread(resumeUnwarned)
+	r.Reclaims.RetryOriginBytes, r.Reclaims.DisplacedOriginBytes = n.movedBytes()
 	r.Reclaims.LostNoticedS, r.Reclaims.LostUnwarnedS, r.Reclaims.ResumeS = spread(noticed), spread(unwarned), spread(resume)
 	r.Reclaims.Interruptions, r.Reclaims.Displaced, r.Reclaims.LostDisplacedS = len(noticed)+len(unwarned), len(displaced), spread(displaced)
 	r.Reclaims.RetryOriginShare = float64(r.Reclaims.RetryOriginBytes) / float64(max(r.OriginBytes-r.Reclaims.RetryOriginBytes, 1))
@@ -126,24 +128,31 @@ func (n *Night) staleFrom(j *job, e *history.Execution, replacedS float64) float
 	return replacedS
 }
 
-// retryBytes is what origins sent of files that their region read only for
-// attempts that had come there after an interruption elsewhere.
-func (n *Night) retryBytes() (bytes int64) {
-	onlyRetries := map[[2]string]bool{} // by region and file
+// movedBytes is what origins sent of files that their region read only for attempts that had come from
+// another region: in retries if any of those came after an interruption, and else in displaced.
+func (n *Night) movedBytes() (retries, displaced int64) {
+	const afterDisplacement, afterInterruption, anyway = 1, 2, 3
+	why := map[[2]string]int{} // by region and file
 	for _, j := range n.jobs {
 		attempts := j.last().Attempts
 		for _, a := range attempts {
+			reason := afterInterruption
+			if came := slices.IndexFunc(attempts, func(o history.Attempt) bool { return o.Region == a.Region }); came == 0 || !j.Commits() {
+				reason = anyway
+			} else if attempts[came-1].Outcome == "stopped" {
+				reason = afterDisplacement
+			}
 			for _, name := range j.Inputs {
 				key := [2]string{a.Region, name}
-				only, seen := onlyRetries[key]
-				onlyRetries[key] = (only || !seen) && j.Commits() && a.Region != attempts[0].Region
+				why[key] = max(why[key], reason)
 			}
 		}
 	}
+	var bytes [anyway + 1]int64
 	for _, s := range n.sent {
-		if s.v.Lender == "" && onlyRetries[[2]string{s.v.Region, s.v.File}] {
-			bytes += s.v.Length
+		if s.v.Lender == "" {
+			bytes[why[[2]string{s.v.Region, s.v.File}]] += s.v.Length
 		}
 	}
-	return bytes
+	return bytes[afterInterruption], bytes[afterDisplacement]
 }

@@ -22,8 +22,9 @@ func (r *Report) Summary() string {
 	fmt.Fprintf(&b, "p99: slot wait %.3f s (settled %.3f s), small task's extra %.1f s; redone intervals %.2f (p99 %.2f); control gap %.2f s\n",
 		r.SlotWaitP99S, r.SettledWaitP99S, r.SmallTaskExtraP99S, r.RedoIntervals.Mean, r.RedoIntervals.P99, r.ControlGapS)
 	if c := r.Reclaims; c.Interruptions+c.Displaced > 0 {
-		fmt.Fprintf(&b, "reclaims: %d interruptions lost %.3f s with notice and %.2f s without; %d displacements lost %.3f s; retries added %.2f%% to origin bytes\n",
-			c.Interruptions, c.LostNoticedS.Mean, c.LostUnwarnedS.Mean, c.Displaced, c.LostDisplacedS.Mean, 100*c.RetryOriginShare)
+		fmt.Fprintf(&b, "reclaims: %d interruptions lost %.3f s with notice and %.2f s without; %d displacements lost %.3f s; retries added %.2f%% to origin bytes, and displaced jobs read another %.2f%%\n",
+			c.Interruptions, c.LostNoticedS.Mean, c.LostUnwarnedS.Mean, c.Displaced, c.LostDisplacedS.Mean, 100*c.RetryOriginShare,
+			100*float64(c.DisplacedOriginBytes)/float64(max(r.OriginBytes, 1)))
 	}
 	if l := r.Loans; l != nil {
 		fmt.Fprintf(&b, "factories: %d pilots, empty %.1f%% of their time, with %.1f%% of their slots idle; slots that warm work waited for were %.1f%% filled three cycles after an offer, %.1f%% all night\n",
