@@ -272,21 +272,20 @@ func TestOperatorsCapHoldsForWhatARegionLends(t *testing.T) {
 
 // Runs choose their source before they queue for the link. Each would sit out the same silence in turn.
 func TestQueuedRunsPassOverALenderThatHasFailedMeanwhile(t *testing.T) {
-	l := newLoan(t, shortLease, "l0")
-	f, lender := l.held(40*block, 40), l.lenders[0]
-	var late atomic.Int32
-	lender.wrap.Store(new(func(conn net.Conn) net.Conn {
-		if l.borrower.lenders.failed.Has(lender.node.Address) {
-			late.Add(1)
-		}
-		return conn
-	}))
-	lender.frozen.Lock()
-	defer lender.frozen.Unlock()
+	l := newLoan(t, longLease, "l0")
+	f, link := l.held(40*block, 40), l.borrower.link
+	full := &ticket{urgent: true}
+	_, err := link.enter(t.Context(), full, maxWindow)
+	must(t, err)
 	l.order(f)
-	l.read(f)
-	l.wantSent(0, f)
-	if late.Load() > 1 { // one is the probe
-		t.Errorf("%d connections were made to a lender that was known to be silent", late.Load())
-	}
+	wait := l.crowd(1, f)
+	waittest.Until(t, "the reader's run to queue", func() bool {
+		link.mu.Lock()
+		defer link.mu.Unlock()
+		return len(link.urgent.waiting) > 0
+	})
+	l.borrower.lenders.failed.Add(l.lenders[0].node.Address, time.Hour, time.Second)
+	link.leave(full)
+	wait()
+	l.wantSent(0, f) // the lender is well, so any run that asked it would have spared the origin
 }
