@@ -145,6 +145,7 @@ func (p *Proxy) carry(ctx context.Context, way *path, from io.Reader, to io.Writ
 func (p *Proxy) send(ctx context.Context, way *path, from io.Reader, inFlight chan<- packet) {
 	defer close(inFlight)
 	small, busy := make([]byte, smallBuffer), false
+	var owed time.Duration
 	for {
 		var pk packet
 		room := small
@@ -157,6 +158,7 @@ func (p *Proxy) send(ctx context.Context, way *path, from io.Reader, inFlight ch
 				room = room[:min(len(room), link.turnBytes())]
 			}
 		}
+		asked := time.Now()
 		n, err := from.Read(room)
 		busy = n >= smallBuffer && len(room) >= smallBuffer
 		now := way.open(ctx.Done())
@@ -164,7 +166,10 @@ func (p *Proxy) send(ctx context.Context, way *path, from io.Reader, inFlight ch
 			return
 		}
 		if !now.unlimited {
-			way.cross(n)
+			// Time spent waiting for the sender, or behind a cut, was not this machine's doing.
+			if owed = way.cross(n, owed-time.Since(asked)); n < len(room) {
+				owed = 0 // nothing more was waiting
+			}
 		}
 		pk.due = time.Now().Add(way.delay)
 		if n > 0 && pk.buffer != nil {
@@ -183,18 +188,20 @@ func (p *Proxy) send(ctx context.Context, way *path, from io.Reader, inFlight ch
 	}
 }
 
-// cross waits for n bytes to pass every link of the path, and counts them.
-func (p *path) cross(n int) {
+// cross waits for n bytes to pass every link of the path, and counts them. It returns how much too late it woke.
+func (p *path) cross(n int, owed time.Duration) (late time.Duration) {
 	var sent time.Time
 	for _, link := range p.pacers {
-		if t := link.book(n); t.After(sent) {
+		if t := link.book(n, owed); t.After(sent) {
 			sent = t
 		}
 	}
 	if len(p.pacers) > 0 {
 		time.Sleep(time.Until(sent))
+		late = time.Since(sent)
 	}
 	for _, c := range p.counters {
 		c.Add(int64(n))
 	}
+	return late
 }

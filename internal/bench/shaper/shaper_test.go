@@ -6,11 +6,13 @@ import (
 	"encoding/base64"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"example.org/tess/internal/bench/scenario"
@@ -111,6 +113,50 @@ func TestSharedLimitsAndCounts(t *testing.T) {
 			t.Errorf("%s: counted %+v", name, got)
 		}
 	}
+}
+
+func TestLateSenderMakesUpOnlyWhatItIsOwed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		for owed, want := range map[time.Duration]time.Duration{-time.Second: 0, 0: 0, maxOwed / 2: maxOwed / 2, time.Hour: maxOwed} {
+			p := &pacer{rate: rate}
+			first := time.Until(p.book(rate, owed))
+			if next := time.Until(p.book(rate, owed)); first != time.Second-lateness-want || next != first+time.Second {
+				t.Errorf("owed %v, two seconds' bytes were due after %v and %v", owed, first, next)
+			}
+		}
+	})
+}
+
+// Senders wake late at random, and claim to be owed anything at all.
+func TestNoStretchCarriesMoreThanItsTimeAndWhatWasOwed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, began := &pacer{rate: rate}, time.Now()
+		var mu sync.Mutex
+		var sent []time.Duration // when each turn's bytes had crossed
+		var senders sync.WaitGroup
+		for seed := range uint64(3) {
+			senders.Go(func() {
+				random := rand.New(rand.NewPCG(seed, 0))
+				for range 500 {
+					time.Sleep(time.Until(p.book(p.turnBytes(), time.Duration(random.Int64N(int64(time.Second))))))
+					mu.Lock()
+					sent = append(sent, time.Since(began))
+					mu.Unlock()
+					if random.IntN(20) == 0 {
+						time.Sleep(time.Duration(random.Int64N(int64(400 * time.Millisecond))))
+					}
+				}
+			})
+		}
+		senders.Wait()
+		for i := range sent {
+			for j := i + 1; j < len(sent); j++ {
+				if carried, took := time.Duration(j-i)*turn, sent[j]-sent[i]; carried > took+maxOwed+lateness {
+					t.Fatalf("%v of the link's bytes crossed in %v", carried, took)
+				}
+			}
+		}
+	})
 }
 
 func TestControlAndLocalTrafficAreNotLimited(t *testing.T) {
