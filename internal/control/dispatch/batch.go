@@ -107,6 +107,7 @@ func (r *reign) end(a *attempt, op *queue.Op) {
 	if u := op.GetReport().GetUsage(); op.GetReport().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
 		finished = new(usage(u))
 	}
+	r.sched.Uploaded(a.pilot.region, op.GetReport().GetStored().GetSize())
 	r.sched.End(a.id, finished)
 	r.log(op, func(bool) {
 		if r.attempts[a.id] == a { // the log was busy
