@@ -22,6 +22,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.org/tess/internal/control/replica/disk"
+	"example.org/tess/internal/node"
 	"example.org/tess/internal/waittest"
 )
 
@@ -62,24 +63,21 @@ type member struct {
 
 func newGroup(t testing.TB, size int, tune func(*Config)) *group {
 	g := &group{t: t}
-	var seeds []string
-	for i := range size {
-		// Each member has a loopback address of its own, so that no other test takes its port while it is down.
-		l, err := net.Listen("tcp", fmt.Sprintf("127.0.0.%d:0", 100+i))
-		check(t, err)
-		check(t, l.Close())
+	seeds, err := node.FreeAddresses(size)
+	check(t, err)
+	for i, address := range seeds {
 		m := &member{t: t, fs: vfs.Default, journal: &journal{}}
 		m.cfg = Config{
-			Dir: t.TempDir(), Name: fmt.Sprint("m", i), Address: l.Addr().String(), Machines: map[byte]Machine{'j': m.journal},
+			Dir: t.TempDir(), Name: fmt.Sprint("m", i), Address: address, Machines: map[byte]Machine{'j': m.journal},
 			Seeds: func() []string { return seeds }, ElectionTimeout: 400 * time.Millisecond, KeepLog: 64 << 10,
 		}
 		if tune != nil {
 			tune(&m.cfg)
 		}
-		seeds, g.members = append(seeds, m.cfg.Address), append(g.members, m)
+		g.members = append(g.members, m)
 		t.Cleanup(m.halt)
 	}
-	_, err := Bootstrap(g.members[0].cfg)
+	_, err = Bootstrap(g.members[0].cfg)
 	check(t, err)
 	for _, m := range g.members {
 		m.begin()
