@@ -58,7 +58,7 @@ on the tuning seeds a like change cost 0.01 or less.
 - **Keeping short jobs for the end, or promoting an overloaded region's jobs:** under 0.01, and removed.
 - **Tuning.** Two randomised searches, of about 680 and 640 runs, moved 26 and 20 weights up and down at once. Nearly every effect was under 1%.
 
-## What is left, and why the stampede misses 1.25
+## What held the first planner back
 
 Means of seeds 1 to 6, with parts of the problem taken away:
 
@@ -72,7 +72,43 @@ Means of seeds 1 to 6, with parts of the problem taken away:
 
 The bound counts the new region's 400 slots as busy from the moment they join. But a job reads about seven files, so the first is ready after 10 s
 or more, and half the work has not been submitted yet, so early files unlock less than the link must supply. The region fills only after about a minute, though its link is 97% busy.
-I have no proof that 1.25 is out of reach there. Staging from another region's cache would use the links that stand idle while an origin is the limit. That, preempting jobs that save, and racing those that cannot, were not tried; giving every job the ability to save was worth 0.01 to 0.04.
+I have no proof that 1.25 is out of reach there. Giving every job the ability to save was worth 0.01 to 0.04.
+
+## Feeding an empty region
+
+[Borrowing from other regions](sources.md) and displacing jobs left `stampede` at 1.32. I had blamed the link. A map of the hot dataset over time showed
+the planner's part: the new region held three short runs of files and some single ones after 40 s, and a job reads about ten neighbours. It chased the others' prices, which move with each file that they order.
+Meanwhile the others ate the hot jobs, which they liked best too.
+
+| Change (e584f05) | Evidence, on `stampede` unless said |
+|---|---|
+| A starving region counts all work alike | 90% of the work at 1.12 times the bound, from 1.14. Without it, in the final set: 1.295 against 1.279, worst 1.66 against 1.44 (20 seeds). |
+| ...but only while slots, not links, hold the night up | Without this condition `small-caches` went from 2.14 to 2.59. |
+| The densest jobs are earmarked for regions that need density | 1.257, 1.274 and 1.259 against 1.279, 1.277 and 1.279 without, in three trials of 12 to 20 seeds. A small gain, and the least certain. |
+| No sparse reader enters a region before its link has been offered files | They took much of its first 8 s. 1.274 to 1.261 (12 seeds). |
+| The longest jobs get their first copies first | `split-inputs` ended on long jobs whose data came last: 1.35 (8 seeds) to 1.28 (10). |
+| Staging may fill 88% of the caches, not 80% | The one clear effect in three randomised searches, of 443 pairs of runs over some 35 weights: 3.5% on hard foreign workloads, from 79 to 93%. |
+
+No gain: capping prices, a negative gain for first copies in overloaded regions, a bonus that falls with overload, a larger bonus at the busier origin, not waiting for a turn at an origin when a region could send something else.
+
+**How much is left.** I tried to prove a floor with an LP: the most work that the new link's bytes can unlock by each moment, with files taken in fractions.
+It gave 1.00 to 1.01 on three seeds, so it proves nothing; fractions hide the cost of starting a run. An oracle says more. Told which dataset is hot, it gave the new region the first 64 files in order,
+and kept all others off them for 100 s. It reached 1.247 where the planner had 1.261 (12 seeds). The new region needs some ten files before most jobs can start, and half the work has yet to be submitted.
+That costs about 0.1 over `night`. So a better choice of files is unlikely to gain much, but that is evidence and not proof.
+
+## Small caches
+
+Counting what crossed the links in `small-caches` gave about 850 MB of new data, 550 MB that had been evicted everywhere, and 1,060 to 1,740 MB of copies,
+up to a quarter of which were evicted unread. Seeds 1 to 8:
+
+| Change (1dc2cfd), each on top of the last | Finish | Bytes in |
+|---|---|---|
+| Before | 1.88 | 4.0% |
+| Files of jobs that are ready nowhere outrank files that nobody waits for | 1.78 | 3.7% |
+| Second copies pay a toll while the links hold the night up | 1.75 | 3.6% |
+| Links then favour jobs that they have begun | 1.72 | 3.5% |
+
+The new and the evicted data alone keep all links busy for 0.8 of the bound, before any job that straddles two regions is completed.
 
 ## A mistake in measuring
 
