@@ -47,7 +47,8 @@ func (n *Night) measureReclaims(r *Report) {
 		}
 		var before *history.Execution
 		var outcome string
-		for _, a := range j.last().Attempts {
+		attempts := j.last().Attempts
+		for i, a := range attempts {
 			e := j.execution(a.ID)
 			if a.UsedTry {
 				r.Reclaims.TriesUsed++
@@ -57,6 +58,11 @@ func (n *Night) measureReclaims(r *Report) {
 			}
 			if len(e.Results) > 0 && a.Outcome != history.Succeeded {
 				r.Reclaims.StaleResults++
+			}
+			// One that started only after it was replaced, as on a pilot that woke late, resumed nothing.
+			// What the attempt before it had done is looked for in the one after.
+			if i+1 < len(attempts) && e.FromS > attempts[i+1].BoundS && a.Outcome != history.Succeeded {
+				continue
 			}
 			if before != nil && j.Checkpoints && outcome != history.Succeeded {
 				// A stale attempt may run on after its successor starts; that is not lost to the reclaim.

@@ -25,3 +25,24 @@ func TestBytesAreChargedToWhatMovedTheirReaders(t *testing.T) {
 		t.Errorf("got %d and %d", retries, displaced)
 	}
 }
+
+func TestLostWorkIsJudgedPastAnAttemptThatStartedStale(t *testing.T) {
+	for resumedS, want := range map[float64]int{4: 0, 0: 1} {
+		j := &job{
+			Job: &scenario.Job{Checkpoints: true},
+			records: []*history.Job{{Attempts: []history.Attempt{
+				{ID: "1", Outcome: "reclaimed"}, {ID: "2", BoundS: 5, Outcome: "lost"}, {ID: "3", BoundS: 7, Outcome: history.Succeeded},
+			}}},
+			executions: []*history.Execution{
+				{Attempt: "1", ToS: 4, ReachedS: 4},
+				{Attempt: "2", FromS: 20, ToS: 20, ResumedS: 4 - resumedS, ReachedS: 4 - resumedS},
+				{Attempt: "3", FromS: 7, ResumedS: resumedS},
+			},
+		}
+		n, r := &Night{Scenario: &scenario.Scenario{}, jobs: []*job{j}}, &Report{}
+		n.CheckpointIntervalS = 1
+		if n.measureReclaims(r); r.Reclaims.OverOneSave != want || r.Reclaims.Interruptions != 1 {
+			t.Errorf("resumed at %v: %+v", resumedS, r.Reclaims)
+		}
+	}
+}
