@@ -93,7 +93,7 @@ The report had said 4.4, 5.4, 7.2 and 9.0. It summed bound time over the grid, a
 ### Designs
 
 I added a model of factories to a copy of the virtual-time simulator, which is not kept. With 0.15 s for a pilot's start it gave 4.9 and 8.4% for the
-old design, close to the replays. These are means of eight seeds of `stampede` at the same scale. Finishes differ by about 0.02 from chance alone.
+old design, close to the replays. These are means of eight seeds of `stampede` at the same scale. Like designs differed by 0.02 or more in their finishes, so those rank nothing.
 
 | Design | Slots idle, % | Finish over the bound |
 |---|---|---|
