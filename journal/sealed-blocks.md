@@ -48,3 +48,27 @@ standard library's AES-GCM. An onlooker can see that two readers got the same bl
 
 Asking the kernel to read 8 MiB ahead of a reader (4118eae). On a busy machine it seemed to give a quarter more for one reader of a file on disk. On an idle
 one it gave 1.06 GB/s (1.03 to 1.11) against 1.02 (1.00 to 1.14), and was removed. That disk's own read-ahead is 8 MiB; one with Linux's usual 128 KiB was not tried.
+
+## One reader
+
+That experiment had looked in the wrong place. Plain 256 KiB reads through the page cache get 3.5 GB/s from the disk, and one reader of a file *in memory* got only 1.3 to 1.8,
+depending on the machine. Each end did its steps in turn on one core, at 0.45 to 0.85 s a GB.
+
+GB/s to one reader, median and range of three runs. The groups were measured apart, the first two beside other work, so compare within a group.
+
+| Design | From memory | From disk | Processor seconds a GB: cache, reader |
+|---|---|---|---|
+| One core at each end | 1.55 (1.24 to 1.87) | | 0.56, 0.70 |
+| The reader opens each block in a goroutine of its own (not committed) | 1.30 (1.29 to 1.61) | | 0.76, 1.38 |
+| The reader opens batches of four, six at a time (not committed) | 1.68 (1.55 to 1.79) | | 0.63, 0.93 |
+| The same with batches of two, four at a time (not committed) | 1.93 (1.69 to 2.33) | | 0.54, 1.02 |
+| | | | |
+| One core at each end | 1.67 (1.57 to 1.73) | | 0.55, 0.65 |
+| **Batches of four, and the cache reads while it sends** (f022a55) | 2.29 (2.16 to 2.31) | | 0.77, 0.83 |
+| | | | |
+| One core at each end (2405c8d) | 1.27 (1.18 to 1.34) | 1.00 (0.95 to 1.01) | 0.61, 0.85 |
+| **Batches of four, and the cache reads while it sends** (0e30d3d) | 1.47 (1.32 to 1.52) | 1.19 (0.99 to 1.47) | 0.83, 1.17 |
+
+The guess was that this would reach the disk's speed. It gave a sixth to a third more, for about a third more processor time, so it is used only while a process has few long
+replies. Batches of four were chosen before the first group's figures were in, and those cannot tell them from batches of two. We kept it because a job's slot stands idle while its input is copied.
+What limits it now was not profiled; we suspect the one socket. Several connections for one read were not built. A job reads 2.4 MB/s on average, and sixteen readers already get about what the disk gives.
