@@ -9,9 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
-	"runtime"
 	"slices"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -60,25 +58,9 @@ func (n *Node) Authorize(token string, a auth.Audience, roles ...api.Role) (*api
 
 // TLS is the server's configuration. It follows renewals of the certificate.
 func (n *Node) TLS() *tls.Config {
-	config := &tls.Config{
+	return &tls.Config{
 		MinVersion:     tls.VersionTLS13,
 		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.current.Load().certificate, nil },
-	}
-	if n.Role == api.Role_ROLE_MATCHMAKER {
-		config.GetConfigForClient = turnstile()
-	}
-	return config
-}
-
-// turnstile lets handshakes begin one at a time, each behind all that is ready to run. When thousands of pilots
-// arrive together, their key exchanges would otherwise keep Raft's heartbeats waiting long enough for an election.
-func turnstile() func(*tls.ClientHelloInfo) (*tls.Config, error) {
-	var one sync.Mutex
-	return func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		one.Lock()
-		defer one.Unlock()
-		runtime.Gosched()
-		return nil, nil //nolint:nilnil // which keeps the server's configuration
 	}
 }
 
