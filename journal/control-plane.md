@@ -75,6 +75,13 @@ of collections. We had suspected the planner's slices and Pebble. Three causes s
 The last landed together with the cure for cause 2, so their shares are not known. Two cores for relays alone gave a p99 of 37 ms with
 20,000 pilots, on 16 cores. Memory per queued job went from 27 B to about 90, all of it garbage.
 
+## An election while a crowd arrives, unsolved
+
+In two of four runs on 32 cores the leader was deposed about 10 s into the arrival of 250,000 pilots. We guessed that thousands of TLS
+key exchanges stood before Raft's heartbeats in Go's run queue, and let handshakes begin one at a time (`c85bafb`). It happened again in one
+of two runs, and 20,000 pilots took 5.2 and 5.6 s to get jobs from matchmakers on two cores, against 4.5 and 4.6, so that was taken out. Two of the three
+runs in the docs' table for 250,000 pilots had it in. All three elections came in runs whose host kept the machine waiting for over 100 core-seconds.
+
 ## Not tried
 
 Keeping followers' schedulers warm would remove the 0.6 s in which a new leader rebuilds its pilots, at the price of the leader's
