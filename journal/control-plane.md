@@ -77,7 +77,7 @@ The last landed together with the cure for cause 2, so their shares are not know
 
 ## An election while a crowd arrives, unsolved
 
-In two of four runs on 32 cores the leader was deposed about 10 s into the arrival of 250,000 pilots. We guessed that thousands of TLS
+In two of four runs on 32 cores the leader was deposed with no fault; the one that we timed came 10 s into the arrival of 250,000 pilots. We guessed that thousands of TLS
 key exchanges stood before Raft's heartbeats in Go's run queue, and let handshakes begin one at a time (`c85bafb`). It happened again in one
 of two runs, and 20,000 pilots took 5.2 and 5.6 s to get jobs from matchmakers on two cores, against 4.5 and 4.6, so that was taken out. Two of the three
 runs in the docs' table for 250,000 pilots had it in. All three elections came in runs whose host kept the machine waiting for over 100 core-seconds.
