@@ -229,6 +229,17 @@ func TestCachesAreToldWhatToKeep(t *testing.T) {
 	}
 }
 
+func TestWhatAJobThatIsReadyNowhereHasSoFarIsKept(t *testing.T) {
+	g := newGrid(t, Config{Links: links()})
+	g.hold("a", 1, 2)
+	g.join(Machine{Region: "a", Cores: 1})
+	g.submit(Task{User: "u"}, reading(1, 3, 4, 5))
+	g.pass(3)
+	if ranks := g.ranks["a"]; ranks[1] != NeededSoon || cmp.Or(ranks[2], Ordinary) != Ordinary || g.window[0].home != nil {
+		t.Errorf("ranks: %v", ranks)
+	}
+}
+
 func TestStagingGoesNoFurtherAheadThanTheCachesKeep(t *testing.T) {
 	g := newGrid(t, Config{})
 	g.hold("a")
