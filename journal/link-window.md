@@ -32,6 +32,12 @@ starved the others of the origin.
 The first guess, that blocks arriving in a bunch passed for a high rate, led to longer samples, which could only make an old rate last longer. The second was that the caches had been warmed over an unlimited link and remembered its rate.
 Now the rate is counted at the sockets and fades with time, idle or not (25be1b9). The same replay then had under 0.2 MB in flight for each region, and 1.000 origin bytes for each distinct one.
 
+## What the window costs in memory
+
+A 20 GB job over loopback peaked at 324 MB in the cache, where the baseline (2405c8d) had 86. The first fear was a leak, but twelve jobs on a 3 GB file peaked at 111 MB and two at 104.
+The same file through a 2 GB cache, in place of a 300 MB one that limits read-ahead to 37 MB, gave 304. A 1 TB cache that was starved down to 0.1 GB/s gave 93. These are single runs.
+Our reading, with no heap profile taken, is that HTTP/2 buffers what is in flight when the link outruns the cache. The window's 2 GiB limit would then be what bounds it. A fast fill into a large cache was not measured.
+
 ## Waiting origins
 
 An origin that is hashing a file holds the window while sending nothing. Its heartbeats tell that from a full link, and the run lends its share to the next file. Lending is bounded
