@@ -95,6 +95,26 @@ Spoiled histories show that the checker reads a history rightly, not that a repl
 
 So `faults` alone is a weak check of repair and of P4's "once", and the full check includes `stores-in-turn` and `roomy`. No stale commit was planted; only a spoiled history shows that check.
 
+## The check of the second release
+
+`docs/promises.md` has the totals for `19f578b`: 43 replays, all on a saturated machine, with no violation and no overrun of P6 in 11,867 interruptions and moves.
+The first release had 74 overruns in 1,489 under a like load, by a looser rule.
+
+Zero overruns could mean only that the excuses are wide, so the losses were sorted a second way, without the checker. In the 24 main runs, 304 losses exceeded
+1 s, and 296 of them came within 5 s of a fault of the whole region that the job left or went to. That is P6's stated limit, and a real cost: checkpoints stay in their region, so a
+region that is reclaimed with its caches takes its jobs back to their start. 42 of the 304 were jobs that the scheduler had just moved. Waiting for the region, or keeping a copy
+outside it, was not tried.
+
+Changes that the product's authors made to the instrument, each read by the model that ran the check:
+
+| Change | Why it hides nothing |
+|---|---|
+| A killed job's last sleep is read from the kernel (`e5a5b4a`). | Pilots now stop programs, and a stopped one had been taken to sleep on. If the reading fails, the sleep counts in full. |
+| An attempt that starts after it was replaced is passed over (`bd6f6bb`). | The attempt before it is judged against the real successor, which it had not been. |
+| A link makes up 50 ms of a late wake-up (`2252316`). | It never passes its rate over time. It does speed up replays on a busy machine, so compare commits with one `tessbench`. |
+
+The checker's stricter rules were written by that model, and have tests but no second reader.
+
 ## What a replay cannot show
 
 A killed process keeps its page cache, so power loss is left to the simulation, the disk tests and runs on separate machines. There are no full
