@@ -110,6 +110,21 @@ up to a quarter of which were evicted unread. Seeds 1 to 8:
 
 The new and the evicted data alone keep all links busy for 0.8 of the bound, before any job that straddles two regions is completed.
 
+## On seeds that nothing was tuned on
+
+Geometric means of seeds 301 to 305, and the worst, for the planner that staged from origins only (0fdb869) and for 19f578b. The latter also displaces jobs, which accounts for part of the gain.
+
+| | `night` | `stampede` | `small-caches` | `split-inputs` | `cold-work` | 40 fresh [foreign](sources.md) workloads |
+|---|---|---|---|---|---|---|
+| 0fdb869 | 1.27 (1.36) | 1.40 (1.63) | 2.48 (2.82) | 1.45 (1.49) | 1.45 (1.59) | 1.20 (2.11) |
+| 19f578b | 1.20 (1.31) | 1.28 (1.33) | 1.76 (2.00) | 1.27 (1.30) | 1.21 (1.26) | 1.11 (1.30) |
+
+`stampede` had averaged 1.25 to 1.27 on the tuning seeds. The foreign workloads are of my own making, and other draws from the same generator were used in tuning.
+
+**Full size gained little.** `night` 301 went from 1.67 to 1.56. At a tenth of that size (`stampede` 1), three regions stayed at up to twice the others' level all night, while their own links
+often waited for a turn at an origin. I suspect that first copies go to regions that are already overloaded, since those get the whole bonus. A bonus that falls with overload changed nothing at 1,000 slots, and I did not measure it at full size.
+Nor did I find why the last 500 jobs of the full `stampede` take three hours. Both are the next things to try.
+
 ## A mistake in measuring
 
 `simulate` ignored `SIGTERM` until 625426d. Five full-size runs that I believed ended filled the machine's memory (they grew to 20 GB and more, probably through tracing of mine that kept every job; without it a run stays under 6 GB), and replays made meanwhile were thrown away.
