@@ -113,7 +113,9 @@ Changes that the product's authors made to the instrument, each read by the mode
 | An attempt that starts after it was replaced is passed over (`bd6f6bb`). | The attempt before it is judged against the real successor, which it had not been. |
 | A link makes up 50 ms of a late wake-up (`2252316`). | It never passes its rate over time. It does speed up replays on a busy machine, so compare commits with one `tessbench`. |
 
-The checker's stricter rules were written by that model, and have tests but no second reader.
+That model's own changes were read by the author of the pilot's saves, who found one case that had become looser: a cache that the next pilot could not reach for any
+instant of its load excused everything. It must now have been away for half of the load, for a lease, or still at its end. The first two conditions alone made one
+overrun in the 43 histories, a job whose old region was killed 1 s into a load of 1.75 s and stayed down. That is the stated limit, so the third was added.
 
 ## What a replay cannot show
 

@@ -35,7 +35,7 @@ func (n *Night) allowedLoss(j *job, e *history.Execution, endS float64, next his
 			away := scenario.Length(saving.Clip(n.away(c.Name, a.Pilot)))
 			switch {
 			case away > 0.999*window: // saves go round it
-			case n.damaged(c.Name, scenario.Span{From: saving.From, To: resumedS}) || len(loading.Clip(n.away(c.Name, next.Pilot))) > 0:
+			case n.damaged(c.Name, scenario.Span{From: saving.From, To: resumedS}) || n.missed(c.Name, next.Pilot, loading):
 				lost++
 			case away == 0:
 				sound++
@@ -46,6 +46,13 @@ func (n *Night) allowedLoss(j *job, e *history.Execution, endS float64, next his
 		}
 	}
 	return math.Inf(1)
+}
+
+// missed reports whether a pilot that was loading a save could give up on a cache: it was still away
+// at the end, or had been for half of that time or for a lease.
+func (n *Night) missed(cache, pilot string, loading scenario.Span) bool {
+	away := loading.Clip(n.away(cache, pilot))
+	return len(away) > 0 && (away[len(away)-1].To >= loading.To || scenario.Length(away) > min((loading.To-loading.From)/2, n.start.LeaseS))
 }
 
 // away is when a pilot could not reach a cache.

@@ -55,6 +55,8 @@ func TestAFaultExcusesOnlyTheSavesThatItCost(t *testing.T) {
 		{"the whole region is cut off", 3, "partition 0,1,2,p,q 12 20", 1.25},
 		{"the job moves out of a region that is cut off", 3, "partition 0,1,2,p 12 20", all},
 		{"the next pilot is cut off", 3, "partition q 22.1 0.3", all},
+		{"the next pilot is cut off for an instant", 3, "partition q 22.1 0.1", 1.25},
+		{"both keepers die during the load", 3, "kill 0,1 22.4 0", all},
 	} {
 		for lost, want := range map[float64]int{c.allowed: 0, c.allowed + 0.2: 1} {
 			if lost > all {
