@@ -49,3 +49,29 @@ sockets. So jobs become `nobody`. That broke `--mount` of a folder from `mktemp 
 
 Control groups could not be tried on the development machine, which has version 1 only. They were tested as an unprivileged
 user in a delegated group, on Debian's Linux 6.1 under QEMU.
+
+## A thousand cells at once
+
+When a night begins, one machine starts all its pilots and jobs together. Jobs waited 3.3 to 4.2 s at 1,000 slots but 1.3 s at 600, so something grew faster than the load.
+A profile at 500 slots on 16 cores showed about 120 ms of CPU a job, most of it in the kernel. Some 40% moved the inputs through cache, proxy and pilot, and a quarter was keepers.
+
+Mean wait from binding to start, `night` 101 at `--scale 0.5` cut short, on 16 cores; each figure is one run, with other work on the other 16:
+
+| | Wait | |
+|---|---|---|
+| Before | 1.82, 1.61 s | |
+| A pilot's jobs fetch one after another, smallest first | 1.63 s | Dropped, not committed: within the noise. |
+| A cell keeps normal priority for its first seconds | 1.62 s | The same. |
+| The cell that probes for isolation serves the first job, and connections for saves wait for the inputs | 1.40 s | |
+| All of those | 1.31, 1.58 s | |
+| **The probe and the connections, no `kill(-1)`, and no interval before the cell is built** (`0f41cd5`) | 1.35, 1.34, 1.29 s | |
+| That, without `pivot_root` (`b95c325`) | 2.02, 1.63, 1.64 s | Pilots asked for work sooner, so jobs *started* at 2.7 to 2.9 s instead of 2.9 to 3.3 s. |
+
+`pivot_root` visits every thread of the machine while holding the lock that forks and exits need: about 4 ms a cell in that profile, one cell at a time. Moving the new root over the old
+one and calling `chroot` avoids that, but leaves the host's mounts in the cell's namespace, covered and locked. A real machine with a few dozen cells gains nothing from it.
+
+At 1,000 slots on 32 cores, with both commits, five nights waited 2.2 to 2.9 s, against 4.2 s in one earlier run. That run was a fresh machine's first and other
+changes lie between, so it does not isolate `b95c325`. The bar for giving up a margin of isolation had been set at halving the wait, so it was reverted.
+The full-size figures of `19f578b` were taken with it, and the shipped code was not timed at that size: expect its first seconds to be slower.
+
+A crowd that starts in under the 0.7 s that a night with 1% stalled can afford is out of reach on one machine: the inputs alone take longer.

@@ -104,7 +104,7 @@ func (k *keeper) prepare() error {
 		}
 	}
 	if k.Root != "" {
-		if err := enterRoot(k.Root, k.Plan, k.Who); err != nil {
+		if err := enterRoot(k.Root, k.Plan); err != nil {
 			return err
 		}
 		if k.Who.Stuck {

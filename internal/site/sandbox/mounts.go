@@ -120,7 +120,7 @@ func systemMounts() []mount {
 
 // enterRoot builds the planned tree on the empty directory root and makes it
 // the calling process's whole file system.
-func enterRoot(root string, plan []mount, who identity) error {
+func enterRoot(root string, plan []mount) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("detach from the host's mounts: %w", err)
 	}
@@ -164,29 +164,6 @@ func enterRoot(root string, plan []mount, who identity) error {
 	if err := os.Chdir(root); err != nil {
 		return err
 	}
-	if who.Stuck {
-		return replaceRoot()
-	}
-	return coverRoot()
-}
-
-// coverRoot mounts the current directory over the host's root. No path leads under a mount, and the
-// kernel locks it in any namespace that a program makes, as it does those that hide files.
-//
-// It is preferred to pivot_root, which visits every thread of the machine while no process can start or end.
-func coverRoot() error {
-	if err := unix.Mount(".", "/", "", unix.MS_MOVE, ""); err != nil {
-		return fmt.Errorf("cover the host's root: %w", err)
-	}
-	if err := unix.Chroot("."); err != nil {
-		return fmt.Errorf("change the root: %w", err)
-	}
-	return os.Chdir("/")
-}
-
-// replaceRoot drops the host's mounts altogether. While its writable /proc and /sys are in the namespace,
-// even covered, a program may mount writable ones of its own, which matters if it keeps uid 0.
-func replaceRoot() error {
 	if err := unix.PivotRoot(".", "."); err != nil {
 		return fmt.Errorf("change the root: %w", err)
 	}
