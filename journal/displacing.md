@@ -76,11 +76,21 @@ None of these was committed.
 | Price the queue for a region's steady machines, so that the data of jobs that cannot save is copied to where those are to spare | -0.004 over 68 pairs of runs, which is noise. It did mend the seed that prompted it, from 1.38 to 1.17. |
 | Whenever a job waits beside idle slots that it may not use, displace one that may | No change in the finish or the wait over 48 pairs. |
 
+Dropping the first was probably a mistake. Afterwards, `stampede` 301 at full size ended at 1.60 for just that reason: over 16,000 jobs that could not save were
+ready in one region, went onto its reclaimable machines as the queue ran out, and those that were lost began again. A mean over small nights hides a rare, large loss.
+The idea was to keep each region's steady cores and the work that waits for them, add half of that queue's time to such a job's urgency, and let a copy gain the
+difference between two regions' queues. It has not been tried at full size.
+
 ## What real processes showed
 
 At bbca058 a real `night` of 1,000 slots took 1.19, against 1.11 in virtual time. In its last 25 s there were 3,400 starts, which took 0.6 to 0.8 s
 each instead of 0.09 s. That was 1.5% of all slot time, counted as stalled. The model gives a restart a fixed cost, so it could not show this.
-Displacements are now paced to one for each core in a typical job's time (45b1212), which cost nothing in virtual time.
+Displacements are now paced to one for each core in a typical job's time (45b1212), which cost nothing in virtual time. In five later nights all restarts
+together stalled 0.2% of the time.
+
+The free slot's wait did not fall to its aim there, for reasons that the model lacks. With over a tenth of all bindings made as pilots come up, their start sets the p99.
+In `stampede` I expected jobs that cannot save to be the cause. In two runs they were bound as promptly as the rest while the new region filled; the wait was hundreds of
+short delays added up, the longest for jobs that read parts of files, which the checker calls warm before their files are whole.
 
 ## Wrong guesses
 
