@@ -123,7 +123,34 @@ Geometric means of seeds 301 to 305, and the worst, for the planner that staged 
 
 **Full size gained little.** `night` 301 went from 1.67 to 1.56. At a tenth of that size (`stampede` 1), three regions stayed at up to twice the others' level all night, while their own links
 often waited for a turn at an origin. I suspect that first copies go to regions that are already overloaded, since those get the whole bonus. A bonus that falls with overload changed nothing at 1,000 slots, and I did not measure it at full size.
-Nor did I find why the last 500 jobs of the full `stampede` take three hours. Both are the next things to try.
+That is the next thing to try.
+
+## The last three hours of the full `stampede`
+
+Seed 301 at dae6f1b, with scratch dumps of every attempt of the jobs that end after 1.2 times the bound (9.9 h). Times are over the bound.
+The queue is empty from 1.10, so the tail is all running jobs. They are long, and they began late because their data was in one overloaded region.
+At 0.80 regions r1 and r11 had 4.8 and 3.0 h of their own work left, and the new region 1.0 h.
+
+| Of the last 500 jobs | What happened | The last ends at |
+|---|---|---|
+| 213 of task 16407: 16,607 jobs of about 1.7 h that cannot save | Those sampled were ready only in r11, and kept to its 6,322 steady cores of 17,100, which is 4.5 h of work. They entered the window at 0.56, and `cautionRuns` held them for twice their length. From 0.90 they took reclaimable slots; 208 were reclaimed and started over. The last, of 3.44 h, was lost 4 minutes from its end. | 1.60 |
+| 230 of task 20301, and 52 of tasks 31 and 32, which save | Those sampled were ready only in r1. At 0.80 r1 had all 78 sampled jobs of 20301 last in line, yielded to regions that had not copied their data. Half of the 230 started after 1.03, and the longest takes 3.75 h, or 0.38 of the bound. | 1.41 |
+
+The planner expected 1.0 h of both large tasks until their first jobs ended. Seed 301 does not show this at `--scale` 10 or 20 (1.28 and 1.23), where the tasks are other draws.
+
+One full-size run each, all on the seed that was studied. None is in the code, which was frozen.
+
+| Trial | Finish |
+|---|---|
+| As it is | 1.600 |
+| Task 16407 can save, to test the cause | 1.404 |
+| A job that keeps to steady machines is copied by the price of those alone | 1.539 |
+| No `cautionRuns` wait | 1.494 |
+| The window holds every job | 1.462 |
+| No `cautionRuns` wait, and `pressureRisk` 0.7 instead of 1.5 | 1.417 |
+
+The last trial leaves 3 restarted jobs of task 16407 among the last 500, and the night ends on task 20301. The three before it still end on a restarted job, so their gains are partly
+luck in which job is reclaimed. No trial removes the overload of r1.
 
 ## A mistake in measuring
 
