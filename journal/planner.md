@@ -155,3 +155,7 @@ luck in which job is reclaimed. No trial removes the overload of r1.
 ## A mistake in measuring
 
 `simulate` ignored `SIGTERM` until 625426d. Five full-size runs that I believed ended filled the machine's memory (they grew to 20 GB and more, probably through tracing of mine that kept every job; without it a run stays under 6 GB), and replays made meanwhile were thrown away.
+
+At 1,000 slots (seeds 301 to 305, median and worst) that trial gave 1.17 (1.20) on `night`, 1.25 (1.34) on `stampede` and 1.13 (1.19) on `reclaim-wave`, against 1.17 (1.31), 1.29 (1.33) and 1.13 (1.19).
+It is not ready: `TestALongJobThatCannotSaveKeepsOffReclaimableMachines` fails, and `warm-first` and `blind` have no caution but that wait, so they must keep it.
+It has not run on real processes. Not yielding long jobs (`pressureNoYield` 0.4) is untested; I stopped those runs for lack of time.
