@@ -117,6 +117,13 @@ That model's own changes were read by the author of the pilot's saves, who found
 instant of its load excused everything. It must now have been away for half of the load, for a lease, or still at its end. The first two conditions alone made one
 overrun in the 43 histories, a job whose old region was killed 1 s into a load of 1.75 s and stayed down. That is the stated limit, so the third was added.
 
+### The repeat was not clean
+
+On `ecff71d`, with new seeds, the checker counted six overruns where 43 runs had shown none; `docs/promises.md` sorts them. The checker was left as it was.
+It gives a restarted cache a quarter of a lease to serve, which a starved machine exceeded, and it looks for a save only in the last attempt's region. Widening either
+after seeing the result would have hidden a real weakness: when caches refuse connections, the loader spends its three rounds without a pause. Those four jobs
+had 9 to 14 s between their binding and their start, and their caches were restarted within the first 1.2 s of it.
+
 ## What a replay cannot show
 
 A killed process keeps its page cache, so power loss is left to the simulation, the disk tests and runs on separate machines. There are no full
