@@ -151,11 +151,21 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 	const rounds, mostReplaced = 3, 20
 	var failures []error
 	for round, replaced := 0, 0; round < rounds; round++ {
+		began := time.Now()
 		offers, unheard := c.find(ctx, capability, id, resume, c.patience()<<round)
 		// An older save, or none, is a last resort. A lone cache that is unheard has a better
 		// one than its partner only if that was late for the last saves, so it gets less time.
 		last := round == rounds-1
 		if failures = unheard; !last && (len(unheard) > round || len(unheard) > 0 && len(offers) == 0) {
+			// A cache that is restarting refuses at once, and must get its time too; more if all progress is at stake.
+			wait := c.patience() << round
+			if len(offers) == 0 {
+				wait *= 2
+			}
+			select {
+			case <-time.After(wait - time.Since(began)):
+			case <-ctx.Done():
+			}
 			continue
 		}
 		var missed *offer // one that another round may bring
