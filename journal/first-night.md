@@ -26,17 +26,32 @@ A node must come back at the same address, so its port has to stay free while it
 
 ## Separate machines
 
-`docs/machines.md` has the one run, on 20 machines. The plan was to go on to 100 and then 1,000. Four requests over 45 minutes, for
-100, 100, 49 and 20 machines, found none free, so those runs and a repeat on the finished code are still to do.
+`docs/machines.md` has the runs on 79, 227 and 449 machines. Before them came one on 20, at `d46d789`: no violation, 1.61 times the bound with an early planner, and
+a failover of 0.72 s. It lost an origin's access log with that machine's power, which is why logs now lie with the records.
 
-What the run taught:
+Machines were the scarce thing. Seven requests over about three hours, for 100 down to 6, found none. The eighth got six, and that grid was grown in lots of 94, 201 and 328,
+of which a fifth never started. A lot of 699 was refused.
 
-- The expected trouble was a link on which control messages wait behind data, since the one-machine replay exempts them. It did not come: the
-  promises held, and failover took 0.72 s.
-- The night took 1.61 times its bound, against 1.375 for the same folder in virtual time without the power cuts. The new region's slots
-  stood idle from 15 s to about 110 s. Both runs used an early planner.
-- Records that lie on a machine are lost with its power. The origins' access logs and the histories should be synced, or kept
-  elsewhere, before a larger run is used to judge P4 or CPU.
+| Guess | What happened |
+|---|---|
+| Control messages stuck behind data would break leases. | They did not, at any size. |
+| Match latency can be read from a commit to the pilot's next binding. | That gave a median of 5.8 s. A pilot gets its next job while it uploads, so the binding comes *before* the commit. It is now timed from the program's end. |
+| Leaving the paths between regions at 6.9 Mb/s when the links went to 15 would not matter. | The planner measures each source, but it kept the new region on lenders at 40% of its link for 40 s at a time, with nothing coming from the origins. The one-machine shaper has no such paths, so nothing had tested it. A rate for each pair of regions, or two sources at once, is the next thing to build. |
+| The leader would be idle at 50 jobs a second. | It used about a core. The replay's users poll every task, which is the suspect; the profile that should have shown it was not taken. |
 
-For a run on 1,000: `generate ordeal --scale 5 --regions 7 --length 2 --data 0.25` should give a pilot to each machine, and keep the archive
-near 12 GB. That is worked out, not tried.
+The rush at time 0 is not only one machine's trouble. With a machine for each pilot, jobs in one region still waited 12 to 16 s to start, and one of its caches' machines was saturated about as long.
+
+## A rehearsal that went wrong usefully
+
+While no machines were to be had, the same shares ran in eight network namespaces, with `tbf` on the links and a small program adding round trips. Another benchmark saturated the disk
+meanwhile. Every promise held, but the matchmakers went through 80 terms and committed nothing for 70 s at a stretch. `bad-disks.md` has the fix.
+
+## Connections
+
+A 1,000-slot replay on a starved machine ran its proxy out of 20,000 files. A four-slot pilot held 26 connections, most of them to caches: every input of every starting job had dialled its own.
+
+| Option | Result |
+|---|---|
+| Close idle connections after a time | Not built: the peak comes in the first seconds, before any is idle. |
+| Fetch a job's inputs one at a time | Not built: it would slow jobs that fetch many small files over the link. |
+| **One handshake at a time to each cache; whoever waits takes the first connection that is free** | 17 connections, in one run of 100 slots each. The cache's benchmarks did not move. |
