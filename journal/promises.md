@@ -97,7 +97,25 @@ So `faults` alone is a weak check of repair and of P4's "once", and the full che
 
 ## The check of the second release
 
-`docs/promises.md` has the totals for `19f578b`: 43 replays, all on a saturated machine, with no violation and no overrun of P6 in 11,867 interruptions and moves.
+Commit `19f578b`, on a 32-core AMD EPYC virtual machine, with seeds that had not been run before. No run was repeated or left out. Generated
+scenarios were at `--scale 0.12 --regions 6 --length 0.5`, replayed with `--exit-on-save 10 --max-queued 300`. The machine was saturated in every run.
+
+| | `faults` 3001 to 3020 and `storm` 3001 to 3004, twelve at once | `faults` 3021 to 3028, eight on 14 cores | `hardships.py`, seed 3000, eleven on 18 cores |
+|---|---|---|---|
+| A sleeper woke late by, at p99 | 141 to 229 ms | 207 to 318 ms | 32 to 75 ms |
+| Violations of P1 to P5, counts or cache sizes | 0 | 0 | 0 |
+| Jobs committed | 19,794 | 6,704 | 3,127 |
+| Stale results rejected | 159 | 132 | 66 |
+| Submissions refused with a time | 30,336 | 13,813 | no limit set |
+| Tries charged to sound jobs | 0 | 0 | 0 |
+| Interruptions; moves by the scheduler | 3,147; 5,285 | 1,410; 1,209 | 382; 434 |
+| Those that broke P6 | 0 | 0 | 0 |
+| Those that cost more than a save, within P6's limits | 309 | 105 | 42 |
+
+In the first column, nearly all of the last row followed a fault of a whole region, which takes its checkpoints with it. On the most starved machine leaders
+were often replaced, commits paused for up to 10 s, and the replay twice found no leader to strike.
+
+The test of users passed on six seeds. So there was no violation, and no overrun of P6 in 11,867 interruptions and moves.
 The first release had 74 overruns in 1,489 under a like load, by a looser rule.
 
 Zero overruns could mean only that the excuses are wide, so the losses were sorted a second way, without the checker. In the 24 main runs, 304 losses exceeded
@@ -119,10 +137,26 @@ overrun in the 43 histories, a job whose old region was killed 1 s into a load o
 
 ### The repeat was not clean
 
-On `ecff71d`, with new seeds, the checker counted six overruns where 43 runs had shown none; `docs/promises.md` sorts them. The checker was left as it was.
+Commit `ecff71d`, with the same settings and new seeds: `faults` 4001 to 4010 and `storm` 4001 and 4002, twelve at once and saturated; then `hardships.py` 4000,
+with room. There was no violation of P1 to P5 in 13,229 commits, and no try was charged. The test of users passed on seeds 4001 to 4006.
+
+**The checker counted 6 of 6,063 interruptions and moves as breaking P6**, beside 130 within its limits:
+
+| Cases | What happened |
+|---|---|
+| 4 | The job's old region had been killed and restarted, and its caches still refused connections. The pilot gave up at once and began again. |
+| 1 | Both caches with the save died for good, after another attempt had loaded it and before that one had saved. |
+| 1 | 1.6 intervals were lost on the saturated machine, soon after one cache had restarted and behind a partition. The cause is not known. |
+
+The first five are the stated limit of caches that cannot be reached at the resume. The last may be a breach.
+
+The checker was left as it was.
 It gives a restarted cache a quarter of a lease to serve, which a starved machine exceeded, and it looks for a save only in the last attempt's region. Widening either
 after seeing the result would have hidden a real weakness: when caches refuse connections, the loader spends its three rounds without a pause. Those four jobs
 had 9 to 14 s between their binding and their start, and their caches were restarted within the first 1.2 s of it.
+
+`de717a1` makes the loader wait out its rounds. The same seeds were then run once more; `docs/promises.md` has the result. The four did not recur, nor did the unexplained one.
+But sleepers woke 74 to 92 ms late, against 156 to 194 before, so that run alone does not prove the fix; `checkpoint.TestALoadWaitsForCachesThatAreRestarting` holds it.
 
 ## What a replay cannot show
 
