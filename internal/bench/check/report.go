@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"fmt"
 	"maps"
-	"math"
 	"slices"
 
 	"example.org/tess/internal/bench/history"
@@ -83,7 +82,7 @@ func spread(samples []float64) (s Spread) {
 	for _, v := range samples {
 		s.Mean += v / float64(len(samples))
 	}
-	s.P99 = samples[int(math.Ceil(0.99*float64(len(samples))))-1]
+	s.P99 = quantiles(samples).P99
 	return s
 }
 
