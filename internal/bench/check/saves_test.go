@@ -78,6 +78,37 @@ func TestAFaultExcusesOnlyTheSavesThatItCost(t *testing.T) {
 	}
 }
 
+// The job moves to another region, is interrupted again there, and then begins from nothing.
+func TestAnOlderSaveIsExcusedOnlyWhileItIsTheOnlyOne(t *testing.T) {
+	for _, c := range []struct {
+		name, outcome string
+		worked        float64 // by the second attempt
+		saves         int
+		cut           bool // the first region, after the second attempt had loaded from it
+		overruns      int
+	}{
+		{"too soon to have saved", "lost", 1, 0, true, 0},
+		{"too soon to have stored its save", "lost", 1, 1, true, 0},
+		{"it saved on notice", "reclaimed", 1, 1, true, 1},
+		{"it must have saved", "lost", 1.5, 0, true, 1},
+		{"the old save was in reach", "lost", 1, 0, false, 1},
+	} {
+		st := interrupted(2, 0)
+		st.s.Regions = append(st.s.Regions, scenario.Region{Name: "far", CacheNodes: []scenario.CacheNode{{Name: "f"}}})
+		second := st.entries[len(st.entries)-1].Execution
+		second.ToS, second.ReachedS, second.Saves, second.Busy = 22.5+c.worked, 10+c.worked, c.saves, []scenario.Span{{From: 22.5, To: 22.5 + c.worked}}
+		st.a.Attempts[1].Region, st.a.Attempts[1].Outcome = "far", c.outcome
+		st.a.Attempts = append(st.a.Attempts, history.Attempt{ID: "1.0.3", Pilot: "q", Region: "far", BoundS: 26, EndedS: 40, Outcome: history.Succeeded})
+		st.add(41, history.Entry{Execution: &history.Execution{Job: "a", Attempt: "1.0.3", FromS: 27, ToS: 40}})
+		if c.cut {
+			st.add(23, history.Entry{Fault: &history.Fault{Event: scenario.Event{Action: scenario.Partition, DurationS: 100}, Nodes: []string{"0", "1", "p"}}})
+		}
+		if got := st.judge().Reclaims.OverOneSave; got != c.overruns {
+			t.Errorf("%s: %d overruns, not %d", c.name, got, c.overruns)
+		}
+	}
+}
+
 func TestEachBreachOfP6IsReported(t *testing.T) {
 	charged, preempted := interrupted(3, 1), interrupted(3, 2)
 	charged.a.Attempts[0].UsedTry, preempted.a.Attempts[0].Outcome = true, "stopped"
