@@ -23,10 +23,11 @@ const (
 type RegionData struct {
 	OriginBytes    int64   `json:"origin_bytes"`
 	DistinctBytes  int64   `json:"distinct_bytes"`
-	UnexcusedBytes int64   `json:"unexcused_bytes"` // refetched with no fault to explain it
-	BorrowedBytes  int64   `json:"borrowed_bytes"`  // from other regions' caches; not among the above
-	InboundBytes   int64   `json:"inbound_bytes"`   // counted on the link
-	LinkBusy       float64 `json:"link_busy"`       // inbound, from its first pilot's arrival to the end
+	UnexcusedBytes int64   `json:"unexcused_bytes"`     // refetched with no fault to explain it
+	BorrowedBytes  int64   `json:"borrowed_bytes"`      // from other regions' caches; not among the above
+	EvictedBound   int64   `json:"evicted_bound_bytes"` // came again from anywhere, unexcused, having left while a job that reads them was bound
+	InboundBytes   int64   `json:"inbound_bytes"`       // counted on the link
+	LinkBusy       float64 `json:"link_busy"`           // inbound, from its first pilot's arrival to the end
 }
 
 type blockID struct {
@@ -82,8 +83,11 @@ func (n *Night) checkFetches(r *Report) {
 	}
 }
 
-// tally sums the fetches that count: all their bytes, the distinct ones, and the repeats that nothing excuses.
-func tally(blocks map[blockID][]fetch, excuses []excuse, counts func(fetch) bool) (all, distinct, unexcused int64) {
+// sums are the bytes of some fetches: all, the distinct ones, the repeats that nothing excuses, and those of them that a bound job should have kept.
+type sums struct{ all, distinct, unexcused, bound int64 }
+
+// tally adds up the fetches that count.
+func tally(blocks map[blockID][]fetch, excuses []excuse, claims map[*scenario.File][]claim, counts func(fetch) bool) (s sums) {
 	for id, fetches := range blocks {
 		fresh, left, before := min(scenario.ChunkBytes, id.file.Size-id.index*scenario.ChunkBytes), slices.Clone(excuses), 0.0
 		for _, f := range fetches {
@@ -91,25 +95,30 @@ func tally(blocks map[blockID][]fetch, excuses []excuse, counts func(fetch) bool
 				continue
 			}
 			first := min(fresh, f.bytes)
-			fresh, all, distinct = fresh-first, all+f.bytes, distinct+first
+			fresh, s.all, s.distinct = fresh-first, s.all+f.bytes, s.distinct+first
 			if first < f.bytes {
 				if k := slices.IndexFunc(left, func(e excuse) bool { return e.covers(id.file, before, f.t) }); k >= 0 {
 					left[k].fetches--
-				} else {
-					unexcused += f.bytes - first
+				} else if s.unexcused += f.bytes - first; lostWhileBound(claims[id.file], id.index, before, f.t) {
+					s.bound += f.bytes - first
 				}
 			}
 			before = f.t
 		}
 	}
-	return all, distinct, unexcused
+	return s
 }
 
 func (n *Night) regionData(region scenario.Region, blocks map[blockID][]fetch, borrowed int64) (d RegionData) {
 	excuses := n.excuses(region)
-	d.BorrowedBytes = borrowed
-	d.OriginBytes, d.DistinctBytes, d.UnexcusedBytes = tally(blocks, excuses, func(f fetch) bool { return f.fromOrigin })
-	_, held, repeated := tally(blocks, slices.Concat(excuses, n.brokenLoans(region)), func(fetch) bool { return true })
+	origins := tally(blocks, excuses, nil, func(f fetch) bool { return f.fromOrigin })
+	anywhere := tally(blocks, slices.Concat(excuses, n.brokenLoans(region)), n.claims(region), func(fetch) bool { return true })
+	d = RegionData{OriginBytes: origins.all, DistinctBytes: origins.distinct, UnexcusedBytes: origins.unexcused, BorrowedBytes: borrowed, EvictedBound: anywhere.bound}
+	held, repeated := anywhere.distinct, anywhere.unexcused
+	if float64(d.EvictedBound) > brokenAllowance*float64(held) {
+		n.violate("P4", "blocks of bound jobs were evicted", "%s held %d bytes, and %d came again that it had lost while a job that reads them was bound there",
+			region.Name, held, d.EvictedBound)
+	}
 	allowance := brokenAllowance
 	if float64(held) > crowded*float64(region.CacheBytes()) {
 		allowance = evictionAllowance
