@@ -118,6 +118,23 @@ def pairs(rng: random.Random) -> Night:
     return n
 
 
+def dense(rng: random.Random) -> Night:
+    """The same with nearly twice the pairs, of more users, through one cache in each region."""
+    n = Night(rng, 40, caches=1, cache_bytes=12 * MB)
+    files = dataset(n, "d", 40, MB, spread=0)
+    for _ in range(11):
+        task(n, [rng.sample(files, 2) for _ in range(20)], 3)
+    return n
+
+
+def mixed(rng: random.Random) -> Night:
+    """The hardships' own load on forty files: one or two at random for each job, some streamed, and half arriving later."""
+    n = Night(rng, 30, cache_bytes=6 * MB)
+    n.load(files=40, size=MB, warm=0)
+    n.churn(3)
+    return n
+
+
 def splits(rng: random.Random) -> Night:
     """One region, and six users who split a dataset of four times its caches in different ways, one of them backwards."""
     n = Night(rng, 60, regions=1, caches=3, pilots=6, cache_bytes=5 * MB)
@@ -217,7 +234,9 @@ def lopsided(rng: random.Random) -> Night:
 
 
 def main(folder: str, seed: str) -> None:
-    builders: list[Callable[[random.Random], Night]] = [pairs, splits, scattered, popular, late, sparse, giants, reclaimed, lopsided]
+    builders: list[Callable[[random.Random], Night]] = [
+        pairs, dense, mixed, splits, scattered, popular, late, sparse, giants, reclaimed, lopsided,
+    ]
     for build in builders:
         rng = random.Random(build.__name__ + seed)
         while (witness := Witness(night := build(rng))).ratio > PROVED:
