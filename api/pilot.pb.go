@@ -428,6 +428,7 @@ type Usage struct {
 	Saves           uint32                 `protobuf:"varint,8,opt,name=saves,proto3" json:"saves,omitempty"`
 	SavedS          float64                `protobuf:"fixed64,9,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`          // run time covered by its newest save, earlier attempts included
 	SaveBytes       int64                  `protobuf:"varint,10,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"` // of the state in its newest save
+	Unsaved         string                 `protobuf:"bytes,11,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                       // why it computes without its saves being kept, while it does
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -523,6 +524,13 @@ func (x *Usage) GetSaveBytes() int64 {
 		return x.SaveBytes
 	}
 	return 0
+}
+
+func (x *Usage) GetUnsaved() string {
+	if x != nil {
+		return x.Unsaved
+	}
+	return ""
 }
 
 type Report struct {
@@ -878,7 +886,7 @@ func (x *Binding) GetImage() *Input {
 type Resume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Caches        []*Node                `protobuf:"bytes,2,rep,name=caches,proto3" json:"caches,omitempty"` // of the region where it ran
+	Caches        []*Node                `protobuf:"bytes,2,rep,name=caches,proto3" json:"caches,omitempty"` // of the region where it ran, unless a newer attempt names them
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1457,7 +1465,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x13\n" +
-	"\x0fPHASE_UPLOADING\x10\x03\"\x92\x02\n" +
+	"\x0fPHASE_UPLOADING\x10\x03\"\xac\x02\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -1470,7 +1478,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\asaved_s\x18\t \x01(\x01R\x06savedS\x12\x1d\n" +
 	"\n" +
 	"save_bytes\x18\n" +
-	" \x01(\x03R\tsaveBytesJ\x04\b\a\x10\b\"\xdc\x01\n" +
+	" \x01(\x03R\tsaveBytes\x12\x18\n" +
+	"\aunsaved\x18\v \x01(\tR\aunsavedJ\x04\b\a\x10\b\"\xdc\x01\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12'\n" +

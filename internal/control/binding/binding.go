@@ -15,7 +15,7 @@ import (
 	"example.org/tess/internal/control/queue"
 )
 
-// maxResumes bounds how many earlier attempts a pilot asks about.
+// maxResumes is how many earlier attempts that are known to have saved a binding names. A cache keeps fewer.
 const maxResumes = 16
 
 // A Builder reads bindings from one snapshot. It keeps what a task's jobs share, so use one for a whole batch.
@@ -115,13 +115,24 @@ func (b *Builder) input(id uint64) (*api.Input, error) {
 // resumes names the earlier attempts that may have saved. One that was lost may have saved without telling.
 // What came before a failure of the program is kept too: the next try goes on from its last save.
 func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run) (resumes []*api.Resume) {
+	saved, named := 0, map[string]bool{}
 	for _, run := range slices.Backward(earlier) {
 		a := run.GetAttempt()
+		told := a.GetUsage().GetSaves() > 0
 		untold := run.Live() || a.GetOutcome() == api.Outcome_OUTCOME_LOST || a.GetOutcome() == api.Outcome_OUTCOME_STOPPED
-		if a.GetId().GetAttempt() >= id.GetAttempt() || a.GetUsage().GetSaves() == 0 && (!untold || len(resumes) >= maxResumes) {
+		if a.GetId().GetAttempt() >= id.GetAttempt() || !told && !untold {
 			continue
 		}
-		resumes = append(resumes, &api.Resume{Attempt: a.GetId().GetAttempt(), Caches: b.directory.Servers(api.Role_ROLE_CACHE, a.GetRegion())})
+		r := &api.Resume{Attempt: a.GetId().GetAttempt()}
+		if !named[a.GetRegion()] {
+			r.Caches, named[a.GetRegion()] = b.directory.Servers(api.Role_ROLE_CACHE, a.GetRegion()), true
+		}
+		resumes = append(resumes, r)
+		if told {
+			if saved++; saved == maxResumes {
+				break
+			}
+		}
 	}
 	return resumes
 }

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net/http"
 	"time"
 
@@ -64,7 +65,7 @@ func (c *Client) Close() {
 type MissCounter interface{ Missed(bytes int64) }
 
 // Copy writes length bytes of a file, from offset, to w. Only verified bytes are written,
-// and memory does not grow with length. It waits out trouble, so its
+// and memory does not grow with length. It waits out trouble for up to the grid's max_wait, so its
 // error is ctx's, or w's, or ErrUnreachable, or one for which content.Permanent is true.
 func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
 	entry := in.GetFile()
@@ -75,6 +76,13 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, l
 	if counter, ok := w.(MissCounter); ok {
 		r.fetch.Missed = counter.Missed
 	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	r.maxWait = cmp.Or(api.Duration(c.directory().GetLayout().GetSettings().GetMaxWaitS()), math.MaxInt64)
+	r.starving = time.AfterFunc(r.maxWait, func() {
+		cancel(fmt.Errorf("read %s: no origin has sent any of it for the grid's max_wait: %w", entry.GetPath(), content.ErrUnavailable))
+	})
+	defer r.starving.Stop()
 	corrupt, deadline := 0, time.Time{}
 	for failures := 0; r.at < r.end; failures++ {
 		before := r.at
@@ -84,7 +92,7 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, l
 		case err == nil:
 			return nil
 		case ctx.Err() != nil:
-			return ctx.Err()
+			return context.Cause(ctx)
 		case final(err):
 			return fmt.Errorf("read %s: %w", entry.GetPath(), err)
 		case r.at > before:
@@ -98,8 +106,8 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, l
 		case time.Now().After(deadline):
 			return fmt.Errorf("%w in region %s: %w", ErrUnreachable, c.region, err)
 		}
-		if err := dial.Pause(ctx, failures, min(Patience(c.directory())/2, time.Second)); err != nil {
-			return err
+		if dial.Pause(ctx, failures, min(Patience(c.directory())/2, time.Second)) != nil {
+			return context.Cause(ctx)
 		}
 	}
 	return nil
@@ -146,6 +154,8 @@ type read struct {
 	w        io.Writer
 	at, end  int64
 	writeErr error
+	starving *time.Timer // ends the read after maxWait with no block
+	maxWait  time.Duration
 }
 
 func (r *read) deliver(file content.File, b content.Block) error {
@@ -153,6 +163,8 @@ func (r *read) deliver(file content.File, b content.Block) error {
 	start := b.Index * content.BlockSize
 	data := b.Data[r.at-start : min(r.end-start, int64(len(b.Data)))]
 	r.at += int64(len(data))
+	r.starving.Stop()
 	_, r.writeErr = r.w.Write(data)
+	r.starving.Reset(r.maxWait)
 	return r.writeErr
 }

@@ -13,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/node/nodetest"
@@ -30,6 +31,15 @@ type testCache struct {
 func (c *testCache) Reserve(bytes int64) error { c.reserved.Add(bytes); return nil }
 func (c *testCache) Release(bytes int64)       { c.reserved.Add(-bytes) }
 
+func (c *testCache) path(id *api.AttemptID, serial uint64, p *parcel.Parcel) string {
+	return (&vault{dir: c.Dir + "/checkpoints"}).path(job{id.Task, id.Job}, Version{id.Attempt, serial, p.Hash})
+}
+
+func (c *testCache) has(id *api.AttemptID, serial uint64, p *parcel.Parcel) bool {
+	_, err := os.Stat(c.path(id, serial, p))
+	return err == nil
+}
+
 type region struct {
 	*nodetest.Grid
 	t      testing.TB
@@ -42,10 +52,14 @@ func newRegion(t testing.TB, caches int) *region {
 	for i := range caches {
 		r.start(&testCache{Node: &node.Node{Name: fmt.Sprint("cache-", i)}})
 	}
-	client := &http.Client{Transport: r.Matchmaker.Dialer.Bulk(api.Role_ROLE_CACHE)}
-	t.Cleanup(client.CloseIdleConnections)
-	r.client = NewClient(client, "r0", r.Directory)
+	toCaches := r.Matchmaker.Dialer.Bulk(api.Role_ROLE_CACHE)
+	t.Cleanup(toCaches.CloseIdleConnections)
+	r.client = r.newClient(toCaches)
 	return r
+}
+
+func (r *region) newClient(toCaches http.RoundTripper) *Client {
+	return NewClient(&http.Client{Transport: toCaches}, "r0", r.Directory)
 }
 
 func (r *region) start(c *testCache) {
@@ -84,10 +98,7 @@ func (r *region) save(id *api.AttemptID, serial uint64, on ...*testCache) {
 	p := state(id, serial).Parcel(r.t)
 	r.check(r.client.Save(r.t.Context(), r.capability(id), id, serial, p))
 	for _, c := range on {
-		waittest.Until(r.t, "a copy on "+c.Name, func() bool {
-			_, err := os.Stat((&vault{dir: c.Dir + "/checkpoints"}).path(job{id.Task, id.Job}, Version{id.Attempt, serial, p.Hash}))
-			return err == nil
-		})
+		waittest.Until(r.t, "a copy on "+c.Name, func() bool { return c.has(id, serial, p) })
 	}
 }
 
@@ -129,6 +140,7 @@ func TestTheNewestSaveOfTheNamedAttemptsIsResumed(t *testing.T) {
 }
 
 func TestALostOrDamagedCopyMeansTheOtherOrAnOlderOne(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 3)
 	first, second, third := r.keeper(0, 0), r.keeper(0, 1), r.keeper(0, 2)
 	r.save(attempt(0, 1), 1, first, second)
@@ -145,24 +157,26 @@ func TestALostOrDamagedCopyMeansTheOtherOrAnOlderOne(t *testing.T) {
 	r.mustResume(0, []uint32{1}, 0, 0)
 }
 
-func TestACacheThatNeverAnswersDelaysNoSave(t *testing.T) {
+func TestACacheThatNeverAnswersDelaysOnlyOneSave(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 1)
 	r.Join(&api.Node{Name: "frozen", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 400 * limit}, "") // listens, and no more
-	r.save(attempt(0, 1), 1)
-	if r.client.targets(attempt(0, 1))[0].Name != "frozen" {
-		t.Fatal("Save waited until the frozen cache was given up on")
-	}
-	r.mustResume(0, []uint32{1}, 1, 1)
+	pilot, network := r.troubled()
+	pilot.save(attempt(0, 1), 1)
+	// From here on not even the client's patience ends a request to it.
+	network.troubles.Store(r.Directory().Node("frozen").Address, func(*http.Request) error {
+		<-t.Context().Done()
+		return os.ErrDeadlineExceeded
+	})
+	pilot.save(attempt(0, 1), 2)
+	r.mustResume(0, []uint32{1}, 1, 2)
 }
 
-func TestSpaceIsBoundedAndTheOldestGo(t *testing.T) {
+func TestARestartedCacheCountsWhatItHolds(t *testing.T) {
 	r := newRegion(t, 1)
 	c := r.keeper(0, 0)
-	for job := range uint32(50) {
+	for job := range uint32(16) {
 		r.save(attempt(job, 1), 1)
-		if c.reserved.Load() > limit {
-			t.Fatalf("%d bytes are reserved, past the limit", c.reserved.Load())
-		}
 	}
 	before := c.reserved.Load()
 	c.stop()
@@ -170,13 +184,7 @@ func TestSpaceIsBoundedAndTheOldestGo(t *testing.T) {
 	if c.reserved.Load() != before {
 		t.Fatalf("%d bytes are reserved after a restart, and were %d", c.reserved.Load(), before)
 	}
-	r.mustResume(0, []uint32{1}, 0, 0)
-	r.mustResume(49, []uint32{1}, 1, 1)
-	id := attempt(49, 1)
-	if r.client.Save(t.Context(), r.capability(id), id, 2, parceltest.Files{"f": make([]byte, limit)}.Parcel(t)) == nil {
-		t.Fatal("a save past the limit was taken")
-	}
-	r.mustResume(49, []uint32{1}, 1, 1)
+	r.mustResume(0, []uint32{1}, 1, 1)
 }
 
 func TestACapabilityReachesOnlyItsOwnJobAndAttempt(t *testing.T) {
@@ -211,7 +219,7 @@ func (c *countingBodies) RoundTrip(r *http.Request) (*http.Response, error) {
 func TestFinishedStepsAreSentOnce(t *testing.T) {
 	r, id := newRegion(t, 1), attempt(0, 1)
 	sent := &countingBodies{RoundTripper: r.Matchmaker.Dialer.Bulk(api.Role_ROLE_CACHE)}
-	r.client = NewClient(&http.Client{Transport: sent}, "r0", r.Directory)
+	r.client = r.newClient(sent)
 	files := parceltest.Files{"first": parceltest.Noise("first", leastDelta)}
 	save := func(step uint64) {
 		name := fmt.Sprint("steps/", step)
@@ -266,7 +274,7 @@ func TestAnEmptyCacheDoesNotSpeakForTwoSlowOnes(t *testing.T) {
 	transport := &lateCaches{RoundTripper: direct}
 	transport.late.Store(r.keeper(0, 0).Address, true)
 	transport.late.Store(r.keeper(0, 1).Address, true)
-	r.client = NewClient(&http.Client{Transport: transport}, "r0", r.Directory)
+	r.client = r.newClient(transport)
 	r.mustResume(0, []uint32{1}, 1, 1)
 }
 
@@ -279,10 +287,10 @@ func (r *region) through(before func(*http.Request)) *region {
 	direct := r.Matchmaker.Dialer.Bulk(api.Role_ROLE_CACHE)
 	r.t.Cleanup(direct.CloseIdleConnections)
 	seen := *r
-	seen.client = NewClient(&http.Client{Transport: roundTripper(func(req *http.Request) (*http.Response, error) {
+	seen.client = r.newClient(roundTripper(func(req *http.Request) (*http.Response, error) {
 		before(req)
 		return direct.RoundTrip(req)
-	})}, "r0", r.Directory)
+	}))
 	return &seen
 }
 

@@ -29,7 +29,8 @@ type overlap struct {
 	Has  []bool  `json:"has"`
 }
 
-func (c *Client) send(ctx context.Context, address, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel, patience time.Duration) error {
+func (c *Client) send(ctx context.Context, address, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel) error {
+	patience := c.patience()
 	req := pulse.Request{Address: address, Path: Version{id.GetAttempt(), serial, p.Hash}.path(id), Token: capability}
 	if p.Size >= leastDelta && len(p.Files) > 1 {
 		if err := c.sendDelta(ctx, req, p, patience); pulse.Status(err) == 0 {
@@ -136,5 +137,5 @@ func (s *Server) receive(r *http.Request, heart *pulse.Heart, j job, v Version) 
 		defer b.Close()
 		files = b.fill(m, files)
 	}
-	return s.vault.put(j, v, m, heart.Watch(files))
+	return s.vault.put(j, v, m, heart.Watch(files), time.Now().Add(-keptLeases*s.node.Directory().Lease()))
 }

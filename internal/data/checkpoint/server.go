@@ -18,8 +18,12 @@ import (
 	"example.org/tess/internal/node"
 )
 
-// A checkpoint that is neither replaced nor discarded goes after this many leases: a day by default.
-const lifeInLeases = 1440
+const (
+	// A checkpoint that is neither replaced nor discarded goes after this many leases: a day by default.
+	lifeInLeases = 1440
+	// For this many it does not give way to another job's. After that its job may well have been cancelled, or have moved.
+	keptLeases = 60
+)
 
 // Server keeps checkpoints in a cache's process.
 type Server struct {
@@ -29,8 +33,8 @@ type Server struct {
 
 // NewServer mounts the service on n. It keeps at most limit bytes in dir, all reserved from room.
 func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error) {
-	v, err := openVault(dir, limit, room)
-	if err != nil {
+	v := newVault(dir, limit, room)
+	if err := v.scan(); err != nil {
 		return nil, fmt.Errorf("open checkpoints: %w", err)
 	}
 	s := &Server{n, v}
@@ -121,6 +125,8 @@ func (s *Server) save(w http.ResponseWriter, r *http.Request, j job, attempt uin
 	case err == nil:
 	case errors.Is(err, parcel.ErrCorrupt):
 		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
+	case errors.Is(err, errPastLimit):
+		http.Error(w, err.Error(), http.StatusRequestEntityTooLarge)
 	default:
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 	}

@@ -21,6 +21,11 @@ const (
 	keptAttempts = 3
 )
 
+var (
+	errPastLimit = errors.New("past this cache's limit")
+	errFull      = errors.New("this cache's room for checkpoints, a quarter of its --size, is full of other jobs' last saves")
+)
+
 // Room is the disk space that checkpoints share with a cache's blocks.
 type Room interface {
 	Reserve(bytes int64) error
@@ -37,7 +42,8 @@ type saved struct {
 	Version
 	size  int64
 	at    time.Time
-	place *list.Element // in vault.byAge
+	in    *list.List
+	place *list.Element
 }
 
 // vault keeps each checkpoint in a file that is named for it, and gets that name only once whole.
@@ -47,28 +53,33 @@ type vault struct {
 	limit int64
 	room  Room
 
-	mu    sync.Mutex
-	jobs  map[job][]*saved // in attempt order
-	byAge list.List        // oldest first
-	used  int64            // with the saves that are still arriving
+	mu      sync.Mutex
+	jobs    map[job][]*saved // in attempt order
+	last    list.List        // each job's best save, oldest first
+	outdone list.List        // the others, which are only to fall back on
+	used    int64            // with the saves that are still arriving
 }
 
-func openVault(dir string, limit int64, room Room) (*vault, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
+func newVault(dir string, limit int64, room Room) *vault {
+	return &vault{dir: dir, limit: limit, room: room, jobs: map[job][]*saved{}}
+}
+
+// scan takes up the saves that are on disk. It comes before any other call.
+func (v *vault) scan() error {
+	if err := os.MkdirAll(v.dir, 0o700); err != nil {
+		return err
 	}
-	entries, err := os.ReadDir(dir)
+	entries, err := os.ReadDir(v.dir)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	v := &vault{dir: dir, limit: limit, room: room, jobs: map[job][]*saved{}}
 	var found []*saved
 	for _, e := range entries {
 		s, hash := &saved{}, ""
 		_, badName := fmt.Sscanf(e.Name(), nameFormat, &s.task, &s.job.job, &s.Attempt, &s.Serial, &hash)
 		info, gone := e.Info()
 		if errors.Join(badName, gone, s.Hash.UnmarshalText([]byte(hash))) != nil {
-			_ = os.Remove(filepath.Join(dir, e.Name())) // unfinished, or of another format
+			_ = os.Remove(filepath.Join(v.dir, e.Name())) // unfinished, or of another format
 			continue
 		}
 		s.size, s.at = info.Size(), info.ModTime()
@@ -76,21 +87,27 @@ func openVault(dir string, limit int64, room Room) (*vault, error) {
 	}
 	slices.SortFunc(found, func(a, b *saved) int { return a.at.Compare(b.at) })
 	for _, s := range found {
-		if v.reserve(s.job, s.size) == nil {
+		if v.reserve(s.job, s.size, 0, s.at) == nil {
 			v.add(s)
 		} else {
 			_ = os.Remove(v.path(s.job, s.Version))
 		}
 	}
-	return v, nil
+	return nil
 }
 
 func (v *vault) path(j job, version Version) string {
 	return filepath.Join(v.dir, fmt.Sprintf(nameFormat, j.task, j.job, version.Attempt, version.Serial, version.Hash))
 }
 
-func (v *vault) put(j job, version Version, m *parcel.Manifest, r io.Reader) error {
-	if err := v.reserve(j, m.Size); err != nil {
+// put keeps a save. Other jobs' last saves give way to it only if they are from before stale.
+func (v *vault) put(j job, version Version, m *parcel.Manifest, r io.Reader, stale time.Time) error {
+	// A save arrives beside the one that it replaces, so new jobs must leave room for that.
+	var margin int64
+	if len(v.versions(j)) == 0 {
+		margin = max(m.Size, v.limit/8)
+	}
+	if err := v.reserve(j, m.Size, margin, stale); err != nil {
 		return err
 	}
 	f, err := os.CreateTemp(v.dir, "arriving-")
@@ -119,25 +136,29 @@ func (v *vault) keep(file string, s *saved) error {
 	return err
 }
 
-// reserve makes room for a save of job j by dropping the oldest. Its own newest stays, in case this one fails.
-func (v *vault) reserve(j job, size int64) error {
+// reserve makes room for a save of job j and a margin. The job's own last save stays, in case this one fails.
+func (v *vault) reserve(j job, size, margin int64, stale time.Time) error {
 	if size > v.limit/2 {
-		return fmt.Errorf("a checkpoint of %d bytes is past this cache's limit of %d", size, v.limit/2)
+		return fmt.Errorf("a checkpoint of %d bytes is %w of %d, an eighth of its --size", size, errPastLimit, v.limit/2)
 	}
 	v.mu.Lock()
-	for e := v.byAge.Front(); e != nil && v.used+size > v.limit; {
+	full := func() bool { return v.used+size+margin > v.limit }
+	for full() && v.outdone.Len() > 0 {
+		v.remove(v.outdone.Front().Value.(*saved))
+	}
+	for e := v.last.Front(); e != nil && full() && !e.Value.(*saved).at.After(stale); {
 		s := e.Value.(*saved)
-		if e = e.Next(); s.job != j || s != v.jobs[j][len(v.jobs[j])-1] {
+		if e = e.Next(); s.job != j {
 			v.remove(s)
 		}
 	}
-	fits := v.used+size <= v.limit
+	fits := !full()
 	if fits {
 		v.used += size
 	}
 	v.mu.Unlock()
 	if !fits {
-		return errors.New("too many checkpoints are arriving at once")
+		return errFull
 	}
 	err := v.room.Reserve(size)
 	if err != nil {
@@ -174,17 +195,31 @@ func (v *vault) add(s *saved) {
 			loser = s
 		}
 	}
-	s.place = v.byAge.PushBack(s)
+	s.moveTo(&v.last)
 	v.jobs[s.job] = slices.Insert(all, i, s)
 	if loser != nil {
 		v.remove(loser)
 	}
+	all = v.jobs[s.job]
+	for _, o := range all[:len(all)-1] {
+		o.moveTo(&v.outdone)
+	}
+}
+
+func (s *saved) moveTo(l *list.List) {
+	if s.in == l {
+		return
+	}
+	if s.in != nil {
+		s.in.Remove(s.place)
+	}
+	s.in, s.place = l, l.PushBack(s)
 }
 
 // remove needs v.mu. A load that has the file open is not disturbed.
 func (v *vault) remove(s *saved) {
 	_ = os.Remove(v.path(s.job, s.Version))
-	v.byAge.Remove(s.place)
+	s.in.Remove(s.place)
 	if v.jobs[s.job] = slices.DeleteFunc(v.jobs[s.job], func(o *saved) bool { return o == s }); len(v.jobs[s.job]) == 0 {
 		delete(v.jobs, s.job)
 	}
@@ -215,8 +250,10 @@ func (v *vault) discard(j job, attempt uint32) {
 func (v *vault) expire(before time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for e := v.byAge.Front(); e != nil && e.Value.(*saved).at.Before(before); e = v.byAge.Front() {
-		v.remove(e.Value.(*saved))
+	for e := v.last.Front(); e != nil && e.Value.(*saved).at.Before(before); e = v.last.Front() {
+		for j := e.Value.(*saved).job; len(v.jobs[j]) > 0; {
+			v.remove(v.jobs[j][0])
+		}
 	}
 }
 

@@ -58,6 +58,12 @@ func (c *Client) Shun(address string, d time.Duration) {
 	c.server(address).shunned.Store(&until)
 }
 
+// Shunned reports whether a server has failed and not been readmitted.
+func (c *Client) Shunned(address string) bool { return c.server(address).shunned.Load() != nil }
+
+// Readmit puts a server back in its place in Prefer.
+func (c *Client) Readmit(address string) { c.server(address).shunned.Store(nil) }
+
 // Prefer moves the shunned servers to the end, in place. One whose time is up
 // is probed in the background, so that no real request pays for finding out.
 func (c *Client) Prefer(nodes []*api.Node, patience time.Duration) []*api.Node {
@@ -86,7 +92,7 @@ func (c *Client) Probe(ctx context.Context, address string, patience time.Durati
 	if resp, err := c.Do(req, patience); err == nil {
 		_, _ = io.Copy(io.Discard, resp.Body)
 		_ = resp.Body.Close()
-		c.server(address).shunned.Store(nil)
+		c.Readmit(address)
 	}
 }
 
@@ -98,8 +104,9 @@ func (c *Client) Do(req *http.Request, patience time.Duration) (*http.Response, 
 	caller, address := req.Context(), req.URL.Host
 	ctx, cancel := context.WithCancelCause(caller)
 	w := &watch{server: c.server(address), patience: patience, cancel: cancel}
+	w.gaveUp = func() bool { return errors.Is(context.Cause(ctx), ErrSilent) }
 	w.explain = func(err error) error {
-		if errors.Is(context.Cause(ctx), ErrSilent) {
+		if w.gaveUp() {
 			err = ErrSilent
 		}
 		if caller.Err() == nil {
@@ -136,6 +143,7 @@ type watch struct {
 	server   *server
 	patience time.Duration
 	cancel   context.CancelCauseFunc
+	gaveUp   func() bool
 	explain  func(error) error
 
 	mu      sync.Mutex
@@ -222,7 +230,8 @@ func (b *responseBody) Read(p []byte) (int, error) {
 	if n > 0 {
 		b.watch.server.heard.Add(1)
 	}
-	if err != nil && !errors.Is(err, io.EOF) {
+	// A server may end its answer cleanly on hearing that the request was given up.
+	if err != nil && (!errors.Is(err, io.EOF) || b.watch.gaveUp()) {
 		err = b.watch.explain(err)
 	}
 	return n, err

@@ -25,7 +25,7 @@ type Options struct {
 	Stdout, Stderr io.Writer
 }
 
-// Attempt is one run of a job. Usage and Peek may be called at any time; Run once, and then Close.
+// Attempt is one run of a job. Run is called once, and then Close; the other methods at any time.
 type Attempt struct {
 	runner *Runner
 	b      *api.Binding
@@ -62,6 +62,13 @@ func (r *Runner) NewAttempt(b *api.Binding, opts Options) *Attempt {
 
 // Usage is what the attempt has used so far.
 func (a *Attempt) Usage() *api.Usage { return a.meter.usage() }
+
+// Movable reports whether the job could leave now and lose nothing. One that saves only between steps
+// would lose the one that it is in.
+func (a *Attempt) Movable() bool { return a.b.GetProgram().GetCheckpoint() != "" && a.meter.saving() }
+
+// Starved is how long the job has now been waiting for data without getting any.
+func (a *Attempt) Starved() time.Duration { return a.meter.starved() }
 
 // Peek answers a question about what the job has printed so far.
 func (a *Attempt) Peek(q *api.Peek) *api.Peeked {
@@ -133,7 +140,7 @@ func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
 	ctx, cancel := a.opts.Notice.Before(parent, share)
 	defer cancel(nil)
 
-	a.saver = newSaver(parent, a)
+	a.saver = newSaver(parent, a, cancel)
 	defer a.saver.stop()
 	defer a.vacate()
 	if err = a.prepare(ctx); err == nil {

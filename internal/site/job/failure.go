@@ -44,7 +44,8 @@ func Explain(report *api.Report, err error) {
 	if f, ok := errors.AsType[*failure](err); ok {
 		report.Outcome, report.ExitCode = f.outcome, int32(f.exitCode)
 	}
-	// File names get here, and a report that is not UTF-8 could never be sent.
-	text := err.Error()
-	report.Reason = strings.ToValidUTF8(text[:min(len(text), 1000)], "?")
+	report.Reason = brief(err.Error())
 }
+
+// brief fits text for a report. File names get here, and a report that is not UTF-8 could never be sent.
+func brief(text string) string { return strings.ToValidUTF8(text[:min(len(text), 1000)], "?") }

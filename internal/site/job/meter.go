@@ -3,6 +3,7 @@ package job
 import (
 	"context"
 	"io"
+	"strings"
 	"sync"
 	"time"
 
@@ -20,6 +21,7 @@ type meter struct {
 	waiters    int
 	waitingAt  time.Time
 	waited     time.Duration
+	stirred    time.Time // when a wait last began or ended
 	cpu        time.Duration
 	peakMemory int64
 	read       int64
@@ -27,6 +29,8 @@ type meter struct {
 	saves      uint32
 	saveBytes  int64
 	saved      time.Duration
+	advanced   bool // a save holds progress of this attempt's own
+	unsaved    string
 }
 
 func newMeter(source stream.Source) *meter { return &meter{source: source, start: time.Now()} }
@@ -38,6 +42,7 @@ func (m *meter) usage() *api.Usage {
 	return &api.Usage{
 		WallS: time.Since(m.start).Seconds(), CpuS: m.cpu.Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
 		ReadBytes: m.read, MissedBytes: m.missed, Saves: m.saves, SavedS: m.saved.Seconds(), SaveBytes: m.saveBytes,
+		Unsaved: m.unsaved,
 	}
 }
 
@@ -55,7 +60,19 @@ func (m *meter) wait(change int) {
 	if m.waiters > 0 {
 		m.waited += now.Sub(m.waitingAt)
 	}
-	m.waiters, m.waitingAt = m.waiters+change, now
+	if m.waiters, m.waitingAt = m.waiters+change, now; change != 0 {
+		m.stirred = now
+	}
+}
+
+// starved is how long the job has waited without getting a byte.
+func (m *meter) starved() time.Duration {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.waiters == 0 {
+		return 0
+	}
+	return time.Since(m.stirred)
 }
 
 func (m *meter) stalled() time.Duration {
@@ -72,15 +89,34 @@ func (m *meter) ran(result sandbox.Result) {
 	m.peakMemory = max(m.peakMemory, result.PeakMemory)
 }
 
-// noteSave records that some progress is safe, by count new saves.
-func (m *meter) noteSave(p progress, count uint32) {
+// noteSave records that some progress is safe, in a save that this attempt has stored or else in the one that it loaded.
+func (m *meter) noteSave(p progress, stored bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.saves += count
+	if stored {
+		m.saves++
+		m.advanced = m.advanced || p.position > 0
+	}
 	m.saved, m.saveBytes = p.ran, 0
 	for _, f := range p.state {
 		m.saveBytes += f.size
 	}
+}
+
+// noteUnsaved records why the job goes on without saves, or with nil that it no longer does.
+func (m *meter) noteUnsaved(err error) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.unsaved = ""; err != nil {
+		m.unsaved = brief(strings.ReplaceAll(err.Error(), "\n", "; "))
+	}
+}
+
+// saving reports whether the attempt has stored progress of its own, and still does.
+func (m *meter) saving() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.advanced && m.unsaved == ""
 }
 
 // Copy is the source's, for a program that waits on it.

@@ -114,8 +114,8 @@ func (a *Attempt) resume(ctx context.Context) error {
 	if err == nil {
 		found, err = readSave(loaded.Manifest, dir, a.plan.steps())
 	}
-	if errors.Is(err, errDamaged) {
-		return err
+	if errors.Is(err, errDamaged) || errors.Is(err, parcel.ErrLocal) {
+		return err // the save is sound, and another machine can take it up
 	}
 	if found == nil {
 		if !errors.Is(err, checkpoint.ErrNone) && ctx.Err() == nil {
@@ -134,7 +134,9 @@ func (a *Attempt) resume(ctx context.Context) error {
 		}
 	}
 	a.progress = found.progress
-	a.meter.noteSave(a.progress, 0)
+	a.meter.noteSave(a.progress, false)
+	// The loaded copy may be the last, or lie in a region that is about to go.
+	a.save()
 	return nil
 }
 

@@ -4,11 +4,12 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/dial"
 )
 
@@ -18,6 +19,7 @@ type saver struct {
 	a      *Attempt
 	ctx    context.Context
 	cancel context.CancelFunc
+	abort  func(error) // ends the attempt
 	warmed bool
 
 	mu      sync.Mutex
@@ -31,8 +33,8 @@ type saver struct {
 	failing time.Time     // since when no cache has taken a save
 }
 
-func newSaver(ctx context.Context, a *Attempt) *saver {
-	s := &saver{a: a, news: make(chan struct{}, 1)}
+func newSaver(ctx context.Context, a *Attempt, abort func(error)) *saver {
+	s := &saver{a: a, abort: abort, news: make(chan struct{}, 1)}
 	s.ctx, s.cancel = context.WithCancel(ctx)
 	return s
 }
@@ -95,16 +97,13 @@ func (s *saver) send() {
 		s.a.spool.drop(current.stale)
 		current.stale = nil
 		began := time.Now()
-		p, err := current.parcel()
-		if err == nil {
-			err = s.a.runner.cfg.Checkpoints.Save(s.ctx, s.a.b.GetCheckpointCapability(), s.a.b.GetId(), s.serial, p)
-		}
-		s.judge(current, err, began)
+		hopeless, err := s.try(current)
+		s.judge(current, err, hopeless, began)
 		switch failures++; {
 		case err == nil:
-			s.a.meter.noteSave(current.progress, 1)
+			s.a.meter.noteSave(current.progress, true)
 			current, failures = nil, 0
-		case failures >= mostFailures && s.stored() >= current.position:
+		case hopeless, failures >= mostFailures && s.gaveUp():
 			slog.Warn("a checkpoint was not saved", "attempt", s.a.b.GetId(), "error", err)
 			current, failures = nil, 0
 		default:
@@ -113,11 +112,23 @@ func (s *saver) send() {
 	}
 }
 
-// silentLeases is how long a job waits for caches that are silent, as busy ones may be.
-const silentLeases = 5
+// try sends a save once. It is hopeless if no cache could ever take it.
+func (s *saver) try(current *save) (hopeless bool, err error) {
+	p, err := current.parcel()
+	if errors.Is(err, errDamaged) {
+		s.abort(err) // no later save or result could be kept either
+	}
+	if err != nil {
+		_, ours := errors.AsType[*os.PathError](err)
+		return !ours || errors.Is(err, errDamaged), err
+	}
+	err = s.a.runner.cfg.Checkpoints.Save(s.ctx, s.a.b.GetCheckpointCapability(), s.a.b.GetId(), s.serial, p)
+	return errors.Is(err, checkpoint.ErrTooLarge), err
+}
 
 // judge decides, after a try at sending a save, whether the job must go on waiting for it.
-func (s *saver) judge(sent *save, err error, began time.Time) {
+// Caches that refuse may be restarting or full for a moment, so they get as long as silent ones.
+func (s *saver) judge(sent *save, err error, hopeless bool, began time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {
@@ -125,13 +136,20 @@ func (s *saver) judge(sent *save, err error, began time.Time) {
 	} else if s.failing.IsZero() {
 		s.failing = began
 	}
-	if err != nil && !s.cutOff && errors.Is(err, pulse.ErrSilent) && time.Since(s.failing) < silentLeases*s.lease() {
+	if err != nil && !hopeless && !s.cutOff && time.Since(s.failing) < checkpoint.WaitLeases*s.lease() {
 		return
 	}
+	s.a.meter.noteUnsaved(err)
 	if s.cutOff = err != nil; s.cutOff && s.waiting != nil {
 		sent = s.waiting
 	}
 	s.settle(sent.position)
+}
+
+func (s *saver) gaveUp() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.cutOff
 }
 
 // stored is the position of the newest save that is on a cache, or that the job need not wait for.

@@ -74,15 +74,17 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 	return s
 }
 
-// store uploads an attempt's result and notes that in its report. Outputs are
-// held for as long as the stores are away; a failure's logs only for a lease.
+// store uploads an attempt's result and notes that in its report. While the stores are away
+// or full, outputs are held for as long as a job may wait; a failure's logs only for a lease.
 func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, result *parcel.Parcel) {
 	succeeded := report.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED
 	ctx, cancel := p.notice.forJobs().Before(ctx, 0.1)
 	defer cancel(nil)
-	if !succeeded {
-		defer time.AfterFunc(max(p.uplink.lease(), 10*time.Second), func() { cancel(nil) }).Stop()
+	hold := max(p.uplink.lease(), 10*time.Second)
+	if succeeded {
+		hold = max(hold, api.Duration(p.uplink.directory().GetLayout().GetSettings().GetMaxWaitS()))
 	}
+	defer time.AfterFunc(hold, func() { cancel(errors.New("no two stores took its outputs within the grid's max_wait")) }).Stop()
 	stored, err := p.stores.Put(ctx, b.GetOutputCapability(), api.AttemptObject(b.GetId()), result)
 	switch {
 	case err == nil:
@@ -175,8 +177,7 @@ func (s *slot) describe(req *api.SyncRequest) {
 	held := &api.Held{Id: s.binding.GetId(), Phase: s.phase}
 	if time.Since(s.began) >= s.brief {
 		held.Usage = s.attempt.Usage()
-		// A job that saves only between steps would lose the one that it is in.
-		held.Movable = s.binding.GetProgram().GetCheckpoint() != "" && held.GetUsage().GetSaves() > 0 && s.eviction.given.Err() == nil
+		held.Movable = s.attempt.Movable() && s.eviction.given.Err() == nil
 	}
 	req.Held = append(req.Held, held)
 }

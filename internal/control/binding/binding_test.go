@@ -1,0 +1,37 @@
+package binding
+
+import (
+	"slices"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+)
+
+func TestTheLastSaveIsNamedAfterManyAttemptsThatSavedNothing(t *testing.T) {
+	b := NewBuilder(nil, nil, &api.Directory{Nodes: []*api.Node{
+		{Name: "a", Role: api.Role_ROLE_CACHE, Region: "east"}, {Name: "b", Role: api.Role_ROLE_CACHE, Region: "west"},
+	}})
+	for _, told := range []uint32{0, 3} { // a lost attempt may not have told of its saves
+		var earlier []*queue.Run
+		add := func(region string, outcome api.Outcome, saves uint32) {
+			id := &api.AttemptID{Attempt: uint32(len(earlier) + 1)}
+			earlier = append(earlier, &queue.Run{Attempt: &api.Attempt{Id: id, Region: region, Outcome: outcome, Usage: &api.Usage{Saves: saves}}})
+		}
+		add("east", api.Outcome_OUTCOME_LOST, told)
+		for range 30 {
+			add("west", api.Outcome_OUTCOME_LOST, 0)
+			add("west", api.Outcome_OUTCOME_SYSTEM_FAULT, 0)
+		}
+		resumes := b.resumes(&api.AttemptID{Attempt: 62}, earlier)
+		var caches []string
+		for _, r := range resumes {
+			for _, n := range r.GetCaches() {
+				caches = append(caches, n.GetName())
+			}
+		}
+		if last := resumes[len(resumes)-1]; last.GetAttempt() != 1 || len(resumes) != 31 || !slices.Equal(caches, []string{"b", "a"}) {
+			t.Errorf("%d attempts are named, down to %d, with the caches %v", len(resumes), last.GetAttempt(), caches)
+		}
+	}
+}

@@ -1,0 +1,142 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"net/http"
+	"os"
+	"slices"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/dial"
+)
+
+// ErrNone says that no whole checkpoint could be had, so the job starts from the beginning.
+var ErrNone = errors.New("no checkpoint")
+
+const (
+	// WaitLeases is how long a job waits for caches that take none of its saves, or that hide every copy of its last.
+	WaitLeases = 5
+	// waitForOne, in patiences, is how long it waits when it has heard from a cache that should have the other copy.
+	waitForOne = 3
+	// triesPerCopy bounds the fetches of a copy that is listed and does not arrive.
+	triesPerCopy = 3
+	// mostFailures bounds them all, since an attempt that has not heard of its successor goes on making copies.
+	mostFailures = 20
+)
+
+// Loaded is the checkpoint that Load unpacked.
+type Loaded struct {
+	Version
+	*parcel.Manifest
+}
+
+// loader is one call of Load.
+type loader struct {
+	*Client
+	capability string
+	id         *api.AttemptID
+	resume     []*api.Resume
+	began      time.Time     // the wait for unheard caches
+	tried      map[offer]int // failed fetches
+}
+
+// Load unpacks the newest whole checkpoint of the attempts in resume into dir,
+// which it empties first. With ErrNone it leaves dir empty.
+func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*Loaded, error) {
+	l := &loader{Client: c, capability: capability, id: id, resume: resume, began: time.Now(), tried: map[offer]int{}}
+	var failures []error
+	for len(failures) < mostFailures && ctx.Err() == nil {
+		found := l.search(ctx)
+		if len(found.offers) == 0 {
+			failures = append(failures, found.unheard...)
+			break
+		}
+		best, m, err := l.fetchLatest(ctx, found.offers[0], dir)
+		switch {
+		case err == nil:
+			return &Loaded{best.Version, m}, nil
+		case errors.Is(err, parcel.ErrLocal):
+			return nil, err
+		case errors.Is(err, parcel.ErrCorrupt):
+			l.tried[best] = triesPerCopy
+		default:
+			l.tried[best]++
+			l.began = time.Now() // its cache may be restarting, and gets its time however long the fetch took
+		}
+		failures = append(failures, fmt.Errorf("save %d of attempt %d on %s: %w", best.Serial, best.Attempt, best.address, err))
+	}
+	if err := errors.Join(ctx.Err(), empty(dir)); err != nil {
+		return nil, err
+	}
+	if len(failures) > 0 {
+		slog.Warn("no checkpoint could be had", "attempt", id, "error", errors.Join(failures...))
+	}
+	return nil, ErrNone
+}
+
+// search repeats its survey while a better save may lie with a cache that is unheard, and that is worth waiting for.
+func (l *loader) search(ctx context.Context) survey {
+	for round := 1; ; round++ {
+		// A cache that is slow, or behind a slow link, gets more time as the search goes on.
+		s := l.survey(ctx, max(l.patience(), time.Since(l.began)/2))
+		wait := waitForOne * l.patience()
+		if s.blind {
+			wait = max(2*wait, WaitLeases*l.directory().Lease())
+		}
+		if len(s.unheard) == 0 || time.Since(l.began) >= wait || dial.Pause(ctx, round+3, l.patience()/2) != nil {
+			return s
+		}
+	}
+}
+
+// fetchLatest fetches o, or the save that has replaced it since it was listed.
+func (l *loader) fetchLatest(ctx context.Context, o offer, dir string) (offer, *parcel.Manifest, error) {
+	for replaced := 0; ; replaced++ {
+		m, err := l.fetch(ctx, o, dir)
+		if pulse.Status(err) != http.StatusNotFound || replaced == mostFailures {
+			return o, m, err
+		}
+		now, _ := l.list(ctx, o.address, l.patience()) // if it fails, so does the fetch
+		i := slices.IndexFunc(now, func(n offer) bool { return n.Attempt == o.Attempt && n.Serial > o.Serial })
+		if i < 0 {
+			return o, nil, err
+		}
+		o = now[i]
+	}
+}
+
+func (l *loader) fetch(ctx context.Context, o offer, dir string) (*parcel.Manifest, error) {
+	if err := empty(dir); err != nil {
+		return nil, err
+	}
+	root, err := os.OpenRoot(dir)
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", parcel.ErrLocal, err)
+	}
+	defer root.Close()
+	// Later tries wait longer, in case the checkpoint is behind a slow link.
+	patience := l.patience() << (2 * l.tried[o])
+	stream := &parcel.Stream{Open: func(offset int64) (io.ReadCloser, error) {
+		return l.pulse.Call(ctx, pulse.Request{Method: http.MethodGet, Address: o.address, Path: o.path(l.id), Token: l.capability, From: offset}, patience)
+	}}
+	defer stream.Close()
+	m, err := parcel.ReadManifest(stream, o.Hash)
+	if err != nil {
+		return nil, err
+	}
+	return m, m.Unpack(root, m.Files, stream.From)
+}
+
+func empty(dir string) error {
+	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o777)); err != nil {
+		return fmt.Errorf("%w: %w", parcel.ErrLocal, err)
+	}
+	return nil
+}

@@ -1,0 +1,103 @@
+package checkpoint
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/pulse"
+)
+
+// offer is one copy of a save.
+type offer struct {
+	Version
+	address string
+	rank    int // of its attempt in resume, where the newest is first
+}
+
+// survey is what the caches say that they have of a job.
+type survey struct {
+	offers  []offer // best first
+	unheard []error // why the caches that may have a better one gave no answer
+	blind   bool    // they are enough to hide every copy of it
+}
+
+// listing is one cache's answer.
+type listing struct {
+	address string
+	rank    int // of the newest attempt that may have saved there
+	offers  []offer
+	err     error
+}
+
+// survey asks all the caches at once, and waits for those that may have a save of the best attempt so far, or of a better one.
+func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var awaited, failed []listing
+	for rank, r := range l.resume {
+		for _, n := range keepers(l.id, r.GetCaches()) {
+			if !slices.ContainsFunc(awaited, func(o listing) bool { return o.address == n.GetAddress() }) {
+				awaited = append(awaited, listing{address: n.GetAddress(), rank: rank})
+			}
+		}
+	}
+	answers := make(chan listing, len(awaited))
+	for _, a := range awaited {
+		go func() {
+			a.offers, a.err = l.list(ctx, a.address, patience)
+			answers <- a
+		}()
+	}
+	matters := func(a listing) bool { return len(s.offers) == 0 || a.rank <= s.offers[0].rank }
+	for slices.ContainsFunc(awaited, matters) {
+		a := <-answers
+		awaited = slices.DeleteFunc(awaited, func(o listing) bool { return o.address == a.address })
+		if s.offers = l.sorted(append(s.offers, a.offers...)); a.err != nil {
+			failed = append(failed, a)
+		}
+	}
+	silent := map[int]int{} // by rank
+	for _, a := range failed {
+		if matters(a) {
+			silent[a.rank]++
+			s.unheard = append(s.unheard, fmt.Errorf("%s: %w", a.address, a.err))
+			s.blind = s.blind || silent[a.rank] == min(copies, len(l.resume[a.rank].GetCaches()))
+		}
+	}
+	return s
+}
+
+// list returns one server's copies of the saves that may be resumed.
+func (l *loader) list(ctx context.Context, address string, patience time.Duration) (offers []offer, err error) {
+	text, err := l.pulse.Fetch(ctx, pulse.Request{Method: http.MethodGet, Address: address, Path: jobPath(l.id), Token: l.capability}, patience)
+	if status := pulse.Status(err); status >= http.StatusBadRequest && status < http.StatusInternalServerError {
+		return nil, nil // waiting would not change that answer
+	} else if err != nil {
+		return nil, err
+	}
+	var versions []Version
+	if err := json.Unmarshal(text, &versions); err != nil {
+		return nil, err
+	}
+	for _, v := range versions {
+		if rank := slices.IndexFunc(l.resume, func(r *api.Resume) bool { return r.GetAttempt() == v.Attempt }); rank >= 0 {
+			offers = append(offers, offer{v, address, rank})
+		}
+	}
+	return offers, nil
+}
+
+// sorted puts the best offer first, and leaves out those that have failed too often.
+func (l *loader) sorted(offers []offer) []offer {
+	offers = slices.DeleteFunc(offers, func(o offer) bool { return l.tried[o] >= triesPerCopy })
+	slices.SortStableFunc(offers, func(a, b offer) int {
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.Serial, a.Serial), cmp.Compare(l.tried[a], l.tried[b]))
+	})
+	return offers
+}
