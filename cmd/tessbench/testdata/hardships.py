@@ -256,9 +256,31 @@ def wide(rng: random.Random) -> Night:
     return n
 
 
+def anything(rng: random.Random) -> Night:
+    """Any action on any kind of target, from the first instant, in a grid of any shape. Only the disks that cannot be replaced take turns."""
+    n = Night(rng, 35, regions=rng.randint(1, 4), caches=rng.randint(1, 4), pilots=rng.randint(2, 3), rtt_ms=rng.choice([1, 9, 60]))
+    n.topology.update(checkpoint_bytes=rng.choice([256, 30000]), output_bytes=rng.choice([100, 32768, 200000]))
+    n.load(files=rng.choice([5, 40]), job_s=rng.choice([2, 5, 9]), warm=rng.random(), busy=0.8)
+    targets = dict(
+        pilot=n.pilots, site=[f"{r}-s" for r in n.regions], region=n.regions, origin=n.origins,
+        cache=[c["name"] for r in n.topology["regions"] for c in r["cache_nodes"]],
+        relay=[f"{r}-relay-{k}" for r in n.regions for k in range(2)],
+        store=[f"store-{k}" for k in range(3)], control=["control", "follower"],
+    )
+    for kind, names in targets.items():
+        time_s = rng.choice([0, rng.uniform(0, 8)])
+        while time_s < n.length:
+            action = rng.choice(["kill", "reclaim", "pause", "partition", "partition", "wipe", "rollback", "corrupt"])
+            lasts = 0 if action == "corrupt" else rng.choice([0.2, 1, 2.5, 6])
+            n.at(time_s, action, kind, rng.choice(names), lasts, one_way=action == "partition" and rng.random() < 0.5)
+            repair_s = 12 if kind in ("store", "control") and action in ("wipe", "rollback", "corrupt") else 0
+            time_s += lasts + repair_s + rng.uniform(0.3, 12 if kind in ("site", "region") else 4)
+    return n
+
+
 def main(folder: str, seed: str) -> None:
     builders: list[Callable[[random.Random], Night]] = [
-        edges, no_return, hung, outages, rot, stores_in_turn, roomy, lenders, flapping, far, wide,
+        edges, no_return, hung, outages, rot, stores_in_turn, roomy, lenders, flapping, far, wide, anything,
     ]
     for build in builders:
         build(random.Random(build.__name__ + seed)).save(Path(folder, build.__name__.replace("_", "-")))
