@@ -86,6 +86,23 @@ class Night:
             self.at(time_s, self.rng.choice(["reclaim", "reclaim", "kill"]), "pilot", self.rng.choice(pilots or self.pilots), 0.5)
             time_s += gap * self.rng.uniform(0.7, 1.3)
 
+    def batter(self) -> None:
+        """Add any action on any kind of target, from the first instant. Only the disks that cannot be replaced take turns."""
+        targets = dict(
+            pilot=self.pilots, site=[f"{r}-s" for r in self.regions], region=self.regions, origin=self.origins,
+            cache=[c["name"] for r in self.topology["regions"] for c in r["cache_nodes"]],
+            relay=[f"{r}-relay-{k}" for r in self.regions for k in range(2)],
+            store=[f"store-{k}" for k in range(3)], control=["control", "follower"],
+        )
+        for kind, names in targets.items():
+            time_s = self.rng.choice([0, self.rng.uniform(0, 8)])
+            while time_s < self.length:
+                action = self.rng.choice(["kill", "reclaim", "pause", "partition", "partition", "wipe", "rollback", "corrupt"])
+                lasts = 0 if action == "corrupt" else self.rng.choice([0.2, 1, 2.5, 6])
+                self.at(time_s, action, kind, self.rng.choice(names), lasts, one_way=action == "partition" and self.rng.random() < 0.5)
+                repair_s = 12 if kind in ("store", "control") and action in ("wipe", "rollback", "corrupt") else 0
+                time_s += lasts + repair_s + self.rng.uniform(0.3, 12 if kind in ("site", "region") else 4)
+
     def save(self, folder: Path) -> None:
         sizes = {f["name"]: f["size"] for f in self.files}
         tags = [j["tag"] for j in self.jobs]
@@ -257,24 +274,11 @@ def wide(rng: random.Random) -> Night:
 
 
 def anything(rng: random.Random) -> Night:
-    """Any action on any kind of target, from the first instant, in a grid of any shape. Only the disks that cannot be replaced take turns."""
+    """Faults of every sort, in a grid of any shape."""
     n = Night(rng, 35, regions=rng.randint(1, 4), caches=rng.randint(1, 4), pilots=rng.randint(2, 3), rtt_ms=rng.choice([1, 9, 60]))
     n.topology.update(checkpoint_bytes=rng.choice([256, 30000]), output_bytes=rng.choice([100, 32768, 200000]))
     n.load(files=rng.choice([5, 40]), job_s=rng.choice([2, 5, 9]), warm=rng.random(), busy=0.8)
-    targets = dict(
-        pilot=n.pilots, site=[f"{r}-s" for r in n.regions], region=n.regions, origin=n.origins,
-        cache=[c["name"] for r in n.topology["regions"] for c in r["cache_nodes"]],
-        relay=[f"{r}-relay-{k}" for r in n.regions for k in range(2)],
-        store=[f"store-{k}" for k in range(3)], control=["control", "follower"],
-    )
-    for kind, names in targets.items():
-        time_s = rng.choice([0, rng.uniform(0, 8)])
-        while time_s < n.length:
-            action = rng.choice(["kill", "reclaim", "pause", "partition", "partition", "wipe", "rollback", "corrupt"])
-            lasts = 0 if action == "corrupt" else rng.choice([0.2, 1, 2.5, 6])
-            n.at(time_s, action, kind, rng.choice(names), lasts, one_way=action == "partition" and rng.random() < 0.5)
-            repair_s = 12 if kind in ("store", "control") and action in ("wipe", "rollback", "corrupt") else 0
-            time_s += lasts + repair_s + rng.uniform(0.3, 12 if kind in ("site", "region") else 4)
+    n.batter()
     return n
 
 

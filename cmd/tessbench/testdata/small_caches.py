@@ -233,9 +233,20 @@ def lopsided(rng: random.Random) -> Night:
     return n
 
 
+def battered(rng: random.Random) -> Night:
+    """Faults of every sort, after any of which room that was promised to a job or an order might never come back."""
+    n = Night(rng, 35, regions=2, cache_bytes=6 * MB)
+    for d in range(3):
+        files = dataset(n, f"d{d}", 40, 0.6 * MB)
+        for each in 1, 2, 3:
+            task(n, split(files, each), 3, fraction=rng.choice([1, 1, 0.5]))
+    n.batter()
+    return n
+
+
 def main(folder: str, seed: str) -> None:
     builders: list[Callable[[random.Random], Night]] = [
-        pairs, dense, mixed, splits, scattered, popular, late, sparse, giants, reclaimed, lopsided,
+        pairs, dense, mixed, splits, scattered, popular, late, sparse, giants, reclaimed, lopsided, battered,
     ]
     for build in builders:
         rng = random.Random(build.__name__ + seed)
