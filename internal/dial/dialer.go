@@ -3,7 +3,6 @@
 package dial
 
 import (
-	"bufio"
 	"context"
 	"crypto/tls"
 	"crypto/x509"
@@ -70,34 +69,15 @@ func (d *Dialer) DialContext(ctx context.Context, network, address string) (net.
 	if err != nil {
 		return nil, err
 	}
-	stop := context.AfterFunc(ctx, func() { conn.Close() })
-	err = tunnel(conn, proxy.User, address)
-	if !stop() {
-		err = ctx.Err()
-	}
-	if err != nil {
-		conn.Close()
-		return nil, fmt.Errorf("reach %s through proxy %s: %w", address, proxy.Host, err)
-	}
-	return conn, nil
-}
-
-// tunnel asks a proxy for a connection. The client speaks first in all our protocols, so the
-// buffered reader cannot swallow a byte of the server's.
-func tunnel(conn net.Conn, user *url.Userinfo, address string) error {
 	req := &http.Request{Method: http.MethodConnect, URL: &url.URL{Opaque: address}, Host: address, Header: http.Header{}}
-	if user != nil {
+	if user := proxy.User; user != nil {
 		password, _ := user.Password()
 		req.Header.Set("Proxy-Authorization", "Basic "+base64.StdEncoding.EncodeToString([]byte(user.Username()+":"+password)))
 	}
-	if err := req.Write(conn); err != nil {
-		return err
+	if err := handOver(ctx, conn, req, http.StatusOK); err != nil {
+		return nil, fmt.Errorf("reach %s through proxy %s: %w", address, proxy.Host, err)
 	}
-	resp, err := http.ReadResponse(bufio.NewReader(conn), req) //nolint:bodyclose // the body is the tunnel
-	if err == nil && resp.StatusCode != http.StatusOK {
-		err = fmt.Errorf("it answered %s", resp.Status)
-	}
-	return err
+	return conn, nil
 }
 
 // Bulk returns a new HTTP/1.1 transport, on which each request has a connection to itself.

@@ -1,7 +1,6 @@
 package line
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/dial"
 )
 
@@ -36,8 +34,8 @@ var (
 
 // A Client calls relays, over one line to each. A line lasts while it is used. It is safe for concurrent use.
 type Client struct {
-	transport *http.Transport
-	silence   time.Duration
+	dialer  *dial.Dialer
+	silence time.Duration
 
 	mu    sync.Mutex
 	lines map[string]*line // by address
@@ -54,7 +52,7 @@ type line struct {
 
 // NewClient returns a client whose calls fail once their relay has ignored pings for about silence.
 func NewClient(dialer *dial.Dialer, silence time.Duration) *Client {
-	return &Client{transport: dialer.Bulk(api.Role_ROLE_RELAY), silence: silence, lines: map[string]*line{}}
+	return &Client{dialer: dialer, silence: silence, lines: map[string]*line{}}
 }
 
 // Sync makes a call and waits for it. Its errors are Connect errors.
@@ -150,33 +148,18 @@ func (c *Client) run(ctx context.Context, l *line, address, session string) {
 func (c *Client) open(ctx context.Context, address, session string) (io.ReadWriteCloser, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*c.silence)
 	defer cancel()
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+Path, nil)
-	if err != nil {
-		return nil, err
+	conn, err := c.dialer.Upgrade(ctx, api.Role_ROLE_RELAY, address, Path, protocol, session)
+	if refusal, ok := errors.AsType[*dial.Refusal](err); ok {
+		switch refusal.Code {
+		case http.StatusUnauthorized:
+			err = connect.NewWireError(connect.CodeUnauthenticated, err)
+		case http.StatusForbidden:
+			err = connect.NewWireError(connect.CodePermissionDenied, err)
+		case http.StatusNotFound:
+			err = errors.New("it is older than this pilot; upgrade the relays first")
+		}
 	}
-	req.Header.Set("Connection", "Upgrade")
-	req.Header.Set("Upgrade", protocol)
-	auth.SetBearer(req, session)
-	resp, err := c.transport.RoundTrip(req)
-	if err != nil {
-		return nil, err
-	}
-	if conn, ok := resp.Body.(io.ReadWriteCloser); ok && resp.StatusCode == http.StatusSwitchingProtocols {
-		return conn, nil
-	}
-	defer c.transport.CloseIdleConnections()
-	defer resp.Body.Close()
-	reason, _ := io.ReadAll(io.LimitReader(resp.Body, 1<<10))
-	err = fmt.Errorf("%s: %s", resp.Status, bytes.TrimSpace(reason))
-	switch resp.StatusCode {
-	case http.StatusUnauthorized:
-		return nil, connect.NewWireError(connect.CodeUnauthenticated, err)
-	case http.StatusForbidden:
-		return nil, connect.NewWireError(connect.CodePermissionDenied, err)
-	case http.StatusNotFound:
-		return nil, errors.New("it is older than this pilot; upgrade the relays first")
-	}
-	return nil, err
+	return conn, err
 }
 
 func (c *Client) read(l *line, conn io.Reader) error {

@@ -142,10 +142,7 @@ func TestPingsKeepAWaitingCall(t *testing.T) {
 
 func TestFrozenRelayFailsItsCalls(t *testing.T) {
 	r := start(t, 2*time.Second, line.Path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Connection", "Upgrade")
-		w.Header().Set("Upgrade", r.Header.Get("Upgrade"))
-		w.WriteHeader(http.StatusSwitchingProtocols)
-		if conn, _, err := http.NewResponseController(w).Hijack(); err == nil {
+		if conn := dial.Upgraded(w, r, r.Header.Get("Upgrade")); conn != nil {
 			defer conn.Close()
 			_, _ = io.Copy(io.Discard, conn)
 		}

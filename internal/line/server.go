@@ -1,9 +1,9 @@
 package line
 
 import (
+	"bufio"
 	"context"
 	"errors"
-	"io"
 	"net/http"
 	"sync"
 
@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/dial"
 )
 
 const (
@@ -29,29 +30,21 @@ type Handler func(session string, req *api.SyncRequest, done Done) (hangUp func(
 
 // ServeHTTP takes over the connection until it or the request's context ends.
 func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
-	if r.Header.Get("Upgrade") != protocol || r.ProtoMajor != 1 {
-		http.Error(w, "this relay speaks "+protocol+", as an upgrade of HTTP/1.1; run pilots and relays of one version", http.StatusUpgradeRequired)
-		return
-	}
-	conn, buffered, err := http.NewResponseController(w).Hijack()
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusInternalServerError)
+	conn := dial.Upgraded(w, r, protocol)
+	if conn == nil {
 		return
 	}
 	defer conn.Close()
 	defer context.AfterFunc(r.Context(), func() { conn.Close() })()
-	if _, err := io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n"); err != nil {
-		return
-	}
 	s := &served{handle: h, out: newOutbox(), waiting: map[uint64]func(){}}
 	defer s.end()
 	go func() {
 		_ = s.out.writeTo(conn) // the pilot sees the line close
 		conn.Close()
 	}()
-	for s.out.failure() == nil {
+	for in := bufio.NewReader(conn); s.out.failure() == nil; {
 		call := new(api.LineCall)
-		if (protodelim.UnmarshalOptions{MaxSize: MaxRequest}).UnmarshalFrom(buffered, call) != nil {
+		if (protodelim.UnmarshalOptions{MaxSize: MaxRequest}).UnmarshalFrom(in, call) != nil {
 			return
 		}
 		switch {

@@ -1,6 +1,7 @@
 package sealed
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -161,17 +162,14 @@ func cause(ctx context.Context, err error) error {
 func (c *Client) connect(ctx context.Context, f Fetch) (*conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, max(f.Patience, minConnect))
 	defer cancel()
-	raw, err := c.dialer.DialContext(ctx, "tcp", f.Address)
+	secure, err := c.dialer.Upgrade(ctx, api.Role_ROLE_CACHE, f.Address, path, protocol, "")
 	if err != nil {
 		return nil, err
 	}
-	stop := context.AfterFunc(ctx, func() { raw.Close() })
-	conn, err := upgrade(raw, c.dialer.TLS(api.Role_ROLE_CACHE), f.Address)
-	if !stop() {
-		err = ctx.Err()
-	}
-	if err != nil {
-		raw.Close()
+	conn := &conn{raw: secure.NetConn(), secure: secure}
+	conn.in = bufio.NewReaderSize(conn, 1024)
+	if conn.messages, err = newMessages(secure); err != nil {
+		conn.raw.Close()
 	}
 	return conn, err
 }

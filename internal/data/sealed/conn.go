@@ -7,9 +7,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"io"
 	"net"
-	"net/http"
 	"os"
 	"time"
 
@@ -25,28 +23,6 @@ type conn struct {
 	patience time.Duration
 	// answered and clean say whether the last request got any reply, and all of it.
 	answered, clean bool
-}
-
-// upgrade relies on the server sending nothing after its response until it is asked:
-// otherwise TLS could read ahead into the records.
-func upgrade(raw net.Conn, config *tls.Config, address string) (*conn, error) {
-	c := &conn{raw: raw, secure: tls.Client(raw, config)}
-	if _, err := fmt.Fprintf(c.secure, "GET %s HTTP/1.1\r\nHost: %s\r\nConnection: Upgrade\r\nUpgrade: %s\r\n\r\n", path, address, protocol); err != nil {
-		return nil, err
-	}
-	c.in = bufio.NewReaderSize(c.secure, 1024)
-	resp, err := http.ReadResponse(c.in, nil)
-	if err != nil {
-		return nil, err
-	}
-	defer resp.Body.Close()
-	if resp.StatusCode != http.StatusSwitchingProtocols {
-		reason, _ := io.ReadAll(io.LimitReader(resp.Body, 256)) // the status alone will do
-		return nil, fmt.Errorf("asked for %s, and got %s: %s", protocol, resp.Status, bytes.TrimSpace(reason))
-	}
-	c.in.Reset(c)
-	c.messages, err = newMessages(c.secure)
-	return c, err
 }
 
 // Read reads from beside TLS. Patience runs only while it waits, so a slow consumer never exhausts it.

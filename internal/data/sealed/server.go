@@ -2,10 +2,8 @@ package sealed
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/binary"
 	"errors"
-	"io"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -14,6 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/dial"
 )
 
 const minBeat = 5 * time.Millisecond
@@ -25,25 +24,16 @@ var ErrBusy = errors.New("file is in high demand")
 // the request, and then call Begin and send every record, or return an error.
 func Handler(serve func(context.Context, *api.ReadRequest, *Reply) error) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Header.Get("Upgrade") != protocol || r.ProtoMajor != 1 || r.TLS == nil {
-			w.Header().Set("Upgrade", protocol)
-			http.Error(w, "this cache speaks "+protocol+", as an upgrade of HTTP/1.1", http.StatusUpgradeRequired)
+		secure := dial.Upgraded(w, r, protocol)
+		if secure == nil {
 			return
 		}
-		hijacked, _, err := http.NewResponseController(w).Hijack()
-		if err != nil {
-			return
-		}
-		secure := hijacked.(*tls.Conn)
 		// Closing the TLS side would put an alert among the records.
 		conn := secure.NetConn()
 		defer conn.Close()
 		defer context.AfterFunc(r.Context(), func() { conn.Close() })()
-		reply := &Reply{Reader: rand.Uint64(), conn: conn}
-		if reply.messages, err = newMessages(secure); err != nil {
-			return
-		}
-		_, err = io.WriteString(secure, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n")
+		messages, err := newMessages(secure)
+		reply := &Reply{Reader: rand.Uint64(), conn: conn, messages: messages}
 		for buf := []byte(nil); err == nil; {
 			var req *api.ReadRequest
 			reply.extendDeadline()
