@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 )
@@ -21,32 +23,36 @@ var errNotLive = errors.New("its pilot does not answer")
 // Each attempt is copied from its start; started, if not nil, is first called with its number.
 // Of a job that has already ended, Follow copies the logs that [Job.Logged] picks.
 func (c *Client) Follow(ctx context.Context, task uint64, number uint32, stdout, stderr io.Writer, started func(attempt int)) (Job, error) {
-	f := &follower{to: [2]io.Writer{stdout, stderr}, started: started, attempt: -1}
+	var f *follower // of the attempt that was begun last
+	begin := func(job Job, a *api.Attempt) {
+		if f = newFollower(a, stdout, stderr); started != nil {
+			started(slices.Index(job.GetAttempts(), a) + 1)
+		}
+	}
 	for {
 		job, err := c.Job(ctx, task, number)
 		if err != nil {
 			return job, err
 		}
-		attempts := job.GetAttempts()
-		if f.attempt >= 0 && !f.finished && OutcomeWord(attempts[f.attempt]) != Running {
+		if a := f.find(job); f.live() && (a == nil || OutcomeWord(a) != Running) {
 			if err := f.finish(ctx, c, job); err != nil {
 				return job, err
 			}
 		}
 		if state := job.GetState(); state != Queued && state != Running {
-			if last, _ := job.Logged(0); last != nil && (f.attempt < 0 || last != attempts[f.attempt]) {
-				f.begin(attempts, last)
+			if last, _ := job.Logged(0); last != nil && last != f.find(job) {
+				begin(job, last)
 				err = f.finish(ctx, c, job)
 			}
 			return job, err
 		}
-		for _, a := range attempts {
-			if (f.attempt < 0 || f.finished) && OutcomeWord(a) == Running {
-				f.begin(attempts, a)
+		for _, a := range job.GetAttempts() {
+			if !f.live() && OutcomeWord(a) == Running {
+				begin(job, a)
 			}
 		}
 		more := false
-		if f.attempt >= 0 && !f.finished {
+		if f.live() {
 			if more, err = f.peek(ctx, c, job); err != nil && !errors.Is(err, errNotLive) {
 				return job, err
 			}
@@ -61,53 +67,85 @@ func (c *Client) Follow(ctx context.Context, task uint64, number uint32, stdout,
 	}
 }
 
-// follower copies one attempt at a time.
+// follower copies one attempt's logs. A nil one has no attempt.
 type follower struct {
-	to       [2]io.Writer // stdout and stderr
-	started  func(int)
-	attempt  int // its index among the job's, or -1
-	copied   [2]int64
-	finished bool
+	id             *api.AttemptID
+	stdout, stderr logCopy
+	finished       bool
 }
 
-func (f *follower) begin(attempts []*api.Attempt, a *api.Attempt) {
-	f.attempt, f.copied, f.finished = slices.Index(attempts, a), [2]int64{}, false
-	if f.started != nil {
-		f.started(f.attempt + 1)
+func newFollower(a *api.Attempt, stdout, stderr io.Writer) *follower {
+	return &follower{id: a.GetId(), stdout: logCopy{to: stdout}, stderr: logCopy{to: stderr}}
+}
+
+func (f *follower) live() bool { return f != nil && !f.finished }
+
+// find goes by id, since a job with many attempts forgets old ones and the rest move up.
+func (f *follower) find(job Job) *api.Attempt {
+	for _, a := range job.GetAttempts() {
+		if f != nil && proto.Equal(a.GetId(), f.id) {
+			return a
+		}
 	}
+	return nil
 }
 
 // peek copies what the pilot has, and reports whether to ask again at once.
 func (f *follower) peek(ctx context.Context, c *Client, job Job) (more bool, _ error) {
-	id := job.GetAttempts()[f.attempt].GetId()
 	news, err := api.NewLiveClient(c.WithPatience(0).Connect()).Peek(ctx, &api.PeekRequest{
-		Peek: &api.Peek{Id: id, StdoutFrom: f.copied[0], StderrFrom: f.copied[1]}, Capability: job.page.GetCapabilities()[id.GetTask()],
+		Peek: &api.Peek{Id: f.id, StdoutFrom: f.stdout.next, StderrFrom: f.stderr.next}, Capability: job.page.GetCapabilities()[f.id.GetTask()],
 	})
 	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeUnavailable {
 		return false, errNotLive
 	} else if err != nil {
 		return false, err
 	}
-	for i, piece := range []*api.LogPiece{news.GetStdout(), news.GetStderr()} {
-		if _, err := f.to[i].Write(piece.GetData()); err != nil {
-			return false, err
-		}
-		f.copied[i], more = piece.GetNext(), more || len(piece.GetData()) >= 64<<10
-	}
-	return more, nil
+	more = max(len(news.GetStdout().GetData()), len(news.GetStderr().GetData())) >= 64<<10
+	return more, errors.Join(f.stdout.add(news.GetStdout()), f.stderr.add(news.GetStderr()))
 }
 
 // finish copies the rest from the stored logs, if the attempt left any.
 func (f *follower) finish(ctx context.Context, c *Client, job Job) error {
 	f.finished = true
-	logs, err := c.Logs(ctx, job, job.GetAttempts()[f.attempt])
-	if errors.Is(err, ErrNothingStored) {
+	a := f.find(job)
+	if a.GetStored() == nil {
 		return nil
 	}
-	for i, log := range [][]byte{logs.Stdout, logs.Stderr} {
-		if err == nil {
-			_, err = f.to[i].Write(log[min(f.copied[i], int64(len(log))):])
+	logs, err := c.Logs(ctx, job, a)
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.stdout.finish(logs.Stdout), f.stderr.finish(logs.Stderr))
+}
+
+// logCopy is how far one stream has been copied.
+type logCopy struct {
+	to   io.Writer
+	next int64  // in all that the program has written
+	last []byte // the last bytes copied
+}
+
+func (l *logCopy) add(piece *api.LogPiece) error {
+	const remembered = 1 << 10
+	data := piece.GetData()
+	if piece.GetNext()-int64(len(data)) > l.next {
+		data, l.last = append([]byte(api.LogCut), data...), nil
+	}
+	l.next, l.last = piece.GetNext(), append(l.last, piece.GetData()...)
+	l.last = l.last[max(len(l.last)-remembered, 0):]
+	_, err := l.to.Write(data)
+	return err
+}
+
+// finish copies the rest of the stored log. Offsets mean nothing beyond a cut, so there it looks for what it copied last.
+func (l *logCopy) finish(log []byte) error {
+	from := int(min(l.next, int64(len(log))))
+	if cut := bytes.LastIndex(log, []byte(api.LogCut)); cut >= 0 && cut < from {
+		from = cut
+		if at := bytes.LastIndex(log[cut:], l.last); at >= 0 {
+			from += at + len(l.last)
 		}
 	}
+	_, err := l.to.Write(log[from:])
 	return err
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 
 	"example.org/tess/api"
@@ -41,7 +40,7 @@ func (j Job) Logged(number int) (*api.Attempt, error) {
 // Logs returns an attempt's logs: from the stores or, so far, from its pilot if it is running.
 func (c *Client) Logs(ctx context.Context, job Job, attempt *api.Attempt) (Logs, error) {
 	if OutcomeWord(attempt) == Running {
-		return c.liveLogs(ctx, job, slices.Index(job.GetAttempts(), attempt))
+		return c.liveLogs(ctx, job, attempt)
 	}
 	stores, capability, err := c.access(job, attempt)
 	if err != nil {
@@ -51,14 +50,14 @@ func (c *Client) Logs(ctx context.Context, job Job, attempt *api.Attempt) (Logs,
 	return Logs{files["stdout"], files["stderr"]}, storeError(err)
 }
 
-func (c *Client) liveLogs(ctx context.Context, job Job, attempt int) (Logs, error) {
+func (c *Client) liveLogs(ctx context.Context, job Job, attempt *api.Attempt) (Logs, error) {
 	const mostPieces = 100 // a program may print faster than we ask
 	var stdout, stderr bytes.Buffer
-	f := &follower{to: [2]io.Writer{&stdout, &stderr}, attempt: attempt}
+	f := newFollower(attempt, &stdout, &stderr)
 	for range mostPieces {
 		more, err := f.peek(ctx, c, job)
 		if errors.Is(err, errNotLive) { // it has just ended, perhaps
-			if job, err = c.Job(ctx, job.GetAttempts()[attempt].GetId().GetTask(), job.GetJob()); err != nil {
+			if job, err = c.Job(ctx, attempt.GetId().GetTask(), job.GetJob()); err != nil {
 				return Logs{}, err
 			}
 			if last := job.GetAttempts()[len(job.GetAttempts())-1]; OutcomeWord(last) != Running {

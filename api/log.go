@@ -1,0 +1,4 @@
+package api
+
+// LogCut stands between the start and the end of a log whose middle was not kept.
+const LogCut = "\n[tess: output is left out here, because it passed the grid's limit]\n"
