@@ -60,6 +60,9 @@ func retrying(patience time.Duration) connect.UnaryInterceptorFunc {
 						fmt.Errorf("the matchmakers are not those of the configured grid: %s", message(err)))
 				}
 				if failures == 1 {
+					if _, err := proto.Marshal(request); err != nil {
+						return nil, connect.NewWireError(connect.CodeInvalidArgument, errors.New("a name, path or value in the request is not UTF-8 text"))
+					}
 					// Patience counts from the failure, not from the start of a long poll.
 					giveUp = started.Add(min(poll, time.Since(started)) + patience)
 				}

@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/localgrid/gridtest"
 )
@@ -137,6 +138,7 @@ func aDay(u user) {
 }
 
 func badInput(u user) {
+	u.fails(2, "not UTF-8", "submit", "--dataset", "caf\xe9", "--", "true")
 	u.write("typo.yaml", "command: echo\n\nmemroy: 1GB\n")
 	u.write("rank.sub", "executable = /bin/true\nrank = 1\nqueue\n")
 	u.fails(1, "lettres", "submit", "--dataset", "lettres", "--", "cat", "{inputs}")
@@ -350,6 +352,9 @@ func followAndRunLocal(u user) {
 	u.equal(u.Run("logs", "--follow", task+".1"), "one\ntwo")
 	u.equal(u.Run("run-local", task+".1", "--dir", "here"), "one\ntwo")
 	u.equal(u.read("here/copy"), "B\n")
+
+	long := u.Run("logs", "--follow", u.Run("submit", "--", "sh", "-c", "seq 2000000; sleep 3; echo the end"))
+	u.equal([]bool{strings.Contains(long, api.LogCut), strings.HasSuffix(long, "\n2000000\nthe end")}, []bool{true, true})
 }
 
 func saves(u user) {
