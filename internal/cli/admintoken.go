@@ -48,6 +48,9 @@ func newIssueCommand() *cobra.Command {
 				life = personLife
 			}
 			req.LifetimeS = life.Seconds()
+			if old, _ := client.LoadConfig(save); save != "" && req.Role != api.Role_ROLE_ADMIN && holdsAdminToken(old) {
+				return fmt.Errorf("%s holds an admin's token, which this would overwrite; give --save another name", save)
+			}
 			issued, err := c.Admin.IssueToken(cmd.Context(), req)
 			if err != nil {
 				return err
@@ -84,6 +87,12 @@ A robot's name is closed to people from then on, whether they log in or are issu
 	f.Var((*units.Duration)(&life), "lifetime", "how long it lasts; 0 is until revoked (default 365d for a user, otherwise 0)")
 	f.StringVar(&save, "save", "", "write a private `file` instead of printing: a whole client.yaml, or a token for --join @FILE")
 	return cmd
+}
+
+// holdsAdminToken reports whether cfg may be the only way left to manage its grid.
+func holdsAdminToken(cfg client.Config) bool {
+	claims, _ := auth.Peek(cfg.Token)
+	return claims.GetRole() == api.Role_ROLE_ADMIN
 }
 
 func newBanCommands() []*cobra.Command {

@@ -30,7 +30,7 @@ func newLoginCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
-		if old, _ := auth.Peek(cfg.Token); old.GetRole() == api.Role_ROLE_ADMIN {
+		if holdsAdminToken(cfg) {
 			return fmt.Errorf("%s holds an admin's token, which a login would overwrite; use the file that `tess admin config` prints", path)
 		}
 		login := api.NewLoginClient(c.Connect())

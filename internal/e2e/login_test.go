@@ -16,6 +16,7 @@ import (
 	"github.com/go-jose/go-jose/v4"
 
 	"example.org/tess/client"
+	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
@@ -61,6 +62,7 @@ func TestLogin(t *testing.T) {
 	g.Write(g.Work, "mine.yaml", []byte(g.Run("admin", "config")))
 	g.Run("admin", "ban", "mallory")
 	g.Run("admin", "token", "issue", "robot", "nightly")
+	refuses(t, g, "holds an admin's token", "admin", "token", "issue", "user", "eve", "--save", localgrid.ConfigPath(g.Dir))
 
 	member := []string{"/cms", "/cms/higgs"}
 	for want, c := range map[string]map[string]any{

@@ -13,7 +13,6 @@ import (
 	"html/template"
 	"net/http"
 	"net/url"
-	"strings"
 	"time"
 
 	"connectrpc.com/connect"
@@ -84,8 +83,7 @@ func (s *server) handler() http.Handler {
 		"grid": {"grid", s.gridView}, "datasets": {"datasets", datasetsView},
 	} {
 		mux.HandleFunc("GET "+Path+route, func(w http.ResponseWriter, r *http.Request) {
-			token := strings.TrimPrefix(r.Header.Get("Authorization"), "Bearer ")
-			v := visit{s.grid.As(token), r.URL.Query(), auth.Caller(r.Context())}
+			v := visit{s.grid.As(auth.Bearer(r)), r.URL.Query(), auth.Caller(r.Context())}
 			p, err := view.load(r.Context(), v)
 			p.User = v.who.GetName()
 			s.render(w, view.template, p, err)
