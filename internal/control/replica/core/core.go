@@ -115,6 +115,7 @@ func (c *Core) Tick() {
 	case c.role == raft.StateLeader && !c.hearsQuorum() && c.ticks-c.elected > ElectionTicks:
 		// Raft's own check can take two timeouts, during which a leader that can
 		// send but not hear keeps its followers from electing another.
+		c.cfg.Logger.Warn("most matchmakers have been silent for an election timeout; stepping down", "term", c.ballot.Term)
 		c.restart(c.id(), c.ballot.Term, c.ballot.Vote)
 	case c.role == raft.StateLeader:
 		c.silence = 0
@@ -124,6 +125,9 @@ func (c *Core) Tick() {
 		// Followers keep their own election timer, because Raft's draws on a
 		// random source that cannot be seeded.
 		if c.silence >= ElectionTicks {
+			if c.lead != raft.None {
+				c.cfg.Logger.Warn("the leader has been silent for an election timeout", "term", c.ballot.Term)
+			}
 			_ = c.node.ForgetLeader() // cannot fail on a follower
 		}
 		if c.countdown--; c.countdown <= -c.electionSlack() && c.work.write == nil {
@@ -169,6 +173,7 @@ func (c *Core) Unreachable(address string) {
 		case m.Id == c.lead:
 			// A killed leader is noticed without waiting out the timeout. If it
 			// is alive after all, the members that still hear it ignore us.
+			c.cfg.Logger.Warn("the connection to the leader broke", "term", c.ballot.Term)
 			c.forgetLeader()
 		}
 	}

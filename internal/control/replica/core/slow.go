@@ -58,5 +58,7 @@ func (c *Core) abdicateIfStalled() {
 			slow = append(slow, m.Name)
 		}
 	}
-	c.handOver(c.log.lastIndex()+1, slow...)
+	if c.handOver(c.log.lastIndex()+1, slow...) && stalled%ElectionTicks == 1 {
+		c.cfg.Logger.Warn("a write has taken over two election timeouts; handing over", "term", c.ballot.Term)
+	}
 }
