@@ -8,11 +8,21 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/tess/internal/pebbleio"
 )
 
 // damageMark is a file in the folder of a member that met damage while it ran. Opening
 // the database reads little of it, so the next start might not notice.
 const damageMark = "DAMAGED"
+
+var errWedged = errors.New("the matchmaker's database cannot go on")
+
+// Curable reports whether err, from Start or Err, is a failure of the disk that a new process may
+// get past: at once if files are damaged, and otherwise when the disk works again.
+func Curable(err error) bool {
+	return errors.Is(err, errWedged) || pebble.IsCorruptionError(err) || pebbleio.Passing(err)
+}
 
 // start opens the member. One whose files fail their checksums starts again with none, which the
 // gate makes safe: left to an operator, damage at different times would add up to a lost majority.
@@ -27,7 +37,7 @@ func start(cfg Config, fs vfs.FS) (*Replica, error) {
 		damage = err
 	}
 	if !slices.ContainsFunc(cfg.Seeds(), func(address string) bool { return address != cfg.Address }) {
-		return nil, fmt.Errorf("%s is damaged, and no other matchmaker is known to have a copy; restore a backup: %w", cfg.Dir, damage)
+		return nil, fmt.Errorf("%s is damaged, and no other matchmaker is known to have a copy; restore a backup: %s", cfg.Dir, damage.Error())
 	}
 	aside := cfg.Dir + ".damaged-" + time.Now().UTC().Format("20060102-150405.000")
 	if err := fs.Rename(cfg.Dir, aside); err != nil {
@@ -35,6 +45,9 @@ func start(cfg Config, fs vfs.FS) (*Replica, error) {
 	}
 	cfg.Logger.Error("this matchmaker's state is damaged, so it copies the others'; check its disk, and delete the old folder once it votes again",
 		"old", aside, "damage", damage)
+	if errors.Is(damage, errWedged) { // the old database is still open
+		return nil, damage
+	}
 	return open(cfg, fs)
 }
 
@@ -44,5 +57,5 @@ func (r *Replica) damaged(fs vfs.FS, damage error) {
 	if err == nil {
 		err = mark.Close()
 	}
-	r.stop(fmt.Errorf("the matchmaker's state in %s is damaged; start it again, and it copies the others': %w", r.cfg.Dir, errors.Join(damage, err)))
+	r.stop(fmt.Errorf("the matchmaker's state in %s is damaged: %w", r.cfg.Dir, errors.Join(damage, err)))
 }

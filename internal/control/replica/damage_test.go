@@ -1,13 +1,16 @@
 package replica
 
 import (
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.org/tess/internal/waittest"
 )
@@ -69,5 +72,47 @@ func TestOnlyMemberKeepsItsDamagedState(t *testing.T) {
 	}
 	if aside, _ := filepath.Glob(m.cfg.Dir + ".*"); len(aside) > 0 {
 		t.Fatalf("its only copy was moved to %s", aside)
+	}
+}
+
+func TestATableThatIsCutShortWhileItRunsIsDamage(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, nil)
+	m := g.followers()[0]
+	length := g.append(2000)
+	g.awaitLength(length)
+	m.halt()
+	m.begin() // which turns its write-ahead log into a table
+	tables, _ := filepath.Glob(filepath.Join(m.cfg.Dir, "*.sst"))
+	for _, path := range tables {
+		check(t, os.Truncate(path, 100))
+	}
+	if err := m.Export(io.Discard); err == nil {
+		t.Fatal("it read tables that are not there")
+	}
+	if <-m.Done(); !Curable(m.Err()) {
+		t.Fatalf("it stopped for good with %v", m.Err())
+	}
+	m.halt()
+	m.begin()
+	g.awaitVoters(3)
+	g.awaitLength(g.append(1))
+}
+
+// Pebble would try for ever to turn its write-ahead log into a table, and never return.
+func TestAStartWithNoRoomForATableEnds(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 1, nil)
+	m := g.members[0]
+	g.append(10)
+	m.halt()
+	_, err := start(m.cfg, errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileWrite && strings.HasSuffix(op.Path, ".sst") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})))
+	if aside, _ := filepath.Glob(m.cfg.Dir + ".*"); !Curable(err) || !errors.Is(err, syscall.ENOSPC) || len(aside) > 0 {
+		t.Fatalf("starting it gave %v, and moved its state to %v", err, aside)
 	}
 }

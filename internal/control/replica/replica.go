@@ -55,16 +55,21 @@ func Start(cfg Config) (*Replica, error) { return start(cfg, vfs.Default) }
 func open(cfg Config, fs vfs.FS) (*Replica, error) {
 	r := &Replica{cfg: cfg, wedged: make(chan struct{}), links: map[route]*link{}}
 	r.life, r.stop = context.WithCancelCause(context.Background())
-	var err error
-	if r.disk, err = openDisk(r.cfg, fs, r.wedge, func(err error) { r.damaged(fs, err) }); err != nil {
-		return nil, err
-	}
-	saved, err := r.disk.Load()
-	if name := saved.Ballot.GetName(); err == nil && name != "" && name != cfg.Name {
-		err = fmt.Errorf("it belongs to %s, not %s", name, cfg.Name)
-	}
-	if err != nil {
-		return nil, errors.Join(fmt.Errorf("load %s: %w", cfg.Dir, err), r.disk.Close())
+	var saved core.Saved
+	loaded := make(chan error, 1)
+	r.useDisk(func() error {
+		var err error
+		saved, err = r.load(fs)
+		loaded <- err
+		return nil
+	})
+	select {
+	case err := <-loaded:
+		if err != nil {
+			return nil, err
+		}
+	case <-r.wedged:
+		return nil, r.Err()
 	}
 	r.core = core.New(core.Config{
 		Name: cfg.Name, Address: cfg.Address, Seeds: r.cfg.Seeds, KeepLog: r.cfg.KeepLog,
@@ -73,6 +78,20 @@ func open(cfg Config, fs vfs.FS) (*Replica, error) {
 	r.setOffice("", 0)
 	r.do(func() { r.users.Go(r.tick) })
 	return r, nil
+}
+
+func (r *Replica) load(fs vfs.FS) (saved core.Saved, err error) {
+	if r.disk, err = openDisk(r.cfg, fs, r.wedge, func(err error) { r.damaged(fs, err) }); err != nil {
+		return saved, err
+	}
+	saved, err = r.disk.Load()
+	if name := saved.Ballot.GetName(); err == nil && name != "" && name != r.cfg.Name {
+		err = fmt.Errorf("it belongs to %s, not %s", name, r.cfg.Name)
+	}
+	if err != nil {
+		return saved, errors.Join(fmt.Errorf("load %s: %w", r.cfg.Dir, err), r.disk.Close())
+	}
+	return saved, nil
 }
 
 func openDisk(cfg Config, fs vfs.FS, fatal, damaged func(error)) (*disk.Disk, error) {
@@ -166,18 +185,14 @@ func (r *Replica) useDisk(work func() error) {
 			}
 		}()
 		if err := work(); err != nil {
-			r.stop(r.diskError(err))
+			r.stop(fmt.Errorf("the matchmaker's state in %s failed: %w", r.cfg.Dir, err))
 		}
 	})
 }
 
-func (r *Replica) diskError(err error) error {
-	return fmt.Errorf("the matchmaker's state in %s failed: %w; free space or repair the disk, then start it again", r.cfg.Dir, err)
-}
-
 // wedge stops the member, and never returns into a database that cannot go on.
 func (r *Replica) wedge(err error) {
-	r.stop(r.diskError(err))
+	r.stop(fmt.Errorf("%w: %s: %w", errWedged, r.cfg.Dir, err))
 	r.wedgedOnce.Do(func() { close(r.wedged) })
 	select {}
 }

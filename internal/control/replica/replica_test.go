@@ -308,7 +308,7 @@ func TestFullDiskStopsOneMemberAndSaysWhy(t *testing.T) {
 	full.Store(true)
 	length := g.append(10)
 	<-m.Done()
-	if why := m.Err().Error(); !strings.Contains(why, "no space left") || !strings.Contains(why, m.cfg.Dir) {
+	if why := m.Err().Error(); !Curable(m.Err()) || !strings.Contains(why, "no space left") || !strings.Contains(why, m.cfg.Dir) {
 		t.Errorf("it stopped with: %s", why)
 	}
 	m.halt()

@@ -19,6 +19,9 @@ func (d *Disk) Apply(a *core.Apply) (*core.Applied, []core.Outcome, error) {
 	b := d.db.NewIndexedBatch()
 	defer b.Close()
 	state, outcomes, err := d.applyTo(b, a)
+	if err == nil {
+		err = applies.move(b, a.After.Position.Index, state.Position.Index)
+	}
 	if err != nil {
 		return nil, nil, err
 	}
@@ -129,6 +132,7 @@ func (d *Disk) Found(group uint64, self *core.Member, fromStaged bool, first *co
 	// The log starts after entry 1, so that whoever joins is sent a snapshot.
 	start := &core.Position{Term: 1, Index: 1}
 	state := &core.Applied{Position: start, Membership: &core.Membership{Group: group, Since: start, Members: []*core.Member{self}}}
+	var linked uint64
 	if fromStaged {
 		// Until the batch below commits, the disk has no id and so cannot vote.
 		if err := d.install(); err != nil {
@@ -138,7 +142,7 @@ func (d *Disk) Found(group uint64, self *core.Member, fromStaged bool, first *co
 		if err != nil {
 			return nil, err
 		}
-		state.Now = old.GetNow()
+		state.Now, linked = old.GetNow(), old.GetPosition().GetIndex()
 	}
 	if err := d.restoreMachines(); err != nil {
 		return nil, err
@@ -147,7 +151,7 @@ func (d *Disk) Found(group uint64, self *core.Member, fromStaged bool, first *co
 	defer b.Close()
 	results, err := d.run(b, state, first)
 	ballot := &core.Ballot{Name: self.Name, Id: self.Id, Term: 1, Commit: 1}
-	if err := errors.Join(err, put(b, []byte(ballotKey), ballot), put(b, []byte(baseKey), start)); err != nil {
+	if err := errors.Join(err, put(b, []byte(ballotKey), ballot), put(b, []byte(baseKey), start), applies.move(b, linked, start.Index)); err != nil {
 		return nil, err
 	}
 	return results, d.commit(b, state, true)

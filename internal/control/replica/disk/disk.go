@@ -9,7 +9,9 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
@@ -18,6 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/internal/control/replica/core"
+	"example.org/tess/internal/pebbleio"
 )
 
 // Keys. Those from stateStart up to stateEnd are the same on every member, and
@@ -45,7 +48,7 @@ type Config struct {
 	// Memory is the size of the block cache. Write buffers take half as much again.
 	Memory int64
 
-	// Fatal is called when a write that Pebble cannot undo has failed. It must not return.
+	// Fatal is called when a write that Pebble cannot undo has failed, or one that Open waits for. It must not return.
 	Fatal func(error)
 
 	// Damaged is called when a read, which then fails, finds a table corrupt or missing. If it is nil, Fatal is.
@@ -58,6 +61,8 @@ type Disk struct {
 	opts *pebble.Options
 	db   *pebble.DB
 	tags []byte // of the machines, in order
+
+	written uint64 // the last link of the writes
 }
 
 // Open opens or creates the database.
@@ -72,29 +77,52 @@ func Open(cfg Config) (*Disk, error) {
 		return nil, errors.New("machines' tags must be letters from a to z")
 	}
 	d.opts = &pebble.Options{
-		FS: cfg.FS, Logger: logger{cfg}, FormatMajorVersion: pebble.FormatTableFormatV6,
+		FS: pebbleio.Strict(cfg.FS), Logger: pebbleio.Logger{To: cfg.Logger, Fatal: cfg.Fatal}, FormatMajorVersion: pebble.FormatTableFormatV6,
 		CacheSize: cfg.Memory, MemTableSize: uint64(cfg.Memory / 4), MemTableStopWritesThreshold: 4,
 		L0StopWritesThreshold: 64, LBaseMaxBytes: 4 * cfg.Memory,
 		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
 	}
+	var opened atomic.Bool
+	defer opened.Store(true)
+	retry := pebbleio.Retry(cfg.Logger)
+	d.opts.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
+		if !opened.Load() {
+			cfg.Fatal(blame(err))
+		}
+		retry(err)
+	}}
 	if cfg.Damaged != nil {
-		d.opts.EventListener = &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) { cfg.Damaged(info.Details) }}
+		d.opts.EventListener.DataCorruption = func(info pebble.DataCorruptionInfo) { cfg.Damaged(info.Details) }
 	}
 	d.opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	d.opts.EnsureDefaults()
-	var err error
-	if d.db, err = pebble.Open(cfg.Dir, d.opts); err != nil {
+	// This refuses a newer Pebble's files, which must not be taken for damaged ones.
+	_, err := pebble.Peek(cfg.Dir, cfg.FS)
+	if err == nil || errors.Is(err, fs.ErrNotExist) {
+		d.db, err = pebble.Open(cfg.Dir, d.opts)
+		err = blame(err)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", cfg.Dir, err)
 	}
-	if err := errors.Join(d.checkFormat(), d.Discard()); err != nil {
+	if err = d.checkFormat(); err == nil {
+		err = errors.Join(d.checkChains(), d.Discard())
+	}
+	if err != nil {
 		return nil, errors.Join(fmt.Errorf("open %s: %w", cfg.Dir, err), d.db.Close())
 	}
 	return d, nil
 }
 
+var errNoBeginning = fmt.Errorf("its first writes are missing: %w", pebble.ErrCorruption)
+
 func (d *Disk) checkFormat() error {
 	found, closer, err := d.db.Get([]byte(formatKey))
 	if errors.Is(err, pebble.ErrNotFound) {
+		// It is the first key written, so a database that has others has lost its beginning.
+		if err := each(d.db, nil, nil, func(_, _ []byte) error { return errNoBeginning }); err != nil {
+			return err
+		}
 		return d.db.Set([]byte(formatKey), []byte(format), pebble.Sync)
 	}
 	if err != nil {
@@ -132,7 +160,7 @@ func (d *Disk) Load() (core.Saved, error) {
 		saved.Log.Reset(at)
 		b := d.db.NewBatch()
 		defer b.Close()
-		if err := errors.Join(compact(b, at, 1<<63), b.Commit(pebble.Sync)); err != nil {
+		if err := errors.Join(compact(b, at, 1<<63), d.commitWrite(b)); err != nil {
 			return saved, err
 		}
 	}
@@ -168,7 +196,7 @@ func (d *Disk) Write(w *core.Write) error {
 	if err != nil {
 		return err
 	}
-	return b.Commit(pebble.Sync)
+	return d.commitWrite(b)
 }
 
 // compact deletes the entries below end, and makes the log continue after base.
@@ -242,10 +270,3 @@ func each(r pebble.Reader, lo, hi []byte, visit func(key, value []byte) error) e
 	}
 	return errors.Join(err, it.Close())
 }
-
-// logger adapts Config to pebble.Logger.
-type logger struct{ cfg Config }
-
-func (l logger) Infof(format string, args ...any)  { l.cfg.Logger.Debug(fmt.Sprintf(format, args...)) }
-func (l logger) Errorf(format string, args ...any) { l.cfg.Logger.Error(fmt.Sprintf(format, args...)) }
-func (l logger) Fatalf(format string, args ...any) { l.cfg.Fatal(fmt.Errorf(format, args...)) }

@@ -38,6 +38,9 @@ func Export(r pebble.Reader, w io.Writer) error {
 	out, sum := bufio.NewWriterSize(w, 64<<10), uint32(0)
 	_, _ = out.WriteString(magic) // a bufio.Writer's errors stick, so the last one is enough
 	record := func(key, value []byte) (err error) {
+		if applies.holds(key) {
+			return nil
+		}
 		for _, field := range [][]byte{key, value} {
 			_, _ = out.Write(binary.AppendUvarint(out.AvailableBuffer(), uint64(len(field))))
 			_, err = out.Write(field)
@@ -120,7 +123,7 @@ func (d *Disk) Stage(r io.Reader) (*core.Applied, error) {
 		}
 		return err
 	}
-	state, err := Scan(r, func(key, value []byte) error {
+	set := func(key, value []byte) error {
 		if table == nil {
 			tables++
 			f, err := d.cfg.FS.Create(d.cfg.FS.PathJoin(d.stagingDir(), fmt.Sprintf("%06d.sst", tables)), vfs.WriteCategoryUnspecified)
@@ -133,6 +136,16 @@ func (d *Disk) Stage(r io.Reader) (*core.Applied, error) {
 			return table.Set(key, value)
 		}
 		return errors.Join(table.Set(key, value), finish())
+	}
+	state, err := Scan(r, func(key, value []byte) error {
+		switch {
+		case applies.holds(key): // an earlier release passes on a link that it found
+			return nil
+		case string(key) == appliedKey:
+			state := &core.Applied{}
+			return errors.Join(proto.Unmarshal(value, state), set(key, value), set(applies.key(state.GetPosition().GetIndex()), nil))
+		}
+		return set(key, value)
 	})
 	return state, errors.Join(err, finish())
 }
