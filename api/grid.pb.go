@@ -1115,6 +1115,7 @@ type Identity struct {
 	Ca            []byte                 `protobuf:"bytes,2,opt,name=ca,proto3" json:"ca,omitempty"`
 	PrivateKey    []byte                 `protobuf:"bytes,3,opt,name=private_key,json=privateKey,proto3" json:"private_key,omitempty"` // PKCS #8
 	Grant         *Grant                 `protobuf:"bytes,4,opt,name=grant,proto3" json:"grant,omitempty"`
+	Checksum      uint32                 `protobuf:"fixed32,5,opt,name=checksum,proto3" json:"checksum,omitempty"` // last in the file: the CRC-32 of the bytes before its tag; the first releases wrote none
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1175,6 +1176,13 @@ func (x *Identity) GetGrant() *Grant {
 		return x.Grant
 	}
 	return nil
+}
+
+func (x *Identity) GetChecksum() uint32 {
+	if x != nil {
+		return x.Checksum
+	}
+	return 0
 }
 
 // NodeStatus is what a server says of itself. It is never logged.
@@ -2174,13 +2182,14 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vcertificate\x18\x03 \x01(\fR\vcertificate\x12 \n" +
 	"\x04keys\x18\x04 \x03(\v2\f.tess.v1.KeyR\x04keys\x120\n" +
 	"\tdirectory\x18\x05 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12\x14\n" +
-	"\x05token\x18\x06 \x01(\tR\x05token\"{\n" +
+	"\x05token\x18\x06 \x01(\tR\x05token\"\x97\x01\n" +
 	"\bIdentity\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x0e\n" +
 	"\x02ca\x18\x02 \x01(\fR\x02ca\x12\x1f\n" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
-	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\"\x8c\x02\n" +
+	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\x12\x1a\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\x8c\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +

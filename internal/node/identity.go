@@ -7,6 +7,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"hash/crc32"
 	"io/fs"
 	"net"
 	"os"
@@ -32,9 +33,12 @@ const (
 // SaveIdentity durably writes the file with which a server starts without asking the matchmakers.
 func SaveIdentity(dir string, identity *api.Identity) error {
 	stored := proto.CloneOf(identity)
-	stored.Version = identityVersion
+	stored.Version, stored.Checksum = identityVersion, 0
 	raw, err := proto.Marshal(stored)
 	if err != nil {
+		return err
+	}
+	if raw, err = (proto.MarshalOptions{}).MarshalAppend(raw, &api.Identity{Checksum: crc32.ChecksumIEEE(raw)}); err != nil {
 		return err
 	}
 	return renameio.WriteFile(filepath.Join(dir, identityFile), raw, 0o600, renameio.WithTempDir(dir))
@@ -50,7 +54,7 @@ func (n *Node) loadIdentity() (*api.Identity, error) {
 		return nil, err
 	}
 	identity := new(api.Identity)
-	if whole := proto.Unmarshal(raw, identity) == nil && identity.Grant.GetDirectory() != nil; !whole {
+	if !decodeIdentity(raw, identity) {
 		n.Log.Warn("the identity file is damaged; joining again", "path", path)
 		return nil, nil
 	}
@@ -61,6 +65,15 @@ func (n *Node) loadIdentity() (*api.Identity, error) {
 		return nil, fmt.Errorf("%s belongs to %s %s", n.Dir, identity.Grant.Role.Word(), identity.Grant.Name)
 	}
 	return identity, nil
+}
+
+// decodeIdentity reports whether raw is whole.
+func decodeIdentity(raw []byte, identity *api.Identity) bool {
+	const trailer = 1 + crc32.Size
+	if proto.Unmarshal(raw, identity) != nil || identity.Grant.GetDirectory() == nil {
+		return false
+	}
+	return identity.Checksum == 0 || identity.Checksum == crc32.ChecksumIEEE(raw[:len(raw)-trailer])
 }
 
 // establish gives the node its credentials, from disk or else by joining.

@@ -82,6 +82,11 @@ func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 	if n.lock, err = LockDir(o.Dir); err != nil {
 		return nil, err
 	}
+	if role == api.Role_ROLE_MATCHMAKER || role == api.Role_ROLE_STORE { // their databases cannot be opened without writing
+		if err := awaitRoom(ctx, o.Dir, n.Log); err != nil {
+			return nil, err
+		}
+	}
 	listen, err := net.ResolveTCPAddr("tcp", o.Listen)
 	if err != nil {
 		return nil, err

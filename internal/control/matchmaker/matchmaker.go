@@ -37,7 +37,7 @@ func (m machines) config(dir, name, address string) replica.Config {
 	}
 }
 
-// Run serves until ctx ends or the member's disk fails.
+// Run serves until ctx ends. If the member's disk fails, the process starts again.
 func Run(ctx context.Context, n *node.Node) error {
 	m := newMachines()
 	peers := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, dial.MatchmakerSilence)
@@ -45,9 +45,15 @@ func Run(ctx context.Context, n *node.Node) error {
 	cfg := m.config(n.Dir, n.Name, n.Address)
 	cfg.Client = dial.WithToken(peers, func() string { return n.Token(auth.Control) })
 	cfg.Seeds, cfg.Logger = n.MatchmakerAddresses, n.Log
+	failed := func(err error) error {
+		if replica.Curable(err) {
+			return n.StartAgain(ctx, err)
+		}
+		return err
+	}
 	log, err := replica.Start(cfg)
 	if err != nil {
-		return err
+		return failed(err)
 	}
 	defer log.Close()
 	if state := m.registry.State(); state.GetCaKey() != nil {
@@ -100,7 +106,7 @@ func Run(ctx context.Context, n *node.Node) error {
 		func(ctx context.Context) error {
 			select {
 			case <-log.Done():
-				return log.Err()
+				return failed(log.Err())
 			case <-ctx.Done():
 				return nil
 			}
