@@ -109,6 +109,7 @@ func (s *server) acceptCopy(r *http.Request, heart *pulse.Heart) ([]byte, error)
 	if err != nil {
 		return nil, err
 	}
+	defer s.recheck(id, s.surveys.Load())
 	mode := shelf.Once
 	if r.URL.Query().Has("repair") {
 		mode = shelf.Beside

@@ -97,7 +97,7 @@ func (g *grid) Tombstones(ctx context.Context, req *api.TombstonesRequest) (*api
 		g.mu.Lock()
 		news := slices.Clone(g.tombstones[req.After:])
 		g.mu.Unlock()
-		if len(news) > 0 || ctx.Err() != nil {
+		if len(news) > 0 || req.HoldS == 0 || ctx.Err() != nil {
 			return &api.TombstonesResponse{Prefixes: news, Last: req.After + uint64(len(news))}, ctx.Err()
 		}
 		time.Sleep(10 * time.Millisecond)

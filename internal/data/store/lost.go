@@ -13,6 +13,9 @@ import (
 // since a survey counts only what a store holds. One that another store has is forgotten: if that
 // copy is bad too, its own store will find out.
 func (s *server) findLost(ctx context.Context) error {
+	if !s.informed.Load() {
+		return nil // after a crash the index may list deleted objects, whose bytes are gone
+	}
 	dropped, err := s.shelf.Dropped(surveyBatch)
 	if err != nil {
 		return err

@@ -53,6 +53,7 @@ func (s *server) upload(r *http.Request, heart *pulse.Heart) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
+	defer s.recheck(id, s.surveys.Load())
 	if m.Size > shelf.SmallObject {
 		if err := s.keep(id, m, body, shelf.Once); err != nil {
 			return nil, err

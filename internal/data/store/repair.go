@@ -177,6 +177,7 @@ type survey struct {
 }
 
 func (s *survey) all(ctx context.Context) error {
+	s.surveys.Add(1)
 	var failure error
 	for after := (shelf.ID{}); ctx.Err() == nil; {
 		objects, err := s.shelf.List(after, surveyBatch)
@@ -249,6 +250,14 @@ func (s *survey) mend(ctx context.Context, id shelf.ID, holders, lacking []*api.
 		s.single.Add(1)
 	}
 	return failure
+}
+
+// recheck has the next round look at an object that a survey may have passed over while it arrived:
+// the store with its other copy may be the one that has lost its disk. since is s.surveys from before it arrived.
+func (s *server) recheck(id shelf.ID, since uint64) {
+	if s.surveys.Load() != since {
+		s.lonely.add(id)
+	}
 }
 
 // lonely gathers new objects that got no second copy, or none at another site.

@@ -28,6 +28,7 @@ import (
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
+	"example.org/tess/internal/pebbleio"
 )
 
 // DefaultScrubRate reads a 100 TB store through in about three weeks.
@@ -51,6 +52,8 @@ type server struct {
 
 	lonely       lonely
 	lost         atomic.Pointer[string] // a problem that names them
+	informed     atomic.Bool            // it has had every tombstone up to some time since it started
+	surveys      atomic.Uint64          // whole ones begun
 	singleCopies atomic.Uint64
 	drained      atomic.Bool             // singleCopies comes from a whole survey made while draining
 	refused      atomic.Pointer[refusal] // the last upload that found no room, until one does
@@ -69,8 +72,16 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	defer transport.CloseIdleConnections()
 	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: pulse.NewClient(&http.Client{Transport: transport})}
 	s.trees.members = map[string]member{}
-	s.shelf, err = shelf.Open(shelf.Config{Dir: filepath.Join(n.Dir, "objects"), Capacity: cfg.Capacity, Log: n.Log, Sync: cfg.Sync})
-	if err != nil {
+	s.shelf, err = shelf.Open(shelf.Config{
+		Dir: filepath.Join(n.Dir, "objects"), Capacity: cfg.Capacity, Log: n.Log, Sync: cfg.Sync,
+		Fatal: func(err error) {
+			n.Log.Error("stopping", "error", n.StartAgain(ctx, err))
+			os.Exit(1) // the index cannot be closed
+		},
+	})
+	if pebbleio.Passing(err) {
+		return n.StartAgain(ctx, err)
+	} else if err != nil {
 		return fmt.Errorf("open the store's objects: %w", err)
 	}
 	defer func() { err = errors.Join(err, s.shelf.Close()) }()
@@ -145,12 +156,18 @@ func (s *server) followTombstones(ctx context.Context) error {
 	for failures := 0; ctx.Err() == nil; {
 		const hold = 30 * time.Second
 		after := s.shelf.Buried()
+		req := &api.TombstonesRequest{After: after}
+		if s.informed.Load() {
+			req.HoldS = hold.Seconds()
+		}
 		call, cancel := context.WithTimeout(ctx, 2*hold)
-		resp, err := custody.Tombstones(call, &api.TombstonesRequest{After: after, HoldS: hold.Seconds()})
+		resp, err := custody.Tombstones(call, req)
 		cancel()
 		if err == nil {
 			if err = s.shelf.Bury(resp.GetPrefixes(), after, resp.GetLast()); err != nil {
 				s.Log.Error("cannot apply tombstones", "error", err)
+			} else if len(resp.GetPrefixes()) == 0 {
+				s.informed.Store(true)
 			}
 		}
 		if failures++; err == nil {

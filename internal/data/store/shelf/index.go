@@ -11,8 +11,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/pebbleio"
 )
 
 // The index's keys:
@@ -194,8 +196,12 @@ func (s *Shelf) load() error {
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		MemTableSize:       8 << 20,
 		CacheSize:          64 << 20,
-		Logger:             pebbleLog{s},
-		EventListener:      &pebble.EventListener{DataCorruption: func(pebble.DataCorruptionInfo) { s.damaged.Store(true) }},
+		Logger:             pebbleio.Logger{To: s.cfg.Log, Fatal: s.cfg.Fatal},
+		FS:                 pebbleio.Strict(vfs.Default),
+		EventListener: &pebble.EventListener{
+			DataCorruption:  func(pebble.DataCorruptionInfo) { s.damaged.Store(true) },
+			BackgroundError: pebbleio.Retry(s.cfg.Log),
+		},
 	}
 	opts.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	index, err := pebble.Open(s.path("index"), opts)
@@ -299,13 +305,3 @@ func (s *Shelf) replayPack(id uint64) error {
 	})
 	return errors.Join(err, s.apply(c))
 }
-
-type pebbleLog struct{ s *Shelf }
-
-func (pebbleLog) Infof(string, ...any) {}
-
-func (l pebbleLog) Errorf(format string, args ...any) {
-	l.s.cfg.Log.Error("index: " + fmt.Sprintf(format, args...))
-}
-
-func (pebbleLog) Fatalf(format string, args ...any) { panic(fmt.Sprintf(format, args...)) }

@@ -61,6 +61,9 @@ type Config struct {
 	// Sync makes a file or directory durable; nil means (*os.File).Sync. It
 	// lets a test see exactly what a power cut would keep.
 	Sync func(*os.File) error
+
+	// Fatal is called when the index has failed so that only a new process can open it again. It must not return.
+	Fatal func(error)
 }
 
 // Shelf is safe for concurrent use.
