@@ -31,6 +31,15 @@ const queuedPerUser = 30
 // through one story again and again, and checks every answer, while replies are lost and nodes fail.
 // TESS_FAULT_SEED and TESS_FAULT_TIME choose the faults, and TESS_FAULT_RECORD names a file for all that was said.
 func TestPromisesHoldForUsersWhileNodesFail(t *testing.T) {
+	checkUsers(t, func(n *nemesis, goOn func() bool) {
+		for goOn() {
+			n.strike()
+		}
+	})
+}
+
+// checkUsers runs the stories for as long as `harm` does, and then checks that all they were promised is still there.
+func checkUsers(t *testing.T, harm func(n *nemesis, goOn func() bool)) {
 	const lease = 2 * time.Second
 	seed := must(strconv.ParseUint(cmp.Or(os.Getenv("TESS_FAULT_SEED"), "1"), 10, 64))
 	length, recordPath := must(time.ParseDuration(cmp.Or(os.Getenv("TESS_FAULT_TIME"), "10s"))), os.Getenv("TESS_FAULT_RECORD")
@@ -45,6 +54,9 @@ func TestPromisesHoldForUsersWhileNodesFail(t *testing.T) {
 	defer func() {
 		if text := strings.Join(log.lines, "\n") + "\n"; recordPath != "" {
 			g.Write("", recordPath, []byte(text))
+			if t.Failed() {
+				_ = os.CopyFS(recordPath+".logs", os.DirFS(filepath.Dir(g.LogPath(""))))
+			}
 		} else if t.Failed() {
 			t.Log(text)
 		}
@@ -74,9 +86,7 @@ func TestPromisesHoldForUsersWhileNodesFail(t *testing.T) {
 			}
 		})
 	}
-	for time.Since(log.start) < length && !t.Failed() {
-		n.strike()
-	}
+	harm(n, func() bool { return time.Since(log.start) < length && !t.Failed() })
 	faulty.Store(false)
 	if working.Wait(); t.Failed() {
 		return
