@@ -87,7 +87,7 @@ func (b *bench) tess(args ...string) (string, error) {
 func (b *bench) trivialJobs() error {
 	for range b.Repeats {
 		time.Sleep(4 * time.Second) // the pilots fall idle, and their cells expire
-		b.pilotMemory("idle_pilot_mb")
+		b.idleMemory()
 		if err := errors.Join(b.startLatency(), b.rate()); err != nil {
 			return err
 		}

@@ -1,6 +1,9 @@
 package jobsbench
 
 import (
+	"slices"
+	"time"
+
 	"example.org/tess/internal/bench/proc"
 	"example.org/tess/internal/localgrid"
 )
@@ -23,8 +26,15 @@ func (b *bench) pilots() (pilots []localgrid.Process) {
 	return pilots
 }
 
-// pilotMemory reports the first pilot's resident memory, the binary's shared pages included.
-func (b *bench) pilotMemory(name string) {
-	resident, _ := proc.Memory(b.pilots()[0].PID)
-	b.report(name, float64(resident)/1e6)
+// idleMemory reports the first pilot's resident memory, the binary's shared pages included.
+// That rises and falls with each renewal of its lease, so it is followed for as long as one takes.
+func (b *bench) idleMemory() {
+	var samples []float64
+	for end := time.Now().Add(time.Duration(localgrid.DefaultShape().Lease) / 3); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		resident, _ := proc.Memory(b.pilots()[0].PID)
+		samples = append(samples, float64(resident)/1e6)
+	}
+	slices.Sort(samples)
+	b.report("idle_pilot_mb", samples[len(samples)/2])
+	b.report("idle_pilot_peak_mb", samples[len(samples)-1])
 }
