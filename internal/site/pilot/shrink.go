@@ -47,6 +47,7 @@ func (s *shrinker) shrink() {
 		debug.FreeOSMemory() // pools are emptied by the second collection
 		s.worked = false
 	}
+	s.timer.Reset(time.Second) // pings bring pages back
 	for _, r := range s.clean {
 		_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.start, r.end-r.start, unix.MADV_DONTNEED)
 	}
