@@ -14,6 +14,9 @@ const (
 	// An idle pilot shrinks this long after its last job, and after each renewal of its lease.
 	shrinkAfterWork    = 2 * time.Second
 	shrinkAfterRenewal = 50 * time.Millisecond
+
+	// piece is the most of the binary that one page fault brings back.
+	piece = 32 << 10
 )
 
 // shrinker gives back what an idle pilot does not need: its free heap, and its
@@ -29,7 +32,25 @@ type shrinker struct {
 type region struct{ start, end uintptr }
 
 func newShrinker() *shrinker {
-	return &shrinker{timer: time.NewTimer(shrinkAfterRenewal), clean: cleanRegions()}
+	s := &shrinker{timer: time.NewTimer(shrinkAfterRenewal), clean: cleanRegions()}
+	for _, r := range s.clean {
+		r.divide()
+	}
+	return s
+}
+
+// divide makes each piece of r a mapping of its own. A fault maps all that the page cache holds around
+// it, up to 2 MB, but stops at a mapping's edge. Core dumps leave clean mappings out anyway, so saying
+// so of every other piece does nothing but keep neighbours from merging.
+func (r region) divide() {
+	for at := r.start; at < r.end; at += 2 * piece {
+		region{at, min(at+piece, r.end)}.advise(unix.MADV_DONTDUMP)
+	}
+}
+
+// advise may fail, and the pilot then only stays larger.
+func (r region) advise(advice uintptr) {
+	_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.start, r.end-r.start, advice)
 }
 
 // note is told after each request whether the pilot holds a job.
@@ -47,9 +68,8 @@ func (s *shrinker) shrink() {
 		debug.FreeOSMemory() // pools are emptied by the second collection
 		s.worked = false
 	}
-	s.timer.Reset(time.Second) // pings bring pages back
 	for _, r := range s.clean {
-		_, _, _ = unix.Syscall(unix.SYS_MADVISE, r.start, r.end-r.start, unix.MADV_DONTNEED)
+		r.advise(unix.MADV_DONTNEED)
 	}
 }
 
