@@ -129,6 +129,9 @@ func (k *keeper) run(d delivery) Result {
 	if err != nil {
 		return Result{StartError: err.Error(), ExitCode: 127}
 	}
+	if k.Root == "" {
+		defer tether(pid)()
+	}
 	var result Result
 	k.supervise(pid, d.order, &result)
 	// Whatever the program left running ends with it.
