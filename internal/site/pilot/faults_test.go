@@ -75,6 +75,13 @@ func TestRegionThatIsCutOffKeepsItsWork(t *testing.T) {
 	checkEach(t, g, task, 8, once)
 }
 
+func awaitPilots(t *testing.T, g *gridtest.Grid, region int, pilots uint32) {
+	g.Eventually("the pilots have joined", func() bool {
+		state, err := g.Admin.Overview.Grid(t.Context(), &api.GridRequest{})
+		return err == nil && state.GetRegions()[region].GetPilots() == pilots
+	})
+}
+
 func TestMachineThatFailsEveryJobFailsNoTask(t *testing.T) {
 	t.Parallel()
 	// Jobs need a file that only the good machine shows.
@@ -82,10 +89,7 @@ func TestMachineThatFailsEveryJobFailsNoTask(t *testing.T) {
 	must(t, os.WriteFile(software+"/lib", nil, 0o644))
 	g := startGrid(t, 1, software)
 	startPilot(t, g, "bad")
-	g.Eventually("the bad machine has joined", func() bool {
-		state, err := g.Admin.Overview.Grid(t.Context(), &api.GridRequest{})
-		return err == nil && state.GetRegions()[0].GetPilots() == 2
-	})
+	awaitPilots(t, g, 0, 2)
 	task := g.Run("submit", "--count", "100", "--", "sh", "-c", "cat "+software+"/lib && sleep 0.1 && echo {job}")
 	checkEach(t, g, task, 100, func(string) bool { return true })
 }

@@ -16,6 +16,7 @@ import (
 var (
 	errOverdue      = errors.New("the relay's answer is overdue")
 	errLeaderSilent = errors.New("the relays hear no leader")
+	errGrown        = errors.New("the machine has more to lend")
 )
 
 // loop is the pilot's state. Only run's goroutine touches it, except the channels.
@@ -65,17 +66,16 @@ func (l *loop) run(ctx context.Context) error {
 	defer l.working.Wait()
 	defer cancel()
 	notice := l.notice.given
-	memory := newShrinker()
 	for ask := true; ; {
 		if ask {
 			l.ask(ctx)
-			memory.note(len(l.slots) > 0)
+			l.memory.note(len(l.slots) > 0)
 		}
 		ask = true
 		select {
-		case <-memory.timer.C:
+		case <-l.memory.timer.C:
 			if ask = false; len(l.slots) == 0 {
-				memory.shrink()
+				l.memory.shrink()
 			}
 		case <-ctx.Done():
 			return nil
@@ -99,6 +99,10 @@ func (l *loop) run(ctx context.Context) error {
 			}
 			if err := l.review(ctx, r); err != nil {
 				return err
+			}
+			// A new loop would forget whom a one-user pilot serves.
+			if len(l.slots) == 0 && l.user == "" && !l.notice.came() && l.grow() {
+				return errGrown
 			}
 		}
 	}

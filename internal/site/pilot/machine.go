@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/site/job"
@@ -30,13 +31,11 @@ func (p *Pilot) inspect() error {
 	if err != nil {
 		return err
 	}
-	var disk unix.Statfs_t
-	if err := unix.Statfs(p.dir, &disk); err != nil {
-		return fmt.Errorf("measure %s: %w", p.dir, err)
+	if total.DiskBytes, err = p.diskToLend(); err != nil {
+		return err
 	}
-	// The rest is for the system, the pilot and the software that it keeps.
+	// The rest is for the system and the pilot.
 	total.MemoryBytes = cmp.Or(cfg.Lend.GetMemoryBytes(), memoryAllowed()/20*19)
-	total.DiskBytes = cmp.Or(cfg.Lend.GetDiskBytes(), int64(disk.Bavail)*disk.Bsize/10*8)
 
 	tags := append(slices.Clone(cfg.Tags), "arch="+runtime.GOARCH)
 	if p.cvmfs, err = findRepositories(cfg.CVMFS, p.cells.Isolation() == nil); err != nil {
@@ -65,6 +64,27 @@ func (p *Pilot) inspect() error {
 		p.log.Warn("jobs are not isolated on this machine", "why", why, "one_user", p.machine.OneUser)
 	}
 	return nil
+}
+
+// diskToLend leaves some of what is free to the software that the pilot keeps, and to others.
+func (p *Pilot) diskToLend() (int64, error) {
+	var disk unix.Statfs_t
+	if err := unix.Statfs(p.dir, &disk); err != nil {
+		return 0, fmt.Errorf("measure %s: %w", p.dir, err)
+	}
+	return cmp.Or(p.cfg.Lend.GetDiskBytes(), int64(disk.Bavail)*disk.Bsize/10*8), nil
+}
+
+// grow reports whether an empty pilot has more than twice the disk that it lends, as when
+// that was full at its start. If so, the machine is changed, and must be offered anew.
+func (p *Pilot) grow() bool {
+	disk, _ := p.diskToLend() // what cannot be measured has not grown
+	if disk/2 <= p.machine.GetTotal().GetDiskBytes() {
+		return false
+	}
+	p.machine = proto.CloneOf(p.machine) // requests on their way share the old one
+	p.machine.Total.DiskBytes = disk
+	return true
 }
 
 // findRepositories returns the folder of each offered CVMFS repository.

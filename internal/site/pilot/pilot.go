@@ -68,6 +68,7 @@ type Pilot struct {
 	notice  *notice
 
 	uplink      *uplink
+	memory      *shrinker
 	runner      *job.Runner
 	stores      *storeclient.Client
 	checkpoints *checkpoint.Client
@@ -143,7 +144,16 @@ func (p *Pilot) Run(ctx context.Context) error {
 	data := newDataClients(p.uplink.dialer, p.uplink.region, p.uplink.directory)
 	defer data.close()
 	p.stores, p.checkpoints = data.stores, data.checkpoints
-	if p.runner, err = p.newRunner(data.caches, data.checkpoints, p.uplink.directory); err != nil {
+	for p.memory = newShrinker(); ; {
+		if err := p.lend(ctx, data.caches); !errors.Is(err, errGrown) {
+			return err
+		}
+	}
+}
+
+// lend is one incarnation of the pilot, in which what its machine offers stays the same.
+func (p *Pilot) lend(ctx context.Context, source stream.Source) (err error) {
+	if p.runner, err = p.newRunner(source, p.checkpoints, p.uplink.directory); err != nil {
 		return err
 	}
 	defer p.runner.Close()
