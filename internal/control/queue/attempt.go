@@ -62,13 +62,10 @@ func (s *step) batch(b *Batch) []Verdict {
 func (s *step) bind(run *Run, quota int64) Verdict {
 	id := run.GetAttempt().GetId()
 	t, at := s.find(id.GetTask(), id.GetJob())
-	if at != waiting && (at != running || !run.GetRace()) {
+	if at != waiting {
 		return Stale
 	}
 	h := s.history(t, id.GetJob())
-	if h.liveRuns() > 1 {
-		return Stale
-	}
 	if id.GetAttempt() < nextAttempt(t.progress, h) {
 		return Outdated
 	}
@@ -92,16 +89,6 @@ func (s *step) bind(run *Run, quota int64) Verdict {
 
 func nextAttempt(p *Progress, h *History) uint32 {
 	return max(h.GetLastAttempt(), p.GetAttemptFloor()) + 1
-}
-
-func (h *History) liveRuns() int {
-	n := 0
-	for _, run := range h.GetRuns() {
-		if run.Live() {
-			n++
-		}
-	}
-	return n
 }
 
 func (h *History) index(attempt uint32) int {
@@ -142,7 +129,6 @@ func (s *step) report(r *api.Report, started bool) Verdict {
 	progressed := r.GetUsage().GetSavedS() > h.GetSavedS()
 	a := s.end(t, h, i, r)
 	if r.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
-		s.stopRuns(t, h, fmt.Sprintf("attempt %d committed first", id.GetAttempt()))
 		t.progress.CommittedWallS += wallSeconds(a)
 		s.settle(t, job, h, committed)
 		return Accepted
@@ -154,12 +140,9 @@ func (s *step) report(r *api.Report, started bool) Verdict {
 	if started {
 		reason = h.count(i, progressed)
 	}
-	switch {
-	case h.liveRuns() > 0:
-		s.settle(t, job, h, running)
-	case reason == "":
+	if reason == "" {
 		s.settle(t, job, h, waiting)
-	default:
+	} else {
 		s.failJob(t, job, h, &Cause{Outcome: a.GetOutcome(), ExitCode: a.GetExitCode()}, reason)
 	}
 	return Accepted
@@ -247,7 +230,7 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 	} else if !old.GetSpared() {
 		s.bury(api.AttemptObject(a.GetId()))
 	}
-	run := &Run{Attempt: a, Incarnation: old.GetIncarnation(), Resources: old.GetResources(), Race: old.GetRace()}
+	run := &Run{Attempt: a, Incarnation: old.GetIncarnation(), Resources: old.GetResources()}
 	h.Runs[i] = run
 	s.account(t, run, h.GetSavedS())
 	h.SavedS = max(h.GetSavedS(), a.GetUsage().GetSavedS())
@@ -270,8 +253,8 @@ func clip(reason string) string {
 	return strings.ToValidUTF8(reason[:maxReason], "") + "…"
 }
 
-// stopRuns makes every live attempt of a job stale.
-func (s *step) stopRuns(t *task, h *History, reason string) {
+// stopRun makes a job's live attempt stale, if it has one.
+func (s *step) stopRun(t *task, h *History, reason string) {
 	for i, run := range h.GetRuns() {
 		if run.Live() {
 			s.end(t, h, i, &api.Report{Outcome: api.Outcome_OUTCOME_STOPPED, Reason: reason})
@@ -289,7 +272,7 @@ func (s *step) fail(f *Fail) Verdict {
 }
 
 func (s *step) failJob(t *task, job uint32, h *History, cause *Cause, reason string) {
-	s.stopRuns(t, h, reason)
+	s.stopRun(t, h, reason)
 	h.Cause, h.Reason = cause, reason
 	s.settle(t, job, h, failed)
 	p := t.progress

@@ -38,7 +38,7 @@ func newDeepQueue(b *testing.B) *deepQueue {
 func (d *deepQueue) binds(ops []*Op, n int) []*Op {
 	for range n {
 		id := &api.AttemptID{Task: uint64(d.next*7919%deepTasks + 1), Job: uint32(d.next / deepTasks), Attempt: 1}
-		op := bindOp(id, uint64(d.next%deepRunning), false)
+		op := bindOp(id, uint64(d.next%deepRunning))
 		op.Bind.Attempt.Site = fmt.Sprint("site", d.next%40)
 		ops, d.running, d.next = append(ops, op), append(d.running, id), d.next+1
 	}

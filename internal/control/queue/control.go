@@ -77,7 +77,7 @@ func (s *step) controlJob(t *task, job uint32, at phase, c *Control) bool {
 		return false
 	}
 	h := s.history(t, job)
-	s.stopRuns(t, h, reason)
+	s.stopRun(t, h, reason)
 	h.Reason = reason
 	s.settle(t, job, h, to)
 	return true

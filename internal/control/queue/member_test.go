@@ -133,11 +133,11 @@ func sweepCommand(elapsed time.Duration) *Command {
 	return &Command{Kind: &Command_Sweep{&Sweep{MaxWaitMs: 7 * 24 * time.Hour.Milliseconds(), ElapsedMs: elapsed.Milliseconds()}}}
 }
 
-func bindOp(id *api.AttemptID, pilot uint64, race bool) *Op {
+func bindOp(id *api.AttemptID, pilot uint64) *Op {
 	name := fmt.Sprint("p", pilot)
 	return &Op{Bind: &Run{
 		Attempt:     &api.Attempt{Id: id, Region: "r0", Site: "s0", Pilot: name, Host: name},
-		Incarnation: pilot, Resources: &api.Resources{Cores: 1}, Race: race,
+		Incarnation: pilot, Resources: &api.Resources{Cores: 1},
 	}}
 }
 

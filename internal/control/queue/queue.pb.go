@@ -354,7 +354,7 @@ func (x *Batch) GetOutputQuotaBytes() int64 {
 // Op has exactly one field.
 type Op struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bind          *Run                   `protobuf:"bytes,1,opt,name=bind,proto3" json:"bind,omitempty"`     // attempt.{id,region,site,pilot,host}, incarnation, resources and race
+	Bind          *Run                   `protobuf:"bytes,1,opt,name=bind,proto3" json:"bind,omitempty"`     // attempt.{id,region,site,pilot,host}, incarnation and resources
 	Report        *api.Report            `protobuf:"bytes,2,opt,name=report,proto3" json:"report,omitempty"` // from the pilot that holds the attempt, its receipts checked; or the leader's OUTCOME_LOST
 	Undo          *api.AttemptID         `protobuf:"bytes,3,opt,name=undo,proto3" json:"undo,omitempty"`     // a binding that never started
 	Fail          *Fail                  `protobuf:"bytes,4,opt,name=fail,proto3" json:"fail,omitempty"`
@@ -548,7 +548,6 @@ type Run struct {
 	Attempt       *api.Attempt           `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Resources     *api.Resources         `protobuf:"bytes,3,opt,name=resources,proto3" json:"resources,omitempty"` // what it takes of the pilot
-	Race          bool                   `protobuf:"varint,4,opt,name=race,proto3" json:"race,omitempty"`          // may be bound beside one live attempt
 	Spared        bool                   `protobuf:"varint,5,opt,name=spared,proto3" json:"spared,omitempty"`      // was live in a restored backup, so may have committed since: its object is never buried
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -603,13 +602,6 @@ func (x *Run) GetResources() *api.Resources {
 		return x.Resources
 	}
 	return nil
-}
-
-func (x *Run) GetRace() bool {
-	if x != nil {
-		return x.Race
-	}
-	return false
 }
 
 func (x *Run) GetSpared() bool {
@@ -2376,13 +2368,12 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"1\n" +
 	"\x04Lent\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x15\n" +
-	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\xb1\x01\n" +
+	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\xa3\x01\n" +
 	"\x03Run\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.tess.v1.AttemptR\aattempt\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x120\n" +
-	"\tresources\x18\x03 \x01(\v2\x12.tess.v1.ResourcesR\tresources\x12\x12\n" +
-	"\x04race\x18\x04 \x01(\bR\x04race\x12\x16\n" +
-	"\x06spared\x18\x05 \x01(\bR\x06spared\"\x83\x02\n" +
+	"\tresources\x18\x03 \x01(\v2\x12.tess.v1.ResourcesR\tresources\x12\x16\n" +
+	"\x06spared\x18\x05 \x01(\bR\x06sparedJ\x04\b\x04\x10\x05\"\x83\x02\n" +
 	"\x06Submit\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.tess.queue.v1.InfoR\x04info\x12\x14\n" +
 	"\x05draft\x18\x02 \x01(\x04R\x05draft\x12)\n" +

@@ -129,7 +129,7 @@ func (w *world) dispatch(t *rapid.T) {
 		}
 		switch {
 		case kind <= 3:
-			ops = append(ops, bindOp(id, rapid.Uint64Range(0, 2).Draw(t, "pilot"), rapid.Bool().Draw(t, "race")))
+			ops = append(ops, bindOp(id, rapid.Uint64Range(0, 2).Draw(t, "pilot")))
 		case kind <= 5:
 			ops = append(ops, &Op{Report: &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 10)}})
 		case kind <= 8:
@@ -281,7 +281,7 @@ func (w *world) checkJob(t *rapid.T, at jobID, job *Job) {
 	if job.Output().GetObject() != w.commits[at] || (job.State == Committed) != (w.commits[at] != "") {
 		t.Fatalf("job %v is %s with output %v, and the accepted commit is %q", at, job.State, job.Output(), w.commits[at])
 	}
-	if n := job.History.liveRuns(); n > 2 || (n > 0) != (job.State == Running) {
+	if n := len(slices.DeleteFunc(slices.Clone(job.Earlier), func(r *Run) bool { return !r.Live() })); n > 1 || (n > 0) != (job.State == Running) {
 		t.Fatalf("job %v is %s with %d live attempts", at, job.State, n)
 	}
 	if job.State == Queued || job.State == Running || job.State == Held {

@@ -104,7 +104,7 @@ func (s *story) run(directive string) string {
 	case "submit":
 		return s.submit(user)
 	case "bind":
-		return s.say(batchCommand(int64(s.number("quota")), bindOp(id, s.number("pilot"), s.args["race"] != "")))
+		return s.say(batchCommand(int64(s.number("quota")), bindOp(id, s.number("pilot"))))
 	case "report":
 		return s.say(batchCommand(0, s.reportOp(id)))
 	case "undo":
@@ -174,7 +174,7 @@ func (s *story) attempts(first *api.AttemptID) string {
 	for job := first.GetJob(); job < first.GetJob()+uint32(max(s.number("jobs"), 1)); job++ {
 		for i := range s.number("n") {
 			id := &api.AttemptID{Task: first.GetTask(), Job: job, Attempt: s.job(first.GetTask(), job).NextAttempt}
-			if r := s.do(batchCommand(0, bindOp(id, i%cmp.Or(s.number("pilots"), 1000), false), s.reportOp(id))); r.Verdicts[0] != Accepted {
+			if r := s.do(batchCommand(0, bindOp(id, i%cmp.Or(s.number("pilots"), 1000)), s.reportOp(id))); r.Verdicts[0] != Accepted {
 				s.t.Fatalf("bind %v: %v", id, r.Verdicts[0])
 			}
 		}

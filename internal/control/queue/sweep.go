@@ -120,7 +120,7 @@ func (s *step) restored() {
 					h.Runs[i] = &Run{Attempt: run.GetAttempt(), Incarnation: run.GetIncarnation(), Resources: run.GetResources(), Spared: true}
 				}
 			}
-			s.stopRuns(t, h, fmt.Sprintf("the queue was restored from a backup of %s", time.UnixMilli(s.counters.GetNowMs()).UTC().Format(time.DateTime)))
+			s.stopRun(t, h, fmt.Sprintf("the queue was restored from a backup of %s", time.UnixMilli(s.counters.GetNowMs()).UTC().Format(time.DateTime)))
 			s.settle(t, job, h, waiting)
 		}
 	}

@@ -98,7 +98,7 @@ func TestVisitsAreKeptForAYearOfWork(t *testing.T) {
 	task := m.do(submitCommand(&Submit{Info: newInfo("ada", 100), Seal: &Seal{}})).ID
 	for job := range uint32(visitWeeks + 3) {
 		id := &api.AttemptID{Task: task, Job: job, Attempt: 1}
-		m.do(batchCommand(0, bindOp(id, 1, false), &Op{Undo: id}))
+		m.do(batchCommand(0, bindOp(id, 1), &Op{Undo: id}))
 		m.now = m.now.AddDate(0, 0, 7*int(1+job%2*100))
 	}
 	visits, err := Visits(m.db, &api.VisitsRequest{Site: "s0", Host: "p1", ToMs: m.now.UnixMilli()}, 1000)

@@ -37,7 +37,7 @@ func (w *world) draw() request {
 		w.tasks = append(w.tasks, 0)
 	}
 	r := request{key: max(0, len(w.tasks)-1-w.rand.IntN(3)), attempt: 1 + w.rand.Uint32N(maxAttempt)}
-	kinds := []kind{submit, bind, bind, bind, race, lose, lose, lose, commit, commit, read, read, read, read}
+	kinds := []kind{submit, bind, bind, bind, bind, lose, lose, lose, commit, commit, read, read, read, read}
 	r.kind = kinds[w.rand.IntN(len(kinds))]
 	if w.tasks[r.key] == 0 && r.kind != read {
 		r.kind = submit
@@ -96,8 +96,8 @@ func (w *world) command(r request) *queue.Command {
 	case submit:
 		info := &queue.Info{User: "ada", Key: fmt.Sprint(r.key), Spec: &api.TaskSpec{}, Span: 1, Total: 1}
 		return &queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{Info: info, Seal: &queue.Seal{}}}}
-	case bind, race:
-		op.Bind = &queue.Run{Attempt: &api.Attempt{Id: id}, Race: r.kind == race}
+	case bind:
+		op.Bind = &queue.Run{Attempt: &api.Attempt{Id: id}}
 	case lose:
 		op.Report = &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_LOST}
 	default:
@@ -139,7 +139,7 @@ func (l *life) readJob(key int) (s seen) {
 		a := run.GetAttempt()
 		s.attempts[a.GetId().GetAttempt()] = map[api.Outcome]fate{
 			api.Outcome_OUTCOME_UNSPECIFIED: live, api.Outcome_OUTCOME_LOST: lost,
-			api.Outcome_OUTCOME_SUCCEEDED: committed, api.Outcome_OUTCOME_STOPPED: stopped,
+			api.Outcome_OUTCOME_SUCCEEDED: committed,
 		}[a.GetOutcome()]
 	}
 	return s

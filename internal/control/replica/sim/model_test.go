@@ -16,7 +16,6 @@ type kind string
 const (
 	submit kind = "submit"
 	bind   kind = "bind"
-	race   kind = "race" // bind beside a live attempt
 	lose   kind = "lose"
 	commit kind = "commit"
 	read   kind = "read"
@@ -49,7 +48,6 @@ const (
 	live
 	lost
 	committed
-	stopped
 )
 
 // A job is the model: what promises P1 and P2 allow a single, unfailing queue to answer.
@@ -86,7 +84,7 @@ func (j job) step(r request, answer any) (bool, job) {
 	switch r.kind {
 	case submit:
 		j.exists = true
-	case bind, race:
+	case bind:
 		verdict = j.bind(r)
 	case lose:
 		verdict = j.end(r.attempt, lost)
@@ -98,8 +96,8 @@ func (j job) step(r request, answer any) (bool, job) {
 }
 
 func (j *job) bind(r request) queue.Verdict {
-	switch running := j.count(live); {
-	case !j.exists, j.count(committed) > 0, running > 1, running == 1 && r.kind != race:
+	switch {
+	case !j.exists, j.count(committed) > 0, j.count(live) > 0:
 		return queue.Stale
 	case slices.ContainsFunc(j.attempts[r.attempt:], func(f fate) bool { return f != unused }):
 		return queue.Outdated
@@ -113,9 +111,6 @@ func (j *job) end(attempt uint32, how fate) queue.Verdict {
 		return queue.Stale
 	}
 	j.attempts[attempt] = how
-	if other := slices.Index(j.attempts[:], live); other >= 0 && how == committed {
-		j.attempts[other] = stopped
-	}
 	return queue.Accepted
 }
 
