@@ -36,7 +36,7 @@ func (r *reign) flush() {
 		if r.pending.ops, r.pending.then = r.pending.ops[n:], r.pending.then[n:]; len(r.pending.ops) == 0 {
 			r.pending = batch{}
 		}
-		cmd, err := queue.EncodeBatch(b.ops, r.settings)
+		cmd, err := queue.EncodeBatch(b.ops, r.settings, r.keepUntold)
 		if !r.check(err) {
 			return
 		}

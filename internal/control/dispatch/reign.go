@@ -55,7 +55,7 @@ type reign struct {
 
 	lastSweep, nextSweep, nextLent float64
 	graceUntil                     float64 // no lease runs out before this
-	storesFull                     bool
+	storesFull, keepUntold         bool
 	lastProgress                   float64 // when a job last committed or computed, or none was due to
 }
 
@@ -231,7 +231,9 @@ func (r *reign) sweep() {
 	r.sweepRelays()
 	r.sweepCaches()
 	stores, full := 0, 0
-	for _, n := range r.Nodes() {
+	nodes := r.Nodes()
+	r.keepUntold = queue.Known(nodes, queue.KeepUntold)
+	for _, n := range nodes {
 		if n.GetNode().GetRole() == api.Role_ROLE_STORE {
 			stores++
 			if n.GetStatus().GetFull() {

@@ -77,7 +77,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	dispatcher.Mount(handle)
 	frontDesk := desk.New(desk.Config{
 		Node: n, Log: log, Queue: m.queue, Live: dispatcher,
-		Upgraded:  func() bool { return upgraded(members.Nodes()) },
+		Upgraded:  func() bool { return queue.Known(members.Nodes(), queue.Abandoning) },
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	frontDesk.Mount(handle)

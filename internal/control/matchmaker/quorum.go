@@ -11,6 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/node"
@@ -29,7 +30,7 @@ func (q quorum) mount(front *front, members *registry.Service) {
 	n := q.node
 	n.SetStatus(func() *api.NodeStatus {
 		status := q.diskStatus()
-		status.Vocabulary = vocabulary
+		status.Vocabulary = queue.Vocabulary
 		return status
 	})
 	path, h := api.NewQuorumHandler(q)

@@ -45,7 +45,7 @@ func (s *step) batch(b *Batch) []Verdict {
 	for i, op := range b.GetOps() {
 		switch {
 		case op.GetBind() != nil:
-			verdicts[i] = s.bind(op.GetBind(), b.GetOutputQuotaBytes())
+			verdicts[i] = s.bind(op.GetBind(), b)
 		case op.GetReport() != nil:
 			verdicts[i] = s.report(op.GetReport(), true)
 		case op.GetUndo() != nil:
@@ -59,7 +59,7 @@ func (s *step) batch(b *Batch) []Verdict {
 	return verdicts
 }
 
-func (s *step) bind(run *Run, quota int64) Verdict {
+func (s *step) bind(run *Run, b *Batch) Verdict {
 	id := run.GetAttempt().GetId()
 	t, at := s.find(id.GetTask(), id.GetJob())
 	if at != waiting {
@@ -69,14 +69,14 @@ func (s *step) bind(run *Run, quota int64) Verdict {
 	if id.GetAttempt() < nextAttempt(t.progress, h) {
 		return Outdated
 	}
-	if stored := t.owner.account.GetStoredBytes(); quota > 0 && stored >= quota {
+	if stored, quota := t.owner.account.GetStoredBytes(), b.GetOutputQuotaBytes(); quota > 0 && stored >= quota {
 		s.holdAll(t, fmt.Sprintf("%s stores %s of outputs and the quota is %s: free some with `tess rm`, then run `tess release %d`",
 			t.User, units.Size(stored).Human(), units.Size(quota).Human(), cmp.Or(t.progress.GetRetryOf(), t.ID)))
 		return Stale
 	}
 	run.Attempt.StartedMs = s.now
 	if len(h.GetRuns()) >= maxRuns {
-		h.forgetOne()
+		h.forgetOne(b.GetKeepUntold())
 	}
 	h.Runs, h.LastAttempt, h.Reason = append(h.Runs, run), id.GetAttempt(), ""
 	if t.progress.GetFirstStartMs() == 0 {
@@ -95,16 +95,35 @@ func (h *History) index(attempt uint32) int {
 	return slices.IndexFunc(h.GetRuns(), func(r *Run) bool { return r.GetAttempt().GetId().GetAttempt() == attempt })
 }
 
-// forgetOne drops the oldest attempt that left nothing in a store, if possible one that saved nothing either.
-func (h *History) forgetOne() {
-	for _, saves := range []bool{false, true} {
-		for i, run := range h.GetRuns() {
-			if a := run.GetAttempt(); !run.Live() && a.GetStored() == nil && (saves || a.GetUsage().GetSaves() == 0) {
-				h.Runs = slices.Delete(h.Runs, i, i+1)
+// forgetOne drops an attempt that left nothing in a store: the oldest of those least likely to hold the newest save.
+// Without keepUntold it chooses as the first releases did, since every member must choose alike.
+func (h *History) forgetOne(keepUntold bool) {
+	runs, lastSaver := h.GetRuns(), -1
+	saved := func(i int) bool { return runs[i].GetAttempt().GetUsage().GetSaves() > 0 }
+	for i := range runs {
+		if saved(i) {
+			lastSaver = i
+		}
+	}
+	for _, needless := range []func(int) bool{
+		func(i int) bool { return keepUntold && !saved(i) && !runs[i].Untold() },
+		func(i int) bool { return keepUntold && i < lastSaver },
+		func(i int) bool { return !saved(i) },
+		func(int) bool { return true },
+	} {
+		for i, run := range runs {
+			if !run.Live() && run.GetAttempt().GetStored() == nil && needless(i) {
+				h.Runs = slices.Delete(runs, i, i+1)
 				return
 			}
 		}
 	}
+}
+
+// Untold reports whether the attempt may have saved more than its record says, since its pilot has had no last word.
+func (r *Run) Untold() bool {
+	outcome := r.GetAttempt().GetOutcome()
+	return r.Live() || outcome == api.Outcome_OUTCOME_LOST || outcome == api.Outcome_OUTCOME_STOPPED
 }
 
 // report ends a live attempt. This is the fence: nothing else commits a job, and an attempt ends only once.

@@ -126,7 +126,7 @@ func newInfo(user string, jobs uint32) *Info {
 func submitCommand(s *Submit) *Command { return &Command{Kind: &Command_Submit{s}} }
 
 func batchCommand(quota int64, ops ...*Op) *Command {
-	return &Command{Kind: &Command_Batch{&Batch{Ops: ops, OutputQuotaBytes: quota}}}
+	return &Command{Kind: &Command_Batch{&Batch{Ops: ops, OutputQuotaBytes: quota, KeepUntold: true}}}
 }
 
 func sweepCommand(elapsed time.Duration) *Command {

@@ -54,8 +54,8 @@ func Encode(c *Command) ([]byte, error) {
 }
 
 // EncodeBatch marshals the dispatcher's command. Applying it gives a Result with a verdict for each operation.
-func EncodeBatch(ops []*Op, s *api.Settings) ([]byte, error) {
-	return Encode(&Command{Kind: &Command_Batch{&Batch{Ops: ops, OutputQuotaBytes: s.GetOutputQuotaBytes()}}})
+func EncodeBatch(ops []*Op, s *api.Settings, keepUntold bool) ([]byte, error) {
+	return Encode(&Command{Kind: &Command_Batch{&Batch{Ops: ops, OutputQuotaBytes: s.GetOutputQuotaBytes(), KeepUntold: keepUntold}}})
 }
 
 // step is the application of one command.

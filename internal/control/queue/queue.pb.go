@@ -303,6 +303,7 @@ type Batch struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	Ops              []*Op                  `protobuf:"bytes,1,rep,name=ops,proto3" json:"ops,omitempty"`
 	OutputQuotaBytes int64                  `protobuf:"varint,2,opt,name=output_quota_bytes,json=outputQuotaBytes,proto3" json:"output_quota_bytes,omitempty"` // 0 is no limit
+	KeepUntold       bool                   `protobuf:"varint,3,opt,name=keep_untold,json=keepUntold,proto3" json:"keep_untold,omitempty"`                     // a full history keeps attempts that may have saved without saying so; set once every member knows this field
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -349,6 +350,13 @@ func (x *Batch) GetOutputQuotaBytes() int64 {
 		return x.OutputQuotaBytes
 	}
 	return 0
+}
+
+func (x *Batch) GetKeepUntold() bool {
+	if x != nil {
+		return x.KeepUntold
+	}
+	return false
 }
 
 // Op has exactly one field.
@@ -2352,10 +2360,12 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x0eremove_dataset\x18\n" +
 	" \x01(\v2\x1c.tess.queue.v1.RemoveDatasetH\x00R\rremoveDataset\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
-	"\x04kind\"Z\n" +
+	"\x04kind\"{\n" +
 	"\x05Batch\x12#\n" +
 	"\x03ops\x18\x01 \x03(\v2\x11.tess.queue.v1.OpR\x03ops\x12,\n" +
-	"\x12output_quota_bytes\x18\x02 \x01(\x03R\x10outputQuotaBytes\"\xcf\x01\n" +
+	"\x12output_quota_bytes\x18\x02 \x01(\x03R\x10outputQuotaBytes\x12\x1f\n" +
+	"\vkeep_untold\x18\x03 \x01(\bR\n" +
+	"keepUntold\"\xcf\x01\n" +
 	"\x02Op\x12&\n" +
 	"\x04bind\x18\x01 \x01(\v2\x12.tess.queue.v1.RunR\x04bind\x12'\n" +
 	"\x06report\x18\x02 \x01(\v2\x0f.tess.v1.ReportR\x06report\x12&\n" +

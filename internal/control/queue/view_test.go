@@ -121,3 +121,24 @@ func TestUnknownFormatsAreRefused(t *testing.T) {
 		t.Errorf("a newer disk gave %v", err)
 	}
 }
+
+func TestAFullHistoryKeepsTheAttemptThatMayHoldTheNewestSave(t *testing.T) {
+	m := newMember(t)
+	task := m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}})).ID
+	const silent = maxRuns
+	for attempt := uint32(1); attempt <= silent+1; attempt++ {
+		id := &api.AttemptID{Task: task, Attempt: attempt}
+		end := &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_RECLAIMED, Usage: &api.Usage{Saves: 1, SavedS: float64(attempt)}}
+		if attempt == silent {
+			end = &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_LOST}
+		}
+		m.do(batchCommand(0, bindOp(id, 1), &Op{Report: end}))
+	}
+	v, err := Read(m.db, task)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if job, err := v.Job(0); err != nil || len(job.Earlier) != maxRuns || job.History.index(silent) < 0 {
+		t.Fatalf("the history is %v, %v", job.History, err)
+	}
+}

@@ -1,0 +1,24 @@
+package queue
+
+import (
+	"slices"
+
+	"example.org/tess/api"
+)
+
+// What each release since the first has added to the log. A member stops at a command that it does not know, and ignores
+// such a field. Members are upgraded one at a time, so a leader holds the new ones back until they are Known.
+const (
+	Abandoning = 1 + iota // Command.abandon, and the catalogue's commands of that release
+	KeepUntold            // Batch.keep_untold
+
+	// Vocabulary is this build's.
+	Vocabulary = KeepUntold
+)
+
+// Known reports whether no matchmaker is known to lack an addition.
+func Known(nodes []*api.NodeState, addition uint32) bool {
+	return !slices.ContainsFunc(nodes, func(n *api.NodeState) bool {
+		return n.GetNode().GetRole() == api.Role_ROLE_MATCHMAKER && n.GetStatus() != nil && n.GetStatus().GetVocabulary() < addition
+	})
+}
