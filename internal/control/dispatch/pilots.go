@@ -303,11 +303,15 @@ func (r *reign) judge(p *pilot, a *api.Attempt) {
 
 // strike rests a pilot that keeps spoiling jobs, for longer each time, so that it cannot eat the queue.
 func (r *reign) strike(p *pilot, reason string) {
-	if p.strikes++; p.strikes < strikesToRest || r.now < p.restUntil {
+	if r.now < p.restUntil { // its other jobs have met the same trouble
+		return
+	}
+	if p.strikes++; p.strikes < strikesToRest {
 		return
 	}
 	rest := r.lease() * float64(int(1)<<min(p.strikes-strikesToRest, 6)) / 4
 	p.restUntil, p.site.fault = r.now+rest, "pilot "+p.name+" spoils its jobs: "+reason
+	p.site.faultUntil = p.restUntil + r.lease()
 	r.disenrol(p)
 	r.Node.Log.Warn("resting a pilot", "site", p.site.name, "pilot", p.name, "seconds", rest, "reason", reason)
 }

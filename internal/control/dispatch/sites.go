@@ -10,12 +10,13 @@ import (
 
 // A site keeps the account of what it has lent, and of what it could.
 type site struct {
-	name      string
-	lent      float64 // core-seconds that have yet to be logged
-	fault     string  // why one of its pilots was last rested, unless a job has succeeded there since
-	tally     tally
-	factories map[string]*factory
-	pilots    map[string]*pilot // the newest incarnation of each name
+	name       string
+	lent       float64 // core-seconds that have yet to be logged
+	fault      string  // why one of its pilots was last rested, unless a job has succeeded there since
+	faultUntil float64 // or until this time, by which a pilot that is still bad is resting again
+	tally      tally
+	factories  map[string]*factory
+	pilots     map[string]*pilot // the newest incarnation of each name
 }
 
 func (r *reign) site(name string) *site {
@@ -47,6 +48,9 @@ func (r *reign) sweepSites() {
 		if logLent && s.lent > 0 {
 			r.log(&queue.Op{Lent: &queue.Lent{Site: s.name, CoreS: s.lent}}, nil)
 			s.lent = 0
+		}
+		if r.now > s.faultUntil {
+			s.fault = ""
 		}
 		for key, f := range s.factories {
 			if r.now > f.until {
