@@ -19,6 +19,9 @@ const (
 	// MatchmakerSilence is how long a matchmaker may ignore pings before its callers turn to another.
 	// An election is over by then.
 	MatchmakerSilence = 1800 * time.Millisecond
+
+	// avoidFor outlasts a slow election. A member that leads is named by the others, and is called at once.
+	avoidFor = 3 * MatchmakerSilence
 )
 
 // Matchmakers returns a transport that sends each request to the leader. When a member cannot be
@@ -26,15 +29,21 @@ const (
 func (d *Dialer) Matchmakers(addresses func() []string) http.RoundTripper {
 	t := d.Control(api.Role_ROLE_MATCHMAKER, MatchmakerSilence)
 	t.IdleConnTimeout = 10 * time.Second // an idle connection is pinged, which a crowd would make costly
-	return &failover{Transport: t, addresses: addresses}
+	return &failover{transport: t, addresses: addresses, failed: map[string]time.Time{}}
+}
+
+type transport interface {
+	http.RoundTripper
+	CloseIdleConnections()
 }
 
 type failover struct {
-	*http.Transport
+	transport
 	addresses func() []string
 
 	mu      sync.Mutex
 	current string
+	failed  map[string]time.Time // when each last could not be reached
 }
 
 func (f *failover) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -53,18 +62,21 @@ func (f *failover) RoundTrip(r *http.Request) (*http.Response, error) {
 			}
 		}
 		var resp *http.Response
-		if resp, err = f.Transport.RoundTrip(req); err == nil {
+		if resp, err = f.transport.RoundTrip(req); err == nil {
 			if leader := resp.Header.Get(LeaderHeader); leader != "" {
 				f.move(address, leader)
 			} else if resp.StatusCode == http.StatusServiceUnavailable {
-				f.move(address, after(addresses, address)) // it may be cut off from the others
+				f.move(address, f.after(addresses, address)) // it may be cut off from the others
 			}
 			return resp, nil
 		}
 		if r.Context().Err() != nil {
 			break
 		}
-		f.move(address, after(addresses, address))
+		f.mu.Lock()
+		f.failed[address] = time.Now()
+		f.mu.Unlock()
+		f.move(address, f.after(addresses, address))
 	}
 	return nil, err
 }
@@ -87,6 +99,16 @@ func (f *failover) move(from, to string) {
 	}
 }
 
-func after(addresses []string, address string) string {
-	return addresses[(slices.Index(addresses, address)+1)%len(addresses)]
+// after picks the member to try next, passing over those that have just failed if any has not. During an election all
+// the others refuse, and going round to a frozen leader would cost the time to find it frozen again.
+func (f *failover) after(addresses []string, address string) string {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	next := slices.Index(addresses, address) + 1
+	for i := range addresses {
+		if other := addresses[(next+i)%len(addresses)]; time.Since(f.failed[other]) > avoidFor {
+			return other
+		}
+	}
+	return addresses[next%len(addresses)]
 }
