@@ -70,6 +70,7 @@ func newControlCommand() *cobra.Command {
 	f.Var((*units.Duration)(&o.Lease), "lease", "the pilots' lease")
 	f.Var((*units.Duration)(&o.Soak), "soak", "also run at half of peak for this long, watching the leader's memory")
 	f.BoolVar(&o.Failover, "failover", false, "also kill the leader at peak")
+	f.StringSliceVar(&o.Outages, "outages", nil, "also lose the leader at peak in each of these `ways` in turn: kill, pause or cut")
 	f.BoolVar(&o.Reclaim, "reclaim", false, "also reclaim 30% of one site's pilots within a lease, a third of them coming back stale")
 	f.BoolVar(&o.Replace, "replace", false, "also empty a follower's disk under load")
 	f.StringVar(&o.Policy, "policy", "", "the scheduling policy, if not the default")

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -32,6 +33,7 @@ type Options struct {
 	Lease    time.Duration
 	Soak     time.Duration // how long to watch the leader's memory at half of peak
 	Failover bool          // kill the leader at peak
+	Outages  []string      // lose the leader at peak in each of these ways in turn: kill, pause or cut
 	Reclaim  bool          // reclaim 30% of one site's pilots within a lease
 	Replace  bool          // empty a follower's disk under load
 
@@ -72,6 +74,7 @@ type Result struct {
 	Soak     *SoakResult     `json:"soak,omitempty"`
 	Replace  *ReplaceResult  `json:"replace,omitempty"`
 	Failover *FailoverResult `json:"failover,omitempty"`
+	Outages  []OutageResult  `json:"outages,omitempty"`
 	Reclaim  *ReclaimResult  `json:"reclaim,omitempty"`
 }
 
@@ -82,10 +85,16 @@ type SoakResult struct {
 	MatchP99S float64 `json:"match_p99_s"`
 }
 
+// OutageResult describes one loss of the leader at peak.
+type OutageResult struct {
+	Fault   string  `json:"fault"`
+	ResumeS float64 `json:"resume_s"` // until a report sent after the fault was committed
+	RebindS float64 `json:"rebind_s"` // until a pilot that reported after the fault had its next job
+}
+
 // FailoverResult describes the killing of the leader at peak.
 type FailoverResult struct {
-	ResumeS     float64  `json:"resume_s"`              // until a report sent after the kill was committed
-	RebindS     float64  `json:"rebind_s"`              // until a pilot that reported after the kill had its next job
+	OutageResult
 	RecoverS    *float64 `json:"recover_s"`             // until under a tenth of a second's slots stood empty; null if over half a lease
 	BacklogPerS float64  `json:"backlog_commits_per_s"` // from RebindS until then
 	LeasesLost  int64    `json:"leases_lost"`           // running attempts stopped, or bound elsewhere, within a lease and a quarter
@@ -122,9 +131,16 @@ func Run(ctx context.Context, o Options) (_ *Result, err error) {
 	if min(o.Connections, o.Pilots, o.Queued, o.Users, o.Shapes, o.Regions, o.Relays, o.Matchmakers) < 1 || o.Rate <= 0 || o.Duration <= 0 || o.Lease <= 0 {
 		return nil, errors.New("every count, rate and time must be above zero")
 	}
-	if (o.Failover || o.Replace) && o.Matchmakers < 3 {
+	if (o.Failover || o.Replace || len(o.Outages) > 0) && o.Matchmakers < 3 {
 		return nil, errors.New("losing a matchmaker needs three matchmakers or more")
 	}
+	for _, fault := range o.Outages {
+		if !slices.Contains([]string{kill, pause, cut}, fault) {
+			return nil, fmt.Errorf("an outage is one of kill, pause and cut, not %q", fault)
+		}
+	}
+	ctx, finish := context.WithCancel(ctx)
+	defer finish()
 	g, err := startGrid(ctx, o)
 	if err != nil {
 		return nil, err
@@ -132,8 +148,6 @@ func Run(ctx context.Context, o Options) (_ *Result, err error) {
 	defer func() { err = errors.Join(err, g.Stop()) }()
 	r := &run{Options: o, grid: g, result: &Result{Pilots: o.Pilots, Queued: o.Queued}}
 
-	ctx, finish := context.WithCancel(ctx)
-	defer finish()
 	background, ctx := errgroup.WithContext(ctx)
 	background.Go(func() error {
 		if err := r.measure(ctx, background); err != nil {
@@ -174,6 +188,7 @@ func (r *run) measure(ctx context.Context, background *errgroup.Group) (err erro
 		{"soak", r.Soak > 0, r.soak},
 		{"reclaim", r.Reclaim, r.reclaim},
 		{"replace a follower", r.Replace, r.replace},
+		{"outages", len(r.Outages) > 0, r.outages},
 		{"failover", r.Failover, r.failover},
 	} {
 		if !phase.on {

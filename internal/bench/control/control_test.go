@@ -11,7 +11,7 @@ func TestSmallFleetRidesOutAReclaimAndAFailover(t *testing.T) {
 	r, err := Run(t.Context(), Options{
 		Dir: t.TempDir(), Program: []string{gridtest.Build(t)}, Seed: 1, Progress: t.Logf,
 		Pilots: 60, Connections: 10, Queued: 2000, Users: 20, Shapes: 30, Regions: 2, Relays: 1, Matchmakers: 3,
-		Rate: 200, Duration: time.Second, Soak: time.Second, Lease: 4 * time.Second, Failover: true, Reclaim: true, Replace: true,
+		Rate: 200, Duration: time.Second, Soak: time.Second, Lease: 4 * time.Second, Failover: true, Reclaim: true, Replace: true, Outages: []string{pause, cut},
 	})
 	if err != nil {
 		t.Fatal(err)
@@ -22,7 +22,7 @@ func TestSmallFleetRidesOutAReclaimAndAFailover(t *testing.T) {
 	if c := r.Reclaim; c.StaleReports == 0 || c.Rebound != c.Reclaimed || c.StaleCommits != 0 {
 		t.Errorf("reclaim: %+v", c)
 	}
-	if r.Failover.LeasesLost != 0 {
+	if r.Failover.LeasesLost != 0 || len(r.Outages) != 2 {
 		t.Errorf("failover: %+v", r.Failover)
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"example.org/tess/api"
@@ -15,29 +16,89 @@ import (
 	"example.org/tess/internal/localgrid"
 )
 
+// The ways to lose a leader.
+const (
+	kill  = "kill"
+	pause = "pause"
+	cut   = "cut" // from the other matchmakers and the relays
+)
+
+// strike returns once the fault is in force, with what ends it.
+func (g *grid) strike(fault, name string) (mend func() error) {
+	switch fault {
+	case pause:
+		g.Signal(name, syscall.SIGSTOP)
+		return func() error { g.Signal(name, syscall.SIGCONT); return nil }
+	case cut:
+		heal := g.network.Cut([]string{name}, false)
+		return func() error { heal(); return nil }
+	}
+	g.Kill(name)
+	return func() error { return g.Start(name) }
+}
+
+// loseLeader brings the fleet to its peak, strikes the leader, and returns when commits and bindings have resumed.
+func (r *run) loseLeader(ctx context.Context, fault string) (_ OutageResult, struck time.Time, mend func() error, _ error) {
+	f := r.fleet
+	f.setPace(r.Rate, r.Pilots)
+	if err := errors.Join(flow.Sleep(ctx, r.Duration/2), r.noteMemory(ctx)); err != nil {
+		return OutageResult{}, struck, nil, err
+	}
+	struck = time.Now()
+	mend, r.led = r.grid.strike(fault, r.led), ""
+	// What was asked until the fault was in force may have been answered by that leader.
+	o, dying := &outage{began: time.Now()}, time.Since(struck)
+	f.outage.Store(o)
+	err := r.await(ctx, "commits resume", func() bool { return o.commit.Load() != 0 && o.binding.Load() != 0 })
+	result := OutageResult{fault, (dying + time.Duration(o.commit.Load())).Seconds(), (dying + time.Duration(o.binding.Load())).Seconds()}
+	r.Progress("%s: commits resumed after %.2f s, and bindings after %.2f s", fault, result.ResumeS, result.RebindS)
+	return result, struck, mend, err
+}
+
+// outages loses the leader in each way in turn, each time from a grid that is whole and has every slot busy.
+func (r *run) outages(ctx context.Context) error {
+	for _, fault := range r.Outages {
+		result, _, mend, err := r.loseLeader(ctx, fault)
+		if mend != nil {
+			err = errors.Join(err, mend())
+		}
+		if err != nil {
+			return err
+		}
+		r.result.Outages = append(r.result.Outages, result)
+		if err := r.quiesce(ctx); err != nil {
+			return err
+		}
+		for _, p := range r.grid.Processes() {
+			if p.Role == "matchmaker" {
+				err = errors.Join(err, r.awaitVoter(ctx, p))
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *run) awaitVoter(ctx context.Context, p localgrid.Process) error {
+	transport := r.grid.admin.Dialer().Control(api.Role_ROLE_MATCHMAKER, time.Minute)
+	defer transport.CloseIdleConnections()
+	member := api.NewQuorumClient(dial.WithToken(transport, func() string { return r.grid.Config.Token }), "https://"+p.Address)
+	return r.await(ctx, p.Name+" votes", func() bool {
+		s, _ := member.Standing(ctx, new(api.StandingRequest)) // fails until it serves
+		return s.GetState() == "follower" || s.GetState() == "leader"
+	})
+}
+
 func (r *run) failover(ctx context.Context) error {
 	f := r.fleet
-	leader, err := r.grid.leader(ctx)
+	lost := f.stopped.Load() + f.retried.Load()
+	outage, killed, _, err := r.loseLeader(ctx, kill)
 	if err != nil {
 		return err
 	}
-	f.setPace(r.Rate, r.Pilots)
-	if err := errors.Join(flow.Sleep(ctx, r.Duration/2), r.noteMemory(ctx)); err != nil {
-		return err
-	}
-	lost, killed := f.stopped.Load()+f.retried.Load(), time.Now()
-	r.grid.Kill(leader.Name)
-	r.led = ""
-	// What was asked until the process had gone may have been answered by it.
-	o, dying := &outage{began: time.Now()}, time.Since(killed)
-	f.outage.Store(o)
-	if err := r.await(ctx, "commits resume", func() bool { return o.commit.Load() != 0 && o.binding.Load() != 0 }); err != nil {
-		return err
-	}
-	result := &FailoverResult{
-		ResumeS: (dying + time.Duration(o.commit.Load())).Seconds(), RebindS: (dying + time.Duration(o.binding.Load())).Seconds(),
-	}
-	r.Progress("commits resumed after %.2f s, and bindings after %.2f s", result.ResumeS, result.RebindS)
+	result := &FailoverResult{OutageResult: outage}
 	// A leader that cannot keep up with the peak never clears its backlog.
 	resumed, commits := time.Now(), f.committed.Load()
 	recovered := func() bool { return float64(f.idle.Load()) < r.Rate/10 }
@@ -110,8 +171,6 @@ func (r *run) replace(ctx context.Context) error {
 	}
 	all := r.grid.Processes()
 	follower := all[slices.IndexFunc(all, func(p localgrid.Process) bool { return p.Role == leader.Role && p.Name != leader.Name })]
-	transport := r.grid.admin.Dialer().Control(api.Role_ROLE_MATCHMAKER, time.Minute)
-	member := api.NewQuorumClient(dial.WithToken(transport, func() string { return r.grid.Config.Token }), "https://"+follower.Address)
 	result := new(ReplaceResult)
 	waits, err := r.timeMatches(ctx, func() error {
 		r.grid.Kill(follower.Name)
@@ -120,10 +179,7 @@ func (r *run) replace(ctx context.Context) error {
 		}
 		began := time.Now()
 		defer func() { result.VotingS = time.Since(began).Seconds() }()
-		return r.await(ctx, "the follower votes", func() bool {
-			s, _ := member.Standing(ctx, new(api.StandingRequest)) // fails until it serves
-			return s.GetState() == "follower"
-		})
+		return r.awaitVoter(ctx, follower)
 	})
 	if err != nil {
 		return err

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"slices"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
@@ -13,6 +14,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/bench/proc"
+	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/bench/shaper"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/node"
 )
@@ -21,7 +24,8 @@ const cacheBytes = 500e12
 
 type grid struct {
 	*localgrid.Grid
-	admin *client.Client
+	admin   *client.Client
+	network *shaper.Network // carries the servers' connections, if a leader is to be cut off
 }
 
 func regionName(i int) string   { return fmt.Sprint("r", i) }
@@ -55,11 +59,25 @@ func startGrid(ctx context.Context, o Options) (*grid, error) {
 			spec.Nodes = append(spec.Nodes, localgrid.Node{Name: relayName(i, j), Role: "relay", Region: region, Env: machineOf(2)})
 		}
 	}
+	network := shaper.New(new(scenario.Topology))
+	if slices.Contains(o.Outages, cut) {
+		proxy, err := shaper.Listen(ctx, network)
+		if err != nil {
+			return nil, err
+		}
+		context.AfterFunc(ctx, func() { _ = proxy.Close() })
+		for i, n := range spec.Nodes {
+			spec.Nodes[i].Proxy = proxy.URL(n.Name)
+		}
+	}
 	local, err := localgrid.Prepare(o.Dir, spec)
 	if err != nil {
 		return nil, err
 	}
-	g := &grid{Grid: local}
+	g := &grid{Grid: local, network: network}
+	for _, p := range g.Processes() {
+		network.Attach(shaper.Host{Name: p.Name}, p.Address)
+	}
 	if err = g.StartAll(ctx); err == nil {
 		g.admin, err = client.New(g.Config)
 	}
