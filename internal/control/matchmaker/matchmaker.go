@@ -40,7 +40,8 @@ func (m machines) config(dir, name, address string) replica.Config {
 // Run serves until ctx ends. If the member's disk fails, the process starts again.
 func Run(ctx context.Context, n *node.Node) error {
 	m := newMachines()
-	peers := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, dial.MatchmakerSilence)
+	// The log notices a silent member by itself, and takes a broken connection for a dead one. So pings must not break that of a busy one.
+	peers := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, 3*dial.MatchmakerSilence)
 	defer peers.CloseIdleConnections()
 	cfg := m.config(n.Dir, n.Name, n.Address)
 	cfg.Client = dial.WithToken(peers, func() string { return n.Token(auth.Control) })

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -101,9 +102,17 @@ func openDisk(cfg Config, fs vfs.FS, fatal, damaged func(error)) (*disk.Disk, er
 func (r *Replica) tick() {
 	ticker := time.NewTicker(r.cfg.ElectionTimeout / core.ElectionTicks)
 	defer ticker.Stop()
+	// Go runs a goroutine that a timer woke before those that the network did, which can wait a second behind
+	// a crowd of callers. So one is sent through the same queue, and time passes only when it has come out.
+	var queued atomic.Bool
 	for {
 		select {
 		case <-ticker.C:
+			if queued.Swap(true) {
+				r.do(r.core.TickDeaf)
+				continue
+			}
+			go func() { runtime.Gosched(); queued.Store(false) }()
 			r.do(r.core.Tick)
 		case <-r.life.Done():
 			r.mu.Lock()

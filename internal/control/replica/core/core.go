@@ -136,6 +136,16 @@ func (c *Core) Tick() {
 	}
 }
 
+// TickDeaf is Tick for when messages may have arrived that the driver has been too busy to deliver. A leader then
+// cannot tell that the others are silent, so it only lets them hear it. A follower that is wrong about a silence is ignored.
+func (c *Core) TickDeaf() {
+	if c.drain(); c.node == nil || c.role != raft.StateLeader {
+		c.Tick()
+		return
+	}
+	c.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) // Raft takes it only from a local sender
+}
+
 func (c *Core) campaign() {
 	c.countdown = ElectionTicks/4 + c.cfg.Rand.IntN(ElectionTicks)
 	if c.behind() || !c.applied.GetMembership().isVoter(c.id()) {

@@ -12,7 +12,7 @@ func (w *world) injectFaults() {
 	w.faulty = true
 	faults := []func(*member){
 		(*member).crash, (*member).crash, (*member).rollBack, (*member).rollBack, (*member).rollBack, (*member).wipe,
-		(*member).pause, (*member).isolate, (*member).isolate, (*member).jumpClock, (*member).slowDisk, (*member).handOver,
+		(*member).pause, (*member).swamp, (*member).isolate, (*member).isolate, (*member).jumpClock, (*member).slowDisk, (*member).handOver,
 		func(*member) { w.split() }, func(*member) { w.shake() }, func(*member) { w.blackout() },
 	}
 	// A run uses some kinds only, and its own pace, so that rare combinations come up.
@@ -114,6 +114,13 @@ func (m *member) pause() {
 		m.tally["pauses"]++
 		m.life.pausedUntil = m.now + m.upTo(8*time.Second)
 		m.note("%s pauses until %v", m.name, m.life.pausedUntil)
+	}
+}
+
+func (m *member) swamp() {
+	if m.life != nil {
+		m.life.busyUntil = m.now + m.upTo(4*time.Second)
+		m.note("%s is too busy to listen until %v", m.name, m.life.busyUntil)
 	}
 }
 

@@ -41,6 +41,7 @@ type life struct {
 	core        *core.Core
 	disk        *disk.Disk
 	pausedUntil time.Duration
+	busyUntil   time.Duration // it ticks and sends, and what arrives waits
 	staged      bool
 	lastNow     int64
 	clients     []func() // tell them that the connection broke
@@ -79,7 +80,11 @@ func (m *member) start() {
 	}, saved)
 	var beat func()
 	beat = func() {
-		l.core.Tick()
+		if l.now < l.busyUntil {
+			l.core.TickDeaf()
+		} else {
+			l.core.Tick()
+		}
 		l.later(tick-time.Millisecond+m.upTo(4*time.Millisecond), beat)
 	}
 	l.do(func() { l.later(m.upTo(tick), beat) })
@@ -194,7 +199,13 @@ func (l *life) send(o core.Outgoing) {
 		fmt.Printf("%12v   %s>%s %v +%d %v%v\n", l.now, l.name, to.name, m, entries, o.Envelope.GetProbe(), o.Envelope.GetReport().GetLast())
 	}
 	if o.SnapshotFor == 0 {
-		l.carry(l.member, to, func(peer *life) { peer.core.Receive(o.Envelope) })
+		l.carry(l.member, to, func(peer *life) {
+			if peer.now < peer.busyUntil {
+				peer.later(peer.busyUntil-peer.now, func() { peer.core.Receive(o.Envelope) })
+				return
+			}
+			peer.core.Receive(o.Envelope)
+		})
 		return
 	}
 	l.later(l.upTo(50*time.Millisecond), func() {

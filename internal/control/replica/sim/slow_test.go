@@ -60,3 +60,18 @@ func TestLeaderWithTheOnlySlowDiskHandsOver(t *testing.T) {
 		t.Error(problem)
 	}
 }
+
+func TestALeaderThatIsTooBusyToListenKeepsOffice(t *testing.T) {
+	w := newWorld(1, 3, false)
+	problem := w.play(func() {
+		w.awaitWhole()
+		terms := len(w.leaders)
+		w.leader().life.busyUntil = w.now + 3*time.Second
+		if w.runFor(6 * time.Second); len(w.leaders) != terms || w.leader() == nil {
+			violate("there was an election")
+		}
+	})
+	if problem != "" {
+		t.Error(problem)
+	}
+}
