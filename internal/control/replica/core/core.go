@@ -79,10 +79,11 @@ type Core struct {
 	elected   uint64 // the tick at which it last won; the first of its votes may be old by then
 	ledTerm   uint64 // the last term known to have had a leader
 
-	gate   gate
-	work   work
-	leader *leadership // nil unless this member leads and has applied its term's first entry
-	out    Output
+	yielding yielding
+	gate     gate
+	work     work
+	leader   *leadership // nil unless this member leads and has applied its term's first entry
+	out      Output
 }
 
 // New returns a member that starts by asking the others what it may have forgotten.
@@ -91,7 +92,7 @@ func New(cfg Config, saved Saved) *Core {
 		cfg: cfg, life: cfg.Rand.Uint64(),
 		group: saved.Applied.GetMembership().GetGroup(), ballot: saved.Ballot,
 		applied: saved.Applied, known: saved.Applied.GetMembership(),
-		log: saved.Log, peers: map[uint64]*peer{},
+		log: saved.Log, peers: map[uint64]*peer{}, yielding: yielding{to: map[uint64]bool{}},
 	}
 	c.work.last, c.work.lastChange = c.log.last(), c.log.lastChange
 	c.startGate()
@@ -152,6 +153,7 @@ func (c *Core) campaign() {
 		return
 	}
 	if !c.lagging() || c.silence > 2*ElectionTicks || c.alone() {
+		c.yielding.now = false
 		_ = c.node.Campaign() // a refusal is retried when the countdown ends
 	}
 }

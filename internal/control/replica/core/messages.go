@@ -94,9 +94,16 @@ func (c *Core) stepPeer(m *pb.Message) {
 	if m.GetType() == pb.MsgPreVote && m.GetFrom() == c.lead && m.GetTerm() > c.ballot.Term {
 		c.forgetLeader() // it has stepped down
 	}
+	switch {
+	case m.GetType() == pb.MsgPreVote:
+		c.yield(m)
+	case m.GetType() == pb.MsgPreVoteResp && !m.GetReject() && c.yielding.now:
+		return
+	}
 	c.step(m)
 	if t := m.GetType(); (t == pb.MsgApp || t == pb.MsgHeartbeat) && c.node.BasicStatus().GetTerm() == m.GetTerm() {
 		c.silence = 0
+		c.yielding.reset(m.GetFrom())
 		c.campaignLater()
 	}
 }

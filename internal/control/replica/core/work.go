@@ -101,6 +101,9 @@ func (c *Core) drain() {
 			if c.role != raft.StateLeader && rd.RaftState == raft.StateLeader {
 				c.elected = c.ticks
 			}
+			if c.role != raft.StateCandidate && rd.RaftState == raft.StateCandidate {
+				c.campaignLater() // the pre-vote may have taken most of the countdown
+			}
 			c.role, c.lead = rd.RaftState, rd.Lead
 		}
 		if c.lead != raft.None {

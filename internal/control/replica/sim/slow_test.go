@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 )
@@ -73,5 +74,48 @@ func TestALeaderThatIsTooBusyToListenKeepsOffice(t *testing.T) {
 	})
 	if problem != "" {
 		t.Error(problem)
+	}
+}
+
+// Members that all see the leader die campaign together. If messages are slow they could split the vote, again and again.
+func TestElectionsOverASlowNetworkSeldomSplit(t *testing.T) {
+	const seeds = 20
+	for _, latency := range []time.Duration{20 * time.Millisecond, 75 * time.Millisecond, 200 * time.Millisecond} {
+		for _, killed := range []bool{true, false} {
+			var took []time.Duration
+			split := 0
+			for seed := range uint64(seeds) {
+				w := newWorld(seed, 5, false)
+				problem := w.play(func() {
+					w.awaitWhole()
+					w.latency = latency
+					w.runFor(time.Second)
+					_, before := w.leader().life.core.Leader()
+					began, old := w.now, w.leader()
+					old.stop(killed)
+					for _, m := range w.members {
+						if killed && m != old { // its connections close
+							w.carry(old, m, func(l *life) { l.core.Unreachable(old.name) })
+						}
+					}
+					if !w.runUntil(time.Minute, func() bool { return w.leader() != nil }) {
+						violate("no new leader")
+					}
+					if _, term := w.leader().life.core.Leader(); term > before+1 {
+						split++
+					}
+					took, w.latency = append(took, w.now-began), 0
+				})
+				if problem != "" {
+					t.Fatalf("seed %d: %s", seed, problem)
+				}
+			}
+			slices.Sort(took)
+			t.Logf("messages of up to %v, killed %v: %d of %d split; median %v, worst %v", latency, killed, split, seeds,
+				took[seeds/2].Round(time.Millisecond), took[seeds-1].Round(time.Millisecond))
+			if split > seeds/10 {
+				t.Error("too many votes were split")
+			}
+		}
 	}
 }

@@ -31,6 +31,7 @@ type world struct {
 	members []*member
 	cut     map[[2]int]bool // messages from the first to the second are lost
 	lossy   bool            // messages are lost, repeated and held up at random
+	latency time.Duration   // each message takes half to all of this more
 	faulty  bool            // faults are being injected
 	tally   map[string]int
 
@@ -110,6 +111,9 @@ func (w *world) carry(from, to *member, deliver func(*life)) {
 		return
 	}
 	delay := w.upTo(10 * time.Millisecond)
+	if w.latency > 0 {
+		delay += w.latency/2 + w.upTo(w.latency/2)
+	}
 	if w.lossy && w.chance(0.1) {
 		delay = w.upTo(5 * time.Second)
 	}
