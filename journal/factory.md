@@ -47,7 +47,8 @@ limit. It does not: in a trial, the pilot with no job left after 10 s. The one t
 | Leave by the idle limit | A two-minute outage drops every result that is finished during it, and jobs take 75 minutes. |
 | **Wait as long as the oldest job had run** | |
 
-The last is the ski-rental rule. A job that streams its input from a dead cache still counts as computing, so its pilot waits the 60 leases.
+The last is the ski-rental rule. At first a job that streamed its input from a frozen cache counted as computing. With a lease of 1 s its read took 45 s to give up,
+which then counted as work worth waiting for, so the pilot stayed for the 60 leases. A read that has had no byte for a lease now stops the count, and that pilot leaves after 4 s.
 
 ## Idle pilots
 

@@ -23,7 +23,7 @@ func (l *loop) reviewStay() error {
 	}
 	oldest := now
 	for _, s := range l.slots {
-		if s.computing() {
+		if s.computing(lease) {
 			l.computed = now
 		}
 		if s.began.Before(oldest) {
@@ -45,11 +45,11 @@ func (l *loop) leaveIdle(why string) {
 	l.LeaveBy(time.Now().Add(max(l.uplink.lease()/6, time.Second)), why)
 }
 
-// computing reports whether the slot's job is neither finished nor waiting to start.
-func (s *slot) computing() bool {
+// computing reports whether the slot's job is neither finished, waiting to start, nor stuck for a lease on a streamed read.
+func (s *slot) computing(lease time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.report == nil && s.phase == api.Held_PHASE_RUNNING
+	return s.report == nil && s.phase == api.Held_PHASE_RUNNING && s.attempt.Starved() < lease
 }
 
 // idleLimit is how long the pilot stays with nothing to do; 0 is for ever. One
