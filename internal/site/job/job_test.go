@@ -131,7 +131,7 @@ func TestLongLogsKeepBothEnds(t *testing.T) {
 	m := newMachine(t)
 	m.settings.MaxLogBytes = 100_000
 	got := m.run(shell("seq 1000000")).files["stdout"]
-	if !strings.HasPrefix(got, "1\n2\n") || !strings.HasSuffix(got, "\n1000000\n") || len(got) != 100_000+len(cutMark) {
+	if !strings.HasPrefix(got, "1\n2\n") || !strings.HasSuffix(got, "\n1000000\n") || len(got) != 100_000+len(api.LogCut) {
 		t.Errorf("kept %d bytes", len(got))
 	}
 	if got := m.run(shell("head -c 100000 /dev/zero")).files["stdout"]; got != string(make([]byte, 100_000)) {

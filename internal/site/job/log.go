@@ -15,8 +15,6 @@ import (
 	"example.org/tess/internal/data/parcel"
 )
 
-const cutMark = "\n[tess: output is left out here, because it passed the grid's limit]\n"
-
 // log keeps what a job prints on one stream, over all its steps. Past its limit
 // it keeps the start and the end. It is safe for concurrent use.
 type log struct {
@@ -117,7 +115,7 @@ func (l *log) snapshot() parcel.Source {
 	defer l.mu.Unlock()
 	head, length, end := l.headReader(), l.head, l.keptTail()
 	if l.written > length+int64(len(end)) {
-		end = append([]byte(cutMark), end...)
+		end = append([]byte(api.LogCut), end...)
 	}
 	return parcel.Source{Name: l.name, Open: func() (io.ReadCloser, error) {
 		return io.NopCloser(io.MultiReader(io.NewSectionReader(head, 0, length), bytes.NewReader(end))), nil
