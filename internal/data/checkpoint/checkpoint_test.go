@@ -59,7 +59,9 @@ func newRegion(t testing.TB, caches int) *region {
 }
 
 func (r *region) newClient(toCaches http.RoundTripper) *Client {
-	return NewClient(&http.Client{Transport: toCaches}, "r0", r.Directory)
+	toStores := &http.Client{Transport: r.Matchmaker.Dialer.Bulk(api.Role_ROLE_STORE)}
+	r.t.Cleanup(toStores.CloseIdleConnections)
+	return NewClient(&http.Client{Transport: toCaches}, toStores, "r0", r.Directory)
 }
 
 func (r *region) start(c *testCache) {

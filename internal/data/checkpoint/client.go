@@ -2,7 +2,8 @@
 //
 // A checkpoint is a parcel, filed by task, job, attempt and serial on the two
 // caches that the job hashes to. It never touches the log and is not synced to
-// disk: losing one only costs work. Whoever loads one verifies all of it.
+// disk: losing one only costs work. As far as a small share of the link allows, caches
+// send copies to the stores, for the day when a whole region loses its disks. Whoever loads one verifies all of it.
 package checkpoint
 
 import (
@@ -43,14 +44,15 @@ func (v Version) path(id *api.AttemptID) string {
 
 // Client is safe for concurrent use. Share one, since it remembers which caches are down.
 type Client struct {
-	pulse     *pulse.Client
+	pulse     *pulse.Client // to the caches
+	stores    *pulse.Client
 	region    string
 	directory func() *api.Directory
 }
 
-// NewClient returns a client for a pilot in region. client must trust caches and have no timeout.
-func NewClient(client *http.Client, region string, directory func() *api.Directory) *Client {
-	return &Client{pulse.NewClient(client), region, directory}
+// NewClient returns a client for a pilot in region. The HTTP clients must trust their roles and have no timeout.
+func NewClient(caches, stores *http.Client, region string, directory func() *api.Directory) *Client {
+	return &Client{pulse.NewClient(caches), pulse.NewClient(stores), region, directory}
 }
 
 func (c *Client) patience() time.Duration { return pulse.Patience(c.directory().Lease()) }

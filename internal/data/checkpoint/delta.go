@@ -11,7 +11,6 @@ import (
 	"os"
 	"time"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/pulse"
 )
@@ -29,9 +28,9 @@ type overlap struct {
 	Has  []bool  `json:"has"`
 }
 
-func (c *Client) send(ctx context.Context, address, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel) error {
+// send puts p where req says. Its path ends in a query, which may be empty.
+func (c *Client) send(ctx context.Context, req pulse.Request, p *parcel.Parcel) error {
 	patience := c.patience()
-	req := pulse.Request{Address: address, Path: Version{id.GetAttempt(), serial, p.Hash}.path(id), Token: capability}
 	if p.Size >= leastDelta && len(p.Files) > 1 {
 		if err := c.sendDelta(ctx, req, p, patience); pulse.Status(err) == 0 {
 			return err
@@ -53,7 +52,7 @@ func (c *Client) sendDelta(ctx context.Context, req pulse.Request, p *parcel.Par
 		return err
 	}
 	base, _ := json.Marshal(o.Base) // cannot fail
-	req.Method, req.Path = http.MethodPut, req.Path+"?base="+url.QueryEscape(string(base))
+	req.Method, req.Path = http.MethodPut, req.Path+"&base="+url.QueryEscape(string(base))
 	req.Body, req.Size = p.OpenWithout(o.Has)
 	_, err = c.pulse.Fetch(ctx, req, patience)
 	return err

@@ -166,10 +166,7 @@ func TestAFullCacheKeepsRunningJobsSavesAndLetsThemSaveAgain(t *testing.T) {
 func TestSavesThatNobodyRenewsGiveWayOldestFirst(t *testing.T) {
 	v := newVault(t.TempDir(), limit, &testCache{})
 	for n := range uint32(50) {
-		p := state(attempt(n, 1), 1).Parcel(t)
-		body, _ := p.OpenWithout(nil)
-		_, _ = body.Read(make([]byte, len(p.Head())))
-		if err := v.put(job{1, n}, Version{1, 1, p.Hash}, p.Manifest, body, time.Now()); err != nil || v.usedBytes() > limit {
+		if err := keep(t, v, n, 1, state(attempt(n, 1), 1)); err != nil || v.usedBytes() > limit {
 			t.Fatalf("job %d: %v, with %d bytes used", n, err, v.usedBytes())
 		}
 	}

@@ -54,6 +54,9 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 	var failures []error
 	for len(failures) < mostFailures && ctx.Err() == nil {
 		found := l.search(ctx)
+		if found.blind || len(found.offers) == 0 || found.offers[0].rank > 0 {
+			found.offers = l.sorted(append(found.offers, l.farCopies(ctx)...))
+		}
 		if len(found.offers) == 0 {
 			failures = append(failures, found.unheard...)
 			break
@@ -103,7 +106,7 @@ func (l *loader) fetchLatest(ctx context.Context, o offer, dir string) (offer, *
 		if pulse.Status(err) != http.StatusNotFound || replaced == mostFailures {
 			return o, m, err
 		}
-		now, _ := l.list(ctx, o.address, l.patience()) // if it fails, so does the fetch
+		now, _ := l.list(ctx, o.server, l.patience()) // if it fails, so does the fetch
 		i := slices.IndexFunc(now, func(n offer) bool { return n.Attempt == o.Attempt && n.Serial > o.Serial })
 		if i < 0 {
 			return o, nil, err
@@ -124,7 +127,7 @@ func (l *loader) fetch(ctx context.Context, o offer, dir string) (*parcel.Manife
 	// Later tries wait longer, in case the checkpoint is behind a slow link.
 	patience := l.patience() << (2 * l.tried[o])
 	stream := &parcel.Stream{Open: func(offset int64) (io.ReadCloser, error) {
-		return l.pulse.Call(ctx, pulse.Request{Method: http.MethodGet, Address: o.address, Path: o.path(l.id), Token: l.capability, From: offset}, patience)
+		return o.via.Call(ctx, pulse.Request{Method: http.MethodGet, Address: o.address, Path: o.path(l.id), Token: l.capability, From: offset}, patience)
 	}}
 	defer stream.Close()
 	m, err := parcel.ReadManifest(stream, o.Hash)

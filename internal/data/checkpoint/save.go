@@ -21,6 +21,7 @@ type delivery struct {
 	cache   *api.Node
 	suspect bool // the cache had failed before, and has not been seen well since
 	repeat  bool
+	far     bool // this cache is to send it out of the region too
 	err     error
 }
 
@@ -33,16 +34,20 @@ func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID,
 	sending, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, cancel)()
 	var untried, underWay, failed []*delivery
-	for _, n := range c.targets(id) {
-		untried = append(untried, &delivery{cache: n, suspect: c.pulse.Shunned(n.GetAddress())})
+	for i, n := range c.targets(id) {
+		untried = append(untried, &delivery{cache: n, suspect: c.pulse.Shunned(n.GetAddress()), far: i == 0})
 	}
 	ended, stored, began := make(chan *delivery, copies), 0, time.Now()
 	for {
 		for ; len(untried) > 0 && stored+len(underWay) < copies; untried = untried[1:] {
 			d := untried[0]
 			underWay = append(underWay, d)
+			req := pulse.Request{Address: d.cache.GetAddress(), Path: Version{id.GetAttempt(), serial, p.Hash}.path(id) + "?", Token: capability}
+			if d.far {
+				req.Path += farParameter
+			}
 			go func() {
-				if d.err = c.send(sending, d.cache.GetAddress(), capability, id, serial, p); d.err == nil {
+				if d.err = c.send(sending, req, p); d.err == nil {
 					c.pulse.Readmit(d.cache.GetAddress())
 				}
 				ended <- d
@@ -64,7 +69,7 @@ func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID,
 			case d.err == nil:
 				stored++
 			case d.mayBeAnOldConnection():
-				untried = slices.Insert(untried, 0, &delivery{cache: d.cache, repeat: true})
+				untried = slices.Insert(untried, 0, &delivery{cache: d.cache, repeat: true, far: d.far})
 			default:
 				failed = append(failed, d)
 			}

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -23,54 +24,85 @@ const (
 	lifeInLeases = 1440
 	// For this many it does not give way to another job's. After that its job may well have been cancelled, or have moved.
 	keptLeases = 60
+
+	jobRoute     = routePrefix + "{task}/{job}"
+	versionRoute = jobRoute + "/{attempt}/{serial}/{hash}"
+	// farParameter marks the one copy of a save whose cache is to send it out of the region.
+	farParameter = "far"
 )
 
-// Server keeps checkpoints in a cache's process.
-type Server struct {
-	node  *node.Node
-	vault *vault
+// service is what caches and stores share: a vault, from which jobs may load.
+type service struct {
+	node   *node.Node
+	vault  *vault
+	opened chan struct{} // closed once the vault may be used
 }
 
-// NewServer mounts the service on n. It keeps at most limit bytes in dir, all reserved from room.
-func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error) {
-	v := newVault(dir, limit, room)
-	if err := v.scan(); err != nil {
-		return nil, fmt.Errorf("open checkpoints: %w", err)
-	}
-	s := &Server{n, v}
-	const job, version = routePrefix + "{task}/{job}", "/{attempt}/{serial}/{hash}"
-	s.handle("GET "+job, s.list)
-	s.handle("DELETE "+job, s.discard)
-	s.handle("GET "+job+version, s.load)
-	s.handle("POST "+job+version, s.compare)
-	s.handle("PUT "+job+version, s.save)
+func newService(n *node.Node, dir string, limit int64, room Room) service {
+	s := service{n, newVault(dir, limit, room), make(chan struct{})}
+	s.handle("GET "+jobRoute, s.list)
+	s.handle("GET "+versionRoute, s.load)
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "tess_checkpoint_bytes", Help: "Bytes of checkpoints held."},
-		func() float64 { return float64(v.usedBytes()) }))
-	return s, nil
+		func() float64 { return float64(s.vault.usedBytes()) }))
+	return s
 }
 
-// Run drops old checkpoints until ctx ends.
-func (s *Server) Run(ctx context.Context) error {
+func (s service) open() error {
+	defer close(s.opened)
+	return s.vault.scan()
+}
+
+// expire drops old checkpoints until ctx ends.
+func (s service) expire(ctx context.Context) {
 	for {
 		lease := s.node.Directory().Lease()
 		select {
 		case <-ctx.Done():
-			return nil
+			return
 		case <-time.After(lease):
 			s.vault.expire(time.Now().Add(-lifeInLeases * lease))
 		}
 	}
 }
 
+// Server keeps checkpoints in a cache's process.
+type Server struct {
+	service
+	courier *courier
+}
+
+// NewServer mounts the service on n. It keeps at most limit bytes in dir, all reserved from room.
+func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error) {
+	s := &Server{service: newService(n, dir, limit, room)}
+	if err := s.open(); err != nil {
+		return nil, fmt.Errorf("open checkpoints: %w", err)
+	}
+	s.courier = &courier{node: n, vault: s.vault, earned: map[job]float64{}}
+	s.handle("DELETE "+jobRoute, s.discard)
+	s.handle("POST "+versionRoute, s.compare)
+	s.handle("PUT "+versionRoute, s.save)
+	return s, nil
+}
+
+// Run sends copies out of the region and drops old checkpoints, until ctx ends.
+func (s *Server) Run(ctx context.Context) error {
+	var sending sync.WaitGroup
+	defer sending.Wait()
+	sending.Go(func() { s.courier.run(ctx) })
+	s.expire(ctx)
+	return nil
+}
+
 // handle lets a capability reach only its own job, and passes on its attempt number.
-func (s *Server) handle(pattern string, h func(http.ResponseWriter, *http.Request, job, uint32)) {
+func (s service) handle(pattern string, h func(http.ResponseWriter, *http.Request, job, uint32)) {
 	s.node.Handle(pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		id := auth.Caller(r.Context()).GetAttempt()
 		if id == nil || routePrefix+r.PathValue("task")+"/"+r.PathValue("job") != jobPath(id) {
 			http.Error(w, "the capability is not for this job's checkpoints", http.StatusForbidden)
 			return
 		}
+		<-s.opened
 		h(w, r, job{id.GetTask(), id.GetJob()}, id.GetAttempt())
 	}), auth.Data, api.Role_ROLE_CAPABILITY)
 }
@@ -86,7 +118,7 @@ func parseVersion(w http.ResponseWriter, r *http.Request) (v Version, ok bool) {
 	return v, true
 }
 
-func (s *Server) list(w http.ResponseWriter, _ *http.Request, j job, _ uint32) {
+func (s service) list(w http.ResponseWriter, _ *http.Request, j job, _ uint32) {
 	_ = json.NewEncoder(w).Encode(s.vault.versions(j)) // fails only if the caller has gone
 }
 
@@ -94,7 +126,7 @@ func (s *Server) discard(_ http.ResponseWriter, _ *http.Request, j job, attempt 
 	s.vault.discard(j, attempt)
 }
 
-func (s *Server) load(w http.ResponseWriter, r *http.Request, j job, _ uint32) {
+func (s service) load(w http.ResponseWriter, r *http.Request, j job, _ uint32) {
 	v, ok := parseVersion(w, r)
 	if !ok {
 		return
@@ -123,6 +155,9 @@ func (s *Server) save(w http.ResponseWriter, r *http.Request, j job, attempt uin
 	heart.Stop()
 	switch {
 	case err == nil:
+		if r.URL.Query().Has(farParameter) {
+			s.courier.note(j)
+		}
 	case errors.Is(err, parcel.ErrCorrupt):
 		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 	case errors.Is(err, errPastLimit):

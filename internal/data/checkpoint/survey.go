@@ -7,17 +7,24 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/pulse"
 )
 
+// server is a cache or a store.
+type server struct {
+	via     *pulse.Client
+	address string
+}
+
 // offer is one copy of a save.
 type offer struct {
 	Version
-	address string
-	rank    int // of its attempt in resume, where the newest is first
+	server
+	rank int // of its attempt in resume, where the newest is first
 }
 
 // survey is what the caches say that they have of a job.
@@ -50,7 +57,7 @@ func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) 
 	answers := make(chan listing, len(awaited))
 	for _, a := range awaited {
 		go func() {
-			a.offers, a.err = l.list(ctx, a.address, patience)
+			a.offers, a.err = l.list(ctx, server{l.pulse, a.address}, patience)
 			answers <- a
 		}()
 	}
@@ -73,9 +80,21 @@ func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) 
 	return s
 }
 
+// farCopies asks the stores, which is not worth a second try.
+func (l *loader) farCopies(ctx context.Context) (offers []offer) {
+	stores := l.directory().Servers(api.Role_ROLE_STORE, "")
+	answers := make([][]offer, len(stores))
+	var asking sync.WaitGroup
+	for i, n := range stores {
+		asking.Go(func() { answers[i], _ = l.list(ctx, server{l.stores, n.GetAddress()}, 2*l.patience()) })
+	}
+	asking.Wait()
+	return slices.Concat(answers...)
+}
+
 // list returns one server's copies of the saves that may be resumed.
-func (l *loader) list(ctx context.Context, address string, patience time.Duration) (offers []offer, err error) {
-	text, err := l.pulse.Fetch(ctx, pulse.Request{Method: http.MethodGet, Address: address, Path: jobPath(l.id), Token: l.capability}, patience)
+func (l *loader) list(ctx context.Context, s server, patience time.Duration) (offers []offer, err error) {
+	text, err := s.via.Fetch(ctx, pulse.Request{Method: http.MethodGet, Address: s.address, Path: jobPath(l.id), Token: l.capability}, patience)
 	if status := pulse.Status(err); status >= http.StatusBadRequest && status < http.StatusInternalServerError {
 		return nil, nil // waiting would not change that answer
 	} else if err != nil {
@@ -87,7 +106,7 @@ func (l *loader) list(ctx context.Context, address string, patience time.Duratio
 	}
 	for _, v := range versions {
 		if rank := slices.IndexFunc(l.resume, func(r *api.Resume) bool { return r.GetAttempt() == v.Attempt }); rank >= 0 {
-			offers = append(offers, offer{v, address, rank})
+			offers = append(offers, offer{v, s, rank})
 		}
 	}
 	return offers, nil

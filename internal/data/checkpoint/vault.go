@@ -19,6 +19,8 @@ const (
 	nameFormat = "v1-%d-%d-%d-%d-%s"
 	// A job keeps the newest save of this many attempts: the live ones, two in a race, and the one before.
 	keptAttempts = 3
+	// mostJobs bounds the memory and the files that tiny saves take.
+	mostJobs = 250_000
 )
 
 var (
@@ -142,7 +144,7 @@ func (v *vault) reserve(j job, size, margin int64, stale time.Time) error {
 		return fmt.Errorf("a checkpoint of %d bytes is %w of %d, an eighth of its --size", size, errPastLimit, v.limit/2)
 	}
 	v.mu.Lock()
-	full := func() bool { return v.used+size+margin > v.limit }
+	full := func() bool { return v.used+size+margin > v.limit || len(v.jobs) >= mostJobs && v.jobs[j] == nil }
 	for full() && v.outdone.Len() > 0 {
 		v.remove(v.outdone.Front().Value.(*saved))
 	}
@@ -234,6 +236,16 @@ func (v *vault) versions(j job) (versions []Version) {
 		versions = append(versions, s.Version)
 	}
 	return versions
+}
+
+// best returns the newest save of a job's newest attempt.
+func (v *vault) best(j job) (s saved, ok bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if all := v.jobs[j]; len(all) > 0 {
+		return *all[len(all)-1], true
+	}
+	return s, false
 }
 
 func (v *vault) open(j job, version Version) (*os.File, error) { return os.Open(v.path(j, version)) }

@@ -22,6 +22,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/data/store/shelf"
@@ -104,7 +105,11 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
 	n.SetStatus(s.status)
 	s.addMetrics()
-	return n.Serve(ctx, s.repair, s.scrub, s.followTombstones)
+	checkpoints := checkpoint.NewFarServer(n, filepath.Join(n.Dir, "checkpoints"), func() (used, free int64) {
+		usage, _ := s.shelf.Usage() // status reports a disk that cannot be measured
+		return usage.Bytes, usage.Free
+	})
+	return n.Serve(ctx, s.repair, s.scrub, s.followTombstones, checkpoints.Run)
 }
 
 func (s *server) patience() time.Duration { return pulse.Patience(s.Directory().Lease()) }

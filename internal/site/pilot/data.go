@@ -24,7 +24,7 @@ func newDataClients(dialer *dial.Dialer, region string, directory func() *api.Di
 	caches := cacheclient.New(dialer, region, directory)
 	return dataClients{
 		caches:      caches,
-		checkpoints: checkpoint.NewClient(toCaches, region, directory),
+		checkpoints: checkpoint.NewClient(toCaches, toStores, region, directory),
 		stores:      storeclient.New(toStores, directory),
 		close: func() {
 			caches.Close()
