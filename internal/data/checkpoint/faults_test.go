@@ -38,6 +38,14 @@ func slow(*http.Request) error {
 	return nil
 }
 
+// hung holds requests as a cache does that goes on beating, so that no patience ends them.
+func hung(t *testing.T) func(*http.Request) error {
+	return func(*http.Request) error {
+		<-t.Context().Done()
+		return os.ErrDeadlineExceeded
+	}
+}
+
 // restarted fails one request, as a connection from before a restart does.
 func restarted() func(*http.Request) error {
 	var once sync.Once
@@ -107,6 +115,17 @@ func TestACacheThatIsBackIsWaitedForAgain(t *testing.T) {
 	waittest.Until(t, "the cache to be readmitted", func() bool { return !pilot.client.pulse.Shunned(away.Address) })
 	if pilot.save(id, 3); !away.has(id, 3, state(id, 3).Parcel(t)) {
 		t.Error("Save returned before its second copy was stored")
+	}
+}
+
+func TestACacheWithAHungDiskIsPassedOver(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 3)
+	pilot, network := r.troubled()
+	network.troubles.Store(r.keeper(0, 0).Address, hung(t))
+	id := attempt(0, 1)
+	if pilot.save(id, 1); !r.keeper(0, 2).has(id, 1, state(id, 1).Parcel(t)) {
+		t.Error("the third cache did not take its place")
 	}
 }
 

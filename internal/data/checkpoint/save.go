@@ -27,47 +27,37 @@ type delivery struct {
 
 // Save stores the parcel on two caches, so that the loss of either costs nothing. Serials must rise within an attempt.
 //
-// It succeeds with one copy if no other cache takes one, or if ctx ends first. A cache that was
-// already known to have failed is not waited for: its copy goes on in the background, where it
-// fails harmlessly if the files change.
+// It succeeds with one copy if no other cache takes one in time, or if ctx ends first. A copy that
+// is late goes on in the background, where it fails harmlessly if the files change.
 func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel) error {
 	sending, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, cancel)()
-	var untried, underWay, failed []*delivery
+	var untried, awaited, failed []*delivery
 	for i, n := range c.targets(id) {
 		untried = append(untried, &delivery{cache: n, suspect: c.pulse.Shunned(n.GetAddress()), far: i == 0})
 	}
-	ended, stored, began := make(chan *delivery, copies), 0, time.Now()
-	for {
-		for ; len(untried) > 0 && stored+len(underWay) < copies; untried = untried[1:] {
-			d := untried[0]
-			underWay = append(underWay, d)
-			req := pulse.Request{Address: d.cache.GetAddress(), Path: Version{id.GetAttempt(), serial, p.Hash}.path(id) + "?", Token: capability}
-			if d.far {
-				req.Path += farParameter
-			}
-			go func() {
-				if d.err = c.send(sending, req, p); d.err == nil {
-					c.pulse.Readmit(d.cache.GetAddress())
-				}
-				ended <- d
-			}()
+	req := pulse.Request{Path: Version{id.GetAttempt(), serial, p.Hash}.path(id), Token: capability}
+	ended, began := make(chan *delivery, 2*reach), time.Now()
+	var stored int
+	var took time.Duration // to store the first copy
+	for stored < copies && len(untried)+len(awaited) > 0 {
+		for ; len(untried) > 0 && stored+len(awaited) < copies; untried = untried[1:] {
+			awaited = append(awaited, untried[0])
+			go c.deliver(sending, untried[0], req, p, ended)
 		}
-		if len(underWay) == 0 {
-			break
-		}
-		var enough <-chan time.Time
-		if stored > 0 && underWay[0].suspect {
-			enough = time.After(max(time.Since(began), 10*time.Millisecond))
+		var late <-chan time.Time
+		if stored > 0 {
+			late = time.After(took + c.grace(awaited[0]))
 		}
 		select {
-		case <-enough:
-			return nil
+		case <-late:
+			c.pulse.Shun(awaited[0].cache.GetAddress(), c.patience())
+			awaited = nil
 		case d := <-ended:
-			underWay = slices.DeleteFunc(underWay, func(o *delivery) bool { return o == d })
+			awaited = slices.DeleteFunc(awaited, func(o *delivery) bool { return o == d })
 			switch {
 			case d.err == nil:
-				stored++
+				stored, took = stored+1, time.Since(began)
 			case d.mayBeAnOldConnection():
 				untried = slices.Insert(untried, 0, &delivery{cache: d.cache, repeat: true, far: d.far})
 			default:
@@ -79,6 +69,26 @@ func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID,
 		return nil
 	}
 	return explain(failed)
+}
+
+func (c *Client) deliver(ctx context.Context, d *delivery, req pulse.Request, p *parcel.Parcel, ended chan<- *delivery) {
+	req.Address, req.Path = d.cache.GetAddress(), req.Path+"?"
+	if d.far {
+		req.Path += farParameter
+	}
+	if d.err = c.send(ctx, req, p); d.err == nil {
+		c.pulse.Readmit(req.Address)
+	}
+	ended <- d
+}
+
+// grace is how much longer than the first copy the second may take. A cache that
+// has failed before gets next to none, or it would hold up every save until it is back.
+func (c *Client) grace(d *delivery) time.Duration {
+	if d.suspect {
+		return 10 * time.Millisecond
+	}
+	return c.patience()
 }
 
 // mayBeAnOldConnection reports whether the failure may only mean that the cache has restarted since the last save.
