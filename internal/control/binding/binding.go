@@ -119,8 +119,7 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run) (resumes []*a
 	for _, run := range slices.Backward(earlier) {
 		a := run.GetAttempt()
 		told := a.GetUsage().GetSaves() > 0
-		untold := run.Live() || a.GetOutcome() == api.Outcome_OUTCOME_LOST || a.GetOutcome() == api.Outcome_OUTCOME_STOPPED
-		if a.GetId().GetAttempt() >= id.GetAttempt() || !told && !untold {
+		if a.GetId().GetAttempt() >= id.GetAttempt() || !told && !run.Untold() {
 			continue
 		}
 		r := &api.Resume{Attempt: a.GetId().GetAttempt()}
