@@ -47,12 +47,24 @@ func Passing(err error) bool {
 }
 
 // Strict returns fs with a table that is cut short or has a bad sector counting as corrupt.
-// Pebble would only fail each read of it, and report nothing.
-func Strict(fs vfs.FS) vfs.FS { return strictFS{fs} }
+// Pebble would only fail each read of it, and report nothing. If a folder cannot be synced,
+// Pebble would panic where nobody can recover, so fatal is called, which must not return.
+func Strict(fs vfs.FS, fatal func(error)) vfs.FS { return &strictFS{fs, fatal} }
 
-type strictFS struct{ vfs.FS }
+type strictFS struct {
+	vfs.FS
+	fatal func(error)
+}
 
-func (fs strictFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
+func (fs *strictFS) OpenDir(name string) (vfs.File, error) {
+	f, err := fs.FS.OpenDir(name)
+	if err != nil {
+		return nil, err
+	}
+	return folder{f, fs.fatal}, nil
+}
+
+func (fs *strictFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	f, err := fs.FS.Open(name, opts...)
 	if err != nil || !strings.HasSuffix(name, ".sst") {
 		return f, err
@@ -60,7 +72,19 @@ func (fs strictFS) Open(name string, opts ...vfs.OpenOption) (vfs.File, error) {
 	return table{f}, nil
 }
 
-func (fs strictFS) Unwrap() vfs.FS { return fs.FS }
+func (fs *strictFS) Unwrap() vfs.FS { return fs.FS }
+
+type folder struct {
+	vfs.File
+	fatal func(error)
+}
+
+func (f folder) Sync() error {
+	if err := f.File.Sync(); err != nil {
+		f.fatal(err)
+	}
+	return nil
+}
 
 type table struct{ vfs.File }
 

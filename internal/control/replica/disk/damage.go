@@ -9,6 +9,7 @@ import (
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // Pebble takes damage to its manifest for a torn tail. It may then open older tables under the newest
@@ -81,4 +82,31 @@ func blame(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", pebble.ErrCorruption, err)
+}
+
+// watched calls failed, before Pebble knows, when the disk is full or descriptors have run out. An Open
+// that Pebble gives up late leaves goroutines behind, which then panic.
+func watched(files vfs.FS, failed func(error)) vfs.FS {
+	return &watchedFS{vfs.OnDiskFull(files, func() { failed(syscall.ENOSPC) }), failed}
+}
+
+type watchedFS struct {
+	vfs.FS
+	failed func(error)
+}
+
+func (w *watchedFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := w.FS.Create(name, category)
+	if err != nil {
+		w.failed(err)
+	}
+	return f, err
+}
+
+func (w *watchedFS) List(dir string) ([]string, error) {
+	names, err := w.FS.List(dir)
+	if err != nil {
+		w.failed(err)
+	}
+	return names, err
 }

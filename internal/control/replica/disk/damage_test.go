@@ -11,11 +11,14 @@ import (
 	"math/rand/v2"
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	pb "go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
@@ -42,6 +45,11 @@ func openIn(fs vfs.FS) (*Disk, error) {
 	var opened *Disk
 	result := make(chan error, 1)
 	go func() {
+		defer func() {
+			if p := recover(); p != nil { // as Pebble does when its write-ahead log fails
+				result <- p.(error)
+			}
+		}()
 		d, err := Open(Config{
 			FS: fs, Dir: "db", Machines: map[byte]Machine{'f': filer{}}, Logger: slog.New(slog.DiscardHandler),
 			Memory: 4 << 20, Fatal: func(err error) { result <- err; select {} }, Damaged: func(error) {},
@@ -247,4 +255,39 @@ func TestADamagedDiskIsRefusedOrIsAsItOnceWas(t *testing.T) {
 		}
 	}
 	t.Log(verdicts)
+}
+
+// Members may all run out of room or of descriptors at once. If that passed for damage, they would all discard their state.
+func TestAFailureOfTheSystemIsNeverTakenForDamage(t *testing.T) {
+	p := newPast(t, 1)
+	p.install()
+	for range 30 {
+		p.step()
+	}
+	p.log(false)
+	whole := image(p.fs)
+	for _, errno := range []syscall.Errno{syscall.ENOSPC, syscall.EMFILE} {
+		for from, reached := int64(0), true; reached; from++ {
+			var ops atomic.Int64
+			var over atomic.Bool
+			fs := image(whole)
+			d, err := openIn(errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+				opens := op.Kind == errorfs.OpOpen || op.Kind == errorfs.OpCreate || op.Kind == errorfs.OpOpenDir || op.Kind == errorfs.OpList
+				if (errno == syscall.EMFILE && opens || errno == syscall.ENOSPC && op.Kind.ReadOrWrite() == errorfs.OpIsWrite) && ops.Add(1) > from && !over.Load() {
+					return errno
+				}
+				return nil
+			})))
+			if pebble.IsCorruptionError(err) {
+				t.Errorf("%v from call %d on: %v", errno, from, err)
+			}
+			if verdict := p.verdict(image(fs)); verdict != "as it once was" {
+				t.Errorf("after %v from call %d on: %s", errno, from, verdict)
+			}
+			over.Store(true)
+			if reached = err != nil; !reached {
+				_ = d.Close() // reports failures in the background
+			}
+		}
+	}
 }

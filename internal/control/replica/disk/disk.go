@@ -76,19 +76,23 @@ func Open(cfg Config) (*Disk, error) {
 	if len(d.tags) != len(cfg.Machines) {
 		return nil, errors.New("machines' tags must be letters from a to z")
 	}
-	d.opts = &pebble.Options{
-		FS: pebbleio.Strict(cfg.FS), Logger: pebbleio.Logger{To: cfg.Logger, Fatal: cfg.Fatal}, FormatMajorVersion: pebble.FormatTableFormatV6,
-		CacheSize: cfg.Memory, MemTableSize: uint64(cfg.Memory / 4), MemTableStopWritesThreshold: 4,
-		L0StopWritesThreshold: 64, LBaseMaxBytes: 4 * cfg.Memory,
-		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
-	}
 	var opened atomic.Bool
 	defer opened.Store(true)
-	retry := pebbleio.Retry(cfg.Logger)
-	d.opts.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
+	abort := func(err error) {
 		if !opened.Load() {
 			cfg.Fatal(blame(err))
 		}
+	}
+	d.opts = &pebble.Options{
+		FS: pebbleio.Strict(watched(cfg.FS, abort), cfg.Fatal), Logger: pebbleio.Logger{To: cfg.Logger, Fatal: cfg.Fatal},
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		CacheSize:          cfg.Memory, MemTableSize: uint64(cfg.Memory / 4), MemTableStopWritesThreshold: 4,
+		L0StopWritesThreshold: 64, LBaseMaxBytes: 4 * cfg.Memory,
+		CompactionConcurrencyRange: func() (int, int) { return 1, 3 },
+	}
+	retry := pebbleio.Retry(cfg.Logger)
+	d.opts.EventListener = &pebble.EventListener{BackgroundError: func(err error) {
+		abort(err)
 		retry(err)
 	}}
 	if cfg.Damaged != nil {

@@ -197,7 +197,7 @@ func (s *Shelf) load() error {
 		MemTableSize:       8 << 20,
 		CacheSize:          64 << 20,
 		Logger:             pebbleio.Logger{To: s.cfg.Log, Fatal: s.cfg.Fatal},
-		FS:                 pebbleio.Strict(vfs.Default),
+		FS:                 pebbleio.Strict(vfs.Default, s.cfg.Fatal),
 		EventListener: &pebble.EventListener{
 			DataCorruption:  func(pebble.DataCorruptionInfo) { s.damaged.Store(true) },
 			BackgroundError: pebbleio.Retry(s.cfg.Log),

@@ -138,7 +138,7 @@ func (s *Shelf) enter() error {
 		s.life.Lock()
 		if s.index != nil && s.damaged.Load() {
 			if err := s.rebuild(errors.New("it is corrupt")); err != nil {
-				s.cfg.Log.Error("cannot rebuild the index; restart the store", "error", err)
+				s.cfg.Fatal(fmt.Errorf("rebuild the index: %w", err))
 			}
 		}
 		s.life.Unlock()
