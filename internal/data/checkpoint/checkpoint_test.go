@@ -163,12 +163,13 @@ func TestACacheThatNeverAnswersDelaysOnlyOneSave(t *testing.T) {
 	t.Parallel()
 	r := newRegion(t, 1)
 	r.Join(&api.Node{Name: "frozen", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 400 * limit}, "") // listens, and no more
-	pilot, _ := r.troubled()
+	pilot, network := r.troubled()
 	pilot.save(attempt(0, 1), 1)
 	frozen := &delivery{suspect: pilot.client.pulse.Shunned(r.Directory().Node("frozen").Address)}
 	if grace := pilot.client.grace(frozen); grace >= pilot.client.patience()/10 {
 		t.Errorf("the next save would wait %v for it", grace)
 	}
+	network.troubles.Store(r.Directory().Node("frozen").Address, hung(t))
 	pilot.save(attempt(0, 1), 2)
 	r.mustResume(0, []uint32{1}, 1, 2)
 }
