@@ -66,11 +66,10 @@ func (n *Night) sinceSureSave(j *job, e *history.Execution, endS float64, next h
 	return math.Inf(1)
 }
 
-// missed reports whether a pilot that was loading a save could give up on a cache: it was still away
-// at the end, or had been for half of that time or for a lease.
+// missed reports whether a pilot that was loading a save could give up on a cache. It waits for one at least three
+// twentieths of a lease, and 3 s, so the cache must have been away for most of that time.
 func (n *Night) missed(cache, pilot string, loading scenario.Span) bool {
-	away := loading.Clip(n.away(cache, pilot))
-	return len(away) > 0 && (away[len(away)-1].To >= loading.To || scenario.Length(away) > min((loading.To-loading.From)/2, n.start.LeaseS))
+	return scenario.Length(loading.Clip(n.away(cache, pilot))) > 0.8*max(3, 0.15*n.start.LeaseS)
 }
 
 // away is when a pilot could not reach a cache.

@@ -11,7 +11,7 @@ import (
 )
 
 // interrupted is a story in which job a, which saves each second, computes on pilot p from 10 s to 20 s.
-// Pilot q is given it at 22 s and starts it at 22.5 s, with that much of its work lost.
+// Pilot q is given it at 22 s and starts it at 26 s, with that much of its work lost.
 func interrupted(caches int, lost float64) *story {
 	st := newStory()
 	st.s.Regions[0].CacheNodes = nil
@@ -21,7 +21,7 @@ func interrupted(caches int, lost float64) *story {
 	first, second := &st.a.Attempts[0], &st.a.Attempts[1]
 	first.BoundS, first.EndedS, second.BoundS, second.EndedS, second.Pilot = 10, 22, 22, 40, "q"
 	st.add(30, history.Entry{Execution: &history.Execution{Job: "a", Attempt: first.ID, FromS: 10, ToS: 20, ReachedS: 10, Busy: []scenario.Span{{From: 10, To: 20}}}})
-	st.add(40, history.Entry{Execution: &history.Execution{Job: "a", Attempt: second.ID, FromS: 22.5, ToS: 40, ResumedS: 10 - lost}})
+	st.add(40, history.Entry{Execution: &history.Execution{Job: "a", Attempt: second.ID, FromS: 26, ToS: 40, ResumedS: 10 - lost}})
 	return st
 }
 
@@ -40,7 +40,7 @@ func TestAFaultExcusesOnlyTheSavesThatItCost(t *testing.T) {
 		{"both keepers are down at the resume", 3, "kill 0,1 19.9 0", all},
 		{"both are frozen at the resume", 3, "pause 0,1 21 5", all},
 		{"both restart before the resume", 3, "kill 0,1 20 0; join 0,1 21 0", 1.25},
-		{"both fail after the resume", 3, "wipe 0,1 23 0", 1.25},
+		{"both fail after the resume", 3, "wipe 0,1 27 0", 1.25},
 		{"two have long been dead", 3, "kill 0,1 1 0", 1.25},
 		{"two have long been dead and return", 3, "kill 0,1 1 0; join 0,1 21 0", 1.25},
 		{"two were wiped long ago", 3, "wipe 0,1 12 0; join 0,1 13 0", 1.25},
@@ -54,9 +54,10 @@ func TestAFaultExcusesOnlyTheSavesThatItCost(t *testing.T) {
 		{"the pilot was cut off earlier", 3, "partition p 12 3", 1.25},
 		{"the whole region is cut off", 3, "partition 0,1,2,p,q 12 20", 1.25},
 		{"the job moves out of a region that is cut off", 3, "partition 0,1,2,p 12 20", all},
-		{"the next pilot is cut off", 3, "partition q 22.1 0.3", all},
-		{"the next pilot is cut off for an instant", 3, "partition q 22.1 0.1", 1.25},
+		{"the next pilot is cut off", 3, "partition q 22.1 3", all},
+		{"the next pilot is cut off for less than it must wait", 3, "partition q 22.1 2", 1.25},
 		{"both keepers die during the load", 3, "kill 0,1 22.4 0", all},
+		{"both die too late to have been waited for", 3, "kill 0,1 25 0", 1.25},
 	} {
 		for lost, want := range map[float64]int{c.allowed: 0, c.allowed + 0.2: 1} {
 			if lost > all {
@@ -96,12 +97,12 @@ func TestAnOlderSaveIsExcusedOnlyWhileItIsTheOnlyOne(t *testing.T) {
 		st := interrupted(2, 0)
 		st.s.Regions = append(st.s.Regions, scenario.Region{Name: "far", CacheNodes: []scenario.CacheNode{{Name: "f"}}})
 		second := st.entries[len(st.entries)-1].Execution
-		second.ToS, second.ReachedS, second.Saves, second.Busy = 22.5+c.worked, 10+c.worked, c.saves, []scenario.Span{{From: 22.5, To: 22.5 + c.worked}}
+		second.ToS, second.ReachedS, second.Saves, second.Busy = 26+c.worked, 10+c.worked, c.saves, []scenario.Span{{From: 26, To: 26 + c.worked}}
 		st.a.Attempts[1].Region, st.a.Attempts[1].Outcome = "far", c.outcome
-		st.a.Attempts = append(st.a.Attempts, history.Attempt{ID: "1.0.3", Pilot: "q", Region: "far", BoundS: 26, EndedS: 40, Outcome: history.Succeeded})
-		st.add(41, history.Entry{Execution: &history.Execution{Job: "a", Attempt: "1.0.3", FromS: 27, ToS: 40}})
+		st.a.Attempts = append(st.a.Attempts, history.Attempt{ID: "1.0.3", Pilot: "q", Region: "far", BoundS: 29, EndedS: 40, Outcome: history.Succeeded})
+		st.add(41, history.Entry{Execution: &history.Execution{Job: "a", Attempt: "1.0.3", FromS: 33, ToS: 40}})
 		if c.cut {
-			st.add(23, history.Entry{Fault: &history.Fault{Event: scenario.Event{Action: scenario.Partition, DurationS: 100}, Nodes: []string{"0", "1", "p"}}})
+			st.add(26, history.Entry{Fault: &history.Fault{Event: scenario.Event{Action: scenario.Partition, DurationS: 100}, Nodes: []string{"0", "1", "p"}}})
 		}
 		if got := st.judge().Reclaims.OverOneSave; got != c.overruns {
 			t.Errorf("%s: %d overruns, not %d", c.name, got, c.overruns)
