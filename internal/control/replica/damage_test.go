@@ -1,14 +1,18 @@
 package replica
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
@@ -114,5 +118,53 @@ func TestAStartWithNoRoomForATableEnds(t *testing.T) {
 	})))
 	if aside, _ := filepath.Glob(m.cfg.Dir + ".*"); !Curable(err) || !errors.Is(err, syscall.ENOSPC) || len(aside) > 0 {
 		t.Fatalf("starting it gave %v, and moved its state to %v", err, aside)
+	}
+}
+
+// Pebble takes each of these for a torn tail, and opens the database.
+func TestAMemberWithATornFileLeadsWithEveryCommand(t *testing.T) {
+	cut := func(data []byte) []byte { return data[:len(data)-1] }
+	halve := func(data []byte) []byte { return data[:len(data)/2] }
+	flip := func(data []byte) []byte { data[len(data)-10] ^= 1; return data }
+	for _, c := range []struct {
+		name, pattern string
+		spoil         func([]byte) []byte
+	}{{"cut manifest", "MANIFEST-*", cut}, {"flipped manifest", "MANIFEST-*", flip}, {"cut log", "*.log", halve}, {"flipped log", "*.log", flip}} {
+		t.Run(c.name, func(t *testing.T) {
+			t.Parallel()
+			g := newGroup(t, 3, nil)
+			m := g.followers()[0]
+			m.halt()
+			check(t, os.RemoveAll(m.cfg.Dir))
+			g.append(100) // which it gets as a snapshot, whose record is the last of its manifest
+			m.begin()
+			g.awaitLength(g.append(1))
+			g.awaitVoters(3)
+			length := g.append(10)
+			g.awaitLength(length)
+			m.halt()
+			paths, _ := filepath.Glob(filepath.Join(m.cfg.Dir, c.pattern))
+			path := paths[len(paths)-1]
+			data, err := os.ReadFile(path)
+			check(t, errors.Join(err, os.WriteFile(path, c.spoil(data), 0o600)))
+			m.begin()
+			g.awaitVoters(3)
+			waittest.Until(t, "it leads", func() bool {
+				if leader := g.leader(); leader != m {
+					leader.HandOver(t.Context(), g.members[3-slices.Index(g.members, m)-slices.Index(g.members, leader)].cfg.Name)
+				}
+				return g.leader() == m
+			})
+			check(t, m.View(func(r pebble.Reader) error {
+				for n := uint64(1); n <= length; n++ {
+					_, closer, err := r.Get(binary.BigEndian.AppendUint64([]byte("j"), n))
+					if err != nil {
+						return fmt.Errorf("acknowledged command %d of %d: %w", n, length, err)
+					}
+					closer.Close()
+				}
+				return nil
+			}))
+		})
 	}
 }
