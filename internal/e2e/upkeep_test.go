@@ -190,6 +190,7 @@ func TestAGridStartsAfterItsCertificatesHaveExpired(t *testing.T) {
 		leaf, key := must(x509.ParseCertificate(identity.Grant.Certificate)), must(x509.ParsePKCS8PrivateKey(identity.PrivateKey))
 		leaf.NotAfter = time.Now().Add(-time.Hour)
 		identity.Grant.Certificate = must(x509.CreateCertificate(nil, leaf, leaf, leaf.PublicKey, key))
+		identity.Checksum = 0 // as the first releases wrote it
 		g.Write("", path, must(proto.Marshal(identity)))
 	}
 	l.g = gridtest.Open(t, g.Dir, shape, gridtest.Build(t))
