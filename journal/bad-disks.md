@@ -25,5 +25,33 @@ leader. Our own scenarios hid this, because their generator follows each corrupt
 so a member now renames a damaged folder and rejoins. It does so only on Pebble's corruption errors: a full disk or a newer format
 would empty every member in turn. Opening reads little of a table, so damage found while running leaves a mark for the next start.
 
-One gap is known from reading Pebble's source. It takes a damaged record in its manifest for a torn tail, and may open an older set of tables
-under a newer write-ahead log. The missing log entries then give it away, unless the damaged record is that of a snapshot just installed.
+## A gap in the middle
+
+Pebble takes a damaged record in its manifest for a torn tail, and may open an older set of tables under the newest write-ahead log. We knew
+that from its source, and guessed that missing log entries would nearly always give it away. They do not. Our own rule for a crash during a
+snapshot's installation empties any log that does not reach the applied state, and so hides the evidence.
+
+At `93736d9`, on real files: a member joins, commits ten more commands and stops, and one bit of its `MANIFEST` is flipped. It starts, passes the
+gate, is handed the lead, and lacks the first of 111 acknowledged commands. The gate compares positions, and this disk's position was right.
+
+A test then spoilt every file of 49 random databases. 98 cases opened in a state that the member had never been in. About 1,070 failed
+with errors that Pebble does not call corruption (a table missing or of the wrong size), which left the member down for good. With the 50th database `Open` never returned.
+Damage to the write-ahead log gave no wrong state: it is refused, or loses the newest writes, which is an old disk.
+
+| Option | Why, or why not |
+|---|---|
+| Check the manifest's records ourselves | A cut at a record's end looks whole, and it means parsing Pebble's format. Not built. |
+| A counter that batches add to, by Pebble's merge operator | The operator's name is stored, so released databases would not open. Not built. |
+| A hash of the state, compared between members | Finds more, but only after the member may have answered. Not built. |
+| Each batch sets a numbered key and deletes the one before | Kept. A gap leaves two. It costs two small keys a batch, and needs nothing of Pebble's but atomic batches. |
+
+The link of the applied state lies in the range that a snapshot replaces, or a lost installation would leave no trace. In 8,736 spoilt disks, none now opens with a gap.
+
+Any failure to open that the system did not cause now counts as damage. That is a risk of its own, since members could all discard their state
+together, so a second test fails each call of an opening in turn. It found no wrong verdict, but three panics in goroutines of Pebble's.
+
+## Starting again
+
+A member whose disk filled or rotted while it ran used to exit. After a failed write Pebble cannot be closed, keeps its lock and may go on writing,
+so reopening in the same process would need a fence around its files and leak its memory. The process now runs itself anew, which to the
+disk and the gate is a crash. The signal that a parent asked for at its own death belongs to one thread and would have been lost by that, so it is set again.

@@ -64,3 +64,12 @@ either the barrier or the term. The steady round rests on the argument above alo
 
 etcd's Raft draws election timeouts from `crypto/rand`, so a seed could not replay. Followers are never ticked; the core keeps the
 timer and calls `Campaign`. That also let a broken connection start an election at once.
+
+## Is the wait for everybody needed?
+
+With a bare majority of which one has restarted, there is no leader until the others return. That cannot be removed. Of five, let A and B
+be up, C restarted, and D and E silent. An entry may have been on C, D and E, with C's disk put back since. A, B and C see exactly what they would
+see had it never existed, so any rule that elects in one case elects in the other. After a full stop the same holds for one silent member and one site's two disks.
+
+Only a witness outside the disk could tell a plain restart from a rollback, such as a counter in shared memory. It would help after a kill but
+not after a power cut, and would put state outside `--dir`. Not built.

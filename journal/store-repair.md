@@ -32,6 +32,9 @@ slow pace after a find, though damage comes in clusters and the other copy is th
 The independent check found what I had missed: with both copies damaged, each store dropped its own and then had nothing to count, so
 `tess grid --check` said that all was well. A store now remembers what it dropped until some store has it or a tombstone covers it.
 
+One more came from reading. A small object goes to the second store while the first still syncs it. If the second was wiped in that time, the first's
+survey did not list the object yet, and it kept one copy until the hourly survey, unreported. What arrives during a survey is now looked at again.
+
 ## Slow or frozen
 
 An upload may be 200 bytes or 100 GB, over a link shared with staging, so no deadline suits it. Watching the request's body does not
