@@ -30,13 +30,12 @@ func lossyProxy(g *gridtest.Grid, lossy *atomic.Bool) (url string) {
 // one matchmaker's, since the promises cover the loss of any one.
 type nemesis struct {
 	*gridtest.Grid
-	t       *testing.T
-	rand    *rand.Rand
-	lease   time.Duration
-	record  *record
-	frail   map[string]string // by role
-	damaged map[string]bool
-	copies  string // of disks, to roll back to
+	t      *testing.T
+	rand   *rand.Rand
+	lease  time.Duration
+	record *record
+	frail  map[string]string // by role
+	copies string            // of disks, to roll back to
 }
 
 func (n *nemesis) check(err error) {
@@ -71,7 +70,6 @@ func (n *nemesis) strike() {
 		return
 	case "corrupt":
 		n.flipBits(dir)
-		n.damaged[name] = true
 		return
 	case "stop":
 		n.Signal(name, syscall.SIGTERM)
@@ -90,17 +88,13 @@ func (n *nemesis) strike() {
 	n.check(n.Start(name))
 }
 
-// tend does what an operator would for a matchmaker that has stopped because its disk is damaged. Nothing else may stop.
+// tend checks that no node has stopped by itself. Even one whose disk is damaged must need no operator.
 func (n *nemesis) tend() {
 	for _, p := range n.Processes() {
-		if n.Running(p.Name) {
-			continue
-		}
-		if p.Name != n.frail["matchmaker"] || !n.damaged[p.Name] {
+		if !n.Running(p.Name) {
 			n.t.Errorf("%s has stopped by itself", p.Name)
+			n.check(n.Start(p.Name))
 		}
-		n.record.note("wipe %s, which has stopped", p.Name)
-		n.check(errors.Join(os.RemoveAll(p.Dir), os.Mkdir(p.Dir, 0o700), n.Start(p.Name)))
 	}
 }
 

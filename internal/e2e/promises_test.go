@@ -64,7 +64,7 @@ func checkUsers(t *testing.T, harm func(n *nemesis, goOn func() bool)) {
 	var faulty atomic.Bool
 	faulty.Store(true)
 	g.Config.Proxy = lossyProxy(g, &faulty)
-	n := &nemesis{Grid: g, t: t, rand: rand.New(rand.NewPCG(seed, 0)), lease: lease, record: log, copies: t.TempDir(), damaged: map[string]bool{}}
+	n := &nemesis{Grid: g, t: t, rand: rand.New(rand.NewPCG(seed, 0)), lease: lease, record: log, copies: t.TempDir()}
 	n.frail = map[string]string{"store": n.pick(named(g, "store")...), "matchmaker": n.pick(named(g, "matchmaker")...)}
 
 	var users []*physicist
