@@ -24,7 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// Rank orders eviction: lowest first, and least recently used within a rank.
+// Rank orders eviction: in the order listed, and least recently used first within a rank.
 type Rank int32
 
 const (
@@ -32,6 +32,7 @@ const (
 	Rank_RANK_SCANNED_ONCE   Rank = 1
 	Rank_RANK_HELD_ELSEWHERE Rank = 2
 	Rank_RANK_ORDINARY       Rank = 3
+	Rank_RANK_WANTED         Rank = 6 // older caches take it for RANK_ORDINARY
 	Rank_RANK_NEEDED_SOON    Rank = 4
 	Rank_RANK_PINNED         Rank = 5
 )
@@ -43,6 +44,7 @@ var (
 		1: "RANK_SCANNED_ONCE",
 		2: "RANK_HELD_ELSEWHERE",
 		3: "RANK_ORDINARY",
+		6: "RANK_WANTED",
 		4: "RANK_NEEDED_SOON",
 		5: "RANK_PINNED",
 	}
@@ -51,6 +53,7 @@ var (
 		"RANK_SCANNED_ONCE":   1,
 		"RANK_HELD_ELSEWHERE": 2,
 		"RANK_ORDINARY":       3,
+		"RANK_WANTED":         6,
 		"RANK_NEEDED_SOON":    4,
 		"RANK_PINNED":         5,
 	}
@@ -93,6 +96,7 @@ type TellRequest struct {
 	Parts         []uint64               `protobuf:"fixed64,6,rep,packed,name=parts,proto3" json:"parts,omitempty"` // for each of files, all the parts now held; 0 is none
 	Stats         *CacheStats            `protobuf:"bytes,7,opt,name=stats,proto3" json:"stats,omitempty"`
 	Unavailable   []*Unavailable         `protobuf:"bytes,8,rep,name=unavailable,proto3" json:"unavailable,omitempty"`
+	Staged        []*Staged              `protobuf:"bytes,9,rep,name=staged,proto3" json:"staged,omitempty"` // with reset: the latest orders that origins filled, so that a new leader knows what would be a refetch
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -183,6 +187,81 @@ func (x *TellRequest) GetUnavailable() []*Unavailable {
 	return nil
 }
 
+func (x *TellRequest) GetStaged() []*Staged {
+	if x != nil {
+		return x.Staged
+	}
+	return nil
+}
+
+type Staged struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
+	Parts         uint64                 `protobuf:"fixed64,3,opt,name=parts,proto3" json:"parts,omitempty"`
+	AgeS          float64                `protobuf:"fixed64,4,opt,name=age_s,json=ageS,proto3" json:"age_s,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Staged) Reset() {
+	*x = Staged{}
+	mi := &file_api_warmth_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Staged) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Staged) ProtoMessage() {}
+
+func (x *Staged) ProtoReflect() protoreflect.Message {
+	mi := &file_api_warmth_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Staged.ProtoReflect.Descriptor instead.
+func (*Staged) Descriptor() ([]byte, []int) {
+	return file_api_warmth_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Staged) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *Staged) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Staged) GetParts() uint64 {
+	if x != nil {
+		return x.Parts
+	}
+	return 0
+}
+
+func (x *Staged) GetAgeS() float64 {
+	if x != nil {
+		return x.AgeS
+	}
+	return 0
+}
+
 // CacheStats counts from the cache's first start.
 type CacheStats struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
@@ -195,13 +274,14 @@ type CacheStats struct {
 	DemandBacklogBytes int64                  `protobuf:"varint,7,opt,name=demand_backlog_bytes,json=demandBacklogBytes,proto3" json:"demand_backlog_bytes,omitempty"` // that readers wait for now
 	RegionBytes        int64                  `protobuf:"varint,8,opt,name=region_bytes,json=regionBytes,proto3" json:"region_bytes,omitempty"`                        // fetched from other regions' caches; not among origin_bytes
 	LentBytes          int64                  `protobuf:"varint,9,opt,name=lent_bytes,json=lentBytes,proto3" json:"lent_bytes,omitempty"`                              // sent to other regions' caches; not among served_bytes
+	RoomBytes          int64                  `protobuf:"varint,10,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`                             // of files that it can hold beside its checkpoints; older caches leave it 0
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CacheStats) Reset() {
 	*x = CacheStats{}
-	mi := &file_api_warmth_proto_msgTypes[1]
+	mi := &file_api_warmth_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -213,7 +293,7 @@ func (x *CacheStats) String() string {
 func (*CacheStats) ProtoMessage() {}
 
 func (x *CacheStats) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[1]
+	mi := &file_api_warmth_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -226,7 +306,7 @@ func (x *CacheStats) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CacheStats.ProtoReflect.Descriptor instead.
 func (*CacheStats) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{1}
+	return file_api_warmth_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CacheStats) GetCapacityBytes() int64 {
@@ -292,6 +372,13 @@ func (x *CacheStats) GetLentBytes() int64 {
 	return 0
 }
 
+func (x *CacheStats) GetRoomBytes() int64 {
+	if x != nil {
+		return x.RoomBytes
+	}
+	return 0
+}
+
 // Unavailable says that no origin can supply a file that was to be staged.
 type Unavailable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -303,7 +390,7 @@ type Unavailable struct {
 
 func (x *Unavailable) Reset() {
 	*x = Unavailable{}
-	mi := &file_api_warmth_proto_msgTypes[2]
+	mi := &file_api_warmth_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +402,7 @@ func (x *Unavailable) String() string {
 func (*Unavailable) ProtoMessage() {}
 
 func (x *Unavailable) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[2]
+	mi := &file_api_warmth_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +415,7 @@ func (x *Unavailable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unavailable.ProtoReflect.Descriptor instead.
 func (*Unavailable) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{2}
+	return file_api_warmth_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Unavailable) GetFile() uint64 {
@@ -354,7 +441,7 @@ type TellResponse struct {
 
 func (x *TellResponse) Reset() {
 	*x = TellResponse{}
-	mi := &file_api_warmth_proto_msgTypes[3]
+	mi := &file_api_warmth_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -366,7 +453,7 @@ func (x *TellResponse) String() string {
 func (*TellResponse) ProtoMessage() {}
 
 func (x *TellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[3]
+	mi := &file_api_warmth_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -379,7 +466,7 @@ func (x *TellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TellResponse.ProtoReflect.Descriptor instead.
 func (*TellResponse) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{3}
+	return file_api_warmth_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TellResponse) GetNeedSnapshot() bool {
@@ -401,7 +488,7 @@ type OrdersRequest struct {
 
 func (x *OrdersRequest) Reset() {
 	*x = OrdersRequest{}
-	mi := &file_api_warmth_proto_msgTypes[4]
+	mi := &file_api_warmth_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -413,7 +500,7 @@ func (x *OrdersRequest) String() string {
 func (*OrdersRequest) ProtoMessage() {}
 
 func (x *OrdersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[4]
+	mi := &file_api_warmth_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -426,7 +513,7 @@ func (x *OrdersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdersRequest.ProtoReflect.Descriptor instead.
 func (*OrdersRequest) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{4}
+	return file_api_warmth_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *OrdersRequest) GetIncarnation() uint64 {
@@ -471,7 +558,7 @@ type OrdersResponse struct {
 
 func (x *OrdersResponse) Reset() {
 	*x = OrdersResponse{}
-	mi := &file_api_warmth_proto_msgTypes[5]
+	mi := &file_api_warmth_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +570,7 @@ func (x *OrdersResponse) String() string {
 func (*OrdersResponse) ProtoMessage() {}
 
 func (x *OrdersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[5]
+	mi := &file_api_warmth_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +583,7 @@ func (x *OrdersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OrdersResponse.ProtoReflect.Descriptor instead.
 func (*OrdersResponse) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{5}
+	return file_api_warmth_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *OrdersResponse) GetReign() uint64 {
@@ -554,7 +641,7 @@ type Stage struct {
 
 func (x *Stage) Reset() {
 	*x = Stage{}
-	mi := &file_api_warmth_proto_msgTypes[6]
+	mi := &file_api_warmth_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -566,7 +653,7 @@ func (x *Stage) String() string {
 func (*Stage) ProtoMessage() {}
 
 func (x *Stage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[6]
+	mi := &file_api_warmth_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -579,7 +666,7 @@ func (x *Stage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stage.ProtoReflect.Descriptor instead.
 func (*Stage) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{6}
+	return file_api_warmth_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Stage) GetFile() *File {
@@ -613,7 +700,7 @@ type Ranked struct {
 
 func (x *Ranked) Reset() {
 	*x = Ranked{}
-	mi := &file_api_warmth_proto_msgTypes[7]
+	mi := &file_api_warmth_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -625,7 +712,7 @@ func (x *Ranked) String() string {
 func (*Ranked) ProtoMessage() {}
 
 func (x *Ranked) ProtoReflect() protoreflect.Message {
-	mi := &file_api_warmth_proto_msgTypes[7]
+	mi := &file_api_warmth_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -638,7 +725,7 @@ func (x *Ranked) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ranked.ProtoReflect.Descriptor instead.
 func (*Ranked) Descriptor() ([]byte, []int) {
-	return file_api_warmth_proto_rawDescGZIP(), []int{7}
+	return file_api_warmth_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Ranked) GetFile() uint64 {
@@ -659,7 +746,7 @@ var File_api_warmth_proto protoreflect.FileDescriptor
 
 const file_api_warmth_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/warmth.proto\x12\atess.v1\x1a\x10api/common.proto\"\x80\x02\n" +
+	"\x10api/warmth.proto\x12\atess.v1\x1a\x10api/common.proto\"\xa9\x02\n" +
 	"\vTellRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -668,7 +755,13 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x03(\x04R\x05files\x12\x14\n" +
 	"\x05parts\x18\x06 \x03(\x06R\x05parts\x12)\n" +
 	"\x05stats\x18\a \x01(\v2\x13.tess.v1.CacheStatsR\x05stats\x126\n" +
-	"\vunavailable\x18\b \x03(\v2\x14.tess.v1.UnavailableR\vunavailable\"\xce\x02\n" +
+	"\vunavailable\x18\b \x03(\v2\x14.tess.v1.UnavailableR\vunavailable\x12'\n" +
+	"\x06staged\x18\t \x03(\v2\x0f.tess.v1.StagedR\x06staged\"[\n" +
+	"\x06Staged\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
+	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
+	"\x05parts\x18\x03 \x01(\x06R\x05parts\x12\x13\n" +
+	"\x05age_s\x18\x04 \x01(\x01R\x04ageS\"\xed\x02\n" +
 	"\n" +
 	"CacheStats\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -682,7 +775,10 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x14demand_backlog_bytes\x18\a \x01(\x03R\x12demandBacklogBytes\x12!\n" +
 	"\fregion_bytes\x18\b \x01(\x03R\vregionBytes\x12\x1d\n" +
 	"\n" +
-	"lent_bytes\x18\t \x01(\x03R\tlentBytes\"9\n" +
+	"lent_bytes\x18\t \x01(\x03R\tlentBytes\x12\x1d\n" +
+	"\n" +
+	"room_bytes\x18\n" +
+	" \x01(\x03R\troomBytes\"9\n" +
 	"\vUnavailable\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"3\n" +
@@ -707,12 +803,13 @@ const file_api_warmth_proto_rawDesc = "" +
 	"fromRegion\"?\n" +
 	"\x06Ranked\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12!\n" +
-	"\x04rank\x18\x02 \x01(\x0e2\r.tess.v1.RankR\x04rank*\x86\x01\n" +
+	"\x04rank\x18\x02 \x01(\x0e2\r.tess.v1.RankR\x04rank*\x97\x01\n" +
 	"\x04Rank\x12\x14\n" +
 	"\x10RANK_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11RANK_SCANNED_ONCE\x10\x01\x12\x17\n" +
 	"\x13RANK_HELD_ELSEWHERE\x10\x02\x12\x11\n" +
-	"\rRANK_ORDINARY\x10\x03\x12\x14\n" +
+	"\rRANK_ORDINARY\x10\x03\x12\x0f\n" +
+	"\vRANK_WANTED\x10\x06\x12\x14\n" +
 	"\x10RANK_NEEDED_SOON\x10\x04\x12\x0f\n" +
 	"\vRANK_PINNED\x10\x052x\n" +
 	"\x06Warmth\x123\n" +
@@ -732,35 +829,37 @@ func file_api_warmth_proto_rawDescGZIP() []byte {
 }
 
 var file_api_warmth_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_warmth_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_warmth_proto_msgTypes = make([]protoimpl.MessageInfo, 9)
 var file_api_warmth_proto_goTypes = []any{
 	(Rank)(0),              // 0: tess.v1.Rank
 	(*TellRequest)(nil),    // 1: tess.v1.TellRequest
-	(*CacheStats)(nil),     // 2: tess.v1.CacheStats
-	(*Unavailable)(nil),    // 3: tess.v1.Unavailable
-	(*TellResponse)(nil),   // 4: tess.v1.TellResponse
-	(*OrdersRequest)(nil),  // 5: tess.v1.OrdersRequest
-	(*OrdersResponse)(nil), // 6: tess.v1.OrdersResponse
-	(*Stage)(nil),          // 7: tess.v1.Stage
-	(*Ranked)(nil),         // 8: tess.v1.Ranked
-	(*File)(nil),           // 9: tess.v1.File
+	(*Staged)(nil),         // 2: tess.v1.Staged
+	(*CacheStats)(nil),     // 3: tess.v1.CacheStats
+	(*Unavailable)(nil),    // 4: tess.v1.Unavailable
+	(*TellResponse)(nil),   // 5: tess.v1.TellResponse
+	(*OrdersRequest)(nil),  // 6: tess.v1.OrdersRequest
+	(*OrdersResponse)(nil), // 7: tess.v1.OrdersResponse
+	(*Stage)(nil),          // 8: tess.v1.Stage
+	(*Ranked)(nil),         // 9: tess.v1.Ranked
+	(*File)(nil),           // 10: tess.v1.File
 }
 var file_api_warmth_proto_depIdxs = []int32{
-	2, // 0: tess.v1.TellRequest.stats:type_name -> tess.v1.CacheStats
-	3, // 1: tess.v1.TellRequest.unavailable:type_name -> tess.v1.Unavailable
-	7, // 2: tess.v1.OrdersResponse.stage:type_name -> tess.v1.Stage
-	8, // 3: tess.v1.OrdersResponse.ranks:type_name -> tess.v1.Ranked
-	9, // 4: tess.v1.Stage.file:type_name -> tess.v1.File
-	0, // 5: tess.v1.Ranked.rank:type_name -> tess.v1.Rank
-	1, // 6: tess.v1.Warmth.Tell:input_type -> tess.v1.TellRequest
-	5, // 7: tess.v1.Warmth.Orders:input_type -> tess.v1.OrdersRequest
-	4, // 8: tess.v1.Warmth.Tell:output_type -> tess.v1.TellResponse
-	6, // 9: tess.v1.Warmth.Orders:output_type -> tess.v1.OrdersResponse
-	8, // [8:10] is the sub-list for method output_type
-	6, // [6:8] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	3,  // 0: tess.v1.TellRequest.stats:type_name -> tess.v1.CacheStats
+	4,  // 1: tess.v1.TellRequest.unavailable:type_name -> tess.v1.Unavailable
+	2,  // 2: tess.v1.TellRequest.staged:type_name -> tess.v1.Staged
+	8,  // 3: tess.v1.OrdersResponse.stage:type_name -> tess.v1.Stage
+	9,  // 4: tess.v1.OrdersResponse.ranks:type_name -> tess.v1.Ranked
+	10, // 5: tess.v1.Stage.file:type_name -> tess.v1.File
+	0,  // 6: tess.v1.Ranked.rank:type_name -> tess.v1.Rank
+	1,  // 7: tess.v1.Warmth.Tell:input_type -> tess.v1.TellRequest
+	6,  // 8: tess.v1.Warmth.Orders:input_type -> tess.v1.OrdersRequest
+	5,  // 9: tess.v1.Warmth.Tell:output_type -> tess.v1.TellResponse
+	7,  // 10: tess.v1.Warmth.Orders:output_type -> tess.v1.OrdersResponse
+	9,  // [9:11] is the sub-list for method output_type
+	7,  // [7:9] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_warmth_proto_init() }
@@ -775,7 +874,7 @@ func file_api_warmth_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_warmth_proto_rawDesc), len(file_api_warmth_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   8,
+			NumMessages:   9,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

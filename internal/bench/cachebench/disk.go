@@ -150,7 +150,7 @@ func addFiles(ctx context.Context, dir string, capacity int64, files int) error 
 		}
 		file := store.File(1<<32+uint64(i), tree.File)
 		defer file.Close()
-		w, err := file.Place(0, 1, true)
+		w, err := file.Place(0, 1, blockstore.Urgent)
 		if err != nil {
 			return err
 		}

@@ -1,9 +1,7 @@
 package virtual
 
 import (
-	"container/list"
 	"math/bits"
-	"slices"
 
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/control/schedule"
@@ -31,15 +29,13 @@ func (f *file) parts(offset, length int64) uint64 {
 	return schedule.Whole >> (63 - (last - first)) << first
 }
 
-// A region is one cache behind one link. Readers' misses cross the link in order, before any staging.
+// A region is some caches behind one link. Readers' misses cross the link in order, before any staging.
 type region struct {
 	name     string
 	online   bool
 	rate     float64
-	capacity float64
-	used     float64
+	caches   []*cache
 	copies   map[int32]*replica
-	byRank   [schedule.Pinned + 1]list.List // least recently used first
 	ranks    map[int32]schedule.Rank
 	seen     map[int32]uint64 // parts ever fetched from an origin
 	demand   []transfer
@@ -54,16 +50,6 @@ type region struct {
 	busy                  float64 // seconds' worth of the link that were used
 	joined                float64
 	work                  float64
-}
-
-// A replica is what a region has of a file.
-type replica struct {
-	file    int32
-	parts   uint64
-	asked   uint64 // by readers, and not here yet
-	rank    schedule.Rank
-	elem    *list.Element
-	waiting []*attempt
 }
 
 type transfer struct {
@@ -84,8 +70,11 @@ func (w *world) loadData() {
 	w.byName = map[string]*region{}
 	for _, r := range w.Regions {
 		reg := &region{
-			name: r.Name, online: r.OnlineAtStart, rate: r.LinkBytesPerS, capacity: float64(r.CacheBytes()),
+			name: r.Name, online: r.OnlineAtStart, rate: r.LinkBytesPerS,
 			copies: map[int32]*replica{}, ranks: map[int32]schedule.Rank{}, seen: map[int32]uint64{},
+		}
+		for _, n := range r.CacheNodes {
+			reg.caches = append(reg.caches, &cache{name: n.Name, size: n.Bytes})
 		}
 		w.regions, w.byName[r.Name] = append(w.regions, reg), reg
 	}
@@ -101,82 +90,6 @@ func (w *world) warmCaches() {
 	for _, warm := range w.Warm {
 		w.store(w.byName[warm.Region], int32(index[warm.File]), schedule.Whole)
 	}
-}
-
-// declare tells the scheduler of r's cache and all that it holds.
-func (w *world) declare(r *region) {
-	w.sched.AddCache(r.name, r.name)
-	w.sched.SetTraffic(r.name, schedule.Traffic{Capacity: int64(r.capacity)})
-	for rank := range r.byRank {
-		for e := r.byRank[rank].Front(); e != nil; e = e.Next() {
-			c := e.Value.(*replica)
-			w.sched.SetWarmth(r.name, uint64(c.file), c.parts)
-		}
-	}
-}
-
-// touch returns r's replica of a file, which becomes the most recently used of its rank.
-func (r *region) touch(id int32) *replica {
-	c := r.copies[id]
-	if c != nil {
-		r.byRank[c.rank].MoveToBack(c.elem)
-		return c
-	}
-	c = &replica{file: id, rank: schedule.Ordinary}
-	if rank, ok := r.ranks[id]; ok {
-		c.rank = rank
-	}
-	c.elem, r.copies[id] = r.byRank[c.rank].PushBack(c), c
-	return c
-}
-
-func (w *world) obey(o schedule.Orders) {
-	r := w.byName[o.Region]
-	for _, id := range o.Unstage {
-		r.staging = slices.DeleteFunc(r.staging, func(t transfer) bool { return t.file == int32(id) })
-	}
-	for _, st := range o.Stage {
-		r.staging = append(r.staging, transfer{int32(st.File), st.Parts, w.byName[st.From]})
-	}
-	for _, rk := range o.Ranks {
-		id := int32(rk.File)
-		if r.ranks[id] = rk.Rank; rk.Rank == schedule.Ordinary {
-			delete(r.ranks, id)
-		}
-		if c := r.copies[id]; c != nil && c.rank != rk.Rank {
-			r.byRank[c.rank].Remove(c.elem)
-			c.rank, c.elem = rk.Rank, r.byRank[rk.Rank].PushBack(c)
-		}
-	}
-}
-
-// store puts parts of a file into r's cache, evicts to make room, and wakes the readers that waited.
-func (w *world) store(r *region, id int32, parts uint64) {
-	c, f := r.touch(id), &w.files[id]
-	r.used += f.bytes(parts &^ c.parts)
-	r.backlog -= f.bytes(parts & c.asked)
-	c.parts, c.asked = c.parts|parts, c.asked&^parts
-	w.sched.SetWarmth(r.name, uint64(id), c.parts)
-	waiting := c.waiting
-	c.waiting = nil
-	for _, a := range waiting {
-		w.advance(a)
-	}
-	for rank := range r.byRank {
-		for e := r.byRank[rank].Front(); e != nil && r.used > r.capacity; {
-			victim := e.Value.(*replica)
-			if e = e.Next(); victim != c && victim.asked == 0 {
-				w.evict(r, victim)
-			}
-		}
-	}
-}
-
-func (w *world) evict(r *region, c *replica) {
-	r.used -= w.files[c.file].bytes(c.parts)
-	r.byRank[c.rank].Remove(c.elem)
-	delete(r.copies, c.file)
-	w.sched.SetWarmth(r.name, uint64(c.file), 0)
 }
 
 // ask has the link bring what r lacks of the parts, and returns their size.
@@ -212,7 +125,8 @@ func (w *world) flow() {
 			budget = w.carry(r, &r.staging, budget)
 		}
 		r.busy += w.step - budget/r.rate
-		w.sched.SetTraffic(r.name, schedule.Traffic{Capacity: int64(r.capacity), Fetched: int64(r.fetched - before), Backlog: int64(max(r.backlog, 0))})
+		first := r.caches[0] // accounts for the whole link
+		w.sched.SetTraffic(first.name, schedule.Traffic{Capacity: first.room(), Fetched: int64(r.fetched - before), Backlog: int64(max(r.backlog, 0))})
 	}
 }
 
@@ -233,6 +147,9 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 			continue
 		}
 		f := &w.files[t.file]
+		if queue == &r.staging && !w.mayStage(r, t.file) {
+			break
+		}
 		egress := &f.origin.budget
 		if t.from.holds(t.file, t.parts) {
 			egress = &t.from.spare
@@ -271,6 +188,8 @@ func (w *world) moveCache(r *region, m scenario.Move) {
 		w.declare(r)
 	case m.Stops() && m.Action != scenario.Reclaim:
 		r.online, r.staging = false, nil
-		w.sched.RemoveCache(r.name)
+		for _, c := range r.caches {
+			w.sched.RemoveCache(c.name)
+		}
 	}
 }

@@ -18,8 +18,10 @@ type Result struct {
 	StalledShare float64 `json:"stalled_over_bound_slot_time"`
 	InboundShare float64 `json:"inbound_over_read"`
 	WorstRefetch float64 `json:"worst_refetch_ratio"`
-	SmallExtraS  float64 `json:"small_task_extra_p99_s"`
-	SlotS        struct {
+	// PinnedEvicted is the bytes of running jobs' inputs that caches evicted.
+	PinnedEvicted float64 `json:"pinned_evicted_bytes"`
+	SmallExtraS   float64 `json:"small_task_extra_p99_s"`
+	SlotS         struct {
 		Computing float64 `json:"computing"`
 		Stalled   float64 `json:"stalled"`
 		Idle      float64 `json:"idle"`
@@ -53,7 +55,7 @@ type tally struct {
 	seconds               [over + 1]float64
 	presentS, redone      float64
 	committed             int
-	work                  float64
+	work, pinnedEvicted   float64
 	last, most            float64 // when the last commit came, and that of nine tenths of the work
 	smallExtra            []float64
 	userWork              map[string]float64
@@ -123,7 +125,7 @@ func (w *world) taskEnded(t *task) {
 func (w *world) result() *Result {
 	r := &Result{
 		Finished: w.committed == w.Bounds.MustCommit, FinishS: w.last, Finish90S: w.most, Committed: w.committed,
-		LinkBusy: w.linkBusy, WorkShare: map[string]float64{}, UserSlotS: w.userWork, WorstRefetch: 1,
+		LinkBusy: w.linkBusy, WorkShare: map[string]float64{}, UserSlotS: w.userWork, WorstRefetch: 1, PinnedEvicted: w.pinnedEvicted,
 		PlannerCPUS: w.planning.Seconds(), LongestPlanS: w.longestPlan.Seconds(), HeapBytes: w.peakHeap,
 	}
 	if !r.Finished {

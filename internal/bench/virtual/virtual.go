@@ -1,6 +1,6 @@
 // Package virtual runs a scenario against the real schedule package in virtual time.
 //
-// Everything else is a model: a region is one cache behind one link, control messages take a fixed
+// Everything else is a model: a region is some caches behind one link, control messages take a fixed
 // time, and of the faults only those of pilots and of a region's cache and link have any effect.
 // It ranks policies in seconds and reaches sizes that no replay can; a replay has the last word.
 package virtual

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -70,6 +71,11 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 		return true // a repeat
 	case req.GetReset_():
 		r.sched.AddCache(c.name, c.region)
+		if c.incarnation == 0 { // it has not been heard from in this reign
+			for _, st := range req.GetStaged() {
+				r.sched.RecallStaged(c.region, schedule.Input{File: st.GetFile(), Size: st.GetSize()}, st.GetParts(), st.GetAgeS())
+			}
+		}
 		c.incarnation, c.down, c.stats = req.GetIncarnation(), false, nil
 		c.sent, c.next = nil, &api.OrdersResponse{Reset_: true}
 	case !known || req.GetSeq() != c.seq+1:
@@ -80,7 +86,7 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 		r.sched.SetWarmth(c.name, file, req.GetParts()[i])
 	}
 	if stats := req.GetStats(); stats != nil {
-		traffic := schedule.Traffic{Capacity: stats.GetCapacityBytes(), Backlog: stats.GetDemandBacklogBytes()}
+		traffic := schedule.Traffic{Capacity: cmp.Or(stats.GetRoomBytes(), stats.GetCapacityBytes()), Backlog: stats.GetDemandBacklogBytes()}
 		if c.stats == nil {
 			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(fetched(stats))
 		} else {
@@ -129,15 +135,22 @@ func (r *reign) sweepCaches() {
 	}
 }
 
+// Owner implements schedule.Source.
+func (r *reign) Owner(file uint64, region string) string {
+	for _, n := range content.Owners(file, r.dir.Servers(api.Role_ROLE_CACHE, region)) {
+		if c := r.caches[n.GetName()]; c != nil && !c.down {
+			return c.name
+		}
+	}
+	return ""
+}
+
 // order passes the planner's orders to the caches concerned.
 func (r *reign) order(all []schedule.Orders) {
 	for _, o := range all {
-		members := r.dir.Servers(api.Role_ROLE_CACHE, o.Region)
 		owner := func(file uint64) *api.OrdersResponse {
-			for _, n := range content.Owners(file, members) {
-				if c := r.caches[n.GetName()]; c != nil && !c.down {
-					return c.pending()
-				}
+			if c := r.caches[r.Owner(file, o.Region)]; c != nil {
+				return c.pending()
 			}
 			return &api.OrdersResponse{}
 		}
@@ -153,14 +166,21 @@ func (r *reign) order(all []schedule.Orders) {
 		}
 		for _, rk := range o.Ranks {
 			to := r.caches[rk.Cache].pending()
-			to.Ranks = append(to.Ranks, &api.Ranked{File: rk.File, Rank: api.Rank(rk.Rank)})
+			to.Ranks = append(to.Ranks, &api.Ranked{File: rk.File, Rank: wireRank(rk.Rank)})
 		}
-		for _, n := range members {
+		for _, n := range r.dir.Servers(api.Role_ROLE_CACHE, o.Region) {
 			if c := r.caches[n.GetName()]; c != nil {
 				c.deliver(r.id)
 			}
 		}
 	}
+}
+
+func wireRank(rank schedule.Rank) api.Rank {
+	return [...]api.Rank{
+		schedule.ScannedOnce: api.Rank_RANK_SCANNED_ONCE, schedule.HeldElsewhere: api.Rank_RANK_HELD_ELSEWHERE, schedule.Ordinary: api.Rank_RANK_ORDINARY,
+		schedule.Wanted: api.Rank_RANK_WANTED, schedule.NeededSoon: api.Rank_RANK_NEEDED_SOON, schedule.Pinned: api.Rank_RANK_PINNED,
+	}[rank]
 }
 
 func (c *cache) pending() *api.OrdersResponse {

@@ -43,6 +43,8 @@ func (r *reign) whyRunning(a *attempt) string {
 		return fmt.Sprintf("%s has been silent for %s; the job goes to the next free slot unless that pilot returns first", where, human(r.now-p.heard))
 	case a.phase == api.Held_PHASE_UPLOADING:
 		return "it has ended on " + where + ", which is storing its output"
+	case a.usage.GetUnsaved() != "":
+		return fmt.Sprintf("it computes on %s, but its saves are not being kept, so a reclaim would cost all since the last: %s", where, a.usage.GetUnsaved())
 	case a.stalled:
 		return fmt.Sprintf("on %s it is waiting for its inputs to reach region %s", where, p.region)
 	}

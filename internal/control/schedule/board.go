@@ -42,10 +42,13 @@ type post struct {
 
 // A spot is where a job stands in one region.
 type spot struct {
-	missing int64 // bytes of its inputs
-	lack    int64 // of those, bytes that are not on order either
-	lane    *lane // nil if it is not posted
-	pos     int32
+	missing   int64 // bytes of its inputs
+	lack      int64 // of those, bytes that are not on order either
+	lane      *lane // nil if it is not posted
+	pos       int32
+	overflows bool // the region's caches cannot keep the job's inputs
+	avoided   bool // the job has failed on all its pilots, and there are others
+	barred    bool // the region cannot afford to fetch them again
 }
 
 func (p post) before(q post) bool {

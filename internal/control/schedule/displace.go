@@ -176,7 +176,7 @@ func (p *planner) makeRoom(r *region, c claim) (Binding, bool) {
 func (p *planner) roomOn(pl *pilot, c claim) (leaving []*run, cost float64) {
 	j, free := c.job, pl.free
 	free.cores, free.memory, free.time = pl.machine.Cores, pl.machine.Memory, p.timeLeft(pl)
-	if pl.reserved != nil && pl.reserved != j || !j.need.fits(free) || !j.class.taggedBy(pl.shape) || !pl.serves(j) {
+	if pl.reserved != nil && pl.reserved != j || !j.need.fits(free) || !j.class.taggedBy(pl.shape) || !p.takes(pl, j) {
 		return nil, never
 	}
 	type priced struct {

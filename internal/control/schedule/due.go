@@ -38,6 +38,8 @@ func (p *planner) greet(j *job) {
 			return
 		}
 		p.considerDue(j)
+	}
+	if j.home == nil || j.home.tight() {
 		for _, in := range j.inputs {
 			p.hurry(in.file)
 		}
@@ -60,7 +62,7 @@ func (p *planner) considerDue(j *job) {
 	var best *region
 	var soonest float64
 	for _, r := range p.regions {
-		if !p.fits(j, r) || len(r.caches) == 0 || r.overflows(j) || len(r.due) >= maxDue && !hurried {
+		if !p.fits(j, r) || len(r.caches) == 0 || j.spots[r.index].overflows || j.spots[r.index].barred || len(r.due) >= maxDue && !hurried {
 			continue
 		}
 		// Among regions that could have it about as soon, the one whose link has least else to do takes it.
@@ -99,14 +101,13 @@ func (p *planner) undue(j *job) {
 
 // nextDue returns a file that r lacks for one of the jobs that are due there: small tasks first, and then
 // the user who has had the fewest bytes this way.
-func (p *planner) nextDue(r *region) (next *file, from *outlet) {
+func (p *planner) nextDue(r *region) (first *job, next *file, from *outlet) {
 	r.due = slices.DeleteFunc(r.due, func(j *job) bool {
-		if j.due && (j.home != nil || !p.fits(j, r)) {
+		if j.due && (j.home != nil || !p.fits(j, r) || j.spots[r.index].barred || j.spots[r.index].overflows) {
 			p.undue(j)
 		}
 		return !j.due
 	})
-	var first *job
 	var least float64
 	for _, j := range r.due {
 		cost := j.task.user.linkBytes + float64(j.spots[r.index].lack)
@@ -121,15 +122,9 @@ func (p *planner) nextDue(r *region) (next *file, from *outlet) {
 		if j.express {
 			bid *= 1e6
 		}
-		if !j.express && !r.roomy() && r.flying > 0 {
-			continue
-		}
 		if o := p.supplier(j.inputs[at].file, r, bid); o != nil {
 			first, least, next, from = j, cost, j.inputs[at].file, o
 		}
 	}
-	if next != nil {
-		first.task.user.linkBytes += float64(next.size)
-	}
-	return next, from
+	return first, next, from
 }

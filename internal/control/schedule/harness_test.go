@@ -48,6 +48,12 @@ func (g *grid) Waiting(task uint64, from, to uint32) (jobs []Job) {
 
 func (g *grid) Origin(file uint64) string { return g.origin(file) }
 
+// Owner gives a region's files to its caches in turn.
+func (g *grid) Owner(file uint64, region string) string {
+	caches := g.region(region).caches
+	return caches[file%uint64(len(caches))].name
+}
+
 // submit opens a task of jobs, which need what the first needs.
 func (g *grid) submit(t Task, jobs ...Job) uint64 {
 	g.nextID++
@@ -226,11 +232,38 @@ func (g *grid) auditPlanner() {
 				flying += fl.file.bytes(^fl.file.parts(r))
 			}
 		}
+		g.auditRoom(r)
 		if math.Abs(work-r.work) > 1e-3 || flying != r.flying {
 			g.t.Fatalf("%s has %g core-seconds and %d bytes on order, but the planner says %g and %d", r.name, work, flying, r.work, r.flying)
 		}
 	}
 	if p.counted != len(g.window)+len(g.runs) {
 		g.t.Fatalf("the planner counts %d jobs of %d", p.counted, len(g.window)+len(g.runs))
+	}
+}
+
+// auditRoom recomputes the accounts of r's caches.
+func (g *grid) auditRoom(r *region) {
+	g.t.Helper()
+	for _, c := range r.caches {
+		want := room{capacity: c.capacity}
+		for _, f := range g.files {
+			for _, h := range f.held {
+				if h.cache == c && h.rank >= Wanted {
+					want.ranked[h.rank] += f.bytes(h.parts) + fileOverhead
+				}
+			}
+			if st := f.find(r); st != nil && st.cache == c {
+				want.ordered += st.fed
+			}
+		}
+		for _, fl := range r.flights {
+			if fl.cache == c {
+				want.ordered += fl.left
+			}
+		}
+		if c.room != want {
+			g.t.Fatalf("cache %s is taken up by %+v, but the planner says %+v", c.name, want, c.room)
+		}
 	}
 }

@@ -1,38 +1,46 @@
 package schedule
 
-// keep ranks each copy of f by what the queue will want of it.
-func (p *planner) keep(f *file) {
+// keep ranks each copy of f by what the queue will want of it. In a round of the sweep it counts what is stranded, too.
+func (p *planner) keep(f *file, round bool) {
+	var holder *region // the first that has it all
 	copies := 0
-	f.eachRegion(func(_ *region, parts uint64) {
+	f.eachRegion(func(r *region, parts uint64) {
 		if parts == Whole {
-			copies++
+			if copies++; holder == nil {
+				holder = r
+			}
 		}
 	})
 	f.eachRegion(func(r *region, parts uint64) {
-		rank, wanted := HeldElsewhere, false
+		rank, stranded := HeldElsewhere, false
 		if copies == 0 || copies == 1 && parts == Whole {
 			rank = Ordinary
 		}
 		if f.staged && f.reads == 1 && len(f.readers) == 0 {
 			rank = ScannedOnce
 		}
-		for i := 0; i < len(f.readers) && rank < NeededSoon; i += f.sample() {
+		for i := 0; i < len(f.readers); i += f.sample() {
 			switch j := f.readers[i].job; {
-			case j.home == r:
+			case j.home == r && !j.spots[r.index].overflows:
 				rank = NeededSoon
-			case j.home == nil && (j.nearest == r || copies == 1 && parts == Whole):
-				wanted = true
+			case j.spots[r.index].overflows && f.size > r.space/int64(2*len(r.caches)):
+			case j.home == nil && j.nearest == r:
+				rank, stranded = max(rank, Wanted), true
+			case r == holder && (j.home == nil && (j.nearest == nil || f.parts(j.nearest) != Whole) || j.home != nil && f.parts(j.home) != Whole):
+				rank = max(rank, Wanted) // from here it can be borrowed
 			case j.home == nil || j.spots[r.index].lack == 0:
-				rank = Ordinary
+				rank = max(rank, Ordinary)
 			}
 		}
-		if st := f.find(r); st != nil && (st.runs > 0 || st.flight != nil) {
-			rank = Pinned
+		for _, st := range f.stakes {
+			if st.region == r && st.pinned() {
+				rank = Pinned
+			} else if st.flight != nil && st.flight.from.region == r {
+				rank = max(rank, NeededSoon)
+			}
 		}
-		if rank >= NeededSoon {
-			r.keeping += f.bytes(parts)
-		} else if wanted { // it does not count as kept, or staging would stop before any such job was completed
-			rank = NeededSoon
+		if stranded && round {
+			r.stranded += f.bytes(parts)
 		}
 		p.rank(f, r, rank)
 	})
@@ -42,8 +50,20 @@ func (p *planner) keep(f *file) {
 func (p *planner) rank(f *file, r *region, rank Rank) {
 	for i := range f.held {
 		if h := &f.held[i]; h.cache.region == r && h.rank != rank {
+			h.count(f, -1)
 			h.rank = rank
+			h.count(f, 1)
 			r.orders.Ranks = append(r.orders.Ranks, Ranked{h.cache.name, f.id, rank})
 		}
 	}
+}
+
+// promote raises f's rank in r, until it is next reviewed.
+func (p *planner) promote(f *file, r *region, rank Rank) {
+	for _, h := range f.held {
+		if h.cache.region == r {
+			rank = max(rank, h.rank)
+		}
+	}
+	p.rank(f, r, rank)
 }

@@ -31,8 +31,7 @@ type link struct {
 	dueCredit float64 // bytes that they may take before value has its turn again
 	missLoad  float64 // bytes a second that jobs which are not ready will ask for
 
-	kept, keeping int64 // bytes that the caches should not evict, as of the last round and so far in this one
-	orders        Orders
+	orders Orders
 }
 
 // unknownRate is assumed of a link with no cap until it has been measured.
@@ -72,17 +71,6 @@ func (s *Scheduler) meter(r *region, bytes int64) {
 	if r.awaited > memory/2 && bytes > 0 {
 		r.peak = max(r.peak, r.rate())
 	}
-}
-
-// overflows reports whether j's inputs are too large for r's caches to keep until it runs.
-func (r *region) overflows(j *job) bool {
-	var capacity int64
-	for _, c := range r.caches {
-		if capacity += c.capacity; j.largest > c.capacity/2 {
-			return true
-		}
-	}
-	return j.bytes > capacity/3
 }
 
 // countLacking adds f to what must cross a link, once for each region that needs it to complete a job with no home.

@@ -93,9 +93,14 @@ func (s *Scheduler) bind(j *job, p *pilot) Binding {
 }
 
 // serves reports whether p may run j, if j fits.
-func (p *pilot) serves(j *job) bool {
+func (s *Scheduler) serves(p *pilot, j *job) bool {
 	u := j.task.user
-	return !u.capped && (p.only == nil || p.only == u) && !j.avoids(p)
+	return !u.capped && (p.only == nil || p.only == u) && !s.avoids(j, p)
+}
+
+// takes reports whether p may start j now, if j fits.
+func (s *Scheduler) takes(p *pilot, j *job) bool {
+	return s.serves(p, j) && s.policy.admits(j, p.shape.region)
 }
 
 // choose returns the job that p should start now, if any.
@@ -109,7 +114,7 @@ func (s *Scheduler) choose(p *pilot, b *board) *job {
 	if j := p.reserved; j != nil {
 		if j.need.time > p.free.time {
 			s.unreserve(j)
-		} else if j.need.fits(p.free) && !j.task.user.capped {
+		} else if j.need.fits(p.free) && !j.task.user.capped && s.policy.admits(j, p.shape.region) {
 			return j
 		}
 		return nil
@@ -117,9 +122,8 @@ func (s *Scheduler) choose(p *pilot, b *board) *job {
 	if b.root == nil {
 		return nil
 	}
-	q := query{free: p.free, shape: p.shape, user: p.only}
-	q.free.cores, q.free.memory, q.free.disk = p.machine.Cores, p.machine.Memory, p.machine.Disk
-	q.takes = func(j *job) bool { return (j.reserved == nil || j.need.fits(p.free)) && p.serves(j) }
+	q := query{free: s.vacant(p), shape: p.shape, user: p.only}
+	q.takes = func(j *job) bool { return (j.reserved == nil || j.need.fits(p.free)) && s.takes(p, j) }
 	first := b.first(&q)
 	if first != nil {
 		if j := s.policy.overtake(p.shape.region, tier(b.index)%tiers, &query{p.free, p.shape, p.only, q.takes}, first); j != nil {
@@ -156,31 +160,6 @@ func (s *Scheduler) unreserve(j *job) {
 			p.shape.region.stir() // in case Match has already passed the pilot by
 		}
 	}
-}
-
-// avoids reports whether j failed on p, or on its host, and could run elsewhere.
-func (j *job) avoids(p *pilot) bool {
-	if !slices.ContainsFunc(j.avoid, func(at Place) bool { return at.Host == p.machine.Host }) {
-		return false
-	}
-	if j.spots == nil { // it is running
-		return true
-	}
-	pilots := 0
-	for _, sh := range j.class.shapes {
-		if j.spots[sh.region.index].lane == nil {
-			continue
-		}
-		tried := 0
-		for _, at := range j.avoid {
-			tried += min(sh.hosts[at.Host], 1)
-		}
-		if len(sh.hosts) > tried {
-			return true
-		}
-		pilots += sh.pilots
-	}
-	return pilots > len(j.avoid) && slices.Contains(j.avoid, p.machine.Place)
 }
 
 // place posts j where the policy wants it, in every region.

@@ -170,6 +170,30 @@ func TestAFailedJobTriesAnotherMachineIfThereIsOne(t *testing.T) {
 	})
 }
 
+func TestAFailedJobDoesNotWaitForMachinesThatDoNotFitIt(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *grid) {
+		only := g.join(Machine{Region: "a", Cores: 1, Disk: 10 * gib})
+		g.join(Machine{Region: "a", Cores: 1, Disk: gib})
+		g.join(Machine{Region: "a", Cores: 1, Disk: 10 * gib, OneUser: true, User: "other"})
+		failed := Job{Needs: Needs{Disk: 5 * gib}, Avoid: []Place{g.pilots[only].machine.Place}}
+		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), only})
+	})
+}
+
+func TestAFailedJobsInputsFollowItToAnotherRegionsMachine(t *testing.T) {
+	g := newGrid(t, Config{Links: links()})
+	g.hold("a", 1)
+	g.hold("b")
+	bad, good := g.join(Machine{Region: "a", Cores: 32}), g.join(Machine{Region: "b", Cores: 1})
+	failed := reading(1)
+	failed.Avoid = slices.Repeat([]Place{g.pilots[bad].machine.Place}, 2)
+	task := g.submit(Task{User: "u"}, failed)
+	g.expect()
+	g.pass(2)
+	g.hold("b", g.ordered("b")...)
+	g.expect([2]uint64{task, good})
+}
+
 func TestALongJobThatCannotSaveKeepsOffReclaimableMachines(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *grid) {
 		spot := g.join(Machine{Region: "a", Cores: 1, Reclaimable: true})

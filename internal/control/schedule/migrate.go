@@ -50,14 +50,14 @@ func (p *planner) couldTake(r *region, j *job) bool {
 		return false
 	}
 	return slices.ContainsFunc(r.offers, func(o *offer) bool {
-		return len(o.pilots) > 0 && j.need.fits(o.pilots[0].free) && j.class.taggedBy(o.shape) && o.pilots[0].serves(j)
+		return len(o.pilots) > 0 && j.need.fits(o.pilots[0].free) && j.class.taggedBy(o.shape) && p.serves(o.pilots[0], j)
 	})
 }
 
 // successor returns the job that would get v's slot.
 func (p *planner) successor(v *run) *job {
 	pl := v.pilot
-	q := query{free: pl.free, shape: pl.shape, user: pl.only, takes: pl.serves}
+	q := query{free: pl.free, shape: pl.shape, user: pl.only, takes: func(j *job) bool { return p.takes(pl, j) }}
 	q.free.cores, q.free.memory, q.free.time = q.free.cores+v.job.need.cores, q.free.memory+v.job.need.memory, p.timeLeft(pl)
 	for t := range tiers {
 		if j := pl.shape.region.boards[t].first(&q); j != nil {

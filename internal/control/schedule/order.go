@@ -19,7 +19,7 @@ func (p *planner) ranked(t tier) bool { return t == criticalTier || t == yielded
 // post ranks a user's plain jobs so: small tasks, then those under pressure, and then those that are
 // hardest to move. What is easy to move is kept for the end, to fill whichever region then runs dry.
 func (p *planner) post(j *job, r *region) (tier, float64) {
-	if j.spots[r.index].missing > 0 && j.thin != r {
+	if j.spots[r.index].missing > 0 && (j.thin != r || j.spots[r.index].overflows && !r.spares(0, p.sacred(r, j.express))) {
 		return unposted, 0
 	}
 	if j.express || j.interrupted() || j.displaced > 0 && p.remaining() > endgameRuns*p.length {

@@ -23,6 +23,7 @@ const (
 	ScannedOnce Rank = iota + 1
 	HeldElsewhere
 	Ordinary
+	Wanted
 	NeededSoon
 	Pinned
 )
@@ -36,7 +37,7 @@ type Ranked struct {
 
 // Traffic is a cache's account of itself.
 type Traffic struct {
-	Capacity int64
+	Capacity int64 // bytes of files that it can hold
 	Fetched  int64 // bytes that came over the link since the last account
 	Backlog  int64 // bytes that readers wait for now
 }
@@ -46,6 +47,7 @@ func (s *Scheduler) SetTraffic(cacheName string, t Traffic) {
 	if c := s.caches[cacheName]; c != nil {
 		s.meter(c.region, t.Fetched)
 		c.capacity, c.backlog = t.Capacity, t.Backlog
+		c.region.resize()
 	}
 }
 

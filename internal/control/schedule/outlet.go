@@ -70,8 +70,6 @@ func (f *file) copied() bool {
 	return slices.ContainsFunc(f.held, func(h holding) bool { return h.parts == Whole })
 }
 
-func (r *region) bit() uint64 { return 1 << (r.index % 64) }
-
 // supplier returns the outlet that should send f to r fastest now, or nil if none has room.
 //
 // The origin is preferred, since a region's way out also carries its outputs, unless it is needed for what only it has.
@@ -87,18 +85,18 @@ func (p *planner) supplier(f *file, r *region, value float64) (best *outlet) {
 			best, most = o, pace*preference
 		}
 	}
-	origin, lenders := p.originOf(f), false
+	origin, lenders, had := p.originOf(f), false, r.ledger.had(f)&^f.parts(r) != 0
 	for _, h := range f.held {
 		if h.parts == Whole && h.cache.region != r {
 			o := p.outletOf(h.cache.region)
-			if p.egress(o) > leastLoan*o.region.top() || r.shuns(origin) {
+			if p.egress(o) > leastLoan*o.region.top() || r.shuns(origin) || had && !r.ledger.thrifty() {
 				lenders = lenders || !r.shuns(o)
 				consider(o, 1)
 			}
 		}
 	}
 	switch {
-	case lenders && f.fetchedBy&r.bit() != 0:
+	case lenders && had:
 	case origin.strain < originNeeded:
 		consider(origin, originFirst)
 	default:

@@ -213,6 +213,11 @@ func (s *Scheduler) refresh(p *pilot) {
 	}
 }
 
+// vacant is what p would have free if it ran nothing.
+func (s *Scheduler) vacant(p *pilot) size {
+	return size{p.machine.Cores, p.machine.Memory, p.machine.Disk, s.timeLeft(p), p.free.tags}
+}
+
 func (s *Scheduler) timeLeft(p *pilot) float64 {
 	if p.machine.Deadline == 0 {
 		return math.MaxFloat64

@@ -8,7 +8,8 @@ import "slices"
 // Prices (prices.go) say where ready jobs should run and what it is worth to make a job ready elsewhere.
 // That gives each missing file a value per byte (value.go), and each link takes the most valuable
 // (staging.go), in turn with the jobs that are due (due.go). Slots take ready jobs in an order that
-// cuts the night's tail (order.go), and caches are told what to keep (keep.go).
+// cuts the night's tail (order.go), and caches are told what to keep (keep.go). Nothing is staged or
+// bound that they have no room for (room.go, crowded.go), and refetching is rationed (ledger.go).
 //
 // Events update only what they touch. Everything else is brought up to date by a sweep (sweep.go).
 type planner struct {
@@ -46,6 +47,7 @@ type prospect struct {
 	density   float32 // waiting core-seconds per byte of its inputs
 	urgency   float32 // the time that it needs before the night's end
 	load      float32 // on thin's link, in bytes a second
+	through   int64   // bytes of thin's caches that are set aside for it to pass through
 	home      *region // the least loaded where it is placed; nil if there is none
 	nearest   *region // where it lacks least, of the others
 	thin      *region // where it may run though it is not ready
@@ -54,6 +56,8 @@ type prospect struct {
 	earmarked bool // for the needy regions, none of which is its home
 	due       bool
 	waiting   bool
+	deferred  bool // every region would have to fetch some of its inputs again, and none can afford that
+	passes    bool // it runs where its inputs cannot be kept
 }
 
 func (j *job) work() float64 { return float64(j.length) * float64(j.need.cores) }
@@ -80,7 +84,7 @@ func (p *planner) admitted(j *job) {
 			}
 		}
 	}
-	p.rehome(j)
+	p.locate(j)
 	p.weigh(j)
 	p.arrivals = append(p.arrivals, j)
 }
@@ -127,11 +131,15 @@ func (p *planner) started(j *job, r *region) {
 	if j.thin != r {
 		p.unthin(j)
 	}
+	j.passes = p.overflows(j, r)
 	for _, in := range j.inputs {
-		in.file.stake(r).runs++
+		in.file.stake(r).count(j, 1)
 		in.file.reads = min(in.file.reads+1, 2)
 		p.activate(in.file)
-		p.rank(in.file, r, Pinned)
+		if !j.passes {
+			p.rank(in.file, r, Pinned)
+			p.setAside(in.file, r, p.appetite(j))
+		}
 	}
 }
 
@@ -139,16 +147,30 @@ func (p *planner) ended(j *job, r *region) {
 	p.lengths -= float64(j.length)
 	p.counted--
 	p.unthin(j)
+	tight := r.tight() // then the link may be waiting for the room
+	if r.refused {
+		r.refused = false
+		r.stir()
+	}
 	for _, in := range j.inputs {
-		in.file.stake(r).runs--
+		if in.file.stake(r).count(j, -1); tight {
+			p.hurry(in.file)
+		}
 	}
 }
 
-func (p *planner) warmed(f *file, r *region, change int64) {
+func (p *planner) warmed(f *file, r *region, change int64, before uint64) {
 	p.activate(f)
 	st := f.find(r)
-	if st != nil && (st.runs > 0 || st.flight != nil) {
+	if st != nil && st.pinned() {
 		p.rank(f, r, Pinned)
+	} else if len(f.readers) > 0 { // it must be ranked, or another copy in its place
+		p.hurry(f)
+	}
+	if now := f.parts(r); before&^now != 0 {
+		p.evicted(f, r, before&^now)
+	} else if st != nil && now != before && (st.flight == nil && st.runs > 0 || st.flight != nil && st.flight.from.region == nil) {
+		p.enter(f, r, now&^before)
 	}
 	if change == 0 {
 		return
@@ -157,8 +179,23 @@ func (p *planner) warmed(f *file, r *region, change int64) {
 		p.progress(st.flight, -change)
 		return
 	}
+	if st != nil && change < 0 {
+		st.feed(max(change, -st.fed))
+	}
 	for _, rd := range f.readers {
 		p.relack(rd.job, r, change)
+	}
+}
+
+// locate finds j a home, or else the regions that may complete it.
+func (p *planner) locate(j *job) {
+	for i, r := range p.regions {
+		sp := &j.spots[i]
+		sp.overflows, sp.avoided = p.overflows(j, r), p.avoidsAll(j, r)
+	}
+	p.rehome(j)
+	if p.ration(j) {
+		p.rehome(j)
 	}
 }
 
@@ -200,6 +237,7 @@ func (p *planner) plan() (orders []Orders, more bool) {
 	n := min(len(p.urgent), sliceSize)
 	for _, f := range p.urgent[:n] {
 		f.hurried = false
+		p.keep(f, false)
 		p.appraise(f)
 	}
 	p.urgent = p.urgent[n:]

@@ -23,6 +23,8 @@ type policy interface {
 	// ranked reports whether a tier's boards go by rank alone, and not by fair share first.
 	ranked(t tier) bool
 
+	// admits reports whether r's caches can keep j's inputs while it runs.
+	admits(j *job, r *region) bool
 	// pressed reports whether j should not wait any longer for a steady machine.
 	pressed(j *job) bool
 	// overtake returns a job that should go before those on one of r's boards, if any.
@@ -39,7 +41,7 @@ type policy interface {
 	dropped(j *job)  // from it
 	started(j *job, r *region)
 	ended(j *job, r *region)
-	warmed(f *file, r *region, missingChange int64)
+	warmed(f *file, r *region, missingChange int64, before uint64)
 	unavailable(f *file)
 	// explain adds what the policy knows of the wait of j, which is nil if it is not in the window.
 	explain(j *job, w *Wait)
@@ -65,6 +67,7 @@ func newPolicy(name string, s *Scheduler) (policy, error) {
 type passive struct{}
 
 func (passive) ranked(tier) bool                          { return false }
+func (passive) admits(*job, *region) bool                 { return true }
 func (passive) pressed(*job) bool                         { return true }
 func (passive) refit(*job)                                {}
 func (passive) overtake(*region, tier, *query, *job) *job { return nil }
@@ -77,7 +80,7 @@ func (passive) admitted(*job)                             {}
 func (passive) dropped(*job)                              {}
 func (passive) started(*job, *region)                     {}
 func (passive) ended(*job, *region)                       {}
-func (passive) warmed(*file, *region, int64)              {}
+func (passive) warmed(*file, *region, int64, uint64)      {}
 func (passive) reset(*region)                             {}
 func (passive) plan() ([]Orders, bool)                    { return nil, false }
 func (passive) due() float64                              { return never }

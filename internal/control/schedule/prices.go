@@ -47,7 +47,7 @@ func (p *planner) fits(j *job, r *region) bool { return p.reach(j.class).fits(j,
 
 func (c *reach) fits(j *job, r *region, now float64) bool {
 	most := &c.most[r.index]
-	return j.need.disk <= most.disk && (j.need.time == 0 || j.need.time <= most.deadline-now)
+	return !j.spots[r.index].avoided && j.need.disk <= most.disk && (j.need.time == 0 || j.need.time <= most.deadline-now)
 }
 
 // level works out how long each region has work for, and prices that.
@@ -89,7 +89,7 @@ func (p *planner) rehome(j *job) {
 			if home == nil || level < lowest {
 				home, lowest = r, level
 			}
-		case len(r.caches) > 0 && (j.nearest == nil || lack < j.spots[j.nearest.index].lack):
+		case len(r.caches) > 0 && !j.spots[i].barred && (j.nearest == nil || lack < j.spots[j.nearest.index].lack):
 			j.nearest = r
 		}
 	}

@@ -49,9 +49,10 @@ type Scheduler struct {
 	now    float64
 	review float64 // when the periodic review is next due
 
-	regions []*region
-	caches  map[string]*cache
-	files   map[uint64]*file
+	regions  []*region
+	caches   map[string]*cache
+	files    map[uint64]*file
+	evicting bool // some region may have lost a file that it had from an origin
 
 	classes   map[classKey]*class
 	classList []*class

@@ -9,6 +9,7 @@ import (
 type flight struct {
 	file   *file
 	region *region
+	cache  *cache // that it is counted against
 	from   *outlet
 	left   int64
 	moved  float64 // when it was ordered, or last made progress
@@ -21,8 +22,6 @@ const (
 	maxStuck   = 8
 	// leastLookahead covers the time from a file's landing to the next order's reaching the cache.
 	leastLookahead = 0.4
-	// keepShare is how much of a region's caches the planner fills with what waiting and running jobs need.
-	keepShare = 0.88
 )
 
 // lookahead is how many seconds of its link a region has on order. Any more would only commit to older plans.
@@ -36,28 +35,29 @@ func (p *planner) stage() {
 		p.meter(r, 0)
 		p.watchFlights(r)
 		for len(r.caches) > 0 && len(r.flights) < maxFlights && float64(r.flying) < r.rate()*p.lookahead() {
-			f, from := p.next(r)
-			if f == nil {
+			if !p.next(r) {
 				break
 			}
-			p.order(f, r, from)
 		}
 	}
 }
 
-// next chooses the file for r's link. Jobs that are due and files of high value take turns, byte for byte.
-func (p *planner) next(r *region) (*file, *outlet) {
-	var best wish
+// next gives r's link its next order, if there is one to give. Jobs that are due and files of high value take turns, byte for byte.
+func (p *planner) next(r *region) bool {
+	var best, blocked wish
 	var from *outlet
 	var list *wishList
 	r.awaits, r.bid = nil, 0
 	for i := range r.wishes {
 		l := &r.wishes[i]
-		if len(l.wishes) == 0 || l.wishes[0].value <= best.value || !r.roomy() {
+		if len(l.wishes) == 0 || l.wishes[0].value <= best.value {
 			continue
 		}
-		w, ok := p.best(l, r)
-		if !ok || w.value <= best.value {
+		w, unfit := p.bestThatFits(l, r)
+		if unfit.value > blocked.value {
+			blocked = unfit
+		}
+		if w.value <= best.value {
 			continue
 		}
 		if o := p.supplier(w.file, r, w.value); o != nil {
@@ -66,33 +66,49 @@ func (p *planner) next(r *region) (*file, *outlet) {
 			r.awaits, r.bid = o, w.value
 		}
 	}
+	if blocked.value > best.value*holdOut { // what fits would only take the room that it waits for
+		best = wish{}
+	}
 	r.marginal = max(best.value, r.bid)
-	if best.file == nil || r.dueCredit >= 0 {
-		if f, from := p.nextDue(r); f != nil {
-			r.dueCredit = max(r.dueCredit, 0) - float64(f.size)
-			r.awaits = nil
-			return f, from
+	if best.file == nil && blocked.file == nil || r.dueCredit >= 0 {
+		if j, f, from := p.nextDue(r); j != nil {
+			return p.orderDue(j, f, r, from)
 		}
 	}
-	if r.bid > best.value*holdOut { // its turn at the other origin is worth waiting for
-		return nil, nil
-	}
-	if f := best.file; f != nil {
+	switch f := best.file; {
+	case r.bid > best.value*holdOut: // its turn at the other origin is worth waiting for
+	case f != nil:
 		r.dueCredit = min(r.dueCredit+float64(f.size), r.rate()*p.length/4)
 		r.awaits = nil
 		list.taken++
 		r.density += (float64(f.density) - r.density) / 3
+		p.order(f, r, from)
+		return true
+	case blocked.file != nil:
+		if !p.force(p.closest(blocked.file, r), r) {
+			return false
+		}
+		r.dueCredit = min(r.dueCredit+float64(blocked.file.size), r.rate()*p.length/4)
+		return true
 	}
-	return best.file, from
+	r.unblocked = p.now
+	return false
 }
 
-// roomy reports whether r's caches can keep more for jobs that wait. If none is placed there, they have to.
-func (r *region) roomy() bool {
-	var capacity int64
-	for _, c := range r.caches {
-		capacity += c.capacity
+// orderDue orders f for j, which is due, once there is room for all of j.
+func (p *planner) orderDue(j *job, f *file, r *region, from *outlet) bool {
+	bytes := f.size
+	if p.roomFor(r, j.inputs, j.bytes, 1, Wanted) {
+		p.order(f, r, from)
+	} else if bytes = j.spots[r.index].lack; !p.force(j, r) {
+		return false
 	}
-	return float64(r.kept) < keepShare*float64(capacity) || r.homedCores == 0 && r.busy == 0
+	j.task.user.linkBytes += float64(bytes)
+	if !j.express && j.thrift(r) < 1 {
+		bytes *= dueRefetchCost
+	}
+	r.dueCredit, r.awaits = max(r.dueCredit, 0)-float64(bytes), nil
+	return true
 }
 
 func (r *region) shuns(o *outlet) bool {
@@ -107,15 +123,17 @@ func (r *region) shuns(o *outlet) bool {
 
 func (p *planner) order(f *file, r *region, from *outlet) {
 	parts := ^f.parts(r)
-	fl := &flight{file: f, region: r, from: from, left: f.bytes(parts), moved: p.now}
-	f.stake(r).flight, f.staged = fl, true
+	fl := &flight{file: f, region: r, cache: p.owner(f, r), from: from, left: f.bytes(parts), moved: p.now}
+	st := f.stake(r)
+	st.flight, f.staged = fl, true
+	st.feed(-st.fed)
 	r.flights = append(r.flights, fl)
-	r.flying, r.kept, r.keeping = r.flying+fl.left, r.kept+f.size, r.keeping+f.size
+	r.flying, fl.cache.ordered, r.unblocked = r.flying+fl.left, fl.cache.ordered+fl.left, p.now
+	p.rank(f, r, Pinned)
 	order := Stage{File: f.id, Parts: parts}
 	if from.region != nil {
 		order.From = from.name
-	} else {
-		f.fetchedBy |= r.bit()
+		p.promote(f, from.region, NeededSoon)
 	}
 	r.orders.Stage = append(r.orders.Stage, order)
 	for _, rd := range f.readers {
@@ -149,12 +167,13 @@ func (p *planner) progress(fl *flight, bytes int64) {
 	}
 	fl.left, fl.moved = fl.left-bytes, p.now
 	r.flying -= bytes
+	fl.cache.ordered -= bytes
 	fl.from.sent += float64(max(bytes, 0))
 	if bytes < 0 { // the order does not cover them
 		p.cancel(fl)
 	} else if fl.left == 0 {
 		p.cancel(fl)
-		p.rank(fl.file, r, NeededSoon)
+		p.hurry(fl.file)
 	}
 }
 
@@ -164,6 +183,7 @@ func (p *planner) cancel(fl *flight) {
 	if !fl.stuck {
 		r.flying -= fl.left
 	}
+	fl.cache.ordered -= fl.left
 	r.flights = without(r.flights, fl)
 	fl.file.stake(r).flight = nil
 	if fl.left > 0 {

@@ -69,7 +69,7 @@ func (p *planner) reviewJob(j *job) {
 
 	p.unthin(j)
 	p.considerEarmark(j)
-	p.rehome(j)
+	p.locate(j)
 	p.weigh(j)
 	p.considerThin(j)
 	p.considerDue(j)
@@ -79,7 +79,7 @@ func (p *planner) reviewJob(j *job) {
 func (p *planner) reviewFile(at int) {
 	f := p.active[at]
 	p.appraise(f)
-	p.keep(f)
+	p.keep(f, true)
 	p.countLacking(f)
 	f.stakes = slices.DeleteFunc(f.stakes, func(st stake) bool { return st.runs == 0 && st.flight == nil })
 	if len(f.readers)+len(f.stakes) == 0 {
@@ -104,7 +104,7 @@ func (p *planner) endRound() {
 	p.timeFetching()
 	p.reviewEarmarks()
 	for _, r := range p.regions {
-		r.kept, r.keeping = r.keeping, 0
+		r.clogged, r.stranded = float64(r.stranded) > cloggedShare*float64(r.space), 0
 		if r.rounds++; r.capacity == 0 {
 			r.rounds = 0
 		}

@@ -73,7 +73,7 @@ func (p *planner) considerThin(j *job) {
 		return
 	}
 	ratio := p.ratio(j)
-	if ratio == 1 && !slices.ContainsFunc(p.regions, func(r *region) bool { return r.overflows(j) }) || len(j.inputs) == 0 {
+	if ratio == 1 && !slices.ContainsFunc(j.spots, func(sp spot) bool { return sp.overflows }) || len(j.inputs) == 0 {
 		return
 	}
 	staged, late := ratio < 1 && p.stagedAnyway(j), float64(j.urgency) > p.remaining() || p.now-j.entered > p.overdue()
@@ -82,7 +82,7 @@ func (p *planner) considerThin(j *job) {
 	var most, load float64
 	for i, r := range p.regions {
 		lack := float64(j.spots[i].lack)
-		if !p.fits(j, r) || lack == 0 || len(r.caches) == 0 || ratio == 1 && !r.overflows(j) {
+		if !p.fits(j, r) || lack == 0 || len(r.caches) == 0 || ratio == 1 && !j.spots[i].overflows || j.spots[i].barred {
 			continue
 		}
 		if r.rounds < 2 && ratio < 1 && !j.express { // what else its link could carry is not known yet
@@ -90,6 +90,10 @@ func (p *planner) considerThin(j *job) {
 		}
 		rate := ratio * lack / float64(j.length)
 		if r.missLoad > 1 && r.missLoad+rate > r.missBudget() {
+			continue
+		}
+		if j.spots[i].overflows && r.through > 0 && !r.spares(0, Wanted) || // one at a time may wait for room to gather
+			!j.spots[i].overflows && (staged && r.tight() && !j.express || !p.roomFor(r, j.inputs, j.bytes, ratio, p.sacred(r, j.express))) {
 			continue
 		}
 		value, toBeat := p.gain(j, r, p.lag(j.task.user))*j.work()/(ratio*lack), max(r.marginal, egress)
@@ -103,6 +107,9 @@ func (p *planner) considerThin(j *job) {
 		case p.now-j.entered < 2*sweepPeriod: // the links have not had its files offered yet
 			continue
 		}
+		if !j.express && !late {
+			value *= j.thrift(r)
+		}
 		if r.cores == 0 {
 			value /= 4
 		}
@@ -112,9 +119,20 @@ func (p *planner) considerThin(j *job) {
 	}
 	if best != nil {
 		j.thin, j.load = best, float32(load)
-		best.missLoad += float64(j.load)
+		if j.spots[best.index].overflows {
+			j.through = int64(passingShare * float64(best.space))
+		}
+		best.missLoad, best.through = best.missLoad+float64(j.load), best.through+j.through
 		p.rehome(j)
 	}
+}
+
+// appetite is the share of what a region lacks that j needs room for. Until its task has shown otherwise, that is all.
+func (p *planner) appetite(j *job) float64 {
+	if j.task.appetite.of == 0 {
+		return 1
+	}
+	return p.ratio(j)
 }
 
 // stagedAnyway reports whether jobs that read all of j's first input are waiting for it too.
@@ -131,6 +149,7 @@ func (p *planner) stagedAnyway(j *job) bool {
 func (p *planner) unthin(j *job) {
 	if j.thin != nil {
 		j.thin.missLoad -= float64(j.load)
-		j.thin = nil
+		j.thin.through -= j.through
+		j.thin, j.through = nil, 0
 	}
 }

@@ -11,8 +11,32 @@ import (
 type stake struct {
 	region *region
 	runs   int32 // attempts there that read it
+	pins   int32 // of those, the ones whose inputs the caches can keep
 	flight *flight
+	// fed is the bytes of it that those are expected to fetch yet, which are set aside in cache.
+	fed   int64
+	cache *cache
 }
+
+// feed changes what is set aside.
+func (st *stake) feed(bytes int64) {
+	if bytes != 0 {
+		st.fed += bytes
+		st.cache.ordered += bytes
+	}
+}
+
+// count adds an attempt of j, or with a sign of -1 takes it off.
+func (st *stake) count(j *job, sign int32) {
+	if st.runs += sign; !j.passes {
+		st.pins += sign
+	}
+	if st.pins == 0 {
+		st.feed(-st.fed)
+	}
+}
+
+func (st *stake) pinned() bool { return st.pins > 0 || st.flight != nil }
 
 func (f *file) find(r *region) *stake {
 	for i := range f.stakes {
@@ -74,10 +98,10 @@ func (p *planner) tally(f *file, regions []*region) {
 		ratio, lag, reach, late := p.ratio(j), p.lag(j.task.user), p.reach(j.class), min(p.pressure(j), 3)
 		for _, r := range regions {
 			lack := float64(j.spots[r.index].lack)
-			if lack <= 0 || !reach.fits(j, r, p.now) || r.overflows(j) {
+			if lack <= 0 || !reach.fits(j, r, p.now) || j.spots[r.index].overflows || j.spots[r.index].barred {
 				continue
 			}
-			t, kept, held := &r.tally, 1-p.discount(j, r), 1-lack/float64(j.bytes)
+			t, kept, held := &r.tally, (1-p.discount(j, r))*j.thrift(r), 1-lack/float64(j.bytes)
 			v := kept * p.gain(j, r, lag) * j.work() / lack * (1 + finishing*held)
 			if ratio < 1 {
 				t.thin, t.thinShare = t.thin+v, t.thinShare+ratio*float64(step)
@@ -202,6 +226,32 @@ func (p *planner) best(l *wishList, r *region) (wish, bool) {
 	}
 	l.floor = 0
 	return wish{}, false
+}
+
+// tried is how many of a list's best files are tried for room.
+const tried = 6
+
+// bestThatFits returns the best of the list's first few files that r has room for, and the best that it has not.
+func (p *planner) bestThatFits(l *wishList, r *region) (fit, unfit wish) {
+	var passed []wish
+	for len(passed) < tried {
+		w, ok := p.best(l, r)
+		if !ok || p.roomFor(r, []input{{file: w.file}}, w.file.size, 1, p.spared(r)) {
+			fit = w
+			break
+		}
+		if !slices.ContainsFunc(passed, func(o wish) bool { return o.file == w.file }) {
+			passed = append(passed, w)
+		}
+		heap.Pop(l)
+	}
+	for _, w := range passed {
+		heap.Push(l, w)
+	}
+	if len(passed) > 0 {
+		unfit = passed[0]
+	}
+	return fit, unfit
 }
 
 func (l *wishList) Len() int { return len(l.wishes) }

@@ -20,6 +20,8 @@ type region struct {
 	lendable int // cores that factories could add
 	link
 	outlook
+	crowding
+	ledger ledger
 
 	shapes     []*shape
 	shapeByKey map[shapeKey]*shape
@@ -41,7 +43,8 @@ type cache struct {
 	region *region
 	files  map[uint64]*file
 
-	capacity, backlog int64
+	room
+	backlog int64
 }
 
 // A file is known while a cache holds part of it or a job in the window reads it.
@@ -56,8 +59,7 @@ type file struct {
 	origin          *outlet
 	density         float32 // waiting core-seconds per byte
 	stamp           uint32
-	fetchedBy       uint64 // the bits of the regions that have ordered it from its origin
-	reads           uint8  // jobs that have started on it, up to two
+	reads           uint8 // jobs that have started on it, up to two
 	staged          bool
 	active, hurried bool
 }
@@ -137,6 +139,7 @@ func (s *Scheduler) AddCache(name, region string) {
 	s.RemoveCache(name)
 	c := &cache{name: name, region: s.region(region), files: map[uint64]*file{}}
 	c.region.caches = append(c.region.caches, c)
+	c.region.resize()
 	s.caches[name] = c
 	s.policy.reset(c.region)
 }
@@ -148,9 +151,11 @@ func (s *Scheduler) RemoveCache(name string) {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.files)) {
+		c.region.ledger.pardon(id)
 		s.SetWarmth(name, id, 0)
 	}
 	c.region.caches = without(c.region.caches, c)
+	c.region.resize()
 	delete(s.caches, name)
 	c.region.orders.Ranks = slices.DeleteFunc(c.region.orders.Ranks, func(rk Ranked) bool { return rk.Cache == name })
 	s.policy.reset(c.region)
@@ -163,22 +168,25 @@ func (s *Scheduler) SetWarmth(cacheName string, id, parts uint64) {
 		return
 	}
 	f, r := s.file(id), c.region
-	before := f.bytes(^f.parts(r))
+	before := f.parts(r)
 	switch at := slices.IndexFunc(f.held, func(h holding) bool { return h.cache == c }); {
 	case at >= 0 && parts != 0:
+		f.held[at].count(f, -1)
 		f.held[at].parts = parts
+		f.held[at].count(f, 1)
 	case at >= 0:
 		if f.held[at].rank != Ordinary {
 			r.orders.Ranks = append(r.orders.Ranks, Ranked{c.name, id, Ordinary})
 		}
+		f.held[at].count(f, -1)
 		f.held = slices.Delete(f.held, at, at+1)
 		delete(c.files, id)
 	case parts != 0:
 		f.held = append(f.held, holding{c, parts, Ordinary})
 		c.files[id] = f
 	}
-	change := f.bytes(^f.parts(r)) - before
-	s.policy.warmed(f, r, change)
+	change := f.bytes(^f.parts(r)) - f.bytes(^before)
+	s.policy.warmed(f, r, change, before)
 	if change != 0 {
 		for _, rd := range f.readers {
 			rd.job.spots[r.index].missing += change

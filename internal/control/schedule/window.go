@@ -44,6 +44,8 @@ type Source interface {
 	Waiting(task uint64, from, to uint32) []Job
 	// Origin names the origin that a file comes from, or is empty if several have it.
 	Origin(file uint64) string
+	// Owner names the cache of a region that would fetch a file.
+	Owner(file uint64, region string) string
 }
 
 const (
@@ -100,7 +102,6 @@ type job struct {
 	reserved  *pilot // which is draining for it
 	ranIn     *region
 	lacked    int64 // bytes, there, when it started
-	largest   int64 // of its inputs
 	prospect
 	inWindow int32
 	inTask   int32
@@ -278,7 +279,7 @@ func (s *Scheduler) newJob(t *task, f *feed, spec Job) *job {
 		f := s.file(in.File)
 		f.size = in.Size
 		j.inputs[i].file = f
-		j.bytes, j.largest = j.bytes+in.Size, max(j.largest, in.Size)
+		j.bytes += in.Size
 	}
 	if t.foretold == 0 { // any finished jobs were recalled, and are taken to have been like this one
 		t.foretold = float64(t.finished) * j.basis()

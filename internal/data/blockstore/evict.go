@@ -16,24 +16,38 @@ import (
 // shrinkFor is how long the store stays smaller after the disk has filled.
 const shrinkFor = time.Minute
 
-// Rank sets the order of eviction of files, stored or not. With reset, all others become ordinary.
+// Rank sets the order of eviction of files, stored or not. With reset, all others become ordinary,
+// except that those which are pinned stay so until Unpin.
 func (s *Store) Rank(ranks []*api.Ranked, reset bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	before := s.ranks
 	if reset {
 		s.ranks = map[uint64]api.Rank{}
-		for id := range before {
+		for id, rank := range before {
+			if rank == api.Rank_RANK_PINNED {
+				s.heldOver[id] = struct{}{}
+			}
 			s.requeue(id)
 		}
 	}
 	for _, r := range ranks {
-		if rank := r.GetRank(); rank <= api.Rank_RANK_UNSPECIFIED || rank > api.Rank_RANK_PINNED || rank == api.Rank_RANK_ORDINARY {
+		if rank := r.GetRank(); rank <= api.Rank_RANK_UNSPECIFIED || int(rank) >= len(s.queues) || rank == api.Rank_RANK_ORDINARY {
 			delete(s.ranks, r.GetFile())
 		} else {
 			s.ranks[r.GetFile()] = rank
 		}
 		s.requeue(r.GetFile())
+	}
+}
+
+// Unpin gives the files whose pins have outlasted a reset their present ranks.
+func (s *Store) Unpin() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for id := range s.heldOver {
+		delete(s.heldOver, id)
+		s.requeue(id)
 	}
 }
 
@@ -50,7 +64,9 @@ func (s *Store) requeue(id uint64) {
 // enqueue makes seg the most recently used of its rank.
 func (s *Store) enqueue(seg *segment) {
 	rank, ok := s.ranks[seg.file.id]
-	if !ok {
+	if _, pinned := s.heldOver[seg.file.id]; pinned {
+		rank = api.Rank_RANK_PINNED
+	} else if !ok {
 		rank = api.Rank_RANK_ORDINARY
 	}
 	seg.unlink()
@@ -66,36 +82,66 @@ func (g *segment) unlink() {
 	}
 }
 
-// limit leaves room for what no segment is charged for: the node's own small files, the
+// usable leaves out of a capacity what no segment is charged for: the node's own small files, the
 // least size of the index, and the file system's bookkeeping.
+func usable(capacity int64) int64 { return capacity - capacity/256 - 512<<10 }
+
 func (s *Store) limit() int64 {
 	if s.shrunk > 0 && time.Now().Before(s.shrunkUntil) {
 		return s.shrunk
 	}
-	return s.capacity - s.capacity/256 - 512<<10
+	return usable(s.capacity)
 }
 
-// makeRoom evicts until need more bytes fit. What is pinned or open goes only when nothing
-// else can and a reader is waiting: refusing then would stall its job for good.
-func (s *Store) makeRoom(need int64, urgent bool) bool {
+// payload is how many bytes of files fit in some space, beside their proofs and the segments' own charges.
+func payload(space int64) int64 { return space - space/32 }
+
+// Room is how many bytes of files fit in an empty store of the given capacity.
+func Room(capacity int64) int64 { return payload(usable(capacity)) }
+
+// Room is how many bytes of files s can hold. What is reserved counts twice, up to a quarter of
+// the store, so that checkpoints can grow without pushing out what has been pinned meanwhile.
+func (s *Store) Room() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return max(payload(s.limit()-max(s.reserved, min(2*s.reserved, s.capacity/4))), 1)
+}
+
+// Need says how much may be evicted to make room.
+type Need int
+
+const (
+	// Patient leaves alone what is pinned or open.
+	Patient Need = iota
+	// Urgent also takes the unpinned segments that open files have been read past, so that a file
+	// which is larger than the store passes through in the place of its own blocks.
+	Urgent
+	// Desperate takes anything.
+	Desperate
+)
+
+// makeRoom evicts until so many more bytes fit.
+func (s *Store) makeRoom(bytes int64, need Need) bool {
 	limit := s.limit()
-	evict := func(highest api.Rank, evenOpen bool) {
-		for rank := range highest + 1 {
+	evict := func(may func(*segment) bool, ranks ...api.Rank) {
+		for _, rank := range ranks {
 			head := &s.queues[rank]
-			for seg := head.next; seg != head && s.used+need > limit; {
+			for seg := head.next; seg != head && s.used+bytes > limit; {
 				next := seg.next
-				if seg.writers == 0 && (evenOpen || seg.file.handles == 0) {
+				if seg.writers == 0 && may(seg) {
 					s.drop(seg)
 				}
 				seg = next
 			}
 		}
 	}
-	evict(api.Rank_RANK_NEEDED_SOON, false)
-	if urgent {
-		evict(api.Rank_RANK_PINNED, true)
+	unused := func(seg *segment) bool { return seg.file.handles == 0 || need >= Urgent && seg.served }
+	unpinned := []api.Rank{api.Rank_RANK_SCANNED_ONCE, api.Rank_RANK_HELD_ELSEWHERE, api.Rank_RANK_ORDINARY, api.Rank_RANK_WANTED, api.Rank_RANK_NEEDED_SOON}
+	evict(unused, unpinned...)
+	if need == Desperate {
+		evict(func(*segment) bool { return true }, append(unpinned, api.Rank_RANK_PINNED)...)
 	}
-	return s.used+need <= limit
+	return s.used+bytes <= limit
 }
 
 func (s *Store) drop(seg *segment) {
@@ -136,7 +182,7 @@ func (s *Store) checkFull(err error) error {
 	}
 	s.mu.Lock()
 	s.shrunk, s.shrunkUntil = max(min(s.used, s.limit())*7/8, MinCapacity/2), time.Now().Add(shrinkFor)
-	s.makeRoom(0, true)
+	s.makeRoom(0, Desperate)
 	s.mu.Unlock()
 	s.emptyTrash()
 	return fmt.Errorf("%w: %w", ErrNoRoom, err)
@@ -145,9 +191,9 @@ func (s *Store) checkFull(err error) error {
 // Reserve evicts blocks to make room for bytes that something else keeps on the same disk.
 func (s *Store) Reserve(bytes int64) error {
 	s.mu.Lock()
-	fits := bytes <= s.limit() && s.makeRoom(bytes, true)
+	fits := bytes <= s.limit() && s.makeRoom(bytes, Desperate)
 	if fits {
-		s.used += bytes
+		s.used, s.reserved = s.used+bytes, s.reserved+bytes
 	}
 	s.mu.Unlock()
 	s.emptyTrash()
@@ -161,5 +207,5 @@ func (s *Store) Reserve(bytes int64) error {
 func (s *Store) Release(bytes int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.used -= bytes
+	s.used, s.reserved = s.used-bytes, s.reserved-bytes
 }

@@ -31,6 +31,7 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 		count++
 	}
 	offset, known, writes := seg.offset(first), f.File, seg.writes
+	seg.served = seg.served || first+count == seg.first+int64(len(seg.slots))
 	s.enqueue(seg)
 	s.mu.Unlock()
 

@@ -27,6 +27,7 @@ type segment struct {
 	held       int16
 	writers    int16
 	dropped    bool
+	served     bool   // its last block has been read since it was last written to
 	unseen     bool   // loaded from the index, and not yet found on disk
 	length     int32  // of the file on disk
 	writes     uint32 // counts blocks written

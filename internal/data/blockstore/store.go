@@ -59,10 +59,12 @@ type Store struct {
 	mu    sync.Mutex
 	files map[uint64]*file
 	ranks map[uint64]api.Rank
+	// heldOver are the files that were pinned before a reset, and stay so until Unpin.
+	heldOver map[uint64]struct{}
 	// queues holds each rank's segments, least recently used first.
-	queues [api.Rank_RANK_PINNED + 1]segment
+	queues [api.Rank_RANK_WANTED + 1]segment
 	// used bounds the bytes on disk: every segment's charge, and what Reserve granted.
-	used int64
+	used, reserved int64
 	// After the disk refused a write, used is kept under shrunk until shrunkUntil.
 	shrunk      int64
 	shrunkUntil time.Time
@@ -97,6 +99,7 @@ func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 		stop:          make(chan struct{}),
 		files:         map[uint64]*file{},
 		ranks:         map[uint64]api.Rank{},
+		heldOver:      map[uint64]struct{}{},
 		dirty:         map[uint64]struct{}{},
 	}
 	for i := range s.queues {
@@ -113,7 +116,7 @@ func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 	if err := s.index.load(); err != nil {
 		return nil, err
 	}
-	s.makeRoom(0, true) // the limit may have been lowered
+	s.makeRoom(0, Desperate) // the limit may have been lowered
 	s.running.Go(s.index.run)
 	s.running.Go(s.sweep)
 	return s, nil

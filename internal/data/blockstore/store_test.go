@@ -48,7 +48,7 @@ func (f testFile) block(i int64) content.Block {
 	return content.Block{Index: i, Proof: make([]byte, content.ProofLen(f.size)), Data: data[:content.BlockLen(f.size, i)]}
 }
 
-func (f testFile) fill(s *Store, from, end int64, urgent bool) error {
+func (f testFile) fill(s *Store, from, end int64, need Need) error {
 	h := s.File(f.id, f.content())
 	defer h.Close()
 	for {
@@ -56,7 +56,7 @@ func (f testFile) fill(s *Store, from, end int64, urgent bool) error {
 		if count == 0 {
 			return nil
 		}
-		w, err := h.Place(first, count, urgent)
+		w, err := h.Place(first, count, need)
 		if err != nil {
 			return err
 		}
@@ -71,7 +71,7 @@ func (f testFile) fill(s *Store, from, end int64, urgent bool) error {
 	}
 }
 
-func (f testFile) fillAll(s *Store) error { return f.fill(s, 0, content.Blocks(f.size), true) }
+func (f testFile) fillAll(s *Store) error { return f.fill(s, 0, content.Blocks(f.size), Urgent) }
 
 // held reads the whole file, fails the test at a wrong record, and counts the right ones.
 func (f testFile) held(t *testing.T, s *Store) (held int64) {
@@ -146,7 +146,7 @@ func TestRandomWorkWithPowerCuts(t *testing.T) {
 			for step := range 30 {
 				f := files[random.IntN(len(files))]
 				from := random.Int64N(content.Blocks(f.size))
-				must(t, f.fill(s, from, from+1+random.Int64N(content.Blocks(f.size)-from), true))
+				must(t, f.fill(s, from, from+1+random.Int64N(content.Blocks(f.size)-from), Urgent))
 				files[random.IntN(len(files))].held(t, s)
 				if used := onDisk(dir); used > capacity {
 					t.Fatalf("seed %d: %d bytes on disk", seed, used)
@@ -176,7 +176,7 @@ func TestRestartRestoresExactlyWhatWasHeld(t *testing.T) {
 	for range 2500 { // enough to rewrite the index several times
 		f := files[random.IntN(len(files))]
 		from := random.Int64N(content.Blocks(f.size))
-		must(t, f.fill(s, from, from+1, true))
+		must(t, f.fill(s, from, from+1, Urgent))
 	}
 	before := map[testFile]int64{}
 	for _, f := range files {
@@ -236,30 +236,33 @@ func TestDamagedSecretEmptiesTheStore(t *testing.T) {
 func TestEvictionFollowsRanksThenUse(t *testing.T) {
 	s := open(t, t.TempDir(), 64<<20)
 	defer s.Close()
-	ranks := []api.Rank{api.Rank_RANK_PINNED, api.Rank_RANK_NEEDED_SOON, 0, 0, api.Rank_RANK_HELD_ELSEWHERE, api.Rank_RANK_SCANNED_ONCE}
+	ranks := []api.Rank{api.Rank_RANK_PINNED, api.Rank_RANK_NEEDED_SOON, api.Rank_RANK_WANTED, 0, 0, api.Rank_RANK_HELD_ELSEWHERE, api.Rank_RANK_SCANNED_ONCE}
 	var files []testFile
 	for i, rank := range ranks {
 		files = append(files, testFile{uint64(i + 1), 4 * block})
 		s.Rank([]*api.Ranked{{File: files[i].id, Rank: rank}}, false)
 		must(t, files[i].fillAll(s))
 	}
-	files[2].held(t, s)
+	files[3].held(t, s)
 	used, _ := s.Usage()
 	must(t, s.Reserve(s.limit()-used))
-	for _, victim := range []int{5, 4, 3, 2, 1} {
+	for _, victim := range []int{6, 5, 4, 3, 2, 1} {
 		next := testFile{uint64(100 + victim), 4 * block}
 		s.Rank([]*api.Ranked{{File: next.id, Rank: api.Rank_RANK_PINNED}}, false)
-		must(t, next.fill(s, 0, 4, false))
+		must(t, next.fill(s, 0, 4, Patient))
 		if files[victim].held(t, s) > 0 {
 			t.Fatalf("file %d was not the next to go", victim)
 		}
 	}
-	if err := (testFile{200, 4 * block}).fill(s, 0, 4, false); !errors.Is(err, ErrNoRoom) || files[0].held(t, s) != 4 {
-		t.Fatalf("staging into a pinned cache: %v", err)
-	}
-	must(t, testFile{200, 4 * block}.fill(s, 0, 4, true))
 	s.Rank(nil, true)
-	must(t, testFile{201, 12 * block}.fill(s, 0, 12, false))
+	for _, need := range []Need{Patient, Urgent} {
+		if err := (testFile{200, 4 * block}).fill(s, 0, 4, need); !errors.Is(err, ErrNoRoom) {
+			t.Fatalf("a fill of need %d into a cache that was pinned before a reset: %v", need, err)
+		}
+	}
+	must(t, testFile{200, 4 * block}.fill(s, 0, 4, Desperate))
+	s.Unpin()
+	must(t, testFile{201, 12 * block}.fill(s, 0, 12, Patient))
 }
 
 func TestFullDiskShrinksTheStore(t *testing.T) {
@@ -299,9 +302,9 @@ func TestChangesGivesWholeParts(t *testing.T) {
 			t.Fatalf("got parts %x, want %x", got, parts)
 		}
 	}
-	must(t, f.fill(s, 1, 7, true))
+	must(t, f.fill(s, 1, 7, Urgent))
 	want(0b110)
-	must(t, f.fill(s, 100, 101, true))
+	must(t, f.fill(s, 100, 101, Urgent))
 	want()
 	must(t, f.fillAll(s))
 	want(content.AllParts)

@@ -25,8 +25,8 @@ type Writer struct {
 }
 
 // Place finds room for a run that Missing returned, without touching the disk. No other
-// Writer may cover the same blocks. Only an urgent run evicts what is pinned or being read.
-func (h *Handle) Place(first, count int64, urgent bool) (*Writer, error) {
+// Writer may cover the same blocks.
+func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 	s, f := h.store, h.file
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -38,6 +38,7 @@ func (h *Handle) Place(first, count int64, urgent bool) (*Writer, error) {
 		seg = s.newSegment(f, first/s.segmentBlocks*s.segmentBlocks, rand.Uint64())
 	}
 	seg.writers++
+	seg.served = false
 	seg.unseen = false // Prepare makes its file if it is missing, perhaps behind the sweep
 	w := &Writer{store: s, seg: seg, first: first, count: count, from: int64(seg.length)}
 	placed := int64(seg.placed)
@@ -49,7 +50,7 @@ func (h *Handle) Place(first, count int64, urgent bool) (*Writer, error) {
 		}
 		w.from, w.to = min(w.from, place*stride(f.Size)), max(w.to, place*stride(f.Size)+recordLen(f.Size, i))
 	}
-	if !s.makeRoom(seg.charge(max(w.to, int64(seg.length)))-seg.charge(int64(seg.length)), urgent) {
+	if !s.makeRoom(seg.charge(max(w.to, int64(seg.length)))-seg.charge(int64(seg.length)), need) {
 		w.release()
 		return nil, ErrNoRoom
 	}

@@ -53,7 +53,8 @@ func (c *Cache) stride(entry *api.File, windows int64) (s stride, owned bool) {
 
 // claim returns the run that fetches the first block of [from, end) that is not held,
 // starting one if there is none. It returns nil if all are held.
-func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64, urgent bool, failures int) (*run, error) {
+func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64, need blockstore.Need, failures int) (*run, error) {
+	urgent := need >= blockstore.Urgent
 	stride, owned := c.stride(entry, aheadWindows)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -74,7 +75,7 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64,
 			end = min(end, r.first)
 		}
 	}
-	w, err := file.Place(first, end-first, urgent)
+	w, err := file.Place(first, end-first, need)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"sync"
 	"testing"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
@@ -24,6 +25,7 @@ type planner struct {
 	seq         uint64
 	parts       map[uint64]uint64 // nil until a snapshot comes
 	unavailable []*api.Unavailable
+	staged      []*api.Staged // as of the last snapshot
 }
 
 func (r *region) startPlanner() *planner {
@@ -40,7 +42,7 @@ func (p *planner) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if req.GetReset_() {
-		p.parts = map[uint64]uint64{}
+		p.parts, p.staged = map[uint64]uint64{}, req.GetStaged()
 	} else if p.parts == nil || req.GetSeq() != p.seq+1 {
 		return &api.TellResponse{NeedSnapshot: true}, nil
 	}
@@ -101,24 +103,47 @@ func TestStagingIsToldAndSharesFetchesWithReaders(t *testing.T) {
 	r.wantSent(0, whole, tiny)
 	r.wantSent(-112*block, partial)
 
+	waittest.Until(t, "the orders to end", func() bool { return len(r.caches["c0"].stager.history()) == 3 })
 	p.mu.Lock()
 	p.parts = nil // as after an election
 	p.mu.Unlock()
 	r.read(r.add(1))
 	waittest.Until(t, "a snapshot", p.knows(partial, 0xf00f))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.staged) != 3 || p.staged[2].GetFile() != partial.entry.GetId() || p.staged[2].GetParts() != 0xf00f {
+		t.Errorf("the snapshot says that origins filled %v", p.staged)
+	}
 }
 
 func TestPinnedFileOutlastsAScanAndEvictionIsTold(t *testing.T) {
 	r := newRegion(t, longLease, 1, 1, 8<<20)
 	p := r.startPlanner()
-	pinned, ordinary := r.add(20*block), r.add(20*block)
-	p.orders <- &api.OrdersResponse{Ranks: []*api.Ranked{{File: pinned.entry.GetId(), Rank: api.Rank_RANK_PINNED}}}
-	p.stage(content.AllParts, pinned, ordinary)
+	pinned, wanted, ordinary := r.add(20*block), r.add(20*block), r.add(20*block)
+	p.orders <- &api.OrdersResponse{Ranks: []*api.Ranked{
+		{File: pinned.entry.GetId(), Rank: api.Rank_RANK_PINNED}, {File: wanted.entry.GetId(), Rank: api.Rank_RANK_WANTED},
+	}}
+	p.stage(content.AllParts, pinned, wanted, ordinary)
+	waittest.Until(t, "staging", p.knows(wanted, content.AllParts))
 	waittest.Until(t, "staging", func() bool { return p.knows(pinned, content.AllParts)() && p.knows(ordinary, content.AllParts)() })
 	scanned := r.add(300 * block)
-	r.read(scanned, pinned)
-	r.wantSent(0, pinned, scanned)
+	r.read(scanned, pinned, wanted)
+	r.wantSent(0, pinned, wanted, scanned)
 	waittest.Until(t, "word of the eviction", p.knows(ordinary, 0))
+}
+
+func TestAReaderOutwaitsPinsThatNeverGo(t *testing.T) {
+	const leaseS = 0.2
+	r := newRegion(t, leaseS, 1, 1, 8<<20)
+	p := r.startPlanner()
+	pinned := r.add(300 * block)
+	p.orders <- &api.OrdersResponse{Ranks: []*api.Ranked{{File: pinned.entry.GetId(), Rank: api.Rank_RANK_PINNED}}}
+	p.orders <- &api.OrdersResponse{} // taken only once the last has been obeyed
+	began := time.Now()
+	r.read(pinned)
+	if took := time.Since(began); took.Seconds() < roomLeases*leaseS {
+		t.Errorf("pinned blocks were evicted after only %s", took)
+	}
 }
 
 func TestStagingGoesPastFilesThatCannotCome(t *testing.T) {

@@ -16,6 +16,9 @@ import (
 // maxVanished is how often a block may come and be found bad or gone before its place on disk is given up.
 const maxVanished = 4
 
+// roomLeases is how long a reader waits for room before it takes any.
+const roomLeases = 5
+
 // reading is one reader's way through blocks [at, end) of a file.
 type reading struct {
 	cache   *Cache
@@ -29,6 +32,8 @@ type reading struct {
 	tries  tries
 	// vanished counts the times that the next block has come and was then bad or gone.
 	vanished int
+	// refused is since when there has been no room for the next block.
+	refused time.Time
 }
 
 func (c *Cache) newReading(entry *api.File, first, count int64) (*reading, error) {
@@ -63,7 +68,7 @@ func (r *reading) fetchAhead(windows int64) {
 	s, _ := r.cache.stride(r.entry, windows)
 	for r.ahead = max(r.ahead, r.at); r.ahead < min(r.end, r.at+s.depth) && (s.room > 0 || r.ahead <= r.at+s.length); {
 		limit := min(r.end, r.at+s.depth+s.length)
-		run, err := r.cache.claim(r.file, r.entry, r.ahead, limit, true, 0)
+		run, err := r.cache.claim(r.file, r.entry, r.ahead, limit, blockstore.Urgent, 0)
 		switch {
 		case err != nil:
 			return // await will meet it again if it lasts
@@ -75,20 +80,33 @@ func (r *reading) fetchAhead(windows int64) {
 	}
 }
 
+// need keeps a reader from evicting running jobs' inputs, since a job that ends frees room.
+// But the jobs may all be waiting, or their pins be out of date, so not for ever.
+func (r *reading) need() blockstore.Need {
+	if !r.refused.IsZero() && time.Since(r.refused) > roomLeases*r.cache.node.Directory().Lease() {
+		return blockstore.Desperate
+	}
+	return blockstore.Urgent
+}
+
 // await returns when the next block is worth another look. Its error ends the read.
 // Trouble at the origins is waited out here: another cache could do no better.
 func (r *reading) await(ctx context.Context) error {
 	c := r.cache
 	if r.vanished >= maxVanished {
 		// The place on disk may be bad. Slowing down keeps a bad disk from filling the link.
-		r.file.Discard(r.at)
 		if err := dial.Pause(ctx, r.vanished, c.longestPause()); err != nil {
 			return err
 		}
+		r.file.Discard(r.at) // after the pause, by when the run that brought the block has let go of it
 	}
-	run, err := c.claim(r.file, r.entry, r.at, r.end, true, r.tries.failures)
-	if errors.Is(err, blockstore.ErrNoRoom) { // every segment is being written
-		return dial.Pause(ctx, 1, c.longestPause())
+	run, err := c.claim(r.file, r.entry, r.at, r.end, r.need(), r.tries.failures)
+	if errors.Is(err, blockstore.ErrNoRoom) {
+		r.refused = cmp.Or(r.refused, time.Now())
+		return dial.Pause(ctx, 3, c.longestPause())
+	}
+	if r.need() == blockstore.Urgent {
+		r.refused = time.Time{}
 	}
 	if run == nil || run.first > r.at {
 		return err // the block has come meanwhile

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
 )
 
@@ -23,6 +24,13 @@ type stager struct {
 	queue       []*order
 	active      int
 	unavailable []*api.Unavailable
+	filled      []filled // by origins; the last tellPage
+}
+
+type filled struct {
+	file, parts uint64
+	size        int64
+	at          time.Time
 }
 
 // order is guarded by stager.mu, except that tries belongs to the goroutine that stages it, and lacking guards itself.
@@ -117,7 +125,7 @@ func (s *stager) stage(ctx context.Context, o *order, pass func()) error {
 		var from, count int64
 		from, count, parts = content.FirstParts(entry.GetSize(), parts)
 		for end := from + count; from < end; {
-			r, err := s.cache.claim(file, entry, from, end, false, o.tries.failures)
+			r, err := s.cache.claim(file, entry, from, end, blockstore.Patient, o.tries.failures)
 			if err != nil {
 				return err
 			} else if r == nil {
@@ -156,6 +164,8 @@ func (s *stager) finish(o *order, err error) {
 			return
 		}
 		s.unavailable = append(s.unavailable, &api.Unavailable{File: o.GetFile().GetId(), Reason: err.Error()})
+	} else if o.GetFromRegion() == "" {
+		s.filled = append(s.filled[max(0, len(s.filled)+1-tellPage):], filled{o.GetFile().GetId(), o.GetParts(), o.GetFile().GetSize(), time.Now()})
 	}
 	s.queue = slices.DeleteFunc(s.queue, func(other *order) bool { return other == o })
 }
@@ -171,6 +181,16 @@ func (s *stager) loanFor(file uint64) *order {
 		}
 	}
 	return nil
+}
+
+// history returns the orders that origins have filled.
+func (s *stager) history() (staged []*api.Staged) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, f := range s.filled {
+		staged = append(staged, &api.Staged{File: f.file, Size: f.size, Parts: f.parts, AgeS: time.Since(f.at).Seconds()})
+	}
+	return staged
 }
 
 func (s *stager) takeUnavailable() []*api.Unavailable {

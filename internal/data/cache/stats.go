@@ -40,7 +40,7 @@ func (c *Cache) stats() *api.CacheStats {
 	used, _ := c.Blocks.Usage()
 	busy, backlog, _ := c.link.load()
 	return &api.CacheStats{
-		CapacityBytes: c.capacity, UsedBytes: used,
+		CapacityBytes: c.capacity, UsedBytes: used, RoomBytes: c.Blocks.Room(),
 		OriginBytes: c.counters.origin.Load(), StagedBytes: c.counters.staged.Load(), ServedBytes: c.counters.served.Load(),
 		RegionBytes: c.counters.region.Load(), LentBytes: c.counters.lent.Load(),
 		FetchingS: c.counters.fetchingBefore + busy.Seconds(), DemandBacklogBytes: backlog,

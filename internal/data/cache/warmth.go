@@ -28,10 +28,11 @@ func (c *Cache) tell(ctx context.Context) error {
 		for c.diskFailed() && ctx.Err() == nil {
 			<-tick.C
 		}
+		req := &api.TellRequest{Incarnation: c.incarnation, Seq: last.GetSeq() + 1, Reset_: reset, Unavailable: c.stager.takeUnavailable()}
 		if reset {
 			c.Blocks.Retell()
+			req.Staged = c.stager.history()
 		}
-		req := &api.TellRequest{Incarnation: c.incarnation, Seq: last.GetSeq() + 1, Reset_: reset, Unavailable: c.stager.takeUnavailable()}
 		var more bool
 		req.Files, req.Parts, more = c.Blocks.Changes(tellPage)
 		req.Partial, req.Stats = more && (reset || last.GetPartial()), c.stats()
@@ -61,12 +62,18 @@ func differ(a, b *api.CacheStats) bool {
 // takeOrders obeys the planner. Through an outage the last orders stand.
 func (c *Cache) takeOrders(ctx context.Context) error {
 	leader := api.NewWarmthClient(c.node.Control, dial.MatchmakerURL)
+	// A new leader learns what runs only as the pilots report, which takes up to a lease.
+	unpin := time.AfterFunc(0, c.Blocks.Unpin)
+	defer unpin.Stop()
 	for req := (&api.OrdersRequest{Incarnation: c.incarnation}); ; {
 		hold := c.node.Directory().Lease() / 3
 		req.HoldS = hold.Seconds()
 		orders := persist(ctx, c, hold, leader.Orders, req)
 		if orders == nil {
 			return nil
+		}
+		if orders.GetReset_() {
+			unpin.Reset(c.node.Directory().Lease())
 		}
 		if orders.GetReset_() || orders.GetReign() != req.GetReign() || orders.GetSeq() != req.GetSeq() {
 			c.Blocks.Rank(orders.GetRanks(), orders.GetReset_()) // first, so that staging evicts by the new ranks

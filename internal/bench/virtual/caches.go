@@ -1,0 +1,139 @@
+package virtual
+
+import (
+	"container/list"
+	"slices"
+
+	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/data/blockstore"
+	"example.org/tess/internal/data/content"
+)
+
+// A cache holds the files of its region that it owns, and evicts them whole.
+type cache struct {
+	name   string
+	size   int64
+	used   float64
+	byRank [schedule.Pinned + 1]list.List // least recently used first
+}
+
+func (c *cache) room() int64 { return blockstore.Room(c.size) }
+
+// A replica is what a region has of a file.
+type replica struct {
+	file    int32
+	cache   *cache
+	parts   uint64
+	asked   uint64 // by readers, and not here yet
+	rank    schedule.Rank
+	elem    *list.Element
+	waiting []*attempt
+}
+
+func (r *region) owner(file uint64) *cache {
+	return content.Rendezvous(file, r.caches, func(c *cache) (string, int64) { return c.name, c.size })[0]
+}
+
+// Owner implements schedule.Source.
+func (w *world) Owner(file uint64, region string) string { return w.byName[region].owner(file).name }
+
+// declare tells the scheduler of r's caches and all that they hold.
+func (w *world) declare(r *region) {
+	for _, c := range r.caches {
+		w.sched.AddCache(c.name, r.name)
+		w.sched.SetTraffic(c.name, schedule.Traffic{Capacity: c.room()})
+		for rank := range c.byRank {
+			for e := c.byRank[rank].Front(); e != nil; e = e.Next() {
+				held := e.Value.(*replica)
+				w.sched.SetWarmth(c.name, uint64(held.file), held.parts)
+			}
+		}
+	}
+}
+
+// touch returns r's replica of a file, which becomes the most recently used of its rank.
+func (r *region) touch(id int32) *replica {
+	c := r.copies[id]
+	if c != nil {
+		c.cache.byRank[c.rank].MoveToBack(c.elem)
+		return c
+	}
+	c = &replica{file: id, cache: r.owner(uint64(id)), rank: schedule.Ordinary}
+	if rank, ok := r.ranks[id]; ok {
+		c.rank = rank
+	}
+	c.elem, r.copies[id] = c.cache.byRank[c.rank].PushBack(c), c
+	return c
+}
+
+func (w *world) obey(o schedule.Orders) {
+	r := w.byName[o.Region]
+	for _, id := range o.Unstage {
+		r.staging = slices.DeleteFunc(r.staging, func(t transfer) bool { return t.file == int32(id) })
+	}
+	for _, st := range o.Stage {
+		r.staging = append(r.staging, transfer{int32(st.File), st.Parts, w.byName[st.From]})
+	}
+	for _, rk := range o.Ranks {
+		id := int32(rk.File)
+		if r.ranks[id] = rk.Rank; rk.Rank == schedule.Ordinary {
+			delete(r.ranks, id)
+		}
+		if c := r.copies[id]; c != nil && c.rank != rk.Rank {
+			c.cache.byRank[c.rank].Remove(c.elem)
+			c.rank, c.elem = rk.Rank, c.cache.byRank[rk.Rank].PushBack(c)
+		}
+	}
+}
+
+// mayStage reports whether the rest of a file fits beside what is pinned. Unlike a reader, an order waits until it does.
+func (w *world) mayStage(r *region, id int32) bool {
+	c := r.touch(id)
+	need := c.cache.used + w.files[id].bytes(^c.parts) - float64(c.cache.room())
+	for rank := range schedule.Pinned {
+		for e := c.cache.byRank[rank].Front(); e != nil && need > 0; e = e.Next() {
+			if other := e.Value.(*replica); other != c && other.asked == 0 {
+				need -= w.files[other.file].bytes(other.parts)
+			}
+		}
+	}
+	return need <= 0
+}
+
+// store puts parts of a file into r, evicts to make room, and wakes the readers that waited.
+func (w *world) store(r *region, id int32, parts uint64) {
+	c, f := r.touch(id), &w.files[id]
+	owner := c.cache
+	owner.used += f.bytes(parts &^ c.parts)
+	r.backlog -= f.bytes(parts & c.asked)
+	c.parts, c.asked = c.parts|parts, c.asked&^parts
+	w.sched.SetWarmth(owner.name, uint64(id), c.parts)
+	waiting := c.waiting
+	c.waiting = nil
+	for _, a := range waiting {
+		w.advance(a)
+	}
+	used := func() float64 { return owner.used }
+	if f.size > owner.room() { // it passes through, in the place of its own blocks
+		used = func() float64 { return owner.used - f.bytes(c.parts) + min(f.bytes(c.parts), float64(owner.room())/4) }
+	}
+	for rank := range owner.byRank {
+		for e := owner.byRank[rank].Front(); e != nil && used() > float64(owner.room()); {
+			victim := e.Value.(*replica)
+			if e = e.Next(); victim != c && victim.asked == 0 {
+				w.evict(r, victim)
+			}
+		}
+	}
+}
+
+func (w *world) evict(r *region, c *replica) {
+	bytes := w.files[c.file].bytes(c.parts)
+	if c.rank == schedule.Pinned {
+		w.pinnedEvicted += bytes
+	}
+	c.cache.used -= bytes
+	c.cache.byRank[c.rank].Remove(c.elem)
+	delete(r.copies, c.file)
+	w.sched.SetWarmth(c.cache.name, uint64(c.file), 0)
+}

@@ -1,0 +1,141 @@
+package schedule
+
+import (
+	"math"
+	"slices"
+)
+
+// A cache evicts whatever it must to take in what it is sent for. So the planner keeps account of the bytes
+// that jobs need in each, and sends for no more than fit beside them.
+
+// A room is the account of one cache's space.
+type room struct {
+	capacity int64
+	ranked   [Pinned + 1]int64 // held, by the rank that the cache was told; only from Wanted up
+	ordered  int64             // still to come, for orders and for running jobs
+	asked    int64             // while a job's inputs are being added up
+}
+
+// crowding is what a region's caches are held up by.
+type crowding struct {
+	space    int64 // the capacity of them all
+	smallest int64 // and of the least
+	through  int64 // bytes of that which are set aside for inputs to pass through
+	// stranded is the bytes that they hold for jobs that are ready nowhere, as this round has it so far. Only more staging
+	// frees those, so a region that is clogged with them finishes the jobs that it has begun before it begins others.
+	stranded  int64
+	clogged   bool
+	refused   bool    // a job has been kept from a slot for want of room
+	unblocked float64 // when its link last did not wait for room
+}
+
+// resize brings the sums of r's caches up to date.
+func (r *region) resize() {
+	r.space, r.smallest = 0, math.MaxInt64
+	for _, c := range r.caches {
+		r.space, r.smallest = r.space+c.capacity, min(r.smallest, c.capacity)
+	}
+}
+
+// fileOverhead is what a cache spends on a file beside its bytes, on average.
+const fileOverhead = 2 << 10
+
+// count adds a holding of f to its cache's account, or with a sign of -1 takes it off.
+func (h *holding) count(f *file, sign int64) {
+	if h.rank >= Wanted {
+		h.cache.ranked[h.rank] += sign * (f.bytes(h.parts) + fileOverhead)
+	}
+}
+
+// spare is how much more c can take and still hold all that ranks keep or higher.
+func (c *cache) spare(keep Rank) int64 {
+	spare := c.capacity - c.ordered - int64(float64(c.region.through)*float64(c.capacity)/float64(c.region.space+1))
+	for _, bytes := range c.ranked[keep:] {
+		spare -= bytes
+	}
+	return spare
+}
+
+// spares reports whether each of r's caches can take so many bytes more.
+func (r *region) spares(bytes int64, keep Rank) bool {
+	return !slices.ContainsFunc(r.caches, func(c *cache) bool { return c.spare(keep) < bytes })
+}
+
+// tight reports whether jobs need most of one of r's caches.
+func (r *region) tight() bool {
+	return slices.ContainsFunc(r.caches, func(c *cache) bool { return float64(c.spare(Wanted)) < (1-tightShare)*float64(c.capacity) })
+}
+
+// owner returns the cache of r that would fetch f.
+func (p *planner) owner(f *file, r *region) *cache {
+	if len(r.caches) > 1 {
+		if c := p.caches[p.source.Owner(f.id, r.name)]; c != nil && c.region == r {
+			return c
+		}
+	}
+	return r.caches[0]
+}
+
+// holds reports whether each of r's caches has the room that it is said to have for its part of some inputs.
+func (p *planner) holds(r *region, inputs []input, bytes func(*file) int64, room func(*cache) int64) bool {
+	p.stamp++
+	for _, in := range inputs {
+		if f := in.file; f.stamp != p.stamp && f.size > 0 {
+			if f.stamp = p.stamp; bytes(f) > 0 {
+				p.owner(f, r).asked += bytes(f) + fileOverhead
+			}
+		}
+	}
+	fits := true
+	for _, c := range r.caches {
+		fits = fits && (c.asked == 0 || c.asked <= room(c))
+		c.asked = 0
+	}
+	return fits
+}
+
+// roomFor reports whether r can hold what it has of some inputs, and a share of the rest, beside all that ranks keep or higher.
+// The inputs have so many bytes in all.
+func (p *planner) roomFor(r *region, inputs []input, bytes int64, share float64, keep Rank) bool {
+	uncounted := func(f *file) int64 {
+		if st := f.find(r); st != nil && st.flight != nil {
+			return 0
+		}
+		var counted uint64
+		for _, h := range f.held {
+			if h.cache.region == r && h.rank >= keep {
+				counted |= h.parts
+			}
+		}
+		held := f.parts(r)
+		return f.bytes(held&^counted) + int64(share*float64(f.bytes(^held)))
+	}
+	return r.spares(bytes+int64(len(inputs))*fileOverhead, keep) || p.holds(r, inputs, uncounted, func(c *cache) int64 { return c.spare(keep) })
+}
+
+// admits holds j back while pinning its inputs would overbook a cache, and a running job will free some of it.
+func (p *planner) admits(j *job, r *region) bool {
+	fits := r.busy == 0 || j.spots[r.index].overflows && r.spares(0, Pinned) ||
+		!j.spots[r.index].overflows && p.roomFor(r, j.inputs, j.bytes, p.appetite(j), Pinned)
+	r.refused = r.refused || !fits
+	return fits
+}
+
+// setAside takes room for the share of f that a job which starts in r will fetch as it runs.
+func (p *planner) setAside(f *file, r *region, share float64) {
+	if len(r.caches) == 0 || !f.lacks(r) {
+		return
+	}
+	st, missing := f.stake(r), f.bytes(^f.parts(r))
+	if st.fed == 0 {
+		st.cache = p.owner(f, r)
+	}
+	st.feed(min(int64(share*float64(missing)), missing-st.fed))
+}
+
+// overflows reports whether r's caches could not hold j's inputs, or would hold little else.
+func (p *planner) overflows(j *job, r *region) bool {
+	most := func(c *cache) int64 { return int64(largestJob * float64(c.capacity)) }
+	return len(r.caches) > 0 && float64(j.bytes) > largestJob*float64(r.smallest) &&
+		!p.holds(r, j.inputs, func(f *file) int64 { return int64(p.ratio(j) * float64(f.size)) }, most)
+}

@@ -1,0 +1,109 @@
+package schedule
+
+import (
+	"slices"
+	"testing"
+)
+
+// cramp gives a region one cache with room for so many files, which holds some.
+func (g *grid) cramp(region string, room int64, files ...uint64) {
+	g.hold(region, files...)
+	g.SetTraffic(region, Traffic{Capacity: room*gib + gib/100})
+}
+
+// spend has a region fetch a file from its origin twice, under an earlier leader.
+func (g *grid) spend(region string, file uint64) {
+	for range 2 {
+		g.RecallStaged(region, Input{file, gib}, Whole, 0)
+	}
+}
+
+func TestEachCacheIsSentOnlyWhatItHasRoomFor(t *testing.T) {
+	g := newGrid(t, Config{})
+	g.cramp("a", 100)
+	g.AddCache("small", "a")
+	g.SetTraffic("small", Traffic{Capacity: 3*gib + gib/2})
+	g.ranks["small"] = map[uint64]Rank{}
+	g.join(Machine{Region: "a", Cores: 1})
+	var jobs []Job
+	for f := range uint64(40) {
+		jobs = append(jobs, reading(f))
+	}
+	g.submit(Task{User: "u"}, jobs...)
+	for range 60 {
+		g.pass(1)
+		for _, f := range g.ordered("a") {
+			g.SetWarmth(g.Owner(f, "a"), f, Whole)
+		}
+		g.audit()
+	}
+	if small, large := len(g.caches["small"].files), len(g.caches["a"].files); small != 3 || large < 3 {
+		t.Errorf("staged %d files into room for 3, and %d into room for 100", small, large)
+	}
+}
+
+func TestAJobWaitsUntilItsInputsCanBePinned(t *testing.T) {
+	g := newGrid(t, Config{Links: map[string]float64{"a": gib}})
+	g.cramp("a", 3, 1, 2)
+	g.join(Machine{Region: "a", Cores: 8})
+	g.submit(Task{User: "u"}, reading(1, 2))
+	g.match()
+	g.submit(Task{User: "v", Streams: true}, reading(3), reading(4))
+	if bound := g.pass(10); len(bound) != 1 {
+		t.Fatalf("with room for one more file, %d jobs were bound", len(bound))
+	}
+	g.audit()
+	g.finish(1000)
+	if bound := g.pass(10); len(bound) != 1 {
+		t.Errorf("%d jobs were bound once there was room", len(bound))
+	}
+}
+
+func TestAJobThatPassesThroughPinsNothing(t *testing.T) {
+	g := newGrid(t, Config{Links: links()})
+	g.cramp("a", 2, 1)
+	g.join(Machine{Region: "a", Cores: 1})
+	g.submit(Task{User: "u"}, reading(1, 2, 3))
+	if bound := g.pass(3); len(bound) != 1 || g.ranks["a"][1] == Pinned {
+		t.Errorf("bound %v, with ranks %v", bound, g.ranks["a"])
+	}
+}
+
+func TestARegionThatHasRefetchedEnoughLeavesTheNextToAnother(t *testing.T) {
+	g := newGrid(t, Config{Links: links()})
+	g.hold("a", 2)
+	g.hold("b")
+	g.spend("a", 1)
+	g.join(Machine{Region: "a", Cores: 1})
+	g.join(Machine{Region: "b", Cores: 1})
+	g.submit(Task{User: "u"}, reading(1, 2))
+	g.pass(5)
+	if a, b := g.ordered("a"), g.ordered("b"); len(a) > 0 || len(b) == 0 {
+		t.Errorf("a was sent for %v, and b for %v", a, b)
+	}
+}
+
+func TestARefetchThatNoRegionCanAffordGoesLastButGoes(t *testing.T) {
+	g := newGrid(t, Config{Links: links()})
+	g.hold("a")
+	g.spend("a", 1)
+	g.join(Machine{Region: "a", Cores: 1})
+	g.submit(Task{User: "u"}, append(many(50, reading(1)), reading(2), reading(3))...)
+	if landed := g.carry("a", 3); slices.Index(landed, 1) != 2 {
+		t.Errorf("files came in the order %v", landed)
+	}
+}
+
+func TestCachesFullOfUnfinishedJobsInputsGiveWayToOneWholeJob(t *testing.T) {
+	g := newGrid(t, Config{Links: links()})
+	g.cramp("a", 4, 1, 2, 3, 11)
+	g.spend("a", 9)
+	g.join(Machine{Region: "a", Cores: 1})
+	g.submit(Task{User: "u"}, slices.Concat(many(10, reading(1, 4, 5)), many(10, reading(2, 6, 7)), many(10, reading(3, 8, 10)), many(10, reading(11, 12, 13)))...)
+	g.pass(5)
+	ordered := g.ordered("a")
+	kept := map[uint64]uint64{4: 1, 6: 2, 8: 3, 12: 11}[slices.Min(append(ordered, 99))]
+	if len(ordered) != 2 || g.ranks["a"][kept] != NeededSoon {
+		t.Errorf("ordered %v, with ranks %v", ordered, g.ranks["a"])
+	}
+}

@@ -1,0 +1,29 @@
+package schedule
+
+// The weights of the caches' room, and of refetching. As in weights.go, none has a unit.
+const (
+	// A cache is tight when jobs need tightShare of it. Ranks are then brought up to date at once, and not by the sweep.
+	tightShare = 0.6
+	// A region is clogged when cloggedShare of its caches is stranded. Jobs that it has not begun are then worth unbegunWorth.
+	cloggedShare = 0.1
+	unbegunWorth = 0.1
+	// A job that needs more than largestJob of a cache passes through, and passingShare of the region's caches is set aside for it.
+	largestJob   = 0.95
+	passingShare = 0.25
+
+	// A region is thrifty while it has spent under thriftShare of its first fetches on second ones. Its link then evicts what
+	// jobs wait for as a matter of course, if it has work for under lowWork typical jobs, or the links' strain is over strainAt.
+	thriftShare = 0.04
+	lowWork     = 1
+	strainAt    = 0.9
+	// Otherwise its slots first stand idle, for up to patienceRuns typical jobs as what it has spent nears the allowance.
+	// After blockedRuns more it evicts even what ready jobs need, since those are not being started.
+	patienceRuns = 2
+	allowance    = 0.3
+	blockedRuns  = 2
+	// Past refetchShare it refetches only for jobs that no other region could complete. They are worth deferredWorth, and
+	// once they are due their bytes count dueRefetchCost times against the due jobs' half of the link.
+	refetchShare   = 0.1
+	deferredWorth  = 1e-4
+	dueRefetchCost = 8
+)
