@@ -187,6 +187,7 @@ func (l *loop) obey(ctx context.Context, resp *api.SyncResponse) {
 	for _, b := range resp.GetBindings() {
 		// A leaving pilot turns a binding down by not listing it.
 		if l.slots[keyOf(b.GetId())] == nil && !l.notice.came() {
+			l.memory.wake()
 			l.slots[keyOf(b.GetId())] = l.start(ctx, b)
 		}
 	}

@@ -24,19 +24,16 @@ const (
 // maps it in large pieces, and a site that polices resident memory counts them
 // all. The few that waiting needs come back from the page cache.
 type shrinker struct {
-	timer  *time.Timer
-	clean  []region
-	worked bool // since the heap was last freed
+	timer   *time.Timer
+	clean   []region
+	worked  bool // since the heap was last freed
+	divided bool
 }
 
 type region struct{ start, end uintptr }
 
 func newShrinker() *shrinker {
-	s := &shrinker{timer: time.NewTimer(shrinkAfterRenewal), clean: cleanRegions()}
-	for _, r := range s.clean {
-		r.divide()
-	}
-	return s
+	return &shrinker{timer: time.NewTimer(shrinkAfterRenewal), clean: cleanRegions()}
 }
 
 // divide makes each piece of r a mapping of its own. A fault maps all that the page cache holds around
@@ -69,8 +66,22 @@ func (s *shrinker) shrink() {
 		s.worked = false
 	}
 	for _, r := range s.clean {
+		if !s.divided {
+			r.divide()
+		}
 		r.advise(unix.MADV_DONTNEED)
 	}
+	s.divided = true
+}
+
+// wake joins the pieces before work, since each cell's fork would copy them all.
+func (s *shrinker) wake() {
+	if s.divided {
+		for _, r := range s.clean {
+			r.advise(unix.MADV_DODUMP)
+		}
+	}
+	s.divided = false
 }
 
 // cleanRegions lists the read-only mappings of the binary in which no page
