@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
@@ -73,6 +74,25 @@ func TestRegionThatIsCutOffKeepsItsWork(t *testing.T) {
 	time.Sleep(9 * time.Second) // the outage: a lease and a half
 	must(t, g.Start("r0-relay-1"))
 	checkEach(t, g, task, 8, once)
+}
+
+func TestMachineThatFailsEveryJobBesideTheDataFailsNoTask(t *testing.T) {
+	t.Parallel()
+	software := t.TempDir()
+	must(t, os.WriteFile(software+"/lib", nil, 0o644))
+	shape := gridtest.Small()
+	shape.Regions, shape.Pilots = 2, 0
+	g := gridtest.Start(t, shape)
+	for i := range 20 {
+		g.Write(g.Archive, "d/"+strconv.Itoa(i), make([]byte, 1<<20))
+	}
+	g.Run("dataset", "add", "d", "d")
+	startPilot(t, g, "bad", "--slots", "8")
+	g.Run("submit", "--wait", "--dataset", "d", "--", "true") // which brings the files to its region
+	startPilot(t, g, "good", "--slots", "1", "--mount", software, "--join", "@"+localgrid.TokenPath(g.Dir, api.Role_ROLE_SITE, "r1-s0"))
+	awaitPilots(t, g, 1, 1)
+	task := g.Run("submit", "--dataset", "d", "--", "sh", "-c", "cat "+software+"/lib {inputs} >/dev/null && sleep 0.1 && echo {job}")
+	checkEach(t, g, task, 20, func(string) bool { return true })
 }
 
 func awaitPilots(t *testing.T, g *gridtest.Grid, region int, pilots uint32) {
