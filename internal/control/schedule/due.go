@@ -41,7 +41,9 @@ func (p *planner) greet(j *job) {
 	}
 	if j.home == nil || j.home.tight() {
 		for _, in := range j.inputs {
-			p.hurry(in.file)
+			if p.rerank(in.file); j.home == nil {
+				p.hurry(in.file)
+			}
 		}
 	}
 }

@@ -21,7 +21,7 @@ func (p *planner) keep(f *file, round bool) {
 		}
 		for i := 0; i < len(f.readers); i += f.sample() {
 			switch j := f.readers[i].job; {
-			case j.home == r && !j.spots[r.index].overflows:
+			case j.home == r && !j.spots[r.index].overflows, j.due && j == r.completing:
 				rank = NeededSoon
 			case j.spots[r.index].overflows && f.size > r.space/int64(2*len(r.caches)):
 			case j.home == nil && j.nearest == r:

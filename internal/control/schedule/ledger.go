@@ -95,13 +95,14 @@ func (p *planner) ration(j *job) (changed bool) {
 	if !p.evicting {
 		return false
 	}
+	uncopied := slices.ContainsFunc(j.inputs, func(in input) bool { return !in.file.copied() })
 	var least *region
 	var leastExcess float64
 	open := j.home != nil
 	for i, r := range p.regions {
 		sp := &j.spots[i]
 		changed = changed || sp.barred
-		if sp.barred = false; sp.lack == 0 || len(r.caches) == 0 || !p.fits(j, r) {
+		if sp.barred = false; !uncopied || sp.lack == 0 || len(r.caches) == 0 || !p.fits(j, r) {
 			continue
 		}
 		var again int64

@@ -27,9 +27,10 @@ type link struct {
 	awaits   *outlet    // whose egress it waits for, if any
 	bid      float64    // the value of what it would stage from there
 
-	due       []*job
-	dueCredit float64 // bytes that they may take before value has its turn again
-	missLoad  float64 // bytes a second that jobs which are not ready will ask for
+	due        []*job
+	completing *job    // the one that it last had a file for
+	dueCredit  float64 // bytes that they may take before value has its turn again
+	missLoad   float64 // bytes a second that jobs which are not ready will ask for
 
 	orders Orders
 }

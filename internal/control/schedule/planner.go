@@ -17,6 +17,7 @@ type planner struct {
 
 	arrivals []*job  // that have yet to be greeted
 	urgent   []*file // to be valued before the sweep reaches them
+	unranked []*file // to be ranked before it does
 	active   []*file // those with readers, runs or orders, or whose ranks may be wrong
 	metered  float64 // when the outlets last were
 	outlets  []*outlet
@@ -154,7 +155,7 @@ func (p *planner) ended(j *job, r *region) {
 	}
 	for _, in := range j.inputs {
 		if in.file.stake(r).count(j, -1); tight {
-			p.hurry(in.file)
+			p.rerank(in.file)
 		}
 	}
 }
@@ -165,7 +166,7 @@ func (p *planner) warmed(f *file, r *region, change int64, before uint64) {
 	if st != nil && st.pinned() {
 		p.rank(f, r, Pinned)
 	} else if len(f.readers) > 0 { // it must be ranked, or another copy in its place
-		p.hurry(f)
+		p.rerank(f)
 	}
 	if now := f.parts(r); before&^now != 0 {
 		p.evicted(f, r, before&^now)
@@ -224,6 +225,13 @@ func (p *planner) hurry(f *file) {
 	}
 }
 
+func (p *planner) rerank(f *file) {
+	if !f.unranked && len(f.held) > 0 {
+		f.unranked = true
+		p.unranked = append(p.unranked, f)
+	}
+}
+
 func (p *planner) plan() (orders []Orders, more bool) {
 	p.level()
 	for _, j := range p.arrivals {
@@ -234,10 +242,15 @@ func (p *planner) plan() (orders []Orders, more bool) {
 	clear(p.arrivals)
 	p.arrivals = p.arrivals[:0]
 
-	n := min(len(p.urgent), sliceSize)
+	n := min(len(p.unranked), 4*sliceSize)
+	for _, f := range p.unranked[:n] {
+		f.unranked = false
+		p.keep(f, false)
+	}
+	p.unranked = p.unranked[n:]
+	n = min(len(p.urgent), sliceSize)
 	for _, f := range p.urgent[:n] {
 		f.hurried = false
-		p.keep(f, false)
 		p.appraise(f)
 	}
 	p.urgent = p.urgent[n:]
@@ -251,5 +264,5 @@ func (p *planner) plan() (orders []Orders, more bool) {
 		}
 	}
 	stirred := slices.ContainsFunc(p.regions, func(r *region) bool { return r.stirred != [tiers]bool{} })
-	return orders, len(p.urgent) > 0 || behind || stirred
+	return orders, len(p.urgent)+len(p.unranked) > 0 || behind || stirred
 }

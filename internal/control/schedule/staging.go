@@ -98,7 +98,13 @@ func (p *planner) next(r *region) bool {
 // orderDue orders f for j, which is due, once there is room for all of j.
 func (p *planner) orderDue(j *job, f *file, r *region, from *outlet) bool {
 	bytes := f.size
-	if p.roomFor(r, j.inputs, j.bytes, 1, Wanted) {
+	if p.roomFor(r, j.inputs, j.bytes, 1, p.spared(r)) {
+		if r.completing != j { // or f could push out the rest
+			r.completing = j
+			for _, in := range j.inputs {
+				p.promote(in.file, r, NeededSoon)
+			}
+		}
 		p.order(f, r, from)
 	} else if bytes = j.spots[r.index].lack; !p.force(j, r) {
 		return false
@@ -173,7 +179,7 @@ func (p *planner) progress(fl *flight, bytes int64) {
 		p.cancel(fl)
 	} else if fl.left == 0 {
 		p.cancel(fl)
-		p.hurry(fl.file)
+		p.rerank(fl.file)
 	}
 }
 

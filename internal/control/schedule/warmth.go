@@ -55,13 +55,13 @@ type file struct {
 	readers []reader
 
 	// The planner's.
-	stakes          []stake
-	origin          *outlet
-	density         float32 // waiting core-seconds per byte
-	stamp           uint32
-	reads           uint8 // jobs that have started on it, up to two
-	staged          bool
-	active, hurried bool
+	stakes                    []stake
+	origin                    *outlet
+	density                   float32 // waiting core-seconds per byte
+	stamp                     uint32
+	reads                     uint8 // jobs that have started on it, up to two
+	staged                    bool
+	active, hurried, unranked bool
 }
 
 type holding struct {
