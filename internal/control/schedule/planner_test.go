@@ -235,7 +235,7 @@ func TestWhatAJobThatIsReadyNowhereHasSoFarIsKept(t *testing.T) {
 	g.join(Machine{Region: "a", Cores: 1})
 	g.submit(Task{User: "u"}, reading(1, 3, 4, 5))
 	g.pass(3)
-	if ranks := g.ranks["a"]; ranks[1] != Wanted || cmp.Or(ranks[2], Ordinary) != Ordinary || g.window[0].home != nil {
+	if ranks := g.ranks["a"]; ranks[1] != NeededSoon || cmp.Or(ranks[2], Ordinary) != Ordinary || g.window[0].home != nil {
 		t.Errorf("ranks: %v", ranks)
 	}
 }
