@@ -161,6 +161,21 @@ func TestALoadOutlastsAStaleAttemptBesideADeadCache(t *testing.T) {
 	}
 }
 
+// Attempt 1 has not heard that it was replaced. Attempt 2 loads its save, stores it again and is lost.
+func TestASaveThatIsStoredAgainHidesNoLaterOneAndOutlivesItsName(t *testing.T) {
+	r, first := newRegion(t, 2), attempt(0, 1)
+	again := func(by uint32, serial uint64) {
+		r.check(r.client.Save(t.Context(), r.capability(attempt(0, by)), first, serial, state(first, serial).Parcel(t)))
+	}
+	r.save(first, 1)
+	r.save(first, 2)
+	again(2, 1)
+	r.mustResume(0, []uint32{2, 1}, 1, 2)
+	r.client.Discard(t.Context(), r.capability(first), first)
+	again(30, 2)
+	r.mustResume(0, []uint32{30, 29}, 1, 2)
+}
+
 func TestAFullCacheKeepsRunningJobsSavesAndLetsThemSaveAgain(t *testing.T) {
 	r := newRegion(t, 1)
 	r.save(attempt(0, 1), 1)

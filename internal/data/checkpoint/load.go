@@ -47,14 +47,14 @@ type loader struct {
 	tried      map[offer]int // failed fetches
 }
 
-// Load unpacks the newest whole checkpoint of the attempts in resume into dir,
+// Load unpacks the newest whole checkpoint of the attempts in resume, which has the newest first, into dir,
 // which it empties first. With ErrNone it leaves dir empty.
 func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*Loaded, error) {
 	l := &loader{Client: c, capability: capability, id: id, resume: resume, began: time.Now(), tried: map[offer]int{}}
 	var failures []error
-	for len(failures) < mostFailures && ctx.Err() == nil {
+	for len(resume) > 0 && len(failures) < mostFailures && ctx.Err() == nil {
 		found := l.search(ctx)
-		if found.blind || len(found.offers) == 0 || found.offers[0].rank > 0 {
+		if found.blind || len(found.offers) == 0 || found.offers[0].Attempt < l.newest() {
 			found.offers = l.sorted(append(found.offers, l.farCopies(ctx)...))
 		}
 		if len(found.offers) == 0 {

@@ -146,8 +146,8 @@ func (s *Server) save(w http.ResponseWriter, r *http.Request, j job, attempt uin
 	if !ok {
 		return
 	}
-	if v.Attempt != attempt {
-		http.Error(w, "the capability is for another attempt", http.StatusForbidden)
+	if v.Attempt > attempt { // it may store again what it has loaded
+		http.Error(w, "the capability is for an earlier attempt", http.StatusForbidden)
 		return
 	}
 	heart := pulse.Beat(w, pulse.Patience(s.node.Directory().Lease()))

@@ -24,7 +24,6 @@ type server struct {
 type offer struct {
 	Version
 	server
-	rank int // of its attempt in resume, where the newest is first
 }
 
 // survey is what the caches say that they have of a job.
@@ -37,7 +36,7 @@ type survey struct {
 // listing is one cache's answer.
 type listing struct {
 	address string
-	rank    int // of the newest attempt that may have saved there
+	latest  *api.Resume // the newest attempt that may have saved there
 	offers  []offer
 	err     error
 }
@@ -47,10 +46,10 @@ func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) 
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var awaited, failed []listing
-	for rank, r := range l.resume {
+	for _, r := range l.resume {
 		for _, n := range keepers(l.id, r.GetCaches()) {
 			if !slices.ContainsFunc(awaited, func(o listing) bool { return o.address == n.GetAddress() }) {
-				awaited = append(awaited, listing{address: n.GetAddress(), rank: rank})
+				awaited = append(awaited, listing{address: n.GetAddress(), latest: r})
 			}
 		}
 	}
@@ -61,7 +60,7 @@ func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) 
 			answers <- a
 		}()
 	}
-	matters := func(a listing) bool { return len(s.offers) == 0 || a.rank <= s.offers[0].rank }
+	matters := func(a listing) bool { return len(s.offers) == 0 || a.latest.GetAttempt() >= s.offers[0].Attempt }
 	for slices.ContainsFunc(awaited, matters) {
 		a := <-answers
 		awaited = slices.DeleteFunc(awaited, func(o listing) bool { return o.address == a.address })
@@ -69,12 +68,12 @@ func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) 
 			failed = append(failed, a)
 		}
 	}
-	silent := map[int]int{} // by rank
+	silent := map[*api.Resume]int{}
 	for _, a := range failed {
 		if matters(a) {
-			silent[a.rank]++
+			silent[a.latest]++
 			s.unheard = append(s.unheard, fmt.Errorf("%s: %w", a.address, a.err))
-			s.blind = s.blind || silent[a.rank] == min(copies, len(l.resume[a.rank].GetCaches()))
+			s.blind = s.blind || silent[a.latest] == min(copies, len(a.latest.GetCaches()))
 		}
 	}
 	return s
@@ -105,18 +104,22 @@ func (l *loader) list(ctx context.Context, s server, patience time.Duration) (of
 		return nil, err
 	}
 	for _, v := range versions {
-		if rank := slices.IndexFunc(l.resume, func(r *api.Resume) bool { return r.GetAttempt() == v.Attempt }); rank >= 0 {
-			offers = append(offers, offer{v, s, rank})
+		if v.Attempt <= l.newest() {
+			offers = append(offers, offer{v, s})
 		}
 	}
 	return offers, nil
 }
 
+// newest is the last attempt that may have saved. Those before it count whether or not the binding still
+// names them, since a save keeps its number through any number of attempts that only load it and store it again.
+func (l *loader) newest() uint32 { return l.resume[0].GetAttempt() }
+
 // sorted puts the best offer first, and leaves out those that have failed too often.
 func (l *loader) sorted(offers []offer) []offer {
 	offers = slices.DeleteFunc(offers, func(o offer) bool { return l.tried[o] >= triesPerCopy })
 	slices.SortStableFunc(offers, func(a, b offer) int {
-		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(b.Serial, a.Serial), cmp.Compare(l.tried[a], l.tried[b]))
+		return cmp.Or(cmp.Compare(b.Attempt, a.Attempt), cmp.Compare(b.Serial, a.Serial), cmp.Compare(l.tried[a], l.tried[b]))
 	})
 	return offers
 }

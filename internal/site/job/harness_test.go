@@ -26,11 +26,11 @@ type machine struct {
 	runner   *Runner
 	settings *api.Settings
 
-	mu    sync.Mutex
-	files map[uint64]string
-	reads map[uint64]int
-	saved []byte
-	hash  parcel.Hash
+	mu      sync.Mutex
+	files   map[uint64]string
+	reads   map[uint64]int
+	saved   []byte
+	version checkpoint.Version
 	// onSave, if set before a run, comes first in each save and may fail it.
 	onSave func(context.Context) error
 }
@@ -94,7 +94,7 @@ func (m *machine) Copy(_ context.Context, w io.Writer, in *api.Input, offset, le
 
 func (*machine) Warm(context.Context, *api.AttemptID) {}
 
-func (m *machine) Save(ctx context.Context, _ string, _ *api.AttemptID, _ uint64, p *parcel.Parcel) (err error) {
+func (m *machine) Save(ctx context.Context, _ string, id *api.AttemptID, serial uint64, p *parcel.Parcel) (err error) {
 	if m.onSave != nil {
 		if err := m.onSave(ctx); err != nil {
 			return err
@@ -102,7 +102,7 @@ func (m *machine) Save(ctx context.Context, _ string, _ *api.AttemptID, _ uint64
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.hash = p.Hash
+	m.version = checkpoint.Version{Attempt: id.GetAttempt(), Serial: serial, Hash: p.Hash}
 	m.saved, err = io.ReadAll(p.Open())
 	return err
 }
@@ -110,7 +110,7 @@ func (m *machine) Save(ctx context.Context, _ string, _ *api.AttemptID, _ uint64
 func (m *machine) Load(_ context.Context, _ string, _ *api.AttemptID, _ []*api.Resume, dir string) (*checkpoint.Loaded, error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	manifest, err := parcel.ReadManifest(bytes.NewReader(m.saved), m.hash)
+	manifest, err := parcel.ReadManifest(bytes.NewReader(m.saved), m.version.Hash)
 	if err != nil {
 		return nil, checkpoint.ErrNone
 	}
@@ -118,7 +118,7 @@ func (m *machine) Load(_ context.Context, _ string, _ *api.AttemptID, _ []*api.R
 	root, err := os.OpenRoot(dir)
 	must(m.t, err)
 	defer root.Close()
-	return &checkpoint.Loaded{Manifest: manifest}, manifest.Unpack(root, manifest.Files, func(offset int64) io.Reader {
+	return &checkpoint.Loaded{Version: m.version, Manifest: manifest}, manifest.Unpack(root, manifest.Files, func(offset int64) io.Reader {
 		return bytes.NewReader(m.saved[offset:])
 	})
 }

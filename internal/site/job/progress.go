@@ -80,6 +80,9 @@ func (a *Attempt) save() {
 type save struct {
 	progress
 	logs []parcel.Source
+	// copyOf is set for a save that was loaded. It is stored again under its old number,
+	// so that it hides no later save of an attempt that has yet to hear of its successor.
+	copyOf *checkpoint.Version
 }
 
 func (s *save) parcel() (*parcel.Parcel, error) {
@@ -136,7 +139,8 @@ func (a *Attempt) resume(ctx context.Context) error {
 	a.progress = found.progress
 	a.meter.noteSave(a.progress, false)
 	// The loaded copy may be the last, or lie in a region that is about to go.
-	a.save()
+	found.copyOf = &loaded.Version
+	a.saver.offer(found)
 	return nil
 }
 

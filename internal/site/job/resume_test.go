@@ -78,13 +78,13 @@ func TestAJobWhoseStateOutgrowsTheCachesSaysSoAndIsNotMoved(t *testing.T) {
 func TestAResumedAttemptStoresWhatItLoaded(t *testing.T) {
 	m, b := newMachine(t), saving(counter, 600)
 	m.reclaim(b, "cue", time.Minute).ends(reclaimedOutcome, "reclaimed")
-	loaded := m.hash
+	loaded := m.version
 	a := m.start(b)
 	waittest.Until(t, "a save before the program's first", func() bool { return a.Usage().GetSaves() > 0 })
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.hash != loaded || a.Movable() {
-		t.Errorf("it stored %s for %s, and may be moved again: %v", m.hash, loaded, a.Movable())
+	if m.version != loaded || a.Movable() {
+		t.Errorf("it stored %v for %v, and may be moved again: %v", m.version, loaded, a.Movable())
 	}
 }
 

@@ -91,19 +91,19 @@ func (s *saver) next(unsent *save) *save {
 }
 
 func (s *saver) send() {
-	const mostFailures = 10 // of one save; the next may have better luck
+	const mostFailures = 10 // of a save that the job does not wait for; the next may have better luck
 	failures := 0
 	for current := s.next(nil); current != nil; current = s.next(current) {
 		s.a.spool.drop(current.stale)
 		current.stale = nil
 		began := time.Now()
 		hopeless, err := s.try(current)
-		s.judge(current, err, hopeless, began)
+		awaited := current.copyOf == nil && s.judge(current, err, hopeless, began)
 		switch failures++; {
 		case err == nil:
 			s.a.meter.noteSave(current.progress, true)
 			current, failures = nil, 0
-		case hopeless, failures >= mostFailures && s.gaveUp():
+		case hopeless, failures >= mostFailures && !awaited:
 			slog.Warn("a checkpoint was not saved", "attempt", s.a.b.GetId(), "error", err)
 			current, failures = nil, 0
 		default:
@@ -122,13 +122,17 @@ func (s *saver) try(current *save) (hopeless bool, err error) {
 		_, ours := errors.AsType[*os.PathError](err)
 		return !ours || errors.Is(err, errDamaged), err
 	}
-	err = s.a.runner.cfg.Checkpoints.Save(s.ctx, s.a.b.GetCheckpointCapability(), s.a.b.GetId(), s.serial, p)
+	id, serial := s.a.b.GetId(), s.serial
+	if v := current.copyOf; v != nil {
+		id, serial = &api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Attempt: v.Attempt}, v.Serial
+	}
+	err = s.a.runner.cfg.Checkpoints.Save(s.ctx, s.a.b.GetCheckpointCapability(), id, serial, p)
 	return errors.Is(err, checkpoint.ErrTooLarge), err
 }
 
 // judge decides, after a try at sending a save, whether the job must go on waiting for it.
 // Caches that refuse may be restarting or full for a moment, so they get as long as silent ones.
-func (s *saver) judge(sent *save, err error, hopeless bool, began time.Time) {
+func (s *saver) judge(sent *save, err error, hopeless bool, began time.Time) (awaited bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if err == nil {
@@ -137,19 +141,14 @@ func (s *saver) judge(sent *save, err error, hopeless bool, began time.Time) {
 		s.failing = began
 	}
 	if err != nil && !hopeless && !s.cutOff && time.Since(s.failing) < checkpoint.WaitLeases*s.lease() {
-		return
+		return true
 	}
 	s.a.meter.noteUnsaved(err)
 	if s.cutOff = err != nil; s.cutOff && s.waiting != nil {
 		sent = s.waiting
 	}
 	s.settle(sent.position)
-}
-
-func (s *saver) gaveUp() bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.cutOff
+	return false
 }
 
 // stored is the position of the newest save that is on a cache, or that the job need not wait for.
