@@ -244,9 +244,28 @@ def battered(rng: random.Random) -> Night:
     return n
 
 
+def drawn(rng: random.Random) -> Night:
+    """The grid, the data and each task's habits are all drawn, so that a new seed is a new sort of night."""
+    regions, caches = rng.randint(1, 4), rng.randint(1, 3)
+    n = Night(rng, 40, regions, caches, slots=rng.choice([2, 4, 8]), cache_bytes=max(4.5, rng.uniform(8, 20) / caches) * MB)
+    n.topology["checkpoint_bytes"] = rng.choice([256, 30000])
+    parts, size = rng.randint(1, 5), rng.choice([0.2, 0.5, 1]) * MB
+    for d in range(parts):
+        files = dataset(n, f"d{d}", int(40 * MB * regions**0.7 / parts / size), size, spread=rng.choice([0.1, 0.9]))
+        for _ in range(rng.randint(2, 4)):
+            some = files[rng.randrange(len(files) // 2):] if rng.random() < 0.4 else files
+            some = rng.choice([some, some, some[::-1], rng.sample(some, len(some))])
+            fraction = rng.choice([1, 1, 1, 0.5, 0.1])
+            task(n, split(some, rng.randint(1, 3) * (2 if size < 0.5 * MB else 1)), rng.choice([1, 2, 5]), fraction=fraction,
+                 start=rng.uniform(0, 1 - fraction), checkpoints=rng.random() < 0.7, submit_s=rng.choice([0, 0, rng.uniform(0, 15)]))
+    if rng.random() < 0.6:
+        n.churn(rng.choice([1, 3]))
+    return n
+
+
 def main(folder: str, seed: str) -> None:
     builders: list[Callable[[random.Random], Night]] = [
-        pairs, dense, mixed, splits, scattered, popular, late, sparse, giants, reclaimed, lopsided, battered,
+        pairs, dense, mixed, splits, scattered, popular, late, sparse, giants, reclaimed, lopsided, battered, drawn,
     ]
     for build in builders:
         rng = random.Random(build.__name__ + seed)

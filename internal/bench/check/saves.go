@@ -67,9 +67,12 @@ func (n *Night) sinceSureSave(j *job, e *history.Execution, endS float64, next h
 }
 
 // missed reports whether a pilot that was loading a save could give up on a cache. It waits for one at least three
-// twentieths of a lease, and 3 s, so the cache must have been away for most of that time.
+// twentieths of a lease, and 3 s, so the cache must have been away for most of that time. It must also still have been
+// away at the end, or have been so for half of the load or for a lease.
 func (n *Night) missed(cache, pilot string, loading scenario.Span) bool {
-	return scenario.Length(loading.Clip(n.away(cache, pilot))) > 0.8*max(3, 0.15*n.start.LeaseS)
+	away := loading.Clip(n.away(cache, pilot))
+	length := scenario.Length(away)
+	return length > 0.8*max(3, 0.15*n.start.LeaseS) && (away[len(away)-1].To >= loading.To || length > min((loading.To-loading.From)/2, n.start.LeaseS))
 }
 
 // away is when a pilot could not reach a cache.
