@@ -247,7 +247,7 @@ def battered(rng: random.Random) -> Night:
 def drawn(rng: random.Random) -> Night:
     """The grid, the data and each task's habits are all drawn, so that a new seed is a new sort of night."""
     regions, caches = rng.randint(1, 4), rng.randint(1, 3)
-    n = Night(rng, 40, regions, caches, slots=rng.choice([2, 4, 8]), cache_bytes=max(4.5, rng.uniform(8, 20) / caches) * MB)
+    n = Night(rng, 40, regions, caches, slots=rng.choice([2, 4, 8]), cache_bytes=round(max(4.5, rng.uniform(8, 20) / caches) * MB))
     n.topology["checkpoint_bytes"] = rng.choice([256, 30000])
     parts, size = rng.randint(1, 5), rng.choice([0.2, 0.5, 1]) * MB
     for d in range(parts):
