@@ -94,3 +94,73 @@ around each `vfork`, so a loaded machine made a plain script look ready and kill
 Inputs were verified on arrival and then trusted. A replay that flipped bytes on pilots' disks had 6 of 92 jobs commit a wrong result. Hashing the inputs again
 before every save would read an 11 GB input 15 times. Instead each file is read back once after its time has been set back, and a `stat` before every save
 and at the run's end shows any later write (`15d94a0`). That misses a disk that rots by itself afterwards, and the program's own files.
+
+## Surviving any one cache
+
+Two losses, of 1.6 and 1.65 intervals, had no known cause, and their records were gone. So the code was read for every way in which one fault could
+cost more than a save, and each got a test that failed on the old code (`5b777b6`):
+
+| Fault | What it cost | Now |
+|---|---|---|
+| One cache is slow, or resets a connection from before its restart; then the other is lost | The save had counted as stored with one copy. The seeded test failed within two seeds for 2, 3 and 4 caches. | A save waits for two copies, and tries a broken connection once more. |
+| The caches refuse for a moment | The job went on unsaved at once: 95 to 117 ticks past its save in 2 s, where 15 are allowed. | It waits five leases, as for silence. |
+| The only cache is away at the resume | Everything, after six patiences: 18 s by default. | Five leases. |
+| A cache is silent while a stale attempt goes on saving | Everything: each listing was out of date by the time the silent cache had been waited for. | The fetch follows the replacement on the cache that it is talking to. |
+| A cache is full | Running jobs' only saves were dropped, oldest first. | New jobs are refused, and are told. |
+| The pilot cannot unpack the save | It started afresh, and its first save hid the old one. | It gives the job back. |
+| Sixteen lost attempts follow one that saved without telling | The binding no longer named it. The queue's history had a like fault at 64. | All are named, and each region's caches once. |
+
+One suspect was innocent: a refusing cache beside a silent one did hold the job, since the joined error was still "silent".
+
+The first row fits the loss that came just after a cache's restart. Another cause fits both: the keeper is a process too. With 24 busy processes on
+its core it stopped a program 8 to 10 ms late at the median and 0.28 to 0.30 s at worst, which is half an interval in those replays. At the pilot's priority the worst was
+0.02 and 0.19 s, too unsteady a gain to restructure it for. A real program is starved along with its keeper; the replay's only sleeps. Which cause it was cannot be known now.
+
+Waiting for two copies makes every save as slow as the slower cache. So a cache that is late by a patience is passed over (`d8a8dd7`), and one that has failed is not
+waited for. On a starved machine it still shows: in three nights run side by side with the old code, with sleepers 0.3 s late, slot time spent saving, restarting and uploading rose from 16,200 to 20,900
+slot-seconds, and the nights took 798 s in all against 777. Those runs had the far copies below too.
+
+### Storing the loaded save again
+
+A resumed attempt first stored what it had loaded as its own first save. A starved night then lost 2.2 intervals: attempt 1 had been replaced but ran on and saved,
+attempt 2 stored its old save and was lost, and attempt 3 preferred attempt 2's number. We had thought of that case and judged it too rare; it came within three nights.
+The copy now keeps its number (`e1c2ba0`). Ordering saves by run time would also do, but machines differ in speed, and older pilots' serials could not be compared.
+
+## When a whole region goes
+
+In eight nights of `faults` (6101 to 6108), 117 of 2,569 interruptions and moves cost more than a save, all excused, and 590 slot-seconds in all. The guess was that most followed
+a region's outage, and that waiting for it would do. Sorted by the fault before them, 116 of 118 followed a region's *rollback*, which no waiting helps. They put
+the mean work redone above one interval in five of the eight nights.
+
+| Option | Result |
+|---|---|
+| Wait for the region, in the queue or on the pilot | The pilot now waits five leases. More would help 2 cases of 118. |
+| A copy on notice | Not built: a rollback gives none. |
+| A copy in another region | Not built: it would use that region's way in, which is what limits the night. |
+| The pilot sends a copy to a store | Not built: it knows neither the link's rate nor how many share it, pays a request for each save, and is gone when its job waits in the queue. |
+| **The cache sends batches to a store, within 3% of the way out** (`672033b`) | Below. |
+
+Seeds 6101 to 6104, with and without, all eight at once on a saturated machine:
+
+| | Without | With |
+|---|---|---|
+| Work lost by jobs that lost over a save to a rollback, slot-seconds | 348 | 85 |
+| Intervals redone by an interrupted job, each night's mean | 1.09, 1.32, 1.43, 1.36 | 0.49, 0.94, 0.53, 0.39 |
+| Bytes out of regions; into them, MB | 236; 573 | 254; 523 |
+| Finish, s | 239, 206, 207, 189 | 213, 193, 197, 198 |
+
+The finish times are within the noise of such runs. Seeds 6105 to 6108 were cut off at five minutes in both variants, on a machine that was busier still. In the 0.94 night a store was wiped 3 s before the
+region's rollback. No other share than 3% was tried.
+
+A job earns its copy from nothing, in equal parts of the allowance. Sending whichever save is worth most would keep the allowance full of 100 MB states that protect a few
+jobs once each, where this way a night of such jobs sends nothing.
+
+## Two lists of failed servers
+
+`pulse` and `shun` both put failed servers last until `/healthz` answers, and were left apart. `shun` probes in the background until it is closed, because reads must return to
+a file's owner soon. `pulse` probes only when it is asked for an order, because it also serves the Go client, and origins' calls to archives that are not ours to probe.
+
+## The figures, measured again
+
+The real-time replay, on a machine that was saturated a fifth of the time, kept its medians: nothing lost with notice and running again after 1.05 s; 142 and 155 s lost without, and bound again after 30 and 45 s.
+Its slowest restart took 4.7 s. To tell load from a regression, a shorter copy with only its seven notices was run on the old and the new code at once: 1.00 s (0.87 to 1.09) and 0.99 s (0.88 to 1.11).
