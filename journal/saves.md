@@ -152,6 +152,9 @@ Seeds 6101 to 6104, with and without, all eight at once on a saturated machine:
 The finish times are within the noise of such runs. Seeds 6105 to 6108 were cut off at five minutes in both variants, on a machine that was busier still. In the 0.94 night a store was wiped 3 s before the
 region's rollback. No other share than 3% was tried.
 
+Seeds 6105, 6107 and 6108 then compared the code before `5b777b6` with `e1c2ba0`, six at once. Losses of over a save fell from 46 to 15, and from 305 slot-seconds to 19; the nights' means
+from 1.51, 2.12 and 0.93 intervals to 0.40, 0.46 and 0.49. The nights took 495 and 458 s in all, but the scheduler had changed too.
+
 A job earns its copy from nothing, in equal parts of the allowance. Sending whichever save is worth most would keep the allowance full of 100 MB states that protect a few
 jobs once each, where this way a night of such jobs sends nothing.
 
@@ -164,3 +167,7 @@ a file's owner soon. `pulse` probes only when it is asked for an order, because 
 
 The real-time replay, on a machine that was saturated a fifth of the time, kept its medians: nothing lost with notice and running again after 1.05 s; 142 and 155 s lost without, and bound again after 30 and 45 s.
 Its slowest restart took 4.7 s. To tell load from a regression, a shorter copy with only its seven notices was run on the old and the new code at once: 1.00 s (0.87 to 1.09) and 0.99 s (0.88 to 1.11).
+
+`reclaim-wave` at half size ran twice on seeds 2 and 3, with no try used and no loss over a save. Retries added 0 and 0.13% to origin bytes with the far copies just written, and 0 and 3.8% on `e1c2ba0`,
+after three changes to the scheduler. Four jobs made all of the 3.8%, so two runs cannot tell a regression from chance. Neither run had a quiet machine: jobs spent 1.3 and 1.5% of their time
+saving or stopped, against 0.3% on a quiet one before saves waited for two copies.
