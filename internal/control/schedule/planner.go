@@ -24,7 +24,6 @@ type planner struct {
 	stamp    uint32 // marks the files that one pass has seen
 	sweep    sweep
 	earmarks earmarks
-	lull     lull
 
 	lengths  float64 // expected run time of all waiting and running jobs
 	counted  int     // those jobs
@@ -88,7 +87,6 @@ func (p *planner) admitted(j *job) {
 	}
 	p.locate(j)
 	p.weigh(j)
-	p.noteLate(j)
 	p.arrivals = append(p.arrivals, j)
 }
 

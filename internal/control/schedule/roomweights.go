@@ -26,9 +26,4 @@ const (
 	refetchShare   = 0.1
 	deferredWorth  = 1e-4
 	dueRefetchCost = 8
-	// Past lullShare, counting what is certain to come, links wait for lullRuns typical jobs with no task that asks for more.
-	// They wait for about lullLeases in the time of a ledger's page, at most.
-	lullShare  = 0.05
-	lullRuns   = 4
-	lullLeases = 120
 )

@@ -30,16 +30,12 @@ func (p *planner) lookahead() float64 { return max(leastLookahead, min(p.length/
 // stage keeps each link full. The regions with least work choose first.
 func (p *planner) stage() {
 	p.meterOutlets()
-	next := p.next
-	if p.awaitsLull() {
-		next = p.nextHurried
-	}
 	byLevel := slices.SortedStableFunc(slices.Values(p.regions), func(a, b *region) int { return cmp.Compare(a.level, b.level) })
 	for _, r := range byLevel {
 		p.meter(r, 0)
 		p.watchFlights(r)
 		for len(r.caches) > 0 && len(r.flights) < maxFlights && float64(r.flying) < r.rate()*p.lookahead() {
-			if !next(r) {
+			if !p.next(r) {
 				break
 			}
 		}
@@ -75,7 +71,7 @@ func (p *planner) next(r *region) bool {
 	}
 	r.marginal = max(best.value, r.bid)
 	if best.file == nil && blocked.file == nil || r.dueCredit >= 0 {
-		if j, f, from := p.nextDue(r, false); j != nil {
+		if j, f, from := p.nextDue(r); j != nil {
 			return p.orderDue(j, f, r, from)
 		}
 	}
@@ -97,13 +93,6 @@ func (p *planner) next(r *region) bool {
 	}
 	r.unblocked = p.now
 	return false
-}
-
-// nextHurried gives r's link an order only for a small task or an interrupted job.
-func (p *planner) nextHurried(r *region) bool {
-	r.awaits, r.bid, r.unblocked = nil, 0, p.now
-	j, f, from := p.nextDue(r, true)
-	return j != nil && p.orderDue(j, f, r, from)
 }
 
 // orderDue orders f for j, which is due, once there is room for all of j.

@@ -81,9 +81,6 @@ func (p *planner) reviewFile(at int) {
 	p.appraise(f)
 	p.keep(f, true)
 	p.countLacking(f)
-	if len(f.readers) > 0 && p.spentEverywhere(f) {
-		p.lull.owing += f.size
-	}
 	f.stakes = slices.DeleteFunc(f.stakes, func(st stake) bool { return st.runs == 0 && st.flight == nil })
 	if len(f.readers)+len(f.stakes) == 0 {
 		last := len(p.active) - 1
@@ -105,7 +102,6 @@ func (p *planner) endRound() {
 	}
 	p.meanClaim = claims / max(users, 1)
 	p.timeFetching()
-	p.lull.owed, p.lull.owing = p.lull.owing, 0
 	p.reviewEarmarks()
 	for _, r := range p.regions {
 		r.clogged, r.stranded = float64(r.stranded) > cloggedShare*float64(r.space), 0
