@@ -275,6 +275,7 @@ type CacheStats struct {
 	RegionBytes        int64                  `protobuf:"varint,8,opt,name=region_bytes,json=regionBytes,proto3" json:"region_bytes,omitempty"`                        // fetched from other regions' caches; not among origin_bytes
 	LentBytes          int64                  `protobuf:"varint,9,opt,name=lent_bytes,json=lentBytes,proto3" json:"lent_bytes,omitempty"`                              // sent to other regions' caches; not among served_bytes
 	RoomBytes          int64                  `protobuf:"varint,10,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`                             // of files that it can hold beside its checkpoints; older caches leave it 0
+	PinnableBytes      int64                  `protobuf:"varint,11,opt,name=pinnable_bytes,json=pinnableBytes,proto3" json:"pinnable_bytes,omitempty"`                 // the same, were checkpoints to take all that they may
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -375,6 +376,13 @@ func (x *CacheStats) GetLentBytes() int64 {
 func (x *CacheStats) GetRoomBytes() int64 {
 	if x != nil {
 		return x.RoomBytes
+	}
+	return 0
+}
+
+func (x *CacheStats) GetPinnableBytes() int64 {
+	if x != nil {
+		return x.PinnableBytes
 	}
 	return 0
 }
@@ -761,7 +769,7 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
 	"\x05parts\x18\x03 \x01(\x06R\x05parts\x12\x13\n" +
-	"\x05age_s\x18\x04 \x01(\x01R\x04ageS\"\xed\x02\n" +
+	"\x05age_s\x18\x04 \x01(\x01R\x04ageS\"\x94\x03\n" +
 	"\n" +
 	"CacheStats\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -778,7 +786,8 @@ const file_api_warmth_proto_rawDesc = "" +
 	"lent_bytes\x18\t \x01(\x03R\tlentBytes\x12\x1d\n" +
 	"\n" +
 	"room_bytes\x18\n" +
-	" \x01(\x03R\troomBytes\"9\n" +
+	" \x01(\x03R\troomBytes\x12%\n" +
+	"\x0epinnable_bytes\x18\v \x01(\x03R\rpinnableBytes\"9\n" +
 	"\vUnavailable\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"3\n" +

@@ -23,7 +23,7 @@ func newCacheCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			checkpoints, err := checkpoint.NewServer(n, filepath.Join(n.Dir, "checkpoints"), o.Capacity/4, c.Blocks)
+			checkpoints, err := checkpoint.NewServer(n, filepath.Join(n.Dir, "checkpoints"), cache.CheckpointLimit(o.Capacity), c.Blocks)
 			if err != nil {
 				return err
 			}

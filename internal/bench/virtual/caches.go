@@ -6,6 +6,7 @@ import (
 
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/data/blockstore"
+	realcache "example.org/tess/internal/data/cache"
 	"example.org/tess/internal/data/content"
 )
 
@@ -17,7 +18,11 @@ type cache struct {
 	byRank [schedule.Pinned + 1]list.List // least recently used first
 }
 
-func (c *cache) room() int64 { return blockstore.Room(c.size) }
+func (c *cache) room() int64 { return blockstore.Room(c.size, 0) }
+
+func (c *cache) traffic() schedule.Traffic {
+	return schedule.Traffic{Capacity: c.room(), Pinnable: realcache.Pinnable(c.size)}
+}
 
 // A replica is what a region has of a file.
 type replica struct {
@@ -41,7 +46,7 @@ func (w *world) Owner(file uint64, region string) string { return w.byName[regio
 func (w *world) declare(r *region) {
 	for _, c := range r.caches {
 		w.sched.AddCache(c.name, r.name)
-		w.sched.SetTraffic(c.name, schedule.Traffic{Capacity: c.room()})
+		w.sched.SetTraffic(c.name, c.traffic())
 		for rank := range c.byRank {
 			for e := c.byRank[rank].Front(); e != nil; e = e.Next() {
 				held := e.Value.(*replica)

@@ -125,8 +125,9 @@ func (w *world) flow() {
 			budget = w.carry(r, &r.staging, budget)
 		}
 		r.busy += w.step - budget/r.rate
-		first := r.caches[0] // accounts for the whole link
-		w.sched.SetTraffic(first.name, schedule.Traffic{Capacity: first.room(), Fetched: int64(r.fetched - before), Backlog: int64(max(r.backlog, 0))})
+		traffic := r.caches[0].traffic() // the first accounts for the whole link
+		traffic.Fetched, traffic.Backlog = int64(r.fetched-before), int64(max(r.backlog, 0))
+		w.sched.SetTraffic(r.caches[0].name, traffic)
 	}
 }
 

@@ -86,7 +86,7 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 		r.sched.SetWarmth(c.name, file, req.GetParts()[i])
 	}
 	if stats := req.GetStats(); stats != nil {
-		traffic := schedule.Traffic{Capacity: cmp.Or(stats.GetRoomBytes(), stats.GetCapacityBytes()), Backlog: stats.GetDemandBacklogBytes()}
+		traffic := schedule.Traffic{Capacity: cmp.Or(stats.GetRoomBytes(), stats.GetCapacityBytes()), Pinnable: stats.GetPinnableBytes(), Backlog: stats.GetDemandBacklogBytes()}
 		if c.stats == nil {
 			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(fetched(stats))
 		} else {

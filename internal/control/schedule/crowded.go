@@ -8,7 +8,8 @@ import "cmp"
 // sacred returns the lowest rank that r may not evict now, even to complete a job.
 func (p *planner) sacred(r *region, express bool) Rank {
 	hungry := r.capacity > float64(r.busy)
-	waited := (p.now-r.unblocked)/p.length - patienceRuns*ramp(r.ledger.spent(), thriftShare, allowance)
+	spent := ramp(r.ledger.spent(), thriftShare, allowance)
+	waited := (p.now-r.unblocked)/p.length - patienceRuns*spent*spent
 	switch {
 	case hungry && waited > blockedRuns, express && r.ledger.thrifty():
 		return Pinned

@@ -246,7 +246,7 @@ func (g *grid) auditPlanner() {
 func (g *grid) auditRoom(r *region) {
 	g.t.Helper()
 	for _, c := range r.caches {
-		want := room{capacity: c.capacity}
+		want := room{capacity: c.capacity, pinnable: c.pinnable}
 		for _, f := range g.files {
 			for _, h := range f.held {
 				if h.cache == c && h.rank >= Wanted {
@@ -254,7 +254,7 @@ func (g *grid) auditRoom(r *region) {
 				}
 			}
 			if st := f.find(r); st != nil && st.cache == c {
-				want.ordered += st.fed
+				want.fed += st.fed
 			}
 		}
 		for _, fl := range r.flights {

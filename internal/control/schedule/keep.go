@@ -33,8 +33,8 @@ func (p *planner) keep(f *file, round bool) {
 			}
 		}
 		for _, st := range f.stakes {
-			if st.region == r && st.pinned() {
-				rank = Pinned
+			if st.region == r {
+				rank = max(rank, st.least())
 			} else if st.flight != nil && st.flight.from.region == r {
 				rank = max(rank, NeededSoon)
 			}

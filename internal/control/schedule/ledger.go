@@ -130,14 +130,18 @@ func (p *planner) ration(j *job) (changed bool) {
 // thrift scales what j is worth to r, so that r refetches last, and while it is clogged finishes what it has begun.
 func (j *job) thrift(r *region) float64 {
 	sp, scale := &j.spots[r.index], 1.0
-	if sp.barred {
+	switch {
+	case sp.barred:
 		return 0
+	case r.clogged && j.home == nil && sp.lack < j.bytes:
+		return 1
+	case r.clogged && r.ledger.thrifty():
+		scale = unbegunWorth
+	case r.clogged:
+		scale = unbegunWorth * unbegunWorth * unbegunWorth
 	}
 	if j.deferred {
 		scale *= deferredWorth
-	}
-	if r.clogged && (j.home != nil || sp.lack == j.bytes) {
-		scale *= unbegunWorth
 	}
 	return scale
 }

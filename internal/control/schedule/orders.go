@@ -1,5 +1,7 @@
 package schedule
 
+import "cmp"
+
 // Orders are changes to what one region's caches should fetch and keep.
 type Orders struct {
 	Region  string
@@ -38,6 +40,7 @@ type Ranked struct {
 // Traffic is a cache's account of itself.
 type Traffic struct {
 	Capacity int64 // bytes of files that it can hold
+	Pinnable int64 // of those, how many checkpoints cannot take
 	Fetched  int64 // bytes that came over the link since the last account
 	Backlog  int64 // bytes that readers wait for now
 }
@@ -46,7 +49,7 @@ type Traffic struct {
 func (s *Scheduler) SetTraffic(cacheName string, t Traffic) {
 	if c := s.caches[cacheName]; c != nil {
 		s.meter(c.region, t.Fetched)
-		c.capacity, c.backlog = t.Capacity, t.Backlog
+		c.capacity, c.pinnable, c.backlog = t.Capacity, cmp.Or(t.Pinnable, t.Capacity), t.Backlog
 		c.region.resize()
 	}
 }

@@ -154,7 +154,8 @@ func (p *planner) ended(j *job, r *region) {
 		r.stir()
 	}
 	for _, in := range j.inputs {
-		if in.file.stake(r).count(j, -1); tight {
+		in.file.stake(r).count(j, -1)
+		if p.giveBack(in.file, r); tight {
 			p.rerank(in.file)
 		}
 	}
@@ -163,8 +164,8 @@ func (p *planner) ended(j *job, r *region) {
 func (p *planner) warmed(f *file, r *region, change int64, before uint64) {
 	p.activate(f)
 	st := f.find(r)
-	if st != nil && st.pinned() {
-		p.rank(f, r, Pinned)
+	if least := st.least(); least > 0 {
+		p.promote(f, r, least)
 	} else if len(f.readers) > 0 { // it must be ranked, or another copy in its place
 		p.rerank(f)
 	}

@@ -10,10 +10,10 @@ import (
 
 // A room is the account of one cache's space.
 type room struct {
-	capacity int64
-	ranked   [Pinned + 1]int64 // held, by the rank that the cache was told; only from Wanted up
-	ordered  int64             // still to come, for orders and for running jobs
-	asked    int64             // while a job's inputs are being added up
+	capacity, pinnable int64
+	ranked             [Pinned + 1]int64 // held, by the rank that the cache was told; only from Wanted up
+	ordered, fed       int64             // still to come, for orders and for running jobs
+	asked              int64             // while a job's inputs are being added up
 }
 
 // crowding is what a region's caches are held up by.
@@ -47,9 +47,23 @@ func (h *holding) count(f *file, sign int64) {
 	}
 }
 
+// through is c's part of what is set aside for inputs to pass through.
+func (c *cache) through() int64 {
+	return int64(float64(c.region.through) * float64(c.capacity) / float64(c.region.space+1))
+}
+
+// unpinned is how much more c can keep for running jobs. They leave room for checkpoints to grow, but a job that would take over half of
+// their part could wait for ever for that, and may use all the room.
+func (c *cache) unpinned() int64 {
+	if c.asked > c.pinnable/2 {
+		return c.spare(Pinned)
+	}
+	return min(c.spare(Pinned), c.pinnable-c.ranked[Pinned]-c.fed)
+}
+
 // spare is how much more c can take and still hold all that ranks keep or higher.
 func (c *cache) spare(keep Rank) int64 {
-	spare := c.capacity - c.ordered - int64(float64(c.region.through)*float64(c.capacity)/float64(c.region.space+1))
+	spare := c.capacity - c.ordered - c.fed - c.through()
 	for _, bytes := range c.ranked[keep:] {
 		spare -= bytes
 	}
@@ -97,6 +111,10 @@ func (p *planner) holds(r *region, inputs []input, bytes func(*file) int64, room
 // roomFor reports whether r can hold what it has of some inputs, and a share of the rest, beside all that ranks keep or higher.
 // The inputs have so many bytes in all.
 func (p *planner) roomFor(r *region, inputs []input, bytes int64, share float64, keep Rank) bool {
+	return p.within(r, inputs, bytes, share, keep, func(c *cache) int64 { return c.spare(keep) })
+}
+
+func (p *planner) within(r *region, inputs []input, bytes int64, share float64, keep Rank, room func(*cache) int64) bool {
 	uncounted := func(f *file) int64 {
 		if st := f.find(r); st != nil && st.flight != nil {
 			return 0
@@ -110,13 +128,14 @@ func (p *planner) roomFor(r *region, inputs []input, bytes int64, share float64,
 		held := f.parts(r)
 		return f.bytes(held&^counted) + int64(share*float64(f.bytes(^held)))
 	}
-	return r.spares(bytes+int64(len(inputs))*fileOverhead, keep) || p.holds(r, inputs, uncounted, func(c *cache) int64 { return c.spare(keep) })
+	bytes += int64(len(inputs)) * fileOverhead
+	return !slices.ContainsFunc(r.caches, func(c *cache) bool { return room(c) < bytes }) || p.holds(r, inputs, uncounted, room)
 }
 
 // admits holds j back while pinning its inputs would overbook a cache, and a running job will free some of it.
 func (p *planner) admits(j *job, r *region) bool {
 	fits := r.busy == 0 || j.spots[r.index].overflows && r.spares(0, Pinned) ||
-		!j.spots[r.index].overflows && p.roomFor(r, j.inputs, j.bytes, p.appetite(j), Pinned)
+		!j.spots[r.index].overflows && p.within(r, j.inputs, j.bytes, p.appetite(j), Pinned, (*cache).unpinned)
 	r.refused = r.refused || !fits
 	return fits
 }
@@ -127,10 +146,24 @@ func (p *planner) setAside(f *file, r *region, share float64) {
 		return
 	}
 	st, missing := f.stake(r), f.bytes(^f.parts(r))
-	if st.fed == 0 {
+	if st.cache == nil { // it must hear now: a sparse read may never bring enough of f to be told of
 		st.cache = p.owner(f, r)
+		r.orders.Ranks = append(r.orders.Ranks, Ranked{st.cache.name, f.id, Pinned})
 	}
 	st.feed(min(int64(share*float64(missing)), missing-st.fed))
+}
+
+// giveBack undoes setAside, once no job that runs in r needs f kept.
+func (p *planner) giveBack(f *file, r *region) {
+	st := f.stake(r)
+	c := st.cache
+	if st.pins > 0 || c == nil {
+		return
+	}
+	st.feed(-st.fed)
+	if st.cache = nil; p.caches[c.name] == c && c.files[f.id] == nil {
+		r.orders.Ranks = append(r.orders.Ranks, Ranked{c.name, f.id, Ordinary})
+	}
 }
 
 // overflows reports whether r's caches could not hold j's inputs, or would hold little else.

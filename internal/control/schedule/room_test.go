@@ -59,6 +59,32 @@ func TestAJobWaitsUntilItsInputsCanBePinned(t *testing.T) {
 	}
 }
 
+func TestRunningJobsLeaveRoomForCheckpoints(t *testing.T) {
+	g := newGrid(t, Config{})
+	g.hold("a", 1, 2, 3, 4)
+	g.SetTraffic("a", Traffic{Capacity: 5 * gib, Pinnable: 3*gib + gib/2})
+	g.join(Machine{Region: "a", Cores: 8})
+	g.submit(Task{User: "u"}, reading(1), reading(2), reading(3), reading(4))
+	if bound := g.pass(3); len(bound) != 3 {
+		t.Errorf("%d jobs were bound where three files may be pinned", len(bound))
+	}
+}
+
+func TestAStreamedFileIsPinnedBeforeAnyOfItIsThere(t *testing.T) {
+	g := newGrid(t, Config{Links: map[string]float64{"a": gib}})
+	g.hold("a")
+	g.join(Machine{Region: "a", Cores: 1})
+	g.submit(Task{User: "u", Streams: true}, reading(1))
+	if bound := g.pass(5); len(bound) != 1 || g.ranks["a"][1] != Pinned {
+		t.Fatalf("bound %v, with ranks %v", bound, g.ranks["a"])
+	}
+	g.finish(1)
+	if g.pass(1); g.ranks["a"][1] != Ordinary {
+		t.Errorf("after the job, the ranks are %v", g.ranks["a"])
+	}
+	g.audit()
+}
+
 func TestAJobThatPassesThroughPinsNothing(t *testing.T) {
 	g := newGrid(t, Config{Links: links()})
 	g.cramp("a", 2, 1)

@@ -4,7 +4,8 @@ package schedule
 const (
 	// A cache is tight when jobs need tightShare of it. Ranks are then brought up to date at once, and not by the sweep.
 	tightShare = 0.6
-	// A region is clogged when cloggedShare of its caches is stranded. Jobs that it has not begun are then worth unbegunWorth.
+	// A region is clogged when cloggedShare of its caches is stranded. Jobs that it has not begun are then worth
+	// unbegunWorth, or the cube of that if it is not thrifty.
 	cloggedShare = 0.1
 	unbegunWorth = 0.1
 	// A job that needs more than largestJob of a cache passes through, and passingShare of the region's caches is set aside for it.
@@ -18,7 +19,7 @@ const (
 	strainAt    = 0.9
 	// Otherwise its slots first stand idle, for up to patienceRuns typical jobs as what it has spent nears the allowance.
 	// After blockedRuns more it evicts even what ready jobs need, since those are not being started.
-	patienceRuns = 2
+	patienceRuns = 8
 	allowance    = 0.3
 	blockedRuns  = 2
 	// Past refetchShare it refetches only for jobs that no other region could complete. They are worth deferredWorth, and

@@ -135,7 +135,7 @@ func (p *planner) order(f *file, r *region, from *outlet) {
 	st.feed(-st.fed)
 	r.flights = append(r.flights, fl)
 	r.flying, fl.cache.ordered, r.unblocked = r.flying+fl.left, fl.cache.ordered+fl.left, p.now
-	p.rank(f, r, Pinned)
+	p.promote(f, r, NeededSoon)
 	order := Stage{File: f.id, Parts: parts}
 	if from.region != nil {
 		order.From = from.name

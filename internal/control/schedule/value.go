@@ -22,7 +22,7 @@ type stake struct {
 func (st *stake) feed(bytes int64) {
 	if bytes != 0 {
 		st.fed += bytes
-		st.cache.ordered += bytes
+		st.cache.fed += bytes
 	}
 }
 
@@ -31,12 +31,19 @@ func (st *stake) count(j *job, sign int32) {
 	if st.runs += sign; !j.passes {
 		st.pins += sign
 	}
-	if st.pins == 0 {
-		st.feed(-st.fed)
-	}
 }
 
-func (st *stake) pinned() bool { return st.pins > 0 || st.flight != nil }
+// least is the lowest rank that the file may have in the region.
+func (st *stake) least() Rank {
+	switch {
+	case st == nil:
+	case st.pins > 0:
+		return Pinned
+	case st.flight != nil:
+		return NeededSoon
+	}
+	return 0
+}
 
 func (f *file) find(r *region) *stake {
 	for i := range f.stakes {

@@ -96,15 +96,14 @@ func (s *Store) limit() int64 {
 // payload is how many bytes of files fit in some space, beside their proofs and the segments' own charges.
 func payload(space int64) int64 { return space - space/32 }
 
-// Room is how many bytes of files fit in an empty store of the given capacity.
-func Room(capacity int64) int64 { return payload(usable(capacity)) }
+// Room is how many bytes of files fit in a store of the given capacity, beside so many that are reserved.
+func Room(capacity, reserved int64) int64 { return payload(usable(capacity) - reserved) }
 
-// Room is how many bytes of files s can hold. What is reserved counts twice, up to a quarter of
-// the store, so that checkpoints can grow without pushing out what has been pinned meanwhile.
+// Room is how many bytes of files s can hold now.
 func (s *Store) Room() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return max(payload(s.limit()-max(s.reserved, min(2*s.reserved, s.capacity/4))), 1)
+	return max(payload(s.limit()-s.reserved), 1)
 }
 
 // Need says how much may be evicted to make room.

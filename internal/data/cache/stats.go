@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/blockstore"
 )
 
 // countersFile holds an api.CacheStats, so that the counts outlast a restart.
@@ -36,11 +37,17 @@ func (c *counters) fetched(from api.Role, bytes int64, urgent bool) {
 	}
 }
 
+// CheckpointLimit is the most that checkpoints may take of a cache of the given capacity.
+func CheckpointLimit(capacity int64) int64 { return capacity / 4 }
+
+// Pinnable is how many bytes of files such a cache holds whatever checkpoints take.
+func Pinnable(capacity int64) int64 { return blockstore.Room(capacity, CheckpointLimit(capacity)) }
+
 func (c *Cache) stats() *api.CacheStats {
 	used, _ := c.Blocks.Usage()
 	busy, backlog, _ := c.link.load()
 	return &api.CacheStats{
-		CapacityBytes: c.capacity, UsedBytes: used, RoomBytes: c.Blocks.Room(),
+		CapacityBytes: c.capacity, UsedBytes: used, RoomBytes: c.Blocks.Room(), PinnableBytes: Pinnable(c.capacity),
 		OriginBytes: c.counters.origin.Load(), StagedBytes: c.counters.staged.Load(), ServedBytes: c.counters.served.Load(),
 		RegionBytes: c.counters.region.Load(), LentBytes: c.counters.lent.Load(),
 		FetchingS: c.counters.fetchingBefore + busy.Seconds(), DemandBacklogBytes: backlog,
