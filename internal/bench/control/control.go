@@ -87,9 +87,10 @@ type SoakResult struct {
 
 // OutageResult describes one loss of the leader at peak.
 type OutageResult struct {
-	Fault   string  `json:"fault"`
-	ResumeS float64 `json:"resume_s"` // until a report sent after the fault was committed
-	RebindS float64 `json:"rebind_s"` // until a pilot that reported after the fault had its next job
+	Fault       string  `json:"fault"`
+	ResumeS     float64 `json:"resume_s"`     // until a report sent after the fault was committed
+	EverywhereS float64 `json:"everywhere_s"` // until one from each region was
+	RebindS     float64 `json:"rebind_s"`     // until a pilot that reported after the fault had its next job
 }
 
 // FailoverResult describes the killing of the leader at peak.

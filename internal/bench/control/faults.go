@@ -6,6 +6,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -47,11 +48,12 @@ func (r *run) loseLeader(ctx context.Context, fault string) (_ OutageResult, str
 	struck = time.Now()
 	mend, r.led = r.grid.strike(fault, r.led), ""
 	// What was asked until the fault was in force may have been answered by that leader.
-	o, dying := &outage{began: time.Now()}, time.Since(struck)
+	o, dying := &outage{began: time.Now(), commits: make([]atomic.Int64, min(r.Regions, r.Pilots))}, time.Since(struck)
 	f.outage.Store(o)
-	err := r.await(ctx, "commits resume", func() bool { return o.commit.Load() != 0 && o.binding.Load() != 0 })
-	result := OutageResult{fault, (dying + time.Duration(o.commit.Load())).Seconds(), (dying + time.Duration(o.binding.Load())).Seconds()}
-	r.Progress("%s: commits resumed after %.2f s, and bindings after %.2f s", fault, result.ResumeS, result.RebindS)
+	err := r.await(ctx, "commits resume", func() bool { first, _ := o.resumed(); return first != 0 && o.binding.Load() != 0 })
+	first, last := o.resumed()
+	result := OutageResult{fault, (dying + first).Seconds(), (dying + last).Seconds(), (dying + time.Duration(o.binding.Load())).Seconds()}
+	r.Progress("%s: commits resumed after %.2f s, everywhere after %.2f s, and bindings after %.2f s", fault, result.ResumeS, result.EverywhereS, result.RebindS)
 	return result, struck, mend, err
 }
 

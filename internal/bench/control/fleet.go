@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
@@ -54,8 +55,19 @@ type (
 
 // An outage times the first answers to what was asked after it began.
 type outage struct {
-	began           time.Time
-	commit, binding atomic.Int64 // durations; 0 until then
+	began   time.Time
+	commits []atomic.Int64 // by region; durations, 0 until then
+	binding atomic.Int64
+}
+
+// resumed returns when the first region had a commit, and when the last did. first is 0 until all have.
+func (o *outage) resumed() (first, last time.Duration) {
+	first = math.MaxInt64
+	for i := range o.commits {
+		took := time.Duration(o.commits[i].Load())
+		first, last = min(first, took), max(last, took)
+	}
+	return first, last
 }
 
 func newFleet(ctx context.Context, o Options, g *grid, background *errgroup.Group) (f *fleet, err error) {
@@ -176,7 +188,7 @@ func (f *fleet) noteSettled(p *pilot) {
 	case p.report.Outcome == api.Outcome_OUTCOME_SUCCEEDED:
 		f.committed.Add(1)
 		if o := f.outage.Load(); o != nil && p.reported.After(o.began) {
-			o.commit.CompareAndSwap(0, int64(time.Since(o.began)))
+			o.commits[p.site].CompareAndSwap(0, int64(time.Since(o.began)))
 		}
 	}
 	if p.job != nil {
