@@ -30,7 +30,10 @@ type front struct {
 }
 
 func newFront(n *node.Node, log *replica.Replica) *front {
-	return &front{log, n.Dialer.Control(api.Role_ROLE_MATCHMAKER, dial.MatchmakerSilence), connect.NewErrorWriter()}
+	transport := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, dial.MatchmakerSilence)
+	// Or every request that finds no connection yet would dial its own, and a crowd would bury a new leader in handshakes.
+	transport.MaxConnsPerHost = 4
+	return &front{log, transport, connect.NewErrorWriter()}
 }
 
 func (f *front) leaderOnly(h http.Handler) http.Handler {
