@@ -68,10 +68,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer front.transport.CloseIdleConnections()
 	members := registry.NewService(m.registry, log)
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {
-		if h = front.leaderOnly(n.Guard(members.ListRobots(h), auth.Control, roles...)); pattern == api.GridEnterProcedure {
-			h = turnstile(h)
-		}
-		n.Mux.Handle(pattern, h)
+		n.Mux.Handle(pattern, front.leaderOnly(n.Guard(members.ListRobots(h), auth.Control, roles...)))
 	}
 	members.Mount(handle)
 	quorum{n, log, m.registry}.mount(front, members)
