@@ -66,6 +66,7 @@ func (f *front) forward(w http.ResponseWriter, r *http.Request, leader string) {
 		ModifyResponse: func(resp *http.Response) error {
 			if resp.StatusCode != http.StatusServiceUnavailable {
 				resp.Header.Set(dial.LeaderHeader, leader)
+				f.log.Vouch()
 			}
 			return nil
 		},

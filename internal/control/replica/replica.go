@@ -31,7 +31,8 @@ type Replica struct {
 
 	wedged     chan struct{} // closed if Pebble has failed so that it cannot be closed
 	wedgedOnce sync.Once
-	receiving  sync.Mutex // held while a snapshot is staged
+	vouched    atomic.Bool // since the last tick
+	receiving  sync.Mutex  // held while a snapshot is staged
 
 	mu        sync.Mutex
 	stopped   bool
@@ -108,6 +109,9 @@ func (r *Replica) tick() {
 	for {
 		select {
 		case <-ticker.C:
+			if r.vouched.Swap(false) {
+				r.do(r.core.Vouch)
+			}
 			if queued.Swap(true) {
 				r.do(r.core.TickDeaf)
 				continue

@@ -148,6 +148,9 @@ func (r *Replica) Tenure(ctx context.Context) (address string, self bool, tenure
 	return o.address, o.term != 0, o.ctx, nil
 }
 
+// Vouch says that the leader has just answered a forwarded request, and so is alive.
+func (r *Replica) Vouch() { r.vouched.Store(true) }
+
 // Lead calls fn each time this member has become leader and has applied all
 // earlier entries, until ctx ends. fn's context ends with that leadership, and
 // commands proposed under it are refused in any later one.

@@ -75,6 +75,7 @@ type Core struct {
 	peers   map[uint64]*peer
 
 	silence   int    // ticks since the leader was heard
+	led       uint64 // the tick at which its last Raft message came
 	countdown int    // ticks until this member campaigns
 	elected   uint64 // the tick at which it last won; the first of its votes may be old by then
 	ledTerm   uint64 // the last term known to have had a leader
@@ -145,6 +146,15 @@ func (c *Core) TickDeaf() {
 		return
 	}
 	c.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) // Raft takes it only from a local sender
+}
+
+// Vouch reports that the leader has just answered some other call. Its heartbeats are then late only because
+// it is busy, which an election would make worse. That is believed for three timeouts after the last of them.
+func (c *Core) Vouch() {
+	if c.role == raft.StateFollower && c.lead != raft.None && c.ticks-c.led < 3*ElectionTicks {
+		c.silence = 0
+		c.campaignLater()
+	}
 }
 
 func (c *Core) campaign() {

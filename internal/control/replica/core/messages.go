@@ -102,7 +102,7 @@ func (c *Core) stepPeer(m *pb.Message) {
 	}
 	c.step(m)
 	if t := m.GetType(); (t == pb.MsgApp || t == pb.MsgHeartbeat) && c.node.BasicStatus().GetTerm() == m.GetTerm() {
-		c.silence = 0
+		c.silence, c.led = 0, c.ticks
 		c.yielding.reset(m.GetFrom())
 		c.campaignLater()
 	}

@@ -119,3 +119,26 @@ func TestElectionsOverASlowNetworkSeldomSplit(t *testing.T) {
 		}
 	}
 }
+
+func TestALeaderThatAnswersOtherCallsIsGivenLongerButNotForEver(t *testing.T) {
+	w := newWorld(1, 3, false)
+	problem := w.play(func() {
+		w.awaitWhole()
+		old := w.leader()
+		old.life.pausedUntil = w.now + 8*time.Second
+		replaced := func() bool {
+			for _, m := range w.members {
+				if m != old {
+					m.life.do(m.life.core.Vouch)
+				}
+			}
+			return w.leader() != old
+		}
+		if w.runUntil(3*time.Second, replaced) || !w.runUntil(3*time.Second, replaced) {
+			violate("it was replaced too soon, or not at all")
+		}
+	})
+	if problem != "" {
+		t.Error(problem)
+	}
+}
