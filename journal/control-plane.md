@@ -75,12 +75,46 @@ of collections. We had suspected the planner's slices and Pebble. Three causes s
 The last landed together with the cure for cause 2, so their shares are not known. Two cores for relays alone gave a p99 of 37 ms with
 20,000 pilots, on 16 cores. Memory per queued job went from 27 B to about 90, all of it garbage.
 
-## An election while a crowd arrives, unsolved
+## An election while a crowd arrives
 
 In two of four runs on 32 cores the leader was deposed with no fault; the one that we timed came 10 s into the arrival of 250,000 pilots. We guessed that thousands of TLS
 key exchanges stood before Raft's heartbeats in Go's run queue, and let handshakes begin one at a time (`c85bafb`). It happened again in one
 of two runs, and 20,000 pilots took 5.2 and 5.6 s to get jobs from matchmakers on two cores, against 4.5 and 4.6, so that was taken out. Two of the three
 runs in the docs' table for 250,000 pilots had it in. All three elections came in runs whose host kept the machine waiting for over 100 core-seconds.
+
+The cause was Go's run queue after all, filled by calls and not only by handshakes. A probe in each matchmaker timed a pass through the global queue: 0.27 s at worst on 8 cores, and
+0.85 s on 4. Starving every process alike gave no election in five runs, since the callers slow down too. Starving the leader alone gave one nearly every time, with waits of 0.6 to 3.3 s.
+The logs, which now say why, showed three routes: the leader did not read its followers' answers and stepped down; it did not answer their pings, so their connections broke;
+or its heartbeats did not leave. We have no such logs of the first six runs, so that they were the same is inference.
+
+| 150,000 pilots arrive | Runs with an election: leader on half a core | On a quarter |
+|---|---|---|
+| Before | 4 of 4; three by the first two routes | 7 of 7; three by those |
+| A leader's timers stop while its run queue is late, and members' pings are three times as patient | 3 of 4; none by those | 7 of 7; none by those |
+| That, and pilots let in only as fast as the run queue moves (`8e79e08`). Dropped. | 3 of 4 | 5 of 6 |
+| The second row, and followers take answers to forwarded calls as signs of life, for up to 3 s. Kept. | 2 of 6 | not run |
+
+The samples are small, and the last step may be chance. A leader that says nothing at all for a second must be replaced, or commits could not resume in three.
+
+With a proxy between the servers, the arrival also used up that proxy's 20,000 descriptors. A follower with no connection to the leader yet dialled one for each request that it forwarded. It now dials four at most, and that has not recurred.
+
+## Five seconds without a commit
+
+Starved replays showed gaps of up to 6.6 s after the loss of a leader. Part of that is the measure, which runs from commit to commit in a grid that makes about three a second,
+while stores and relays fail too. But in 47 losses, 5 took over 2 s just to get a leader, the worst 4.0 s, and another run took 5.8 s. We had expected the time to be in the relays.
+
+Followers that see a leader die all campaign within 0.25 s, which is no spread at all once messages take 0.1 s. In the simulation, with five members and a killed leader:
+
+| Split votes in 100, with messages of up to | 20 ms | 75 ms | 200 ms |
+|---|---|---|---|
+| Before | 7 | 15 | 48 |
+| A member that grants a pre-vote stands back, and of two rivals the lesser does | 0 | 0 | 29 |
+| And a candidate's timer starts again when its pre-vote is won | 0 | 0 | 2 |
+
+The worst election at 75 ms went from 1.9 to 0.5 s. One at 200 ms took 4.6 s, against 2.8 before. A wider spread would have slowed every election. Standing back every time would let a member that can send but not hear stop all
+elections, so it is done once for each rival.
+
+From reading: during an election every member refuses calls, so a relay could come round to a frozen leader again, and wait 3.6 s for a handshake. Callers now pass over a member that has just failed.
 
 ## Not tried
 
