@@ -114,6 +114,9 @@ Followers that see a leader die all campaign within 0.25 s, which is no spread a
 The worst election at 75 ms went from 1.9 to 0.5 s. One at 200 ms took 4.6 s, against 2.8 before. A wider spread would have slowed every election. Standing back every time would let a member that can send but not hear stop all
 elections, so it is done once for each rival.
 
+The same eight replays were then run again, on a machine that happened to be more starved (sleepers woke 0.3 to 0.4 s late at p99). One election took over 2 s, and that took 4.0: messages of the
+dead leader arrived after its connections had broken, so the followers waited out its silence, and the rest is not explained. Six gaps between commits still passed 3 s, the longest 5.9 s with a leader in office after 1.0.
+
 From reading: during an election every member refuses calls, so a relay could come round to a frozen leader again, and wait 3.6 s for a handshake. Callers now pass over a member that has just failed.
 
 ## Not tried
