@@ -158,8 +158,67 @@ had 9 to 14 s between their binding and their start, and their caches were resta
 `de717a1` makes the loader wait out its rounds. The same seeds were then run once more; `docs/promises.md` has the result. The four did not recur, nor did the unexplained one.
 But sleepers woke 74 to 92 ms late, against 156 to 194 before, so that run alone does not prove the fix; `checkpoint.TestALoadWaitsForCachesThatAreRestarting` holds it.
 
+## Small caches: which nights may be held to 1.3
+
+The 1.65 above had been written down as a limit, with the reason that the running jobs' inputs filled the cache. That was no excuse: a scheduler
+may run fewer jobs, or other ones. But some workloads do defeat every schedule, such as one user who goes round a dataset larger than all caches, one task at a time. So a
+night counts only with a witness. `small_caches.py` runs each through a greedy scheduler of 60 lines, written by a model that had not read the planner. It knows only the
+jobs that have arrived, uses three quarters of the caches, borrows nothing, and never evicts a bound job's blocks. It ignores faults, and takes a region's caches as one pool.
+
+Seed 1, on `93736d9`, one run each:
+
+| Night | Witness: origin over distinct bytes | tess | Witness: end, s | tess |
+|---|---|---|---|---|
+| `mixed`: one or two of forty files, some streamed, half arriving later | 1.00 | **1.62** | 53 | 51 |
+| `reclaimed`: long jobs, large checkpoints, pilots that come and go | 1.00 | **1.82** | 65 | 71 |
+| `sparse`: overlapping parts of large files | 1.00 | 1.22 | 44 | 110 |
+| `pairs`: 120 random pairs of forty files | 1.09 | 1.12 | 67 | 32 |
+| `dense`: 220 pairs | 1.18 | 1.07 | 104 | 35 |
+| `giants`, `scattered`, `splits`, `late`, `popular`, `lopsided` | 1.00 | 1.00 to 1.10 | | |
+
+A wrong guess: that random pairs were the hard part. With all jobs there at the start, tess stayed under 1.13, and on `dense` it beat the witness. The earlier case
+came back only in `mixed`, which also has late arrivals, streaming and reclaims. [The planner's journal](refetch.md) has what was done about it.
+
+"Blocks of bound jobs are not evicted" had no check. From outside, an eviction shows only when the block comes again, and then the question is whether the region
+had it at some moment since which a reader has always been bound. Two things show that it had: the block was sent in that time, or a program whose inputs are staged started.
+Without the second, every job that is bound warm would be missed. On `93736d9` the check found 0.8 MB in each of two regions of `reclaimed`, and up to 0.6 MB in `sparse` and `mixed`.
+
+On the redesign (`ebba1c4`), `mixed` gave 1.03 and `reclaimed` 1.01, on another seed. None of 44 replays failed. They included 20 nights whose whole shape was drawn, late arrivals in one or two
+regions, wide and parked jobs, and wrong estimates; the worst without a fault of the caches was 1.16. But two passed only by the checker's 2%, so their evictions were read one by one. Streamed files were not
+pinned at binding, and checkpoints had grown into a cache full of pins. The second came 0.75 s after a leader's death, and was first blamed on that. `c22bf53` fixes both.
+
+## Faults that pile up
+
+The test of users broke one node at a time and never filled a disk. A second one gives each node a tmpfs, shrinks that to what it holds, and has a node
+of every role failing at once. Its first dozen seeds found these, none of which lost data or gave a wrong answer:
+
+| Seen | Fix |
+|---|---|
+| A matchmaker with a deleted table or manifest exited at every start, since only a bad checksum counted as damage. Once another member restarted, there was never a leader again. | `4578dda` |
+| A damaged matchmaker that started on a full disk hung for good, with the same result. | `4578dda`, `346dc84` |
+| Stores panicked on a disk that something else had filled. After a kill they also reported removed objects as having no good copy. | `af49bf8` |
+| A pilot that started on a full disk lent no disk for the rest of its life. | `4a64156` |
+| A job that had met a fault on one pilot waited for ever beside it, since the region's other pilots counted as alternatives though it did not fit them. | `ebba1c4` |
+
+Replays with any action on any kind of target (`anything` in `hardships.py`, 18 seeds) found nothing. The faults that the scenario format can express had been worked over
+already; the ones it cannot had not.
+
+## Changes to the checks in the third round
+
+| Change | Why | Second reader |
+|---|---|---|
+| No brief cut during a load excuses a lost save (`e7eefe2`). | It had lacked a second reading. It is stricter than its parent in every case, but still excused caches that died in the last instant of a load. | The model that ran this round's check |
+| A cache counts as missed only after 2.4 s away (`45d9fc9`). | The loader now waits at least 3 s. This closes that case. The first reader saw that it was looser at a lease of 60 s, so `3cd567c` keeps the old conditions too. | The planner's author, and the pilot's |
+| A save is looked for in the attempt that made it (`555463b`). | An attempt that was lost before it could store a save had been taken to leave one in its region. This one is looser, for that case only: not if the attempt worked 1.25 intervals, or saved on notice. A resumed job now stores its save again at once, and a replay would not show if that broke; a test of `job` does. | The same two |
+| Bound jobs' blocks (`bdbacf6`). | New. It lets 2% pass, and leaves out jobs of 75 to 95% of a cache, which the product pins. | The same two |
+| No node may stop by itself in the test of users. | A damaged matchmaker no longer needs an operator. | None: it only removes an allowance |
+
+The product's authors replaced two tests of checkpoints that asserted the old behaviour (`5b777b6`), took racing out of the queue's tests (`188be73`) and added a fault to the simulation
+(`6f1eeac`). The model that ran the check read each, and found every old assertion kept or made stricter, apart from the two behaviours that changed on purpose: a first save now waits for a
+frozen second cache, and a full cache refuses new jobs' saves instead of dropping running jobs'.
+
 ## What a replay cannot show
 
-A killed process keeps its page cache, so power loss is left to the simulation, the disk tests and runs on separate machines. There are no full
-disks, clock jumps, cancellations or removals in a replay. An origin or relay often has no file
+A killed process keeps its page cache, so power loss is left to the simulation, the disk tests and runs on separate machines. Clock jumps are only simulated.
+Full disks, cancellations and removals are left to the tests of users, which have no partitions between servers. An origin or relay often has no file
 large enough to corrupt, which the report says.
