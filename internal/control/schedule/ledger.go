@@ -24,6 +24,9 @@ const (
 
 func (l *ledger) had(f *file) uint64 { return l.pages[0].parts[f.id] | l.pages[1].parts[f.id] }
 
+// evicted reports whether r lacks some of f that it has had from an origin.
+func (f *file) evicted(r *region) bool { return r.ledger.had(f)&^f.parts(r) != 0 }
+
 // enter notes that parts of f have come from an origin.
 func (s *Scheduler) enter(f *file, r *region, parts uint64) {
 	l := &r.ledger

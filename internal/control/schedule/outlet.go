@@ -70,10 +70,15 @@ func (f *file) copied() bool {
 	return slices.ContainsFunc(f.held, func(h holding) bool { return h.parts == Whole })
 }
 
+// borrowed reports whether r should wait for another region's copy of f, so that origins send little twice:
+// it has evicted f, or f only follows jobs that were interrupted.
+func (f *file) borrowed(r *region) bool {
+	return f.evicted(r) || !slices.ContainsFunc(f.readers, func(rd reader) bool { return !rd.job.interrupted() })
+}
+
 // supplier returns the outlet that should send f to r fastest now, or nil if none has room.
 //
 // The origin is preferred, since a region's way out also carries its outputs, unless it is needed for what only it has.
-// But a region that has evicted a file waits for another's copy, so that origins send little twice.
 func (p *planner) supplier(f *file, r *region, value float64) (best *outlet) {
 	var most float64
 	consider := func(o *outlet, preference float64) {
@@ -85,18 +90,18 @@ func (p *planner) supplier(f *file, r *region, value float64) (best *outlet) {
 			best, most = o, pace*preference
 		}
 	}
-	origin, lenders, had := p.originOf(f), false, r.ledger.had(f)&^f.parts(r) != 0
+	origin, lenders := p.originOf(f), false
 	for _, h := range f.held {
 		if h.parts == Whole && h.cache.region != r {
 			o := p.outletOf(h.cache.region)
-			if p.egress(o) > leastLoan*o.region.top() || r.shuns(origin) || had && !r.ledger.thrifty() {
+			if p.egress(o) > leastLoan*o.region.top() || r.shuns(origin) || f.evicted(r) && !r.ledger.thrifty() {
 				lenders = lenders || !r.shuns(o)
 				consider(o, 1)
 			}
 		}
 	}
 	switch {
-	case lenders && had:
+	case lenders && f.borrowed(r):
 	case origin.strain < originNeeded:
 		consider(origin, originFirst)
 	default:

@@ -90,6 +90,23 @@ func TestAnEvictedFileComesBackFromARegionAndNotFromItsOrigin(t *testing.T) {
 	}
 }
 
+func TestAnInterruptedJobsInputsFollowItFromItsOldRegion(t *testing.T) {
+	g := newGrid(t, Config{Links: links()})
+	g.hold("a", 1)
+	g.hold("b")
+	old := g.join(Machine{Region: "a", Cores: 1})
+	g.submit(Task{User: "u"}, reading(1))
+	j, id := reading(1), g.match()[0].ID
+	g.RemovePilot(old)
+	g.End(id, nil)
+	g.join(Machine{Region: "b", Cores: 1})
+	j.ID = AttemptID{id.JobID, 2}
+	g.Offer(j)
+	if g.pass(3); !slices.Equal(g.sources("b"), []string{"a"}) {
+		t.Errorf("the orders were %v", g.orders)
+	}
+}
+
 func TestARegionWhoseOutputsFillItsLinkLendsNothing(t *testing.T) {
 	g := lending(t, 1)
 	g.pass(3)

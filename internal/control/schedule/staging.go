@@ -62,7 +62,7 @@ func (p *planner) next(r *region) bool {
 		}
 		if o := p.supplier(w.file, r, w.value); o != nil {
 			best, from, list = w, o, l
-		} else if o = p.originOf(w.file); w.value > r.bid && !r.shuns(o) {
+		} else if o = p.originOf(w.file); w.value > r.bid && !r.shuns(o) && (!w.file.copied() || !w.file.borrowed(r)) {
 			r.awaits, r.bid = o, w.value
 		}
 	}
