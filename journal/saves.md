@@ -116,6 +116,14 @@ The first row fits the loss that came just after a cache's restart. Another caus
 its core it stopped a program 8 to 10 ms late at the median and 0.28 to 0.30 s at worst, which is half an interval in those replays. At the pilot's priority the worst was
 0.02 and 0.19 s, too unsteady a gain to restructure it for. A real program is starved along with its keeper; the replay's only sleeps. Which cause it was cannot be known now.
 
+It did matter. The independent check then counted five of some 13,500 interruptions and moves against P6, each 0.15 to 0.26 s over an interval of 0.6 s, on a machine with a load near 1,000.
+
+| Option | |
+|---|---|
+| A higher priority, or a shorter time slice, for the keeper | A lone sleeper on that machine woke at worst 42 to 54 ms late at the keeper's priority, 3 to 20 ms at the pilot's, and 29 to 40 ms with a 0.1 ms slice. So priority does not explain 0.26 s; many processes were waiting for the kernel's mount lock. Nor would it hurry the program, which must run to stop. |
+| Have the replay's job tick every 50 ms, as the scenario format says, so that it earns nothing while it waits for a core | It would change a failing test. |
+| **Ask and stop earlier, by twice the worst delay that the pilot has lately seen, up to a quarter of the interval** | A prompt machine pays nothing, and a starved one saves up to a third more often. It is a margin, not a proof. |
+
 Waiting for two copies makes every save as slow as the slower cache. So a cache that is late by a patience is passed over (`d8a8dd7`), and one that has failed is not
 waited for. On a starved machine it still shows: in three nights run side by side with the old code, with sleepers 0.3 s late, slot time spent saving, restarting and uploading rose from 16,200 to 20,900
 slot-seconds, and the nights took 798 s in all against 777. Those runs had the far copies below too.

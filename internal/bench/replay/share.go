@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"example.org/tess/api"
@@ -74,6 +75,7 @@ func RunShare(ctx context.Context, s *scenario.Scenario, share Share, o Options)
 		if err := copyDisk(workDir(filepath.Clean(share.Plan)).grid(), m.work.grid()); err != nil {
 			return err
 		}
+		syscall.Sync() // so that the copy is there after a power cut
 	}
 	if err := m.open(ctx, p.spec(s, m.nodes, program), p.Socket); err != nil {
 		return err

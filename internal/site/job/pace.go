@@ -1,6 +1,9 @@
 package job
 
-import "time"
+import (
+	"sync"
+	"time"
+)
 
 // pace keeps a program from working more than one interval past its last stored save.
 //
@@ -11,6 +14,7 @@ import "time"
 // was asked for, and so holds at least all the work before that.
 type pace struct {
 	interval time.Duration
+	margin   time.Duration // comes off it, since a program is stopped as late as the machine is
 	at       time.Duration // the position when it was last advanced
 	asked    time.Duration // that of the last request to save, or of the run's start
 
@@ -19,11 +23,30 @@ type pace struct {
 	until    time.Time     // zero if the program may run for ever
 }
 
+// lateness is the most by which the machine has lately woken a sleeper late.
+type lateness struct {
+	mu    sync.Mutex
+	worst time.Duration
+	at    time.Time
+}
+
+// margin takes note of how late a sleep has ended, and returns the margin for an interval. Keepers have a
+// lower priority than the pilot, so it is twice the worst, but at most a quarter of the interval.
+func (l *lateness) margin(late, interval time.Duration, now time.Time) time.Duration {
+	const rememberedIntervals = 30
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if late >= l.worst || now.Sub(l.at) > rememberedIntervals*interval {
+		l.worst, l.at = max(late, 0), now
+	}
+	return min(2*l.worst, interval/4)
+}
+
 // lead is how long before the interval's end a save is asked for. One that is stored by then stops nothing.
 func (p *pace) lead() time.Duration { return p.interval / 16 }
 
 // toAsk is the work left before the next save is due.
-func (p *pace) toAsk() time.Duration { return p.asked + p.interval - p.lead() - p.at }
+func (p *pace) toAsk() time.Duration { return p.asked + p.interval - p.margin - p.lead() - p.at }
 
 // advance moves on to now, and returns how long the program may have worked meanwhile.
 func (p *pace) advance(now time.Time, stalled time.Duration) time.Duration {
@@ -41,7 +64,7 @@ func (p *pace) advance(now time.Time, stalled time.Duration) time.Duration {
 // grant lets the program run until it is an interval past the stored position, and reports whether that is news.
 // One that has yet to answer a request to save cannot do so stopped, and gets a little more each time.
 func (p *pace) grant(stored time.Duration, answering bool) bool {
-	left := stored + p.interval - p.at
+	left := stored + p.interval - p.margin - p.at
 	if answering {
 		left = max(left, p.lead())
 	}

@@ -113,3 +113,21 @@ func TestAStoppedProgramSavesOnNotice(t *testing.T) {
 		t.Errorf("the last save is %q", m.saved)
 	}
 }
+
+func TestALateMachineStopsProgramsEarlyUntilItHasBeenPromptForAWhile(t *testing.T) {
+	var late lateness
+	start := time.Now()
+	for _, step := range []struct{ after, late, granted time.Duration }{
+		{0, 0, time.Minute},
+		{time.Minute, time.Second, 58 * time.Second},
+		{2 * time.Minute, time.Millisecond, 58 * time.Second},
+		{3 * time.Minute, time.Hour, 45 * time.Second},
+		{time.Hour, -time.Second, time.Minute},
+	} {
+		now := start.Add(step.after)
+		p := pace{interval: time.Minute, margin: late.margin(step.late, time.Minute, now), advanced: now, until: now}
+		if p.grant(0, false); p.until.Sub(now) != step.granted || p.toAsk() != step.granted-p.lead() {
+			t.Errorf("after %s, a wake-up %s late leaves a program %s, and a save is due in %s", step.after, step.late, p.until.Sub(now), p.toAsk())
+		}
+	}
+}

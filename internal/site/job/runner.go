@@ -49,6 +49,7 @@ type Config struct {
 
 // Runner starts attempts. It is safe for concurrent use.
 type Runner struct {
+	late     lateness
 	cfg      Config
 	streams  stream.Server
 	software *software

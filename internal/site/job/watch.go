@@ -33,7 +33,7 @@ func (a *Attempt) newWatch(interval time.Duration) (w *watch, err error) {
 	w = &watch{a: a, steering: make(chan sandbox.Steer), done: make(chan struct{})}
 	w.pace = pace{interval: interval, at: a.position, asked: a.position, advanced: time.Now(), stalled: a.meter.stalled()}
 	if interval > 0 {
-		w.until = w.advanced
+		w.until, w.margin = w.advanced, a.runner.late.margin(0, interval, w.advanced)
 		w.grant(a.saver.stored(), false)
 		w.live, err = a.openLiveSaves()
 	}
@@ -143,12 +143,16 @@ func (w *watch) sleep(nap time.Duration) (over bool) {
 	if w.maySave() {
 		notice, stored = w.a.opts.Notice.Given, w.a.saver.news
 	}
+	due := time.Now().Add(nap)
 	select {
 	case <-time.After(nap):
 	case <-notice:
 	case <-stored:
 	case <-w.done:
 		over = true
+	}
+	if w.interval > 0 {
+		w.margin = w.a.runner.late.margin(time.Since(due), w.interval, time.Now())
 	}
 	// Far more time than was asked for means that the machine was frozen. The pace cannot count on that.
 	worked := min(w.advance(time.Now(), w.a.meter.stalled()), nap+nap/2)
