@@ -37,6 +37,7 @@ of which a fifth never started. A lot of 699 was refused.
 | Control messages stuck behind data would break leases. | They did not, at any size. |
 | Match latency can be read from a commit to the pilot's next binding. | That gave a median of 5.8 s. A pilot gets its next job while it uploads, so the binding comes *before* the commit. It is now timed from the program's end. |
 | Leaving the paths between regions at 6.9 Mb/s when the links went to 15 would not matter. | The planner measures each source, but it kept the new region on lenders at 40% of its link for 40 s at a time, with nothing coming from the origins. The one-machine shaper has no such paths, so nothing had tested it. A rate for each pair of regions, or two sources at once, is the next thing to build. |
+| A share can be started again after any power cut. | Not on a matchmaker's machine: the harness had not synced its own copy of the grid's files, and they came back as zeros. That run was lost, and the next, with the copy synced, passed. |
 | The leader would be idle at 50 jobs a second. | It used about a core. The replay's users poll every task, which is the suspect; the profile that should have shown it was not taken. |
 
 The rush at time 0 is not only one machine's trouble. With a machine for each pilot, jobs in one region still waited 12 to 16 s to start, and one of its caches' machines was saturated about as long.
