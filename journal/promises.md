@@ -217,6 +217,23 @@ The product's authors replaced two tests of checkpoints that asserted the old be
 (`6f1eeac`). The model that ran the check read each, and found every old assertion kept or made stricter, apart from the two behaviours that changed on purpose: a first save now waits for a
 frozen second cache, and a full cache refuses new jobs' saves instead of dropping running jobs'.
 
+## The third check
+
+The first attempt, on `2ffddb7`, failed in two ways. Neither broke P1 to P5 or charged a try.
+
+**P6.** `faults` 9001 to 9020 and `storm` 9001 to 9004, twelve at once, had five overruns in 13,496 interruptions and moves: 0.75 to 0.86 s lost at an interval of 0.6 s, with sleepers
+195 to 268 ms late. No cache had failed near any. They fit a sandbox that stops its program late, which was already a stated limit, but no log proves that. The checker was left alone, and `44c70ed` makes a
+late machine save earlier. The three seeds with overruns and 22 new ones then had none in 15,157, with sleepers later still.
+
+That fix seems to have a price on a starved machine, where more saves make it later yet. Those three nights took 361 to 368 s against 304 to 322. `reclaim-wave` 9003 took 340 s against 254, with
+48% more CPU in pilots and jobs. Each is one run beside different neighbours, so this is a suspicion and not a measurement.
+
+**One night did not end in time.** The 26 small-cache nights and 12 hardships were first run all at once. Each went at about a third of its pace, with links a quarter to a third busy in the two that were looked at, and `sparse` 9001 had committed 147 of 166 jobs at
+its limit. The batching was wrong, and it also made the faults strike before much was running. It was changed to thirteen at a time, which the planner's author checked; that night's folder and limit stayed. It then ended at
+124 s of 149. That is still 3.3 times the witness's time: tess is slow on sparse reads through small caches, and was before the redesign.
+
+On `2ffddb7` both tests of users passed on seeds 9001 to 9004, and `reclaim-wave` 9001 to 9003 gave retries 0, 0 and 1.9% of origin bytes. `docs/promises.md` has the whole check on `44c70ed`.
+
 ## What a replay cannot show
 
 A killed process keeps its page cache, so power loss is left to the simulation, the disk tests and runs on separate machines. Clock jumps are only simulated.
