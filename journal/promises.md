@@ -228,6 +228,9 @@ late machine save earlier. The three seeds with overruns and 22 new ones then ha
 That fix seems to have a price on a starved machine, where more saves make it later yet. Those three nights took 361 to 368 s against 304 to 322. `reclaim-wave` 9003 took 340 s against 254, with
 48% more CPU in pilots and jobs. Each is one run beside different neighbours, so this is a suspicion and not a measurement.
 
+`82f6a7b` then took no margin until the pilot is an eighth of an interval late. The overruns came back: 3 in 13,401, on `faults` 9015 and 9041, at 0.79 to 0.88 s. Sleepers were later than in either earlier run,
+290 to 411 ms, and the same three nights took 391 to 405 s. So the host was slowing as the runs went on, which undoes the suspicion above, and these runs cannot say whether the smaller margin or the slower host brought the overruns back.
+
 **One night did not end in time.** The 26 small-cache nights and 12 hardships were first run all at once. Each went at about a third of its pace, with links a quarter to a third busy in the two that were looked at, and `sparse` 9001 had committed 147 of 166 jobs at
 its limit. The batching was wrong, and it also made the faults strike before much was running. It was changed to thirteen at a time, which the planner's author checked; that night's folder and limit stayed. It then ended at
 124 s of 149. That is still 3.3 times the witness's time: tess is slow on sparse reads through small caches, and was before the redesign.
