@@ -30,9 +30,8 @@ type lateness struct {
 	at    time.Time
 }
 
-// margin takes note of how late a sleep has ended, and returns the margin for an interval. Keepers have a lower
-// priority than the pilot, so the worst counts twice. More saves make a busy machine busier, so there is no margin
-// until that is a quarter of the interval, and never more than a quarter.
+// margin takes note of how late a sleep has ended, and returns the margin for an interval. Keepers have a
+// lower priority than the pilot, so it is twice the worst, but at most a quarter of the interval.
 func (l *lateness) margin(late, interval time.Duration, now time.Time) time.Duration {
 	const rememberedIntervals = 30
 	l.mu.Lock()
@@ -40,7 +39,7 @@ func (l *lateness) margin(late, interval time.Duration, now time.Time) time.Dura
 	if late >= l.worst || now.Sub(l.at) > rememberedIntervals*interval {
 		l.worst, l.at = max(late, 0), now
 	}
-	return min(max(2*l.worst-interval/4, 0), interval/4)
+	return min(2*l.worst, interval/4)
 }
 
 // lead is how long before the interval's end a save is asked for. One that is stored by then stops nothing.

@@ -119,9 +119,8 @@ func TestALateMachineStopsProgramsEarlyUntilItHasBeenPromptForAWhile(t *testing.
 	start := time.Now()
 	for _, step := range []struct{ after, late, granted time.Duration }{
 		{0, 0, time.Minute},
-		{time.Second, 7 * time.Second, time.Minute},
-		{time.Minute, 10 * time.Second, 55 * time.Second},
-		{2 * time.Minute, time.Millisecond, 55 * time.Second},
+		{time.Minute, time.Second, 58 * time.Second},
+		{2 * time.Minute, time.Millisecond, 58 * time.Second},
 		{3 * time.Minute, time.Hour, 45 * time.Second},
 		{time.Hour, -time.Second, time.Minute},
 	} {
