@@ -65,3 +65,5 @@ A race remains: a pin takes a message to arrive. One of seven replays afterwards
 - A retry once took 3.8% more from origins. Making every file of an interrupted job wait for a lender took `night` from 1.17 to 1.21, since popular files waited too. Only files that nothing else needs now do, which costs nothing.
 - Five seeds showed `night` going from 1.16 to 1.22, and twenty from 1.17 to 1.20. Forty-eight showed 1.18 to 1.17. The planner is chaotic, and a change of any kind moves a seed by 0.1.
 - Small tasks still wait longer in `small-caches`: 53 s against 41, on 24 seeds.
+- Not all that is left is unavoidable. On three one-region nights with late tasks, the plain scheduler of `small_caches.py` fetched 1.15 to 1.22 times, where tess then had 1.29 to 1.40, and took about a tenth longer.
+  It does not take the most popular data first, so late tasks probably find less of it gone.

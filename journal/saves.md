@@ -179,3 +179,11 @@ Its slowest restart took 4.7 s. To tell load from a regression, a shorter copy w
 `reclaim-wave` at half size ran twice on seeds 2 and 3, with no try used and no loss over a save. Retries added 0 and 0.13% to origin bytes with the far copies just written, and 0 and 3.8% on `e1c2ba0`,
 after three changes to the scheduler. Four jobs made all of the 3.8%, so two runs cannot tell a regression from chance. Neither run had a quiet machine: jobs spent 1.3 and 1.5% of their time
 saving or stopped, against 0.3% on a quiet one before saves waited for two copies.
+
+## What the margin costs
+
+Timed in turn with the second release, on a host short of CPUs, `44c70ed` took 202, 209 and 193 s for a half-size `night` against 193, 181 and 176. In the two slow runs programs took a second to start.
+I guessed at a loop, in which lateness brings more saves and those more lateness, and `82f6a7b` took no margin until the pilot was an eighth of an interval late. On smaller nights, with room, it took 123, 135 and 127 s
+against 141, 140 and 142. That does not test the guess, since a prompt machine takes little margin either way. The independent check then counted three overruns on it, so it was reverted: the promise comes first.
+
+Still to do: find why starts slow down, which was also seen before there was a margin; and have the replay's job tick as the scenario format says, checked by someone else, so that waiting for a core is not counted as work.
