@@ -50,7 +50,7 @@ func TestImagesWithRealApptainer(t *testing.T) {
 		b = saving(counter, 600)
 		b.Image = image
 		m.reclaim(b, "cue", time.Minute).ends(reclaimedOutcome, "reclaimed")
-		if o := m.reclaim(b, "cue", time.Minute); o.GetUsage().GetSaves() != 1 {
+		if o := m.reclaim(b, "cue", time.Minute); o.GetUsage().GetSaves() != 2 { // the one that it loaded is stored again
 			t.Errorf("SIGTERM and exit 85 did not cross Apptainer: %v", o.Report)
 		}
 		if n := m.reads[image.GetFile().GetId()]; n != 1 {
