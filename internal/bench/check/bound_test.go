@@ -1,6 +1,7 @@
 package check
 
 import (
+	"encoding/json"
 	"slices"
 	"strings"
 	"testing"
@@ -43,5 +44,19 @@ func TestABlockMayComeAgainOnlyIfNoBoundJobLostIt(t *testing.T) {
 		if slices.ContainsFunc(got, func(v string) bool { return strings.HasPrefix(v, "P4: blocks of bound jobs were evicted") }) != c.caught {
 			t.Errorf("%s: %q", c.name, got)
 		}
+	}
+}
+
+func TestAnEvictionWithinTheAllowanceIsTraced(t *testing.T) {
+	st := newStory()
+	st.s.Files = append(st.s.Files, scenario.File{Name: "ballast", Size: 100 * fileSize})
+	st.s.Warm = append(st.s.Warm, scenario.Warm{Region: "r", File: "ballast"})
+	st.add(3.6, history.Entry{Sent: &history.Sent{Region: "r", File: "warm", Offset: scenario.ChunkBytes, Length: 2 * scenario.ChunkBytes, Lender: "far"}})
+	r := st.judge()
+	got, err := json.Marshal(r.Regions["r"].Evictions)
+	const want = `[{"file":"warm","offset":65536,"bytes":131072,"before_s":null,"again_s":3.6,"lender":"far","bindings":[` +
+		`{"attempt":"1.0.1","bound_s":0.5,"ended_s":3.5},{"attempt":"1.0.2","bound_s":3.5,"ended_s":7}]}]`
+	if string(got) != want || len(r.Violations) > 0 || len(r.Warnings) != 1 {
+		t.Errorf("%s, %v; violations %q, warnings %q", got, err, r.Violations, r.Warnings)
 	}
 }

@@ -28,6 +28,8 @@ type RegionData struct {
 	EvictedBound   int64   `json:"evicted_bound_bytes"` // came again from anywhere, unexcused, having left while a job that reads them was bound
 	InboundBytes   int64   `json:"inbound_bytes"`       // counted on the link
 	LinkBusy       float64 `json:"link_busy"`           // inbound, from its first pilot's arrival to the end
+	// Evictions trace EvictedBound, whether or not it is within the allowance.
+	Evictions []Eviction `json:"evictions,omitempty"`
 }
 
 type blockID struct {
@@ -37,10 +39,13 @@ type blockID struct {
 
 // A fetch is all or part of a block, leaving for a region.
 type fetch struct {
-	t          float64
-	bytes      int64
-	fromOrigin bool // during the night, that is: neither borrowed nor warm at the start
+	t      float64
+	bytes  int64
+	lender string
 }
+
+// fromOrigin reports whether it was neither borrowed nor warm at the start.
+func (f fetch) fromOrigin() bool { return f.lender == "" && !math.IsInf(f.t, -1) }
 
 // checkFetches holds each region to P4, block by block.
 func (n *Night) checkFetches(r *Report) {
@@ -48,16 +53,16 @@ func (n *Night) checkFetches(r *Report) {
 	for _, region := range n.Regions {
 		blocks[region.Name] = map[blockID][]fetch{}
 	}
-	add := func(region string, f *scenario.File, at, end int64, t float64, fromOrigin bool) {
+	add := func(region string, f *scenario.File, at, end int64, t float64, lender string) {
 		for at < end {
 			id := blockID{f, at / scenario.ChunkBytes}
 			next := min(end, (id.index+1)*scenario.ChunkBytes)
-			blocks[region][id], at = append(blocks[region][id], fetch{t, next - at, fromOrigin}), next
+			blocks[region][id], at = append(blocks[region][id], fetch{t, next - at, lender}), next
 		}
 	}
 	for _, w := range n.Warm {
 		if f := n.files[w.File]; blocks[w.Region][blockID{f, 0}] == nil {
-			add(w.Region, f, 0, f.Size, math.Inf(-1), false)
+			add(w.Region, f, 0, f.Size, math.Inf(-1), "")
 		}
 	}
 	for _, s := range n.sent {
@@ -69,7 +74,7 @@ func (n *Night) checkFetches(r *Report) {
 		if s.v.Lender != "" {
 			borrowed[s.v.Region] += s.v.Length
 		}
-		add(s.v.Region, f, s.v.Offset, s.v.Offset+s.v.Length, s.t, s.v.Lender == "")
+		add(s.v.Region, f, s.v.Offset, s.v.Offset+s.v.Length, s.t, s.v.Lender)
 	}
 	r.Regions = map[string]RegionData{}
 	for _, region := range n.Regions {
@@ -84,7 +89,10 @@ func (n *Night) checkFetches(r *Report) {
 }
 
 // sums are the bytes of some fetches: all, the distinct ones, the repeats that nothing excuses, and those of them that a bound job should have kept.
-type sums struct{ all, distinct, unexcused, bound int64 }
+type sums struct {
+	all, distinct, unexcused, bound int64
+	evictions                       []Eviction // the last, block by block
+}
 
 // tally adds up the fetches that count.
 func tally(blocks map[blockID][]fetch, excuses []excuse, claims map[*scenario.File][]claim, counts func(fetch) bool) (s sums) {
@@ -99,8 +107,11 @@ func tally(blocks map[blockID][]fetch, excuses []excuse, claims map[*scenario.Fi
 			if first < f.bytes {
 				if k := slices.IndexFunc(left, func(e excuse) bool { return e.covers(id.file, before, f.t) }); k >= 0 {
 					left[k].fetches--
-				} else if s.unexcused += f.bytes - first; lostWhileBound(claims[id.file], id.index, before, f.t) {
-					s.bound += f.bytes - first
+				} else {
+					s.unexcused += f.bytes - first
+					if bindings := lostWhileBound(claims[id.file], id.index, before, f.t); bindings != nil {
+						s.bound, s.evictions = s.bound+f.bytes-first, append(s.evictions, newEviction(id, f.bytes-first, before, f, bindings))
+					}
 				}
 			}
 			before = f.t
@@ -111,9 +122,10 @@ func tally(blocks map[blockID][]fetch, excuses []excuse, claims map[*scenario.Fi
 
 func (n *Night) regionData(region scenario.Region, blocks map[blockID][]fetch, borrowed int64) (d RegionData) {
 	excuses := n.excuses(region)
-	origins := tally(blocks, excuses, nil, func(f fetch) bool { return f.fromOrigin })
+	origins := tally(blocks, excuses, nil, fetch.fromOrigin)
 	anywhere := tally(blocks, slices.Concat(excuses, n.brokenLoans(region)), n.claims(region), func(fetch) bool { return true })
 	d = RegionData{OriginBytes: origins.all, DistinctBytes: origins.distinct, UnexcusedBytes: origins.unexcused, BorrowedBytes: borrowed, EvictedBound: anywhere.bound}
+	d.Evictions = intoRuns(anywhere.evictions, n.start.LeaseS)
 	held, repeated := anywhere.distinct, anywhere.unexcused
 	if float64(d.EvictedBound) > brokenAllowance*float64(held) {
 		n.violate("P4", "blocks of bound jobs were evicted", "%s held %d bytes, and %d came again that it had lost while a job that reads them was bound there",

@@ -236,6 +236,12 @@ func (n *Night) describeRun(r *Report) {
 			warn("%s of %s at %.1f s: %s", f.v.Action, f.v.Target, f.t, f.v.Error)
 		}
 	}
+	for _, region := range n.Regions {
+		if d := r.Regions[region.Name]; len(d.Evictions) > 0 {
+			first := d.Evictions[0]
+			warn("P4: %d bytes of bound jobs came again to %s, first of %s at %.2f s; report.json lists the evictions", d.EvictedBound, region.Name, first.File, first.AgainS)
+		}
+	}
 	if r.Reclaims.OverOneSave > 0 {
 		warn("P6: %d interruptions cost more than one save", r.Reclaims.OverOneSave)
 	}
