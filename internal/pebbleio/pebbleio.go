@@ -7,6 +7,7 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"slices"
 	"strings"
 	"syscall"
 	"time"
@@ -44,6 +45,12 @@ func Retry(log *slog.Logger) func(error) {
 // Passing reports whether err is the system's, and of a kind that may be gone at the next try, as a full disk is.
 func Passing(err error) bool {
 	return errors.As(err, new(syscall.Errno)) && !errors.Is(err, os.ErrPermission)
+}
+
+// Shortage reports whether err is only for want of room, memory or descriptors, and so says nothing against the files.
+func Shortage(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EFBIG, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE}, errno)
 }
 
 // Strict returns fs with a table that is cut short or has a bad sector counting as corrupt.

@@ -73,23 +73,13 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	defer transport.CloseIdleConnections()
 	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: pulse.NewClient(&http.Client{Transport: transport})}
 	s.trees.members = map[string]member{}
-	s.shelf, err = shelf.Open(shelf.Config{
-		Dir: filepath.Join(n.Dir, "objects"), Capacity: cfg.Capacity, Log: n.Log, Sync: cfg.Sync,
-		Fatal: func(err error) {
-			n.Log.Error("stopping", "error", n.StartAgain(ctx, err))
-			os.Exit(1) // the index cannot be closed
-		},
-	})
-	if pebbleio.Passing(err) {
+	if err := s.open(ctx); pebbleio.Passing(err) {
 		return n.StartAgain(ctx, err)
 	} else if err != nil {
 		return fmt.Errorf("open the store's objects: %w", err)
 	}
 	defer func() { err = errors.Join(err, s.shelf.Close()) }()
 
-	if err := errors.Join(os.RemoveAll(s.spoolDir()), os.Mkdir(s.spoolDir(), 0o700)); err != nil {
-		return err
-	}
 	s.client = storeclient.New(&http.Client{Transport: transport}, n.Directory)
 	s.client.GiveUpAfter = 30 * time.Second
 
@@ -110,6 +100,20 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 		return usage.Bytes, usage.Free
 	})
 	return n.Serve(ctx, s.repair, s.scrub, s.followTombstones, checkpoints.Run)
+}
+
+func (s *server) open(ctx context.Context) (err error) {
+	if err := errors.Join(os.RemoveAll(s.spoolDir()), os.Mkdir(s.spoolDir(), 0o700)); err != nil {
+		return err
+	}
+	s.shelf, err = shelf.Open(shelf.Config{
+		Dir: filepath.Join(s.Dir, "objects"), Capacity: s.cfg.Capacity, Log: s.Log, Sync: s.cfg.Sync,
+		Fatal: func(err error) {
+			s.Log.Error("stopping", "error", s.StartAgain(ctx, err))
+			os.Exit(1) // the index cannot be closed
+		},
+	})
+	return err
 }
 
 func (s *server) patience() time.Duration { return pulse.Patience(s.Directory().Lease()) }

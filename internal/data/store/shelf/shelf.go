@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/pebbleio"
 )
 
 // MaxKey is the longest key, in bytes.
@@ -103,7 +104,7 @@ func Open(cfg Config) (*Shelf, error) {
 	err = errors.Join(os.RemoveAll(s.path("incoming")), os.Mkdir(s.path("incoming"), 0o700),
 		s.syncPath(cfg.Dir), s.syncPath(filepath.Dir(cfg.Dir)))
 	if err == nil {
-		if err = s.load(); err != nil {
+		if err = s.load(); err != nil && !pebbleio.Shortage(err) { // a rebuild reads every object, and would fail alike
 			err = s.rebuild(err)
 		}
 	}
