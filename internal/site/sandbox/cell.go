@@ -173,7 +173,7 @@ func (c *Cell) startKeeper(h *Host, plan []mount) error {
 	err = c.startInCgroup(h, attr, handed)
 	closeAll(handed)
 	if err != nil {
-		return fmt.Errorf("create namespaces, which the sysctl user.max_user_namespaces or a container may forbid: %w", err)
+		return err
 	}
 	return c.link.send(setup)
 }
@@ -192,12 +192,15 @@ func (c *Cell) awaitKeeper() error {
 	if c.ready {
 		return nil
 	}
-	var answer Result
+	var answer built
 	if _, err := c.link.receive(&answer); err != nil {
 		return err
 	}
-	if answer.StartError != "" {
-		return errors.New(answer.StartError)
+	if answer.Forbidden {
+		return refusal{errors.New(answer.Error)}
+	}
+	if answer.Error != "" {
+		return errors.New(answer.Error)
 	}
 	c.ready = true
 	// Where the kernel shares the CPU by session, only this lowers a priority. It may refuse.

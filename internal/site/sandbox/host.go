@@ -61,7 +61,8 @@ type Host struct {
 }
 
 // New prepares cfg.Dir and finds out, by building a cell, whether this machine
-// allows isolation. That cell is kept for the first job.
+// allows isolation. That cell is kept for the first job. If a fault keeps it from
+// finding out, it fails.
 func New(cfg Config) (*Host, error) {
 	if err := RemoveAll(cfg.Dir); err != nil {
 		return nil, err
@@ -73,7 +74,10 @@ func New(cfg Config) (*Host, error) {
 	if err != nil {
 		return nil, err
 	}
-	h := &Host{dir: dir, who: currentIdentity(), maxIdle: cfg.MaxIdle}
+	h := &Host{dir: dir, maxIdle: cfg.MaxIdle}
+	if h.who, err = currentIdentity(); err != nil {
+		return nil, err
+	}
 	if h.mounts, err = planMounts(cfg.Mounts, slices.Concat([]string{dir}, cfg.Hide, h.who.rootSecrets())); err != nil {
 		return nil, err
 	}
@@ -86,17 +90,9 @@ func New(cfg Config) (*Host, error) {
 		h.isolation = errors.New("namespaces are turned off")
 		return h, nil
 	}
-	if h.who.Demote && len(cfg.Mounts) > 0 {
-		h.lender, _ = rootAsNobody() // where this fails, so does the probe
-	}
-	var probe *Cell
-	if probe, h.isolation = h.build(Tenant{}); probe != nil {
-		if h.isolation = probe.awaitKeeper(); h.isolation == nil {
-			probe.unlet = true
-			h.Release(probe)
-		} else {
-			probe.destroy()
-		}
+	if err := h.probe(); err != nil {
+		h.Close()
+		return nil, err
 	}
 	return h, nil
 }

@@ -1,7 +1,9 @@
 package sandbox
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"strings"
 	"syscall"
@@ -22,16 +24,19 @@ type identity struct {
 	Stuck bool
 }
 
-func currentIdentity() identity {
+func currentIdentity() (identity, error) {
 	if os.Geteuid() != 0 {
-		return identity{}
+		return identity{}, nil
 	}
-	if mapped("/proc/self/uid_map") && mapped("/proc/self/gid_map") {
-		return identity{Demote: true}
+	user, userErr := mapped("/proc/self/uid_map")
+	group, groupErr := mapped("/proc/self/gid_map")
+	if err := errors.Join(userErr, groupErr); err != nil || user && group {
+		return identity{Demote: true}, err
 	}
 	// The root of a one-id user namespace is usually an ordinary user, who does not own the kernel's settings.
 	var settings unix.Stat_t
-	return identity{Stuck: unix.Stat("/proc/sys/kernel", &settings) == nil && settings.Uid == 0}
+	_ = unix.Stat("/proc/sys/kernel", &settings) // a failure leaves uid 0, the careful answer
+	return identity{Stuck: settings.Uid == 0}, nil
 }
 
 // rootSecrets lists what a program must not see if it keeps uid 0.
@@ -43,15 +48,18 @@ func (id identity) rootSecrets() []string {
 }
 
 // mapped reports whether the id map in file includes nobody.
-func mapped(file string) bool {
-	text, _ := os.ReadFile(file) // no map, no namespaces: the answer goes unused
+func mapped(file string) (bool, error) {
+	text, err := os.ReadFile(file)
+	if errors.Is(err, fs.ErrNotExist) { // no map, no namespaces: the answer goes unused
+		return false, nil
+	}
 	for line := range strings.Lines(string(text)) {
 		var first, outside, count int64
 		if _, err := fmt.Sscan(line, &first, &outside, &count); err == nil && first <= nobody && nobody < first+count {
-			return true
+			return true, nil
 		}
 	}
-	return false
+	return false, err
 }
 
 // namespaces returns the attributes that start a keeper in namespaces of its own.
@@ -88,6 +96,8 @@ func dropPrivileges(isolated bool) error {
 		return fmt.Errorf("clear capabilities: %w", err)
 	}
 	// A session's keyring may hold Kerberos tickets. Where the call is forbidden, so is reading them.
-	_, _ = unix.KeyctlInt(unix.KEYCTL_JOIN_SESSION_KEYRING, 0, 0, 0, 0)
+	if _, err := unix.KeyctlInt(unix.KEYCTL_JOIN_SESSION_KEYRING, 0, 0, 0, 0); err != nil && !forbidden(err) {
+		return fmt.Errorf("leave the pilot's keyring (each cell needs one of the sysctl kernel.keys.maxkeys): %w", err)
+	}
 	return unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
 }

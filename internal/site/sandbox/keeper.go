@@ -35,9 +35,13 @@ func startSelf(attr *syscall.SysProcAttr, handed []*os.File) (*os.Process, error
 		return nil, err
 	}
 	defer null.Close()
-	return os.StartProcess("/proc/self/exe", []string{keeperName}, &os.ProcAttr{
+	process, err := os.StartProcess("/proc/self/exe", []string{keeperName}, &os.ProcAttr{
 		Env: []string{"GOMAXPROCS=1"}, Files: append([]*os.File{null, null, null}, handed...), Sys: attr,
 	})
+	if err != nil && attr.Cloneflags != 0 {
+		return nil, cloneFailure(err)
+	}
+	return process, err
 }
 
 // keeper is a cell's first process. It starts programs and reaps what they leave.
@@ -63,7 +67,7 @@ func keep() {
 		return
 	}
 	if err := k.prepare(); err != nil {
-		_ = l.send(Result{StartError: err.Error()})
+		_ = l.send(built{err.Error(), forbidden(err)})
 		return
 	}
 	go func() {
@@ -78,7 +82,7 @@ func keep() {
 		}
 	}()
 	// A failed send means that the pilot is gone, which closes orders.
-	_ = l.send(Result{})
+	_ = l.send(built{})
 	for d := range k.orders {
 		if d.Run != nil { // a signal here came too late for its program
 			_ = l.send(k.run(d))

@@ -12,12 +12,18 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// setup is the first message to a keeper, which answers with an empty Result.
+// setup is the first message to a keeper, which answers with built.
 // Both ends are the same executable, so messages carry no version.
 type setup struct {
 	Root string // empty without namespaces
 	Plan []mount
 	Who  identity
+}
+
+// built is empty if the cell is ready.
+type built struct {
+	Error     string
+	Forbidden bool // see refusal
 }
 
 // order is every later message. Run comes with two pipes and is answered with a Result.

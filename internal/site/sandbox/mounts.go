@@ -2,7 +2,9 @@ package sandbox
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -69,8 +71,11 @@ func planMounts(shared, hide []string) ([]mount, error) {
 	}
 	var secrets []string
 	for _, path := range append(hide, "/etc/tess") {
-		if secret, err := resolve(path); err == nil { // or there is nothing to hide
+		// What the pilot cannot reach, its jobs cannot either.
+		if secret, err := resolve(path); err == nil {
 			secrets = append(secrets, secret)
+		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, unix.ENOTDIR) {
+			return nil, fmt.Errorf("cannot hide %s from jobs: %w", path, err)
 		}
 	}
 	slices.Sort(secrets) // a folder before what it holds
@@ -123,6 +128,9 @@ func systemMounts() []mount {
 func enterRoot(root string, plan []mount) error {
 	if err := unix.Mount("", "/", "", unix.MS_REC|unix.MS_SLAVE, ""); err != nil {
 		return fmt.Errorf("detach from the host's mounts: %w", err)
+	}
+	if _, err := os.Stat(root); err != nil { // mount's own error would pass for a refusal
+		return err
 	}
 	if err := mountEmpty(root); err != nil {
 		return err
