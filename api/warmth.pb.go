@@ -87,16 +87,18 @@ func (Rank) EnumDescriptor() ([]byte, []int) {
 }
 
 type TellRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`         // consecutive; a gap makes the leader ask for a snapshot
-	Reset_        bool                   `protobuf:"varint,3,opt,name=reset,proto3" json:"reset,omitempty"`     // starts a snapshot: forget what this cache said before
-	Partial       bool                   `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"` // the snapshot goes on in the next request; until then the rest is unknown, not cold
-	Files         []uint64               `protobuf:"varint,5,rep,packed,name=files,proto3" json:"files,omitempty"`
-	Parts         []uint64               `protobuf:"fixed64,6,rep,packed,name=parts,proto3" json:"parts,omitempty"` // for each of files, all the parts now held; 0 is none
-	Stats         *CacheStats            `protobuf:"bytes,7,opt,name=stats,proto3" json:"stats,omitempty"`
-	Unavailable   []*Unavailable         `protobuf:"bytes,8,rep,name=unavailable,proto3" json:"unavailable,omitempty"`
-	Staged        []*Staged              `protobuf:"bytes,9,rep,name=staged,proto3" json:"staged,omitempty"` // with reset: the latest orders that origins filled, so that a new leader knows what would be a refetch
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Seq         uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`         // consecutive; a gap makes the leader ask for a snapshot
+	Reset_      bool                   `protobuf:"varint,3,opt,name=reset,proto3" json:"reset,omitempty"`     // starts a snapshot: forget what this cache said before
+	Partial     bool                   `protobuf:"varint,4,opt,name=partial,proto3" json:"partial,omitempty"` // the snapshot goes on in the next request; until then the rest is unknown, not cold
+	Files       []uint64               `protobuf:"varint,5,rep,packed,name=files,proto3" json:"files,omitempty"`
+	Parts       []uint64               `protobuf:"fixed64,6,rep,packed,name=parts,proto3" json:"parts,omitempty"` // for each of files, all the parts now held; 0 is none
+	Stats       *CacheStats            `protobuf:"bytes,7,opt,name=stats,proto3" json:"stats,omitempty"`
+	Unavailable []*Unavailable         `protobuf:"bytes,8,rep,name=unavailable,proto3" json:"unavailable,omitempty"`
+	Staged      []*Staged              `protobuf:"bytes,9,rep,name=staged,proto3" json:"staged,omitempty"` // with reset: the latest orders that origins filled, so that a new leader knows what would be a refetch
+	// Those of files that the cache asks leave to evict from. Their parts are what it would then hold.
+	Evicting      []uint64 `protobuf:"varint,10,rep,packed,name=evicting,proto3" json:"evicting,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -190,6 +192,13 @@ func (x *TellRequest) GetUnavailable() []*Unavailable {
 func (x *TellRequest) GetStaged() []*Staged {
 	if x != nil {
 		return x.Staged
+	}
+	return nil
+}
+
+func (x *TellRequest) GetEvicting() []uint64 {
+	if x != nil {
+		return x.Evicting
 	}
 	return nil
 }
@@ -441,8 +450,11 @@ func (x *Unavailable) GetReason() string {
 }
 
 type TellResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NeedSnapshot  bool                   `protobuf:"varint,1,opt,name=need_snapshot,json=needSnapshot,proto3" json:"need_snapshot,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	NeedSnapshot bool                   `protobuf:"varint,1,opt,name=need_snapshot,json=needSnapshot,proto3" json:"need_snapshot,omitempty"` // nothing in the request was taken or allowed
+	// Those of evicting that must stay, as when a bound job reads them. Their parts were not taken, and must be told again.
+	// Older leaders spare none.
+	Spared        []uint64 `protobuf:"varint,2,rep,packed,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +494,13 @@ func (x *TellResponse) GetNeedSnapshot() bool {
 		return x.NeedSnapshot
 	}
 	return false
+}
+
+func (x *TellResponse) GetSpared() []uint64 {
+	if x != nil {
+		return x.Spared
+	}
+	return nil
 }
 
 type OrdersRequest struct {
@@ -754,7 +773,7 @@ var File_api_warmth_proto protoreflect.FileDescriptor
 
 const file_api_warmth_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/warmth.proto\x12\atess.v1\x1a\x10api/common.proto\"\xa9\x02\n" +
+	"\x10api/warmth.proto\x12\atess.v1\x1a\x10api/common.proto\"\xc5\x02\n" +
 	"\vTellRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -764,7 +783,9 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x05parts\x18\x06 \x03(\x06R\x05parts\x12)\n" +
 	"\x05stats\x18\a \x01(\v2\x13.tess.v1.CacheStatsR\x05stats\x126\n" +
 	"\vunavailable\x18\b \x03(\v2\x14.tess.v1.UnavailableR\vunavailable\x12'\n" +
-	"\x06staged\x18\t \x03(\v2\x0f.tess.v1.StagedR\x06staged\"[\n" +
+	"\x06staged\x18\t \x03(\v2\x0f.tess.v1.StagedR\x06staged\x12\x1a\n" +
+	"\bevicting\x18\n" +
+	" \x03(\x04R\bevicting\"[\n" +
 	"\x06Staged\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
@@ -790,9 +811,10 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\x0epinnable_bytes\x18\v \x01(\x03R\rpinnableBytes\"9\n" +
 	"\vUnavailable\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"3\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"K\n" +
 	"\fTellResponse\x12#\n" +
-	"\rneed_snapshot\x18\x01 \x01(\bR\fneedSnapshot\"p\n" +
+	"\rneed_snapshot\x18\x01 \x01(\bR\fneedSnapshot\x12\x16\n" +
+	"\x06spared\x18\x02 \x03(\x04R\x06spared\"p\n" +
 	"\rOrdersRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x10\n" +

@@ -31,6 +31,7 @@ type cache struct {
 	complete     bool // its snapshot has arrived in full
 	down         bool // it must start again with a snapshot
 	heard        float64
+	spared       []uint64 // the answer to request seq, which a repeat must get too
 	stats        *api.CacheStats
 	rate         float64 // of bytes that came over the link, lately
 	rateFrom     struct{ at, bytes float64 }
@@ -50,7 +51,11 @@ func (s *Service) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 		defer s.oneAtATime(ctx)()
 	}
 	return ask(ctx, s, func(r *reign) *api.TellResponse {
-		return &api.TellResponse{NeedSnapshot: !r.tell(r.cache(auth.Caller(ctx)), req)}
+		c := r.cache(auth.Caller(ctx))
+		if !r.tell(c, req) {
+			return &api.TellResponse{NeedSnapshot: true}
+		}
+		return &api.TellResponse{Spared: c.spared}
 	})
 }
 
@@ -82,8 +87,16 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 		return false
 	}
 	c.seq, c.heard, c.complete = req.GetSeq(), r.now, !req.GetPartial()
+	remains := make(map[uint64]uint64, len(req.GetEvicting()))
+	for _, file := range req.GetEvicting() {
+		remains[file] = 0
+	}
 	for i, file := range req.GetFiles() {
-		r.sched.SetWarmth(c.name, file, req.GetParts()[i])
+		if _, evicting := remains[file]; evicting {
+			remains[file] = req.GetParts()[i]
+		} else {
+			r.sched.SetWarmth(c.name, file, req.GetParts()[i])
+		}
 	}
 	if stats := req.GetStats(); stats != nil {
 		traffic := schedule.Traffic{Capacity: cmp.Or(stats.GetRoomBytes(), stats.GetCapacityBytes()), Pinnable: stats.GetPinnableBytes(), Backlog: stats.GetDemandBacklogBytes()}
@@ -99,6 +112,7 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 		c.stats = stats
 		r.sched.SetTraffic(c.name, traffic)
 	}
+	c.spared = r.judgeEvictions(c, req.GetEvicting(), remains) // after its size, which decides what can be pinned
 	for _, u := range req.GetUnavailable() {
 		for _, id := range r.sched.Unavailable(u.GetFile()) {
 			r.sched.Withdraw(id)

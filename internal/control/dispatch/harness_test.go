@@ -38,6 +38,11 @@ type grid struct {
 }
 
 func start(t *testing.T, settings *api.Settings) *grid {
+	return startBehind(t, settings, func(h http.Handler) http.Handler { return h })
+}
+
+// startBehind lets wrap come between the dispatcher and its callers.
+func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) http.Handler) *grid {
 	t.Parallel()
 	q := queue.New()
 	g := &grid{Grid: nodetest.New(t, settings), t: t}
@@ -46,7 +51,7 @@ func start(t *testing.T, settings *api.Settings) *grid {
 		return []*api.NodeState{{Node: &api.Node{Role: api.Role_ROLE_STORE}, Status: &api.NodeStatus{Full: g.storesFull.Load()}}}
 	}})
 	g.Mount(func(pattern string, h http.Handler, roles ...api.Role) {
-		g.Matchmaker.Handle(pattern, h, auth.Control, roles...)
+		g.Matchmaker.Handle(pattern, wrap(h), auth.Control, roles...)
 	})
 	g.elect()
 	t.Cleanup(func() { g.depose() })

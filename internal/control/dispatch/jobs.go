@@ -75,6 +75,7 @@ func (r *reign) bound(t *queue.Task, run *queue.Run) {
 		p := r.pilot(run.GetIncarnation(), &api.Claims{Name: at.GetPilot(), Site: at.GetSite(), Region: at.GetRegion()})
 		a = r.track(id, t, p)
 		a.bound = float64(at.GetStartedMs()-r.began.UnixMilli()) / 1000
+		r.inherited[p.region] = append(r.inherited[p.region], id)
 	}
 	a.logged, a.cores = true, run.GetResources().GetCores()
 	r.touch(a.pilot)
@@ -90,6 +91,7 @@ func (r *reign) untrack(a *attempt) {
 	delete(r.attempts, a.id)
 	a.pilot.attempts = slices.DeleteFunc(a.pilot.attempts, func(other *attempt) bool { return other == a })
 	r.sched.End(a.id, nil)
+	r.sched.Unpin(a.id)
 	r.reprieve(a)
 }
 
@@ -218,6 +220,13 @@ func jobSpec(task uint64, j *queue.Job) schedule.Job {
 			spec.Avoid = append(spec.Avoid, place(a.GetSite(), a.GetHost(), a.GetPilot()))
 		}
 	}
+	return spec
+}
+
+// spec describes a's job j as a runs it.
+func (a *attempt) spec(j *queue.Job) schedule.Job {
+	spec := jobSpec(a.id.Task, j)
+	spec.ID = a.id
 	return spec
 }
 

@@ -112,9 +112,11 @@ func (r *reign) orphan(p *pilot) {
 		if !a.logged || a.ending || r.orphans[a.id.JobID] == a {
 			continue
 		}
+		j := r.job(a.id.JobID)
+		r.pin(a, j)
 		r.sched.End(a.id, nil)
 		r.orphans[a.id.JobID] = a
-		if j := r.job(a.id.JobID); j != nil && j.State == queue.Running {
+		if j != nil && j.State == queue.Running {
 			spec := jobSpec(a.id.Task, j)
 			spec.Done = max(spec.Done, a.usage.GetSavedS())
 			r.sched.Offer(spec)

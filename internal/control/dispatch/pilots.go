@@ -267,9 +267,7 @@ func (r *reign) enrol(p *pilot) {
 		}
 		r.reprieve(a)
 		if j := r.job(a.id.JobID); j != nil {
-			spec := jobSpec(a.id.Task, j)
-			spec.ID = a.id
-			r.sched.Adopt(p.id, r.taskSpec(a.task), spec, r.now-a.bound)
+			r.sched.Adopt(p.id, r.taskSpec(a.task), a.spec(j), r.now-a.bound)
 		}
 	}
 }

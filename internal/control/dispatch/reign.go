@@ -46,6 +46,10 @@ type reign struct {
 	caches   map[string]*cache
 	sites    map[string]*site
 
+	// inherited lists, by region, the attempts that an earlier leader bound and that this one may not have pinned for.
+	inherited map[string][]schedule.AttemptID
+	pinsLeft  int // in this turn
+
 	roll    []*pilot // all of them, in the order in which their leases are checked
 	cursor  int      // the next in roll
 	toCheck int
@@ -68,8 +72,8 @@ func newReign(ctx context.Context, cfg Config, m *metrics) (*reign, error) {
 		wake: make(chan struct{}, 1), heavy: make(chan struct{}, 1), dir: cfg.Node.Directory(), inFlight: make(chan batch, maxInFlight),
 		views: map[uint64]*queue.View{}, tasks: map[uint64]*queue.Task{},
 		attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
-		contact: map[string]*contact{},
-		pilots:  map[uint64]*pilot{}, relays: map[string]*relay{}, caches: map[string]*cache{}, sites: map[string]*site{},
+		contact: map[string]*contact{}, inherited: map[string][]schedule.AttemptID{},
+		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, caches: map[string]*cache{}, sites: map[string]*site{},
 	}
 	r.settings = r.dir.GetLayout().GetSettings()
 	// Relays may need this long to notice that the last leader has gone.
@@ -168,7 +172,7 @@ func (r *reign) turn(inbox []func()) {
 	if now-r.now > r.lease()/2 { // this process stood still, and the pilots are not to blame
 		r.graceUntil = max(r.graceUntil, now+r.lease()/2)
 	}
-	r.now = now
+	r.now, r.pinsLeft = now, pinsPerTurn
 	if dir := r.Node.Directory(); dir.GetEpoch() != r.dir.GetEpoch() {
 		r.redirect(dir)
 	}

@@ -111,20 +111,25 @@ func (s *Scheduler) Counts(id AttemptID, pilotID uint64) bool {
 // lease ran out. It is age seconds old. The pilot may be one that takes no work.
 func (s *Scheduler) Adopt(pilotID uint64, t Task, spec Job, age float64) {
 	s.End(spec.ID, nil)
-	tk := s.tasks[t.ID]
-	if tk == nil {
-		tk = &task{Task: t, user: s.user(t.User, t.Group)}
-	}
 	p := s.pilots[pilotID]
 	if p == nil {
 		p = &pilot{id: pilotID, gone: true}
 	}
+	s.start(s.boundJob(t, spec, func(j *job) { s.begin(j, p) }), p, s.now-age)
+}
+
+// boundJob makes the record of a job that was bound without passing through the window. It calls tell while the job's files are known.
+func (s *Scheduler) boundJob(t Task, spec Job, tell func(*job)) *job {
+	tk := s.tasks[t.ID]
+	if tk == nil {
+		tk = &task{Task: t, user: s.user(t.User, t.Group)}
+	}
 	j := s.newJob(tk, s.feed(tk.user, spec.Needs), spec)
-	s.begin(j, p)
+	tell(j)
 	for _, in := range j.inputs {
 		s.forget(in.file)
 	}
-	s.start(j, p, s.now-age)
+	return j
 }
 
 // begin tells the policy that j runs on p, while j's files are still known.

@@ -132,33 +132,17 @@ func (p *planner) started(j *job, r *region) {
 	if j.thin != r {
 		p.unthin(j)
 	}
-	j.passes = p.overflows(j, r)
 	for _, in := range j.inputs {
-		in.file.stake(r).count(j, 1)
 		in.file.reads = min(in.file.reads+1, 2)
-		p.activate(in.file)
-		if !j.passes {
-			p.rank(in.file, r, Pinned)
-			p.setAside(in.file, r, p.appetite(j))
-		}
 	}
+	p.pin(j, r)
 }
 
 func (p *planner) ended(j *job, r *region) {
 	p.lengths -= float64(j.length)
 	p.counted--
 	p.unthin(j)
-	tight := r.tight() // then the link may be waiting for the room
-	if r.refused {
-		r.refused = false
-		r.stir()
-	}
-	for _, in := range j.inputs {
-		in.file.stake(r).count(j, -1)
-		if p.giveBack(in.file, r); tight {
-			p.rerank(in.file)
-		}
-	}
+	p.unpin(j, r)
 }
 
 func (p *planner) warmed(f *file, r *region, change int64, before uint64) {

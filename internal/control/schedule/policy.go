@@ -41,6 +41,8 @@ type policy interface {
 	dropped(j *job)  // from it
 	started(j *job, r *region)
 	ended(j *job, r *region)
+	pin(j *job, r *region) // it is bound there, but has not been started
+	unpin(j *job, r *region)
 	warmed(f *file, r *region, missingChange int64, before uint64)
 	unavailable(f *file)
 	// explain adds what the policy knows of the wait of j, which is nil if it is not in the window.
@@ -80,6 +82,8 @@ func (passive) admitted(*job)                             {}
 func (passive) dropped(*job)                              {}
 func (passive) started(*job, *region)                     {}
 func (passive) ended(*job, *region)                       {}
+func (passive) pin(*job, *region)                         {}
+func (passive) unpin(*job, *region)                       {}
 func (passive) warmed(*file, *region, int64, uint64)      {}
 func (passive) reset(*region)                             {}
 func (passive) plan() ([]Orders, bool)                    { return nil, false }

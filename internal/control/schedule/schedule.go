@@ -77,9 +77,10 @@ type Scheduler struct {
 
 	pilots map[uint64]*pilot
 	runs   map[AttemptID]*run
-	memory float64         // of pilots that take work
-	loans  map[string]loan // by factory
-	cores  int             // of pilots that take work
+	pinned map[AttemptID]*job // by Pin
+	memory float64            // of pilots that take work
+	loans  map[string]loan    // by factory
+	cores  int                // of pilots that take work
 }
 
 // New returns an empty Scheduler that reads waiting jobs from source.
@@ -97,6 +98,7 @@ func New(cfg Config, source Source) (*Scheduler, error) {
 		pilots:  map[uint64]*pilot{},
 		loans:   map[string]loan{},
 		runs:    map[AttemptID]*run{},
+		pinned:  map[AttemptID]*job{},
 	}
 	return s, s.Configure(cfg)
 }

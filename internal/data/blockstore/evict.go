@@ -1,9 +1,11 @@
 package blockstore
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
+	"iter"
 	"os"
 	"path/filepath"
 	"time"
@@ -28,18 +30,26 @@ func (s *Store) Rank(ranks []*api.Ranked, reset bool) {
 			if rank == api.Rank_RANK_PINNED {
 				s.heldOver[id] = struct{}{}
 			}
-			s.requeue(id)
+			s.requeue(id, false)
 		}
 	}
 	for _, r := range ranks {
+		pinned := r.GetRank() == api.Rank_RANK_PINNED
+		reprieve := pinned || needed(r.GetRank()) && !needed(s.ranks[r.GetFile()])
 		if rank := r.GetRank(); rank <= api.Rank_RANK_UNSPECIFIED || int(rank) >= len(s.queues) || rank == api.Rank_RANK_ORDINARY {
 			delete(s.ranks, r.GetFile())
 		} else {
 			s.ranks[r.GetFile()] = rank
 		}
-		s.requeue(r.GetFile())
+		if pinned {
+			delete(s.spared, r.GetFile())
+		}
+		s.requeue(r.GetFile(), reprieve)
 	}
 }
+
+// needed reports whether a rank is of files that jobs wait for, or read.
+func needed(rank api.Rank) bool { return rank > api.Rank_RANK_ORDINARY }
 
 // Unpin gives the files whose pins have outlasted a reset their present ranks.
 func (s *Store) Unpin() {
@@ -47,32 +57,44 @@ func (s *Store) Unpin() {
 	defer s.mu.Unlock()
 	for id := range s.heldOver {
 		delete(s.heldOver, id)
-		s.requeue(id)
+		s.requeue(id, false)
 	}
 }
 
-func (s *Store) requeue(id uint64) {
+// requeue moves a file to its rank. Not every rank reprieves: the leader answers an eviction with a lower one, which may come first.
+func (s *Store) requeue(id uint64, reprieve bool) {
 	if f := s.files[id]; f != nil {
 		for _, seg := range f.segments {
-			if seg != nil {
+			if seg != nil && (seg.fate == kept || reprieve) {
 				s.enqueue(seg)
 			}
 		}
 	}
 }
 
-// enqueue makes seg the most recently used of its rank.
+// heldOverRank is the queue of the files that only an earlier leader has pinned.
+const heldOverRank = api.Rank_RANK_UNSPECIFIED
+
+// enqueue makes seg the most recently used of its rank, and so reprieves it if it was condemned.
 func (s *Store) enqueue(seg *segment) {
 	rank, ok := s.ranks[seg.file.id]
-	if _, pinned := s.heldOver[seg.file.id]; pinned {
-		rank = api.Rank_RANK_PINNED
+	if _, held := s.heldOver[seg.file.id]; held && rank != api.Rank_RANK_PINNED {
+		rank = heldOverRank
 	} else if !ok {
 		rank = api.Rank_RANK_ORDINARY
 	}
-	seg.unlink()
-	head := &s.queues[rank]
-	seg.prev, seg.next = head.prev, head
-	head.prev.next, head.prev = seg, seg
+	if seg.fate != kept {
+		s.uncondemn(seg)
+		s.retell(seg.file)
+	}
+	seg.moveTo(&s.queues[rank])
+}
+
+// moveTo puts g at the end of the list that head heads.
+func (g *segment) moveTo(head *segment) {
+	g.unlink()
+	g.prev, g.next = head.prev, head
+	head.prev.next, head.prev = g, g
 }
 
 func (g *segment) unlink() {
@@ -115,32 +137,93 @@ const (
 	// Urgent also takes the unpinned segments that open files have been read past, so that a file
 	// which is larger than the store passes through in the place of its own blocks.
 	Urgent
-	// Desperate takes anything.
+	// saving is for Reserve. It also takes what is open, and what only an earlier leader has pinned.
+	saving
+	// Desperate takes anything, without asking.
 	Desperate
 )
 
-// makeRoom evicts until so many more bytes fit.
-func (s *Store) makeRoom(bytes int64, need Need) bool {
-	limit := s.limit()
-	evict := func(may func(*segment) bool, ranks ...api.Rank) {
-		for _, rank := range ranks {
-			head := &s.queues[rank]
-			for seg := head.next; seg != head && s.used+bytes > limit; {
-				next := seg.next
-				if seg.writers == 0 && may(seg) {
-					s.drop(seg)
-				}
-				seg = next
+// makeRoom evicts, or asks to, until so many more bytes fit.
+func (s *Store) makeRoom(bytes int64, need Need) error {
+	limit := s.limit() - bytes
+	s.chooseVictims(limit-s.awaited, need)
+	if need < saving {
+		limit -= s.awaited
+	}
+	if !s.mustAsk(need) {
+		for s.used > limit && s.leaving > 0 {
+			if s.patience > 0 {
+				s.unasked += s.condemned.next.size()
+			}
+			s.drop(s.condemned.next)
+		}
+	}
+	switch {
+	case s.used <= limit:
+		return nil
+	case s.used-s.leaving <= limit:
+		return ErrEvicting
+	}
+	return ErrNoRoom
+}
+
+// chooseVictims condemns segments until the rest fit in limit.
+func (s *Store) chooseVictims(limit int64, need Need) {
+	ranks := [...]api.Rank{
+		api.Rank_RANK_SCANNED_ONCE, api.Rank_RANK_HELD_ELSEWHERE, api.Rank_RANK_ORDINARY,
+		api.Rank_RANK_WANTED, api.Rank_RANK_NEEDED_SOON, heldOverRank, api.Rank_RANK_PINNED,
+	}
+	unwanted, unpinned, unproven := ranks[:3], ranks[:5], ranks[:6]
+	free := func(seg *segment) bool { return s.spared[seg.file.id].IsZero() }
+	idle := func(seg *segment) bool { return (seg.file.handles == 0 || need >= Urgent && seg.served) && free(seg) }
+	take := func(ranks []api.Rank, may func(*segment) bool) {
+		for seg := range s.candidates(ranks) {
+			if s.used-s.leaving <= limit {
+				return
+			} else if may(seg) {
+				s.condemn(seg)
 			}
 		}
 	}
-	unused := func(seg *segment) bool { return seg.file.handles == 0 || need >= Urgent && seg.served }
-	unpinned := []api.Rank{api.Rank_RANK_SCANNED_ONCE, api.Rank_RANK_HELD_ELSEWHERE, api.Rank_RANK_ORDINARY, api.Rank_RANK_WANTED, api.Rank_RANK_NEEDED_SOON}
-	evict(unused, unpinned...)
-	if need == Desperate {
-		evict(func(*segment) bool { return true }, append(unpinned, api.Rank_RANK_PINNED)...)
+	take(unpinned, idle)
+	if need >= saving {
+		take(unproven, free)
 	}
-	return s.used+bytes <= limit
+	if need == Desperate {
+		take(ranks[:], func(*segment) bool { return true })
+	}
+	// The headroom comes only from what no job waits for, so the planner need not count it.
+	for seg := range s.candidates(unwanted) {
+		if s.used-s.leaving-seg.size() < limit-s.headroom {
+			return
+		} else if seg.file.handles == 0 && free(seg) {
+			s.condemn(seg)
+		}
+	}
+}
+
+// candidates yields the segments of some ranks that are not being written, in the order of eviction.
+func (s *Store) candidates(ranks []api.Rank) iter.Seq[*segment] {
+	return func(yield func(*segment) bool) {
+		for _, rank := range ranks {
+			for seg := range s.queues[rank].list {
+				if seg.writers == 0 && !yield(seg) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// list yields the segments of the list that g heads. Each may be moved or dropped in its turn.
+func (g *segment) list(yield func(*segment) bool) {
+	for seg := g.next; seg != g; {
+		next := seg.next
+		if !yield(seg) {
+			return
+		}
+		seg = next
+	}
 }
 
 func (s *Store) drop(seg *segment) {
@@ -154,7 +237,8 @@ func (s *Store) forget(seg *segment) {
 	f := seg.file
 	seg.dropped = true
 	seg.unlink()
-	s.used -= seg.charge(int64(seg.length))
+	s.uncondemn(seg)
+	s.used -= seg.size()
 	f.segments[seg.first/s.segmentBlocks] = nil
 	f.stored--
 	s.forgetIfEmpty(f)
@@ -181,25 +265,37 @@ func (s *Store) checkFull(err error) error {
 	}
 	s.mu.Lock()
 	s.shrunk, s.shrunkUntil = max(min(s.used, s.limit())*7/8, MinCapacity/2), time.Now().Add(shrinkFor)
-	s.makeRoom(0, Desperate)
+	_ = s.makeRoom(0, Desperate) // what is being written goes later
 	s.mu.Unlock()
 	s.emptyTrash()
 	return fmt.Errorf("%w: %w", ErrNoRoom, err)
 }
 
 // Reserve evicts blocks to make room for bytes that something else keeps on the same disk.
+// It takes pinned ones if the rest are too few, and waits for the leader no longer than Consult says.
 func (s *Store) Reserve(bytes int64) error {
+	defer s.emptyTrash()
 	s.mu.Lock()
-	fits := bytes <= s.limit() && s.makeRoom(bytes, Desperate)
-	if fits {
-		s.used, s.reserved = s.used+bytes, s.reserved+bytes
-	}
-	s.mu.Unlock()
-	s.emptyTrash()
-	if !fits {
+	defer s.mu.Unlock()
+	if bytes > s.limit() {
 		return ErrNoRoom
 	}
-	return nil
+	err := s.makeRoom(bytes, saving)
+	for deadline := time.Now().Add(s.patience); errors.Is(err, ErrEvicting) && time.Now().Before(deadline); {
+		s.awaited += bytes
+		s.mu.Unlock()
+		s.AwaitAnswer(context.Background(), saving)
+		s.mu.Lock()
+		s.awaited -= bytes
+		err = s.makeRoom(bytes, saving)
+	}
+	if err != nil {
+		err = s.makeRoom(bytes, Desperate)
+	}
+	if err == nil {
+		s.used, s.reserved = s.used+bytes, s.reserved+bytes
+	}
+	return err
 }
 
 // Release gives back what Reserve granted.

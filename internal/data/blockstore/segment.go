@@ -27,6 +27,7 @@ type segment struct {
 	held       int16
 	writers    int16
 	dropped    bool
+	fate       fate
 	served     bool   // its last block has been read since it was last written to
 	unseen     bool   // loaded from the index, and not yet found on disk
 	length     int32  // of the file on disk
@@ -43,6 +44,9 @@ func (g *segment) name() string { return fmt.Sprintf(nameFormat, g.file.id, g.fi
 
 // offset is where a placed block's record starts.
 func (g *segment) offset(block int64) int64 { return g.slot(block).place() * stride(g.file.Size) }
+
+// size is what g costs on disk now.
+func (g *segment) size() int64 { return g.charge(int64(g.length)) }
 
 // charge bounds what a segment of the given length costs on disk: its pages, its directory
 // entry, and its index entry three times (twice in the log, once in the log's replacement).

@@ -36,6 +36,9 @@ const (
 // ErrNoRoom says that nothing more can be evicted for now.
 var ErrNoRoom = errors.New("cache has no room")
 
+// ErrEvicting is the ErrNoRoom that will end when the leader allows the evictions that have been asked for.
+var ErrEvicting = fmt.Errorf("%w until the leader answers", ErrNoRoom)
+
 // ErrReplaced ends the reads and writes of a file that turned out to have the wrong hash.
 var ErrReplaced = errors.New("cached copy was replaced")
 
@@ -71,6 +74,7 @@ type Store struct {
 	trash       []string            // evicted and not yet removed
 	dirty       map[uint64]struct{} // files whose blocks changed since the last Changes
 	damaged     int64
+	asking
 }
 
 // file is in Store.files while it has a segment or a Handle.
@@ -101,7 +105,9 @@ func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 		ranks:         map[uint64]api.Rank{},
 		heldOver:      map[uint64]struct{}{},
 		dirty:         map[uint64]struct{}{},
+		asking:        asking{spared: map[uint64]time.Time{}, answered: make(chan struct{})},
 	}
+	s.condemned.prev, s.condemned.next = &s.condemned, &s.condemned
 	for i := range s.queues {
 		s.queues[i].prev, s.queues[i].next = &s.queues[i], &s.queues[i]
 	}
@@ -116,7 +122,7 @@ func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 	if err := s.index.load(); err != nil {
 		return nil, err
 	}
-	s.makeRoom(0, Desperate) // the limit may have been lowered
+	_ = s.makeRoom(0, Desperate) // the limit may have been lowered; nothing is being written, so all can go
 	s.running.Go(s.index.run)
 	s.running.Go(s.sweep)
 	return s, nil
@@ -238,7 +244,7 @@ func (h *Handle) Content() content.File {
 }
 
 // Missing returns the first run of blocks in [from, end) that are not held, cut at the end
-// of its segment. If all are held it returns (end, 0).
+// of its segment. If all are held it returns (end, 0). The caller will count on the blocks that it passes, so they are reprieved.
 func (h *Handle) Missing(from, end int64) (first, count int64) {
 	s := h.store
 	s.mu.Lock()
@@ -247,6 +253,9 @@ func (h *Handle) Missing(from, end int64) (first, count int64) {
 		seg, segmentEnd := h.file.segments[from/s.segmentBlocks], min(s.segmentEnd(from), end)
 		if seg == nil {
 			return from, segmentEnd - from
+		}
+		if seg.fate != kept {
+			s.enqueue(seg)
 		}
 		if !seg.full() {
 			for from < segmentEnd && seg.slot(from).held() {

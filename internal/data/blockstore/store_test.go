@@ -228,7 +228,7 @@ func TestDamagedSecretEmptiesTheStore(t *testing.T) {
 	s = open(t, dir, 1<<30)
 	defer s.Close()
 	s.Retell()
-	if ids, _, _ := s.Changes(10); len(ids) > 0 || f.held(t, s) > 0 {
+	if ids, _, _, _ := s.Changes(10); len(ids) > 0 || f.held(t, s) > 0 {
 		t.Error("blocks that no reader could open are still held")
 	}
 }
@@ -298,7 +298,7 @@ func TestChangesGivesWholeParts(t *testing.T) {
 	f := testFile{7, 128 * block}
 	want := func(parts ...uint64) {
 		t.Helper()
-		if _, got, _ := s.Changes(10); len(got) != len(parts) || len(got) > 0 && got[0] != parts[0] {
+		if _, got, _, _ := s.Changes(10); len(got) != len(parts) || len(got) > 0 && got[0] != parts[0] {
 			t.Fatalf("got parts %x, want %x", got, parts)
 		}
 	}

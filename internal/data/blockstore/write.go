@@ -37,6 +37,7 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 	if seg == nil {
 		seg = s.newSegment(f, first/s.segmentBlocks*s.segmentBlocks, rand.Uint64())
 	}
+	s.enqueue(seg) // a reprieve, before its size changes
 	seg.writers++
 	seg.served = false
 	seg.unseen = false // Prepare makes its file if it is missing, perhaps behind the sweep
@@ -50,16 +51,15 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 		}
 		w.from, w.to = min(w.from, place*stride(f.Size)), max(w.to, place*stride(f.Size)+recordLen(f.Size, i))
 	}
-	if !s.makeRoom(seg.charge(max(w.to, int64(seg.length)))-seg.charge(int64(seg.length)), need) {
+	if err := s.makeRoom(seg.charge(max(w.to, int64(seg.length)))-seg.size(), need); err != nil {
 		w.release()
-		return nil, ErrNoRoom
+		return nil, err
 	}
 	for i := first; i < first+count; i++ {
 		if seg.slot(i) == 0 {
 			s.setSlot(seg, i, slot(seg.placed+1))
 		}
 	}
-	s.enqueue(seg)
 	return w, nil
 }
 
@@ -83,7 +83,7 @@ func (s *Store) setSlot(seg *segment, block int64, to slot) {
 	seg.slots[block-seg.first] = to
 	seg.placed = max(seg.placed, int16(to.place()+1))
 	if end := seg.offset(block) + recordLen(seg.file.Size, block); end > int64(seg.length) {
-		s.used += seg.charge(end) - seg.charge(int64(seg.length))
+		s.used += seg.charge(end) - seg.size()
 		seg.length = int32(end)
 	}
 }

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -26,6 +27,7 @@ type planner struct {
 	parts       map[uint64]uint64 // nil until a snapshot comes
 	unavailable []*api.Unavailable
 	staged      []*api.Staged // as of the last snapshot
+	bound       uint64        // a file that it spares, and never pins
 }
 
 func (r *region) startPlanner() *planner {
@@ -47,10 +49,15 @@ func (p *planner) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 		return &api.TellResponse{NeedSnapshot: true}, nil
 	}
 	p.seq, p.unavailable = req.GetSeq(), append(p.unavailable, req.GetUnavailable()...)
+	resp := &api.TellResponse{}
 	for i, id := range req.GetFiles() {
-		p.parts[id] = req.GetParts()[i]
+		if id == p.bound && slices.Contains(req.GetEvicting(), id) {
+			resp.Spared = append(resp.Spared, id)
+		} else {
+			p.parts[id] = req.GetParts()[i]
+		}
 	}
-	return &api.TellResponse{}, nil
+	return resp, nil
 }
 
 // Orders repeats its last answer until the cache confirms it, as the leader does: a reply may be lost.
@@ -130,6 +137,24 @@ func TestPinnedFileOutlastsAScanAndEvictionIsTold(t *testing.T) {
 	r.read(scanned, pinned, wanted)
 	r.wantSent(0, pinned, wanted, scanned)
 	waittest.Until(t, "word of the eviction", p.knows(ordinary, 0))
+}
+
+func TestStagingAndReadersGoRoundAFileThatTheLeaderSpares(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 8<<20)
+	p := r.startPlanner()
+	bound, staged, scanned := r.add(20*block), []*file{r.add(60 * block), r.add(60 * block), r.add(60 * block)}, r.add(300*block)
+	p.mu.Lock()
+	p.bound = bound.entry.GetId()
+	p.mu.Unlock()
+	r.read(bound)
+	for _, f := range staged {
+		p.stage(content.AllParts, f)
+		waittest.Until(t, "staging", p.knows(f, content.AllParts))
+	}
+	r.read(scanned)
+	waittest.Until(t, "the file to count as warm", p.knows(bound, content.AllParts))
+	r.read(bound)
+	r.wantSent(0, append(staged, bound, scanned)...)
 }
 
 func TestAReaderOutwaitsPinsThatNeverGo(t *testing.T) {

@@ -103,6 +103,10 @@ func (r *reading) await(ctx context.Context) error {
 	run, err := c.claim(r.file, r.entry, r.at, r.end, r.need(), r.tries.failures)
 	if errors.Is(err, blockstore.ErrNoRoom) {
 		r.refused = cmp.Or(r.refused, time.Now())
+		if errors.Is(err, blockstore.ErrEvicting) {
+			c.Blocks.AwaitAnswer(ctx, blockstore.Urgent)
+			return ctx.Err()
+		}
 		return dial.Pause(ctx, 3, c.longestPause())
 	}
 	if r.need() == blockstore.Urgent {

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -126,7 +127,10 @@ func (s *stager) stage(ctx context.Context, o *order, pass func()) error {
 		from, count, parts = content.FirstParts(entry.GetSize(), parts)
 		for end := from + count; from < end; {
 			r, err := s.cache.claim(file, entry, from, end, blockstore.Patient, o.tries.failures)
-			if err != nil {
+			if errors.Is(err, blockstore.ErrEvicting) && ctx.Err() == nil {
+				s.cache.Blocks.AwaitAnswer(ctx, blockstore.Patient)
+				continue
+			} else if err != nil {
 				return err
 			} else if r == nil {
 				break

@@ -116,6 +116,7 @@ func (c *Cache) registerMetrics() {
 	counter("lent_bytes_total", "Bytes sent to other regions' caches.", c.counters.lent.Load)
 	counter("served_bytes_total", "Bytes sent to readers, other caches aside.", c.counters.served.Load)
 	counter("damaged_blocks_total", "Stored blocks that failed their check.", func() int64 { _, n := c.Blocks.Usage(); return n })
+	counter("evicted_unasked_bytes_total", "Bytes evicted without the leader's leave, which may have been a bound job's.", c.Blocks.Unasked)
 	gauge("used_bytes", "Bytes on disk.", func() int64 { n, _ := c.Blocks.Usage(); return n })
 	gauge("capacity_bytes", "The limit on bytes on disk.", func() int64 { return c.capacity })
 	gauge("backlog_bytes", "Bytes from outside the region that readers wait for.", func() int64 { _, n, _ := c.link.load(); return n })

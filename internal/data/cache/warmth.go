@@ -14,9 +14,11 @@ const (
 	// statsEvery is how stale the leader's counters may get while they are changing.
 	statsEvery  = 100 * time.Millisecond
 	callTimeout = 10 * time.Second
+	// leaveTimeout is how long the leader may owe an answer before readers and checkpoints evict without its leave.
+	leaveTimeout = 2 * time.Second
 )
 
-// tell keeps the leader informed of what this cache holds, one message at a time.
+// tell keeps the leader informed of what this cache holds, and asks its leave to evict, one message at a time.
 func (c *Cache) tell(ctx context.Context) error {
 	leader := api.NewWarmthClient(c.node.Control, dial.MatchmakerURL)
 	tick := time.NewTicker(statsEvery)
@@ -34,13 +36,16 @@ func (c *Cache) tell(ctx context.Context) error {
 			req.Staged = c.stager.history()
 		}
 		var more bool
-		req.Files, req.Parts, more = c.Blocks.Changes(tellPage)
+		req.Files, req.Parts, req.Evicting, more = c.Blocks.Changes(tellPage)
 		req.Partial, req.Stats = more && (reset || last.GetPartial()), c.stats()
 		news := reset || last.GetPartial() || len(req.GetFiles()) > 0 || len(req.GetUnavailable()) > 0
 		quiet := time.Since(told)
 		if news || quiet > c.node.Directory().Lease()/6 || quiet > statsEvery/2 && differ(req.GetStats(), last.GetStats()) {
 			resp := persist(ctx, c, 0, leader.Tell, req)
 			reset, last, told = resp.GetNeedSnapshot(), req, time.Now()
+			if resp != nil && !reset {
+				c.Blocks.Settle(resp.GetSpared())
+			}
 		}
 		if !reset && !more {
 			select {

@@ -1,0 +1,49 @@
+package dispatch
+
+import "example.org/tess/internal/control/queue"
+
+// A cache asks before it evicts, and is refused for any file that a live attempt in its region reads. The question
+// and every binding are steps of one loop, so a job is bound either before it, and its files stay, or after it,
+// by a scheduler that knows them to be gone. Nothing rests on when the pins in the cache's orders arrive.
+
+// pinsPerTurn bounds the time that a turn spends on reading the inputs of an earlier leader's attempts.
+const pinsPerTurn = 1000
+
+// judgeEvictions lets c evict from files, so that only some parts of each remain, and returns those that it may not.
+func (r *reign) judgeEvictions(c *cache, files []uint64, remains map[uint64]uint64) (spared []uint64) {
+	if len(files) == 0 || !r.pinInherited(c.region) {
+		return files
+	}
+	for _, file := range files {
+		if r.sched.Spares(c.name, file) {
+			spared = append(spared, file)
+		} else {
+			r.sched.SetWarmth(c.name, file, remains[file])
+		}
+	}
+	return spared
+}
+
+// pinInherited pins for the attempts that an earlier leader bound in a region, and reports whether it has done so for all.
+// That is left until a cache there would evict, since by then most of their pilots have reported.
+func (r *reign) pinInherited(region string) bool {
+	ids := r.inherited[region]
+	for ; len(ids) > 0 && r.pinsLeft > 0; ids = ids[1:] {
+		if a := r.attempts[ids[0]]; a != nil && !r.sched.Pins(a.id) {
+			r.pinsLeft--
+			r.pin(a, r.job(a.id.JobID))
+		}
+	}
+	if r.inherited[region] = ids; len(ids) > 0 {
+		return false
+	}
+	delete(r.inherited, region)
+	return true
+}
+
+// pin keeps the inputs of a, whose job is j, until the log has ended it.
+func (r *reign) pin(a *attempt, j *queue.Job) {
+	if j != nil {
+		r.sched.Pin(a.pilot.region, r.taskSpec(a.task), a.spec(j))
+	}
+}

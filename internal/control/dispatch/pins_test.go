@@ -1,0 +1,155 @@
+package dispatch_test
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/blockstore"
+	"example.org/tess/internal/data/cache"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/dial"
+)
+
+// teller plays a cache that holds file 1, and never takes its orders.
+type teller struct {
+	g      *grid
+	client api.WarmthClient
+	seq    uint64
+}
+
+func (c *teller) tell(req *api.TellRequest) *api.TellResponse {
+	c.seq++
+	req.Incarnation, req.Seq, req.Stats = 7, c.seq, &api.CacheStats{CapacityBytes: 1 << 30}
+	return must(dial.Retry(c.g.t.Context(), time.Second, c.client.Tell, req))
+}
+
+func (c *teller) snapshot() {
+	c.tell(&api.TellRequest{Reset_: true, Files: []uint64{1}, Parts: []uint64{content.AllParts}})
+}
+
+// mayEvict asks to evict file 1.
+func (c *teller) mayEvict() bool {
+	resp := c.tell(&api.TellRequest{Files: []uint64{1}, Parts: []uint64{0}, Evicting: []uint64{1}})
+	if resp.NeedSnapshot {
+		c.snapshot()
+		return c.mayEvict()
+	}
+	return !slices.Contains(resp.Spared, 1)
+}
+
+func (g *grid) holdsFile() bool {
+	return g.WarmBytes(g.t.Context(), []uint64{1}, []int64{fileSize})["r0"] == fileSize
+}
+
+func boundOnWarmFile(t *testing.T, settings *api.Settings) (*grid, *teller, *pilot, *api.Binding) {
+	g := start(t, settings)
+	g.register("warm")
+	c, p := &teller{g: g, client: g.cache()}, g.pilot("p")
+	c.snapshot()
+	g.submit(1, 1)
+	return g, c, p, p.take()
+}
+
+func TestABoundJobsFileIsSparedAndStaysWarm(t *testing.T) {
+	g, c, p, b := boundOnWarmFile(t, nil)
+	if c.mayEvict() || !g.holdsFile() {
+		t.Fatal("the file of a bound job may go, or counts as gone")
+	}
+	p.succeed(b, "a", "b")
+	if c.seq--; c.mayEvict() {
+		t.Fatal("a repeat of the question got another answer")
+	}
+	if !c.mayEvict() || g.holdsFile() {
+		t.Error("the file must stay, or counts as warm, after its job has ended")
+	}
+}
+
+func TestANewLeaderSparesForAttemptsWhosePilotsHaveNotReported(t *testing.T) {
+	g, c, p, b := boundOnWarmFile(t, nil)
+	g.depose()
+	g.elect()
+	if c.mayEvict() {
+		t.Fatal("the file of a job that the last leader bound may go")
+	}
+	p.sync(holding(b))
+	p.succeed(b, "a", "b")
+	if !c.mayEvict() {
+		t.Error("the file must stay after its job has ended")
+	}
+}
+
+func TestASilentPilotsFilesAreSparedUntilItsAttemptIsGivenUp(t *testing.T) {
+	g, c, _, b := boundOnWarmFile(t, &api.Settings{LeaseS: 0.3})
+	g.eventually("the file may go", c.mayEvict)
+	if j := g.job(b.Id.Task); !j.Waiting {
+		t.Errorf("the file may go while its job is %s", j.State)
+	}
+}
+
+func TestAFileThatWasSentForIsSparedUntilItHasBeenToldOf(t *testing.T) {
+	g, client, _, _ := stagingFor(t)
+	c := &teller{g: g, client: client, seq: 1}
+	if c.mayEvict() {
+		t.Fatal("the order would be lost")
+	}
+	c.tell(&api.TellRequest{Files: []uint64{1}, Parts: []uint64{1}})
+	if !c.mayEvict() {
+		t.Error("a file that is only needed must stay")
+	}
+}
+
+// The cache is real, and its pins are held up for good.
+func TestABoundJobsBlocksOutlastAPinThatIsLate(t *testing.T) {
+	g := startBehind(t, nil, func(h http.Handler) http.Handler {
+		return http.HandlerFunc(func(w http.ResponseWriter, req *http.Request) {
+			if !strings.HasSuffix(req.URL.Path, "/Orders") {
+				h.ServeHTTP(w, req)
+				return
+			}
+			_, _ = io.Copy(io.Discard, req.Body)
+			<-req.Context().Done()
+		})
+	})
+	const capacity = 8 << 20
+	n := g.Join(&api.Node{Name: "cache", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: capacity}, "")
+	c := must(cache.New(n, cache.Config{Capacity: capacity}))
+	g.Run(n, func(ctx context.Context) error { return c.Serve(ctx) })
+	g.Settle(n, g.relay)
+
+	file, blocks := content.File{Size: fileSize, Hash: content.Hash{1}}, content.Blocks(fileSize)
+	// fill stores what is missing of a file, as a reader's run would, and returns how many blocks that was.
+	fill := func(id uint64) (missed int64) {
+		h := c.Blocks.File(id, file)
+		defer h.Close()
+		for first, count := h.Missing(0, blocks); count > 0; first, count = h.Missing(first, blocks) {
+			var w *blockstore.Writer
+			g.eventually("there is room", func() bool { w, _ = h.Place(first, count, blockstore.Urgent); return w != nil })
+			err := w.Prepare()
+			for i := first; i < first+count && err == nil; i++ {
+				err = w.Put(file, content.Block{Index: i, Proof: make([]byte, content.ProofLen(fileSize)), Data: make([]byte, content.BlockSize)})
+			}
+			w.Close()
+			missed += must(count, err)
+		}
+		return missed
+	}
+	g.register("warm")
+	fill(1)
+	g.submit(1, 1)
+	g.pilot("p").take()
+	for id := range uint64(2 * capacity / fileSize) {
+		fill(2 + id)
+	}
+	if err := c.Blocks.Reserve(cache.CheckpointLimit(capacity)); err != nil {
+		t.Fatal(err)
+	}
+	if missed := fill(1); missed > 0 {
+		t.Errorf("%d blocks of a bound job were evicted", missed)
+	}
+}

@@ -1,0 +1,63 @@
+package schedule
+
+// Pin keeps in a region the inputs of an attempt that is live in the log, but that no pilot which takes work is known to run:
+// an earlier leader bound it, or its pilot has gone silent. That lasts until Unpin, whatever else becomes of the attempt.
+func (s *Scheduler) Pin(region string, t Task, spec Job) {
+	if s.pinned[spec.ID] == nil {
+		s.pinned[spec.ID] = s.boundJob(t, spec, func(j *job) {
+			j.ranIn = s.region(region)
+			s.policy.pin(j, j.ranIn)
+		})
+	}
+}
+
+// Unpin undoes Pin, if it was called.
+func (s *Scheduler) Unpin(id AttemptID) {
+	if j := s.pinned[id]; j != nil {
+		delete(s.pinned, id)
+		s.policy.unpin(j, j.ranIn)
+	}
+}
+
+// Pins reports whether an attempt's inputs have been seen to, by its running or by Pin.
+func (s *Scheduler) Pins(id AttemptID) bool {
+	r := s.runs[id]
+	return r != nil && r.job.ranIn != nil || s.pinned[id] != nil
+}
+
+// Spares reports whether a declared cache must keep a file, whatever rank it has been told so far:
+// an attempt in its region reads it, or it was sent for and has yet to be heard of and ranked.
+func (s *Scheduler) Spares(cacheName string, id uint64) bool {
+	c, f := s.caches[cacheName], s.files[id]
+	if c == nil || f == nil {
+		return false
+	}
+	least := f.find(c.region).least()
+	return least == Pinned || least == NeededSoon && c.files[id] == nil
+}
+
+func (p *planner) pin(j *job, r *region) {
+	j.passes = p.overflows(j, r)
+	for _, in := range j.inputs {
+		in.file.stake(r).count(j, 1)
+		p.activate(in.file)
+		if !j.passes {
+			p.rank(in.file, r, Pinned)
+			p.setAside(in.file, r, p.appetite(j))
+		}
+	}
+}
+
+func (p *planner) unpin(j *job, r *region) {
+	tight := r.tight() // then the link may be waiting for the room
+	if r.refused {
+		r.refused = false
+		r.stir()
+	}
+	for _, in := range j.inputs {
+		in.file.stake(r).count(j, -1)
+		if p.giveBack(in.file, r); tight {
+			p.rerank(in.file)
+		}
+	}
+}

@@ -1,0 +1,147 @@
+package blockstore
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"time"
+
+	"example.org/tess/api"
+)
+
+// The leader binds a job on the warmth that it has heard of, and the job's pin takes a message to arrive. So a store that
+// consults a leader evicts in two steps. It condemns a segment, and Changes asks for it. The leader either spares the
+// file, because a bound job reads it, or stops counting the segment as warm, in one step between two bindings. Only
+// then does Settle drop the segment. Until then it can be read, and any use of it is a reprieve: the job that
+// uses it may have been bound after the leader answered.
+
+// A fate is how far a segment is on its way out.
+type fate uint8
+
+const (
+	kept fate = iota
+	condemned
+	asked // for, in the last Changes
+)
+
+const (
+	// A 128th of a store, up to maxHeadroom, is freed before it is needed, so that most writes wait for no answer.
+	headroomShare = 128
+	maxHeadroom   = 4 << 30
+	// spareFor is how long a file that the leader has spared is passed over, unless its pin arrives.
+	spareFor = time.Second
+)
+
+// asking is the part of a Store that waits on the leader. It is guarded by Store.mu.
+type asking struct {
+	patience time.Duration // 0 if there is no leader to ask
+	headroom int64
+
+	condemned segment // heads a list, oldest first
+	leaving   int64   // their sizes
+	awaited   int64   // what calls of Reserve are waiting for
+	unasked   int64   // bytes that were evicted without leave
+	// unanswered is since when the leader has owed an answer; zero if it owes none.
+	unanswered time.Time
+	answered   chan struct{} // closed and replaced by each Settle
+	// spared holds since when. Only Settle forgets them, so they last through an outage.
+	spared map[uint64]time.Time
+}
+
+// Consult makes evictions wait for the leader's leave from now on. Once the leader has
+// owed an answer for patience, and until it gives one, only Patient writes do.
+func (s *Store) Consult(patience time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.patience, s.headroom = patience, min(s.capacity/headroomShare, maxHeadroom)
+}
+
+// Unasked returns how many bytes have been evicted without the leader's leave since Consult.
+func (s *Store) Unasked() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.unasked
+}
+
+func (s *Store) mustAsk(need Need) bool {
+	silent := !s.unanswered.IsZero() && time.Since(s.unanswered) >= s.patience
+	return s.patience > 0 && need != Desperate && (need == Patient || !silent)
+}
+
+func (s *Store) condemn(seg *segment) {
+	seg.fate = condemned
+	seg.moveTo(&s.condemned)
+	s.leaving += seg.size()
+	s.markDirty(seg.file)
+	if s.unanswered.IsZero() {
+		s.unanswered = time.Now()
+	}
+}
+
+// uncondemn takes seg off the account of what is leaving, whether it stays or has left.
+func (s *Store) uncondemn(seg *segment) {
+	if seg.fate != kept {
+		seg.fate = kept
+		s.leaving -= seg.size()
+	}
+}
+
+// ask marks f's condemned segments as asked for, and reports whether it has any. unask undoes that.
+func (f *file) ask() bool { return f.changeFates(condemned, asked) }
+func (f *file) unask()    { f.changeFates(asked, condemned) }
+
+func (f *file) changeFates(from, to fate) (changed bool) {
+	for _, seg := range f.segments {
+		if seg != nil && seg.fate == from {
+			seg.fate, changed = to, true
+		}
+	}
+	return changed
+}
+
+// Settle takes the leader's answer to the last Changes. It evicts what that asked for, except from the files that were spared.
+func (s *Store) Settle(spared []uint64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	now := time.Now()
+	maps.DeleteFunc(s.spared, func(_ uint64, since time.Time) bool { return now.Sub(since) > spareFor })
+	stays := map[uint64]bool{}
+	for _, id := range spared {
+		stays[id] = true
+		if s.ranks[id] != api.Rank_RANK_PINNED {
+			s.spared[id] = now
+		}
+		s.retell(cmp.Or(s.files[id], &file{id: id})) // the leader has ignored its parts, even if it has gone since
+	}
+	for seg := range s.condemned.list {
+		if stays[seg.file.id] {
+			s.enqueue(seg)
+		} else if seg.fate == asked {
+			s.drop(seg)
+		}
+	}
+	if s.unanswered = now; s.leaving == 0 {
+		s.unanswered = time.Time{}
+	}
+	close(s.answered)
+	s.answered = make(chan struct{})
+}
+
+// AwaitAnswer returns when a write that met ErrEvicting is worth trying again, or ctx has ended.
+func (s *Store) AwaitAnswer(ctx context.Context, need Need) {
+	s.mu.Lock()
+	answered, since, patience := s.answered, s.unanswered, s.patience
+	s.mu.Unlock()
+	if since.IsZero() {
+		return
+	}
+	if need != Patient {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, since.Add(patience))
+		defer cancel()
+	}
+	select {
+	case <-answered:
+	case <-ctx.Done():
+	}
+}
