@@ -1,10 +1,12 @@
 package desk_test
 
 import (
+	"encoding/json"
 	"fmt"
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -26,9 +28,11 @@ func (g grid) addFiles(name string, n int) {
 	must(g.Admin.AddFiles(g.Context(), name, files))(g)
 }
 
-// leaderMB reads a field of the leader's /proc status.
-func (g grid) leaderMB(field string) float64 {
-	status := must(os.ReadFile(fmt.Sprintf("/proc/%d/status", g.Process(g.leader()).PID)))(g)
+func (g grid) leaderMB(field string) float64 { return g.megabytes(g.leader(), field) }
+
+// megabytes reads a field of a node's /proc status.
+func (g grid) megabytes(name, field string) float64 {
+	status := must(os.ReadFile(fmt.Sprintf("/proc/%d/status", g.Process(name).PID)))(g)
 	return must(strconv.ParseFloat(string(regexp.MustCompile(field + `:\s*(\d+)`).FindSubmatch(status)[1]), 64))(g) / 1024
 }
 
@@ -66,26 +70,53 @@ func BenchmarkDeepQueue(b *testing.B) {
 	}
 }
 
+// term is the highest that any matchmaker has.
+func (g grid) term() (term uint64) {
+	for line := range strings.Lines(g.Run("admin", "quorum", "--json")) {
+		var member struct{ Term uint64 }
+		if err := json.Unmarshal([]byte(line), &member); err != nil {
+			g.Fatal(err)
+		}
+		term = max(term, member.Term)
+	}
+	return term
+}
+
 // BenchmarkOverload has 2,000 callers submit tasks of 1,000 listed jobs as fast as they can to a queue that takes
-// 400,000, while another user's short jobs run.
+// 400,000, while another user's short jobs run. Each flooding user has one connection and an equal part of the limit.
 func BenchmarkOverload(b *testing.B) {
-	g := start(b, func(s *api.Settings) { s.MaxQueuedPerUser = 400_000 })
+	for _, users := range []int{1, 200} {
+		b.Run(fmt.Sprint("users=", users), func(b *testing.B) { overload(b, users) })
+	}
+}
+
+func overload(b *testing.B, users int) {
+	g := start(b, func(s *api.Settings) { s.MaxQueuedPerUser = uint64(400_000 / users) })
 	spec := parked(count(0, "true"))
 	for job := range 1000 {
 		spec.Jobs = append(spec.Jobs, &api.JobSpec{Args: []string{fmt.Sprintf("%0100d", job)}})
 	}
-	flood := g.user("flood").WithPatience(0)
+	floods := make([]*client.Client, users)
+	for i := range floods {
+		cfg := g.Config
+		cfg.Token = g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: fmt.Sprint("flood", i)})
+		floods[i] = must(client.New(cfg))(b).WithPatience(0)
+		defer floods[i].Close()
+	}
+	term := g.term()
 	var accepted, refused, other atomic.Int64
 	var stop atomic.Bool
 	var wg sync.WaitGroup
-	for range 2000 {
+	for i := range 2000 {
 		wg.Go(func() {
 			for !stop.Load() {
-				_, err := flood.Submit(b.Context(), client.Submission{Spec: spec})
+				_, err := floods[i%users].Submit(b.Context(), client.Submission{Spec: spec})
 				if _, timed := client.RetryAfter(err); timed {
 					refused.Add(1)
 				} else if err != nil {
-					other.Add(1)
+					if other.Add(1) <= 3 {
+						b.Log(err)
+					}
 				} else {
 					accepted.Add(1)
 				}
@@ -104,5 +135,12 @@ func BenchmarkOverload(b *testing.B) {
 	b.ReportMetric(float64(accepted.Load()), "accepted")
 	b.ReportMetric(float64(refused.Load()), "refused")
 	b.ReportMetric(float64(other.Load()), "other-errors")
-	b.ReportMetric(g.leaderMB("VmHWM"), "peak-MB")
+	b.ReportMetric(float64(g.term()-term), "elections")
+	var peak float64
+	for _, p := range g.Processes() {
+		if p.Role == "matchmaker" {
+			peak = max(peak, g.megabytes(p.Name, "VmHWM"))
+		}
+	}
+	b.ReportMetric(peak, "peak-MB")
 }
