@@ -21,7 +21,7 @@ type Heart struct {
 // server whose disk hangs counts as frozen too, and it then fails the reading of the
 // request, so that a frozen client holds no room. Call Stop before touching w.
 func Beat(w http.ResponseWriter, patience time.Duration) *Heart {
-	const beatsPerPatience, stuck = 4, 4 * stuckAfter
+	const beatsPerPatience, stuck = 4, 4 * StuckAfter
 	h, still := &Heart{}, 0
 	h.mu.Lock()
 	defer h.mu.Unlock()

@@ -26,9 +26,9 @@ var ErrSilent = errors.New("no sign of life")
 // through at first. Its floor keeps a busy machine from looking frozen.
 func Patience(lease time.Duration) time.Duration { return max(lease/20, time.Second) }
 
-// A request that itself shows no progress for this many patiences has failed,
+// StuckAfter is for how many patiences a request may itself show no progress,
 // however lively its server is otherwise.
-const stuckAfter = 20
+const StuckAfter = 20
 
 // Client sends requests and remembers which servers have lately failed.
 type Client struct {
@@ -191,7 +191,7 @@ func (w *watch) expire() {
 	if !w.running {
 		return
 	}
-	if w.excused++; w.excused < stuckAfter && w.heard != w.server.heard.Load() {
+	if w.excused++; w.excused < StuckAfter && w.heard != w.server.heard.Load() {
 		w.wind()
 		return
 	}

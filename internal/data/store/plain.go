@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/data/store/shelf"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/node"
 )
 
 // filePath is for callers, such as curl, that know nothing of parcels or of which store has what.
@@ -80,11 +81,11 @@ func reply(w http.ResponseWriter, err error, result func() proto.Message) {
 
 // putFile stores the request's body as an object of one member.
 func (s *server) putFile(w http.ResponseWriter, r *http.Request) {
-	upload, err := s.storeBody(r)
+	upload, err := s.storeBody(r, node.Unstalled(w, r, pulse.StuckAfter*s.patience()))
 	reply(w, err, func() proto.Message { return upload })
 }
 
-func (s *server) storeBody(r *http.Request) (*api.Upload, error) {
+func (s *server) storeBody(r *http.Request, body io.Reader) (*api.Upload, error) {
 	object, name := r.URL.Query().Get("object"), r.URL.Query().Get("name")
 	if object == "" || !fs.ValidPath(name) {
 		return nil, refuse(http.StatusBadRequest, "want ?object=OBJECT&name=FILE")
@@ -93,7 +94,7 @@ func (s *server) storeBody(r *http.Request) (*api.Upload, error) {
 		return nil, err
 	}
 	// A manifest comes before its files, so the body has to be hashed first.
-	spool, err := s.spool(r)
+	spool, err := s.spool(r, body)
 	defer os.Remove(spool)
 	if err != nil {
 		return nil, err
@@ -106,7 +107,7 @@ func (s *server) storeBody(r *http.Request) (*api.Upload, error) {
 	return &api.Upload{Stored: stored, Manifest: p.Proto()}, err
 }
 
-func (s *server) spool(r *http.Request) (string, error) {
+func (s *server) spool(r *http.Request, body io.Reader) (string, error) {
 	usage, err := s.shelf.Usage()
 	if err != nil {
 		return "", err
@@ -122,7 +123,7 @@ func (s *server) spool(r *http.Request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	n, err := io.Copy(f, io.LimitReader(r.Body, limit+1))
+	n, err := io.Copy(f, io.LimitReader(body, limit+1))
 	if n > limit {
 		err = excess
 	}
