@@ -109,7 +109,7 @@ func overload(b *testing.B, users int) {
 	var wg sync.WaitGroup
 	for i := range 2000 {
 		wg.Go(func() {
-			for !stop.Load() {
+			for !stop.Load() && b.Context().Err() == nil {
 				_, err := floods[i%users].Submit(b.Context(), client.Submission{Spec: spec})
 				if _, timed := client.RetryAfter(err); timed {
 					refused.Add(1)

@@ -18,6 +18,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/node"
 	"example.org/tess/internal/units"
 )
 
@@ -29,7 +30,8 @@ import (
 const (
 	bodyBudget        = 4 * api.MaxRequest
 	bodyBudgetPerUser = api.MaxRequest + 8<<20
-	leastBody         = 32 << 10 // stands for the rest of what a waiting request holds
+	leastBody         = 32 << 10    // stands for the rest of what a waiting request holds
+	bodyStall         = time.Minute // after which a caller that sends nothing loses its room
 
 	workBudget   = 2 * api.MaxRequest // in decompressed bytes
 	leastWork    = workBudget / 256
@@ -53,6 +55,7 @@ type gate struct {
 type visitor struct {
 	bodies int64
 	turns  *semaphore.Weighted
+	next   *semaphore.Weighted // held by its one request that waits for gate.work, so that users take turns there
 }
 
 func newGate() *gate {
@@ -69,7 +72,7 @@ func (g *gate) hold(user string, size int64) (v *visitor, leave func()) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if v = g.users[user]; v == nil {
-		v = &visitor{turns: semaphore.NewWeighted(turnsPerUser)}
+		v = &visitor{turns: semaphore.NewWeighted(turnsPerUser), next: semaphore.NewWeighted(1)}
 	}
 	if g.bodies+size > bodyBudget || v.bodies+size > bodyBudgetPerUser {
 		return nil, nil
@@ -98,7 +101,7 @@ func (g *gate) pass(h http.Handler, w http.ResponseWriter, r *http.Request) erro
 	}
 	defer leave()
 	body := bytes.NewBuffer(make([]byte, 0, max(r.ContentLength, 0)+bytes.MinRead))
-	if _, err := body.ReadFrom(io.LimitReader(r.Body, api.MaxRequest+1)); err != nil {
+	if _, err := body.ReadFrom(io.LimitReader(node.Unstalled(w, r, bodyStall), api.MaxRequest+1)); err != nil {
 		return err
 	}
 	if r.Body, size = io.NopCloser(body), int64(body.Len()); r.Header.Get("Content-Encoding") != "" {
@@ -112,7 +115,11 @@ func (g *gate) pass(h http.Handler, w http.ResponseWriter, r *http.Request) erro
 		return busy()
 	}
 	defer v.turns.Release(1)
-	if g.work.Acquire(ctx, size) != nil {
+	if v.next.Acquire(ctx, 1) != nil {
+		return busy()
+	}
+	err := g.work.Acquire(ctx, size)
+	if v.next.Release(1); err != nil {
 		return busy()
 	}
 	defer g.work.Release(size)

@@ -3,12 +3,16 @@ package desk
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
@@ -56,4 +60,64 @@ func TestAFloodIsBoundedLeavesNoBodyUnreadAndLetsOthersPass(t *testing.T) {
 	})
 }
 
+// Each request is at work for 150 ms, so a newcomer that waited behind all the others would be refused.
+func TestANewcomerWaitsForOneRequestOfEachUserWhoFloods(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const users = 400
+		g := newGate()
+		send := func(user string) error {
+			r := httptest.NewRequestWithContext(auth.WithCaller(t.Context(), &api.Claims{Name: user}), http.MethodPost, "/", strings.NewReader("x"))
+			return g.pass(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(150 * time.Millisecond) }), httptest.NewRecorder(), r)
+		}
+		var flood sync.WaitGroup
+		defer flood.Wait()
+		for i := range users * turnsPerUser {
+			flood.Go(func() { _ = send(strconv.Itoa(i % users)) })
+		}
+		synctest.Wait()
+		if err := send("newcomer"); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 var errWaiting = errors.New("still waiting")
+
+// pipeWriter answers a request whose body comes through conn.
+type pipeWriter struct {
+	http.ResponseWriter
+	conn net.Conn
+}
+
+func (w pipeWriter) SetReadDeadline(t time.Time) error { return w.conn.SetReadDeadline(t) }
+
+func TestFrozenCallersDoNotKeepTheGateShutAndSlowOnesPass(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g := newGate()
+		send := func(user string, write func(net.Conn)) error {
+			near, far := net.Pipe()
+			t.Cleanup(func() { far.Close() })
+			go write(far)
+			r := httptest.NewRequestWithContext(auth.WithCaller(t.Context(), &api.Claims{Name: user}), http.MethodPost, "/", near)
+			return g.pass(http.NotFoundHandler(), pipeWriter{httptest.NewRecorder(), near}, r)
+		}
+		slowly := func(c net.Conn) {
+			for range 5 {
+				time.Sleep(bodyStall / 2)
+				_, _ = c.Write([]byte("x")) // pass reports what fails
+			}
+			c.Close()
+		}
+		for user := range bodyBudget / api.MaxRequest {
+			go func() { _ = send(strconv.Itoa(user), func(net.Conn) {}) }()
+		}
+		synctest.Wait()
+		if err := send("other", func(net.Conn) {}); !errors.Is(err, record.ErrFull) {
+			t.Errorf("with the gate full of frozen callers: %v", err)
+		}
+		time.Sleep(bodyStall + time.Second)
+		if err := send("other", slowly); err != nil {
+			t.Error(err)
+		}
+	})
+}
