@@ -50,13 +50,20 @@ func (s *Service) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 	if len(req.GetFiles()) > 1000 {
 		defer s.oneAtATime(ctx)()
 	}
-	return ask(ctx, s, func(r *reign) *api.TellResponse {
+	resp, err := ask(ctx, s, func(r *reign) *api.TellResponse {
 		c := r.cache(auth.Caller(ctx))
 		if !r.tell(c, req) {
 			return &api.TellResponse{NeedSnapshot: true}
 		}
 		return &api.TellResponse{Spared: c.spared}
 	})
+	if err == nil && !resp.GetNeedSnapshot() && len(resp.GetSpared()) < len(req.GetEvicting()) {
+		// One that has been deposed, and has yet to find out, does not know what its successor has bound.
+		if err := s.cfg.Log.Barrier(ctx); err != nil {
+			return nil, unavailable(err)
+		}
+	}
+	return resp, err
 }
 
 func (r *reign) cache(caller *api.Claims) *cache {

@@ -6,14 +6,20 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/dispatch"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cache"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/waittest"
 )
 
 // teller plays a cache that holds file 1, and never takes its orders.
@@ -81,6 +87,28 @@ func TestANewLeaderSparesForAttemptsWhosePilotsHaveNotReported(t *testing.T) {
 	p.succeed(b, "a", "b")
 	if !c.mayEvict() {
 		t.Error("the file must stay after its job has ended")
+	}
+}
+
+func TestALeaderThatHasBeenDeposedUnawaresAllowsNoEviction(t *testing.T) {
+	t.Parallel()
+	q := queue.New()
+	log := must(replica.Start(replica.Config{Dir: t.TempDir(), Name: "old", Address: "127.0.0.1:0", Machines: map[byte]replica.Machine{queue.Tag: q}}))
+	defer log.Close() // it is in no group, so no quorum confirms it
+	s := dispatch.New(dispatch.Config{Node: nodetest.New(t, nil).Matchmaker, Log: log, Queue: q, Nodes: func() []*api.NodeState { return nil }})
+	ctx, depose := context.WithCancel(t.Context())
+	var leading sync.WaitGroup
+	leading.Go(func() { s.Lead(ctx) })
+	defer leading.Wait()
+	defer depose()
+	waittest.Until(t, "the reign to take a snapshot", func() bool {
+		_, err := s.Tell(ctx, &api.TellRequest{Incarnation: 7, Seq: 1, Reset_: true, Files: []uint64{1}, Parts: []uint64{content.AllParts}})
+		return err == nil
+	})
+	for range 2 { // a repeat is no different
+		if resp, err := s.Tell(ctx, &api.TellRequest{Incarnation: 7, Seq: 2, Files: []uint64{1}, Parts: []uint64{0}, Evicting: []uint64{1}}); err == nil {
+			t.Fatalf("it answers %v", resp)
+		}
 	}
 }
 
