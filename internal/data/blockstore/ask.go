@@ -5,8 +5,6 @@ import (
 	"context"
 	"maps"
 	"time"
-
-	"example.org/tess/api"
 )
 
 // The leader binds a job on the warmth that it has heard of, and the job's pin takes a message to arrive. So a store that
@@ -28,7 +26,7 @@ const (
 	// A 128th of a store, up to maxHeadroom, is freed before it is needed, so that most writes wait for no answer.
 	headroomShare = 128
 	maxHeadroom   = 4 << 30
-	// spareFor is how long a file that the leader has spared is passed over, unless its pin arrives.
+	// spareFor is how long a file that the leader has spared is passed over, unless it is unpinned.
 	spareFor = time.Second
 )
 
@@ -49,7 +47,7 @@ type asking struct {
 }
 
 // Consult makes evictions wait for the leader's leave from now on. Once the leader has
-// owed an answer for patience, and until it gives one, only Patient writes do.
+// owed an answer for patience, and until it gives one, Reserve does not.
 func (s *Store) Consult(patience time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -63,9 +61,22 @@ func (s *Store) Unasked() int64 {
 	return s.unasked
 }
 
+// Silence returns for how long the leader has owed an answer.
+func (s *Store) Silence() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.silence()
+}
+
+func (s *Store) silence() time.Duration {
+	if s.unanswered.IsZero() {
+		return 0
+	}
+	return time.Since(s.unanswered)
+}
+
 func (s *Store) mustAsk(need Need) bool {
-	silent := !s.unanswered.IsZero() && time.Since(s.unanswered) >= s.patience
-	return s.patience > 0 && need != Desperate && (need == Patient || !silent)
+	return s.patience > 0 && (need < saving || need == saving && s.silence() < s.patience)
 }
 
 func (s *Store) condemn(seg *segment) {
@@ -105,16 +116,12 @@ func (s *Store) Settle(spared []uint64) {
 	defer s.mu.Unlock()
 	now := time.Now()
 	maps.DeleteFunc(s.spared, func(_ uint64, since time.Time) bool { return now.Sub(since) > spareFor })
-	stays := map[uint64]bool{}
 	for _, id := range spared {
-		stays[id] = true
-		if s.ranks[id] != api.Rank_RANK_PINNED {
-			s.spared[id] = now
-		}
+		s.spared[id] = now
 		s.retell(cmp.Or(s.files[id], &file{id: id})) // the leader has ignored its parts, even if it has gone since
 	}
 	for seg := range s.condemned.list {
-		if stays[seg.file.id] {
+		if !s.spared[seg.file.id].IsZero() {
 			s.enqueue(seg)
 		} else if seg.fate == asked {
 			s.drop(seg)
@@ -128,17 +135,12 @@ func (s *Store) Settle(spared []uint64) {
 }
 
 // AwaitAnswer returns when a write that met ErrEvicting is worth trying again, or ctx has ended.
-func (s *Store) AwaitAnswer(ctx context.Context, need Need) {
+func (s *Store) AwaitAnswer(ctx context.Context) {
 	s.mu.Lock()
-	answered, since, patience := s.answered, s.unanswered, s.patience
+	answered, since := s.answered, s.unanswered
 	s.mu.Unlock()
 	if since.IsZero() {
 		return
-	}
-	if need != Patient {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, since.Add(patience))
-		defer cancel()
 	}
 	select {
 	case <-answered:

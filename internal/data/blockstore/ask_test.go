@@ -3,9 +3,12 @@ package blockstore
 import (
 	"errors"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
@@ -94,7 +97,7 @@ func TestAUseOrAPinBeforeTheAnswerIsAReprieve(t *testing.T) {
 	}
 }
 
-func TestASilentLeaderIsWaitedForOnceAndOnlyStagingWaitsOn(t *testing.T) {
+func TestOnlyACheckpointEvictsWhileTheLeaderIsSilent(t *testing.T) {
 	s, f := fullStore(t, time.Hour)
 	wantEvicting(t, f[4].fillAll(s))
 	wantAsked(t, s, 1)
@@ -105,43 +108,71 @@ func TestASilentLeaderIsWaitedForOnceAndOnlyStagingWaitsOn(t *testing.T) {
 	s.mu.Lock()
 	s.unanswered = s.unanswered.Add(-time.Hour)
 	s.mu.Unlock()
-	s.AwaitAnswer(t.Context(), Urgent)
 	wantEvicting(t, f[4].fill(s, 0, 4, Patient))
-	must(t, f[4].fillAll(s))
-	must(t, f[5].fillAll(s))
+	wantEvicting(t, f[4].fillAll(s))
 	must(t, s.Reserve(4*block))
 	if f[1].held(t, s) != 4 {
 		t.Error("a file that was spared has gone, though its pin could not arrive")
 	}
-	if unasked := s.Unasked(); unasked/(4*block) != 3 {
+	if unasked := s.Unasked(); unasked/(4*block) != 1 {
 		t.Errorf("%d bytes count as evicted without leave", unasked)
 	}
 	s.Changes(10)
 	s.Settle(nil)
-	wantEvicting(t, f[0].fillAll(s))
+	if silence := s.Silence(); silence > 0 {
+		t.Errorf("the leader has answered, and counts as silent for %s", silence)
+	}
 }
 
-func TestACheckpointAsksForOldPinsBeforeItTakesLiveOnes(t *testing.T) {
+func TestACheckpointAsksForEachPinnedFileBeforeItTakesABoundJobs(t *testing.T) {
 	s, f := fullStore(t, time.Hour)
 	pin := func(id uint64) *api.Ranked { return &api.Ranked{File: id, Rank: api.Rank_RANK_PINNED} }
 	s.Rank([]*api.Ranked{pin(1), pin(2), pin(3)}, false)
-	s.Rank([]*api.Ranked{pin(1)}, true)
-	f[3].held(t, s)
-	reserved := make(chan error)
-	go func() { reserved <- s.Reserve(4 * block) }()
-	for _, answer := range []struct {
-		asked  uint64
-		spared []uint64
-	}{{2, []uint64{2}}, {3, nil}} {
-		waittest.Until(t, "a question", func() bool { s.mu.Lock(); defer s.mu.Unlock(); return s.leaving > 0 })
-		wantAsked(t, s, answer.asked)
-		s.Settle(answer.spared)
+	s.Rank([]*api.Ranked{pin(1), pin(3)}, true)
+	// reserve plays a leader that is asked for these files in turn, and spares all but 3, whose pin is out of date.
+	reserve := func(asked ...uint64) {
+		reserved := make(chan error, 1)
+		go func() { reserved <- s.Reserve(4 * block) }()
+		for _, id := range asked {
+			waittest.Until(t, "a question", func() bool { return s.Silence() > 0 || len(reserved) > 0 })
+			wantAsked(t, s, id)
+			s.Settle(slices.DeleteFunc([]uint64{id}, func(id uint64) bool { return id == 3 }))
+			s.mu.Lock()
+			for id := range s.spared { // however slow the test is
+				s.spared[id] = time.Now().Add(time.Hour)
+			}
+			s.mu.Unlock()
+		}
+		must(t, <-reserved)
 	}
-	must(t, <-reserved)
-	if f[1].held(t, s)+f[2].held(t, s) != 8 {
+	reserve(2, 1, 3)
+	if f[1].held(t, s)+f[2].held(t, s) != 8 || s.Unasked() > 0 {
 		t.Error("a bound job's file has gone")
 	}
-	must(t, s.Reserve(4*block)) // now there is nothing else, and no reason to wait
+	reserve() // now there is nothing else, and no reason to wait
+}
+
+func TestAFullDiskEvictsOnlyWhatTheLeaderAllows(t *testing.T) {
+	s := open(t, t.TempDir(), 64<<20)
+	defer s.Close()
+	bound, other := testFile{1, 64 * block}, testFile{2, 64 * block}
+	must(t, bound.fillAll(s))
+	must(t, other.fillAll(s))
+	s.Consult(time.Hour)
+	s.allocate = func(*os.File, int64, int64) error { return unix.ENOSPC }
+	if err := (testFile{3, block}).fillAll(s); !errors.Is(err, ErrNoRoom) {
+		t.Fatalf("a write to a full disk: %v", err)
+	}
+	wantAsked(t, s, 1)
+	s.Settle([]uint64{1})
+	s.allocate = allocate
+	wantEvicting(t, testFile{3, block}.fillAll(s))
+	wantAsked(t, s, 2)
+	s.Settle(nil)
+	must(t, testFile{3, block}.fillAll(s))
+	if held := bound.held(t, s); held != 64 {
+		t.Errorf("%d blocks are left of a bound job's file", held)
+	}
 }
 
 func TestHeadroomSavesWritesTheWaitAndTakesNothingThatJobsWant(t *testing.T) {

@@ -36,13 +36,13 @@ func (s *Store) Rank(ranks []*api.Ranked, reset bool) {
 	for _, r := range ranks {
 		pinned := r.GetRank() == api.Rank_RANK_PINNED
 		reprieve := pinned || needed(r.GetRank()) && !needed(s.ranks[r.GetFile()])
+		if !pinned && s.ranks[r.GetFile()] == api.Rank_RANK_PINNED {
+			delete(s.spared, r.GetFile())
+		}
 		if rank := r.GetRank(); rank <= api.Rank_RANK_UNSPECIFIED || int(rank) >= len(s.queues) || rank == api.Rank_RANK_ORDINARY {
 			delete(s.ranks, r.GetFile())
 		} else {
 			s.ranks[r.GetFile()] = rank
-		}
-		if pinned {
-			delete(s.spared, r.GetFile())
 		}
 		s.requeue(r.GetFile(), reprieve)
 	}
@@ -137,10 +137,12 @@ const (
 	// Urgent also takes the unpinned segments that open files have been read past, so that a file
 	// which is larger than the store passes through in the place of its own blocks.
 	Urgent
-	// saving is for Reserve. It also takes what is open, and what only an earlier leader has pinned.
+	// Passing evicts nothing. Its blocks are held in memory, for as long as it has room for them.
+	Passing
+	// saving is for Reserve. It asks for anything that the leader has not just spared, since a pin may be out of date.
 	saving
-	// Desperate takes anything, without asking.
-	Desperate
+	// desperate takes anything, without asking.
+	desperate
 )
 
 // makeRoom evicts, or asks to, until so many more bytes fit.
@@ -173,7 +175,7 @@ func (s *Store) chooseVictims(limit int64, need Need) {
 		api.Rank_RANK_SCANNED_ONCE, api.Rank_RANK_HELD_ELSEWHERE, api.Rank_RANK_ORDINARY,
 		api.Rank_RANK_WANTED, api.Rank_RANK_NEEDED_SOON, heldOverRank, api.Rank_RANK_PINNED,
 	}
-	unwanted, unpinned, unproven := ranks[:3], ranks[:5], ranks[:6]
+	unwanted, unpinned := ranks[:3], ranks[:5]
 	free := func(seg *segment) bool { return s.spared[seg.file.id].IsZero() }
 	idle := func(seg *segment) bool { return (seg.file.handles == 0 || need >= Urgent && seg.served) && free(seg) }
 	take := func(ranks []api.Rank, may func(*segment) bool) {
@@ -187,9 +189,9 @@ func (s *Store) chooseVictims(limit int64, need Need) {
 	}
 	take(unpinned, idle)
 	if need >= saving {
-		take(unproven, free)
+		take(ranks[:], free)
 	}
-	if need == Desperate {
+	if need == desperate {
 		take(ranks[:], func(*segment) bool { return true })
 	}
 	// The headroom comes only from what no job waits for, so the planner need not count it.
@@ -265,14 +267,14 @@ func (s *Store) checkFull(err error) error {
 	}
 	s.mu.Lock()
 	s.shrunk, s.shrunkUntil = max(min(s.used, s.limit())*7/8, MinCapacity/2), time.Now().Add(shrinkFor)
-	_ = s.makeRoom(0, Desperate) // what is being written goes later
+	_ = s.makeRoom(0, Urgent) // what may not go yet goes later
 	s.mu.Unlock()
 	s.emptyTrash()
 	return fmt.Errorf("%w: %w", ErrNoRoom, err)
 }
 
 // Reserve evicts blocks to make room for bytes that something else keeps on the same disk.
-// It takes pinned ones if the rest are too few, and waits for the leader no longer than Consult says.
+// It takes those that the leader spares if the rest are too few, and waits for the leader no longer than Consult says.
 func (s *Store) Reserve(bytes int64) error {
 	defer s.emptyTrash()
 	s.mu.Lock()
@@ -283,14 +285,16 @@ func (s *Store) Reserve(bytes int64) error {
 	err := s.makeRoom(bytes, saving)
 	for deadline := time.Now().Add(s.patience); errors.Is(err, ErrEvicting) && time.Now().Before(deadline); {
 		s.awaited += bytes
+		ctx, cancel := context.WithTimeout(context.Background(), s.patience-s.silence())
 		s.mu.Unlock()
-		s.AwaitAnswer(context.Background(), saving)
+		s.AwaitAnswer(ctx)
+		cancel()
 		s.mu.Lock()
 		s.awaited -= bytes
 		err = s.makeRoom(bytes, saving)
 	}
 	if err != nil {
-		err = s.makeRoom(bytes, Desperate)
+		err = s.makeRoom(bytes, desperate)
 	}
 	if err == nil {
 		s.used, s.reserved = s.used+bytes, s.reserved+bytes

@@ -7,6 +7,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
 )
 
@@ -22,8 +23,13 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 		return nil, 0, ErrReplaced
 	}
 	if seg == nil || !seg.slot(first).held() {
+		records, blocks = s.passage.read(f, first, end, buf)
+		known := f.File
 		s.mu.Unlock()
-		return nil, 0, nil
+		if blocks > 0 {
+			h.deriveKey(known)
+		}
+		return records, blocks, nil
 	}
 	end = min(end, s.segmentEnd(first), first+int64(len(buf))/stride(f.Size))
 	count := int64(1)
@@ -48,9 +54,7 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 		s.discard(seg)
 		return nil, 0, nil
 	}
-	if h.key == (sealed.Key{}) {
-		h.key = sealed.FileKey(s.secret, known)
-	}
+	h.deriveKey(known)
 	var good int64
 	for ; blocks < count; blocks++ {
 		end := good + recordLen(f.Size, first+blocks)
@@ -62,6 +66,12 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 		good = end
 	}
 	return buf[:good], blocks, nil
+}
+
+func (h *Handle) deriveKey(known content.File) {
+	if h.key == (sealed.Key{}) {
+		h.key = sealed.FileKey(h.store.secret, known)
+	}
 }
 
 // Key opens the records that Read has returned.

@@ -74,6 +74,7 @@ type Store struct {
 	trash       []string            // evicted and not yet removed
 	dirty       map[uint64]struct{} // files whose blocks changed since the last Changes
 	damaged     int64
+	passage     passage
 	asking
 }
 
@@ -122,7 +123,8 @@ func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 	if err := s.index.load(); err != nil {
 		return nil, err
 	}
-	_ = s.makeRoom(0, Desperate) // the limit may have been lowered; nothing is being written, so all can go
+	s.openPassage()
+	_ = s.makeRoom(0, desperate) // the limit may have been lowered; nothing is being written, so all can go
 	s.running.Go(s.index.run)
 	s.running.Go(s.sweep)
 	return s, nil
@@ -130,6 +132,7 @@ func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 
 // Close writes what remains of the index. Every Handle must have been closed.
 func (s *Store) Close() {
+	s.passage.idle.Stop()
 	close(s.stop)
 	s.running.Wait()
 }
@@ -250,7 +253,24 @@ func (h *Handle) Missing(from, end int64) (first, count int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for from < end {
-		seg, segmentEnd := h.file.segments[from/s.segmentBlocks], min(s.segmentEnd(from), end)
+		first, count = s.unstored(h.file, from, end)
+		if from, count = s.passage.lacks(h.file, first, first+count); count > 0 {
+			return from, count
+		}
+	}
+	return end, 0
+}
+
+// Unstored is Missing for a caller that wants the blocks on disk: those that are only passing through do not count.
+func (h *Handle) Unstored(from, end int64) (first, count int64) {
+	h.store.mu.Lock()
+	defer h.store.mu.Unlock()
+	return h.store.unstored(h.file, from, end)
+}
+
+func (s *Store) unstored(f *file, from, end int64) (first, count int64) {
+	for from < end {
+		seg, segmentEnd := f.segments[from/s.segmentBlocks], min(s.segmentEnd(from), end)
 		if seg == nil {
 			return from, segmentEnd - from
 		}

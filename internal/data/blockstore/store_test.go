@@ -260,7 +260,6 @@ func TestEvictionFollowsRanksThenUse(t *testing.T) {
 			t.Fatalf("a fill of need %d into a cache that was pinned before a reset: %v", need, err)
 		}
 	}
-	must(t, testFile{200, 4 * block}.fill(s, 0, 4, Desperate))
 	s.Unpin()
 	must(t, testFile{201, 12 * block}.fill(s, 0, 12, Patient))
 }

@@ -16,9 +16,10 @@ import (
 // Writer stores one run of blocks. Its segment is not evicted until it is closed.
 type Writer struct {
 	store        *Store
-	seg          *segment
-	first, count int64
-	from, to     int64 // the range of the segment's file that holds the run
+	file         *file
+	seg          *segment // nil if the run passes through memory
+	first, count int64    // of a run that does, what has yet to come
+	from, to     int64    // the range of the segment's file that holds the run
 	out          *os.File
 	buf          []byte
 	cipher       sealed.Cipher // made with buf
@@ -33,6 +34,12 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 	if f.replaced {
 		return nil, ErrReplaced
 	}
+	if need == Passing {
+		if !s.passage.admit(count) {
+			return nil, ErrNoRoom
+		}
+		return &Writer{store: s, file: f, first: first, count: count}, nil
+	}
 	seg := f.segments[first/s.segmentBlocks]
 	if seg == nil {
 		seg = s.newSegment(f, first/s.segmentBlocks*s.segmentBlocks, rand.Uint64())
@@ -41,7 +48,7 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 	seg.writers++
 	seg.served = false
 	seg.unseen = false // Prepare makes its file if it is missing, perhaps behind the sweep
-	w := &Writer{store: s, seg: seg, first: first, count: count, from: int64(seg.length)}
+	w := &Writer{store: s, file: f, seg: seg, first: first, count: count, from: int64(seg.length)}
 	placed := int64(seg.placed)
 	for i := first; i < first+count; i++ {
 		place := seg.slot(i).place()
@@ -91,7 +98,9 @@ func (s *Store) setSlot(seg *segment, block int64, to slot) {
 // Prepare claims the run's space on disk. Call it before fetching, so that a full disk costs no traffic.
 func (w *Writer) Prepare() (err error) {
 	s := w.store
-	s.emptyTrash()
+	if s.emptyTrash(); w.seg == nil {
+		return nil
+	}
 	if w.out, err = os.OpenFile(filepath.Join(s.segmentDir, w.seg.name()), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
 		err = s.allocate(w.out, w.from, w.to-w.from)
 	}
@@ -110,10 +119,14 @@ func allocate(f *os.File, offset, length int64) error {
 func (w *Writer) Put(file content.File, b content.Block) error {
 	s, seg := w.store, w.seg
 	s.mu.Lock()
-	if seg.file.Hash.IsZero() {
-		seg.file.Hash = file.Hash
+	if w.file.Hash.IsZero() {
+		w.file.Hash = file.Hash
 	}
-	known, offset := seg.file.Hash, seg.offset(b.Index)
+	var offset int64
+	if seg != nil {
+		offset = seg.offset(b.Index)
+	}
+	known := w.file.Hash
 	s.mu.Unlock()
 	if known != file.Hash {
 		return fmt.Errorf("got hash %s for a file known as %s: %w", file.Hash, known, content.ErrCorrupt)
@@ -121,7 +134,15 @@ func (w *Writer) Put(file content.File, b content.Block) error {
 	if w.buf == nil {
 		w.buf, w.cipher = make([]byte, stride(file.Size)), sealed.FileKey(s.secret, file).Cipher()
 	}
-	if _, err := w.out.WriteAt(w.cipher.Seal(w.buf, b), offset); err != nil {
+	record := w.cipher.Seal(w.buf, b)
+	if seg == nil {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		w.count--
+		s.passage.add(w.file, b.Index, record)
+		return nil
+	}
+	if _, err := w.out.WriteAt(record, offset); err != nil {
 		return s.checkFull(err)
 	}
 	s.mu.Lock()
@@ -146,6 +167,10 @@ func (w *Writer) Close() {
 
 func (w *Writer) release() {
 	s, seg := w.store, w.seg
+	if seg == nil {
+		s.passage.coming -= w.count
+		return
+	}
 	seg.writers--
 	switch {
 	case seg.dropped:

@@ -14,6 +14,7 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -53,6 +54,8 @@ type Cache struct {
 	stop    context.CancelFunc
 	filling sync.WaitGroup
 	disk    diskHealth
+	// passed is when a run was last sent through memory; nil if none has been.
+	passed atomic.Pointer[time.Time]
 
 	mu   sync.Mutex
 	runs map[uint64][]*run // by file; they never overlap

@@ -100,6 +100,7 @@ func TestFetchOutlivesItsFirstReader(t *testing.T) {
 func TestSizeLimitHoldsUnderLoad(t *testing.T) {
 	const capacity = 8 << 20
 	r := newRegion(t, longLease, 1, 1, capacity)
+	r.startPlanner()
 	c := r.caches["c0"]
 	var readers sync.WaitGroup
 	for range 24 {
@@ -119,6 +120,7 @@ func TestSizeLimitHoldsUnderLoad(t *testing.T) {
 
 func TestFileLargerThanTheCacheIsFetchedOnce(t *testing.T) {
 	r := newRegion(t, longLease, 1, 1, 4<<20)
+	r.startPlanner()
 	f := r.add(20 << 20)
 	r.read(f)
 	r.wantSent(0, f)

@@ -27,6 +27,7 @@ type run struct {
 	first, end int64
 	failures   int // of the runs before it
 	ticket     ticket
+	passing    bool // its blocks go to memory
 	// launched is closed once the run has had its turn on the link, or needs none.
 	launched chan struct{}
 	launch   func()
@@ -59,7 +60,11 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64,
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	// A run leaves the table only after its blocks are held, so under c.mu a block is never missed in both.
-	first, count := file.Missing(from, end)
+	missing := file.Missing
+	if !urgent {
+		missing = file.Unstored
+	}
+	first, count := missing(from, end)
 	if count == 0 {
 		return nil, nil
 	}
@@ -68,6 +73,8 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64,
 		if r.first <= first && first < r.end {
 			if urgent {
 				c.link.hurry(&r.ticket)
+			} else if r.passing {
+				return nil, blockstore.ErrNoRoom
 			}
 			return r, nil
 		}
@@ -80,7 +87,7 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64,
 		return nil, err
 	}
 	r := &run{
-		entry: entry, want: file.Content(), first: first, end: end, next: first, failures: failures,
+		entry: entry, want: file.Content(), first: first, end: end, next: first, failures: failures, passing: need == blockstore.Passing,
 		ticket: ticket{urgent: urgent}, launched: make(chan struct{}),
 	}
 	r.launch = sync.OnceFunc(func() { close(r.launched) })
@@ -93,13 +100,20 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64,
 }
 
 func (c *Cache) fill(r *run, w *blockstore.Writer) {
-	err := c.diskError(w.Prepare())
+	stored := c.diskError
+	if r.passing { // which says nothing of the disk
+		stored = func(err error) error { return err }
+	}
+	err := stored(w.Prepare())
 	if err == nil {
 		err = c.fetch(r, func(file content.File, b content.Block) error {
 			if err := w.Put(file, b); errors.Is(err, content.ErrCorrupt) {
 				return err
-			} else if err := c.diskError(err); err != nil {
+			} else if err := stored(err); err != nil {
 				return err
+			}
+			if r.passing {
+				c.counters.passed.Add(int64(len(b.Data)))
 			}
 			r.advance(b.Index+1, nil)
 			return nil

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"sync"
 	"testing"
-	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
@@ -155,20 +154,6 @@ func TestStagingAndReadersGoRoundAFileThatTheLeaderSpares(t *testing.T) {
 	waittest.Until(t, "the file to count as warm", p.knows(bound, content.AllParts))
 	r.read(bound)
 	r.wantSent(0, append(staged, bound, scanned)...)
-}
-
-func TestAReaderOutwaitsPinsThatNeverGo(t *testing.T) {
-	const leaseS = 0.2
-	r := newRegion(t, leaseS, 1, 1, 8<<20)
-	p := r.startPlanner()
-	pinned := r.add(300 * block)
-	p.orders <- &api.OrdersResponse{Ranks: []*api.Ranked{{File: pinned.entry.GetId(), Rank: api.Rank_RANK_PINNED}}}
-	p.orders <- &api.OrdersResponse{} // taken only once the last has been obeyed
-	began := time.Now()
-	r.read(pinned)
-	if took := time.Since(began); took.Seconds() < roomLeases*leaseS {
-		t.Errorf("pinned blocks were evicted after only %s", took)
-	}
 }
 
 func TestStagingGoesPastFilesThatCannotCome(t *testing.T) {

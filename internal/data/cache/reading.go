@@ -16,9 +16,6 @@ import (
 // maxVanished is how often a block may come and be found bad or gone before its place on disk is given up.
 const maxVanished = 4
 
-// roomLeases is how long a reader waits for room before it takes any.
-const roomLeases = 5
-
 // reading is one reader's way through blocks [at, end) of a file.
 type reading struct {
 	cache   *Cache
@@ -55,7 +52,7 @@ func (r *reading) next(buf []byte) ([]byte, error) {
 	records, blocks, err := r.file.Read(r.at, r.end, buf)
 	if blocks > 0 {
 		r.at += blocks
-		r.tries, r.vanished = tries{}, 0
+		r.tries, r.vanished, r.refused = tries{}, 0, time.Time{}
 	}
 	return records, err
 }
@@ -68,7 +65,7 @@ func (r *reading) fetchAhead(windows int64) {
 	s, _ := r.cache.stride(r.entry, windows)
 	for r.ahead = max(r.ahead, r.at); r.ahead < min(r.end, r.at+s.depth) && (s.room > 0 || r.ahead <= r.at+s.length); {
 		limit := min(r.end, r.at+s.depth+s.length)
-		run, err := r.cache.claim(r.file, r.entry, r.ahead, limit, blockstore.Urgent, 0)
+		run, err := r.claim(r.ahead, limit, 0)
 		switch {
 		case err != nil:
 			return // await will meet it again if it lasts
@@ -78,15 +75,6 @@ func (r *reading) fetchAhead(windows int64) {
 			r.ahead, s.room = run.end, s.room-(run.end-run.first)
 		}
 	}
-}
-
-// need keeps a reader from evicting running jobs' inputs, since a job that ends frees room.
-// But the jobs may all be waiting, or their pins be out of date, so not for ever.
-func (r *reading) need() blockstore.Need {
-	if !r.refused.IsZero() && time.Since(r.refused) > roomLeases*r.cache.node.Directory().Lease() {
-		return blockstore.Desperate
-	}
-	return blockstore.Urgent
 }
 
 // await returns when the next block is worth another look. Its error ends the read.
@@ -100,18 +88,11 @@ func (r *reading) await(ctx context.Context) error {
 		}
 		r.file.Discard(r.at) // after the pause, by when the run that brought the block has let go of it
 	}
-	run, err := c.claim(r.file, r.entry, r.at, r.end, r.need(), r.tries.failures)
+	run, err := r.claim(r.at, r.end, r.tries.failures)
 	if errors.Is(err, blockstore.ErrNoRoom) {
-		r.refused = cmp.Or(r.refused, time.Now())
-		if errors.Is(err, blockstore.ErrEvicting) {
-			c.Blocks.AwaitAnswer(ctx, blockstore.Urgent)
-			return ctx.Err()
-		}
-		return dial.Pause(ctx, 3, c.longestPause())
+		return r.awaitRoom(ctx, err)
 	}
-	if r.need() == blockstore.Urgent {
-		r.refused = time.Time{}
-	}
+	r.refused = time.Time{}
 	if run == nil || run.first > r.at {
 		return err // the block has come meanwhile
 	}

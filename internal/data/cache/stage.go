@@ -128,7 +128,7 @@ func (s *stager) stage(ctx context.Context, o *order, pass func()) error {
 		for end := from + count; from < end; {
 			r, err := s.cache.claim(file, entry, from, end, blockstore.Patient, o.tries.failures)
 			if errors.Is(err, blockstore.ErrEvicting) && ctx.Err() == nil {
-				s.cache.Blocks.AwaitAnswer(ctx, blockstore.Patient)
+				s.cache.Blocks.AwaitAnswer(ctx)
 				continue
 			} else if err != nil {
 				return err

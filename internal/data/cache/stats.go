@@ -20,7 +20,8 @@ const countersFile = "counters.v1"
 // counters count from the cache's first start.
 type counters struct {
 	origin, staged, store, region, served, lent atomic.Int64
-	fetchingBefore                              float64 // seconds, until this start
+	passed                                      atomic.Int64 // since this start
+	fetchingBefore                              float64      // seconds, until this start
 }
 
 func (c *counters) fetched(from api.Role, bytes int64, urgent bool) {
@@ -117,6 +118,7 @@ func (c *Cache) registerMetrics() {
 	counter("served_bytes_total", "Bytes sent to readers, other caches aside.", c.counters.served.Load)
 	counter("damaged_blocks_total", "Stored blocks that failed their check.", func() int64 { _, n := c.Blocks.Usage(); return n })
 	counter("evicted_unasked_bytes_total", "Bytes evicted without the leader's leave, which may have been a bound job's.", c.Blocks.Unasked)
+	counter("passed_bytes_total", "Bytes that went to readers through memory, since nothing could be evicted for them.", c.counters.passed.Load)
 	gauge("used_bytes", "Bytes on disk.", func() int64 { n, _ := c.Blocks.Usage(); return n })
 	gauge("capacity_bytes", "The limit on bytes on disk.", func() int64 { return c.capacity })
 	gauge("backlog_bytes", "Bytes from outside the region that readers wait for.", func() int64 { _, n, _ := c.link.load(); return n })

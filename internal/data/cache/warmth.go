@@ -14,7 +14,7 @@ const (
 	// statsEvery is how stale the leader's counters may get while they are changing.
 	statsEvery  = 100 * time.Millisecond
 	callTimeout = 10 * time.Second
-	// leaveTimeout is how long the leader may owe an answer before readers and checkpoints evict without its leave.
+	// leaveTimeout is how long the leader may owe an answer before checkpoints evict without its leave.
 	leaveTimeout = 2 * time.Second
 )
 

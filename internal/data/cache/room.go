@@ -1,0 +1,69 @@
+package cache
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"time"
+
+	"example.org/tess/internal/data/blockstore"
+	"example.org/tess/internal/dial"
+)
+
+// A reader never evicts a bound job's blocks. It waits for room, since a job that ends frees some, and a block
+// that is stored is not fetched again. But the jobs may all be waiting, or the leader be gone, so not for ever:
+// its blocks then pass through memory.
+
+const (
+	// roomLeases is how long a reader waits for room.
+	roomLeases = 5
+	// leaderWait is how long readers wait for a leader that does not answer. It outlasts an election.
+	leaderWait = 10 * time.Second
+)
+
+// claim is Cache.claim for a reader.
+func (r *reading) claim(from, end int64, failures int) (*run, error) {
+	c := r.cache
+	run, err := c.claim(r.file, r.entry, from, end, blockstore.Urgent, failures)
+	if !errors.Is(err, blockstore.ErrNoRoom) || !r.hasWaited(err) {
+		return run, err
+	}
+	if !c.passedLately() {
+		c.node.Log.Warn("passing blocks through memory, without keeping them", "reason", err)
+	}
+	c.passed.Store(new(time.Now()))
+	return c.claim(r.file, r.entry, from, end, blockstore.Passing, failures)
+}
+
+// hasWaited reports whether a refusal of room has lasted long enough. One reader's wait counts for
+// those that follow it, or a job that reads a little at a time would wait afresh for each piece.
+func (r *reading) hasWaited(refusal error) bool {
+	c := r.cache
+	switch {
+	case !r.refused.IsZero() && time.Since(r.refused) > c.roomWait():
+		return true
+	case errors.Is(refusal, blockstore.ErrEvicting):
+		return c.Blocks.Silence() > min(leaderWait, c.roomWait())
+	}
+	return c.passedLately()
+}
+
+func (c *Cache) roomWait() time.Duration { return roomLeases * c.node.Directory().Lease() }
+
+func (c *Cache) passedLately() bool {
+	last := c.passed.Load()
+	return last != nil && time.Since(*last) < c.roomWait()
+}
+
+// awaitRoom returns when a claim that was refused is worth making again.
+func (r *reading) awaitRoom(ctx context.Context, refusal error) error {
+	c := r.cache
+	r.refused = cmp.Or(r.refused, time.Now())
+	if !errors.Is(refusal, blockstore.ErrEvicting) {
+		return dial.Pause(ctx, 3, c.longestPause())
+	}
+	short, cancel := context.WithTimeout(ctx, c.longestPause())
+	defer cancel()
+	c.Blocks.AwaitAnswer(short)
+	return ctx.Err()
+}
