@@ -41,12 +41,13 @@ func instantOf(t time.Time) instant {
 // a pilot that is too busy to give them more cannot also be too busy to stop them.
 type hold struct {
 	k       *keeper
+	program int // its first process
 	timer   *time.Timer
 	stopped bool
 }
 
-func (k *keeper) newHold(until instant) *hold {
-	h := &hold{k: k, timer: time.NewTimer(time.Hour)}
+func (k *keeper) newHold(program int, until instant) *hold {
+	h := &hold{k: k, program: program, timer: time.NewTimer(time.Hour)}
 	h.set(until)
 	return h
 }
@@ -58,21 +59,25 @@ func (h *hold) set(until instant) {
 	}
 	if h.stopped && (until == 0 || left > 0) {
 		h.stopped = false
-		h.signal(unix.SIGCONT)
+		for _, pid := range h.k.members() {
+			_ = unix.Kill(pid, unix.SIGCONT)
+		}
 	}
 }
 
 // stop repeats itself, since one process may have just been forked, and another continued by someone else.
+//
+// It names each thread. A process's signal goes to one thread, and the others work on until that one
+// has a core and is out of any disk wait or vfork. Kill(-1) would also walk all the machine's processes,
+// under a lock that every fork needs.
 func (h *hold) stop() {
+	_ = unix.Kill(h.program, unix.SIGSTOP) // first, since it needs neither a look at /proc nor that lock
 	h.stopped = true
 	h.timer.Reset(250 * time.Millisecond)
-	h.signal(unix.SIGSTOP)
-}
-
-// signal names each process. Kill(-1) would walk all the machine's, under a lock that every fork needs.
-func (h *hold) signal(signal syscall.Signal) {
 	for _, pid := range h.k.members() {
-		_ = unix.Kill(pid, signal)
+		for _, thread := range numbered("/proc/" + strconv.Itoa(pid) + "/task") {
+			_ = unix.Tgkill(pid, thread, unix.SIGSTOP)
+		}
 	}
 }
 

@@ -2,14 +2,18 @@ package sandbox
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"example.org/tess/internal/waittest"
 )
@@ -66,6 +70,70 @@ func TestAllProcessesStopWhenTheirTimeIsUp(t *testing.T) {
 		if code := wait(); code != 85 {
 			t.Errorf("exit code %d", code)
 		}
+	})
+}
+
+// The thread that starts programs has their low priority. Here it gets no CPU at all.
+func TestAProgramIsStoppedByAThreadThatOutranksIt(t *testing.T) {
+	bothModes(t, func(t *testing.T, c *Cell) {
+		mark := "801." + time.Now().Format("150405.000000")[7:]
+		steering, _ := background(t, c, script("exec sleep "+mark, io.Discard))
+		until := func(deadline time.Time, want string) {
+			steering <- Steer{Until: deadline}
+			waittest.Until(t, "the state is "+want, func() bool { got, _ := states(mark); return got == want })
+		}
+		until(time.Now(), "T")
+		until(time.Time{}, "S")
+		first := c.keeper.Pid
+		runtime.LockOSThread() // a tracer is a thread
+		defer runtime.UnlockOSThread()
+		if err := unix.PtraceSeize(first); err != nil {
+			t.Skip(err)
+		}
+		must(t, unix.PtraceInterrupt(first))
+		_, err := unix.Wait4(first, nil, unix.WALL, nil)
+		must(t, err)
+		defer func() { must(t, unix.PtraceDetach(first)) }()
+		until(time.Now(), "T")
+		own, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)
+		for _, thread := range numbered(fmt.Sprintf("/proc/%d/task", first)) {
+			if priority, err := unix.Getpriority(unix.PRIO_PROCESS, thread); err == nil && thread != first && priority != own {
+				t.Errorf("thread %d has the priority %d, and the pilot %d", thread, priority, own)
+			}
+		}
+	})
+}
+
+// The first thread waits in posix_spawn, where it takes no signal, for a child that is opening a named pipe.
+func TestEveryThreadStopsThoughTheFirstCannot(t *testing.T) {
+	if _, err := os.Stat("/usr/bin/python3"); err != nil {
+		t.Skip(err)
+	}
+	bothModes(t, func(t *testing.T, c *Cell) {
+		mark, ready := "mark"+time.Now().Format("150405.000000"), make(chan struct{})
+		steering, _ := background(t, c, script(`mkfifo pipe; exec python3 -c 'import ctypes, signal, threading, time
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD]) # which would wake the worker
+def work():
+    while "D (" not in open("/proc/self/status").read(): time.sleep(0.01)
+    print(flush=True); time.sleep(600)
+threading.Thread(target=work).start()
+libc, actions = ctypes.CDLL(None), ctypes.create_string_buffer(256)
+libc.posix_spawn_file_actions_init(actions); libc.posix_spawn_file_actions_addopen(actions, 3, b"pipe", 0, 0)
+libc.posix_spawn(None, b"/bin/true", actions, None, (ctypes.c_char_p * 2)(b"true"), None)' `+mark, whenReady(t, func() { close(ready) })))
+		<-ready
+		steering <- Steer{Until: time.Now()}
+		waittest.Until(t, "no thread is left to work", func() bool {
+			var threads string
+			_, pids := states(mark)
+			for _, pid := range pids {
+				files, _ := filepath.Glob("/proc/" + pid + "/task/*/status")
+				for _, file := range files {
+					status, _ := os.ReadFile(file)
+					threads += string(status)
+				}
+			}
+			return strings.Count(threads, "T (stopped)") == 2 // the child and the worker
+		})
 	})
 }
 

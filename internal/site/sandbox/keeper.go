@@ -4,7 +4,10 @@ import (
 	"errors"
 	"os"
 	"os/signal"
+	"runtime"
+	"slices"
 	"strconv"
+	"sync"
 	"syscall"
 	"time"
 
@@ -119,6 +122,7 @@ func (k *keeper) prepare() error {
 	} else if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return err
 	}
+	runtime.LockOSThread() // Go then starts no thread from this one
 	// Programs inherit this, so a busy machine still renews its lease. It fails
 	// only if the pilot was started at a lower priority yet.
 	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceness)
@@ -137,7 +141,10 @@ func (k *keeper) run(d delivery) Result {
 		defer tether(pid)()
 	}
 	var result Result
-	k.supervise(pid, d.order, &result)
+	// This thread is as low as the program, and Go would need another to wake it.
+	var supervising sync.WaitGroup
+	supervising.Go(func() { k.supervise(pid, d.order, &result) })
+	supervising.Wait()
 	// Whatever the program left running ends with it.
 	for reap(pid, unix.WNOHANG, &result) != noChildren {
 		k.killAll()
@@ -152,7 +159,7 @@ func (k *keeper) run(d delivery) Result {
 
 // supervise returns when the program has ended or must.
 func (k *keeper) supervise(pid int, run order, result *Result) {
-	limit, hold := run.Run.Memory, k.newHold(run.Until)
+	limit, hold := run.Run.Memory, k.newHold(pid, run.Until)
 	defer hold.timer.Stop()
 	look := time.NewTimer(nextWatch(limit, 0))
 	defer look.Stop()
@@ -172,7 +179,7 @@ func (k *keeper) supervise(pid int, run order, result *Result) {
 				return
 			}
 			if d.Signal != 0 {
-				if reapProgram(pid, result) {
+				if d.Signal == unix.SIGTERM && reapProgram(pid, result) {
 					return
 				}
 				if unix.Kill(pid, d.Signal) == nil && d.Signal == unix.SIGTERM {
@@ -193,22 +200,27 @@ func (k *keeper) supervise(pid int, run order, result *Result) {
 }
 
 // members lists the cell's processes, less the keeper.
-func (k *keeper) members() (pids []int) {
+func (k *keeper) members() []int {
 	if k.Root == "" {
 		return descendants()
 	}
-	proc, err := os.Open("/proc")
+	return slices.DeleteFunc(numbered("/proc"), func(pid int) bool { return pid == 1 })
+}
+
+// numbered lists the processes or threads in a folder of /proc.
+func numbered(path string) (ids []int) {
+	dir, err := os.Open(path)
 	if err != nil {
 		return nil
 	}
-	defer proc.Close()
-	names, _ := proc.Readdirnames(0) // the next look may do better
+	defer dir.Close()
+	names, _ := dir.Readdirnames(0) // the next look may do better
 	for _, name := range names {
-		if pid, _ := strconv.Atoi(name); pid > 1 {
-			pids = append(pids, pid)
+		if id, err := strconv.Atoi(name); err == nil {
+			ids = append(ids, id)
 		}
 	}
-	return pids
+	return ids
 }
 
 func (k *keeper) killAll() {
