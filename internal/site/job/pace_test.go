@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -129,5 +130,16 @@ func TestALateMachineStopsProgramsEarlyUntilItHasBeenPromptForAWhile(t *testing.
 		if p.grant(0, false); p.until.Sub(now) != step.granted || p.toAsk() != step.granted-p.lead() {
 			t.Errorf("after %s, a wake-up %s late leaves a program %s, and a save is due in %s", step.after, step.late, p.until.Sub(now), p.toAsk())
 		}
+	}
+}
+
+// A Go program looks ready before it is, so on a busy machine the signal may kill it several times over.
+func TestAFewSlowStartsDoNotLengthenTheInterval(t *testing.T) {
+	b := saving(`[ -e ckpt/n ] && exec cp ckpt/n out
+echo >> ~/starts; [ $(wc -l < ~/starts) -le 3 ] && { trap 'trap - TERM; kill $$' TERM; sleep 600 & wait; }
+n=0; trap 'echo $n > ckpt/n; exit 85' TERM; while sleep 0.1; do n=$((n+1)); done`, 0.5)
+	o := newMachine(t, defaultStart).run(b)
+	if ticks, err := strconv.Atoi(strings.TrimSpace(o.files["out"])); err != nil || ticks > 9 {
+		t.Errorf("it worked for %d tenths of a second before its first save (%v; %s)", ticks, err, o.GetReason())
 	}
 }

@@ -71,6 +71,8 @@ func (a *Attempt) saveEvery() time.Duration {
 func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	every := a.saveEvery()
 	a.markFoothold()
+	var wasted time.Duration // by the runs since the last save
+	slowToStart := false
 	for unsaved, interval, empty := 0, every, a.cell.Clear; ; empty = a.cell.ClearWork {
 		if err := a.furnish(empty, a.state); err != nil {
 			return err
@@ -84,7 +86,7 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 		case err != nil:
 			return err
 		case saved:
-			unsaved, interval = 0, every
+			unsaved, interval, wasted = 0, every, 0
 		case end.cutShort == 0 && end.ExitCode != exitSaved:
 			a.position = end.position
 			return end.failure()
@@ -99,8 +101,10 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 			if unsaved++; end.cutShort == 0 || unsaved >= maxUnsaved && interval >= enough || end.afterSignal > max(every, answerTime) {
 				return end.didNotSave(a.b.GetProgram().GetCheckpoint())
 			}
-			// A longer interval risks more than one save, and a start that was slow once may not be again.
-			if unsaved > 1 || end.ExitCode == 0 {
+			// A longer interval risks more than one save if the next start is quick. So it is only for
+			// a program that has failed for longer than a busy machine would explain.
+			wasted += a.ran - a.foothold.ran
+			if slowToStart = slowToStart || wasted >= a.runner.cfg.StartTime; slowToStart && unsaved > 1 || end.ExitCode == 0 {
 				interval *= 2
 			}
 			a.fallBack()
