@@ -426,9 +426,10 @@ type Usage struct {
 	ReadBytes       int64                  `protobuf:"varint,5,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
 	MissedBytes     int64                  `protobuf:"varint,6,opt,name=missed_bytes,json=missedBytes,proto3" json:"missed_bytes,omitempty"` // of read_bytes, those that the cache had to fetch
 	Saves           uint32                 `protobuf:"varint,8,opt,name=saves,proto3" json:"saves,omitempty"`
-	SavedS          float64                `protobuf:"fixed64,9,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`          // run time covered by its newest save, earlier attempts included
-	SaveBytes       int64                  `protobuf:"varint,10,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"` // of the state in its newest save
-	Unsaved         string                 `protobuf:"bytes,11,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                       // why it computes without its saves being kept, while it does
+	SavedS          float64                `protobuf:"fixed64,9,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`             // run time covered by its newest save, earlier attempts included
+	SaveBytes       int64                  `protobuf:"varint,10,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"`    // of the state in its newest save
+	Unsaved         string                 `protobuf:"bytes,11,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                          // why it computes without its saves being kept, while it does
+	SaveSerial      uint64                 `protobuf:"varint,12,opt,name=save_serial,json=saveSerial,proto3" json:"save_serial,omitempty"` // of the newest save of its own that it has stored
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -531,6 +532,13 @@ func (x *Usage) GetUnsaved() string {
 		return x.Unsaved
 	}
 	return ""
+}
+
+func (x *Usage) GetSaveSerial() uint64 {
+	if x != nil {
+		return x.SaveSerial
+	}
+	return 0
 }
 
 type Report struct {
@@ -886,7 +894,8 @@ func (x *Binding) GetImage() *Input {
 type Resume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Caches        []*Node                `protobuf:"bytes,2,rep,name=caches,proto3" json:"caches,omitempty"` // of the region where it ran, unless a newer attempt names them
+	Caches        []*Node                `protobuf:"bytes,2,rep,name=caches,proto3" json:"caches,omitempty"`  // of the region where it ran, unless a newer attempt names them
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"` // it is known to have stored that save, and may have stored later ones
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -933,6 +942,13 @@ func (x *Resume) GetCaches() []*Node {
 		return x.Caches
 	}
 	return nil
+}
+
+func (x *Resume) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
 }
 
 type PushRequest struct {
@@ -1465,7 +1481,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x13\n" +
-	"\x0fPHASE_UPLOADING\x10\x03\"\xac\x02\n" +
+	"\x0fPHASE_UPLOADING\x10\x03\"\xcd\x02\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -1479,7 +1495,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
 	"save_bytes\x18\n" +
 	" \x01(\x03R\tsaveBytes\x12\x18\n" +
-	"\aunsaved\x18\v \x01(\tR\aunsavedJ\x04\b\a\x10\b\"\xdc\x01\n" +
+	"\aunsaved\x18\v \x01(\tR\aunsaved\x12\x1f\n" +
+	"\vsave_serial\x18\f \x01(\x04R\n" +
+	"saveSerialJ\x04\b\a\x10\b\"\xdc\x01\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12'\n" +
@@ -1516,10 +1534,11 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05image\x18\r \x01(\v2\x0e.tess.v1.InputR\x05image\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"I\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12%\n" +
-	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\"\x7f\n" +
+	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\x12\x16\n" +
+	"\x06serial\x18\x03 \x01(\x04R\x06serial\"\x7f\n" +
 	"\vPushRequest\x12#\n" +
 	"\rrelay_session\x18\x01 \x01(\tR\frelaySession\x12 \n" +
 	"\x04asks\x18\x02 \x03(\v2\f.tess.v1.AskR\x04asks\x12)\n" +

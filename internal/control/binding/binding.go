@@ -122,7 +122,7 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run) (resumes []*a
 		if a.GetId().GetAttempt() >= id.GetAttempt() || !told && !run.Untold() {
 			continue
 		}
-		r := &api.Resume{Attempt: a.GetId().GetAttempt()}
+		r := &api.Resume{Attempt: a.GetId().GetAttempt(), Serial: a.GetUsage().GetSaveSerial()}
 		if !named[a.GetRegion()] {
 			r.Caches, named[a.GetRegion()] = b.directory.Servers(api.Role_ROLE_CACHE, a.GetRegion()), true
 		}

@@ -16,7 +16,7 @@ func TestTheLastSaveIsNamedAfterManyAttemptsThatSavedNothing(t *testing.T) {
 		var earlier []*queue.Run
 		add := func(region string, outcome api.Outcome, saves uint32) {
 			id := &api.AttemptID{Attempt: uint32(len(earlier) + 1)}
-			earlier = append(earlier, &queue.Run{Attempt: &api.Attempt{Id: id, Region: region, Outcome: outcome, Usage: &api.Usage{Saves: saves}}})
+			earlier = append(earlier, &queue.Run{Attempt: &api.Attempt{Id: id, Region: region, Outcome: outcome, Usage: &api.Usage{Saves: saves, SaveSerial: uint64(saves)}}})
 		}
 		add("east", api.Outcome_OUTCOME_LOST, told)
 		for range 30 {
@@ -30,8 +30,8 @@ func TestTheLastSaveIsNamedAfterManyAttemptsThatSavedNothing(t *testing.T) {
 				caches = append(caches, n.GetName())
 			}
 		}
-		if last := resumes[len(resumes)-1]; last.GetAttempt() != 1 || len(resumes) != 31 || !slices.Equal(caches, []string{"b", "a"}) {
-			t.Errorf("%d attempts are named, down to %d, with the caches %v", len(resumes), last.GetAttempt(), caches)
+		if last := resumes[len(resumes)-1]; last.GetAttempt() != 1 || last.GetSerial() != uint64(told) || len(resumes) != 31 || !slices.Equal(caches, []string{"b", "a"}) {
+			t.Errorf("%d attempts are named, down to %v, with the caches %v", len(resumes), last, caches)
 		}
 	}
 }

@@ -30,7 +30,7 @@ type offer struct {
 type survey struct {
 	offers  []offer // best first
 	unheard []error // why the caches that may have a better one gave no answer
-	blind   bool    // they are enough to hide every copy of it
+	blind   bool    // they are enough to hide every copy of it, or it is known to have been stored
 }
 
 // listing is one cache's answer.
@@ -73,10 +73,22 @@ func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) 
 		if matters(a) {
 			silent[a.latest]++
 			s.unheard = append(s.unheard, fmt.Errorf("%s: %w", a.address, a.err))
-			s.blind = s.blind || silent[a.latest] == min(copies, len(a.latest.GetCaches()))
+			s.blind = s.blind || silent[a.latest] == min(copies, len(a.latest.GetCaches())) || l.lacksKnownSave(s.offers)
 		}
 	}
 	return s
+}
+
+// lacksKnownSave reports whether some attempt has told of a save that is newer than the best offer.
+// The caches that answered then missed it, so it has no copy but on the others.
+func (l *loader) lacksKnownSave(offers []offer) bool {
+	var best Version
+	if len(offers) > 0 {
+		best = offers[0].Version
+	}
+	return slices.ContainsFunc(l.resume, func(r *api.Resume) bool {
+		return r.GetSerial() > 0 && cmp.Or(cmp.Compare(r.GetAttempt(), best.Attempt), cmp.Compare(r.GetSerial(), best.Serial)) > 0
+	})
 }
 
 // farCopies asks the stores, which is not worth a second try.

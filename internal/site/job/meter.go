@@ -27,6 +27,7 @@ type meter struct {
 	read       int64
 	missed     int64
 	saves      uint32
+	serial     uint64
 	saveBytes  int64
 	saved      time.Duration
 	advanced   bool // a save holds progress of this attempt's own
@@ -42,7 +43,7 @@ func (m *meter) usage() *api.Usage {
 	return &api.Usage{
 		WallS: time.Since(m.start).Seconds(), CpuS: m.cpu.Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
 		ReadBytes: m.read, MissedBytes: m.missed, Saves: m.saves, SavedS: m.saved.Seconds(), SaveBytes: m.saveBytes,
-		Unsaved: m.unsaved,
+		Unsaved: m.unsaved, SaveSerial: m.serial,
 	}
 }
 
@@ -101,6 +102,13 @@ func (m *meter) noteSave(p progress, stored bool) {
 	for _, f := range p.state {
 		m.saveBytes += f.size
 	}
+}
+
+// noteSerial records the number of a stored save of the attempt's own, which the next will look for.
+func (m *meter) noteSerial(serial uint64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.serial = serial
 }
 
 // noteUnsaved records why the job goes on without saves, or with nil that it no longer does.

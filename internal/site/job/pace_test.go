@@ -143,3 +143,10 @@ n=0; trap 'echo $n > ckpt/n; exit 85' TERM; while sleep 0.1; do n=$((n+1)); done
 		t.Errorf("it worked for %d tenths of a second before its first save (%v; %s)", ticks, err, o.GetReason())
 	}
 }
+
+func TestAnAttemptTellsTheNumberOfItsLastSave(t *testing.T) {
+	m := newMachine(t)
+	if o := m.reclaim(saving(counter, 600), "cue", time.Minute); o.GetUsage().GetSaveSerial() != m.version.Serial || m.version.Serial == 0 {
+		t.Errorf("it told of save %d, and stored %d", o.GetUsage().GetSaveSerial(), m.version.Serial)
+	}
+}

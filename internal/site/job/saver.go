@@ -101,7 +101,9 @@ func (s *saver) send() {
 		awaited := current.copyOf == nil && s.judge(current, err, hopeless, began)
 		switch failures++; {
 		case err == nil:
-			s.a.meter.noteSave(current.progress, true)
+			if s.a.meter.noteSave(current.progress, true); current.copyOf == nil {
+				s.a.meter.noteSerial(s.serial)
+			}
 			current, failures = nil, 0
 		case hopeless, failures >= mostFailures && !awaited:
 			slog.Warn("a checkpoint was not saved", "attempt", s.a.b.GetId(), "error", err)
