@@ -61,15 +61,22 @@ func (p *pace) advance(now time.Time, stalled time.Duration) time.Duration {
 	return worked
 }
 
-// grant lets the program run until it is an interval past the stored position, and reports whether that is news.
+// limit is the position that is an interval past the stored one.
+func (p *pace) limit(stored time.Duration) time.Duration { return stored + p.interval - p.margin }
+
+// grant lets the program run up to its limit, and reports whether that is news.
 // One that has yet to answer a request to save cannot do so stopped, and gets a little more each time.
 func (p *pace) grant(stored time.Duration, answering bool) bool {
-	left := stored + p.interval - p.margin - p.at
 	if answering {
-		left = max(left, p.lead())
+		return p.allow(max(p.limit(stored), p.at+p.lead()))
 	}
-	until := p.advanced.Add(left)
-	if left <= 0 || !until.After(p.until) {
+	return p.allow(p.limit(stored))
+}
+
+// allow lets the program run up to a position, and reports whether that is news.
+func (p *pace) allow(position time.Duration) bool {
+	until := p.advanced.Add(position - p.at)
+	if position <= p.at || !until.After(p.until) {
 		return false
 	}
 	p.until = until

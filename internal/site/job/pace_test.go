@@ -3,6 +3,7 @@ package job
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"strconv"
 	"strings"
@@ -12,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/waittest"
 )
 
 // The pilot wakes at random, up to many intervals late. The program works whenever it may and is not stalled.
@@ -112,6 +114,39 @@ func TestAStoppedProgramSavesOnNotice(t *testing.T) {
 	m.runWith(b, Options{Notice: Notice{given, func() time.Time { return deadline }}}).ends(reclaimedOutcome, "reclaimed")
 	if !strings.HasSuffix(strings.Trim(string(m.saved), "."), "150\n") {
 		t.Errorf("the last save is %q", m.saved)
+	}
+}
+
+// The notice is an hour long, so only the pace can end these runs.
+func TestAProgramThatWorksOnAfterANoticeIsGivenUpAtTheIntervalsEnd(t *testing.T) {
+	const deaf = `trap 'echo cue >&2' TERM USR1; %s; for n in $(seq 100); do sleep 0.1; done; echo late > ckpt/n; exit 85`
+	for name, b := range map[string]*api.Binding{
+		"before a save is due":  saving(fmt.Sprintf(deaf, "echo cue >&2"), 0.5),
+		"after SIGTERM":         saving(fmt.Sprintf(deaf, ":"), 0.5),
+		"after the save signal": savingLive(fmt.Sprintf(deaf, ":")),
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			if m.reclaim(b, "cue", time.Hour).ends(reclaimedOutcome, "reclaimed"); m.saved != nil {
+				t.Error("it worked on for twenty intervals")
+			}
+		})
+	}
+}
+
+func TestAProgramThatStopsAnsweringSaysSoAndIsNotMoved(t *testing.T) {
+	const thenDeaf = `[ -e ckpt/n ] || { echo 1 > ckpt/n; exit 85; }; trap : TERM USR1; while :; do sleep 0.05; done`
+	for _, b := range []*api.Binding{saving(thenDeaf, 0.3), savingLive(thenDeaf)} {
+		t.Run("signal "+b.GetProgram().GetSaveSignal(), func(t *testing.T) {
+			a := newMachine(t).runner.NewAttempt(b, Options{})
+			ended := make(chan struct{})
+			go func() { defer close(ended); a.Run(t.Context()) }()
+			t.Cleanup(func() { <-ended; a.Close() })
+			waittest.Until(t, "word of it", func() bool { return strings.Contains(a.Usage().GetUnsaved(), "not answered") })
+			if a.Movable() {
+				t.Error("it may be moved")
+			}
+		})
 	}
 }
 

@@ -2,6 +2,7 @@ package job
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -25,8 +26,9 @@ type watch struct {
 	worked      time.Duration // since the run began
 	afterSignal time.Duration // since SIGTERM
 	terminated  atomic.Bool
-	signalled   bool // it has been asked to save
-	awaiting    bool // the last live save asked for has not come
+	signalled   bool          // it has been asked to save
+	awaiting    bool          // the last live save asked for has not come
+	lastChance  time.Duration // the position up to which it may answer a notice; zero before one
 }
 
 func (a *Attempt) newWatch(interval time.Duration) (w *watch, err error) {
@@ -59,14 +61,14 @@ func (w *watch) loop(ctx context.Context) error {
 	}
 }
 
-func (w *watch) maySave() bool { return w.interval > 0 && !w.terminated.Load() }
-
 func (w *watch) nap(limit time.Duration) time.Duration {
 	nap := min(max(time.Until(w.a.nextDiskCheck), time.Second), 2*time.Second)
 	switch {
-	case !w.maySave():
+	case w.until.IsZero():
 	case !w.until.After(w.advanced):
 		return nap // it is stopped until the saver has news
+	case w.lastChance > 0:
+		nap = min(nap, time.Until(w.until))
 	case w.awaiting:
 		nap = min(nap, w.at-w.asked, w.lead()/2, time.Second)
 	default:
@@ -80,11 +82,7 @@ func (w *watch) nap(limit time.Duration) time.Duration {
 
 // steer takes a save that has come, asks for one that is due, and says how long the program may go on.
 func (w *watch) steer(ctx context.Context) error {
-	if !w.maySave() {
-		return nil
-	}
-	if w.a.opts.Notice.given() {
-		w.terminate()
+	if w.interval == 0 {
 		return nil
 	}
 	if w.awaiting {
@@ -96,14 +94,22 @@ func (w *watch) steer(ctx context.Context) error {
 			w.interval = w.a.saveEvery()
 		}
 	}
+	if (w.awaiting || w.terminated.Load()) && w.at-w.a.position > 2*w.interval {
+		w.a.meter.noteUnsaved(errors.New("the program has not answered the signal to save"))
+	}
 	var signal syscall.Signal
 	switch {
+	case w.a.opts.Notice.given():
+		return w.leave()
+	case w.terminated.Load():
+		return nil
 	case w.toAsk() > 0:
 	case !w.awaiting && w.a.saver.stored() < w.asked: // one that is slow to answer would never be stopped
 	case w.starting():
 		w.at = w.asked // it has done nothing that a restart would not do again
 	case w.live == nil:
-		w.terminate()
+		w.until = time.Time{}
+		w.send(w.terminate())
 		return nil
 	default:
 		w.live.forget()
@@ -124,10 +130,34 @@ func (w *watch) starting() bool {
 	return !w.signalled && w.worked < w.a.runner.cfg.StartTime && !w.a.cell.Listens(signal)
 }
 
-func (w *watch) terminate() {
-	w.terminated.Store(true)
-	w.asked, w.until = w.at, time.Time{}
-	w.send(syscall.SIGTERM)
+// leave steers a run after a notice. The program keeps its pace, but for a moment in which to answer.
+// It is then given up, since all that it did from there on would be lost on top of an interval.
+func (w *watch) leave() error {
+	if w.lastChance == 0 {
+		w.lastChance, w.awaiting = w.at+w.lead()+w.margin, false
+	}
+	stored := w.a.saver.stored()
+	sending := stored < w.a.position // its next save could not pass that one, which will give it more time
+	limit := w.limit(stored)
+	if !sending {
+		limit = max(limit, w.lastChance)
+	}
+	signal := w.terminate()
+	if w.allow(limit) || signal != 0 {
+		w.send(signal)
+	} else if !sending && !w.until.After(w.advanced) {
+		return reclaimed()
+	}
+	return nil
+}
+
+// terminate returns SIGTERM, which the caller must send, unless the program has had it.
+func (w *watch) terminate() syscall.Signal {
+	if w.terminated.Swap(true) {
+		return 0
+	}
+	w.asked = w.at
+	return syscall.SIGTERM
 }
 
 func (w *watch) send(signal syscall.Signal) {
@@ -140,8 +170,10 @@ func (w *watch) send(signal syscall.Signal) {
 // sleep waits for nap, a notice, a stored save or the run's end, and counts the time that the program could use.
 func (w *watch) sleep(nap time.Duration) (over bool) {
 	var notice, stored <-chan struct{}
-	if w.maySave() {
-		notice, stored = w.a.opts.Notice.Given, w.a.saver.news
+	if w.interval > 0 {
+		if stored = w.a.saver.news; w.lastChance == 0 {
+			notice = w.a.opts.Notice.Given
+		}
 	}
 	due := time.Now().Add(nap)
 	select {
