@@ -24,11 +24,11 @@ type Cell struct {
 	scratch  []string
 	shown    []string
 	keep     map[string]bool // mount points inside scratch, and the folders above them
+	covered  []fileID        // the secrets that its mounts hide
 	cgroup   cgroup
 	keeper   *os.Process
 	link     *link
 	ready    bool
-	unlet    bool // it has never had a tenant, so any user may be its first
 	broken   bool
 	dirty    bool
 	expiry   *time.Timer
@@ -107,6 +107,7 @@ func (c *Cell) DiskFull() bool {
 func (h *Host) build(t Tenant) (*Cell, error) {
 	c := &Cell{dir: h.nextDir(), tenant: t, isolated: h.isolation == nil, keep: map[string]bool{}}
 	c.chown = c.isolated && h.who.Demote
+	c.covered = secretIDs(h.mounts)
 	plan := slices.Clone(h.mounts)
 	for target, source := range t.Mounts {
 		plan = append(plan, mount{Source: source, Target: target, Shared: true})

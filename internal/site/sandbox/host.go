@@ -15,8 +15,6 @@ package sandbox
 
 import (
 	"errors"
-	"fmt"
-	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -24,9 +22,6 @@ import (
 	"sync"
 	"time"
 )
-
-// idleLife is how long an empty cell waits for another job of its user.
-const idleLife = 3 * time.Second
 
 // Config describes what jobs on this machine may see.
 type Config struct {
@@ -53,11 +48,14 @@ type Host struct {
 	watching  error    // why they have none
 	lender    *os.File // see rootAsNobody; nil unless needed and allowed
 
-	mu      sync.Mutex
-	idle    []*Cell // oldest first
-	serial  int
-	closed  bool
-	leaving sync.WaitGroup
+	mu         sync.Mutex
+	idle       []*Cell     // oldest first
+	spare      *Cell       // has never had a tenant, so any user may be its first
+	restock    *time.Timer // builds the next spare
+	inUse      int
+	serial     int
+	closed     bool
+	background sync.WaitGroup
 }
 
 // New prepares cfg.Dir and finds out, by building a cell, whether this machine
@@ -103,82 +101,15 @@ func (h *Host) Isolation() error { return h.isolation }
 // Cgroups returns nil if the kernel holds programs to their memory, and otherwise why they are only watched.
 func (h *Host) Cgroups() error { return h.watching }
 
-// A Tenant is what two jobs must share to use one cell in turn.
-type Tenant struct {
-	User string
-	// Mounts are shown read-only in addition to the host's: each value at the path that is its key.
-	Mounts map[string]string
-	// Image, if set, is shown read-only as Cell.Image.
-	Image string
-}
-
-func (t Tenant) equal(o Tenant) bool {
-	return t.User == o.User && t.Image == o.Image && maps.Equal(t.Mounts, o.Mounts)
-}
-
-// Acquire returns an empty cell, which the caller must Release.
-func (h *Host) Acquire(t Tenant) (*Cell, error) {
-	h.mu.Lock()
-	for i, c := range slices.Backward(h.idle) {
-		if c.unlet && t.equal(Tenant{User: t.User}) {
-			c.tenant, c.unlet = t, false
-		}
-		if c.tenant.equal(t) {
-			h.idle = slices.Delete(h.idle, i, i+1)
-			c.expiry.Stop()
-			h.mu.Unlock()
-			return c, nil
-		}
-	}
-	h.mu.Unlock()
-	c, err := h.build(t)
-	if err != nil {
-		return nil, fmt.Errorf("build a sandbox: %w", err)
-	}
-	return c, nil
-}
-
-// Release empties the cell and keeps it briefly for its tenant's next job.
-func (h *Host) Release(c *Cell) {
-	reusable := !c.broken && c.Clear() == nil && emptyDir(c.Inputs(), nil) == nil
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if !reusable || h.closed {
-		h.leaving.Go(c.destroy)
-		return
-	}
-	h.idle = append(h.idle, c)
-	c.expiry = time.AfterFunc(idleLife, func() {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		if i := slices.Index(h.idle, c); i >= 0 {
-			h.retire(i)
-		}
-	})
-	if len(h.idle) > h.maxIdle {
-		h.retire(0)
-	}
-}
-
-// Discard is Release for a cell that no other job will want.
-func (h *Host) Discard(c *Cell) { c.destroy() }
-
-func (h *Host) retire(i int) {
-	c := h.idle[i]
-	h.idle = slices.Delete(h.idle, i, i+1)
-	c.expiry.Stop()
-	h.leaving.Go(c.destroy)
-}
-
 // Close ends the idle cells. Every other cell must have been released.
 func (h *Host) Close() {
 	h.mu.Lock()
 	h.closed = true
-	for len(h.idle) > 0 {
-		h.retire(0)
+	for _, c := range h.waiting() {
+		h.retire(c)
 	}
 	h.mu.Unlock()
-	h.leaving.Wait()
+	h.background.Wait()
 	if h.lender != nil {
 		_ = h.lender.Close()
 	}

@@ -90,6 +90,25 @@ func planMounts(shared, hide []string) ([]mount, error) {
 	return plan, nil
 }
 
+// fileID tells a file from one that has replaced it, which may have got its inode number.
+type fileID struct {
+	device, inode uint64
+	born          unix.StatxTimestamp
+}
+
+// secretIDs says which files are now at plan's hidden paths. The kernel drops a mount
+// whose file is replaced, so a cell built over other files no longer hides these.
+func secretIDs(plan []mount) (ids []fileID) {
+	for _, m := range plan {
+		if m.Kind == hidden {
+			var s unix.Statx_t
+			_ = unix.Statx(unix.AT_FDCWD, m.Target, 0, unix.STATX_INO|unix.STATX_BTIME, &s) // a file that has gone is zero
+			ids = append(ids, fileID{unix.Mkdev(s.Dev_major, s.Dev_minor), s.Ino, s.Btime})
+		}
+	}
+	return ids
+}
+
 // shown reports whether the innermost entry over path lets the host's file through.
 func shown(plan []mount, path string) bool {
 	var over mount

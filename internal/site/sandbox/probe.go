@@ -23,8 +23,7 @@ func (h *Host) probe() error {
 	}
 	switch {
 	case err == nil:
-		c.unlet = true
-		h.Release(c)
+		h.keepSpare(c)
 	case errors.As(err, new(refusal)):
 		h.isolation = err
 	default:

@@ -158,7 +158,7 @@ func TestCellIsReusedEmptyAndOnlyByItsUser(t *testing.T) {
 
 func TestTheProbeServesOneFirstTenantThatNeedsNothingMore(t *testing.T) {
 	h := newHost(t, Config{})
-	probe := h.idle[0]
+	probe := h.spare
 	probe.expiry.Stop()
 	for _, turn := range []struct {
 		tenant Tenant

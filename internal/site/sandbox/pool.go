@@ -1,0 +1,174 @@
+package sandbox
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+)
+
+const (
+	// idleLife is how long an empty cell waits for another job of its user.
+	idleLife = 3 * time.Second
+	// spareDelay lets jobs that came together have their cells before a spare is built, and short ones end.
+	spareDelay = 250 * time.Millisecond
+	// spareLife bounds how old a job's view of the machine's mounts can be when it starts.
+	spareLife = 30 * time.Second
+)
+
+// A Tenant is what two jobs must share to use one cell in turn.
+type Tenant struct {
+	User string
+	// Mounts are shown read-only in addition to the host's: each value at the path that is its key.
+	Mounts map[string]string
+	// Image, if set, is shown read-only as Cell.Image.
+	Image string
+}
+
+func (t Tenant) equal(o Tenant) bool {
+	return t.User == o.User && t.Image == o.Image && maps.Equal(t.Mounts, o.Mounts)
+}
+
+// Acquire returns an empty cell, which the caller must Release.
+func (h *Host) Acquire(t Tenant) (*Cell, error) {
+	c := h.take(t, secretIDs(h.mounts))
+	if c != nil {
+		return c, nil
+	}
+	c, err := h.build(t)
+	if err != nil {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		h.inUse--
+		return nil, fmt.Errorf("build a sandbox: %w", err)
+	}
+	return c, nil
+}
+
+// take returns t's idle cell, or else the spare, or nil. A cell counts as in use from now on.
+func (h *Host) take(t Tenant, secrets []fileID) *Cell {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.inUse++
+	for _, c := range h.waiting() {
+		if !slices.Equal(c.covered, secrets) {
+			h.retire(c)
+		}
+	}
+	for _, c := range slices.Backward(h.idle) {
+		if c.tenant.equal(t) {
+			h.remove(c)
+			return c
+		}
+	}
+	if !t.equal(Tenant{User: t.User}) {
+		return nil
+	}
+	h.orderSpare()
+	c := h.spare
+	if c != nil {
+		h.remove(c)
+		c.tenant = t
+	}
+	return c
+}
+
+// Release empties the cell and keeps it briefly for its tenant's next job.
+func (h *Host) Release(c *Cell) {
+	reusable := !c.broken && c.Clear() == nil && emptyDir(c.Inputs(), nil) == nil
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.inUse--
+	if !reusable || h.closed {
+		h.background.Go(c.destroy)
+		return
+	}
+	h.idle = append(h.idle, c)
+	h.expire(c, func() bool { return false })
+	if len(h.idle) > h.maxIdle {
+		h.retire(h.idle[0])
+	}
+}
+
+// Discard is Release for a cell that no other job will want.
+func (h *Host) Discard(c *Cell) {
+	c.destroy()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.inUse--
+}
+
+// orderSpare has a cell built for whoever comes next. All the cells on a machine are built under one
+// lock of the kernel's, and with many pilots the line for it can be a second long. It needs h.mu.
+func (h *Host) orderSpare() {
+	switch {
+	case h.isolation != nil:
+	case h.restock == nil:
+		h.restock = time.AfterFunc(spareDelay, h.buildSpare)
+	default:
+		h.restock.Reset(spareDelay)
+	}
+}
+
+func (h *Host) buildSpare() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.closed || h.inUse == 0 || h.spare != nil {
+		return
+	}
+	h.background.Go(func() {
+		if c, err := h.build(Tenant{}); err == nil { // the next job will meet the error, if it lasts
+			h.keepSpare(c)
+		}
+	})
+}
+
+// keepSpare keeps a new cell while others are in use, so that an idle pilot has none.
+func (h *Host) keepSpare(c *Cell) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.closed || h.spare != nil {
+		h.background.Go(c.destroy)
+		return
+	}
+	h.spare = c
+	last := time.Now().Add(spareLife - idleLife)
+	h.expire(c, func() bool { return h.spare == c && h.inUse > 0 && time.Now().Before(last) })
+}
+
+// The rest need h.mu.
+
+// expire retires c after idleLife, unless it has been taken or is still wanted then.
+func (h *Host) expire(c *Cell, wanted func() bool) {
+	c.expiry = time.AfterFunc(idleLife, func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		if wanted() {
+			h.expire(c, wanted)
+		} else if slices.Contains(h.waiting(), c) {
+			h.retire(c)
+		}
+	})
+}
+
+// waiting returns a copy of the list of cells that are not in use.
+func (h *Host) waiting() []*Cell {
+	cells := slices.Clone(h.idle)
+	if h.spare != nil {
+		cells = append(cells, h.spare)
+	}
+	return cells
+}
+
+func (h *Host) remove(c *Cell) {
+	c.expiry.Stop()
+	h.idle = slices.DeleteFunc(h.idle, func(other *Cell) bool { return other == c })
+	if h.spare == c {
+		h.spare = nil
+	}
+}
+
+func (h *Host) retire(c *Cell) {
+	h.remove(c)
+	h.background.Go(c.destroy)
+}

@@ -1,0 +1,69 @@
+package sandbox
+
+import (
+	"os"
+	"testing"
+
+	"example.org/tess/internal/waittest"
+)
+
+func awaitSpare(t *testing.T, h *Host) (spare *Cell) {
+	t.Helper()
+	waittest.Until(t, "there is a spare", func() bool {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		spare = h.spare
+		return spare != nil
+	})
+	return spare
+}
+
+func TestABusyHostHasACellReadyForEachNewUser(t *testing.T) {
+	h := newHost(t, Config{})
+	shell(t, acquire(t, h, "ada"), "touch mine /tmp/mine")
+	for _, user := range []string{"bob", "cy"} {
+		spare := awaitSpare(t, h)
+		if acquire(t, h, user) != spare {
+			t.Errorf("%s did not get the spare", user)
+		}
+		if got := shell(t, spare, "ls -A . /tmp | grep -c mine; touch mine /tmp/mine"); got != "0" {
+			t.Errorf("%s found %s files", user, got)
+		}
+	}
+}
+
+func TestAnIdleHostEndsUpWithNoCell(t *testing.T) {
+	h := newHost(t, Config{})
+	first, err := h.Acquire(Tenant{User: "ada"})
+	must(t, err)
+	second, err := h.Acquire(Tenant{User: "bob"})
+	must(t, err)
+	awaitSpare(t, h)
+	h.Release(first)
+	h.Discard(second)
+	if h.inUse != 0 {
+		t.Errorf("%d cells count as in use", h.inUse)
+	}
+	waittest.Until(t, "the cells are gone", func() bool {
+		left, err := os.ReadDir(h.dir)
+		return err == nil && len(left) == 0
+	})
+}
+
+func TestASecretThatIsReplacedIsHiddenFromLaterJobs(t *testing.T) {
+	top := t.TempDir()
+	must(t, os.WriteFile(top+"/token", []byte("old"), 0o644))
+	h := newHost(t, Config{Mounts: []string{top}, Hide: []string{top + "/token"}})
+	used, err := h.Acquire(Tenant{User: "ada"})
+	must(t, err)
+	must(t, used.Ready())
+	must(t, awaitSpare(t, h).Ready())
+	h.Release(used)
+	must(t, os.WriteFile(top+"/next", []byte("new"), 0o644))
+	must(t, os.Rename(top+"/next", top+"/token"))
+	for _, user := range []string{"ada", "bob"} {
+		if got := shell(t, acquire(t, h, user), "cat "+top+"/token"); got != "" {
+			t.Errorf("%s read %q", user, got)
+		}
+	}
+}
