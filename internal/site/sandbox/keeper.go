@@ -135,7 +135,7 @@ func (k *keeper) run(d delivery) Result {
 		_ = unix.Close(fd)
 	}
 	if err != nil {
-		return Result{StartError: err.Error(), ExitCode: 127}
+		return startFailure(err)
 	}
 	if k.Root == "" {
 		defer tether(pid)()

@@ -31,6 +31,8 @@ type Command struct {
 type Result struct {
 	// StartError is why the program could not be started, if it could not.
 	StartError string
+	// Shortage is set if that was the machine's fault. Run returns an error then.
+	Shortage bool
 	// ExitCode is -1 if Signal ended the program.
 	ExitCode int
 	Signal   syscall.Signal
@@ -67,6 +69,9 @@ func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
 	var result Result
 	if err == nil {
 		result, err = c.await(ctx, cmd.Steering)
+	}
+	if result.Shortage {
+		result, err = Result{}, errors.New(result.StartError)
 	}
 	if err == nil {
 		err = reopen(c.Work())

@@ -15,6 +15,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"example.org/tess/internal/waittest"
 )
 
@@ -275,6 +277,18 @@ func TestStartErrorsNameTheCause(t *testing.T) {
 		result, err := c.Run(t.Context(), Command{Args: []string{name}, Env: []string{"PATH=/bin"}, Stdout: io.Discard, Stderr: io.Discard})
 		if err != nil || !strings.Contains(result.StartError, want) {
 			t.Errorf("%s: %q, %v", name, result.StartError, err)
+		}
+	}
+}
+
+func TestAShortageIsNotTheProgramsFault(t *testing.T) {
+	for name, resource := range map[string]int{"processes": unix.RLIMIT_NPROC, "files": unix.RLIMIT_NOFILE} {
+		c := acquire(t, newHost(t, Config{}), "ada")
+		must(t, c.Ready())
+		must(t, unix.Prlimit(c.keeper.Pid, resource, &unix.Rlimit{}, nil))
+		// The limit on processes does not bind root.
+		if result, err := c.Run(t.Context(), script("true", io.Discard)); err == nil && (result.StartError != "" || resource == unix.RLIMIT_NOFILE) {
+			t.Errorf("out of %s: %+v", name, result)
 		}
 	}
 }

@@ -14,7 +14,10 @@ import (
 // start starts the ordered program in a process group of its own. It is in the
 // keeper's session, so it cannot use the pilot's terminal.
 func (k *keeper) start(d delivery) (int, error) {
-	if len(d.Run.Args) == 0 || len(d.fds) != 2 {
+	if len(d.fds) != 2 { // the kernel drops those that it has no room for
+		return 0, fmt.Errorf("receive the program's pipes: %w", syscall.EMFILE)
+	}
+	if len(d.Run.Args) == 0 {
 		return 0, errors.New("the command is empty")
 	}
 	env, searchPath := lastWins(d.Run.Env)
@@ -35,6 +38,13 @@ func (k *keeper) start(d delivery) (int, error) {
 		return 0, fmt.Errorf("cannot run %s: %w%s", name, err, advice(err))
 	}
 	return pid, nil
+}
+
+// startFailure tells a machine that is out of processes, memory or files from a program that cannot run.
+func startFailure(err error) Result {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	short := slices.Contains([]syscall.Errno{syscall.EAGAIN, syscall.ENOMEM, syscall.EMFILE, syscall.ENFILE}, errno)
+	return Result{StartError: err.Error(), ExitCode: 127, Shortage: short}
 }
 
 func advice(err error) string {
