@@ -49,7 +49,8 @@ to 'tessbench check'. Links and partitions are left to the real network.`,
 			if err != nil {
 				return err
 			}
-			share.Plan, share.Zero, o.Progress = args[1], time.Unix(start, 0), cmd.ErrOrStderr()
+			now := time.Now() // gives time 0 a monotonic reading, so that the clock may be moved later
+			share.Plan, share.Zero, o.Progress = args[1], now.Add(time.Unix(start, 0).Sub(now)), cmd.ErrOrStderr()
 			return replay.RunShare(cmd.Context(), s, share, o)
 		},
 	}

@@ -107,7 +107,7 @@ func (m *machine) copyAccessLogs(from time.Time) error {
 			return err
 		}
 		for _, l := range lines {
-			if at := time.Unix(0, l.TimeNs); at.After(from) {
+			if at := unjumped(time.Unix(0, l.TimeNs), from, time.Since(from)); at.After(from) {
 				l.File = names[l.Path]
 				if m.processes[name].Kind == scenario.KindCache {
 					l.Lender = name
@@ -117,4 +117,14 @@ func (m *machine) copyAccessLogs(from time.Time) error {
 		}
 	}
 	return nil
+}
+
+// unjumped corrects a log's time that is far outside the night, as when its clock had been moved by whole hours.
+// That is exact for a night of up to half an hour.
+func unjumped(at, from time.Time, night time.Duration) time.Time {
+	off := at.Sub(from.Add(night / 2))
+	if off.Abs() < night/2+time.Hour/2 {
+		return at
+	}
+	return at.Add(-off.Round(time.Hour))
 }
