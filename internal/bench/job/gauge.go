@@ -19,13 +19,13 @@ import (
 // so the program keeps that in a file, which it sends with its first byte.
 type Gauge struct{ *os.File }
 
-const gaugeSize = int(unsafe.Sizeof(syscall.Timeval{}))
+const gaugeSize = int(unsafe.Sizeof(countdown{}))
 
-func asTimeval(b []byte) *syscall.Timeval {
-	return (*syscall.Timeval)(unsafe.Pointer(&b[0])) //nolint:gosec // The kernel defines the layout.
+func asCountdown(b []byte) *countdown {
+	return (*countdown)(unsafe.Pointer(&b[0])) //nolint:gosec // The kernel defines the layout.
 }
 
-func shareGauge(replay *os.File) (*syscall.Timeval, error) {
+func shareGauge(replay *os.File) (*countdown, error) {
 	fd, err := unix.MemfdCreate("gauge", 0)
 	if err != nil {
 		return nil, fmt.Errorf("make the gauge: %w", err)
@@ -38,7 +38,7 @@ func shareGauge(replay *os.File) (*syscall.Timeval, error) {
 	if err != nil {
 		return nil, err
 	}
-	return asTimeval(shared), unix.Sendmsg(int(replay.Fd()), []byte{0}, unix.UnixRights(fd), nil, 0)
+	return asCountdown(shared), unix.Sendmsg(int(replay.Fd()), []byte{0}, unix.UnixRights(fd), nil, 0)
 }
 
 // ReceiveGauge must be the first read from a program's socket.
@@ -69,5 +69,5 @@ func ReceiveGauge(conn syscall.Conn) (Gauge, error) {
 func (g Gauge) Left() time.Duration {
 	b := make([]byte, gaugeSize)
 	_, _ = g.ReadAt(b, 0)
-	return time.Duration(asTimeval(b).Nano())
+	return asCountdown(b).left()
 }

@@ -90,7 +90,7 @@ type program struct {
 	inputs  []string
 	replay  *os.File
 	events  events
-	left    *syscall.Timeval // of the current sleep; see Gauge
+	left    *countdown // of the current sleep; see Gauge
 }
 
 var errTerminated = errors.New("told to stop")

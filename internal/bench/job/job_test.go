@@ -107,17 +107,21 @@ func TestAPauseStopsProgress(t *testing.T) {
 	_ = r.Wait()
 }
 
-func TestTheGaugeCountsSleepUpToADeathOrAStopBeforeIt(t *testing.T) {
+func TestTheGaugeCountsTicksUpToADeathOrAStopBeforeIt(t *testing.T) {
 	const nap = 300 * time.Millisecond
 	for _, stopped := range []bool{false, true} {
 		began := time.Now()
 		r := start(t, t.TempDir(), Brief{Compute: steps * time.Hour})
 		r.await(t, Work)
-		waittest.Until(t, "it sleeps", func() bool {
-			call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", r.Process.Pid))
-			return bytes.Contains(call, []byte("poll")) || bytes.Contains(call, []byte("select"))
+		waittest.Until(t, "it has slept for a while", func() bool {
+			b := make([]byte, gaugeSize)
+			_, _ = r.gauge.ReadAt(b, 0)
+			// Each tick needs a core, so a job earns at most one while it waits for a core, or for a stop to reach it.
+			if asleep := time.Duration(asCountdown(b).tick.Nano()); asleep > 50*time.Millisecond {
+				t.Fatalf("it asked to sleep for %v at once", asleep)
+			}
+			return asCountdown(b).rest <= time.Hour-nap-tick
 		})
-		time.Sleep(nap)
 		var away time.Duration
 		if stopped {
 			_ = r.Process.Signal(syscall.SIGSTOP)

@@ -1,7 +1,6 @@
 package job
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/signal"
@@ -81,24 +80,21 @@ func (p *program) read(part []byte) error {
 }
 
 // sleepUntil sleeps until the job has slept that long in all, or is told to stop.
-//
-// A pause must stop progress to within a 50 ms tick. The kernel does the ticking:
-// when a process is stopped, Linux's select notes the time left, and on SIGCONT
-// waits for all of that. Ticks of Go's own timers cost eight context switches
-// each, which for a thousand jobs is six cores.
 func (p *program) sleepUntil(slept time.Duration) error {
 	for {
-		*p.left = syscall.NsecToTimeval(int64(max(0, slept-p.slept)))
+		p.left.rest = max(0, slept-p.slept)
 		p.report(Work, fmt.Sprint(int64(slept)))
-		var watched syscall.FdSet
-		watched.Bits[p.events[0]/64] = 1 << (p.events[0] % 64)
-		ready, err := syscall.Select(p.events[0]+1, &watched, nil, nil, p.left)
-		p.slept = max(p.slept, slept-time.Duration(p.left.Nano()))
-		if ready > 0 {
-			_, err = p.handle()
-		}
-		if ready == 0 || err != nil && !errors.Is(err, syscall.EINTR) {
-			return err
+		ready, errno := p.left.sleep(p.events[0])
+		p.slept = max(p.slept, slept-p.left.take())
+		switch {
+		case ready:
+			if _, err := p.handle(); err != nil {
+				return err
+			}
+		case errno == 0:
+			return nil
+		case errno != syscall.EINTR:
+			return errno
 		}
 	}
 }
