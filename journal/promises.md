@@ -237,8 +237,30 @@ its limit. The batching was wrong, and it also made the faults strike before muc
 
 On `2ffddb7` both tests of users passed on seeds 9001 to 9004, and `reclaim-wave` 9001 to 9003 gave retries 0, 0 and 1.9% of origin bytes. `docs/promises.md` has the whole check on `44c70ed`.
 
+## Changes to the checks in the fourth round
+
+Each was read by the model that ran this round's check, which wrote neither.
+
+| Change | How it was tried | Verdict |
+|---|---|---|
+| The test under Apptainer expects two saves of a resumed attempt, not one (`388c7bb`). | A planted bug sent a resumed program `SIGKILL` for `SIGTERM`. That left one save, so the test failed; the old count would have passed it. | As strict. |
+| The replay's job sleeps in ticks of 50 ms. | Saves were planted at 1.5 times the interval, and both jobs replayed on one starved core, once each. The old job showed 1 overrun in 26 and the new 0 in 25, its worst 1.497 s against a limit of 1.5. Judged as twice the interval, 3 and 5. | It is what the scenario format asks for, and no limit moved. But a starved job earns about a tenth less each second, so the same late stop counts as less. The check therefore ran some seeds with the old job too. |
+
+That trial also shows how blunt the check of P6 is. A kill falls anywhere between two saves, and the checker allows 1.25 intervals, so saves that come half as late again are seldom caught in 25 interruptions. It takes thousands.
+
+## Clocks on real machines
+
+`docs/machines.md` has the run. The record had to outlive the jumps first. A share's time 0 came from the command line, with no monotonic reading, so a jump would have fired all its events at once. The access logs carry
+the product's wall clock; jumps were whole hours, which the share takes out again. The checker's times of binding and commit come from the log, so only one matchmaker's clock was moved at a time.
+
+| Guess | What happened |
+|---|---|
+| Both of a region's relays and caches, 2 days ahead, would refuse all its pilots. | No pilot logged a refusal in 20 s. Presumably a session is checked only when a line opens. |
+| The leader's clock is harmless, since the log takes the voters' median. | Sessions take the leader's own clock. Two days behind, it issued expired ones. |
+| No promise rests on clocks. | P6 does, a little: pilots 100 days ahead refused their caches' certificates, and could not save. No interruption showed it. It is now a stated limit. |
+
 ## What a replay cannot show
 
-A killed process keeps its page cache, so power loss is left to the simulation, the disk tests and runs on separate machines. Clock jumps are only simulated.
+A killed process keeps its page cache, so power loss is left to the simulation, the disk tests and runs on separate machines, as are clock jumps and slow disks.
 Full disks, cancellations and removals are left to the tests of users, which have no partitions between servers. An origin or relay often has no file
 large enough to corrupt, which the report says.
