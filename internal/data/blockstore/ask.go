@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"maps"
+	"slices"
 	"time"
+
+	"example.org/tess/api"
 )
 
 // The leader binds a job on the warmth that it has heard of, and the job's pin takes a message to arrive. So a store that
@@ -34,6 +37,7 @@ const (
 type asking struct {
 	patience time.Duration // 0 if there is no leader to ask
 	headroom int64
+	expected int64 // by Expect
 
 	condemned segment // heads a list, oldest first
 	leaving   int64   // their sizes
@@ -52,6 +56,13 @@ func (s *Store) Consult(patience time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.patience, s.headroom = patience, min(s.capacity/headroomShare, maxHeadroom)
+}
+
+// Expect says how much may be written before the leader could answer. If that is more than the headroom, it is freed ahead of need.
+func (s *Store) Expect(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.expected = bytes
 }
 
 // Unasked returns how many bytes have been evicted without the leader's leave since Consult.
@@ -77,6 +88,25 @@ func (s *Store) silence() time.Duration {
 
 func (s *Store) mustAsk(need Need) bool {
 	return s.patience > 0 && (need < saving || need == saving && s.silence() < s.patience)
+}
+
+// evictUnasked drops condemned segments until the rest fit in limit.
+func (s *Store) evictUnasked(limit int64) {
+	before := s.used
+	var bound []uint64
+	for s.used > limit && s.leaving > 0 {
+		seg := s.condemned.next
+		if id := seg.file.id; s.ranks[id] == api.Rank_RANK_PINNED || !s.spared[id].IsZero() {
+			bound = append(bound, id)
+		}
+		s.drop(seg)
+	}
+	if s.patience > 0 {
+		s.unasked += before - s.used
+	}
+	if len(bound) > 0 {
+		s.log.Warn("a checkpoint has taken the room of running jobs' inputs", "files", slices.Compact(bound))
+	}
 }
 
 func (s *Store) condemn(seg *segment) {

@@ -199,6 +199,17 @@ func TestHeadroomSavesWritesTheWaitAndTakesNothingThatJobsWant(t *testing.T) {
 	}
 }
 
+func TestWhatTheLinkWillSoonBringIsFreedInOneQuestion(t *testing.T) {
+	s, f := fullStore(t, time.Hour)
+	read := s.File(2, f[2].content()) // as when a large file passes through
+	defer read.Close()
+	f[2].held(t, s)
+	f[3].held(t, s)
+	s.Expect(6 * block)
+	wantEvicting(t, f[4].fillAll(s))
+	wantAsked(t, s, 1, 2)
+}
+
 // The leader binds jobs on what it was last told, and no pin ever arrives.
 func TestRandomWorkLosesNothingOfBoundJobs(t *testing.T) {
 	for seed := range uint64(3) {

@@ -153,12 +153,7 @@ func (s *Store) makeRoom(bytes int64, need Need) error {
 		limit -= s.awaited
 	}
 	if !s.mustAsk(need) {
-		for s.used > limit && s.leaving > 0 {
-			if s.patience > 0 {
-				s.unasked += s.condemned.next.size()
-			}
-			s.drop(s.condemned.next)
-		}
+		s.evictUnasked(limit)
 	}
 	switch {
 	case s.used <= limit:
@@ -196,9 +191,9 @@ func (s *Store) chooseVictims(limit int64, need Need) {
 	}
 	// The headroom comes only from what no job waits for, so the planner need not count it.
 	for seg := range s.candidates(unwanted) {
-		if s.used-s.leaving-seg.size() < limit-s.headroom {
+		if s.used-s.leaving-seg.size() < limit-max(s.headroom, s.expected) {
 			return
-		} else if seg.file.handles == 0 && free(seg) {
+		} else if idle(seg) {
 			s.condemn(seg)
 		}
 	}

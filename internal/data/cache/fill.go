@@ -42,13 +42,13 @@ type run struct {
 
 // stride says how to fetch a file, and whether this cache owns it. A reader is never fetched for more than an eighth of the cache ahead.
 func (c *Cache) stride(entry *api.File, windows int64) (s stride, owned bool) {
-	s = stride{peerRun, peerDepth, peerDepth}
+	s = stride{length: peerRun, depth: peerDepth, room: peerDepth}
 	owner, _ := c.members.around(entry.GetId())
 	if owner == nil {
 		s = c.link.stride(windows)
 	}
 	most := c.capacity / 8 / content.BlockSize
-	s.length, s.depth = min(s.length, most), min(s.depth, most)
+	s.length, s.depth, s.soon = min(s.length, most), min(s.depth, most), min(s.soon, most)
 	return s, owner == nil
 }
 
@@ -81,6 +81,9 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64,
 		if r.first > first {
 			end = min(end, r.first)
 		}
+	}
+	if owned {
+		c.Blocks.Expect(stride.soon * content.BlockSize)
 	}
 	w, err := file.Place(first, end-first, need)
 	if err != nil {

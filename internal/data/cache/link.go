@@ -101,6 +101,7 @@ type stride struct {
 	length int64 // of a run
 	depth  int64 // how far ahead of the reader to go
 	room   int64 // how much to add now; little, so that the next reader does not queue for long
+	soon   int64 // the most that may come in the next two round trips, if the rate is rising
 }
 
 func (l *link) stride(windows int64) stride {
@@ -111,6 +112,7 @@ func (l *link) stride(windows int64) stride {
 		length: max(content.Blocks(min(int64(l.rate*windowSlack.Seconds()), maxRun)), 1),
 		depth:  content.Blocks(windows * l.window()),
 		room:   l.room() / content.BlockSize,
+		soon:   int64(2*maxGain*l.rate*l.roundTrip.Seconds()) / content.BlockSize,
 	}
 }
 
