@@ -29,7 +29,7 @@ type passage struct {
 }
 
 type passingBlock struct {
-	file  content.File
+	file  *file
 	index int64
 }
 
@@ -46,21 +46,23 @@ func (s *Store) openPassage() {
 	p.idle = time.AfterFunc(passageIdle, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		p.shed(0)
+		s.shed(0)
 	})
 }
 
 func (p *passage) find(f *file, block int64) *passingRecord {
-	return p.records[passingBlock{f.File, block}]
+	return p.records[passingBlock{f, block}]
 }
 
 // shed drops the oldest blocks that no reader is waiting to take, until no more than keep are left.
-func (p *passage) shed(keep int64) {
-	now := time.Now()
+func (s *Store) shed(keep int64) {
+	p, now := &s.passage, time.Now()
 	p.order = slices.DeleteFunc(p.order, func(r *passingRecord) bool {
 		goes := int64(len(p.records)) > keep && now.After(r.keepUntil)
 		if goes {
 			delete(p.records, r.passingBlock)
+			r.file.passing--
+			s.forgetIfEmpty(r.file)
 		}
 		return goes
 	})
@@ -68,7 +70,8 @@ func (p *passage) shed(keep int64) {
 
 // admit sets room aside for so many blocks, if there is any. Those that have yet to be read get only half of
 // the passage, or a block would go as soon as one reader had had a piece of it.
-func (p *passage) admit(count int64) bool {
+func (s *Store) admit(count int64) bool {
+	p := &s.passage
 	unread, now := p.coming+count, time.Now()
 	for _, r := range p.order {
 		if !now.After(r.keepUntil) {
@@ -79,17 +82,16 @@ func (p *passage) admit(count int64) bool {
 		return false
 	}
 	p.coming += count
-	p.shed(p.limit - p.coming)
+	s.shed(p.limit - p.coming)
 	return true
 }
 
 // add uses the room for one block that was admitted.
 func (p *passage) add(f *file, block int64, sealed []byte) {
 	p.coming--
-	if p.find(f, block) == nil { // another entry of the catalogue may have the same content
-		r := &passingRecord{passingBlock{f.File, block}, slices.Clone(sealed), time.Now().Add(unreadFor)}
-		p.records[r.passingBlock], p.order = r, append(p.order, r)
-	}
+	r := &passingRecord{passingBlock{f, block}, slices.Clone(sealed), time.Now().Add(unreadFor)}
+	p.records[r.passingBlock], p.order = r, append(p.order, r)
+	f.passing++
 	p.idle.Reset(passageIdle)
 }
 

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"testing"
 	"time"
+
+	"example.org/tess/internal/data/content"
 )
 
 func TestPassingBlocksEvictNothingAndAreNotWarm(t *testing.T) {
@@ -12,7 +14,7 @@ func TestPassingBlocksEvictNothingAndAreNotWarm(t *testing.T) {
 	if told := wantAsked(t, s); told[4] != 0 || f[4].held(t, s) != 2 || f[1].held(t, s)+f[2].held(t, s)+f[3].held(t, s) != 12 {
 		t.Fatalf("the file is told of as %x, or blocks have gone", told[4])
 	}
-	h := s.File(4, f[4].content())
+	h := s.File(4, content.File{Size: f[4].size}) // its job was bound before the catalogue had the hash
 	defer h.Close()
 	for from, want := range []int64{0, 3} {
 		if first, count := h.Missing(int64(from), 4); first != want || count != 1 {
@@ -62,5 +64,8 @@ func TestThePassageIsBoundedAndKeepsWhatReadersHaveYetToTake(t *testing.T) {
 	must(t, third.fill(s, 0, half, Passing))
 	if oldest, newest := first.held(t, s), third.held(t, s); oldest != 0 || newest != half {
 		t.Errorf("%d blocks are held of the first file, and %d of the last", oldest, newest)
+	}
+	if s.files[first.id] != nil {
+		t.Error("a file that has passed through is still known")
 	}
 }

@@ -78,13 +78,14 @@ type Store struct {
 	asking
 }
 
-// file is in Store.files while it has a segment or a Handle.
+// file is in Store.files while it has a segment, a Handle or anything in the passage.
 type file struct {
 	id uint64
 	content.File
 	segments []*segment // by number; nil where nothing is stored
 	stored   int32      // segments that are not nil
 	handles  int32
+	passing  int32  // its blocks in the passage, and the Writers that bring more
 	told     uint64 // the parts that Changes last returned
 	replaced bool
 }
@@ -234,7 +235,7 @@ func (h *Handle) Close() {
 }
 
 func (s *Store) forgetIfEmpty(f *file) {
-	if f.stored == 0 && f.handles == 0 && !f.replaced {
+	if f.stored == 0 && f.handles == 0 && f.passing == 0 && !f.replaced {
 		delete(s.files, f.id)
 	}
 }

@@ -35,9 +35,10 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 		return nil, ErrReplaced
 	}
 	if need == Passing {
-		if !s.passage.admit(count) {
+		if !s.admit(count) {
 			return nil, ErrNoRoom
 		}
+		f.passing++
 		return &Writer{store: s, file: f, first: first, count: count}, nil
 	}
 	seg := f.segments[first/s.segmentBlocks]
@@ -169,6 +170,8 @@ func (w *Writer) release() {
 	s, seg := w.store, w.seg
 	if seg == nil {
 		s.passage.coming -= w.count
+		w.file.passing--
+		s.forgetIfEmpty(w.file)
 		return
 	}
 	seg.writers--
