@@ -1,7 +1,6 @@
 package blockstore
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -125,7 +124,7 @@ func Room(capacity, reserved int64) int64 { return payload(usable(capacity) - re
 func (s *Store) Room() int64 {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return max(payload(s.limit()-s.reserved), 1)
+	return max(payload(s.limit()-s.reserved-s.withheld()), 1)
 }
 
 // Need says how much may be evicted to make room.
@@ -148,9 +147,11 @@ const (
 // makeRoom evicts, or asks to, until so many more bytes fit.
 func (s *Store) makeRoom(bytes int64, need Need) error {
 	limit := s.limit() - bytes
-	s.chooseVictims(limit-s.awaited, need)
 	if need < saving {
-		limit -= s.awaited
+		limit -= max(s.awaited, s.withheld())
+		s.chooseVictims(limit, need)
+	} else {
+		s.chooseVictims(limit-s.awaited, need)
 	}
 	if !s.mustAsk(need) {
 		s.evictUnasked(limit)
@@ -266,40 +267,4 @@ func (s *Store) checkFull(err error) error {
 	s.mu.Unlock()
 	s.emptyTrash()
 	return fmt.Errorf("%w: %w", ErrNoRoom, err)
-}
-
-// Reserve evicts blocks to make room for bytes that something else keeps on the same disk.
-// It takes those that the leader spares if the rest are too few, and waits for the leader no longer than Consult says.
-func (s *Store) Reserve(bytes int64) error {
-	defer s.emptyTrash()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if bytes > s.limit() {
-		return ErrNoRoom
-	}
-	err := s.makeRoom(bytes, saving)
-	for deadline := time.Now().Add(s.patience); errors.Is(err, ErrEvicting) && time.Now().Before(deadline); {
-		s.awaited += bytes
-		ctx, cancel := context.WithTimeout(context.Background(), s.patience-s.silence())
-		s.mu.Unlock()
-		s.AwaitAnswer(ctx)
-		cancel()
-		s.mu.Lock()
-		s.awaited -= bytes
-		err = s.makeRoom(bytes, saving)
-	}
-	if err != nil {
-		err = s.makeRoom(bytes, desperate)
-	}
-	if err == nil {
-		s.used, s.reserved = s.used+bytes, s.reserved+bytes
-	}
-	return err
-}
-
-// Release gives back what Reserve granted.
-func (s *Store) Release(bytes int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.used, s.reserved = s.used-bytes, s.reserved-bytes
 }

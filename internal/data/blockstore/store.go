@@ -67,7 +67,7 @@ type Store struct {
 	// queues holds each rank's segments, least recently used first.
 	queues [api.Rank_RANK_WANTED + 1]segment
 	// used bounds the bytes on disk: every segment's charge, and what Reserve granted.
-	used, reserved int64
+	used int64
 	// After the disk refused a write, used is kept under shrunk until shrunkUntil.
 	shrunk      int64
 	shrunkUntil time.Time
@@ -75,6 +75,7 @@ type Store struct {
 	dirty       map[uint64]struct{} // files whose blocks changed since the last Changes
 	damaged     int64
 	passage     passage
+	reserving
 	asking
 }
 

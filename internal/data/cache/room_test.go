@@ -67,3 +67,21 @@ func TestOneReadersWaitForRoomCountsForTheNext(t *testing.T) {
 	r.caches["c0"].passed.Store(new(time.Now()))
 	r.read(next)
 }
+
+func TestStreamingJobsThatOutgrowTheCacheLeaveRoomForTheirCheckpoints(t *testing.T) {
+	const saves = 12 * block
+	r := newRegion(t, briefLease, 1, 1, 8<<20)
+	p, blocks := r.startPlanner(), r.caches["c0"].Blocks
+	must(t, blocks.Reserve(saves))
+	blocks.Release(saves)
+	streamed := r.add(200 * block)
+	p.mu.Lock()
+	p.bound = streamed.entry.GetId()
+	p.mu.Unlock()
+	p.rank(api.Rank_RANK_PINNED, streamed)
+	r.read(streamed)
+	must(t, blocks.Reserve(saves+saves/2))
+	if evicted := blocks.Unasked(); evicted > 0 {
+		t.Errorf("%d bytes of a bound job were evicted", evicted)
+	}
+}
