@@ -31,7 +31,7 @@ func entersyscall()
 //go:linkname exitsyscall runtime.exitsyscall
 func exitsyscall()
 
-// sleep ticks until nothing is left, fd can be read or a signal's handler has run.
+// sleep ticks until nothing is left, fd can be read or a signal to save has come, which gives EINTR.
 //
 // To Go's scheduler all the ticks are one system call. It would otherwise wake its own threads at each,
 // which for a thousand jobs takes cores. Nothing here may allocate or grow the stack.
@@ -41,8 +41,7 @@ func exitsyscall()
 //go:nocheckptr
 func (c *countdown) sleep(fd int) (ready bool, errno syscall.Errno) {
 	var watched syscall.FdSet
-	// Go preempts with SIGURG, which is no event.
-	blocked := uint64(1) << (syscall.SIGURG - 1)
+	blocked := ^uint64(1<<(syscall.SIGTERM-1) | 1<<(SaveSignal-1))
 	mask := struct {
 		set  *uint64
 		size uintptr

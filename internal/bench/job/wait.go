@@ -22,7 +22,7 @@ type events [2]int
 func (e events) post(event byte) { _, _ = syscall.Write(e[1], []byte{event}) }
 
 func catchSignals() (e events, err error) {
-	signals := make(chan os.Signal, 4)
+	signals := make(chan os.Signal, 64) // were it full of SIGCONTs, a signal to save would be dropped
 	signal.Notify(signals, syscall.SIGTERM, SaveSignal, syscall.SIGCONT)
 	if err := syscall.Pipe(e[:]); err != nil {
 		return e, err
@@ -91,10 +91,24 @@ func (p *program) sleepUntil(slept time.Duration) error {
 			if _, err := p.handle(); err != nil {
 				return err
 			}
+		case errno == syscall.EINTR:
+			if err := p.answer(); err != nil {
+				return err
+			}
 		case errno == 0:
 			return nil
-		case errno != syscall.EINTR:
+		default:
 			return errno
+		}
+	}
+}
+
+// answer does no more work until it has acted on a signal to save. Go passes that
+// through other threads, which on a starved machine may take longer than an interval.
+func (p *program) answer() error {
+	for {
+		if event, err := p.handle(); err != nil || event == toldToSave {
+			return err
 		}
 	}
 }
