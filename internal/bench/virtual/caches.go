@@ -123,6 +123,12 @@ func (w *world) store(r *region, id int32, parts uint64) {
 		used = func() float64 { return owner.used - f.bytes(c.parts) + min(f.bytes(c.parts), float64(owner.room())/4) }
 	}
 	for rank := range owner.byRank {
+		if schedule.Rank(rank) == schedule.Pinned && c.rank != schedule.Pinned { // what no pin covers passes through instead
+			if used() > float64(owner.room()) && c.asked == 0 && r.copies[id] == c {
+				w.evict(r, c)
+			}
+			return
+		}
 		for e := owner.byRank[rank].Front(); e != nil && used() > float64(owner.room()); {
 			victim := e.Value.(*replica)
 			if e = e.Next(); victim != c && victim.asked == 0 {
