@@ -43,19 +43,41 @@ func crowdedNight(regions int, seed uint64) *scenario.Scenario {
 	return s
 }
 
+func checkRefetch(t *testing.T, s *scenario.Scenario) {
+	t.Helper()
+	r, err := Run(t.Context(), s, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.Finished || r.WorstRefetch > 1.3 || r.PinnedEvicted > 0 {
+		t.Errorf("%d jobs committed, refetch was %.2f, and %.0f pinned bytes were evicted", r.Committed, r.WorstRefetch, r.PinnedEvicted)
+	}
+}
+
 func TestSmallCachesKeepBoundInputsAndRefetchLittle(t *testing.T) {
 	for _, regions := range []int{1, 2, 4} {
 		for seed := range uint64(4) {
 			t.Run(fmt.Sprint(regions, " regions, seed ", seed), func(t *testing.T) {
 				t.Parallel()
-				r, err := Run(t.Context(), crowdedNight(regions, seed), Options{})
-				if err != nil {
-					t.Fatal(err)
-				}
-				if !r.Finished || r.WorstRefetch > 1.3 || r.PinnedEvicted > 0 {
-					t.Errorf("%d jobs committed, refetch was %.2f, and %.0f pinned bytes were evicted", r.Committed, r.WorstRefetch, r.PinnedEvicted)
-				}
+				checkRefetch(t, crowdedNight(regions, seed))
 			})
 		}
+	}
+}
+
+// The jobs read random pairs of files, so that no order keeps few files in play.
+func TestRandomPairsThroughOneSmallRegionRefetchLittle(t *testing.T) {
+	for seed := range uint64(4) {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			t.Parallel()
+			s, random := crowdedNight(1, seed), rand.New(rand.NewPCG(seed, 0))
+			s.Jobs = s.Jobs[:min(len(s.Jobs), 220)]
+			for i := range s.Jobs {
+				pair := random.Perm(70)
+				s.Jobs[i].Inputs = []string{s.Files[pair[0]].Name, s.Files[pair[1]].Name}
+			}
+			s.Bounds.MustCommit = len(s.Jobs)
+			checkRefetch(t, s)
+		})
 	}
 }

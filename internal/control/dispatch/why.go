@@ -118,6 +118,9 @@ func whyData(w schedule.Wait) string {
 	case w.Data == schedule.DataQueued:
 		return fmt.Sprintf("it waits for data: %s; %s and is busy with files that more jobs need, so expect them in about %s; "+
 			"a job that reads a small part of each file starts sooner with --stream", lacks, link, human(w.Arrival))
+	case w.Data == schedule.DataHeld:
+		return fmt.Sprintf("it waits for data: %s; the caches there are too small, so the link waits for more tasks to share each fetch; "+
+			"if no more come, expect them in about %s", lacks, human(w.Arrival))
 	case w.Data == schedule.DataFed:
 		return lacks + ", but it need not wait for them: it will fetch what it reads as it runs"
 	case w.Data == schedule.DataUnplanned:

@@ -59,8 +59,3 @@ func (s *Scheduler) avoids(j *job, p *pilot) bool {
 	here := j.novelty(p.machine.Place)
 	return here < otherHost && (j.spots == nil || here < s.newest(j, nil)) // with no spots it is running
 }
-
-// avoidsAll reports whether j avoids every pilot of r, so that its inputs must go elsewhere.
-func (s *Scheduler) avoidsAll(j *job, r *region) bool {
-	return len(j.avoid) > 0 && s.newest(j, r) < s.newest(j, nil)
-}

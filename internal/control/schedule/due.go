@@ -51,10 +51,12 @@ func (p *planner) greet(j *job) {
 // overdue is the wait after which a job is due, whatever it is worth.
 func (p *planner) overdue() float64 { return min(statedWait*p.length, 240*p.cfg.Lease) }
 
+// hurried reports whether j is of a small task, or has run before.
+func (j *job) hurried() bool { return j.express || j.id.Attempt > 1 }
+
 // considerDue makes j due if no region has or has ordered its inputs, and it is in a hurry, or has waited too long.
 func (p *planner) considerDue(j *job) {
-	u, waited := j.task.user, p.now-j.entered
-	hurried := j.express || j.id.Attempt > 1
+	u, waited, hurried := j.task.user, p.now-j.entered, j.hurried()
 	if j.home != nil || j.due || j.nearest == nil {
 		return
 	}
@@ -102,8 +104,8 @@ func (p *planner) undue(j *job) {
 }
 
 // nextDue returns a file that r lacks for one of the jobs that are due there: small tasks first, and then
-// the user who has had the fewest bytes this way.
-func (p *planner) nextDue(r *region) (first *job, next *file, from *outlet) {
+// the user who has had the fewest bytes this way. A link that lingers takes only those that are in a hurry.
+func (p *planner) nextDue(r *region, lingers bool) (first *job, next *file, from *outlet) {
 	r.due = slices.DeleteFunc(r.due, func(j *job) bool {
 		if j.due && (j.home != nil || !p.fits(j, r) || j.spots[r.index].barred || j.spots[r.index].overflows) {
 			p.undue(j)
@@ -113,7 +115,7 @@ func (p *planner) nextDue(r *region) (first *job, next *file, from *outlet) {
 	var least float64
 	for _, j := range r.due {
 		cost := j.task.user.linkBytes + float64(j.spots[r.index].lack)
-		if first != nil && (first.express && !j.express || first.express == j.express && cost >= least) {
+		if lingers && !j.hurried() || first != nil && (first.express && !j.express || first.express == j.express && cost >= least) {
 			continue
 		}
 		at := slices.IndexFunc(j.inputs, func(in input) bool { return in.file.lacks(r) })

@@ -39,6 +39,7 @@ const (
 	DataOnOrder        // they are crossing the link, or are next
 	DataStuck          // they were ordered, and do not arrive
 	DataQueued         // the link carries other things first
+	DataHeld           // the link waits for tasks that will share them
 	DataFed            // it will fetch what it reads as it runs
 	DataUnplanned      // it is too far back in the queue to be planned for
 )
@@ -143,6 +144,8 @@ func (p *planner) explain(j *job, w *Wait) {
 		if slices.ContainsFunc(j.inputs, func(in input) bool { st := in.file.find(r); return st != nil && st.flight != nil && st.flight.stuck }) {
 			w.Data = DataStuck
 		}
+	case !j.hurried() && p.lingers(r):
+		w.Data, w.Arrival = DataHeld, own+p.lull()
 	case j.due:
 		w.Data, w.Arrival = DataOnOrder, 2*p.dueIn(j, r)
 	default:

@@ -11,7 +11,11 @@ type ledger struct {
 }
 
 type page struct {
-	parts        map[uint64]uint64 // by file, the 64ths that came from an origin
+	parts map[uint64]uint64 // by file, the 64ths that came from an origin
+	sums
+}
+
+type sums struct {
 	first, again int64
 	owed         int64 // the refetching that its evictions were expected to cause
 }
@@ -24,8 +28,14 @@ const (
 
 func (l *ledger) had(f *file) uint64 { return l.pages[0].parts[f.id] | l.pages[1].parts[f.id] }
 
-// evicted reports whether r lacks some of f that it has had from an origin.
-func (f *file) evicted(r *region) bool { return r.ledger.had(f)&^f.parts(r) != 0 }
+// total returns the sums of both pages.
+func (l *ledger) total() sums {
+	a, b := l.pages[0], l.pages[1]
+	return sums{a.first + b.first, a.again + b.again, a.owed + b.owed}
+}
+
+// evicted returns the parts of f that r lacks, and has had from an origin.
+func (f *file) evicted(r *region) uint64 { return r.ledger.had(f) &^ f.parts(r) }
 
 // enter notes that parts of f have come from an origin.
 func (s *Scheduler) enter(f *file, r *region, parts uint64) {
@@ -69,23 +79,21 @@ func (p *planner) evicted(f *file, r *region, parts uint64) {
 
 // excess is the bytes that were fetched again, and so many more, over those fetched once.
 func (l *ledger) excess(more int64) float64 {
-	return float64(l.pages[0].again+l.pages[1].again+more) / float64(l.pages[0].first+l.pages[1].first+1)
+	total := l.total()
+	return float64(total.again+more) / float64(total.first+1)
 }
 
-// spent is the excess that the region has, or has made certain.
-func (l *ledger) spent() float64 {
-	a, b := &l.pages[0], &l.pages[1]
-	return float64(max(a.again+b.again, a.owed+b.owed)) / float64(a.first+b.first+1)
+// thrifty reports whether the excess that the region has, or has made certain, is still small.
+func (l *ledger) thrifty() bool {
+	total := l.total()
+	return l.excess(max(total.owed-total.again, 0)) <= thriftShare
 }
-
-// thrifty reports whether the region can afford to evict what jobs wait for.
-func (l *ledger) thrifty() bool { return l.spent() <= thriftShare }
 
 // refetch returns the bytes that r would have from an origin a second time, to complete j.
 func (r *region) refetch(j *job) (bytes int64) {
 	for _, in := range j.inputs {
 		if f := in.file; f.lacks(r) && !f.copied() {
-			bytes += f.bytes(r.ledger.had(f) &^ f.parts(r))
+			bytes += f.bytes(f.evicted(r))
 		}
 	}
 	return bytes

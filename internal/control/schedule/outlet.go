@@ -73,7 +73,7 @@ func (f *file) copied() bool {
 // borrowed reports whether r should wait for another region's copy of f, so that origins send little twice:
 // it has evicted f, or f only follows jobs that were interrupted.
 func (f *file) borrowed(r *region) bool {
-	return f.evicted(r) || !slices.ContainsFunc(f.readers, func(rd reader) bool { return !rd.job.interrupted() })
+	return f.evicted(r) != 0 || !slices.ContainsFunc(f.readers, func(rd reader) bool { return !rd.job.interrupted() })
 }
 
 // supplier returns the outlet that should send f to r fastest now, or nil if none has room.
@@ -94,7 +94,7 @@ func (p *planner) supplier(f *file, r *region, value float64) (best *outlet) {
 	for _, h := range f.held {
 		if h.parts == Whole && h.cache.region != r {
 			o := p.outletOf(h.cache.region)
-			if p.egress(o) > leastLoan*o.region.top() || r.shuns(origin) || f.evicted(r) && !r.ledger.thrifty() {
+			if p.egress(o) > leastLoan*o.region.top() || r.shuns(origin) || f.evicted(r) != 0 && !r.ledger.thrifty() {
 				lenders = lenders || !r.shuns(o)
 				consider(o, 1)
 			}

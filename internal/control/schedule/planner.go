@@ -9,7 +9,8 @@ import "slices"
 // That gives each missing file a value per byte (value.go), and each link takes the most valuable
 // (staging.go), in turn with the jobs that are due (due.go). Slots take ready jobs in an order that
 // cuts the night's tail (order.go), and caches are told what to keep (keep.go). Nothing is staged or
-// bound that they have no room for (room.go, crowded.go), and refetching is rationed (ledger.go).
+// bound that they have no room for (room.go, crowded.go), and refetching is rationed (ledger.go,
+// frugal.go, lull.go).
 //
 // Events update only what they touch. Everything else is brought up to date by a sweep (sweep.go).
 type planner struct {
@@ -24,6 +25,8 @@ type planner struct {
 	stamp    uint32 // marks the files that one pass has seen
 	sweep    sweep
 	earmarks earmarks
+	pending  pending
+	returned float64 // when a task was last submitted that reads what some region has had
 
 	lengths  float64 // expected run time of all waiting and running jobs
 	counted  int     // those jobs
@@ -64,7 +67,7 @@ type prospect struct {
 func (j *job) work() float64 { return float64(j.length) * float64(j.need.cores) }
 
 func newPlanner(s *Scheduler) *planner {
-	return &planner{Scheduler: s, length: s.cfg.Lease, scarce: map[float64]float64{}, sweep: sweep{scarce: map[float64]float64{}}}
+	return &planner{Scheduler: s, length: s.cfg.Lease, returned: -never, scarce: map[float64]float64{}, sweep: sweep{scarce: map[float64]float64{}}}
 }
 
 // remaining is how long all the work that waits will take.
@@ -72,6 +75,7 @@ func (p *planner) remaining() float64 { return p.horizon + float64(p.outside)*p.
 
 func (p *planner) admitted(j *job) {
 	j.waiting = true
+	p.noteReturn(j)
 	p.measure(j)
 	p.counted++
 	if len(p.arrivals)%chunk == 0 {
@@ -175,9 +179,13 @@ func (p *planner) warmed(f *file, r *region, change int64, before uint64) {
 
 // locate finds j a home, or else the regions that may complete it.
 func (p *planner) locate(j *job) {
+	var newest novelty
+	if len(j.avoid) > 0 {
+		newest = p.newest(j, nil)
+	}
 	for i, r := range p.regions {
 		sp := &j.spots[i]
-		sp.overflows, sp.avoided = p.overflows(j, r), p.avoidsAll(j, r)
+		sp.overflows, sp.avoided = p.overflows(j, r), newest > samePilot && p.newest(j, r) < newest
 	}
 	p.rehome(j)
 	if p.ration(j) {

@@ -27,6 +27,7 @@ type crowding struct {
 	clogged   bool
 	refused   bool    // a job has been kept from a slot for want of room
 	unblocked float64 // when its link last did not wait for room
+	lean      choice
 }
 
 // resize brings the sums of r's caches up to date.
@@ -54,8 +55,8 @@ func (c *cache) through() int64 {
 
 // unpinned is how much more c can keep for running jobs. They leave room for checkpoints to grow, but a job that would take over half of
 // their part could wait for ever for that, and may use all the room.
-func (c *cache) unpinned() int64 {
-	if c.asked > c.pinnable/2 {
+func (c *cache) unpinned(asked int64) int64 {
+	if asked > c.pinnable/2 {
 		return c.spare(Pinned)
 	}
 	return min(c.spare(Pinned), c.pinnable-c.ranked[Pinned]-c.fed)
@@ -90,31 +91,40 @@ func (p *planner) owner(f *file, r *region) *cache {
 	return r.caches[0]
 }
 
+// A roomOf says how much room a cache has for a job that asks for so many bytes of it.
+type roomOf func(c *cache, asked int64) int64
+
 // holds reports whether each of r's caches has the room that it is said to have for its part of some inputs.
-func (p *planner) holds(r *region, inputs []input, bytes func(*file) int64, room func(*cache) int64) bool {
+func (p *planner) holds(r *region, inputs []input, bytes func(*file) int64, room roomOf) bool {
 	p.stamp++
 	for _, in := range inputs {
 		if f := in.file; f.stamp != p.stamp && f.size > 0 {
-			if f.stamp = p.stamp; bytes(f) > 0 {
-				p.owner(f, r).asked += bytes(f) + fileOverhead
+			f.stamp = p.stamp
+			if n := bytes(f); n > 0 {
+				p.owner(f, r).asked += n + fileOverhead
 			}
 		}
 	}
 	fits := true
 	for _, c := range r.caches {
-		fits = fits && (c.asked == 0 || c.asked <= room(c))
+		fits = fits && (c.asked == 0 || c.asked <= room(c, c.asked))
 		c.asked = 0
 	}
 	return fits
 }
 
-// roomFor reports whether r can hold what it has of some inputs, and a share of the rest, beside all that ranks keep or higher.
-// The inputs have so many bytes in all.
-func (p *planner) roomFor(r *region, inputs []input, bytes int64, share float64, keep Rank) bool {
-	return p.within(r, inputs, bytes, share, keep, func(c *cache) int64 { return c.spare(keep) })
+// footprint is the room that f takes in r once a job has read a share of it, all of which may be new.
+func (f *file) footprint(r *region, share float64) int64 {
+	return min(f.bytes(f.parts(r))+int64(share*float64(f.size)), f.size)
 }
 
-func (p *planner) within(r *region, inputs []input, bytes int64, share float64, keep Rank, room func(*cache) int64) bool {
+// roomFor reports whether r can hold what it has of some inputs, and a further share of each, beside all that ranks keep or higher.
+// The inputs have so many bytes in all.
+func (p *planner) roomFor(r *region, inputs []input, bytes int64, share float64, keep Rank) bool {
+	return p.within(r, inputs, bytes, share, keep, func(c *cache, _ int64) int64 { return c.spare(keep) })
+}
+
+func (p *planner) within(r *region, inputs []input, bytes int64, share float64, keep Rank, room roomOf) bool {
 	uncounted := func(f *file) int64 {
 		if st := f.find(r); st != nil && st.flight != nil {
 			return 0
@@ -125,11 +135,10 @@ func (p *planner) within(r *region, inputs []input, bytes int64, share float64, 
 				counted |= h.parts
 			}
 		}
-		held := f.parts(r)
-		return f.bytes(held&^counted) + int64(share*float64(f.bytes(^held)))
+		return f.footprint(r, share) - f.bytes(counted)
 	}
 	bytes += int64(len(inputs)) * fileOverhead
-	return !slices.ContainsFunc(r.caches, func(c *cache) bool { return room(c) < bytes }) || p.holds(r, inputs, uncounted, room)
+	return !slices.ContainsFunc(r.caches, func(c *cache) bool { return room(c, 0) < bytes }) || p.holds(r, inputs, uncounted, room)
 }
 
 // admits holds j back while pinning its inputs would overbook a cache, and a running job will free some of it.
@@ -150,7 +159,7 @@ func (p *planner) setAside(f *file, r *region, share float64) {
 		st.cache = p.owner(f, r)
 		r.orders.Ranks = append(r.orders.Ranks, Ranked{st.cache.name, f.id, Pinned})
 	}
-	st.feed(min(int64(share*float64(missing)), missing-st.fed))
+	st.feed(min(int64(share*float64(f.size)), missing-st.fed))
 }
 
 // giveBack undoes setAside, once no job that runs in r needs f kept.
@@ -168,7 +177,7 @@ func (p *planner) giveBack(f *file, r *region) {
 
 // overflows reports whether r's caches could not hold j's inputs, or would hold little else.
 func (p *planner) overflows(j *job, r *region) bool {
-	most := func(c *cache) int64 { return int64(largestJob * float64(c.capacity)) }
+	most := func(c *cache, _ int64) int64 { return int64(largestJob * float64(c.capacity)) }
 	return len(r.caches) > 0 && float64(j.bytes) > largestJob*float64(r.smallest) &&
-		!p.holds(r, j.inputs, func(f *file) int64 { return int64(p.ratio(j) * float64(f.size)) }, most)
+		!p.holds(r, j.inputs, func(f *file) int64 { return f.footprint(r, p.ratio(j)) }, most)
 }

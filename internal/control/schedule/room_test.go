@@ -133,3 +133,42 @@ func TestCachesFullOfUnfinishedJobsInputsGiveWayToOneWholeJob(t *testing.T) {
 		t.Errorf("ordered %v, with ranks %v", ordered, g.ranks["a"])
 	}
 }
+
+func TestAFrugalLinkTakesTheJobThatLetsMostGo(t *testing.T) {
+	g := newGrid(t, Config{Links: links()})
+	g.hold("a", 1, 2, 3)
+	g.spend("a", 9)
+	g.join(Machine{Region: "a", Cores: 1})
+	// File 4 lets far more work start, but then it and file 3 must stay for the jobs that still lack 6. File 5 finishes with three files.
+	g.submit(Task{User: "u"}, slices.Concat(many(20, reading(3, 4)), many(20, reading(3, 4, 6, 7, 8, 10)), many(2, reading(1, 2, 5)))...)
+	if g.pass(5); !slices.Equal(g.ordered("a"), []uint64{5}) {
+		t.Error("file 5 did not come first")
+	}
+}
+
+// stream opens a task whose jobs have been seen to read a fifth of their inputs, and to miss little of that.
+func (g *grid) stream(jobs ...Job) {
+	id := g.submit(Task{User: "u", Streams: true}, jobs...)
+	g.tasks[id].appetite = appetite{read: 20, of: 100, missed: 1, lacked: 100}
+}
+
+func TestAStreamingJobRunsThoughWhatIsHeldOfItsInputsFillsTheCache(t *testing.T) {
+	g := newGrid(t, Config{Links: map[string]float64{"a": gib}})
+	g.cramp("a", 2, 1, 2)
+	g.join(Machine{Region: "a", Cores: 1})
+	g.stream(reading(1, 2, 3))
+	if bound := g.pass(10); len(bound) != 1 {
+		t.Errorf("bound %v", bound)
+	}
+}
+
+func TestStreamingJobsGetRoomForAllThatTheyRead(t *testing.T) {
+	g := newGrid(t, Config{Links: map[string]float64{"a": gib}})
+	g.cramp("a", 1)
+	g.join(Machine{Region: "a", Cores: 8})
+	g.stream(reading(1), reading(2), reading(3), reading(4), reading(5), reading(6))
+	if bound := g.pass(10); len(bound) != 3 {
+		t.Errorf("%d jobs were bound in room for one file, and each may fetch 30%% of one", len(bound))
+	}
+	g.audit()
+}

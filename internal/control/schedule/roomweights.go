@@ -12,19 +12,28 @@ const (
 	largestJob   = 0.95
 	passingShare = 0.25
 
-	// A region is thrifty while it has spent under thriftShare of its first fetches on second ones. Its link then evicts what
-	// jobs wait for as a matter of course, if it has work for under lowWork typical jobs, or the links' strain is over strainAt.
-	thriftShare = 0.04
-	lowWork     = 1
-	strainAt    = 0.9
-	// Otherwise its slots first stand idle, for up to patienceRuns typical jobs as what it has spent nears the allowance.
+	// A region is thrifty while it has spent under thriftShare of its first fetches on second ones. It is frugal
+	// after that, or from the start if it is likely to lose crampedShare of what it fetches.
+	thriftShare  = 0.04
+	crampedShare = 0.3
+	// Unless it is frugal, its link evicts what jobs wait for as a matter of course, if it has work for under
+	// lowWork typical jobs, or the links' strain is over strainAt.
+	lowWork  = 1
+	strainAt = 0.9
+	// A frugal link prefers a job to one of a more valuable file only if it retires leanMargin times as much.
+	leanMargin = 1.01
+	// A frugal region's slots first stand idle for patienceRuns typical jobs.
 	// After blockedRuns more it evicts even what ready jobs need, since those are not being started.
 	patienceRuns = 8
-	allowance    = 0.3
 	blockedRuns  = 2
 	// Past refetchShare it refetches only for jobs that no other region could complete. They are worth deferredWorth, and
-	// once they are due their bytes count dueRefetchCost times against the due jobs' half of the link.
+	// once they are due their bytes count dueRefetchCost times against the due jobs' half of the link, as do any of a frugal link's.
 	refetchShare   = 0.1
 	deferredWorth  = 1e-4
 	dueRefetchCost = 8
+	// A link lingers once it has brought fullShare of what its caches hold, if lingerShare of its distinct bytes may have
+	// to come again. It stops when a job has waited lingerWaits times as long as makes it due.
+	fullShare   = 0.9
+	lingerShare = 0.15
+	lingerWaits = 3
 )

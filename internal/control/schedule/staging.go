@@ -46,8 +46,15 @@ func (p *planner) stage() {
 func (p *planner) next(r *region) bool {
 	var best, blocked wish
 	var from *outlet
-	var list *wishList
+	var list, blockedList *wishList
 	r.awaits, r.bid = nil, 0
+	if p.lingers(r) {
+		j, f, from := p.nextDue(r, true)
+		if j == nil {
+			r.unblocked = p.now
+		}
+		return j != nil && p.orderDue(j, f, r, from)
+	}
 	for i := range r.wishes {
 		l := &r.wishes[i]
 		if len(l.wishes) == 0 || l.wishes[0].value <= best.value {
@@ -55,7 +62,7 @@ func (p *planner) next(r *region) bool {
 		}
 		w, unfit := p.bestThatFits(l, r)
 		if unfit.value > blocked.value {
-			blocked = unfit
+			blocked, blockedList = unfit, l
 		}
 		if w.value <= best.value {
 			continue
@@ -71,28 +78,44 @@ func (p *planner) next(r *region) bool {
 	}
 	r.marginal = max(best.value, r.bid)
 	if best.file == nil && blocked.file == nil || r.dueCredit >= 0 {
-		if j, f, from := p.nextDue(r); j != nil {
+		if j, f, from := p.nextDue(r, false); j != nil {
 			return p.orderDue(j, f, r, from)
 		}
 	}
+	var whole *job // to be ordered at once
+	if l := cmp.Or(list, blockedList); l != nil && p.frugal(r) {
+		whole = p.leanest(r, l)
+	}
 	switch f := best.file; {
 	case r.bid > best.value*holdOut: // its turn at the other origin is worth waiting for
+	case whole != nil:
+		return p.forceInTurn(whole, r, whole.spots[r.index].lack)
 	case f != nil:
-		r.dueCredit = min(r.dueCredit+float64(f.size), r.rate()*p.length/4)
+		p.creditDue(r, f.size)
 		r.awaits = nil
 		list.taken++
 		r.density += (float64(f.density) - r.density) / 3
 		p.order(f, r, from)
 		return true
 	case blocked.file != nil:
-		if !p.force(p.closest(blocked.file, r), r) {
-			return false
-		}
-		r.dueCredit = min(r.dueCredit+float64(blocked.file.size), r.rate()*p.length/4)
-		return true
+		return p.forceInTurn(p.closest(blocked.file, r), r, blocked.file.size)
 	}
 	r.unblocked = p.now
 	return false
+}
+
+// creditDue lets due jobs have as many bytes of r's link as others have just had.
+func (p *planner) creditDue(r *region, bytes int64) {
+	r.dueCredit = min(r.dueCredit+float64(bytes), r.rate()*p.length/4)
+}
+
+// forceInTurn is force, for a job that is not due.
+func (p *planner) forceInTurn(j *job, r *region, bytes int64) bool {
+	forced := p.force(j, r)
+	if forced {
+		p.creditDue(r, bytes)
+	}
+	return forced
 }
 
 // orderDue orders f for j, which is due, once there is room for all of j.
@@ -110,7 +133,7 @@ func (p *planner) orderDue(j *job, f *file, r *region, from *outlet) bool {
 		return false
 	}
 	j.task.user.linkBytes += float64(bytes)
-	if !j.express && j.thrift(r) < 1 {
+	if !j.express && (j.thrift(r) < 1 || p.frugal(r)) {
 		bytes *= dueRefetchCost
 	}
 	r.dueCredit, r.awaits = max(r.dueCredit, 0)-float64(bytes), nil

@@ -10,6 +10,7 @@ type sweep struct {
 	credit                float64 // visits that are due
 	at                    float64
 	scarce                map[float64]float64 // planner.scarce, as this round has it so far
+	pending               pending             // and planner.pending
 }
 
 const (
@@ -74,6 +75,9 @@ func (p *planner) reviewJob(j *job) {
 	p.considerThin(j)
 	p.considerDue(j)
 	p.place(j)
+	if j.home == nil && j.nearest != nil {
+		p.sweep.pending.oldest = max(p.sweep.pending.oldest, p.now-j.entered)
+	}
 }
 
 func (p *planner) reviewFile(at int) {
@@ -81,6 +85,7 @@ func (p *planner) reviewFile(at int) {
 	p.appraise(f)
 	p.keep(f, true)
 	p.countLacking(f)
+	p.countFresh(f)
 	f.stakes = slices.DeleteFunc(f.stakes, func(st stake) bool { return st.runs == 0 && st.flight == nil })
 	if len(f.readers)+len(f.stakes) == 0 {
 		last := len(p.active) - 1
@@ -103,10 +108,13 @@ func (p *planner) endRound() {
 	p.meanClaim = claims / max(users, 1)
 	p.timeFetching()
 	p.reviewEarmarks()
+	p.pending, p.sweep.pending = p.sweep.pending, pending{}
 	for _, r := range p.regions {
 		r.clogged, r.stranded = float64(r.stranded) > cloggedShare*float64(r.space), 0
 		if r.rounds++; r.capacity == 0 {
 			r.rounds = 0
+		} else {
+			p.pending.links++
 		}
 		for i := range r.wishes {
 			l := &r.wishes[i]

@@ -9,6 +9,9 @@ import "slices"
 // thinRatio is the share of its inputs' bytes that a job may fetch and still be worth feeding that way.
 const thinRatio = 0.6
 
+// rounding is the bytes that caches fetch for each that is read, since they take whole blocks, and a little ahead.
+const rounding = 1.5
+
 // appetite is what a streaming task's jobs have been seen to do.
 type appetite struct {
 	read, of       float64 // bytes that they read, and that their inputs had for the same stretch of their runs
@@ -38,8 +41,7 @@ func (s *Scheduler) learnReading(j *job, u *Usage) {
 
 // ratio returns the share of what a region lacks that j would fetch, or 1 if its files should be staged whole.
 func (p *planner) ratio(j *job) float64 {
-	// Caches fetch whole blocks, and a little ahead. A task that has not been seen yet gets the benefit of the doubt.
-	const rounding, unseen = 1.5, 0.3
+	const unseen = 0.3 // a task that has not been seen yet gets the benefit of the doubt
 	t, ratio := &j.task.appetite, unseen
 	switch {
 	case !j.task.Streams:
@@ -49,7 +51,7 @@ func (p *planner) ratio(j *job) float64 {
 	case t.of > 0:
 		ratio = rounding * t.read / t.of
 	}
-	if ratio > thinRatio {
+	if ratio >= 1 || ratio > thinRatio && !j.deferred { // a refetch is held to what is read
 		return 1
 	}
 	return max(ratio, 1e-3)
@@ -83,6 +85,9 @@ func (p *planner) considerThin(j *job) {
 	for i, r := range p.regions {
 		lack := float64(j.spots[i].lack)
 		if !p.fits(j, r) || lack == 0 || len(r.caches) == 0 || ratio == 1 && !j.spots[i].overflows || j.spots[i].barred {
+			continue
+		}
+		if !j.hurried() && p.lingers(r) {
 			continue
 		}
 		if r.rounds < 2 && ratio < 1 && !j.express { // what else its link could carry is not known yet
@@ -127,12 +132,13 @@ func (p *planner) considerThin(j *job) {
 	}
 }
 
-// appetite is the share of what a region lacks that j needs room for. Until its task has shown otherwise, that is all.
+// appetite is the share of each input that j needs room for, which may all be new. Until its task has shown otherwise, that is all.
 func (p *planner) appetite(j *job) float64 {
-	if j.task.appetite.of == 0 {
+	t := &j.task.appetite
+	if t.of == 0 {
 		return 1
 	}
-	return p.ratio(j)
+	return min(max(p.ratio(j), rounding*t.read/t.of), 1)
 }
 
 // stagedAnyway reports whether jobs that read all of j's first input are waiting for it too.
