@@ -35,7 +35,7 @@ type relay struct {
 	mu      sync.Mutex
 	polls   map[uint64]*poll // the newest request of each pilot that waits here, by incarnation
 	due     [lanes][]*poll   // to be pushed
-	hangups []*api.Hangup
+	hangups []*poll          // whose pilots have hung up, and the leader has yet to be told
 	reign   uint64
 	heard   time.Time // when a pull last returned
 }
@@ -46,6 +46,7 @@ type poll struct {
 	done   line.Done   // called by whoever takes the poll out of relay.polls
 	timer  *time.Timer // releases it
 	queued bool        // it is in relay.due
+	pushes int         // under way, that carry it
 	stale  bool        // a newer request has replaced it
 }
 
@@ -151,10 +152,10 @@ func (r *relay) release(p *poll, hungUp bool) {
 	}
 	r.answer(p, &api.SyncResponse{LeaderSilent: time.Since(r.heard) > r.node.Directory().Lease()/2})
 	if hungUp {
-		if p.queued { // a hangup must not overtake its request
+		if p.queued { // the hangup waits for its request, which may be among the renewals
 			r.due[asking] = append(r.due[asking], p)
 		}
-		r.hangups = append(r.hangups, &api.Hangup{Incarnation: req.Incarnation, Seq: req.Seq})
+		r.hangups = append(r.hangups, p)
 		signal(r.wake)
 	}
 }

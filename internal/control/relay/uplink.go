@@ -78,6 +78,7 @@ func (r *relay) take(b *batch, lane, limit int) {
 		r.due[lane][0], r.due[lane] = nil, r.due[lane][1:]
 		if p.queued && !p.stale {
 			b.polls = append(b.polls, p)
+			p.pushes++
 			b.items += len(p.ask.Request.Held) + len(p.ask.Request.Reports)
 		}
 		p.queued = false
@@ -91,9 +92,15 @@ func (r *relay) nextUrgent() (b batch) {
 	r.take(&b, asking, maxBatch)
 	if len(r.due[reporting])+len(r.due[asking]) > 0 {
 		signal(r.wake)
-	} else { // a hangup must not arrive before its request
-		b.hangups, r.hangups = r.hangups, nil
 	}
+	// A request that arrived after its hangup would revive the pilot.
+	r.hangups = slices.DeleteFunc(r.hangups, func(p *poll) bool {
+		if p.queued || p.pushes > 0 {
+			return false
+		}
+		b.hangups = append(b.hangups, &api.Hangup{Incarnation: p.ask.Request.Incarnation, Seq: p.ask.Request.Seq})
+		return true
+	})
 	return b
 }
 
@@ -149,17 +156,22 @@ func (r *relay) send(ctx context.Context, b batch, failures int) int {
 	call, cancel := r.deadline(ctx)
 	defer cancel()
 	if _, err := r.leader.Push(call, req); err == nil {
-		return 0
+		failures = 0
+	} else {
+		failures++
+		_ = dial.Pause(ctx, failures, longestPause) // the caller checks ctx
 	}
-	_ = dial.Pause(ctx, failures+1, longestPause) // the caller checks ctx
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range b.polls {
-		if r.polls[p.ask.Request.Incarnation] == p {
+		if p.pushes--; failures > 0 && r.polls[p.ask.Request.Incarnation] == p {
 			r.enqueue(p)
 		}
 	}
-	return failures + 1
+	if len(r.hangups) > 0 {
+		signal(r.wake)
+	}
+	return failures
 }
 
 // deadline bounds a call to the leader. Pings notice a dead one sooner; this is for one that is stuck.
