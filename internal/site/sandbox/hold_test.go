@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"runtime"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -73,6 +74,52 @@ func TestAllProcessesStopWhenTheirTimeIsUp(t *testing.T) {
 	})
 }
 
+// withhold keeps a thread that is asleep from running, and even from exiting.
+func withhold(t *testing.T, thread int) (release func()) {
+	waittest.Until(t, "the thread sleeps", func() bool {
+		call, _ := os.ReadFile(fmt.Sprintf("/proc/%d/wchan", thread))
+		return bytes.Contains(call, []byte("futex"))
+	})
+	runtime.LockOSThread() // a tracer is a thread
+	if err := unix.PtraceSeize(thread); err != nil {
+		t.Skip(err)
+	}
+	must(t, unix.PtraceInterrupt(thread))
+	_, err := unix.Wait4(thread, nil, unix.WALL, nil)
+	must(t, err)
+	must(t, unix.PtraceSetOptions(thread, unix.PTRACE_O_TRACEEXIT))
+	return func() {
+		must(t, unix.PtraceDetach(thread))
+		runtime.UnlockOSThread()
+	}
+}
+
+// A namespace's processes are killed only once every thread of its first has exited, which can take seconds.
+func TestAKilledPilotsProgramsEndBeforeTheirKeeperDoes(t *testing.T) {
+	for _, plain := range []bool{true, false} {
+		newHost(t, Config{NoNamespaces: plain})
+		mark := fmt.Sprintf("802.%d", os.Getpid())
+		pilot := exec.Command(os.Args[0], "-test.run=^TestKilledPilotLeavesNoProcess$")
+		pilot.Env = append(os.Environ(), "SANDBOX_MARK="+mark, "SANDBOX_DIR="+t.TempDir(), fmt.Sprint("SANDBOX_PLAIN=", plain))
+		must(t, pilot.Start())
+		t.Cleanup(func() { _, _ = pilot.Process.Kill(), pilot.Wait() })
+		waittest.Until(t, "the job runs", func() bool { return sleepers(mark) == 2 })
+		_, keeper := states(mark)
+		for command := []byte(nil); !bytes.HasPrefix(command, []byte(keeperName)); {
+			stat, err := os.ReadFile("/proc/" + keeper[0] + "/stat")
+			must(t, err)
+			keeper[0] = strings.Fields(string(stat))[3]
+			command, _ = os.ReadFile("/proc/" + keeper[0] + "/cmdline")
+		}
+		first, _ := strconv.Atoi(keeper[0])
+		func() {
+			defer withhold(t, first)()
+			must(t, pilot.Process.Kill())
+			waittest.Until(t, "the job is gone", func() bool { return sleepers(mark) == 0 })
+		}()
+	}
+}
+
 // The thread that starts programs has their low priority. Here it gets no CPU at all.
 func TestAProgramIsStoppedByAThreadThatOutranksIt(t *testing.T) {
 	bothModes(t, func(t *testing.T, c *Cell) {
@@ -85,15 +132,7 @@ func TestAProgramIsStoppedByAThreadThatOutranksIt(t *testing.T) {
 		until(time.Now(), "T")
 		until(time.Time{}, "S")
 		first := c.keeper.Pid
-		runtime.LockOSThread() // a tracer is a thread
-		defer runtime.UnlockOSThread()
-		if err := unix.PtraceSeize(first); err != nil {
-			t.Skip(err)
-		}
-		must(t, unix.PtraceInterrupt(first))
-		_, err := unix.Wait4(first, nil, unix.WALL, nil)
-		must(t, err)
-		defer func() { must(t, unix.PtraceDetach(first)) }()
+		defer withhold(t, first)()
 		until(time.Now(), "T")
 		own, _ := unix.Getpriority(unix.PRIO_PROCESS, 0)
 		for _, thread := range numbered(fmt.Sprintf("/proc/%d/task", first)) {

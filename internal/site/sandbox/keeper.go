@@ -122,6 +122,10 @@ func (k *keeper) prepare() error {
 	} else if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return err
 	}
+	// From here on it outlives the pilot. Killed, it would stop holding its programs long before they died.
+	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGCONT), 0, 0, 0); err != nil {
+		return err
+	}
 	runtime.LockOSThread() // Go then starts no thread from this one
 	// Programs inherit this, so a busy machine still renews its lease. It fails
 	// only if the pilot was started at a lower priority yet.
@@ -143,7 +147,11 @@ func (k *keeper) run(d delivery) Result {
 	var result Result
 	// This thread is as low as the program, and Go would need another to wake it.
 	var supervising sync.WaitGroup
-	supervising.Go(func() { k.supervise(pid, d.order, &result) })
+	supervising.Go(func() {
+		if ended := k.supervise(pid, d.order, &result); !ended {
+			k.killAll()
+		}
+	})
 	supervising.Wait()
 	// Whatever the program left running ends with it.
 	for reap(pid, unix.WNOHANG, &result) != noChildren {
@@ -158,7 +166,7 @@ func (k *keeper) run(d delivery) Result {
 }
 
 // supervise returns when the program has ended or must.
-func (k *keeper) supervise(pid int, run order, result *Result) {
+func (k *keeper) supervise(pid int, run order, result *Result) (ended bool) {
 	limit, hold := run.Run.Memory, k.newHold(pid, run.Until)
 	defer hold.timer.Stop()
 	look := time.NewTimer(nextWatch(limit, 0))
@@ -167,7 +175,7 @@ func (k *keeper) supervise(pid int, run order, result *Result) {
 		select {
 		case <-k.children:
 			if reapProgram(pid, result) {
-				return
+				return true
 			}
 			if hold.stopped { // a batch system may have resumed every process
 				hold.stop()
@@ -176,11 +184,11 @@ func (k *keeper) supervise(pid int, run order, result *Result) {
 			hold.stop()
 		case d, ok := <-k.orders:
 			if !ok || d.Signal == unix.SIGKILL {
-				return
+				return false
 			}
 			if d.Signal != 0 {
 				if d.Signal == unix.SIGTERM && reapProgram(pid, result) {
-					return
+					return true
 				}
 				if unix.Kill(pid, d.Signal) == nil && d.Signal == unix.SIGTERM {
 					result.Terminated = true
@@ -192,7 +200,7 @@ func (k *keeper) supervise(pid int, run order, result *Result) {
 			result.PeakMemory = max(result.PeakMemory, used)
 			if limit > 0 && used > limit {
 				result.OutOfMemory = true
-				return
+				return false
 			}
 			look.Reset(nextWatch(limit, used))
 		}
