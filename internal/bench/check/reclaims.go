@@ -47,6 +47,7 @@ func (n *Night) measureReclaims(r *Report) {
 		}
 		var before *history.Execution
 		var outcome string
+		var beforeAt int // among the attempts
 		attempts := j.last().Attempts
 		for i, a := range attempts {
 			e := j.execution(a.ID)
@@ -65,8 +66,8 @@ func (n *Night) measureReclaims(r *Report) {
 				continue
 			}
 			if before != nil && j.Checkpoints && outcome != history.Succeeded {
-				// A stale attempt may run on after its successor starts; that is not lost to the reclaim.
-				staleS := n.staleFrom(j, before, a.BoundS)
+				// A stale attempt may run on after the next is bound, even one that is passed over here; that is not lost to the reclaim.
+				staleS := n.staleFrom(j, before, attempts[beforeAt+1].BoundS)
 				ranOn := scenario.Length(scenario.Span{From: staleS, To: math.Inf(1)}.Clip(before.Busy))
 				lost := max(0, before.ReachedS-ranOn-e.ResumedS)
 				switch outcome {
@@ -88,7 +89,7 @@ func (n *Night) measureReclaims(r *Report) {
 					}
 				}
 			}
-			before, outcome = e, a.Outcome
+			before, outcome, beforeAt = e, a.Outcome, i
 		}
 		interrupted := slices.ContainsFunc(j.last().Attempts, func(a history.Attempt) bool {
 			return (a.Outcome == "reclaimed" || a.Outcome == "lost" || a.Outcome == "system_fault") && j.execution(a.ID) != nil

@@ -46,3 +46,24 @@ func TestLostWorkIsJudgedPastAnAttemptThatStartedStale(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkIsLostOnlyIfItWasDoneBeforeTheNextBinding(t *testing.T) {
+	for resumedS, want := range map[float64]int{4: 0, 3.5: 1} {
+		j := &job{
+			Job: &scenario.Job{Checkpoints: true},
+			records: []*history.Job{{Attempts: []history.Attempt{
+				{ID: "1", Outcome: "lost"}, {ID: "2", BoundS: 5, Outcome: "lost"}, {ID: "3", BoundS: 9, Outcome: history.Succeeded},
+			}}},
+			executions: []*history.Execution{
+				{Attempt: "1", ToS: 8, ReachedS: 8, Busy: []scenario.Span{{To: 8}}},
+				{Attempt: "2", FromS: 10, ToS: 10, ResumedS: resumedS, ReachedS: resumedS},
+				{Attempt: "3", FromS: 10, ResumedS: resumedS},
+			},
+		}
+		n, r := &Night{Scenario: &scenario.Scenario{}, jobs: []*job{j}}, &Report{}
+		n.CheckpointIntervalS = 1
+		if n.measureReclaims(r); r.Reclaims.OverOneSave != want {
+			t.Errorf("resumed at %v: %+v", resumedS, r.Reclaims)
+		}
+	}
+}
