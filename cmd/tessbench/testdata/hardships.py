@@ -43,6 +43,7 @@ class Night:
         self.warm: list[Record] = []
         self.jobs: list[Record] = []
         self.events: list[Record] = []
+        self.outage_s = 0.0  # for which no job can be bound
 
     def file(self, size: float, name: str = "") -> str:
         name = name or f"d/f{len(self.files)}"

@@ -244,6 +244,24 @@ def battered(rng: random.Random) -> Night:
     return n
 
 
+def headless(rng: random.Random) -> Night:
+    """Streams and checkpoints fill the caches while, time and again, there is no leader to allow an eviction."""
+    n = sparse(rng)
+    n.topology["checkpoint_bytes"] = 30000
+    time_s = 4.0
+    while time_s < 70:
+        if rng.random() < 0.4:
+            lasts = rng.choice([4, 8, 14])
+            for i, target in enumerate(["follower", "follower", "control"]):
+                n.at(time_s + i / 10, "kill", "control", target, lasts)
+        else:
+            lasts, action = 3, rng.choice(["kill", "pause", "partition"])
+            n.at(time_s, action, "control", "control", lasts, one_way=action == "partition" and rng.random() < 0.5)
+        n.outage_s += lasts
+        time_s += lasts + rng.uniform(6, 10)
+    return n
+
+
 def drawn(rng: random.Random) -> Night:
     """The grid, the data and each task's habits are all drawn, so that a new seed is a new sort of night."""
     regions, caches = rng.randint(1, 4), rng.randint(1, 3)
@@ -265,7 +283,7 @@ def drawn(rng: random.Random) -> Night:
 
 def main(folder: str, seed: str) -> None:
     builders: list[Callable[[random.Random], Night]] = [
-        pairs, dense, mixed, splits, scattered, popular, late, sparse, giants, reclaimed, lopsided, battered, drawn,
+        pairs, dense, mixed, splits, scattered, popular, late, sparse, giants, reclaimed, lopsided, battered, headless, drawn,
     ]
     for build in builders:
         rng = random.Random(build.__name__ + seed)
@@ -273,7 +291,7 @@ def main(folder: str, seed: str) -> None:
             print(f"{build.__name__}: drawn again, after {witness.ratio:.2f}")
         print(f"{build.__name__}: {len(night.jobs)} jobs; the witness fetches {witness.ratio:.2f} times and ends at {witness.finish_s:.0f} s")
         night.length = witness.finish_s
-        night.topology["limit_s"] = round(4 * witness.finish_s)
+        night.topology["limit_s"] = round(4 * witness.finish_s + night.outage_s)
         night.save(Path(folder, "small-" + build.__name__))
 
 
