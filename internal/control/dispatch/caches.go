@@ -116,8 +116,11 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 			c.rate = max(0, float64(fetched(stats))-c.rateFrom.bytes) / dt
 			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(fetched(stats))
 		}
+		first := c.stats == nil
 		c.stats = stats
-		r.sched.SetTraffic(c.name, traffic)
+		if r.sched.SetTraffic(c.name, traffic); first && r.sizesKnown(c.region) {
+			r.sched.Repin(c.region)
+		}
 	}
 	c.spared = r.judgeEvictions(c, req.GetEvicting(), remains) // after its size, which decides what can be pinned
 	for _, u := range req.GetUnavailable() {

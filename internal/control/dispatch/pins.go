@@ -1,6 +1,11 @@
 package dispatch
 
-import "example.org/tess/internal/control/queue"
+import (
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+)
 
 // A cache asks before it evicts, and is refused for any file that a live attempt in its region reads. The question
 // and every binding are steps of one loop, so a job is bound either before it, and its files stay, or after it,
@@ -39,6 +44,14 @@ func (r *reign) pinInherited(region string) bool {
 	}
 	delete(r.inherited, region)
 	return true
+}
+
+// sizesKnown reports whether every cache of a region has given this reign an account of itself.
+func (r *reign) sizesKnown(region string) bool {
+	return !slices.ContainsFunc(r.dir.Servers(api.Role_ROLE_CACHE, region), func(n *api.Node) bool {
+		c := r.caches[n.GetName()]
+		return c == nil || c.stats == nil
+	})
 }
 
 // pin keeps the inputs of a, whose job is j, until the log has ended it.

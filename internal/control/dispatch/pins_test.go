@@ -1,6 +1,7 @@
 package dispatch_test
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
@@ -27,11 +28,12 @@ type teller struct {
 	g      *grid
 	client api.WarmthClient
 	seq    uint64
+	size   int64 // 1 GiB if zero
 }
 
 func (c *teller) tell(req *api.TellRequest) *api.TellResponse {
 	c.seq++
-	req.Incarnation, req.Seq, req.Stats = 7, c.seq, &api.CacheStats{CapacityBytes: 1 << 30}
+	req.Incarnation, req.Seq, req.Stats = 7, c.seq, &api.CacheStats{CapacityBytes: cmp.Or(c.size, 1<<30)}
 	return must(dial.Retry(c.g.t.Context(), time.Second, c.client.Tell, req))
 }
 
@@ -87,6 +89,19 @@ func TestANewLeaderSparesForAttemptsWhosePilotsHaveNotReported(t *testing.T) {
 	p.succeed(b, "a", "b")
 	if !c.mayEvict() {
 		t.Error("the file must stay after its job has ended")
+	}
+}
+
+func TestANewLeaderJudgesWhatCanBePinnedOnceItKnowsTheCaches(t *testing.T) {
+	g, c, _, _ := boundOnWarmFile(t, nil)
+	g.depose()
+	g.elect()
+	if c.size = fileSize / 2; !c.mayEvict() {
+		t.Error("a job that is larger than the cache is pinned")
+	}
+	c.size = 0
+	if c.snapshot(); c.mayEvict() {
+		t.Error("a job that fits is not pinned, since the caches once seemed too small")
 	}
 }
 

@@ -19,6 +19,24 @@ func (s *Scheduler) Unpin(id AttemptID) {
 	}
 }
 
+// Repin judges again which of the attempts in a region are too large to pin for. Call it once all the region's caches
+// have told their sizes: a new leader may have heard of the attempts first.
+func (s *Scheduler) Repin(region string) {
+	r := s.region(region)
+	repin := func(j *job) {
+		if j.ranIn == r && (j.passes || float64(j.bytes) > largestJob*float64(r.smallest)) {
+			s.policy.unpin(j, r)
+			s.policy.pin(j, r)
+		}
+	}
+	for _, run := range s.runs {
+		repin(run.job)
+	}
+	for _, j := range s.pinned {
+		repin(j)
+	}
+}
+
 // Pins reports whether an attempt's inputs have been seen to, by its running or by Pin.
 func (s *Scheduler) Pins(id AttemptID) bool {
 	r := s.runs[id]
