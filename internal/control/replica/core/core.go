@@ -76,10 +76,13 @@ type Core struct {
 
 	silence   int    // ticks since the leader was heard
 	led       uint64 // the tick at which its last Raft message came
+	gapEnded  uint64 // the tick at which they last began to come steadily
+	deafFor   int    // ticks for which it has led without hearing a majority
 	countdown int    // ticks until this member campaigns
 	elected   uint64 // the tick at which it last won; the first of its votes may be old by then
 	ledTerm   uint64 // the last term known to have had a leader
 
+	grants   []grant // oldest first
 	yielding yielding
 	gate     gate
 	work     work
@@ -114,13 +117,11 @@ func (c *Core) Tick() {
 	c.tickGate()
 	switch {
 	case c.node == nil:
-	case c.role == raft.StateLeader && !c.hearsQuorum() && c.ticks-c.elected > ElectionTicks:
-		// Raft's own check can take two timeouts, during which a leader that can
-		// send but not hear keeps its followers from electing another.
-		c.cfg.Logger.Warn("most matchmakers have been silent for an election timeout; stepping down", "term", c.ballot.Term)
-		c.restart(c.id(), c.ballot.Term, c.ballot.Vote)
-	case c.role == raft.StateLeader:
+	case c.role == raft.StateLeader && !c.hearsQuorum() && c.ticks-c.elected >= ElectionTicks:
 		c.silence = 0
+		c.tickUnheard()
+	case c.role == raft.StateLeader:
+		c.silence, c.deafFor = 0, 0
 		c.node.Tick()
 		c.tickLeader()
 	default:
@@ -132,6 +133,7 @@ func (c *Core) Tick() {
 			}
 			_ = c.node.ForgetLeader() // cannot fail on a follower
 		}
+		c.countGrants()
 		if c.countdown--; c.countdown <= -c.electionSlack() && c.work.write == nil {
 			c.campaign()
 		}
@@ -145,7 +147,7 @@ func (c *Core) TickDeaf() {
 		c.Tick()
 		return
 	}
-	c.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) // Raft takes it only from a local sender
+	c.beat()
 }
 
 // Vouch reports that the leader has just answered some other call. Its heartbeats are then late only because

@@ -474,6 +474,7 @@ type Envelope struct {
 	Behind    bool                   `protobuf:"varint,6,opt,name=behind,proto3" json:"behind,omitempty"`                         // the sender does not vote freely yet
 	Lagging   bool                   `protobuf:"varint,10,opt,name=lagging,proto3" json:"lagging,omitempty"`                      // the sender has much of its log still to apply
 	DiskTicks uint64                 `protobuf:"varint,11,opt,name=disk_ticks,json=diskTicks,proto3" json:"disk_ticks,omitempty"` // how long the sender's next write may take
+	Deaf      bool                   `protobuf:"varint,12,opt,name=deaf,proto3" json:"deaf,omitempty"`                            // the sender leads, and has not heard a majority for an election timeout
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -568,6 +569,13 @@ func (x *Envelope) GetDiskTicks() uint64 {
 		return x.DiskTicks
 	}
 	return 0
+}
+
+func (x *Envelope) GetDeaf() bool {
+	if x != nil {
+		return x.Deaf
+	}
+	return false
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -800,7 +808,7 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12\x16\n" +
-	"\x06commit\x18\x05 \x01(\x04R\x06commit\"\xca\x02\n" +
+	"\x06commit\x18\x05 \x01(\x04R\x06commit\"\xde\x02\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -811,7 +819,8 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\alagging\x18\n" +
 	" \x01(\bR\alagging\x12\x1d\n" +
 	"\n" +
-	"disk_ticks\x18\v \x01(\x04R\tdiskTicks\x12\x14\n" +
+	"disk_ticks\x18\v \x01(\x04R\tdiskTicks\x12\x12\n" +
+	"\x04deaf\x18\f \x01(\bR\x04deaf\x12\x14\n" +
 	"\x04raft\x18\a \x01(\fH\x00R\x04raft\x12.\n" +
 	"\x05probe\x18\b \x01(\v2\x16.tess.replica.v1.ProbeH\x00R\x05probe\x121\n" +
 	"\x06report\x18\t \x01(\v2\x17.tess.replica.v1.ReportH\x00R\x06reportB\x06\n" +

@@ -45,6 +45,7 @@ func (c *Core) Receive(env *Envelope) {
 	case *Envelope_Probe:
 		c.answerProbe(env)
 		c.noteJoin(env)
+		c.noteRestart(env)
 	case *Envelope_Report:
 		c.receiveReport(env)
 	case *Envelope_Raft:
@@ -53,8 +54,10 @@ func (c *Core) Receive(env *Envelope) {
 			return
 		}
 		if m := c.addressedToUs(env, body.Raft); m != nil && c.admit(m) {
-			p.active = c.ticks + ElectionTicks
-			c.stepPeer(m)
+			if m.GetType() != pb.MsgPreVote { // whose sender does not hear the leader
+				p.active = c.ticks + ElectionTicks
+			}
+			c.stepPeer(m, env.Deaf)
 		}
 	}
 }
@@ -90,19 +93,32 @@ func (c *Core) addressedToUs(env *Envelope, data []byte) *pb.Message {
 	return m
 }
 
-func (c *Core) stepPeer(m *pb.Message) {
+// noteRestart gives up a leader whose address has a new process, which waits at its gate. The old
+// one's last messages may have come after its connections broke, and made it seem alive again.
+func (c *Core) noteRestart(probe *Envelope) {
+	if c.drain(); probe.Behind && c.role == raft.StateFollower && c.lead != raft.None && probe.Address == c.addressOf(c.lead) {
+		c.cfg.Logger.Warn("the leader has started again", "term", c.ballot.Term)
+		c.forgetLeader()
+	}
+}
+
+func (c *Core) stepPeer(m *pb.Message, deaf bool) {
+	leads := (m.GetType() == pb.MsgApp || m.GetType() == pb.MsgHeartbeat) && m.GetTerm() >= c.node.BasicStatus().GetTerm()
 	if m.GetType() == pb.MsgPreVote && m.GetFrom() == c.lead && m.GetTerm() > c.ballot.Term {
 		c.forgetLeader() // it has stepped down
 	}
 	switch {
 	case m.GetType() == pb.MsgPreVote:
 		c.yield(m)
-	case m.GetType() == pb.MsgPreVoteResp && !m.GetReject() && c.yielding.now:
+	case m.GetType() == pb.MsgPreVoteResp && !m.GetReject():
+		c.receiveGrant(m)
+		return
+	case leads && !c.heed(deaf):
 		return
 	}
 	c.step(m)
-	if t := m.GetType(); (t == pb.MsgApp || t == pb.MsgHeartbeat) && c.node.BasicStatus().GetTerm() == m.GetTerm() {
-		c.silence, c.led = 0, c.ticks
+	if leads {
+		c.silence, c.grants = 0, nil
 		c.yielding.reset(m.GetFrom())
 		c.campaignLater()
 	}
@@ -153,7 +169,7 @@ func (c *Core) addressOf(id uint64) string {
 func (c *Core) send(o Outgoing, body isEnvelope_Body) {
 	o.Envelope = &Envelope{
 		Group: c.group, From: c.id(), Name: c.cfg.Name, Address: c.cfg.Address,
-		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), DiskTicks: c.diskTicks(), Body: body,
+		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), DiskTicks: c.diskTicks(), Deaf: c.deaf(), Body: body,
 	}
 	c.out.Send = append(c.out.Send, o)
 }

@@ -99,7 +99,7 @@ func (c *Core) drain() {
 		}
 		if rd.SoftState != nil {
 			if c.role != raft.StateLeader && rd.RaftState == raft.StateLeader {
-				c.elected = c.ticks
+				c.elected, c.deafFor = c.ticks, 0
 			}
 			if c.role != raft.StateCandidate && rd.RaftState == raft.StateCandidate {
 				c.campaignLater() // the pre-vote may have taken most of the countdown

@@ -13,7 +13,7 @@ func (w *world) injectFaults() {
 	faults := []func(*member){
 		(*member).crash, (*member).crash, (*member).rollBack, (*member).rollBack, (*member).rollBack, (*member).wipe,
 		(*member).pause, (*member).swamp, (*member).isolate, (*member).isolate, (*member).jumpClock, (*member).slowDisk, (*member).handOver,
-		func(*member) { w.split() }, func(*member) { w.shake() }, func(*member) { w.blackout() },
+		func(*member) { w.split() }, func(*member) { w.shake() }, func(*member) { w.blackout() }, func(*member) { w.stall() },
 	}
 	// A run uses some kinds only, and its own pace, so that rare combinations come up.
 	w.rand.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
@@ -160,6 +160,11 @@ func (w *world) split() {
 func (w *world) shake() {
 	w.lossy = true
 	w.after(w.upTo(16*time.Second), func() { w.lossy = false })
+}
+
+func (w *world) stall() {
+	w.stalledUntil = w.now + w.upTo(4*time.Second)
+	w.note("the network stalls until %v", w.stalledUntil)
 }
 
 func (m *member) slowDisk() {

@@ -35,6 +35,8 @@ type world struct {
 	faulty  bool            // faults are being injected
 	tally   map[string]int
 
+	stalledUntil time.Duration // the network holds all messages until then
+
 	tasks   []uint64 // by key; 0 until a client has been told
 	history []porcupine.Operation
 	order   int64 // of calls and returns
@@ -112,7 +114,7 @@ func (w *world) carry(from, to *member, deliver func(*life)) {
 	if w.cut[[2]int{from.number, to.number}] || w.lossy && w.chance(0.1) {
 		return
 	}
-	delay := w.upTo(10 * time.Millisecond)
+	delay := max(w.stalledUntil-w.now, 0) + w.upTo(10*time.Millisecond)
 	if w.latency > 0 {
 		delay += w.latency/2 + w.upTo(w.latency/2)
 	}
