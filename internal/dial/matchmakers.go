@@ -1,7 +1,9 @@
 package dial
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"net/http"
 	"slices"
@@ -22,93 +24,195 @@ const (
 
 	// avoidFor outlasts a slow election. A member that leads is named by the others, and is called at once.
 	avoidFor = 3 * MatchmakerSilence
+	// dialWait is how long calls wait for one member's connection before another member is tried as well.
+	dialWait = MatchmakerSilence / 2
 )
 
 // Matchmakers returns a transport that sends each request to the leader. When a member cannot be
-// reached it tries each of the others once, so a request may arrive twice; every call of the API allows that.
+// reached it tries the others until all have failed, so a request may arrive twice; every call of the API allows that.
+//
+// Calls share one dial to a member, and a slow dial is left to finish while the next member is tried. Where
+// everything is slow, dials that were given up and made again for each call would keep each other from finishing.
 func (d *Dialer) Matchmakers(addresses func() []string) http.RoundTripper {
 	t := d.Control(api.Role_ROLE_MATCHMAKER, MatchmakerSilence)
+	t.DialContext, t.TLSHandshakeTimeout = d.DialContext, 0
 	t.IdleConnTimeout = 10 * time.Second // an idle connection is pinged, which a crowd would make costly
-	return &failover{transport: t, addresses: addresses, failed: map[string]time.Time{}}
+	return newFailover(addresses, func(ctx context.Context, address string) (connection, error) {
+		return t.NewClientConn(ctx, "https", address)
+	})
 }
 
-type transport interface {
+type connection interface {
 	http.RoundTripper
-	CloseIdleConnections()
+	Err() error
+	InFlight() int
+	Close() error
 }
+
+// A line is the connection to one member, or the dial for it.
+type line struct {
+	address string
+	began   time.Time
+	conn    connection // nil until the dial has succeeded
+}
+
+func (l *line) up() bool      { return l != nil && l.conn != nil && l.conn.Err() == nil }
+func (l *line) overdue() bool { return l != nil && l.conn == nil && time.Since(l.began) >= dialWait }
 
 type failover struct {
-	transport
 	addresses func() []string
+	connect   func(ctx context.Context, address string) (connection, error)
 
 	mu      sync.Mutex
 	current string
+	lines   map[string]*line
+	dialled chan struct{}        // closed and replaced when a dial ends
 	failed  map[string]time.Time // when each last could not be reached
+	reason  error                // of the last failure
+}
+
+func newFailover(addresses func() []string, connect func(context.Context, string) (connection, error)) *failover {
+	return &failover{addresses: addresses, connect: connect, lines: map[string]*line{}, dialled: make(chan struct{}), failed: map[string]time.Time{}}
 }
 
 func (f *failover) RoundTrip(r *http.Request) (*http.Response, error) {
-	addresses := f.addresses()
-	err := errors.New("no matchmaker's address is known")
-	for try := range addresses {
-		address := f.pick(addresses)
-		req := r.Clone(r.Context())
-		req.URL.Host, req.Host = address, address
-		if try > 0 && r.Body != nil && r.Body != http.NoBody {
-			if r.GetBody == nil {
-				break
+	addresses, began, body := f.addresses(), time.Now(), r.Body
+	for {
+		l, err := f.await(r.Context(), addresses, began)
+		if err != nil {
+			if body != nil {
+				body.Close()
 			}
-			if req.Body, err = r.GetBody(); err != nil {
-				break
-			}
+			return nil, err
 		}
-		var resp *http.Response
-		if resp, err = f.transport.RoundTrip(req); err == nil {
-			if leader := resp.Header.Get(LeaderHeader); leader != "" {
-				f.move(address, leader)
-			} else if resp.StatusCode == http.StatusServiceUnavailable {
-				f.move(address, f.after(addresses, address)) // it may be cut off from the others
-			}
+		req := r.Clone(r.Context())
+		req.URL.Host, req.Host, req.Body = l.address, l.address, body
+		resp, err := l.conn.RoundTrip(req)
+		if err == nil {
+			f.follow(addresses, l.address, resp)
 			return resp, nil
 		}
 		if r.Context().Err() != nil {
-			break
+			return nil, err
 		}
 		f.mu.Lock()
-		f.failed[address] = time.Now()
+		f.fail(addresses, l, err)
 		f.mu.Unlock()
-		f.move(address, f.after(addresses, address))
+		if body != nil && body != http.NoBody {
+			if r.GetBody == nil {
+				return nil, err
+			}
+			if body, err = r.GetBody(); err != nil {
+				return nil, err
+			}
+		}
 	}
-	return nil, err
 }
 
-func (f *failover) pick(addresses []string) string {
+// await returns a line that is up, unless every member has failed since the call began.
+func (f *failover) await(ctx context.Context, addresses []string, began time.Time) (*line, error) {
+	if len(addresses) == 0 {
+		return nil, errors.New("no matchmaker's address is known")
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	for ctx.Err() == nil {
+		if !slices.ContainsFunc(addresses, func(a string) bool { return f.failed[a].Before(began) }) {
+			return nil, f.reason
+		}
+		l, dialled := f.pick(addresses), f.dialled
+		if l.conn != nil {
+			return l, nil
+		}
+		f.mu.Unlock()
+		select {
+		case <-dialled:
+		case <-time.After(dialWait - time.Since(l.began)%dialWait):
+		case <-ctx.Done():
+		}
+		f.mu.Lock()
+	}
+	return nil, ctx.Err()
+}
+
+// pick returns the current member's line, which it dials if need be. The caller holds mu.
+func (f *failover) pick(addresses []string) *line {
 	if f.current == "" {
 		f.current = addresses[rand.IntN(len(addresses))]
 	}
-	return f.current
-}
-
-// move changes member, unless another request has already moved away from this one.
-func (f *failover) move(from, to string) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if f.current == from {
-		f.current = to
-	}
-}
-
-// after picks the member to try next, passing over those that have just failed if any has not. During an election all
-// the others refuse, and going round to a frozen leader would cost the time to find it frozen again.
-func (f *failover) after(addresses []string, address string) string {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	next := slices.Index(addresses, address) + 1
-	for i := range addresses {
-		if other := addresses[(next+i)%len(addresses)]; time.Since(f.failed[other]) > avoidFor {
-			return other
+	if f.lines[f.current].overdue() {
+		if i := slices.IndexFunc(addresses, func(a string) bool { return f.lines[a].up() }); i >= 0 {
+			f.current = addresses[i]
+		} else if next, hopeful := f.after(addresses); hopeful {
+			f.current = next
 		}
 	}
-	return addresses[next%len(addresses)]
+	l := f.lines[f.current]
+	if l == nil || l.conn != nil && !l.up() {
+		l = &line{address: f.current, began: time.Now()}
+		f.lines[l.address] = l
+		go f.dial(addresses, l)
+	}
+	return l
+}
+
+func (f *failover) dial(addresses []string, l *line) {
+	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
+	defer cancel()
+	conn, err := f.connect(ctx, l.address)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err != nil {
+		f.fail(addresses, l, fmt.Errorf("reach %s: %w", l.address, err))
+	} else if l.conn = conn; !f.lines[f.current].up() {
+		f.current = l.address
+	}
+	close(f.dialled)
+	f.dialled = make(chan struct{})
+}
+
+// fail gives up a line, whose connection closes once it is idle. The caller holds mu.
+func (f *failover) fail(addresses []string, l *line, err error) {
+	f.failed[l.address], f.reason = time.Now(), err
+	if f.lines[l.address] != l {
+		return
+	}
+	if delete(f.lines, l.address); f.current == l.address {
+		f.current, _ = f.after(addresses)
+	}
+}
+
+// follow changes member as a response suggests, unless another request has already moved away from this one.
+func (f *failover) follow(addresses []string, from string, resp *http.Response) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	switch leader := resp.Header.Get(LeaderHeader); {
+	case f.current != from:
+	case leader != "":
+		f.current = leader
+	case resp.StatusCode == http.StatusServiceUnavailable: // it may be cut off from the others
+		f.current, _ = f.after(addresses)
+	}
+}
+
+// after picks the member to try next, passing over those that are slow to connect or have just failed, if any is neither. During
+// an election all the others refuse, and going round to a frozen leader would cost the time to find it frozen again.
+func (f *failover) after(addresses []string) (address string, hopeful bool) {
+	next := slices.Index(addresses, f.current) + 1
+	for i := range addresses {
+		if other := addresses[(next+i)%len(addresses)]; time.Since(f.failed[other]) > avoidFor && !f.lines[other].overdue() {
+			return other, true
+		}
+	}
+	return addresses[next%len(addresses)], false
+}
+
+func (f *failover) CloseIdleConnections() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, l := range f.lines {
+		if l.up() && l.conn.InFlight() == 0 {
+			_ = l.conn.Close() // nothing was in flight
+		}
+	}
 }

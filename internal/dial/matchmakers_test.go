@@ -1,37 +1,151 @@
 package dial
 
 import (
+	"context"
 	"errors"
+	"io"
+	"maps"
 	"net/http"
+	"slices"
+	"strings"
+	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 )
 
-// election is a group whose leader, "a", is frozen, and whose others have no leader yet.
-type election struct {
-	http.Transport
-	calls map[string]int
+const never = time.Hour
+
+// A member is a matchmaker as its callers see it.
+type member struct {
+	handshake time.Duration
+	refuses   bool   // connections
+	silent    bool   // once connected
+	status    int    // if not 200
+	leader    string // to which it forwards
+
+	mu           sync.Mutex
+	dials, calls int
 }
 
-func (e *election) RoundTrip(r *http.Request) (*http.Response, error) {
-	if e.calls[r.Host]++; r.Host == "a" {
+func (m *member) count(n *int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	*n++
+}
+
+func (*member) Err() error    { return nil }
+func (*member) InFlight() int { return 0 }
+func (*member) Close() error  { return nil }
+
+func (m *member) RoundTrip(r *http.Request) (*http.Response, error) {
+	m.count(&m.calls)
+	if body, _ := io.ReadAll(r.Body); m.silent || string(body) != "question" {
+		time.Sleep(MatchmakerSilence)
 		return nil, errors.New("silent")
 	}
-	return &http.Response{StatusCode: http.StatusServiceUnavailable, Body: http.NoBody}, nil
+	return &http.Response{StatusCode: max(m.status, http.StatusOK), Header: http.Header{LeaderHeader: {m.leader}}, Body: http.NoBody}, nil
+}
+
+// inGroup gives test a way to make n calls at once, which begin with the member "a". That returns how long they took.
+func inGroup(t *testing.T, group map[string]*member, test func(call func(n int) (time.Duration, error))) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(connectTimeout) // for the dials that are left
+		f := newFailover(func() []string { return slices.Sorted(maps.Keys(group)) }, func(ctx context.Context, address string) (connection, error) {
+			m := group[address]
+			if m.count(&m.dials); m.refuses {
+				return nil, errors.New("refused")
+			}
+			select {
+			case <-time.After(m.handshake):
+				return m, nil
+			case <-ctx.Done():
+				return nil, ctx.Err()
+			}
+		})
+		f.current = "a"
+		test(func(n int) (time.Duration, error) {
+			time.Sleep(time.Millisecond)
+			began, errs := time.Now(), make([]error, n)
+			var calls sync.WaitGroup
+			for i := range n {
+				calls.Go(func() {
+					req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, MatchmakerURL, strings.NewReader("question"))
+					resp, err := f.RoundTrip(req)
+					if errs[i] = err; err == nil {
+						resp.Body.Close()
+					}
+				})
+			}
+			calls.Wait()
+			return time.Since(began), errors.Join(errs...)
+		})
+	})
 }
 
 func TestAFrozenLeaderIsWaitedForOnce(t *testing.T) {
-	group := &election{calls: map[string]int{}}
-	f := &failover{transport: group, addresses: func() []string { return []string{"a", "b", "c"} }, current: "a", failed: map[string]time.Time{}}
-	for range 10 {
-		req, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, MatchmakerURL, nil)
-		resp, err := f.RoundTrip(req)
-		if err != nil {
-			t.Fatal(err)
+	a, b, c := &member{silent: true}, &member{status: http.StatusServiceUnavailable}, &member{status: http.StatusServiceUnavailable}
+	inGroup(t, map[string]*member{"a": a, "b": b, "c": c}, func(call func(int) (time.Duration, error)) {
+		for range 10 {
+			if _, err := call(1); err != nil {
+				t.Error(err)
+			}
 		}
-		resp.Body.Close()
+	})
+	if a.calls != 1 || b.calls != 5 || c.calls != 5 {
+		t.Errorf("the members got %d, %d and %d calls", a.calls, b.calls, c.calls)
 	}
-	if group.calls["a"] != 1 || group.calls["b"] != 5 || group.calls["c"] != 5 {
-		t.Errorf("the members got the calls %v", group.calls)
+}
+
+func TestCallsShareOneDialAndASlowOneIsLeftToFinish(t *testing.T) {
+	const slow = 4 * time.Second
+	group := map[string]*member{"a": {handshake: slow}, "b": {handshake: slow}, "c": {handshake: slow}}
+	inGroup(t, group, func(call func(int) (time.Duration, error)) {
+		if took, err := call(50); err != nil || took != slow {
+			t.Errorf("the calls took %v: %v", took, err)
+		}
+	})
+	for name, m := range group {
+		if m.dials != 1 {
+			t.Errorf("%s was dialled %d times", name, m.dials)
+		}
 	}
+}
+
+func TestAMemberThatDoesNotConnectIsPassedOver(t *testing.T) {
+	inGroup(t, map[string]*member{"a": {handshake: never}, "b": {refuses: true}, "c": {}}, func(call func(int) (time.Duration, error)) {
+		if took, err := call(5); err != nil || took != dialWait {
+			t.Errorf("the calls took %v: %v", took, err)
+		}
+	})
+}
+
+func TestAFollowerForwardsCallsWhileTheLeaderIsSlowToConnect(t *testing.T) {
+	follower, leader := &member{leader: "c"}, &member{handshake: 5 * time.Second}
+	inGroup(t, map[string]*member{"a": follower, "b": {handshake: never}, "c": leader}, func(call func(int) (time.Duration, error)) {
+		var waited time.Duration
+		for range 20 {
+			took, err := call(1)
+			if waited += took; err != nil || waited > dialWait {
+				t.Errorf("calls have waited %v: %v", waited, err)
+			}
+			time.Sleep(time.Second / 2)
+		}
+	})
+	if leader.dials != 1 || leader.calls < 10 {
+		t.Errorf("the leader got %d dials and %d calls", leader.dials, leader.calls)
+	}
+}
+
+func TestACallFailsOnceEveryMemberHasAndTheNextTriesAgain(t *testing.T) {
+	b := &member{refuses: true}
+	inGroup(t, map[string]*member{"a": {handshake: never}, "b": b, "c": {silent: true}}, func(call func(int) (time.Duration, error)) {
+		if took, err := call(5); err == nil || took != connectTimeout {
+			t.Errorf("the calls took %v: %v", took, err)
+		}
+		b.refuses = false
+		if _, err := call(1); err != nil {
+			t.Error(err)
+		}
+	})
 }
