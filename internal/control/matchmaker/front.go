@@ -30,7 +30,7 @@ type front struct {
 }
 
 func newFront(n *node.Node, log *replica.Replica) *front {
-	transport := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, dial.MatchmakerSilence)
+	transport := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, peerSilence)
 	// Or every request that finds no connection yet would dial its own, and a crowd would bury a new leader in handshakes.
 	transport.MaxConnsPerHost = 4
 	return &front{log, transport, connect.NewErrorWriter()}

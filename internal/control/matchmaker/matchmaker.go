@@ -40,8 +40,7 @@ func (m machines) config(dir, name, address string) replica.Config {
 // Run serves until ctx ends. If the member's disk fails, the process starts again.
 func Run(ctx context.Context, n *node.Node) error {
 	m := newMachines()
-	// The log notices a silent member by itself, and takes a broken connection for a dead one. So pings must not break that of a busy one.
-	peers := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, 3*dial.MatchmakerSilence)
+	peers := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, peerSilence)
 	defer peers.CloseIdleConnections()
 	cfg := m.config(n.Dir, n.Name, n.Address)
 	cfg.Client = dial.WithToken(peers, func() string { return n.Token(auth.Control) })
@@ -92,6 +91,10 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer stop()
 	defer context.AfterFunc(ctx, func() { log.HandOver(serving); stop() })()
 	return n.Serve(serving, web.Mount(n),
+		func(ctx context.Context) error {
+			keepConnected(ctx, n.Address, n.MatchmakerAddresses, peers, front.transport)
+			return nil
+		},
 		func(ctx context.Context) error {
 			log.Lead(ctx, func(ctx context.Context) {
 				view.lead()
