@@ -201,13 +201,13 @@ func (c *Core) judge() {
 	if len(g.seeds) > 0 {
 		return
 	}
-	term, floor, lives, intact := c.ballot.Term, &Position{}, map[string]uint64{}, 0
+	term, floor, lives, intact, changing := c.ballot.Term, &Position{}, map[string]uint64{}, 0, false
 	for name, r := range g.reports {
 		if c.known.byName(name) == nil {
 			continue
 		}
 		lives[name] = r.Life
-		term = max(term, r.Term)
+		term, changing = max(term, r.Term), changing || r.LastChange > c.known.Since.Index
 		if c.known.isVoter(r.id) {
 			intact++
 		}
@@ -228,7 +228,9 @@ func (c *Core) judge() {
 	case g.shut && !c.isMember():
 		// Half of the voters cannot elect a leader to admit us, yet every quorum
 		// included one of them. So we take our name's seat, as the oldest of disks.
-		if seat.Voter && seat.Address == c.cfg.Address && 2*intact == c.known.voters() {
+		// One more than half cannot admit us either while one of them abstains from its removal.
+		stuck := 2*intact == c.known.voters() || 2*intact == c.known.voters()+1 && changing && c.ticks > 3*ElectionTicks
+		if seat.Voter && seat.Address == c.cfg.Address && stuck {
 			c.group, g.shut, g.floor = c.known.Group, false, floor
 			c.restart(seat.Id, term, seat.Id)
 		}

@@ -134,6 +134,22 @@ func (c *Core) canSpare(m *Member) bool {
 	return !m.Voter || others > (voters-1)/2 && (c.active(m.Id) || others > voters/2)
 }
 
+// abstains reports whether this member must not acknowledge its log up to index, because that holds its own removal.
+// The gate asks only those that stay, so a quorum of them must hold the removal and all before it.
+// With an even number of voters, any quorum includes one. With an odd number, ours could be the deciding copy.
+func (c *Core) abstains(index uint64) bool {
+	at := c.log.lastChange
+	if at > min(index, c.log.lastIndex()) || at <= c.ballot.Commit {
+		return false
+	}
+	entries, err := c.log.Entries(at, at+1, 0)
+	if err != nil || entries[0].GetType() != pb.EntryConfChange { // it may have been overwritten
+		return err != nil
+	}
+	next, err := MembershipAfter(entries[0])
+	return err != nil || next.byID(c.id()) == nil && next.voters()%2 == 0
+}
+
 // reconfigure proposes the next change of membership, if one is due. Changes are
 // made one at a time, each from the applied membership.
 func (c *Core) reconfigure() {

@@ -225,9 +225,11 @@ func (c *Core) finishWrite() {
 func (c *Core) respond(done []*pb.Message) {
 	for _, m := range done {
 		for _, r := range m.Responses {
-			if r.GetTo() == c.id() {
+			switch {
+			case r.GetType() == pb.MsgAppResp && !r.GetReject() && c.abstains(r.GetIndex()):
+			case r.GetTo() == c.id():
 				c.step(r)
-			} else {
+			default:
 				c.sendRaft(r)
 			}
 		}
