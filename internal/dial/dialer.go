@@ -4,7 +4,6 @@ package dial
 
 import (
 	"context"
-	"crypto/tls"
 	"crypto/x509"
 	"encoding/base64"
 	"fmt"
@@ -21,8 +20,9 @@ const connectTimeout = 10 * time.Second
 
 // A Dialer reaches one grid.
 type Dialer struct {
-	roots *x509.CertPool
-	proxy func(*http.Request) (*url.URL, error)
+	roots  *x509.CertPool
+	clocks []func() time.Time // by any of which a certificate may be valid
+	proxy  func(*http.Request) (*url.URL, error)
 }
 
 // New trusts the authority with the DER certificate ca. All connections go through the HTTP proxy
@@ -32,7 +32,7 @@ func New(ca []byte, proxy string) (*Dialer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("read the grid's certificate: %w", err)
 	}
-	d := &Dialer{roots: x509.NewCertPool(), proxy: http.ProxyFromEnvironment}
+	d := &Dialer{roots: x509.NewCertPool(), clocks: []func() time.Time{time.Now, steadyClock()}, proxy: http.ProxyFromEnvironment}
 	d.roots.AddCert(root)
 	if proxy != "" {
 		u, err := url.Parse(proxy)
@@ -42,11 +42,6 @@ func New(ca []byte, proxy string) (*Dialer, error) {
 		d.proxy = http.ProxyURL(u)
 	}
 	return d, nil
-}
-
-// TLS is the client configuration for servers of a role.
-func (d *Dialer) TLS(role api.Role) *tls.Config {
-	return &tls.Config{RootCAs: d.roots, ServerName: auth.ServerName(role), MinVersion: tls.VersionTLS13}
 }
 
 // DialContext opens a plain TCP connection, through the proxy if there is one.

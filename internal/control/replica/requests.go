@@ -3,6 +3,7 @@ package replica
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -111,6 +112,13 @@ func (r *Replica) Status() Status {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.core.Status()
+}
+
+// Now is the time of day, to within a tick. On the leader, the other voters' clocks overrule a wrong one.
+func (r *Replica) Now() time.Time {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.Now()
 }
 
 // awaitOffice waits until the office satisfies wanted.

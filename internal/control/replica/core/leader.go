@@ -164,6 +164,14 @@ func (c *Core) proposeQueued() {
 	}
 }
 
+// Now is the time of day. On the leader it is what an entry would get, which one wrong clock does not move.
+func (c *Core) Now() time.Time {
+	if c.leader == nil {
+		return time.Unix(0, c.clock)
+	}
+	return time.Unix(0, c.stamp())
+}
+
 // stamp returns the time for an entry. Applied time never goes back, so a clock
 // that jumped ahead would hold it there; the other voters' clocks overrule one.
 func (c *Core) stamp() int64 {

@@ -317,6 +317,9 @@ func TestOneWrongClockDoesNotMoveTheLogsTime(t *testing.T) {
 			if off := leader.clock().Add(-skew).Sub(time.Unix(0, leader.life.lastNow)); off.Abs() > time.Second {
 				violate("the command was stamped %v before the true time", off)
 			}
+			if off := leader.clock().Add(-skew).Sub(leader.life.core.Now()); off.Abs() > time.Second {
+				violate("sessions would be dated %v before the true time", off)
+			}
 		})
 		if problem != "" {
 			t.Errorf("leader's clock off by %v: %s", skew, problem)
