@@ -239,14 +239,19 @@ On `2ffddb7` both tests of users passed on seeds 9001 to 9004, and `reclaim-wave
 
 ## Changes to the checks in the fourth round
 
-Each was read by the model that ran this round's check, which wrote neither.
+Each was read by the model that ran this round's check, except the last two, which it wrote.
 
 | Change | How it was tried | Verdict |
 |---|---|---|
 | The test under Apptainer expects two saves of a resumed attempt, not one (`388c7bb`). | A planted bug sent a resumed program `SIGKILL` for `SIGTERM`. That left one save, so the test failed; the old count would have passed it. | As strict. |
 | The replay's job sleeps in ticks of 50 ms. | Saves were planted at 1.5 times the interval, and both jobs replayed on one starved core, once each. The old job showed 1 overrun in 26 and the new 0 in 25, its worst 1.497 s against a limit of 1.5. Judged as twice the interval, 3 and 5. | It is what the scenario format asks for, and no limit moved. But a starved job earns about a tenth less each second, so the same late stop counts as less. The check therefore ran some seeds with the old job too. |
+| The job earns nothing between a signal to save and its save (`7ef5b05`). | By its author, on starved nights side by side: 11 of 81,400 stretches between saves were over 1.25 intervals without it, 3 of those from a bug in the product, and 0 of 81,380 with it. | Accepted: the format's job saves at each interval, and no pilot can stop a program that has yet to save. But it is a change of workload that followed failures and removes some. The product gets no credit for those. |
+| Tests of the cache, as readers stopped evicting without leave (`3eda5b7`). | Read line by line. | Stricter. Many readers with no leader are now left to the replay `headless`. |
+| In simulation, reads pass through a cache that is full of pins (`48aceda`). | The old planner was judged on 1,000 nights under both models. | It follows the real cache. The table's totals did not move, and nights with pinned bytes evicted fell from 6 to 2. |
+| An attempt is stale from the very next binding, even if that one never properly starts (`b635372`). | Work that a replaced attempt did after that binding had counted as lost, in two starved nights. | Looser in that case alone. The author of the relay's changes read it and agreed. The check ran the old checker on the same records too. |
+| `headless`, in `small_caches.py`. | New. Its limit is the others', plus the time for which it has no leader. | |
 
-That trial also shows how blunt the check of P6 is. A kill falls anywhere between two saves, and the checker allows 1.25 intervals, so saves that come half as late again are seldom caught in 25 interruptions. It takes thousands.
+The trial of the ticks also shows how blunt the check of P6 is. A kill falls anywhere between two saves, and the checker allows 1.25 intervals, so saves that come half as late again are seldom caught in 25 interruptions. It takes thousands.
 
 ## Clocks on real machines
 
@@ -257,7 +262,9 @@ the product's wall clock; jumps were whole hours, which the share takes out agai
 |---|---|
 | Both of a region's relays and caches, 2 days ahead, would refuse all its pilots. | No pilot logged a refusal in 20 s. Presumably a session is checked only when a line opens. |
 | The leader's clock is harmless, since the log takes the voters' median. | Sessions take the leader's own clock. Two days behind, it issued expired ones. |
-| No promise rests on clocks. | P6 does, a little: pilots 100 days ahead refused their caches' certificates, and could not save. No interruption showed it. It is now a stated limit. |
+| No promise rests on clocks. | P6 does, a little: pilots 100 days ahead refused their caches' certificates, and could not save. No interruption showed it. |
+
+Sessions now take the voters' median, and a certificate passes by the wall clock or by the time since the process started. Neither change has run on separate machines.
 
 ## What a replay cannot show
 
