@@ -186,4 +186,50 @@ Timed in turn with the second release, on a host short of CPUs, `44c70ed` took 2
 I guessed at a loop, in which lateness brings more saves and those more lateness, and `82f6a7b` took no margin until the pilot was an eighth of an interval late. On smaller nights, with room, it took 123, 135 and 127 s
 against 141, 140 and 142. That does not test the guess, since a prompt machine takes little margin either way. The independent check then counted three overruns on it, so it was reverted: the promise comes first.
 
-Still to do: find why starts slow down, which was also seen before there was a margin; and have the replay's job tick as the scenario format says, checked by someone else, so that waiting for a core is not counted as work.
+Slow starts were not the margin's doing; see [cells](cells.md).
+
+## Looking at every save, not every reclaim
+
+An overrun needs a reclaim to fall in the moment when a job is too far ahead. The two half-size nights that had shown three gave 0 of 1,547 when run again, and five starved `faults` nights of the old code 0 of 2,610.
+So those three remain unexplained. A temporary probe in the replay instead printed the work between each two saves, or a save and a death: some 50 times more samples. Others printed how late the keeper was,
+and when each save was asked for. The nights were `faults` 701 to 736, five or six at once on 11 to 14 cores, with an interval of 0.6 s.
+
+| Cause of a stretch over 1.25 intervals | How it was known | Now |
+|---|---|---|
+| Two starts killed by the signal doubled the interval. A Go program looks ready before it is. | 31 of the old code's 204 were in such attempts. | It doubles only after 30 s of such runs, or an exit 0. |
+| The pilot was killed, and the keeper with it. A namespace's processes die only when its first has fully exited. | Programs ran on for 2.8 s after a `kill`, one for 3.4 intervals. | The keeper outlives the pilot, holds on, and kills them itself. |
+| The keeper stopped programs from its first thread, which has their low priority. | By reading. | Another thread does. |
+| A process's `SIGSTOP` waits for one thread, which may be in a disk wait. | By a test. | Each thread gets its own. |
+| A notice lifted the limit. | By reading. | The pace goes on, and a program that has not answered is killed. |
+| The replay's job earned work between a `SIGSTOP` and its next turn on a core. | 16 of 38,406, against 1 of 40,284 with ticks. | The test was changed. |
+| The replay's job worked on for up to 1.2 s after the signal, which Go passes through two threads. | 11 of 81,400, against 0 of 81,380 once it stopped at the signal. Three of the 11 were killed pilots. | The test was changed. |
+
+The last two are changes to a test's workload that followed failures and remove some, so they are no credit to the product. The helper that audits reviewed both. A starved job now earns about a tenth less a second,
+so loaded nights take longer than before and a late stop counts as less. The fair comparison uses the **old** job for both, side by side on seeds 725 to 727:
+
+| | `f95bdc0` | `3b59ced` |
+|---|---|---|
+| Stretches between saves | 93,291 | 94,344 |
+| Over one interval; over 1.25 | 1,670; 204 | 346; 38 |
+| Interruptions and moves; those over one save | 1,869; 0 | 1,839; 0 |
+| The keeper's lateness at the median and p99, ms | 9, 426 | 5, 446 |
+
+The checker counted three overruns along the way (seeds 712 to 714, before the keeper outlived the pilot). One was a program that started after its pilot's death, and found no state. In two the checker took work done by an attempt
+after it had been replaced for lost work, and it was corrected.
+
+### What cannot be had by construction
+
+Two assumptions remain: that the program answers its signal, and that the kernel wakes the keeper within the margin. So the margin stays.
+
+| Option | Result |
+|---|---|
+| A timer in the kernel that stops the program | None found. POSIX timers signal only their own process and do not survive `exec`, a `timerfd` sends no signal, and `perf_event` counts only CPU time and is often forbidden. |
+| A time slice of 0.1 ms for the keeper | 153 against 155 ms late at p99. Dropped. |
+| A higher priority for the keeper's thread | Kept, for a program that crowds out its own keeper. It did nothing for the replays' tail, probably because the kernel shares the CPU by session, and the two have one. |
+| A session of its own for each program | Not built: an unprivileged pilot may lower only ten sessions a second, over the whole machine. |
+| The pilot as a second stopper | Not built: it lowers the odds and proves nothing. |
+| Stop a program that owes an answer | It could then never save. It is done only after a notice, where the price is one save. |
+| Ask earlier for a slow answerer | Not built: a steady delay cancels out, since each save holds that much more. |
+
+What went wrong: the keeper first outlived the pilot from its start. One that was still building its cell then made folders under the next pilot, which exited, in three of ten nights. It now changes over once the cell is built.
+The first test of the per-thread stop passed on the old code, because a `SIGCHLD` woke the other thread. And three half-size nights at once used up the machine's process ids; those runs were discarded.
