@@ -45,7 +45,7 @@ This is what is left, and no plan can remove it: the next task may be sent when 
 | **A clogged region finishes begun jobs even when that is a refetch; the wait for room grows with the square of what is spent** | 8 | +3% | With the pins' limit below. |
 
 The lull does help. It was dropped because it stops every link for four jobs' time, five hours at full size, on a guess; under steady submissions it never ends, but for its cap; and the bound was still passed.
-It was not tried on top of the third. Most of those 14 were not about lateness at all: their jobs took most of a cache, and they passed 1.3 with everything queued too. Deferring refetches had made that worse,
+It came back in another form, below. Most of those 14 were not about lateness at all: their jobs took most of a cache, and they passed 1.3 with everything queued too. Deferring refetches had made that worse,
 since a region dropped a half-finished job to begin others.
 
 ## Bound jobs' blocks
@@ -57,7 +57,7 @@ The independent check added a test of this half of P4, and found two leaks that 
 | Only files that a cache had reported were pinned, and a sparse read may never fill a 64th. | The owner is told at binding. |
 | It looked like pins lapsing at an election. By reading, only checkpoints could evict a pinned block that soon, as they grew into a cache that was full of pins. | Pins may take three quarters of a cache. That costs the smallest caches about 5% more time. |
 
-A race remains: a pin takes a message to arrive. One of seven replays afterwards lost three blocks, around a job's being bound again. Closing it needs the planner to choose each victim, or a round trip in every binding.
+A race remained, since a pin takes a message to arrive. One of seven replays afterwards lost three blocks, around a job's being bound again. [pins.md](pins.md) tells how it was closed.
 
 ## What else failed
 
@@ -66,4 +66,4 @@ A race remains: a pin takes a message to arrive. One of seven replays afterwards
 - Five seeds showed `night` going from 1.16 to 1.22, and twenty from 1.17 to 1.20. Forty-eight showed 1.18 to 1.17. The planner is chaotic, and a change of any kind moves a seed by 0.1.
 - Small tasks still wait longer in `small-caches`: 53 s against 41, on 24 seeds.
 - Not all that is left is unavoidable. On three one-region nights with late tasks, the plain scheduler of `small_caches.py` fetched 1.15 to 1.22 times, where tess then had 1.29 to 1.40, and took about a tenth longer.
-  It does not take the most popular data first, so late tasks probably find less of it gone.
+  I guessed that this was because it does not take the most popular data first. That was wrong: see [frugal.md](frugal.md).
