@@ -28,6 +28,11 @@ const (
 
 func (l *ledger) had(f *file) uint64 { return l.pages[0].parts[f.id] | l.pages[1].parts[f.id] }
 
+// fetched reports whether some region has had any of f from an origin.
+func (s *Scheduler) fetched(f *file) bool {
+	return slices.ContainsFunc(s.regions, func(r *region) bool { return r.ledger.had(f) != 0 })
+}
+
 // total returns the sums of both pages.
 func (l *ledger) total() sums {
 	a, b := l.pages[0], l.pages[1]

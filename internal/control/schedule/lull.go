@@ -7,10 +7,7 @@ import "slices"
 
 // noteReturn notes the submission of j, if it reads what some region has had.
 func (p *planner) noteReturn(j *job) {
-	old := func(in input) bool {
-		return slices.ContainsFunc(p.regions, func(r *region) bool { return r.ledger.had(in.file) != 0 })
-	}
-	if j.task.Submitted > p.returned && slices.ContainsFunc(j.inputs, old) {
+	if j.task.Submitted > p.returned && slices.ContainsFunc(j.inputs, func(in input) bool { return p.fetched(in.file) }) {
 		p.returned = j.task.Submitted
 	}
 }

@@ -1,7 +1,5 @@
 package schedule
 
-import "slices"
-
 // pending is what a round of the sweep has learnt of the fetching that is still to come.
 type pending struct {
 	fresh  float64 // bytes that jobs wait for, and that no region has or has had
@@ -11,7 +9,7 @@ type pending struct {
 
 // countFresh adds f to what is pending if it has yet to be fetched for the first time.
 func (p *planner) countFresh(f *file) {
-	if slices.ContainsFunc(p.regions, func(r *region) bool { return !f.lacks(r) || r.ledger.had(f) != 0 }) {
+	if f.staged || len(f.held) > 0 || p.evicting && p.fetched(f) {
 		return
 	}
 	var share float64
