@@ -44,6 +44,21 @@ Found by the simulation:
 Found by reading the assembly: an emptied matchmaker needs a certificate to answer a report, certificates came from the leader,
 and after a full stop the leader needs that report. Any member now renews the credentials of a matchmaker that is exactly as recorded.
 
+## A member that acknowledged its own removal
+
+Adding stalls to the faults drew every seed anew, and seed 12358 applied two different entries at one index. The released code has the same flaw. A member with a good disk had missed a report and asked
+for a new id. Its gate then opened, and it acknowledged its own removal, which the third member lacked. The gate asks only members, so one rolled-back disk then lost the removal and
+the commands before it. `TestARemovalLeavesEveryEntryOnAQuorumOfThoseThatStay` scripts that with an acknowledged task.
+
+| Option | Verdict |
+|---|---|
+| Raise the floor to the newest known change of membership | Safe, but only the removed member reaches it, and it cannot lead. Not built. |
+| A member that has asked for a new id never uses its old one | It could not help to elect the leader that would admit it, and an operator's removal has the same flaw. Not built. |
+| **With an odd number of voters, a member does not acknowledge its own removal** | Chosen. The others must then be a quorum of the new group, which they would need to be a moment later anyway. |
+
+The first version missed that the member may be elected, and count itself. It also left no quorum when the third disk was emptied at that moment, so an empty disk now takes its
+old seat after 3 s if a change is pending and a bare majority is intact. The test has all three cases. A member of the old release is not protected.
+
 ## Does the simulation notice?
 
 With the gate off, 7 of the first 60 seeds failed, 6 of them with a history that is not linearizable. Our first count was 59 of 60, which
