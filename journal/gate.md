@@ -57,7 +57,10 @@ the commands before it. `TestARemovalLeavesEveryEntryOnAQuorumOfThoseThatStay` s
 | **With an odd number of voters, a member does not acknowledge its own removal** | Chosen. The others must then be a quorum of the new group, which they would need to be a moment later anyway. |
 
 The first version missed that the member may be elected, and count itself. It also left no quorum when the third disk was emptied at that moment, so an empty disk now takes its
-old seat after 3 s if a change is pending and a bare majority is intact. The test has all three cases. A member of the old release is not protected.
+old seat after 3 s if a change is pending and a bare majority is intact. The second version abstained only until the removal was committed, but Raft goes by the old
+membership until the leader has applied it. The scripted tests have all four cases.
+
+A member of the old release is not protected. With each start drawn at random from the two versions, 1 of 2,000 seeds failed: an old member was elected and committed its own removal.
 
 ## Does the simulation notice?
 

@@ -2,6 +2,7 @@ package core
 
 import (
 	"log/slog"
+	"maps"
 	"sort"
 
 	"go.etcd.io/raft/v3"
@@ -21,6 +22,7 @@ type Log struct {
 	slots      []slot // slots[i] describes entry baseIndex+1+i
 	uncachedTo uint64
 	lastChange uint64
+	removals   map[uint64]uint64 // the indexes of those that leave an even number of voters, by the id removed
 }
 
 type slot struct {
@@ -38,17 +40,25 @@ func NewLog(base *Position, read func(lo, hi uint64) ([]*pb.Entry, error)) *Log 
 
 // Reset forgets every entry, and continues after base.
 func (l *Log) Reset(base *Position) {
-	*l = Log{read: l.read, base: slot{term: base.GetTerm()}, baseIndex: base.GetIndex()}
+	*l = Log{read: l.read, base: slot{term: base.GetTerm()}, baseIndex: base.GetIndex(), removals: map[uint64]uint64{}}
 }
 
 // Append adds e, dropping any entries from its index on.
 func (l *Log) Append(e *pb.Entry) {
 	index := e.GetIndex()
+	if index <= l.lastIndex() {
+		maps.DeleteFunc(l.removals, func(_, at uint64) bool { return at >= index })
+	}
 	l.slots = l.slots[:index-l.baseIndex-1]
 	end := l.at(index-1).end + entryOverhead + uint64(len(e.GetData()))
 	l.slots = append(l.slots, slot{term: e.GetTerm(), end: end, entry: e})
 	if e.GetType() == pb.EntryConfChange {
 		l.lastChange = index
+		if id, ok := leavesEven(e); ok {
+			l.removals[id] = index
+		} else {
+			delete(l.removals, id) // a late request to join can bring an id back
+		}
 	}
 	l.uncachedTo = min(max(l.uncachedTo, l.baseIndex), index-1)
 	for end-l.at(l.uncachedTo).end > cachedBytes {

@@ -135,19 +135,19 @@ func (c *Core) canSpare(m *Member) bool {
 }
 
 // abstains reports whether this member must not acknowledge its log up to index, because that holds its own removal.
-// The gate asks only those that stay, so a quorum of them must hold the removal and all before it.
+// The gate asks only those that stay, so a quorum of them must hold every entry, before the removal or after.
 // With an even number of voters, any quorum includes one. With an odd number, ours could be the deciding copy.
 func (c *Core) abstains(index uint64) bool {
-	at := c.log.lastChange
-	if at > min(index, c.log.lastIndex()) || at <= c.ballot.Commit {
-		return false
-	}
-	entries, err := c.log.Entries(at, at+1, 0)
-	if err != nil || entries[0].GetType() != pb.EntryConfChange { // it may have been overwritten
-		return err != nil
-	}
-	next, err := MembershipAfter(entries[0])
-	return err != nil || next.byID(c.id()) == nil && next.voters()%2 == 0
+	at, removed := c.log.removals[c.id()]
+	return removed && at <= index
+}
+
+// leavesEven returns the id that a change concerns, and whether it is a removal that leaves an even number of voters.
+func leavesEven(e *pb.Entry) (id uint64, ok bool) {
+	change := &pb.ConfChange{}
+	next, err := MembershipAfter(e) // applying the entry reports one that does not decode
+	ok = err == nil && proto.Unmarshal(e.Data, change) == nil && change.GetType() == pb.ConfChangeRemoveNode && next.voters()%2 == 0
+	return change.GetNodeId(), ok
 }
 
 // reconfigure proposes the next change of membership, if one is due. Changes are

@@ -7,8 +7,26 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// A restarted member misses a report and asks to be replaced. Its gate then opens after all, and it gets a command and its own
-// removal, which the third member lacks. Whichever other disk is then lost, the group must go on with all that it acknowledged.
+// nearlyReplace copies each disk, and restarts a follower that will miss a report. In 0.2 s
+// that one will ask to be replaced, and 0.3 s later its gate will open after all.
+func (w *world) nearlyReplace() (leader, third *member) {
+	w.awaitWhole()
+	w.runFor(time.Second)
+	for _, m := range w.members {
+		m.images = append(m.images, m.fs.CrashClone(vfs.CrashCloneCfg{}))
+	}
+	leader = w.leader()
+	leaving := w.members[(leader.number+1)%3]
+	third = w.members[(leader.number+2)%3]
+	leaving.stop(false)
+	w.sever(third.number, leaving.number, 1300*time.Millisecond)
+	leaving.start()
+	w.runFor(800 * time.Millisecond)
+	return leader, third
+}
+
+// The member that leaves gets a command and its own removal, which the third lacks.
+// Whichever other disk is then lost, the group must go on with all that it acknowledged.
 func TestARemovalLeavesEveryEntryOnAQuorumOfThoseThatStay(t *testing.T) {
 	for name, story := range map[string]struct {
 		leadersSync time.Duration
@@ -26,17 +44,7 @@ func TestARemovalLeavesEveryEntryOnAQuorumOfThoseThatStay(t *testing.T) {
 		for seed := range uint64(5) {
 			w := newWorld(seed, 3, false)
 			problem := w.play(func() {
-				w.awaitWhole()
-				w.runFor(time.Second)
-				for _, m := range w.members {
-					m.images = append(m.images, m.fs.CrashClone(vfs.CrashCloneCfg{}))
-				}
-				leader := w.leader()
-				leaving, third := w.members[(leader.number+1)%3], w.members[(leader.number+2)%3]
-				leaving.stop(false)
-				w.sever(third.number, leaving.number, 1300*time.Millisecond)
-				leaving.start()
-				w.runFor(800 * time.Millisecond)
+				leader, third := w.nearlyReplace()
 				w.sever(leader.number, third.number, 900*time.Millisecond)
 				leader.sync, w.tasks = story.leadersSync, []uint64{0}
 				if leader.sync == 0 {
@@ -48,6 +56,26 @@ func TestARemovalLeavesEveryEntryOnAQuorumOfThoseThatStay(t *testing.T) {
 			if problem != "" {
 				t.Errorf("%s, seed %d: %s", name, seed, problem)
 			}
+		}
+	}
+}
+
+// Raft goes by the old membership until the leader has applied the removal.
+func TestARemovedMemberAcknowledgesNothingWhileTheLeaderIsSlowToApply(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newWorld(seed, 3, false)
+		problem := w.play(func() {
+			leader, third := w.nearlyReplace()
+			leader.backlog, third.backlog = 1200*time.Millisecond, 1200*time.Millisecond
+			w.runFor(700 * time.Millisecond)
+			w.sever(leader.number, third.number, 900*time.Millisecond)
+			leader.backlog, third.backlog, w.tasks = 0, 0, []uint64{0}
+			leader.life.call(request{kind: submit}, func() {})
+			w.runFor(850 * time.Millisecond)
+			leader.replaceDisk(leader.images[0])
+		})
+		if problem != "" {
+			t.Errorf("seed %d: %s", seed, problem)
 		}
 	}
 }
