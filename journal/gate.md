@@ -62,6 +62,11 @@ membership until the leader has applied it. The scripted tests have all four cas
 
 A member of the old release is not protected. With each start drawn at random from the two versions, 1 of 2,000 seeds failed: an old member was elected and committed its own removal.
 
+## A learner that alone held its promotion
+
+Seeds 16355 and 18443 ended with all the data and no leader, which the released code can too. A promotion had reached only the learner when the leader's disk was lost. The gate counts the
+log of a learner that may have been promoted, so it set a floor that no voter could reach. Such a log now counts only if some voter holds a pending change too: a committed one is on a quorum of them, and so outlives the disks that may be lost.
+
 ## Does the simulation notice?
 
 With the gate off, 7 of the first 60 seeds failed, 6 of them with a history that is not linearizable. Our first count was 59 of 60, which

@@ -189,6 +189,17 @@ func (c *Core) unheard() (names []string) {
 	return names
 }
 
+// changing reports whether a voter holds a change past the known membership. One that none holds has not been committed.
+func (c *Core) changing() bool {
+	since := c.known.Since.Index
+	for _, r := range c.gate.reports {
+		if c.known.isVoter(r.id) && r.LastChange > since {
+			return true
+		}
+	}
+	return c.work.lastChange > since
+}
+
 // judge closes the round if it is complete, and opens the gate or lowers the floor.
 func (c *Core) judge() {
 	g := &c.gate
@@ -201,19 +212,19 @@ func (c *Core) judge() {
 	if len(g.seeds) > 0 {
 		return
 	}
-	term, floor, lives, intact, changing := c.ballot.Term, &Position{}, map[string]uint64{}, 0, false
+	term, floor, lives, intact, changing := c.ballot.Term, &Position{}, map[string]uint64{}, 0, c.changing()
 	for name, r := range g.reports {
 		if c.known.byName(name) == nil {
 			continue
 		}
 		lives[name] = r.Life
-		term, changing = max(term, r.Term), changing || r.LastChange > c.known.Since.Index
+		term = max(term, r.Term)
 		if c.known.isVoter(r.id) {
 			intact++
 		}
 		// A learner's log commits nothing and could never win an election, unless
 		// it has been promoted by a change that we cannot see yet.
-		if (c.known.isVoter(r.id) || r.LastChange > c.known.Since.Index) && floor.before(r.Last) {
+		if (c.known.isVoter(r.id) || changing && r.LastChange > c.known.Since.Index) && floor.before(r.Last) {
 			floor = r.Last
 		}
 	}

@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"example.org/tess/internal/control/replica/core"
 )
 
 // nearlyReplace copies each disk, and restarts a follower that will miss a report. In 0.2 s
@@ -73,6 +76,32 @@ func TestARemovedMemberAcknowledgesNothingWhileTheLeaderIsSlowToApply(t *testing
 			leader.life.call(request{kind: submit}, func() {})
 			w.runFor(850 * time.Millisecond)
 			leader.replaceDisk(leader.images[0])
+		})
+		if problem != "" {
+			t.Errorf("seed %d: %s", seed, problem)
+		}
+	}
+}
+
+// A learner's promotion reaches only the learner, and the leader's disk is put back. No voter can ever match that log.
+func TestALearnerThatAloneHoldsItsPromotionBlocksNoElection(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newWorld(seed, 3, false)
+		problem := w.play(func() {
+			w.awaitWhole()
+			leader := w.leader()
+			learner, third := w.members[(leader.number+1)%3], w.members[(leader.number+2)%3]
+			learner.replaceDisk(vfs.NewCrashableMem())
+			learner.sync = 100 * time.Millisecond
+			learner.start()
+			w.runUntil(time.Minute, func() bool {
+				return slices.ContainsFunc(leader.life.core.Status().Members, func(m core.MemberStatus) bool { return !m.Voter })
+			})
+			image := leader.fs.CrashClone(vfs.CrashCloneCfg{})
+			w.sever(leader.number, third.number, 900*time.Millisecond)
+			w.runFor(850 * time.Millisecond)
+			learner.sync = 0
+			leader.replaceDisk(image)
 		})
 		if problem != "" {
 			t.Errorf("seed %d: %s", seed, problem)
