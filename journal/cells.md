@@ -29,7 +29,7 @@ The price is a Go process for each running job, and a new cell whenever the user
 
 Two later attempts to make a new cell cheaper did not show in the time from submission to start, which stayed at 39 ms: starting
 the keeper before more of the binary's packages are initialised (c409a60, 13.3 to 11.2 ms of CPU), and building the cell while the
-inputs are fetched (c54133d). A spare cell kept ready was not built, since it would add a process to every idle pilot.
+inputs are fetched (c54133d). A spare cell kept ready was not built then, since it would add a process to every idle pilot.
 
 ## A root pilot
 
@@ -75,3 +75,42 @@ changes lie between, so it does not isolate `b95c325`. The bar for giving up a m
 The full-size figures of `19f578b` were taken with it, and the shipped code was not timed at that size: expect its first seconds to be slower.
 
 A crowd that starts in under the 0.7 s that a night with 1% stalled can afford is out of reach on one machine: the inputs alone take longer.
+
+## Starts that take a second
+
+In some nights on a busy host programs took 1.1 s to start instead of 0.15. That was seen on `44c70ed` and not on `93736d9`, so we suspected a change between them: the margin on saves, their second
+copy, or the pilot's shrinking. It is none of those. `93736d9` is as slow under the same load, and starts were slow with a third of the CPU idle.
+
+Sampling the stacks of sleeping threads found about 110 of them waiting for `namespace_sem`, the one lock over all of a machine's mounts. A cell takes it about 30 times, and four attempts in five need a new
+cell, because the user changes. `pivot_root` holds it while visiting every thread: 3 to 7 ms, against about 0.5 ms for all the rest. So its load is threads times cells a second, and both grow with the night.
+A waiter that is slow to get a core holds up all behind it, which is probably how a host short of CPUs tipped a smaller night over. That host was not at hand to check.
+
+| Option | Result |
+|---|---|
+| Keep emptied cells for 30 s, not 3 | On one night's trace, 1,485 builds for 2,218 attempts instead of 1,779, and more threads for each to visit. Not built. |
+| Fewer mounts | Two or three can go. The 17 binds in a row had fewer waiters than the single call that comes first. Not built. |
+| A file lock, so that a machine builds one cell at a time | A paused pilot, or a job, could hold up every other. Not built. |
+| Clone cells from one prepared namespace | They would share a user namespace, or keep its `/proc` under their own. Both give up isolation. |
+| `OPEN_TREE_NAMESPACE` of Linux 7.0 and `setns`, without `pivot_root` | `setns` moves one thread, and the keeper's others would keep the host's mounts. A second `exec` mends that, for about 10 ms of CPU, which is more than `pivot_root` costs a real machine. Not built; it is the one to try if replays must start faster. |
+| **A spare cell while the pilot has a job** (`f17de72`) | On the trace, it is there for two builds in three. It takes the wait off the job's path, and does not shorten the line. |
+
+The lock ignores pinning, and other replays were running on the machine's other cores. So runs in turn mostly measure those. `night` 101 at `--scale 0.25 --regions 12`, on 8 cores:
+
+| | Median start, s | Night, s | Threads on the machine, thousands |
+|---|---|---|---|
+| `93736d9` | 0.07, 3.3, 1.5 | 184, 256, 202 | 18, 19, 20 |
+| `696611d` | 3.3, 1.2, 4.6 | 210, 203, 213 | 20, 18, 20 |
+| That, with a spare | 0.08, 1.35, 0.78 | 197, 197, 199 | 9, 18, 22 |
+
+Two nights run at once meet the same line. At `--scale 0.125 --regions 6`, three pairs each, with about 21,000 threads:
+
+| Against the spare | Median start, s | With the spare | Slot-seconds stalled | Night, s |
+|---|---|---|---|---|
+| `696611d`, the first 85 s | 1.26, 3.27, 3.54 | 0.52, 1.01, 1.10 | 41, 38 and 37% fewer | |
+| `93736d9` | 3.55, 8.96, 1.96 | 1.23, 6.21, 0.71 | 42, 28 and 46% fewer | 242, 265, 210 against 223, 253, 219 with it |
+
+The slowest hundredth of starts is no better, nor is the rush at time 0. On 3 cores, where the CPU is the limit, the median went only from 1.26 to 1.03 s, in one run each. Pilots used 2 to 15% more CPU in the pairs with `696611d`, while
+committing 0 to 8% more jobs. An idle pilot has no spare, and held 17.4 to 17.7 MB (peak 18.8).
+
+Asking what a cell that waits could miss turned up an older hole. When a hidden file is replaced by a rename, the kernel drops the mount that covers it, and a reused cell showed the new file to later jobs.
+A waiting cell is now dropped if any hidden path has a new inode. A job that is already running still sees the file.

@@ -67,7 +67,7 @@ func (id identity) namespaces() *syscall.SysProcAttr {
 	attr := &syscall.SysProcAttr{
 		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWIPC,
 		Setsid:     true,
-		Pdeathsig:  unix.SIGKILL, // a frozen keeper would not see its socket close
+		Pdeathsig:  unix.SIGKILL, // until the cell is built; see prepare
 	}
 	if id.Demote {
 		attr.UidMappings = []syscall.SysProcIDMap{{Size: 1}, {ContainerID: nobody, HostID: nobody, Size: 1}}
