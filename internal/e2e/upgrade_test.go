@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -143,7 +144,17 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 	t.Run("a server at a time, under load, with old clients", func(t *testing.T) {
 		t.Parallel()
 		g := foundLegacy(t, old)
-		if err := localgrid.Install(gridtest.Build(t), g.Processes()[0].Argv[0]); err != nil {
+		// Relays come before pilots. A factory starts those from its own file, so that must not be the one that is replaced.
+		program := g.Processes()[0].Argv[0]
+		if err := errors.Join(os.Remove(program), os.Symlink(old, program)); err != nil {
+			t.Fatal(err)
+		}
+		for _, name := range named(g.Grid, "factory") {
+			g.Signal(name, syscall.SIGTERM)
+			g.Wait(name)
+			startNodes(t, g.Grid, name)
+		}
+		if err := localgrid.Install(gridtest.Build(t), program); err != nil {
 			t.Fatal(err)
 		}
 		l := &ledger{t: t, g: g.Grid}
