@@ -113,6 +113,14 @@ func TestAKilledPilotsProgramsEndBeforeTheirKeeperDoes(t *testing.T) {
 		}
 		first, _ := strconv.Atoi(keeper[0])
 		func() {
+			// A child that the pilot had yet to turn into a keeper would hold its sockets open like this.
+			process, _ := unix.PidfdOpen(pilot.Process.Pid, 0)
+			defer unix.Close(process)
+			for _, fd := range numbered(fmt.Sprintf("/proc/%d/fd", pilot.Process.Pid)) {
+				if held, err := unix.PidfdGetfd(process, fd, 0); err == nil {
+					defer unix.Close(held)
+				}
+			}
 			defer withhold(t, first)()
 			must(t, pilot.Process.Kill())
 			waittest.Until(t, "the job is gone", func() bool { return sleepers(mark) == 0 })

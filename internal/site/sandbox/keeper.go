@@ -69,7 +69,7 @@ func keep() {
 	if _, err := l.receive(&k.setup); err != nil {
 		return
 	}
-	if err := k.prepare(); err != nil {
+	if err := k.prepare(l); err != nil {
 		_ = l.send(built{err.Error(), forbidden(err)})
 		return
 	}
@@ -93,7 +93,7 @@ func keep() {
 	}
 }
 
-func (k *keeper) prepare() error {
+func (k *keeper) prepare(l *link) error {
 	signal.Notify(k.children, unix.SIGCHLD)
 	signal.Notify(k.sigterm, unix.SIGTERM)
 	// Caught, not ignored: programs would inherit an ignored signal.
@@ -122,8 +122,7 @@ func (k *keeper) prepare() error {
 	} else if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return err
 	}
-	// From here on it outlives the pilot. Killed, it would stop holding its programs long before they died.
-	if err := unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGCONT), 0, 0, 0); err != nil {
+	if err := outlivePilot(l); err != nil {
 		return err
 	}
 	runtime.LockOSThread() // Go then starts no thread from this one
@@ -131,6 +130,19 @@ func (k *keeper) prepare() error {
 	// only if the pilot was started at a lower priority yet.
 	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceness)
 	return dropPrivileges(k.Root != "")
+}
+
+// outlivePilot has the pilot's death wake the keeper and close its link. Killed instead, it would stop holding
+// its programs long before they died. The pilot's end of the link may stay open, in a child that has yet to exec.
+func outlivePilot(l *link) error {
+	died, armed := make(chan os.Signal, 1), make(chan error)
+	signal.Notify(died, unix.SIGPWR)
+	go func() { // on another thread, since each can ask for one signal
+		armed <- unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGPWR), 0, 0, 0)
+		<-died
+		l.close()
+	}()
+	return errors.Join(<-armed, unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGCONT), 0, 0, 0))
 }
 
 func (k *keeper) run(d delivery) Result {
