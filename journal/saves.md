@@ -217,6 +217,11 @@ so loaded nights take longer than before and a late stop counts as less. The fai
 The checker counted three overruns along the way (seeds 712 to 714, before the keeper outlived the pilot). One was a program that started after its pilot's death, and found no state. In two the checker took work done by an attempt
 after it had been replaced for lost work, and it was corrected.
 
+With the new job, `3b59ced` had no overrun in 9,796 interruptions and moves of twelve starved nights, once the corrected checker had cleared two more of that kind. But 5 of 451,352 stretches were still over 1.25 intervals, the
+worst 1.40. Those traced in earlier runs were slow answers, and two of these five came with a keeper 0.75 s late.
+
+Killing a program that is slow to answer a notice has a price on a starved machine: a move lost 0.02 to 0.04 s on average, against 0.001 before.
+
 ### What cannot be had by construction
 
 Two assumptions remain: that the program answers its signal, and that the kernel wakes the keeper within the margin. So the margin stays.
@@ -232,4 +237,5 @@ Two assumptions remain: that the program answers its signal, and that the kernel
 | Ask earlier for a slow answerer | Not built: a steady delay cancels out, since each save holds that much more. |
 
 What went wrong: the keeper first outlived the pilot from its start. One that was still building its cell then made folders under the next pilot, which exited, in three of ten nights. It now changes over once the cell is built.
+It also learned of the death only from its socket, which a child of the pilot's, stopped between `fork` and `exec`, held open: seed 734 left two jobs alive. It now gets a signal too.
 The first test of the per-thread stop passed on the old code, because a `SIGCHLD` woke the other thread. And three half-size nights at once used up the machine's process ids; those runs were discarded.
