@@ -24,3 +24,11 @@ The body is read at once under a byte budget, or refused at once. Only then does
 | Read or refuse, on the same busy machine | worst of 10: 0.63 s |
 
 Raw bodies now take up to 256 MiB, which is the price. The figures on a quiet machine are in [the manual](../docs/queue.md#speed).
+
+## Many users, and callers that freeze
+
+With 200 users the flood fills the whole body budget. The peak is 2 GiB and does not grow with the flood's length (2.2 GiB after 256,000 refusals, 2.4 after 106,000). The leader's rule for
+spacing collections makes half of it. That rule shortens the tail of match latency, so it stays.
+
+Each user could have 16 requests in the queue for a turn, so in a test with 400 users a newcomer was refused after its 2 s. Now each user has one there.
+A caller that froze in mid-request kept its room for ever, and four could shut the gate. It now loses the room after a minute without a byte. A limit on the whole body would have cut off slow links.
