@@ -220,6 +220,8 @@ after it had been replaced for lost work, and it was corrected.
 With the new job, `3b59ced` had no overrun in 9,796 interruptions and moves of twelve starved nights, once the corrected checker had cleared two more of that kind. But 5 of 451,352 stretches were still over 1.25 intervals, the
 worst 1.40. Those traced in earlier runs were slow answers, and two of these five came with a keeper 0.75 s late.
 
+`4665971` had none in 2,900. But a starved replay run for other work, on code with most of these fixes, had a real one: a move lost 0.80 s, or 1.33 intervals. Its record cannot tell a late keeper from a slow answer.
+
 Killing a program that is slow to answer a notice has a price on a starved machine: a move lost 0.02 to 0.04 s on average, against 0.001 before.
 
 ### What cannot be had by construction
