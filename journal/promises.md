@@ -253,6 +253,33 @@ Each was read by the model that ran this round's check, except the last two, whi
 
 The trial of the ticks also shows how blunt the check of P6 is. A kill falls anywhere between two saves, and the checker allows 1.25 intervals, so saves that come half as late again are seldom caught in 25 interruptions. It takes thousands.
 
+The test of upgrades replaced the file from which a running factory starts its pilots, so new pilots met old relays, against the documented order. With a pause of 50 s put in, it failed; with the factory on the old
+file, it passed. The author of the relay's changes read that change. Two changes by the planner's author were found as strict: the test of shares holds slot time to its ratios, where it had held counts of jobs, and the
+test of upgrades counts a job's attempts before it names the next.
+
+## The fourth check
+
+`docs/promises.md` has the figures for `a0d116f`. No run was repeated or left out, and the first seven shared the machine with other work. The checker of `388c7bb` gave the same verdicts on all 76 records, so this round's change to it hid nothing.
+
+**It did not pass.** One move in 11,954 interruptions and moves lost 1.26 intervals. It led to something commoner: 498 of 6,994 moves in `faults` lost over 0.1 s, though a move is meant to wait for a save. `3d88c97` kills a program that has not answered a notice by
+its interval's end, and a move is delivered as a notice. Three of the starved nights were replayed side by side on that commit and its parent, with one instrument:
+
+| | Moves that lost over 0.1 s | Over 1.25 intervals |
+|---|---|---|
+| Before `3d88c97` | 5 of 1,126 | 0 |
+| With it | 73 of 1,335 | 0 |
+
+So that commit causes the common loss. That it caused the one overrun is likely, and no log proves it.
+
+The planner was judged on 1,000 nights of `late_tasks.py` that its author never ran:
+
+| | Over 1.3, of 940 that the witness runs within it | Of the other 60 | Time over the witness's: all; one region |
+|---|---|---|---|
+| `388c7bb` | 12, worst 1.46 | 39, worst 2.12 | 0.98; 1.03 |
+| `a0d116f` | 4, worst 1.39 | 24, worst 1.97 | 1.09; 1.27 |
+
+A wrong guess: that the old job, which works on after a signal to save, would show overruns that the new one hides. It showed none in 1,989, which is too few to tell, and two of its five nights had a less loaded machine.
+
 ## Clocks on real machines
 
 `docs/machines.md` has the run. The record had to outlive the jumps first. A share's time 0 came from the command line, with no monotonic reading, so a jump would have fired all its events at once. The access logs carry
