@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -104,6 +105,10 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 			g.Wait(name)
 		}
 		g.Eventually("the job has saved and let go", func() bool { return status(t, g.Grid, halfway).GetQueued() == 1 })
+		next := 1 // it may have run on each pilot before that was stopped
+		for job, err := range g.Admin.Jobs(t.Context(), must(strconv.ParseUint(halfway, 10, 64)), "") {
+			next += len(must(job, err).GetAttempts())
+		}
 		for _, p := range g.Processes() {
 			g.Kill(p.Name)
 		}
@@ -117,7 +122,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 		now := gridtest.Open(t, g.Dir, g.shape, gridtest.Build(t))
 		g.checkRecords(t, now)
 		g.checkHashes(t, now, now.Run("submit", "--dataset", "run", "--", "sh", "-c", hashJob, "sh", "{inputs}"))
-		if now.Run("wait", halfway); now.Run("logs", "--stdout", halfway+".0") != "0 1\n1 2" {
+		if now.Run("wait", halfway); now.Run("logs", "--stdout", halfway+".0") != fmt.Sprint("0 1\n1 ", next) {
 			t.Errorf("the job did not resume from its saved step: it printed %q", now.Run("logs", "--stdout", halfway+".0"))
 		}
 
