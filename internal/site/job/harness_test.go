@@ -158,10 +158,15 @@ func (m *machine) runWith(b *api.Binding, opts Options) outcome {
 
 // reclaim gives notice once the program has printed the cue, and makes b the next attempt.
 func (m *machine) reclaim(b *api.Binding, cue string, notice time.Duration) outcome {
+	return m.evict(b, cue, notice, false)
+}
+
+// evict is reclaim, or with move set the leader's wish for the slot.
+func (m *machine) evict(b *api.Binding, cue string, notice time.Duration, move bool) outcome {
 	given := make(chan struct{})
 	var deadline time.Time
 	o := m.runWith(b, Options{
-		Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }},
+		Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }, Move: func() bool { return move }},
 		Stderr: writerFunc(func(p []byte) (int, error) {
 			if deadline.IsZero() && strings.Contains(string(p), cue) {
 				deadline = time.Now().Add(notice)

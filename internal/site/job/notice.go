@@ -11,7 +11,11 @@ type Notice struct {
 	Given <-chan struct{}
 	// Deadline, once it has, is when the machine goes.
 	Deadline func() time.Time
+	// Move, if set, reports whether only the slot is wanted, and the machine stays.
+	Move func() bool
 }
+
+func (n Notice) moves() bool { return n.Move != nil && n.Move() }
 
 func (n Notice) given() bool {
 	select {

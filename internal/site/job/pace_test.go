@@ -111,7 +111,7 @@ func TestAStoppedProgramSavesOnNotice(t *testing.T) {
 		}
 		return nil
 	}
-	m.runWith(b, Options{Notice: Notice{given, func() time.Time { return deadline }}}).ends(reclaimedOutcome, "reclaimed")
+	m.runWith(b, Options{Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }}}).ends(reclaimedOutcome, "reclaimed")
 	if !strings.HasSuffix(strings.Trim(string(m.saved), "."), "150\n") {
 		t.Errorf("the last save is %q", m.saved)
 	}
@@ -131,6 +131,14 @@ func TestAProgramThatWorksOnAfterANoticeIsGivenUpAtTheIntervalsEnd(t *testing.T)
 				t.Error("it worked on for twenty intervals")
 			}
 		})
+	}
+}
+
+func TestAProgramThatIsMovedMayTakeLongToSave(t *testing.T) {
+	const slow = `trap 'for n in $(seq 15); do sleep 0.1; done; echo late > ckpt/n; exit 85' TERM; echo cue >&2; while :; do sleep 0.05; done`
+	m := newMachine(t)
+	if m.evict(saving(slow, 0.5), "cue", time.Hour, true).ends(reclaimedOutcome, "reclaimed"); m.saved == nil {
+		t.Error("it was given up before it had saved")
 	}
 }
 

@@ -132,8 +132,9 @@ func (w *watch) starting() bool {
 
 // leave steers a run after a notice. The program keeps its pace, but for a moment in which to answer.
 // It is then given up, since all that it did from there on would be lost on top of an interval.
+// A move need cost nothing, so there the moment is renewed until the move's own deadline.
 func (w *watch) leave() error {
-	if w.lastChance == 0 {
+	if w.lastChance == 0 || w.a.opts.Notice.moves() {
 		w.lastChance, w.awaiting = w.at+w.lead()+w.margin, false
 	}
 	stored := w.a.saver.stored()

@@ -73,7 +73,7 @@ func (e *eviction) deadline() time.Time {
 }
 
 func (e *eviction) forJob() job.Notice {
-	return job.Notice{Given: e.given.Done(), Deadline: e.deadline}
+	return job.Notice{Given: e.given.Done(), Deadline: e.deadline, Move: func() bool { return !e.machine.came() }}
 }
 
 // explain corrects the report of a job that left though its machine stays.
