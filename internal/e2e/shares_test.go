@@ -17,19 +17,22 @@ func TestGroupsShareTheSlotsByWeight(t *testing.T) {
 	// The light group has more users and submits first, and neither may help it.
 	var tasks []string
 	for _, user := range []*gridtest.Grid{g.As("ann", "top"), g.As("bob", "top"), g.As("cyd", "higgs")} {
-		tasks = append(tasks, user.Run("submit", "--count", "1000", "--", "sleep", "0.2"))
+		tasks = append(tasks, user.Run("submit", "--count", "1000", "--", "sleep", "1"))
 	}
+	// Shares are of slot time. Counts of jobs would also show whose were slow to start.
 	var ann, bob, cyd float64
-	count := func() float64 {
-		done := func(i int) float64 { return float64(status(t, g, tasks[i]).GetCommitted()) }
-		ann, bob, cyd = done(0), done(1), done(2)
-		return ann + bob + cyd
+	count := func() (jobs int) {
+		for i, seconds := range []*float64{&ann, &bob, &cyd} {
+			s := status(t, g, tasks[i])
+			*seconds, jobs = s.GetCommittedWallS(), jobs+int(s.GetCommitted())
+		}
+		return jobs
 	}
 	g.Eventually("higgs has made up for its late start", func() bool { return count() >= 40 && cyd > 2.8*(ann+bob) })
 	caughtUp := count()
 	g.Eventually("100 more jobs have committed", func() bool { return count() >= caughtUp+100 })
 	if ratio := cyd / (ann + bob); ratio < 2.25 || ratio > 4 || min(ann, bob) < max(ann, bob)/2 {
-		t.Errorf("top ran %v and %v jobs, and higgs %v; want 1 : 1 : 6", ann, bob, cyd)
+		t.Errorf("top had slots for %.1f and %.1f s, and higgs for %.1f; want 1 : 1 : 6", ann, bob, cyd)
 	}
 }
 
