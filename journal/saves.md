@@ -223,6 +223,8 @@ worst 1.40. Those traced in earlier runs were slow answers, and two of these fiv
 `4665971` had none in 2,900. But a starved replay run for other work, on code with most of these fixes, had a real one: a move lost 0.80 s, or 1.33 intervals. Its record cannot tell a late keeper from a slow answer.
 
 Killing a program that is slow to answer a notice has a price on a starved machine: a move lost 0.02 to 0.04 s on average, against 0.001 before.
+That price was a mistake, and probably the overrun above. The independent check found one more on `a0d116f`, again in a move, and that 498 of 6,994 moves had lost over 0.1 s. Three nights run side by side gave 5 of 1,126 before `3d88c97`
+and 73 of 1,335 with it. A move has no machine to get off, so killing gains nothing there. `c992426` lets a moved program go on saving until the move's own deadline.
 
 ### What cannot be had by construction
 
