@@ -254,14 +254,15 @@ Each was read by the model that ran this round's check, except the last two, whi
 The trial of the ticks also shows how blunt the check of P6 is. A kill falls anywhere between two saves, and the checker allows 1.25 intervals, so saves that come half as late again are seldom caught in 25 interruptions. It takes thousands.
 
 The test of upgrades replaced the file from which a running factory starts its pilots, so new pilots met old relays, against the documented order. With a pause of 50 s put in, it failed; with the factory on the old
-file, it passed. The author of the relay's changes read that change. Two changes by the planner's author were found as strict: the test of shares holds slot time to its ratios, where it had held counts of jobs, and the
-test of upgrades counts a job's attempts before it names the next.
+file, it passed. The author of the relay's changes read that change. The planner's author had the same test count a job's attempts before it names the next, which is as strict. That author's test of shares now holds slot time to the same ratios,
+where it had held counts of jobs. Its jobs also went from 0.2 s to 1 s, so it no longer says anything of shares among shorter ones.
 
 ## The fourth check
 
-`docs/promises.md` has the figures for `a0d116f`. No run was repeated or left out, and the first seven shared the machine with other work. The checker of `388c7bb` gave the same verdicts on all 76 records, so this round's change to it hid nothing.
+The first attempt was on `a0d116f`: `faults` 9201 to 9220, three of `storm`, five more `faults` with the job of `388c7bb`, 12 hardships, 36 small-cache nights and eight runs of users. None broke P1 to P5 or charged a try, in 34,410 commits.
+Within the checker's 2%, one block of a bound job came again for no known reason, and 0.85 MB in a region that had passed blocks through memory. The first seven runs shared the machine with other work.
 
-**It did not pass.** One move in 11,954 interruptions and moves lost 1.26 intervals. It led to something commoner: 498 of 6,994 moves in `faults` lost over 0.1 s, though a move is meant to wait for a save. `3d88c97` kills a program that has not answered a notice by
+**It did not pass.** In `faults` 9211 a move lost 1.26 intervals, the only overrun in 11,954 interruptions and moves of `faults` and `storm`. It led to something commoner: 498 of 6,994 moves in `faults` lost over 0.1 s, though a move is meant to wait for a save. `3d88c97` killed a program that had not answered a notice by
 its interval's end, and a move is delivered as a notice. Three of the starved nights were replayed side by side on that commit and its parent, with one instrument:
 
 | | Moves that lost over 0.1 s | Over 1.25 intervals |
@@ -269,14 +270,15 @@ its interval's end, and a move is delivered as a notice. Three of the starved ni
 | Before `3d88c97` | 5 of 1,126 | 0 |
 | With it | 73 of 1,335 | 0 |
 
-So that commit causes the common loss. That it caused the one overrun is likely, and no log proves it.
+So that commit causes the common loss. That it caused the one overrun is likely, and no log proves it. `c992426` gives a moved job a lease to save. The check was then repeated on new seeds and 9211, without the old job: no overrun, and 20 of
+6,980 moves lost over 0.1 s. `docs/promises.md` has the figures. The checker of `388c7bb` gave the same verdicts on the 140 records of both attempts, so this round's change to it hid nothing.
 
 The planner was judged on 1,000 nights of `late_tasks.py` that its author never ran:
 
 | | Over 1.3, of 940 that the witness runs within it | Of the other 60 | Time over the witness's: all; one region |
 |---|---|---|---|
 | `388c7bb` | 12, worst 1.46 | 39, worst 2.12 | 0.98; 1.03 |
-| `a0d116f` | 4, worst 1.39 | 24, worst 1.97 | 1.09; 1.27 |
+| `a0d116f`, `c992426` | 4, worst 1.39 | 24, worst 1.97 | 1.09; 1.27 |
 
 A wrong guess: that the old job, which works on after a signal to save, would show overruns that the new one hides. It showed none in 1,989, which is too few to tell, and two of its five nights had a less loaded machine.
 
