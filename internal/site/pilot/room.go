@@ -79,6 +79,6 @@ func (e *eviction) forJob() job.Notice {
 // explain corrects the report of a job that left though its machine stays.
 func (e *eviction) explain(report *api.Report) {
 	if report.GetOutcome() == api.Outcome_OUTCOME_RECLAIMED && e.given.Err() != nil && !e.machine.came() {
-		report.Outcome, report.Reason = api.Outcome_OUTCOME_STOPPED, "it saved and gave up its slot, for a longer or wider job or to free the machine"
+		report.Outcome, report.Reason = api.Outcome_OUTCOME_STOPPED, "it was told to save and give up its slot, for a longer or wider job or to free the machine"
 	}
 }
