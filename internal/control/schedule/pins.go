@@ -24,7 +24,7 @@ func (s *Scheduler) Unpin(id AttemptID) {
 func (s *Scheduler) Repin(region string) {
 	r := s.region(region)
 	repin := func(j *job) {
-		if j.ranIn == r && (j.passes || float64(j.bytes) > largestJob*float64(r.smallest)) {
+		if j.ranIn == r && (j.passes || r.mayOverflow(j)) {
 			s.policy.unpin(j, r)
 			s.policy.pin(j, r)
 		}

@@ -175,9 +175,12 @@ func (p *planner) giveBack(f *file, r *region) {
 	}
 }
 
+// mayOverflow reports whether j's inputs would overflow r's smallest cache, were they all its to hold.
+func (r *region) mayOverflow(j *job) bool { return float64(j.bytes) > largestJob*float64(r.smallest) }
+
 // overflows reports whether r's caches could not hold j's inputs, or would hold little else.
 func (p *planner) overflows(j *job, r *region) bool {
 	most := func(c *cache, _ int64) int64 { return int64(largestJob * float64(c.capacity)) }
-	return len(r.caches) > 0 && float64(j.bytes) > largestJob*float64(r.smallest) &&
+	return len(r.caches) > 0 && r.mayOverflow(j) &&
 		!p.holds(r, j.inputs, func(f *file) int64 { return f.footprint(r, p.ratio(j)) }, most)
 }
