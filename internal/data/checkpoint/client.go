@@ -7,6 +7,7 @@
 package checkpoint
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -36,6 +37,11 @@ type Version struct {
 
 func jobPath(id *api.AttemptID) string {
 	return fmt.Sprintf("%s%d/%d", routePrefix, id.GetTask(), id.GetJob())
+}
+
+// compare orders saves from the oldest to the newest.
+func (v Version) compare(o Version) int {
+	return cmp.Or(cmp.Compare(v.Attempt, o.Attempt), cmp.Compare(v.Serial, o.Serial))
 }
 
 func (v Version) path(id *api.AttemptID) string {

@@ -87,7 +87,7 @@ func (l *loader) lacksKnownSave(offers []offer) bool {
 		best = offers[0].Version
 	}
 	return slices.ContainsFunc(l.resume, func(r *api.Resume) bool {
-		return r.GetSerial() > 0 && cmp.Or(cmp.Compare(r.GetAttempt(), best.Attempt), cmp.Compare(r.GetSerial(), best.Serial)) > 0
+		return r.GetSerial() > 0 && Version{Attempt: r.GetAttempt(), Serial: r.GetSerial()}.compare(best) > 0
 	})
 }
 
@@ -131,7 +131,7 @@ func (l *loader) newest() uint32 { return l.resume[0].GetAttempt() }
 func (l *loader) sorted(offers []offer) []offer {
 	offers = slices.DeleteFunc(offers, func(o offer) bool { return l.tried[o] >= triesPerCopy })
 	slices.SortStableFunc(offers, func(a, b offer) int {
-		return cmp.Or(cmp.Compare(b.Attempt, a.Attempt), cmp.Compare(b.Serial, a.Serial), cmp.Compare(l.tried[a], l.tried[b]))
+		return cmp.Or(b.compare(a.Version), cmp.Compare(l.tried[a], l.tried[b]))
 	})
 	return offers
 }
