@@ -35,5 +35,11 @@ func newGenerateCommand() *cobra.Command {
 	cmd.Flags().Float64Var(&o.Length, "length", 1, "multiply all times, and with them all sizes; 1 is a night of 144 s")
 	cmd.Flags().Float64Var(&o.Data, "data", 1, "multiply all sizes and link rates, but not times")
 	cmd.Flags().IntVar(&o.Regions, "regions", 0, "number of regions (default 12 times the scale, from 3 to 12)")
+	addDivisibleFlags(cmd, &o)
 	return cmd
+}
+
+func addDivisibleFlags(cmd *cobra.Command, o *generate.Options) {
+	cmd.Flags().Float64Var(&o.Divisible, "divisible", 0, "share of the work, from 0 to 1, in jobs of independent steps; tasks that save are drawn first")
+	cmd.Flags().BoolVar(&o.FullStepOutputs, "full-step-outputs", false, "make each step's output as large as its job's, and not its share of that")
 }

@@ -28,10 +28,10 @@ type simulation struct {
 
 func newSimulateCommand() *cobra.Command {
 	var (
-		policies            []string
-		seeds               []uint
-		size                generate.Options
-		asJSON, trace, full bool
+		policies      []string
+		seeds         []uint
+		size          generate.Options
+		asJSON, trace bool
 	)
 	cmd := &cobra.Command{
 		Use:   "simulate DIR|NAME...",
@@ -41,8 +41,8 @@ func newSimulateCommand() *cobra.Command {
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			atOnce := runtime.GOMAXPROCS(0)
-			if full {
-				size, atOnce = generate.FullSize(), 1
+			if size.Full && size.Scale == 0 {
+				atOnce = 1
 			}
 			var rows [][]simulation // by scenario and policy, then by seed
 			var g errgroup.Group
@@ -94,7 +94,8 @@ func newSimulateCommand() *cobra.Command {
 	f.StringSliceVar(&policies, "policy", schedule.Policies()[:1], "policies to compare, of "+strings.Join(schedule.Policies(), ", "))
 	f.UintSliceVar(&seeds, "seeds", []uint{1}, "seeds for generated scenarios")
 	f.Float64Var(&size.Scale, "scale", 0, "as for generate")
-	f.BoolVar(&full, "full-size", false, "generate at the real size: 250,000 slots and 2M jobs; a run takes some 6 GB and 15 minutes")
+	f.BoolVar(&size.Full, "full-size", false, "generate with the real times and sizes and, unless --scale is given, 250,000 slots and 2M jobs: some 6 GB and 15 minutes a run")
+	addDivisibleFlags(cmd, &size)
 	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")
 	f.BoolVar(&trace, "trace", false, "print slots and links over time to standard error; for one run at a time")
 	return cmd

@@ -10,12 +10,12 @@ import (
 
 // Bounds computes what no scheduler can beat, even one that knows the future.
 // The time is the largest of three arguments: a job cannot end before its
-// submission plus its length; work submitted from any moment on needs slots from
+// submission plus its length, or longest step; work submitted from any moment on needs slots from
 // that moment on; and bytes that no region holds must leave their origin and
 // cross some link.
 func Bounds(s *scenario.Scenario) scenario.Bounds {
 	var b scenario.Bounds
-	index := s.FileIndex()
+	sizes := s.Sizes()
 	warm := map[string]bool{}
 	for _, w := range s.Warm {
 		warm[w.File] = true
@@ -33,9 +33,9 @@ func Bounds(s *scenario.Scenario) scenario.Bounds {
 		}
 		b.MustCommit++
 		b.WorkSlotS += j.Work()
-		b.FinishS = max(b.FinishS, j.SubmitS+j.ComputeS)
+		b.FinishS = max(b.FinishS, j.SubmitS+j.LengthS(sizes))
 		for _, name := range j.Inputs {
-			offset, length := j.Span(s.Files[index[name]].Size)
+			offset, length := j.Span(sizes[name])
 			b.ReadBytes += float64(length)
 			if !warm[name] {
 				needed[name] = append(needed[name], scenario.Span{From: float64(offset), To: float64(offset + length)})

@@ -21,12 +21,13 @@ type Options struct {
 	Data    float64 // of all sizes and link rates, but not times
 	Regions int     // by default 12, or fewer at a small scale
 
-	full bool
-}
+	Divisible       float64 // the share of the work that is in divisible jobs
+	FullStepOutputs bool    // each step's output is as large as its job's
 
-// FullSize is the real night, for simulation: 250,000 slots, 75-minute jobs,
-// 10 Gb/s links, 0.5 PB of cache a region and files of about 2 GB.
-func FullSize() Options { return Options{Scale: 250, Length: 250, full: true} }
+	// Full has the real night's times and sizes, for simulation: 75-minute jobs, files of about 2 GB
+	// and, at its default Scale of 250, 10 Gb/s links and 0.5 PB of cache a region.
+	Full bool
+}
 
 // At scale and length 1, these keep the ratios of the real night.
 const (
@@ -35,9 +36,13 @@ const (
 	jobsPerNight  = 8
 	linkPerSlot   = 12e6 / baseSlots // bytes a second
 	readOverLinks = 40
-	cacheOverLink = 500 // a region's cache holds this many seconds of its link
+	cacheOverLink = 1600 // a region's cache holds this many seconds of its link: 11 nights
 	baseFileBytes = 1.5e6
 )
+
+// tightCacheOverLink stands for cacheOverLink in the scenarios that test promises and
+// are not timed, and in the one that is about small caches.
+const tightCacheOverLink = 500
 
 // A builder holds a scenario while it is being drawn.
 type builder struct {
@@ -88,12 +93,18 @@ func Generate(name string, seed uint64, o Options) (*scenario.Scenario, error) {
 	if !ok {
 		return nil, fmt.Errorf("no scenario is called %q; there are %v", name, Names())
 	}
+	if !(o.Divisible >= 0 && o.Divisible <= 1) {
+		return nil, fmt.Errorf("the divisible share %g must be from 0 to 1", o.Divisible)
+	}
+	if o.Full {
+		o.Scale, o.Length = cmp.Or(o.Scale, 250), 250
+	}
 	o.Scale, o.Length, o.Data = cmp.Or(o.Scale, 1), cmp.Or(o.Length, 1), cmp.Or(o.Data, 1)
 	if o.Data < 0.001 || o.Data > 100 {
 		return nil, fmt.Errorf("data %g must be from 0.001 to 100", o.Data)
 	}
 	o.Regions = cmp.Or(o.Regions, min(12, max(3, int(math.Round(12*o.Scale)))))
-	if !o.full && (o.Scale < 0.02 || o.Scale > 20 || o.Length < 0.05 || o.Length > 20) || o.Regions < 2 || o.Regions > 100 {
+	if o.Scale < 0.02 || !o.Full && (o.Scale > 20 || o.Length < 0.05 || o.Length > 20) || o.Regions < 2 || o.Regions > 100 {
 		return nil, fmt.Errorf("scale %g must be from 0.02 to 20, length %g from 0.05 to 20, and regions %d from 2 to 100", o.Scale, o.Length, o.Regions)
 	}
 	stream := fnv.New64a()
@@ -103,14 +114,18 @@ func Generate(name string, seed uint64, o Options) (*scenario.Scenario, error) {
 	b.nightS = jobsPerNight * b.jobS
 	b.link = math.Round(o.Data * linkPerSlot * b.slots / float64(o.Regions))
 	b.cacheBytes = b.link * cacheOverLink * o.Length
+	if !o.Full && slices.Contains([]string{"faults", "storm", "ordeal", "small-caches"}, name) {
+		b.cacheBytes = b.link * tightCacheOverLink * o.Length
+	}
 	b.fileBytes = baseFileBytes * o.Length * o.Data
-	if o.full { // a real job reads five times as fast, and a real cache is larger still
-		b.link, b.fileBytes, b.cacheBytes = 5*b.link, 5*b.fileBytes, 0.5e15
+	if o.Full { // a real job reads five times as fast
+		b.link, b.fileBytes, b.cacheBytes = 5*b.link, 5*b.fileBytes, 5*b.cacheBytes
 	}
 	b.LimitS = 12 * b.nightS // events are drawn this far, and cut once the bound is known
 	recipe(b)
 
 	slices.SortStableFunc(b.Jobs, func(x, y scenario.Job) int { return cmp.Compare(x.SubmitS, y.SubmitS) })
+	b.divide()
 	b.SortEvents()
 	b.Bounds = Bounds(b.Scenario)
 	b.LimitS = math.Ceil(7 * b.Bounds.FinishS)

@@ -22,6 +22,9 @@ func TestMainScenariosKeepTheRatios(t *testing.T) {
 				t.Errorf("%s: %v", name, r)
 			}
 		}
+		if name != "faults" && math.Abs(r.FillOverNight/11-1) > 0.2 {
+			t.Errorf("%s: %v", name, r)
+		}
 		if s.LimitS < 7*s.Bounds.FinishS || len(s.Regions) != 12 || len(s.Sites) != 40 {
 			t.Errorf("%s: limit %g for bound %g, %d regions, %d sites", name, s.LimitS, s.Bounds.FinishS, len(s.Regions), len(s.Sites))
 		}
@@ -30,7 +33,7 @@ func TestMainScenariosKeepTheRatios(t *testing.T) {
 
 func TestEveryScenarioIsRepeatableAndSurvivesItsFolder(t *testing.T) {
 	for _, name := range Names() {
-		o := Options{Scale: 0.03, Length: 0.15}
+		o := Options{Scale: 0.03, Length: 0.15, Divisible: 0.5, FullStepOutputs: true}
 		s, err := Generate(name, 3, o)
 		if err != nil {
 			t.Fatal(name, err)
@@ -66,6 +69,7 @@ func TestBoundIsTheLargestArgument(t *testing.T) {
 		want float64
 	}{
 		"a late job":                 {[]scenario.Job{job(0, 1), job(7, 2)}, 9},
+		"a late job's longest step":  {[]scenario.Job{{SubmitS: 60, ComputeS: 8, Cores: 1, Slices: 2, Inputs: []string{"f"}}}, 64},
 		"slots, less a pause":        {[]scenario.Job{job(0, 4), job(0, 4), job(0, 4)}, 7},
 		"no slots saved for a burst": {[]scenario.Job{job(10, 2), job(10, 2), job(10, 2)}, 13},
 		"cold bytes, counted once":   {[]scenario.Job{job(0, 1, "f"), job(0, 1, "f")}, 50},
@@ -82,6 +86,32 @@ func TestBoundIsTheLargestArgument(t *testing.T) {
 		}
 		if got := Bounds(s).FinishS; got != c.want {
 			t.Errorf("%s: %g, want %g", name, got, c.want)
+		}
+	}
+}
+
+func TestDivisibleTakesSaversFirstAndChangesNothingElse(t *testing.T) {
+	whole, _ := Generate("faults", 5, Options{})
+	for _, share := range []float64{0.3, 0.7, 1} {
+		s, err := Generate("faults", 5, Options{Divisible: share})
+		if err != nil {
+			t.Fatal(err)
+		}
+		var work, computeS, steps float64
+		for i := range s.Jobs {
+			if j := &s.Jobs[i]; j.Divisible() {
+				work, computeS, steps = work+j.Work(), computeS+j.ComputeS, steps+float64(j.StepCount())
+				if share < 1 && !j.Checkpoints {
+					t.Fatalf("at %g, %s is divisible though it does not save", share, j.Name)
+				}
+				j.Slices = 0
+			}
+		}
+		if got := work / s.Bounds.WorkSlotS; math.Abs(got-share) > 0.02 || math.Abs(computeS/steps/s.CheckpointIntervalS-1) > 0.15 {
+			t.Errorf("at %g, %g is divisible, in steps of %g s", share, got, computeS/steps)
+		}
+		if !reflect.DeepEqual(s, whole) {
+			t.Errorf("at %g, more than the slices changed", share)
 		}
 	}
 }

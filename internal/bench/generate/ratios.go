@@ -8,7 +8,7 @@ import (
 
 // Ratios are the figures by which a scenario stands for the real night.
 type Ratios struct {
-	ReadOverLinks, DistinctOverRegion, DistinctOverCaches, JobOverNotice, JobOverInterval, NightOverJob float64
+	ReadOverLinks, DistinctOverRegion, DistinctOverCaches, JobOverNotice, JobOverInterval, NightOverJob, FillOverNight float64
 }
 
 // Measure computes a scenario's ratios.
@@ -32,10 +32,11 @@ func Measure(s *scenario.Scenario) Ratios {
 		ReadOverLinks:      s.Bounds.ReadBytes / s.Bounds.FinishS / links,
 		DistinctOverRegion: distinct / caches * float64(len(s.Regions)), DistinctOverCaches: distinct / caches,
 		JobOverNotice: job / s.NoticeS, JobOverInterval: job / s.CheckpointIntervalS, NightOverJob: s.Bounds.FinishS / job,
+		FillOverNight: caches / links / s.Bounds.FinishS,
 	}
 }
 
 func (r Ratios) String() string {
-	return fmt.Sprintf("read/links %.0f, distinct/region's cache %.1f, distinct/all caches %.2f, job/notice %.0f, job/interval %.0f, night/job %.1f",
-		r.ReadOverLinks, r.DistinctOverRegion, r.DistinctOverCaches, r.JobOverNotice, r.JobOverInterval, r.NightOverJob)
+	return fmt.Sprintf("read/links %.0f, distinct/region's cache %.1f, distinct/all caches %.2f, job/notice %.0f, job/interval %.0f, night/job %.1f, filling the caches/night %.1f",
+		r.ReadOverLinks, r.DistinctOverRegion, r.DistinctOverCaches, r.JobOverNotice, r.JobOverInterval, r.NightOverJob, r.FillOverNight)
 }

@@ -28,7 +28,7 @@ type demand struct {
 }
 
 func (b *builder) addUsers(n int) {
-	if b.size.full {
+	if b.size.Full {
 		n = allUsers
 	}
 	for i := range max(8, int(float64(n)*min(1, b.size.Scale))) {

@@ -27,6 +27,7 @@ type Topology struct {
 	CheckpointIntervalS float64  `json:"checkpoint_interval_s"`
 	CheckpointBytes     int64    `json:"checkpoint_bytes"`
 	OutputBytes         int64    `json:"output_bytes"`
+	StepOutputBytes     *int64   `json:"step_output_bytes,omitempty"` // see StepOutput
 	ControlAt           string   `json:"control_at"`
 	RTTBetweenRegionsMs float64  `json:"rtt_between_regions_ms"`
 	Origins             []Origin `json:"origins"`
@@ -131,6 +132,7 @@ type Job struct {
 	MemoryMB    int64    `json:"memory_mb"`
 	Checkpoints bool     `json:"checkpoints"`
 	Tag         string   `json:"tag"`
+	Slices      int      `json:"slices,omitempty"` // of each input; 0 if the job is not divisible
 }
 
 // Span is the part of an input of that size which the job reads.
@@ -264,6 +266,14 @@ func (s *Scenario) Tasks() []Task {
 		tasks[t].Jobs = append(tasks[t].Jobs, i)
 	}
 	return tasks
+}
+
+// TaskWork is the work of all the task's jobs.
+func (s *Scenario) TaskWork(t Task) (work float64) {
+	for _, i := range t.Jobs {
+		work += s.Jobs[i].Work()
+	}
+	return work
 }
 
 // MeanComputeS is the mean length of the jobs that must commit.

@@ -58,6 +58,11 @@ func (s *Scenario) Validate() error {
 			return err
 		}
 	}
+	for _, t := range s.Tasks() {
+		if slices.ContainsFunc(t.Jobs, func(i int) bool { return s.Jobs[i].Slices != s.Jobs[t.Jobs[0]].Slices }) {
+			return fmt.Errorf("the jobs of task %q differ in their slices", t.Name)
+		}
+	}
 	actions := []string{Kill, Reclaim, Join, Pause, Partition, Wipe, Rollback, Corrupt, Throttle}
 	for _, e := range s.Events {
 		if !slices.Contains(actions, e.Action) {
@@ -76,6 +81,9 @@ func (j *Job) validate(n names) error {
 	}
 	if j.Cores < 1 || j.Start < 0 || j.Fraction < 0 || j.ComputeS < 0 {
 		return fmt.Errorf("job %q needs at least 1 core, and no negative start, fraction or compute_s", j.Name)
+	}
+	if j.Slices < 0 || j.Divisible() && (len(j.Inputs) == 0 || j.Tag == TagFails) {
+		return fmt.Errorf("job %q has slices, so they must be 1 or more, it needs an input, and it cannot be tagged %s", j.Name, TagFails)
 	}
 	for _, in := range j.Inputs {
 		if err := n.need("file", in, string(j.Name)); err != nil {
