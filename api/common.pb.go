@@ -282,12 +282,13 @@ func (x *Needs) GetEstimateS() float64 {
 	return 0
 }
 
-// AttemptID names one run of a job. Jobs count from 0, attempts from 1. The attempt number is the fence.
+// AttemptID names one run of a job, or of a piece of it. Jobs count from 0, attempts from 1. The attempt number is the fence.
 type AttemptID struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
 	Job           uint32                 `protobuf:"varint,2,opt,name=job,proto3" json:"job,omitempty"`
-	Attempt       uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"` // each piece counts its own, on from those of the piece that it was cut from
+	Piece         uint32                 `protobuf:"varint,4,opt,name=piece,proto3" json:"piece,omitempty"`     // the first step that it runs: 0 for a whole job, and the job's number of steps for a merge of pieces
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -339,6 +340,13 @@ func (x *AttemptID) GetJob() uint32 {
 func (x *AttemptID) GetAttempt() uint32 {
 	if x != nil {
 		return x.Attempt
+	}
+	return 0
+}
+
+func (x *AttemptID) GetPiece() uint32 {
+	if x != nil {
+		return x.Piece
 	}
 	return 0
 }
@@ -993,11 +1001,12 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06time_s\x18\x02 \x01(\x01R\x05timeS\x12\x12\n" +
 	"\x04tags\x18\x03 \x03(\tR\x04tags\x12\x1d\n" +
 	"\n" +
-	"estimate_s\x18\x04 \x01(\x01R\testimateS\"K\n" +
+	"estimate_s\x18\x04 \x01(\x01R\testimateS\"a\n" +
 	"\tAttemptID\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x18\n" +
-	"\aattempt\x18\x03 \x01(\rR\aattempt\"\x9d\x02\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x14\n" +
+	"\x05piece\x18\x04 \x01(\rR\x05piece\"\x9d\x02\n" +
 	"\x04File\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12\x12\n" +

@@ -23,6 +23,9 @@ func TaskObjects(task uint64) string { return fmt.Sprintf("task/%d/", task) }
 
 // AttemptObject names the one object that an attempt may store.
 func AttemptObject(id *AttemptID) string {
+	if id.GetPiece() > 0 {
+		return fmt.Sprintf("task/%d/%d/%d-%d/", id.GetTask(), id.GetJob(), id.GetAttempt(), id.GetPiece())
+	}
 	return fmt.Sprintf("task/%d/%d/%d/", id.GetTask(), id.GetJob(), id.GetAttempt())
 }
 

@@ -38,6 +38,7 @@ const (
 	Outcome_OUTCOME_INPUT_UNAVAILABLE Outcome = 8  // no origin can supply an input; fails the job
 	Outcome_OUTCOME_LOST              Outcome = 9  // the leader's word for an expired lease or an undone binding
 	Outcome_OUTCOME_STOPPED           Outcome = 10 // cancelled, held, displaced, or beaten by another attempt
+	Outcome_OUTCOME_PIECE_DONE        Outcome = 11 // it ran its steps, and left their outputs for the merge
 )
 
 // Enum value maps for Outcome.
@@ -54,6 +55,7 @@ var (
 		8:  "OUTCOME_INPUT_UNAVAILABLE",
 		9:  "OUTCOME_LOST",
 		10: "OUTCOME_STOPPED",
+		11: "OUTCOME_PIECE_DONE",
 	}
 	Outcome_value = map[string]int32{
 		"OUTCOME_UNSPECIFIED":       0,
@@ -67,6 +69,7 @@ var (
 		"OUTCOME_INPUT_UNAVAILABLE": 8,
 		"OUTCOME_LOST":              9,
 		"OUTCOME_STOPPED":           10,
+		"OUTCOME_PIECE_DONE":        11,
 	}
 )
 
@@ -156,6 +159,7 @@ type Machine struct {
 	Tags          []string               `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty"`
 	Reclaimable   bool                   `protobuf:"varint,4,opt,name=reclaimable,proto3" json:"reclaimable,omitempty"`
 	OneUser       bool                   `protobuf:"varint,5,opt,name=one_user,json=oneUser,proto3" json:"one_user,omitempty"` // no isolation: serves only the user of its first job
+	Pieces        bool                   `protobuf:"varint,10,opt,name=pieces,proto3" json:"pieces,omitempty"`                 // it runs pieces of jobs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -221,6 +225,13 @@ func (x *Machine) GetReclaimable() bool {
 func (x *Machine) GetOneUser() bool {
 	if x != nil {
 		return x.OneUser
+	}
+	return false
+}
+
+func (x *Machine) GetPieces() bool {
+	if x != nil {
+		return x.Pieces
 	}
 	return false
 }
@@ -353,8 +364,9 @@ type Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Phase         Held_Phase             `protobuf:"varint,2,opt,name=phase,proto3,enum=tess.v1.Held_Phase" json:"phase,omitempty"`
-	Usage         *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`       // so far
-	Movable       bool                   `protobuf:"varint,10,opt,name=movable,proto3" json:"movable,omitempty"` // it has saved, would save again and leave if asked, and has not been asked
+	Usage         *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`                            // so far
+	Movable       bool                   `protobuf:"varint,10,opt,name=movable,proto3" json:"movable,omitempty"`                      // it has saved, would save again and leave if asked, and has not been asked
+	TrimmedTo     uint32                 `protobuf:"varint,20,opt,name=trimmed_to,json=trimmedTo,proto3" json:"trimmed_to,omitempty"` // the end_step of the last Trim that it has heard, whatever it could give up
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -417,6 +429,13 @@ func (x *Held) GetMovable() bool {
 	return false
 }
 
+func (x *Held) GetTrimmedTo() uint32 {
+	if x != nil {
+		return x.TrimmedTo
+	}
+	return 0
+}
+
 type Usage struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	WallS           float64                `protobuf:"fixed64,1,opt,name=wall_s,json=wallS,proto3" json:"wall_s,omitempty"`
@@ -430,6 +449,8 @@ type Usage struct {
 	SaveBytes       int64                  `protobuf:"varint,10,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"`    // of the state in its newest save
 	Unsaved         string                 `protobuf:"bytes,11,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                          // why it computes without its saves being kept, while it does
 	SaveSerial      uint64                 `protobuf:"varint,12,opt,name=save_serial,json=saveSerial,proto3" json:"save_serial,omitempty"` // of the newest save of its own that it has stored
+	NextStep        uint32                 `protobuf:"varint,20,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`       // of the job: the first that it has not finished, earlier attempts' saves included
+	EndStep         uint32                 `protobuf:"varint,21,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`          // if set, it has given up this step and all later ones, and will not merge
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -541,6 +562,20 @@ func (x *Usage) GetSaveSerial() uint64 {
 	return 0
 }
 
+func (x *Usage) GetNextStep() uint32 {
+	if x != nil {
+		return x.NextStep
+	}
+	return 0
+}
+
+func (x *Usage) GetEndStep() uint32 {
+	if x != nil {
+		return x.EndStep
+	}
+	return 0
+}
+
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -549,6 +584,8 @@ type Report struct {
 	ExitCode      int32                  `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	Usage         *Usage                 `protobuf:"bytes,6,opt,name=usage,proto3" json:"usage,omitempty"`
+	Part          *Part                  `protobuf:"bytes,20,opt,name=part,proto3" json:"part,omitempty"`                                    // with OUTCOME_PIECE_DONE: its region, serial, hash and size
+	LostParts     []uint32               `protobuf:"varint,21,rep,packed,name=lost_parts,json=lostParts,proto3" json:"lost_parts,omitempty"` // with a merge's OUTCOME_SYSTEM_FAULT: the pieces whose parts are gone, and must run again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -625,6 +662,327 @@ func (x *Report) GetUsage() *Usage {
 	return nil
 }
 
+func (x *Report) GetPart() *Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *Report) GetLostParts() []uint32 {
+	if x != nil {
+		return x.LostParts
+	}
+	return nil
+}
+
+// Part is the outputs and logs of a finished piece. It has the form of a save, and like a save it may be lost.
+type Part struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Piece         uint32                 `protobuf:"varint,1,opt,name=piece,proto3" json:"piece,omitempty"`
+	EndStep       uint32                 `protobuf:"varint,2,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`
+	Attempt       uint32                 `protobuf:"varint,3,opt,name=attempt,proto3" json:"attempt,omitempty"` // that made it
+	Region        string                 `protobuf:"bytes,4,opt,name=region,proto3" json:"region,omitempty"`    // whose caches keep it; empty if none would, and it is that attempt's object in the stores
+	Serial        uint64                 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
+	Hash          []byte                 `protobuf:"bytes,6,opt,name=hash,proto3" json:"hash,omitempty"` // of its manifest
+	Size          int64                  `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
+	RanS          float64                `protobuf:"fixed64,8,opt,name=ran_s,json=ranS,proto3" json:"ran_s,omitempty"` // its steps' run time, over all attempts
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Part) Reset() {
+	*x = Part{}
+	mi := &file_api_pilot_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Part) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Part) ProtoMessage() {}
+
+func (x *Part) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Part.ProtoReflect.Descriptor instead.
+func (*Part) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Part) GetPiece() uint32 {
+	if x != nil {
+		return x.Piece
+	}
+	return 0
+}
+
+func (x *Part) GetEndStep() uint32 {
+	if x != nil {
+		return x.EndStep
+	}
+	return 0
+}
+
+func (x *Part) GetAttempt() uint32 {
+	if x != nil {
+		return x.Attempt
+	}
+	return 0
+}
+
+func (x *Part) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *Part) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Part) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *Part) GetSize() int64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Part) GetRanS() float64 {
+	if x != nil {
+		return x.RanS
+	}
+	return 0
+}
+
+// Piece says which of a job's steps an attempt runs. They start at its id's piece. A merge runs none.
+type Piece struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	EndStep         uint32                 `protobuf:"varint,1,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`                                                         // excluded
+	Steps           uint32                 `protobuf:"varint,2,opt,name=steps,proto3" json:"steps,omitempty"`                                                                            // of the whole job
+	FirstInput      uint32                 `protobuf:"varint,3,opt,name=first_input,json=firstInput,proto3" json:"first_input,omitempty"`                                                // the binding lists only the inputs that the piece reads; this is the first one's place in the job
+	FirstInputStep  uint32                 `protobuf:"varint,4,opt,name=first_input_step,json=firstInputStep,proto3" json:"first_input_step,omitempty"`                                  // and the first step that reads it
+	Home            string                 `protobuf:"bytes,5,opt,name=home,proto3" json:"home,omitempty"`                                                                               // the region where parts are gathered
+	Caches          map[string]*Nodes      `protobuf:"bytes,6,rep,name=caches,proto3" json:"caches,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by region: those of home, and of any other that keeps one of parts
+	Parts           []*Part                `protobuf:"bytes,7,rep,name=parts,proto3" json:"parts,omitempty"`                                                                             // of a merge: all of them, in step order
+	PartsCapability string                 `protobuf:"bytes,8,opt,name=parts_capability,json=partsCapability,proto3" json:"parts_capability,omitempty"`                                  // a store token that reads the parts that are in the stores
+	SpentS          float64                `protobuf:"fixed64,9,opt,name=spent_s,json=spentS,proto3" json:"spent_s,omitempty"`                                                           // run time of the job's other finished pieces, which counts toward its limit
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Piece) Reset() {
+	*x = Piece{}
+	mi := &file_api_pilot_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Piece) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Piece) ProtoMessage() {}
+
+func (x *Piece) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Piece.ProtoReflect.Descriptor instead.
+func (*Piece) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Piece) GetEndStep() uint32 {
+	if x != nil {
+		return x.EndStep
+	}
+	return 0
+}
+
+func (x *Piece) GetSteps() uint32 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
+func (x *Piece) GetFirstInput() uint32 {
+	if x != nil {
+		return x.FirstInput
+	}
+	return 0
+}
+
+func (x *Piece) GetFirstInputStep() uint32 {
+	if x != nil {
+		return x.FirstInputStep
+	}
+	return 0
+}
+
+func (x *Piece) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+func (x *Piece) GetCaches() map[string]*Nodes {
+	if x != nil {
+		return x.Caches
+	}
+	return nil
+}
+
+func (x *Piece) GetParts() []*Part {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Piece) GetPartsCapability() string {
+	if x != nil {
+		return x.PartsCapability
+	}
+	return ""
+}
+
+func (x *Piece) GetSpentS() float64 {
+	if x != nil {
+		return x.SpentS
+	}
+	return 0
+}
+
+type Nodes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Nodes         []*Node                `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Nodes) Reset() {
+	*x = Nodes{}
+	mi := &file_api_pilot_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Nodes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Nodes) ProtoMessage() {}
+
+func (x *Nodes) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Nodes.ProtoReflect.Descriptor instead.
+func (*Nodes) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Nodes) GetNodes() []*Node {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
+// Trim asks a running attempt to give up its steps from end_step on, as far as it has not started them.
+type Trim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	EndStep       uint32                 `protobuf:"varint,2,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trim) Reset() {
+	*x = Trim{}
+	mi := &file_api_pilot_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trim) ProtoMessage() {}
+
+func (x *Trim) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trim.ProtoReflect.Descriptor instead.
+func (*Trim) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Trim) GetId() *AttemptID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Trim) GetEndStep() uint32 {
+	if x != nil {
+		return x.EndStep
+	}
+	return 0
+}
+
 // A pilot ignores a response whose seq is below that of one it has acted on.
 type SyncResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -639,13 +997,14 @@ type SyncResponse struct {
 	Displace      []*AttemptID           `protobuf:"bytes,21,rep,name=displace,proto3" json:"displace,omitempty"`                             // held and movable: have it save and leave, and report it stopped
 	Dismissed     bool                   `protobuf:"varint,23,opt,name=dismissed,proto3" json:"dismissed,omitempty"`                          // it gets no more work, and should leave once it holds nothing
 	Peeks         []*Peek                `protobuf:"bytes,20,rep,name=peeks,proto3" json:"peeks,omitempty"`                                   // to answer in the next request
+	Trims         []*Trim                `protobuf:"bytes,30,rep,name=trims,proto3" json:"trims,omitempty"`                                   // answered at once, by Usage.end_step
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_api_pilot_proto_msgTypes[5]
+	mi := &file_api_pilot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +1016,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[5]
+	mi := &file_api_pilot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +1029,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{5}
+	return file_api_pilot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SyncResponse) GetSeq() uint64 {
@@ -750,6 +1109,13 @@ func (x *SyncResponse) GetPeeks() []*Peek {
 	return nil
 }
 
+func (x *SyncResponse) GetTrims() []*Trim {
+	if x != nil {
+		return x.Trims
+	}
+	return nil
+}
+
 type Binding struct {
 	state                protoimpl.MessageState `protogen:"open.v1"`
 	Id                   *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -765,13 +1131,15 @@ type Binding struct {
 	Resume               []*Resume              `protobuf:"bytes,11,rep,name=resume,proto3" json:"resume,omitempty"`                                                                           // newest first
 	Labels               map[string]string      `protobuf:"bytes,12,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // each fills {NAME} in the command
 	Image                *Input                 `protobuf:"bytes,13,opt,name=image,proto3" json:"image,omitempty"`                                                                             // a container image to run in, if any
+	Piece                *Piece                 `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`                                                                             // unset if it runs the whole job
+	Tries                uint32                 `protobuf:"varint,31,opt,name=tries,proto3" json:"tries,omitempty"`                                                                            // how many the job, or this piece, has used
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_api_pilot_proto_msgTypes[6]
+	mi := &file_api_pilot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -783,7 +1151,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[6]
+	mi := &file_api_pilot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -796,7 +1164,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{6}
+	return file_api_pilot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Binding) GetId() *AttemptID {
@@ -890,6 +1258,20 @@ func (x *Binding) GetImage() *Input {
 	return nil
 }
 
+func (x *Binding) GetPiece() *Piece {
+	if x != nil {
+		return x.Piece
+	}
+	return nil
+}
+
+func (x *Binding) GetTries() uint32 {
+	if x != nil {
+		return x.Tries
+	}
+	return 0
+}
+
 // Resume names an earlier attempt whose checkpoints may be used.
 type Resume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -902,7 +1284,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_api_pilot_proto_msgTypes[7]
+	mi := &file_api_pilot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -914,7 +1296,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[7]
+	mi := &file_api_pilot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -927,7 +1309,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{7}
+	return file_api_pilot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Resume) GetAttempt() uint32 {
@@ -962,7 +1344,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_api_pilot_proto_msgTypes[8]
+	mi := &file_api_pilot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -974,7 +1356,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[8]
+	mi := &file_api_pilot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -987,7 +1369,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{8}
+	return file_api_pilot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PushRequest) GetRelaySession() string {
@@ -1022,7 +1404,7 @@ type Hangup struct {
 
 func (x *Hangup) Reset() {
 	*x = Hangup{}
-	mi := &file_api_pilot_proto_msgTypes[9]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1034,7 +1416,7 @@ func (x *Hangup) String() string {
 func (*Hangup) ProtoMessage() {}
 
 func (x *Hangup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[9]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1047,7 +1429,7 @@ func (x *Hangup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hangup.ProtoReflect.Descriptor instead.
 func (*Hangup) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{9}
+	return file_api_pilot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Hangup) GetIncarnation() uint64 {
@@ -1074,7 +1456,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_api_pilot_proto_msgTypes[10]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1086,7 +1468,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[10]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1099,7 +1481,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{10}
+	return file_api_pilot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Ask) GetPilot() *Claims {
@@ -1124,7 +1506,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_api_pilot_proto_msgTypes[11]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1136,7 +1518,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[11]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1149,7 +1531,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{11}
+	return file_api_pilot_proto_rawDescGZIP(), []int{15}
 }
 
 type PullRequest struct {
@@ -1163,7 +1545,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1175,7 +1557,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1188,7 +1570,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{12}
+	return file_api_pilot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PullRequest) GetRelaySession() string {
@@ -1222,7 +1604,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1616,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1629,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{13}
+	return file_api_pilot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PullResponse) GetReign() uint64 {
@@ -1274,7 +1656,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1668,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1681,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{14}
+	return file_api_pilot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -1329,7 +1711,7 @@ type LineCall struct {
 
 func (x *LineCall) Reset() {
 	*x = LineCall{}
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1723,7 @@ func (x *LineCall) String() string {
 func (*LineCall) ProtoMessage() {}
 
 func (x *LineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1736,7 @@ func (x *LineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
 func (*LineCall) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{15}
+	return file_api_pilot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *LineCall) GetId() uint64 {
@@ -1390,7 +1772,7 @@ type LineReply struct {
 
 func (x *LineReply) Reset() {
 	*x = LineReply{}
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1784,7 @@ func (x *LineReply) String() string {
 func (*LineReply) ProtoMessage() {}
 
 func (x *LineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1797,7 @@ func (x *LineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
 func (*LineReply) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{16}
+	return file_api_pilot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LineReply) GetId() uint64 {
@@ -1450,13 +1832,15 @@ var File_api_pilot_proto protoreflect.FileDescriptor
 
 const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/pilot.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0eapi/peek.proto\"\x98\x01\n" +
+	"\x0fapi/pilot.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0eapi/peek.proto\"\xb0\x01\n" +
 	"\aMachine\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12(\n" +
 	"\x05total\x18\x02 \x01(\v2\x12.tess.v1.ResourcesR\x05total\x12\x12\n" +
 	"\x04tags\x18\x03 \x03(\tR\x04tags\x12 \n" +
 	"\vreclaimable\x18\x04 \x01(\bR\vreclaimable\x12\x19\n" +
-	"\bone_user\x18\x05 \x01(\bR\aoneUser\"\x87\x03\n" +
+	"\bone_user\x18\x05 \x01(\bR\aoneUser\x12\x16\n" +
+	"\x06pieces\x18\n" +
+	" \x01(\bR\x06pieces\"\x87\x03\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12*\n" +
@@ -1470,18 +1854,20 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x04user\x18\n" +
 	" \x01(\tR\x04user\x12'\n" +
 	"\x06peeked\x18\x14 \x03(\v2\x0f.tess.v1.PeekedR\x06peekedB\x0e\n" +
-	"\f_time_left_s\"\xf1\x01\n" +
+	"\f_time_left_s\"\x90\x02\n" +
 	"\x04Held\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12)\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x13.tess.v1.Held.PhaseR\x05phase\x12$\n" +
 	"\x05usage\x18\x03 \x01(\v2\x0e.tess.v1.UsageR\x05usage\x12\x18\n" +
 	"\amovable\x18\n" +
-	" \x01(\bR\amovable\"Z\n" +
+	" \x01(\bR\amovable\x12\x1d\n" +
+	"\n" +
+	"trimmed_to\x18\x14 \x01(\rR\ttrimmedTo\"Z\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x13\n" +
-	"\x0fPHASE_UPLOADING\x10\x03\"\xcd\x02\n" +
+	"\x0fPHASE_UPLOADING\x10\x03\"\x85\x03\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -1497,14 +1883,47 @@ const file_api_pilot_proto_rawDesc = "" +
 	" \x01(\x03R\tsaveBytes\x12\x18\n" +
 	"\aunsaved\x18\v \x01(\tR\aunsaved\x12\x1f\n" +
 	"\vsave_serial\x18\f \x01(\x04R\n" +
-	"saveSerialJ\x04\b\a\x10\b\"\xdc\x01\n" +
+	"saveSerial\x12\x1b\n" +
+	"\tnext_step\x18\x14 \x01(\rR\bnextStep\x12\x19\n" +
+	"\bend_step\x18\x15 \x01(\rR\aendStepJ\x04\b\a\x10\b\"\x9e\x02\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12'\n" +
 	"\x06stored\x18\x03 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12$\n" +
-	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\"\xba\x03\n" +
+	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\x12!\n" +
+	"\x04part\x18\x14 \x01(\v2\r.tess.v1.PartR\x04part\x12\x1d\n" +
+	"\n" +
+	"lost_parts\x18\x15 \x03(\rR\tlostParts\"\xbe\x01\n" +
+	"\x04Part\x12\x14\n" +
+	"\x05piece\x18\x01 \x01(\rR\x05piece\x12\x19\n" +
+	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x18\n" +
+	"\aattempt\x18\x03 \x01(\rR\aattempt\x12\x16\n" +
+	"\x06region\x18\x04 \x01(\tR\x06region\x12\x16\n" +
+	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12\x12\n" +
+	"\x04hash\x18\x06 \x01(\fR\x04hash\x12\x12\n" +
+	"\x04size\x18\a \x01(\x03R\x04size\x12\x13\n" +
+	"\x05ran_s\x18\b \x01(\x01R\x04ranS\"\xff\x02\n" +
+	"\x05Piece\x12\x19\n" +
+	"\bend_step\x18\x01 \x01(\rR\aendStep\x12\x14\n" +
+	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x1f\n" +
+	"\vfirst_input\x18\x03 \x01(\rR\n" +
+	"firstInput\x12(\n" +
+	"\x10first_input_step\x18\x04 \x01(\rR\x0efirstInputStep\x12\x12\n" +
+	"\x04home\x18\x05 \x01(\tR\x04home\x122\n" +
+	"\x06caches\x18\x06 \x03(\v2\x1a.tess.v1.Piece.CachesEntryR\x06caches\x12#\n" +
+	"\x05parts\x18\a \x03(\v2\r.tess.v1.PartR\x05parts\x12)\n" +
+	"\x10parts_capability\x18\b \x01(\tR\x0fpartsCapability\x12\x17\n" +
+	"\aspent_s\x18\t \x01(\x01R\x06spentS\x1aI\n" +
+	"\vCachesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12$\n" +
+	"\x05value\x18\x02 \x01(\v2\x0e.tess.v1.NodesR\x05value:\x028\x01\",\n" +
+	"\x05Nodes\x12#\n" +
+	"\x05nodes\x18\x01 \x03(\v2\r.tess.v1.NodeR\x05nodes\"E\n" +
+	"\x04Trim\x12\"\n" +
+	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x19\n" +
+	"\bend_step\x18\x02 \x01(\rR\aendStep\"\xdf\x03\n" +
 	"\fSyncResponse\x12\x10\n" +
 	"\x03seq\x18\x01 \x01(\x04R\x03seq\x12,\n" +
 	"\bbindings\x18\x02 \x03(\v2\x10.tess.v1.BindingR\bbindings\x12&\n" +
@@ -1516,7 +1935,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\rleader_silent\x18\a \x01(\bR\fleaderSilent\x12.\n" +
 	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12\x1c\n" +
 	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12#\n" +
-	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\"\xb3\x04\n" +
+	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\x12#\n" +
+	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\xef\x04\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -1531,7 +1951,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	" \x01(\tR\x14checkpointCapability\x12'\n" +
 	"\x06resume\x18\v \x03(\v2\x0f.tess.v1.ResumeR\x06resume\x124\n" +
 	"\x06labels\x18\f \x03(\v2\x1c.tess.v1.Binding.LabelsEntryR\x06labels\x12$\n" +
-	"\x05image\x18\r \x01(\v2\x0e.tess.v1.InputR\x05image\x1a9\n" +
+	"\x05image\x18\r \x01(\v2\x0e.tess.v1.InputR\x05image\x12$\n" +
+	"\x05piece\x18\x1e \x01(\v2\x0e.tess.v1.PieceR\x05piece\x12\x14\n" +
+	"\x05tries\x18\x1f \x01(\rR\x05tries\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
@@ -1568,7 +1990,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\bresponse\x18\x02 \x01(\v2\x15.tess.v1.SyncResponseR\bresponse\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error*\x91\x02\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error*\xa9\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x01\x12\x12\n" +
@@ -1581,7 +2003,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x19OUTCOME_INPUT_UNAVAILABLE\x10\b\x12\x10\n" +
 	"\fOUTCOME_LOST\x10\t\x12\x13\n" +
 	"\x0fOUTCOME_STOPPED\x10\n" +
-	"2<\n" +
+	"\x12\x16\n" +
+	"\x12OUTCOME_PIECE_DONE\x10\v2<\n" +
 	"\x05Relay\x123\n" +
 	"\x04Sync\x12\x14.tess.v1.SyncRequest\x1a\x15.tess.v1.SyncResponse2t\n" +
 	"\bDispatch\x123\n" +
@@ -1601,7 +2024,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_pilot_proto_goTypes = []any{
 	(Outcome)(0),         // 0: tess.v1.Outcome
 	(Held_Phase)(0),      // 1: tess.v1.Held.Phase
@@ -1610,79 +2033,92 @@ var file_api_pilot_proto_goTypes = []any{
 	(*Held)(nil),         // 4: tess.v1.Held
 	(*Usage)(nil),        // 5: tess.v1.Usage
 	(*Report)(nil),       // 6: tess.v1.Report
-	(*SyncResponse)(nil), // 7: tess.v1.SyncResponse
-	(*Binding)(nil),      // 8: tess.v1.Binding
-	(*Resume)(nil),       // 9: tess.v1.Resume
-	(*PushRequest)(nil),  // 10: tess.v1.PushRequest
-	(*Hangup)(nil),       // 11: tess.v1.Hangup
-	(*Ask)(nil),          // 12: tess.v1.Ask
-	(*PushResponse)(nil), // 13: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 14: tess.v1.PullRequest
-	(*PullResponse)(nil), // 15: tess.v1.PullResponse
-	(*Answer)(nil),       // 16: tess.v1.Answer
-	(*LineCall)(nil),     // 17: tess.v1.LineCall
-	(*LineReply)(nil),    // 18: tess.v1.LineReply
-	nil,                  // 19: tess.v1.Binding.LabelsEntry
-	(*Resources)(nil),    // 20: tess.v1.Resources
-	(*Peeked)(nil),       // 21: tess.v1.Peeked
-	(*AttemptID)(nil),    // 22: tess.v1.AttemptID
-	(*Stored)(nil),       // 23: tess.v1.Stored
-	(*Directory)(nil),    // 24: tess.v1.Directory
-	(*Peek)(nil),         // 25: tess.v1.Peek
-	(*Program)(nil),      // 26: tess.v1.Program
-	(*Needs)(nil),        // 27: tess.v1.Needs
-	(*Input)(nil),        // 28: tess.v1.Input
+	(*Part)(nil),         // 7: tess.v1.Part
+	(*Piece)(nil),        // 8: tess.v1.Piece
+	(*Nodes)(nil),        // 9: tess.v1.Nodes
+	(*Trim)(nil),         // 10: tess.v1.Trim
+	(*SyncResponse)(nil), // 11: tess.v1.SyncResponse
+	(*Binding)(nil),      // 12: tess.v1.Binding
+	(*Resume)(nil),       // 13: tess.v1.Resume
+	(*PushRequest)(nil),  // 14: tess.v1.PushRequest
+	(*Hangup)(nil),       // 15: tess.v1.Hangup
+	(*Ask)(nil),          // 16: tess.v1.Ask
+	(*PushResponse)(nil), // 17: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 18: tess.v1.PullRequest
+	(*PullResponse)(nil), // 19: tess.v1.PullResponse
+	(*Answer)(nil),       // 20: tess.v1.Answer
+	(*LineCall)(nil),     // 21: tess.v1.LineCall
+	(*LineReply)(nil),    // 22: tess.v1.LineReply
+	nil,                  // 23: tess.v1.Piece.CachesEntry
+	nil,                  // 24: tess.v1.Binding.LabelsEntry
+	(*Resources)(nil),    // 25: tess.v1.Resources
+	(*Peeked)(nil),       // 26: tess.v1.Peeked
+	(*AttemptID)(nil),    // 27: tess.v1.AttemptID
+	(*Stored)(nil),       // 28: tess.v1.Stored
 	(*Node)(nil),         // 29: tess.v1.Node
-	(*Claims)(nil),       // 30: tess.v1.Claims
+	(*Directory)(nil),    // 30: tess.v1.Directory
+	(*Peek)(nil),         // 31: tess.v1.Peek
+	(*Program)(nil),      // 32: tess.v1.Program
+	(*Needs)(nil),        // 33: tess.v1.Needs
+	(*Input)(nil),        // 34: tess.v1.Input
+	(*Claims)(nil),       // 35: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	20, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	25, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	2,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	4,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	6,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	21, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
-	22, // 5: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	26, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	27, // 5: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	1,  // 6: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
 	5,  // 7: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	22, // 8: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	27, // 8: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	0,  // 9: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	23, // 10: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	28, // 10: tess.v1.Report.stored:type_name -> tess.v1.Stored
 	5,  // 11: tess.v1.Report.usage:type_name -> tess.v1.Usage
-	8,  // 12: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	22, // 13: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	22, // 14: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	22, // 15: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	24, // 16: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	22, // 17: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	25, // 18: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	22, // 19: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	26, // 20: tess.v1.Binding.program:type_name -> tess.v1.Program
-	27, // 21: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	28, // 22: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	28, // 23: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	9,  // 24: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	19, // 25: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	28, // 26: tess.v1.Binding.image:type_name -> tess.v1.Input
-	29, // 27: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	12, // 28: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	11, // 29: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	30, // 30: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	3,  // 31: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	16, // 32: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	7,  // 33: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	3,  // 34: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	7,  // 35: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	3,  // 36: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
-	10, // 37: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	14, // 38: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	7,  // 39: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
-	13, // 40: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	15, // 41: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	39, // [39:42] is the sub-list for method output_type
-	36, // [36:39] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	7,  // 12: tess.v1.Report.part:type_name -> tess.v1.Part
+	23, // 13: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	7,  // 14: tess.v1.Piece.parts:type_name -> tess.v1.Part
+	29, // 15: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	27, // 16: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	12, // 17: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
+	27, // 18: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	27, // 19: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	27, // 20: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	30, // 21: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	27, // 22: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	31, // 23: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	10, // 24: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
+	27, // 25: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	32, // 26: tess.v1.Binding.program:type_name -> tess.v1.Program
+	33, // 27: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	34, // 28: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	34, // 29: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	13, // 30: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	24, // 31: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	34, // 32: tess.v1.Binding.image:type_name -> tess.v1.Input
+	8,  // 33: tess.v1.Binding.piece:type_name -> tess.v1.Piece
+	29, // 34: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	16, // 35: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	15, // 36: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	35, // 37: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	3,  // 38: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	20, // 39: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	11, // 40: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	3,  // 41: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	11, // 42: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	9,  // 43: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	3,  // 44: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
+	14, // 45: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	18, // 46: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	11, // 47: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
+	17, // 48: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	19, // 49: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	47, // [47:50] is the sub-list for method output_type
+	44, // [44:47] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -1700,7 +2136,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   18,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

@@ -1600,7 +1600,9 @@ type Attempt struct {
 	ExitCode      int32                  `protobuf:"varint,9,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Reason        string                 `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
 	Usage         *Usage                 `protobuf:"bytes,11,opt,name=usage,proto3" json:"usage,omitempty"`
-	Stored        *Stored                `protobuf:"bytes,12,opt,name=stored,proto3" json:"stored,omitempty"` // without receipts
+	Stored        *Stored                `protobuf:"bytes,12,opt,name=stored,proto3" json:"stored,omitempty"`                   // without receipts
+	EndStep       uint32                 `protobuf:"varint,20,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"` // if it runs a piece of the job: the steps from id.piece up to this one; a merge has none
+	Steps         uint32                 `protobuf:"varint,21,opt,name=steps,proto3" json:"steps,omitempty"`                    // of the job, if end_step is set
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1717,6 +1719,20 @@ func (x *Attempt) GetStored() *Stored {
 		return x.Stored
 	}
 	return nil
+}
+
+func (x *Attempt) GetEndStep() uint32 {
+	if x != nil {
+		return x.EndStep
+	}
+	return 0
+}
+
+func (x *Attempt) GetSteps() uint32 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
 }
 
 type ShowRequest struct {
@@ -3487,7 +3503,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	" \x01(\bR\aremoved\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xed\x02\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9e\x03\n" +
 	"\aAttempt\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
@@ -3502,7 +3518,9 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06reason\x18\n" +
 	" \x01(\tR\x06reason\x12$\n" +
 	"\x05usage\x18\v \x01(\v2\x0e.tess.v1.UsageR\x05usage\x12'\n" +
-	"\x06stored\x18\f \x01(\v2\x0f.tess.v1.StoredR\x06stored\"!\n" +
+	"\x06stored\x18\f \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x19\n" +
+	"\bend_step\x18\x14 \x01(\rR\aendStep\x12\x14\n" +
+	"\x05steps\x18\x15 \x01(\rR\x05steps\"!\n" +
 	"\vShowRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\"\xdf\x01\n" +
 	"\fShowResponse\x12+\n" +
