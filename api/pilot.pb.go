@@ -100,6 +100,55 @@ func (Outcome) EnumDescriptor() ([]byte, []int) {
 	return file_api_pilot_proto_rawDescGZIP(), []int{0}
 }
 
+type Fault int32
+
+const (
+	Fault_FAULT_UNSPECIFIED Fault = 0 // a cache's, a store's, or that of the way to them
+	Fault_FAULT_MACHINE     Fault = 1 // its disk is full or failing
+	Fault_FAULT_UNEXPLAINED Fault = 2 // the machine's or the job's: other attempts will tell
+)
+
+// Enum value maps for Fault.
+var (
+	Fault_name = map[int32]string{
+		0: "FAULT_UNSPECIFIED",
+		1: "FAULT_MACHINE",
+		2: "FAULT_UNEXPLAINED",
+	}
+	Fault_value = map[string]int32{
+		"FAULT_UNSPECIFIED": 0,
+		"FAULT_MACHINE":     1,
+		"FAULT_UNEXPLAINED": 2,
+	}
+)
+
+func (x Fault) Enum() *Fault {
+	p := new(Fault)
+	*p = x
+	return p
+}
+
+func (x Fault) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Fault) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_pilot_proto_enumTypes[1].Descriptor()
+}
+
+func (Fault) Type() protoreflect.EnumType {
+	return &file_api_pilot_proto_enumTypes[1]
+}
+
+func (x Fault) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Fault.Descriptor instead.
+func (Fault) EnumDescriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{1}
+}
+
 type Held_Phase int32
 
 const (
@@ -136,11 +185,11 @@ func (x Held_Phase) String() string {
 }
 
 func (Held_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_pilot_proto_enumTypes[1].Descriptor()
+	return file_api_pilot_proto_enumTypes[2].Descriptor()
 }
 
 func (Held_Phase) Type() protoreflect.EnumType {
-	return &file_api_pilot_proto_enumTypes[1]
+	return &file_api_pilot_proto_enumTypes[2]
 }
 
 func (x Held_Phase) Number() protoreflect.EnumNumber {
@@ -584,6 +633,7 @@ type Report struct {
 	ExitCode      int32                  `protobuf:"varint,4,opt,name=exit_code,json=exitCode,proto3" json:"exit_code,omitempty"`
 	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
 	Usage         *Usage                 `protobuf:"bytes,6,opt,name=usage,proto3" json:"usage,omitempty"`
+	Fault         Fault                  `protobuf:"varint,30,opt,name=fault,proto3,enum=tess.v1.Fault" json:"fault,omitempty"`              // what the pilot knows of an OUTCOME_SYSTEM_FAULT
 	Part          *Part                  `protobuf:"bytes,20,opt,name=part,proto3" json:"part,omitempty"`                                    // with OUTCOME_PIECE_DONE: its region, serial, hash and size
 	LostParts     []uint32               `protobuf:"varint,21,rep,packed,name=lost_parts,json=lostParts,proto3" json:"lost_parts,omitempty"` // with a merge's OUTCOME_SYSTEM_FAULT: the pieces whose parts are gone, and must run again
 	unknownFields protoimpl.UnknownFields
@@ -660,6 +710,13 @@ func (x *Report) GetUsage() *Usage {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *Report) GetFault() Fault {
+	if x != nil {
+		return x.Fault
+	}
+	return Fault_FAULT_UNSPECIFIED
 }
 
 func (x *Report) GetPart() *Part {
@@ -1885,14 +1942,15 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\vsave_serial\x18\f \x01(\x04R\n" +
 	"saveSerial\x12\x1b\n" +
 	"\tnext_step\x18\x14 \x01(\rR\bnextStep\x12\x19\n" +
-	"\bend_step\x18\x15 \x01(\rR\aendStepJ\x04\b\a\x10\b\"\x9e\x02\n" +
+	"\bend_step\x18\x15 \x01(\rR\aendStepJ\x04\b\a\x10\b\"\xc4\x02\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12'\n" +
 	"\x06stored\x18\x03 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x1b\n" +
 	"\texit_code\x18\x04 \x01(\x05R\bexitCode\x12\x16\n" +
 	"\x06reason\x18\x05 \x01(\tR\x06reason\x12$\n" +
-	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\x12!\n" +
+	"\x05usage\x18\x06 \x01(\v2\x0e.tess.v1.UsageR\x05usage\x12$\n" +
+	"\x05fault\x18\x1e \x01(\x0e2\x0e.tess.v1.FaultR\x05fault\x12!\n" +
 	"\x04part\x18\x14 \x01(\v2\r.tess.v1.PartR\x04part\x12\x1d\n" +
 	"\n" +
 	"lost_parts\x18\x15 \x03(\rR\tlostParts\"\xbe\x01\n" +
@@ -2004,7 +2062,11 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\fOUTCOME_LOST\x10\t\x12\x13\n" +
 	"\x0fOUTCOME_STOPPED\x10\n" +
 	"\x12\x16\n" +
-	"\x12OUTCOME_PIECE_DONE\x10\v2<\n" +
+	"\x12OUTCOME_PIECE_DONE\x10\v*H\n" +
+	"\x05Fault\x12\x15\n" +
+	"\x11FAULT_UNSPECIFIED\x10\x00\x12\x11\n" +
+	"\rFAULT_MACHINE\x10\x01\x12\x15\n" +
+	"\x11FAULT_UNEXPLAINED\x10\x022<\n" +
 	"\x05Relay\x123\n" +
 	"\x04Sync\x12\x14.tess.v1.SyncRequest\x1a\x15.tess.v1.SyncResponse2t\n" +
 	"\bDispatch\x123\n" +
@@ -2023,102 +2085,104 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 	return file_api_pilot_proto_rawDescData
 }
 
-var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
 var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_pilot_proto_goTypes = []any{
 	(Outcome)(0),         // 0: tess.v1.Outcome
-	(Held_Phase)(0),      // 1: tess.v1.Held.Phase
-	(*Machine)(nil),      // 2: tess.v1.Machine
-	(*SyncRequest)(nil),  // 3: tess.v1.SyncRequest
-	(*Held)(nil),         // 4: tess.v1.Held
-	(*Usage)(nil),        // 5: tess.v1.Usage
-	(*Report)(nil),       // 6: tess.v1.Report
-	(*Part)(nil),         // 7: tess.v1.Part
-	(*Piece)(nil),        // 8: tess.v1.Piece
-	(*Nodes)(nil),        // 9: tess.v1.Nodes
-	(*Trim)(nil),         // 10: tess.v1.Trim
-	(*SyncResponse)(nil), // 11: tess.v1.SyncResponse
-	(*Binding)(nil),      // 12: tess.v1.Binding
-	(*Resume)(nil),       // 13: tess.v1.Resume
-	(*PushRequest)(nil),  // 14: tess.v1.PushRequest
-	(*Hangup)(nil),       // 15: tess.v1.Hangup
-	(*Ask)(nil),          // 16: tess.v1.Ask
-	(*PushResponse)(nil), // 17: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 18: tess.v1.PullRequest
-	(*PullResponse)(nil), // 19: tess.v1.PullResponse
-	(*Answer)(nil),       // 20: tess.v1.Answer
-	(*LineCall)(nil),     // 21: tess.v1.LineCall
-	(*LineReply)(nil),    // 22: tess.v1.LineReply
-	nil,                  // 23: tess.v1.Piece.CachesEntry
-	nil,                  // 24: tess.v1.Binding.LabelsEntry
-	(*Resources)(nil),    // 25: tess.v1.Resources
-	(*Peeked)(nil),       // 26: tess.v1.Peeked
-	(*AttemptID)(nil),    // 27: tess.v1.AttemptID
-	(*Stored)(nil),       // 28: tess.v1.Stored
-	(*Node)(nil),         // 29: tess.v1.Node
-	(*Directory)(nil),    // 30: tess.v1.Directory
-	(*Peek)(nil),         // 31: tess.v1.Peek
-	(*Program)(nil),      // 32: tess.v1.Program
-	(*Needs)(nil),        // 33: tess.v1.Needs
-	(*Input)(nil),        // 34: tess.v1.Input
-	(*Claims)(nil),       // 35: tess.v1.Claims
+	(Fault)(0),           // 1: tess.v1.Fault
+	(Held_Phase)(0),      // 2: tess.v1.Held.Phase
+	(*Machine)(nil),      // 3: tess.v1.Machine
+	(*SyncRequest)(nil),  // 4: tess.v1.SyncRequest
+	(*Held)(nil),         // 5: tess.v1.Held
+	(*Usage)(nil),        // 6: tess.v1.Usage
+	(*Report)(nil),       // 7: tess.v1.Report
+	(*Part)(nil),         // 8: tess.v1.Part
+	(*Piece)(nil),        // 9: tess.v1.Piece
+	(*Nodes)(nil),        // 10: tess.v1.Nodes
+	(*Trim)(nil),         // 11: tess.v1.Trim
+	(*SyncResponse)(nil), // 12: tess.v1.SyncResponse
+	(*Binding)(nil),      // 13: tess.v1.Binding
+	(*Resume)(nil),       // 14: tess.v1.Resume
+	(*PushRequest)(nil),  // 15: tess.v1.PushRequest
+	(*Hangup)(nil),       // 16: tess.v1.Hangup
+	(*Ask)(nil),          // 17: tess.v1.Ask
+	(*PushResponse)(nil), // 18: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 19: tess.v1.PullRequest
+	(*PullResponse)(nil), // 20: tess.v1.PullResponse
+	(*Answer)(nil),       // 21: tess.v1.Answer
+	(*LineCall)(nil),     // 22: tess.v1.LineCall
+	(*LineReply)(nil),    // 23: tess.v1.LineReply
+	nil,                  // 24: tess.v1.Piece.CachesEntry
+	nil,                  // 25: tess.v1.Binding.LabelsEntry
+	(*Resources)(nil),    // 26: tess.v1.Resources
+	(*Peeked)(nil),       // 27: tess.v1.Peeked
+	(*AttemptID)(nil),    // 28: tess.v1.AttemptID
+	(*Stored)(nil),       // 29: tess.v1.Stored
+	(*Node)(nil),         // 30: tess.v1.Node
+	(*Directory)(nil),    // 31: tess.v1.Directory
+	(*Peek)(nil),         // 32: tess.v1.Peek
+	(*Program)(nil),      // 33: tess.v1.Program
+	(*Needs)(nil),        // 34: tess.v1.Needs
+	(*Input)(nil),        // 35: tess.v1.Input
+	(*Claims)(nil),       // 36: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	25, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
-	2,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
-	4,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
-	6,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	26, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
-	27, // 5: tess.v1.Held.id:type_name -> tess.v1.AttemptID
-	1,  // 6: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
-	5,  // 7: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	27, // 8: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	26, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	3,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
+	5,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
+	7,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
+	27, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	28, // 5: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	2,  // 6: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
+	6,  // 7: tess.v1.Held.usage:type_name -> tess.v1.Usage
+	28, // 8: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	0,  // 9: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	28, // 10: tess.v1.Report.stored:type_name -> tess.v1.Stored
-	5,  // 11: tess.v1.Report.usage:type_name -> tess.v1.Usage
-	7,  // 12: tess.v1.Report.part:type_name -> tess.v1.Part
-	23, // 13: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
-	7,  // 14: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	29, // 15: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	27, // 16: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
-	12, // 17: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	27, // 18: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	27, // 19: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	27, // 20: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	30, // 21: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	27, // 22: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	31, // 23: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	10, // 24: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	27, // 25: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	32, // 26: tess.v1.Binding.program:type_name -> tess.v1.Program
-	33, // 27: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	34, // 28: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	34, // 29: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	13, // 30: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	24, // 31: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	34, // 32: tess.v1.Binding.image:type_name -> tess.v1.Input
-	8,  // 33: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	29, // 34: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	16, // 35: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	15, // 36: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	35, // 37: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	3,  // 38: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	20, // 39: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	11, // 40: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	3,  // 41: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	11, // 42: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	9,  // 43: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	3,  // 44: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
-	14, // 45: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	18, // 46: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	11, // 47: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
-	17, // 48: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	19, // 49: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	47, // [47:50] is the sub-list for method output_type
-	44, // [44:47] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	29, // 10: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	6,  // 11: tess.v1.Report.usage:type_name -> tess.v1.Usage
+	1,  // 12: tess.v1.Report.fault:type_name -> tess.v1.Fault
+	8,  // 13: tess.v1.Report.part:type_name -> tess.v1.Part
+	24, // 14: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	8,  // 15: tess.v1.Piece.parts:type_name -> tess.v1.Part
+	30, // 16: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	28, // 17: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	13, // 18: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
+	28, // 19: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	28, // 20: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	28, // 21: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	31, // 22: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	28, // 23: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	32, // 24: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	11, // 25: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
+	28, // 26: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	33, // 27: tess.v1.Binding.program:type_name -> tess.v1.Program
+	34, // 28: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	35, // 29: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	35, // 30: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	14, // 31: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	25, // 32: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	35, // 33: tess.v1.Binding.image:type_name -> tess.v1.Input
+	9,  // 34: tess.v1.Binding.piece:type_name -> tess.v1.Piece
+	30, // 35: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	17, // 36: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	16, // 37: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	36, // 38: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	4,  // 39: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	21, // 40: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	12, // 41: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	4,  // 42: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	12, // 43: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	10, // 44: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	4,  // 45: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
+	15, // 46: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	19, // 47: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	12, // 48: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
+	18, // 49: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	20, // 50: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	48, // [48:51] is the sub-list for method output_type
+	45, // [45:48] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -2135,7 +2199,7 @@ func file_api_pilot_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
-			NumEnums:      2,
+			NumEnums:      3,
 			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   2,

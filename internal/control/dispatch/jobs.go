@@ -21,6 +21,7 @@ type attempt struct {
 	bound     float64 // when
 	logged    bool
 	ending    bool // its end is on its way to the log
+	diskFault bool // its pilot has reported that its disk is full or failing
 	displaced bool // it is to save and leave
 	seen      bool // its pilot has listed it
 	listed    bool // in the pilot's newest request
@@ -102,7 +103,7 @@ func (r *reign) ended(run *queue.Run, blamed []*queue.Run) {
 		r.lastProgress = r.now
 	}
 	for _, earlier := range blamed {
-		if p := r.pilots[earlier.GetIncarnation()]; p != nil && queue.CostsTry(earlier.GetAttempt().GetOutcome()) {
+		if p := r.pilots[earlier.GetIncarnation()]; p != nil {
 			r.strike(p, "jobs that failed on it succeeded elsewhere")
 		}
 	}
@@ -112,7 +113,7 @@ func (r *reign) ended(run *queue.Run, blamed []*queue.Run) {
 		if outcome == api.Outcome_OUTCOME_SUCCEEDED && run.GetAttempt().GetUsage().GetSavedS() > 0 {
 			a.pilot.won = append(a.pilot.won, a.id)
 		}
-		r.judge(a.pilot, run.GetAttempt())
+		r.judge(a, run.GetAttempt())
 		r.touch(a.pilot)
 	}
 }

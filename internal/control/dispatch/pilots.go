@@ -34,6 +34,7 @@ type pilot struct {
 	doubting bool                 // it mentions attempts of which the log is being asked
 
 	strikes   int
+	spoiltFor string // the user whose job last ended in a system fault on it, unless one has succeeded since
 	restUntil float64
 }
 
@@ -216,7 +217,7 @@ func (r *reign) takeRequest(p *pilot) {
 	for _, report := range p.request.GetReports() {
 		if a := r.own(p, report.GetId()); a != nil {
 			a.seen, a.listed = true, true
-			r.end(a, &queue.Op{Report: report})
+			r.end(a, &queue.Op{Report: r.attribute(a, report)})
 		}
 	}
 	r.enrol(p)
@@ -283,33 +284,4 @@ func (r *reign) disenrol(p *pilot) {
 	p.enrolled = false
 	r.sched.RemovePilot(p.id)
 	r.recount(p)
-}
-
-// strikesToRest is how many jobs in a row a pilot may spoil before it is rested.
-const strikesToRest = 3
-
-// judge counts an ended attempt for or against its pilot. A program's own failure says nothing yet.
-func (r *reign) judge(p *pilot, a *api.Attempt) {
-	switch a.GetOutcome() {
-	case api.Outcome_OUTCOME_SUCCEEDED:
-		p.strikes, p.site.fault = 0, ""
-	case api.Outcome_OUTCOME_SYSTEM_FAULT:
-		r.strike(p, a.GetReason())
-	default:
-	}
-}
-
-// strike rests a pilot that keeps spoiling jobs, for longer each time, so that it cannot eat the queue.
-func (r *reign) strike(p *pilot, reason string) {
-	if r.now < p.restUntil { // its other jobs have met the same trouble
-		return
-	}
-	if p.strikes++; p.strikes < strikesToRest {
-		return
-	}
-	rest := r.lease() * float64(int(1)<<min(p.strikes-strikesToRest, 6)) / 4
-	p.restUntil, p.site.fault = r.now+rest, "pilot "+p.name+" spoils its jobs: "+reason
-	p.site.faultUntil = p.restUntil + r.lease()
-	r.disenrol(p)
-	r.Node.Log.Warn("resting a pilot", "site", p.site.name, "pilot", p.name, "seconds", rest, "reason", reason)
 }

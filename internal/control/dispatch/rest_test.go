@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/node"
 )
@@ -24,7 +25,7 @@ func withPilot(t *testing.T) (r *reign, p *pilot, spoil func(jobs int)) {
 	p = r.pilot(1, &api.Claims{Name: "p", Site: "s0", Region: "r0"})
 	return r, p, func(jobs int) {
 		for range jobs {
-			r.judge(p, &api.Attempt{Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Reason: "no space left"})
+			r.judge(&attempt{pilot: p, task: &queue.Task{User: "ada"}, diskFault: true}, &api.Attempt{Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Reason: "no space left"})
 		}
 	}
 }
@@ -50,5 +51,24 @@ func TestASitesFaultEndsALeaseAfterItsPilotsRestThoughNoJobRuns(t *testing.T) {
 	r.now += 2
 	if r.sweepSites(); p.site.problem() != "" {
 		t.Errorf("the site still has the problem %q", p.site.problem())
+	}
+}
+
+func TestAPilotRestsOnlyIfSeveralUsersMeetUnexplainedFaults(t *testing.T) {
+	r, p, _ := withPilot(t)
+	fault := func(user string) {
+		r.judge(&attempt{pilot: p, task: &queue.Task{User: user}}, &api.Attempt{Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT})
+	}
+	for range 100 {
+		fault("ada")
+	}
+	if p.restUntil > 0 {
+		t.Fatal("one user's jobs rested the pilot")
+	}
+	for _, user := range []string{"bob", "ada", "bob"} {
+		fault(user)
+	}
+	if p.restUntil == 0 {
+		t.Error("the pilot spoils everybody's jobs, and does not rest")
 	}
 }

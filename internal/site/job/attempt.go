@@ -13,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/site/stream"
 	"example.org/tess/internal/units"
 )
 
@@ -153,6 +154,10 @@ func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
 		err = context.Cause(ctx)
 	}
 	a.saver.flush(a.opts.Notice)
+	if errors.Is(err, stream.ErrGaveUp) {
+		// The next attempt would time out too, for as long as the caches lack those bytes, and that must not count against it.
+		_ = a.waitFor(ctx, a.meter.finishAbandoned) // the first error says more
+	}
 	return nil, err
 }
 
@@ -247,10 +252,7 @@ func (a *Attempt) runSteps(ctx context.Context) ([]file, error) {
 		start := time.Now()
 		outputs, err := a.runStep(ctx, step)
 		if err != nil {
-			if steps > 1 {
-				err = fmt.Errorf("step %d of %d: %w", step, steps, err)
-			}
-			return nil, err
+			return nil, a.plan.during(step, err)
 		}
 		took = time.Since(start)
 		a.done = append(a.done, outputs)

@@ -39,6 +39,24 @@ func (p plan) inputs(step int) (from, to int) {
 	return 0, len(p.b.GetInputs())
 }
 
+// during adds to err which step met it, counted from 1, and what that step was given.
+func (p plan) during(step int, err error) error {
+	var given []string
+	if from, to := p.inputs(step); to-from == 1 {
+		given = append(given, p.b.GetInputs()[from].GetFile().GetPath())
+	}
+	if p.slices > 1 {
+		given = append(given, fmt.Sprint("slice ", step%p.slices))
+	}
+	switch {
+	case p.steps() > 1:
+		return fmt.Errorf("step %d of %d (%s): %w", step+1, p.steps(), strings.Join(given, ", "), err)
+	case len(given) > 0:
+		return fmt.Errorf("%s: %w", given[0], err)
+	}
+	return err
+}
+
 // placeholders returns those given, and those that are the same throughout the job.
 func (p plan) placeholders(more ...placeholder) []placeholder {
 	known := append(more, text("{job}", fmt.Sprint(p.b.GetId().GetJob())), text("{dataset}", p.b.GetDataset()), text("{slices}", strconv.Itoa(p.slices)))

@@ -12,7 +12,7 @@ import (
 var errDamaged = errors.New("it changed on this machine's disk after it was verified")
 
 // A stamp tells whether anything has written to a file since it was known to be good.
-// What a program made from a changed file is never kept, and the machine is blamed.
+// What a program made from a changed file is never kept.
 type stamp struct {
 	path     string
 	size     int64
@@ -59,15 +59,16 @@ func (r stampedReader) Read(p []byte) (int, error) {
 }
 
 // download creates a file that programs can read, and has fill write verified bytes to it.
+// Its mode is an ordinary file's, which a copy inherits. The cell's mount is what keeps programs from writing to it.
 // It reads them back after taking the stamp, so there is no moment at which a change goes unseen.
 func download(path string, fill func(io.Writer) error) (s stamp, err error) {
-	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o444)
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o644)
 	if err != nil {
 		return s, err
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
 	written, read := crc32.NewIEEE(), crc32.NewIEEE()
-	if err := f.Chmod(0o444); err != nil {
+	if err := f.Chmod(0o644); err != nil {
 		return s, err
 	}
 	if err := fill(io.MultiWriter(f, written)); err != nil {

@@ -3,14 +3,16 @@ package job
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"syscall"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 )
 
-// failure ends an attempt with an outcome of its own. Any other error is a
-// fault of ours or of the machine, and costs the job no try.
+// failure ends an attempt with an outcome of its own. Any other error costs the
+// job no try, until the leader has seen it follow the job from attempt to attempt.
 type failure struct {
 	outcome  api.Outcome
 	exitCode int
@@ -35,17 +37,59 @@ func readFailure(in *api.Input, err error) error {
 	if errors.Is(err, content.ErrUnavailable) {
 		return failf(api.Outcome_OUTCOME_INPUT_UNAVAILABLE, "cannot read %s: %v", in.GetFile().GetPath(), err)
 	}
-	return fmt.Errorf("read %s: %w", in.GetFile().GetPath(), err)
+	if diskFault(err) {
+		return fmt.Errorf("read %s: %w", in.GetFile().GetPath(), err)
+	}
+	return GridFault(fmt.Errorf("read %s: %w", in.GetFile().GetPath(), err))
+}
+
+// gridFault is an error of the caches or stores, or of the way to them.
+type gridFault struct{ error }
+
+func (f gridFault) Unwrap() error { return f.error }
+
+// GridFault marks err as never the job's own, however often the job meets it.
+func GridFault(err error) error { return gridFault{err} }
+
+// diskFault reports whether the kernel has said that the machine's disk is full or failing.
+func diskFault(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains([]syscall.Errno{syscall.ENOSPC, syscall.EDQUOT, syscall.EIO, syscall.EROFS}, errno)
+}
+
+// badName classes an error from making way for a path that the task names with the option.
+func badName(option, name string, err error) error {
+	if err == nil || machineFault(err) {
+		return err
+	}
+	return blame("%s %s cannot be made in the job's directory: %v", option, name, err)
 }
 
 // Explain sets report's outcome, exit code and reason from the error that ended its attempt.
 func Explain(report *api.Report, err error) {
 	report.Outcome = api.Outcome_OUTCOME_SYSTEM_FAULT
-	if f, ok := errors.AsType[*failure](err); ok {
+	f, classed := errors.AsType[*failure](err)
+	_, grids := errors.AsType[gridFault](err)
+	switch {
+	case classed:
 		report.Outcome, report.ExitCode = f.outcome, int32(f.exitCode)
+	case grids:
+	case diskFault(err):
+		report.Fault = api.Fault_FAULT_MACHINE
+	case errors.Is(err, syscall.ENAMETOOLONG):
+		report.Outcome = api.Outcome_OUTCOME_FAILED
+	default:
+		report.Fault = api.Fault_FAULT_UNEXPLAINED
 	}
 	report.Reason = brief(err.Error())
 }
 
-// brief fits text for a report. File names get here, and a report that is not UTF-8 could never be sent.
-func brief(text string) string { return strings.ToValidUTF8(text[:min(len(text), 1000)], "?") }
+// brief fits text for a report, and keeps its end, which has the cause.
+// File names get here, and a report that is not UTF-8 could never be sent.
+func brief(text string) string {
+	const half = 490
+	if len(text) > 2*half {
+		text = text[:half] + "…" + text[len(text)-half:]
+	}
+	return strings.ToValidUTF8(text, "?")
+}

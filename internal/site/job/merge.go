@@ -1,8 +1,8 @@
 package job
 
 import (
+	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"path"
@@ -50,5 +50,6 @@ func (a *Attempt) makeWayFor(result string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(work.RemoveAll(result), work.mkdirs(path.Dir(result)), work.Close())
+	defer work.Close()
+	return badName("the output", result, cmp.Or(work.RemoveAll(result), work.mkdirs(path.Dir(result))))
 }

@@ -32,6 +32,9 @@ type meter struct {
 	saved      time.Duration
 	advanced   bool // a save holds progress of this attempt's own
 	unsaved    string
+
+	abandoned   *api.Input
+	abandonedAt int64
 }
 
 func newMeter(source stream.Source) *meter { return &meter{source: source, start: time.Now()} }
@@ -132,7 +135,7 @@ func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 	left, change := length, +1
 	m.wait(change)
 	defer func() { m.wait(-change) }()
-	return m.copy(ctx, writerFunc(func(p []byte) (int, error) {
+	err := m.copy(ctx, writerFunc(func(p []byte) (int, error) {
 		m.wait(-change) // a slow reader is not stalled, nor one that has it all
 		if left -= int64(len(p)); left <= 0 {
 			change = 0
@@ -140,6 +143,23 @@ func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 		defer m.wait(change)
 		return w.Write(p)
 	}), in, offset, length)
+	if err != nil && left > 0 {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.abandoned, m.abandonedAt = in, offset+length-left
+	}
+	return err
+}
+
+// finishAbandoned returns once the caches have the place at which a program's read last broke off.
+func (m *meter) finishAbandoned(ctx context.Context) error {
+	m.mu.Lock()
+	in, at := m.abandoned, m.abandonedAt
+	m.mu.Unlock()
+	if in == nil {
+		return nil
+	}
+	return m.source.Copy(ctx, io.Discard, in, at, 1)
 }
 
 // copy is the source's, counting the bytes.

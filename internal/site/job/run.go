@@ -118,7 +118,7 @@ func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duratio
 		fmt.Fprintln(a.stderr, "tess:", result.StartError)
 	case a.cell.DiskFull(): // a program may not have noticed that its output was cut short
 		a.nextDiskCheck = time.Time{}
-		return end, cmp.Or(a.checkDisk(), errors.New("the machine's disk is full"))
+		return end, cmp.Or(a.checkDisk(), fmt.Errorf("the machine's disk is full: %w", syscall.ENOSPC))
 	}
 	if a.signalledFromOutside(end) && (saveAfter == 0 || end.ExitCode != exitSaved) {
 		return end, reclaimed()

@@ -121,11 +121,11 @@ func (w workdir) restore(at string, state []file) error {
 		return nil
 	}
 	if len(state) == 0 {
-		return w.mkdirs(path.Dir(path.Clean(at)))
+		return badName("--checkpoint", at, w.mkdirs(path.Dir(path.Clean(at))))
 	}
 	if at = path.Clean(at); at != "." {
 		if err := w.RemoveAll(at); err != nil {
-			return err
+			return badName("--checkpoint", at, err)
 		}
 	}
 	for _, f := range state {

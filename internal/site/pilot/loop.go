@@ -69,14 +69,9 @@ func (l *loop) run(ctx context.Context) error {
 	for ask := true; ; {
 		if ask {
 			l.ask(ctx)
-			l.memory.note(len(l.slots) > 0)
 		}
 		ask = true
 		select {
-		case <-l.memory.timer.C:
-			if ask = false; len(l.slots) == 0 {
-				l.memory.shrink()
-			}
 		case <-ctx.Done():
 			return nil
 		case <-notice:
@@ -187,7 +182,6 @@ func (l *loop) obey(ctx context.Context, resp *api.SyncResponse) {
 	for _, b := range resp.GetBindings() {
 		// A leaving pilot turns a binding down by not listing it.
 		if l.slots[keyOf(b.GetId())] == nil && !l.notice.came() {
-			l.memory.wake()
 			l.slots[keyOf(b.GetId())] = l.start(ctx, b)
 		}
 	}

@@ -68,7 +68,6 @@ type Pilot struct {
 	notice  *notice
 
 	uplink      *uplink
-	memory      *shrinker
 	runner      *job.Runner
 	stores      *storeclient.Client
 	checkpoints *checkpoint.Client
@@ -144,7 +143,7 @@ func (p *Pilot) Run(ctx context.Context) error {
 	data := newDataClients(p.uplink.dialer, p.uplink.region, p.uplink.directory)
 	defer data.close()
 	p.stores, p.checkpoints = data.stores, data.checkpoints
-	for p.memory = newShrinker(); ; {
+	for {
 		if err := p.lend(ctx, data.caches); !errors.Is(err, errGrown) {
 			return err
 		}

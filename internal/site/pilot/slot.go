@@ -49,7 +49,7 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 		l.user = b.GetUser()
 	}
 	if l.machine.GetOneUser() && l.user != b.GetUser() {
-		s.finish(explained(&api.Report{Id: b.GetId()}, errors.New("this machine cannot isolate jobs, and serves another user")))
+		s.finish(explained(&api.Report{Id: b.GetId()}, job.GridFault(errors.New("this machine cannot isolate jobs, and serves another user"))))
 		return s
 	}
 	l.working.Go(func() {
@@ -91,11 +91,11 @@ func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, r
 		report.Stored = stored
 	case !succeeded:
 	case ctx.Err() != nil:
-		explained(report, context.Cause(ctx))
+		explained(report, job.GridFault(context.Cause(ctx)))
 	case errors.Is(err, storeclient.ErrTooLarge):
-		explained(report, err).Outcome = api.Outcome_OUTCOME_FAILED
+		explained(report, job.GridFault(err)).Outcome = api.Outcome_OUTCOME_FAILED
 	default:
-		explained(report, fmt.Errorf("store the outputs: %w", err))
+		explained(report, job.GridFault(fmt.Errorf("store the outputs: %w", err)))
 	}
 }
 

@@ -1,0 +1,80 @@
+package dispatch
+
+import (
+	"fmt"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+)
+
+// One attempt seldom shows whether a fault is the machine's or the job's. A pilot is blamed when its own disk says so,
+// when another user's work fails on it too, or when a job that failed on it succeeds elsewhere. A job is blamed when the fault follows it.
+
+const (
+	// strikesToRest is how many jobs in a row a pilot may spoil before it is rested.
+	strikesToRest = 3
+	// freeFaults is how many unexplained faults in a row, with no save between, cost a job no try.
+	// The scheduler moves it to another host after each, if there is one.
+	freeFaults = 5
+)
+
+// attribute returns the report to log for a: the pilot's, or a failure if the job has used up its freeFaults.
+func (r *reign) attribute(a *attempt, report *api.Report) *api.Report {
+	a.diskFault = report.GetFault() == api.Fault_FAULT_MACHINE
+	if a.ending || report.GetFault() != api.Fault_FAULT_UNEXPLAINED {
+		return report
+	}
+	j := r.job(a.id.JobID)
+	if j == nil || report.GetUsage().GetSavedS() > j.History.GetSavedS() {
+		return report
+	}
+	faults := 0
+	for _, run := range slices.Backward(j.Earlier) {
+		earlier := run.GetAttempt()
+		if earlier.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT {
+			faults++
+		}
+		if earlier.GetUsage().GetSaveSerial() > 0 {
+			break
+		}
+	}
+	if faults < freeFaults {
+		return report
+	}
+	failure := proto.CloneOf(report)
+	failure.Outcome = api.Outcome_OUTCOME_FAILED
+	failure.Reason = fmt.Sprintf("%s (%d earlier attempts got no further)", report.GetReason(), faults)
+	return failure
+}
+
+// judge counts an ended attempt for or against its pilot.
+func (r *reign) judge(a *attempt, ended *api.Attempt) {
+	p := a.pilot
+	switch ended.GetOutcome() {
+	case api.Outcome_OUTCOME_SUCCEEDED:
+		p.strikes, p.spoiltFor, p.site.fault = 0, "", ""
+	case api.Outcome_OUTCOME_SYSTEM_FAULT:
+		if a.diskFault || p.spoiltFor != "" && p.spoiltFor != a.task.User {
+			r.strike(p, ended.GetReason())
+		}
+		p.spoiltFor = a.task.User
+	default:
+	}
+}
+
+// strike rests a pilot that keeps spoiling jobs, for longer each time, so that it cannot eat the queue.
+func (r *reign) strike(p *pilot, reason string) {
+	if r.now < p.restUntil { // its other jobs have met the same trouble
+		return
+	}
+	if p.strikes++; p.strikes < strikesToRest {
+		return
+	}
+	rest := r.lease() * float64(int(1)<<min(p.strikes-strikesToRest, 6)) / 4
+	p.restUntil, p.site.fault = r.now+rest, "pilot "+p.name+" spoils its jobs: "+reason
+	p.site.faultUntil = p.restUntil + r.lease()
+	r.disenrol(p)
+	r.Node.Log.Warn("resting a pilot", "site", p.site.name, "pilot", p.name, "seconds", rest, "reason", reason)
+}

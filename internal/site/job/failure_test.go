@@ -1,0 +1,56 @@
+package job
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"example.org/tess/api"
+)
+
+func TestAFailureNamesItsStepFileAndSlice(t *testing.T) {
+	m := newMachine(t)
+	b := shell(`[ "$(cat $1)$2" != bad1 ]`, "{input}", "{slice}")
+	b.Inputs, b.Program.Slices = []*api.Input{m.input("d/alpha", "good"), m.input("d/delta", "bad")}, 2
+	m.run(b).ends(api.Outcome_OUTCOME_FAILED, "step 4 of 4 (d/delta, slice 1): the program exited with code 1")
+
+	b = shell("false", "{inputs}")
+	b.Inputs = []*api.Input{m.input("d/only", "")}
+	m.run(b).ends(api.Outcome_OUTCOME_FAILED, "d/only: the program exited")
+}
+
+func TestNamesThatNoMachineCouldMakeAreTheTasksFault(t *testing.T) {
+	m := newMachine(t)
+	long := strings.Repeat("n", 2000)
+	for _, path := range []string{"fit/ckpt/state", long + "/state"} {
+		b := shell("true")
+		b.Bundle, b.Program.Checkpoint = m.bundle(map[string]string{"fit": ""}), path
+		m.run(b).ends(api.Outcome_OUTCOME_FAILED, "--checkpoint "+path[:10])
+	}
+	b := shell("true", "{inputs}")
+	b.Inputs = []*api.Input{m.input(long, "")}
+	m.run(b).ends(api.Outcome_OUTCOME_FAILED, "file name too long")
+}
+
+func TestOnlyADisksOwnWordBlamesTheMachine(t *testing.T) {
+	for want, err := range map[api.Fault]error{
+		api.Fault_FAULT_MACHINE:     readFailure(nil, fmt.Errorf("write: %w", syscall.ENOSPC)),
+		api.Fault_FAULT_UNSPECIFIED: readFailure(nil, errors.New("no cache answers")),
+		api.Fault_FAULT_UNEXPLAINED: errors.New("something new"),
+	} {
+		var r api.Report
+		Explain(&r, err)
+		if r.GetOutcome() != api.Outcome_OUTCOME_SYSTEM_FAULT || r.GetFault() != want {
+			t.Errorf("%v is %v, want %v", err, &r, want)
+		}
+	}
+}
+
+func TestACopyOfAnInputIsWritable(t *testing.T) {
+	m := newMachine(t)
+	b := shell(`cp $1 copy && stat -c %a copy`, "{input}")
+	b.Inputs = []*api.Input{m.input("a.txt", "data")}
+	m.run(b).gives(map[string]string{"stdout": "644\n"})
+}
