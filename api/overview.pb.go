@@ -25,6 +25,7 @@ const (
 
 type GridRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Check         bool                   `protobuf:"varint,1,opt,name=check,proto3" json:"check,omitempty"` // if all seems well, also wait for a new report from each relay, cache and origin, which takes up to a second
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -57,6 +58,13 @@ func (x *GridRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GridRequest.ProtoReflect.Descriptor instead.
 func (*GridRequest) Descriptor() ([]byte, []int) {
 	return file_api_overview_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *GridRequest) GetCheck() bool {
+	if x != nil {
+		return x.Check
+	}
+	return false
 }
 
 type GridState struct {
@@ -407,8 +415,9 @@ var File_api_overview_proto protoreflect.FileDescriptor
 
 const file_api_overview_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/overview.proto\x12\atess.v1\x1a\x0eapi/grid.proto\"\r\n" +
-	"\vGridRequest\"\xc3\x01\n" +
+	"\x12api/overview.proto\x12\atess.v1\x1a\x0eapi/grid.proto\"#\n" +
+	"\vGridRequest\x12\x14\n" +
+	"\x05check\x18\x01 \x01(\bR\x05check\"\xc3\x01\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12.\n" +
 	"\aregions\x18\x02 \x03(\v2\x14.tess.v1.RegionStateR\aregions\x12(\n" +
