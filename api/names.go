@@ -29,6 +29,9 @@ func AttemptObject(id *AttemptID) string {
 	return fmt.Sprintf("task/%d/%d/%d/", id.GetTask(), id.GetJob(), id.GetAttempt())
 }
 
+// Revival marks a tombstone that lifts every earlier one under the prefix that follows it. It brings no object back.
+const Revival = "+"
+
 // UploadObject names the object of a reservation.
 func UploadObject(reservation uint64) string { return fmt.Sprintf("upload/%d/", reservation) }
 

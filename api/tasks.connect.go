@@ -92,7 +92,7 @@ type TasksClient interface {
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// Plan says what Submit would do, and does nothing. The spec's uploads may be left out.
 	Plan(context.Context, *PlanRequest) (*PlanResponse, error)
-	// Merge submits one task, a tree of jobs, that reduces a complete task's outputs to one per dataset and labels.
+	// Merge submits one task, a tree of jobs, that reduces a task's outputs to one per dataset and labels, once that is done.
 	Merge(context.Context, *MergeRequest) (*SubmitResponse, error)
 	// Status follows retries. With wait_s it returns early when the task ends or is held.
 	Status(context.Context, *StatusRequest) (*TaskStatus, error)
@@ -307,7 +307,7 @@ type TasksHandler interface {
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// Plan says what Submit would do, and does nothing. The spec's uploads may be left out.
 	Plan(context.Context, *PlanRequest) (*PlanResponse, error)
-	// Merge submits one task, a tree of jobs, that reduces a complete task's outputs to one per dataset and labels.
+	// Merge submits one task, a tree of jobs, that reduces a task's outputs to one per dataset and labels, once that is done.
 	Merge(context.Context, *MergeRequest) (*SubmitResponse, error)
 	// Status follows retries. With wait_s it returns early when the task ends or is held.
 	Status(context.Context, *StatusRequest) (*TaskStatus, error)

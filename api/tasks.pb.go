@@ -24,25 +24,32 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// TaskSpec has exactly one of datasets, count and jobs.
+// TaskSpec has exactly one of datasets, input_tasks, count and jobs. Beside jobs, datasets only say where their inputs are.
 type TaskSpec struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Program       *Program               `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
-	Needs         *Needs                 `protobuf:"bytes,3,opt,name=needs,proto3" json:"needs,omitempty"`
-	Datasets      []string               `protobuf:"bytes,4,rep,name=datasets,proto3" json:"datasets,omitempty"` // NAME or NAME@VERSION; frozen to the latter
-	FilesPerJob   uint32                 `protobuf:"varint,5,opt,name=files_per_job,json=filesPerJob,proto3" json:"files_per_job,omitempty"`
-	SizePerJob    int64                  `protobuf:"varint,6,opt,name=size_per_job,json=sizePerJob,proto3" json:"size_per_job,omitempty"`
-	Count         uint32                 `protobuf:"varint,7,opt,name=count,proto3" json:"count,omitempty"`
-	Jobs          []*JobSpec             `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
-	Bundle        *Upload                `protobuf:"bytes,9,opt,name=bundle,proto3" json:"bundle,omitempty"`
-	NoHold        bool                   `protobuf:"varint,10,opt,name=no_hold,json=noHold,proto3" json:"no_hold,omitempty"`    // never hold the task because its first jobs fail alike
-	Each          []*Sweep               `protobuf:"bytes,11,rep,name=each,proto3" json:"each,omitempty"`                       // every job runs once for each combination; the last sweep varies fastest
-	Image         *Upload                `protobuf:"bytes,12,opt,name=image,proto3" json:"image,omitempty"`                     // one member
-	MaxJobs       uint32                 `protobuf:"varint,13,opt,name=max_jobs,json=maxJobs,proto3" json:"max_jobs,omitempty"` // keep only the first so many; 0 is all
-	Private       bool                   `protobuf:"varint,14,opt,name=private,proto3" json:"private,omitempty"`                // hidden from the user's groups
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Program           *Program               `protobuf:"bytes,2,opt,name=program,proto3" json:"program,omitempty"`
+	Needs             *Needs                 `protobuf:"bytes,3,opt,name=needs,proto3" json:"needs,omitempty"`
+	Datasets          []string               `protobuf:"bytes,4,rep,name=datasets,proto3" json:"datasets,omitempty"` // NAME or NAME@VERSION; frozen to the latter
+	FilesPerJob       uint32                 `protobuf:"varint,5,opt,name=files_per_job,json=filesPerJob,proto3" json:"files_per_job,omitempty"`
+	SizePerJob        int64                  `protobuf:"varint,6,opt,name=size_per_job,json=sizePerJob,proto3" json:"size_per_job,omitempty"`
+	Count             uint32                 `protobuf:"varint,7,opt,name=count,proto3" json:"count,omitempty"`
+	Jobs              []*JobSpec             `protobuf:"bytes,8,rep,name=jobs,proto3" json:"jobs,omitempty"`
+	Bundle            *Upload                `protobuf:"bytes,9,opt,name=bundle,proto3" json:"bundle,omitempty"`
+	NoHold            bool                   `protobuf:"varint,10,opt,name=no_hold,json=noHold,proto3" json:"no_hold,omitempty"`                                     // never hold the task because its first jobs fail alike
+	Each              []*Sweep               `protobuf:"bytes,11,rep,name=each,proto3" json:"each,omitempty"`                                                        // every job runs once for each combination; the last sweep varies fastest
+	Image             *Upload                `protobuf:"bytes,12,opt,name=image,proto3" json:"image,omitempty"`                                                      // one member
+	MaxJobs           uint32                 `protobuf:"varint,13,opt,name=max_jobs,json=maxJobs,proto3" json:"max_jobs,omitempty"`                                  // keep only the first so many; 0 is all
+	Private           bool                   `protobuf:"varint,14,opt,name=private,proto3" json:"private,omitempty"`                                                 // hidden from the user's groups
+	After             []uint64               `protobuf:"varint,40,rep,packed,name=after,proto3" json:"after,omitempty"`                                              // it starts when these tasks are done
+	InputTasks        []uint64               `protobuf:"varint,41,rep,packed,name=input_tasks,json=inputTasks,proto3" json:"input_tasks,omitempty"`                  // the same, and their outputs are its inputs
+	Glob              string                 `protobuf:"bytes,42,opt,name=glob,proto3" json:"glob,omitempty"`                                                        // which of those outputs; empty is all but stdout and stderr
+	Gather            bool                   `protobuf:"varint,43,opt,name=gather,proto3" json:"gather,omitempty"`                                                   // one job gets them all
+	SkipFailed        uint32                 `protobuf:"varint,44,opt,name=skip_failed,json=skipFailed,proto3" json:"skip_failed,omitempty"`                         // so many of its steps may fail for good and be left out
+	SkipFailedPercent float64                `protobuf:"fixed64,45,opt,name=skip_failed_percent,json=skipFailedPercent,proto3" json:"skip_failed_percent,omitempty"` // or this share of them, rounded down
+	HardTime          bool                   `protobuf:"varint,46,opt,name=hard_time,json=hardTime,proto3" json:"hard_time,omitempty"`                               // a job that runs out of time fails, instead of trying again with twice as much
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *TaskSpec) Reset() {
@@ -169,6 +176,55 @@ func (x *TaskSpec) GetMaxJobs() uint32 {
 func (x *TaskSpec) GetPrivate() bool {
 	if x != nil {
 		return x.Private
+	}
+	return false
+}
+
+func (x *TaskSpec) GetAfter() []uint64 {
+	if x != nil {
+		return x.After
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetInputTasks() []uint64 {
+	if x != nil {
+		return x.InputTasks
+	}
+	return nil
+}
+
+func (x *TaskSpec) GetGlob() string {
+	if x != nil {
+		return x.Glob
+	}
+	return ""
+}
+
+func (x *TaskSpec) GetGather() bool {
+	if x != nil {
+		return x.Gather
+	}
+	return false
+}
+
+func (x *TaskSpec) GetSkipFailed() uint32 {
+	if x != nil {
+		return x.SkipFailed
+	}
+	return 0
+}
+
+func (x *TaskSpec) GetSkipFailedPercent() float64 {
+	if x != nil {
+		return x.SkipFailedPercent
+	}
+	return 0
+}
+
+func (x *TaskSpec) GetHardTime() bool {
+	if x != nil {
+		return x.HardTime
 	}
 	return false
 }
@@ -1030,7 +1086,7 @@ func (x *StatusRequest) GetWaitS() float64 {
 type TaskStatus struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Task           uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
-	State          string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // queued, running, held, done (all committed), failed or cancelled
+	State          string                 `protobuf:"bytes,2,opt,name=state,proto3" json:"state,omitempty"` // queued, running, held, done (all committed, but for what it may skip), failed or cancelled
 	Total          uint32                 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
 	Queued         uint32                 `protobuf:"varint,4,opt,name=queued,proto3" json:"queued,omitempty"`
 	Running        uint32                 `protobuf:"varint,5,opt,name=running,proto3" json:"running,omitempty"`
@@ -1042,12 +1098,14 @@ type TaskStatus struct {
 	User           string                 `protobuf:"bytes,11,opt,name=user,proto3" json:"user,omitempty"`
 	SubmittedMs    int64                  `protobuf:"varint,12,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
 	EndedMs        int64                  `protobuf:"varint,13,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
-	Reason         string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`           // of a hold
+	Reason         string                 `protobuf:"bytes,14,opt,name=reason,proto3" json:"reason,omitempty"`           // of a hold, or which task it waits for
 	Retries        []uint64               `protobuf:"varint,15,rep,packed,name=retries,proto3" json:"retries,omitempty"` // linked tasks
 	RetryOf        uint64                 `protobuf:"varint,16,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
 	StoredBytes    int64                  `protobuf:"varint,17,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	FirstStartMs   int64                  `protobuf:"varint,18,opt,name=first_start_ms,json=firstStartMs,proto3" json:"first_start_ms,omitempty"`
 	CommittedWallS float64                `protobuf:"fixed64,19,opt,name=committed_wall_s,json=committedWallS,proto3" json:"committed_wall_s,omitempty"` // summed over its committed attempts
+	SkippedSteps   uint32                 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"`          // left out of committed jobs, and once it is done, those of failed jobs too
+	Partial        bool                   `protobuf:"varint,41,opt,name=partial,proto3" json:"partial,omitempty"`                                        // its outputs leave something out, here or earlier in its chain: see ShowResponse.lineage
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -1213,6 +1271,20 @@ func (x *TaskStatus) GetCommittedWallS() float64 {
 		return x.CommittedWallS
 	}
 	return 0
+}
+
+func (x *TaskStatus) GetSkippedSteps() uint32 {
+	if x != nil {
+		return x.SkippedSteps
+	}
+	return 0
+}
+
+func (x *TaskStatus) GetPartial() bool {
+	if x != nil {
+		return x.Partial
+	}
+	return false
 }
 
 type ListTasksRequest struct {
@@ -1483,6 +1555,7 @@ type Job struct {
 	Args          []string               `protobuf:"bytes,8,rep,name=args,proto3" json:"args,omitempty"`
 	Intermediate  bool                   `protobuf:"varint,9,opt,name=intermediate,proto3" json:"intermediate,omitempty"` // an inner job of a merge, whose output `get` leaves out
 	Removed       bool                   `protobuf:"varint,10,opt,name=removed,proto3" json:"removed,omitempty"`          // its owner has removed its outputs
+	Skipped       []*Omission            `protobuf:"bytes,40,rep,name=skipped,proto3" json:"skipped,omitempty"`           // steps that it committed without
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1585,6 +1658,13 @@ func (x *Job) GetRemoved() bool {
 		return x.Removed
 	}
 	return false
+}
+
+func (x *Job) GetSkipped() []*Omission {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
 }
 
 type Attempt struct {
@@ -1786,6 +1866,7 @@ type ShowResponse struct {
 	Bundle           *Upload                `protobuf:"bytes,3,opt,name=bundle,proto3" json:"bundle,omitempty"`                                             // what a retry would run with: that of the newest retry, or else the task's own
 	BundleCapability string                 `protobuf:"bytes,4,opt,name=bundle_capability,json=bundleCapability,proto3" json:"bundle_capability,omitempty"` // a store token that reads it
 	Stores           []*Node                `protobuf:"bytes,5,rep,name=stores,proto3" json:"stores,omitempty"`
+	Lineage          *Lineage               `protobuf:"bytes,40,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1855,6 +1936,244 @@ func (x *ShowResponse) GetStores() []*Node {
 	return nil
 }
 
+func (x *ShowResponse) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// Lineage is what a task's outputs come from and leave out. It covers the tasks before it in its chain, even removed ones.
+type Lineage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Code          []*Code                `protobuf:"bytes,1,rep,name=code,proto3" json:"code,omitempty"`                                     // oldest first
+	LeftOut       []*Omission            `protobuf:"bytes,2,rep,name=left_out,json=leftOut,proto3" json:"left_out,omitempty"`                // at most 10,000
+	MoreLeftOut   uint64                 `protobuf:"varint,3,opt,name=more_left_out,json=moreLeftOut,proto3" json:"more_left_out,omitempty"` // beyond those
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_api_tasks_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Lineage) GetCode() []*Code {
+	if x != nil {
+		return x.Code
+	}
+	return nil
+}
+
+func (x *Lineage) GetLeftOut() []*Omission {
+	if x != nil {
+		return x.LeftOut
+	}
+	return nil
+}
+
+func (x *Lineage) GetMoreLeftOut() uint64 {
+	if x != nil {
+		return x.MoreLeftOut
+	}
+	return 0
+}
+
+// Code is what the jobs of one task or retry ran.
+type Code struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	RetryOf       uint64                 `protobuf:"varint,2,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	Command       []string               `protobuf:"bytes,3,rep,name=command,proto3" json:"command,omitempty"`
+	Merge         []string               `protobuf:"bytes,4,rep,name=merge,proto3" json:"merge,omitempty"`
+	Sent          string                 `protobuf:"bytes,5,opt,name=sent,proto3" json:"sent,omitempty"`            // the BLAKE3 hash of what was sent, in hex
+	Image         string                 `protobuf:"bytes,6,opt,name=image,proto3" json:"image,omitempty"`          // its hash, or its path
+	Committed     uint32                 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"` // jobs whose outputs it made
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Code) Reset() {
+	*x = Code{}
+	mi := &file_api_tasks_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Code) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Code) ProtoMessage() {}
+
+func (x *Code) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Code.ProtoReflect.Descriptor instead.
+func (*Code) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *Code) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Code) GetRetryOf() uint64 {
+	if x != nil {
+		return x.RetryOf
+	}
+	return 0
+}
+
+func (x *Code) GetCommand() []string {
+	if x != nil {
+		return x.Command
+	}
+	return nil
+}
+
+func (x *Code) GetMerge() []string {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+func (x *Code) GetSent() string {
+	if x != nil {
+		return x.Sent
+	}
+	return ""
+}
+
+func (x *Code) GetImage() string {
+	if x != nil {
+		return x.Image
+	}
+	return ""
+}
+
+func (x *Code) GetCommitted() uint32 {
+	if x != nil {
+		return x.Committed
+	}
+	return 0
+}
+
+// Omission is a step, a job or the rest of a task, that is in no output.
+type Omission struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	Job           *uint32                `protobuf:"varint,2,opt,name=job,proto3,oneof" json:"job,omitempty"`
+	Step          *uint32                `protobuf:"varint,3,opt,name=step,proto3,oneof" json:"step,omitempty"` // counted from 0
+	Inputs        []string               `protobuf:"bytes,4,rep,name=inputs,proto3" json:"inputs,omitempty"`
+	Reason        string                 `protobuf:"bytes,5,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Omission) Reset() {
+	*x = Omission{}
+	mi := &file_api_tasks_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Omission) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Omission) ProtoMessage() {}
+
+func (x *Omission) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Omission.ProtoReflect.Descriptor instead.
+func (*Omission) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Omission) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Omission) GetJob() uint32 {
+	if x != nil && x.Job != nil {
+		return *x.Job
+	}
+	return 0
+}
+
+func (x *Omission) GetStep() uint32 {
+	if x != nil && x.Step != nil {
+		return *x.Step
+	}
+	return 0
+}
+
+func (x *Omission) GetInputs() []string {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
+func (x *Omission) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 type WhyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -1865,7 +2184,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1877,7 +2196,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1890,7 +2209,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{23}
+	return file_api_tasks_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *WhyRequest) GetTask() uint64 {
@@ -1916,7 +2235,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1928,7 +2247,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1941,7 +2260,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{24}
+	return file_api_tasks_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *WhyResponse) GetLines() []string {
@@ -1955,17 +2274,19 @@ type ControlRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Action        string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"` // cancel, hold, release, retry or rm
 	Task          uint64                 `protobuf:"varint,2,opt,name=task,proto3" json:"task,omitempty"`
-	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"` // empty is the whole task
-	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`           // a repeat changes nothing, and gets the first answer
-	Needs         *Needs                 `protobuf:"bytes,5,opt,name=needs,proto3" json:"needs,omitempty"`       // retry: non-zero fields replace those of the task and of each job
-	Bundle        *Upload                `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`     // retry: replaces what was sent
+	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`     // empty is the whole task
+	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`               // a repeat changes nothing, and gets the first answer
+	Needs         *Needs                 `protobuf:"bytes,5,opt,name=needs,proto3" json:"needs,omitempty"`           // retry: non-zero fields replace those of the task and of each job
+	Bundle        *Upload                `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`         // retry: replaces what was sent
+	Cancelled     bool                   `protobuf:"varint,40,opt,name=cancelled,proto3" json:"cancelled,omitempty"` // retry: cancelled jobs too
+	Force         bool                   `protobuf:"varint,41,opt,name=force,proto3" json:"force,omitempty"`         // rm: even outputs that a dataset is made of
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1977,7 +2298,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1990,7 +2311,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{25}
+	return file_api_tasks_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ControlRequest) GetAction() string {
@@ -2035,17 +2356,32 @@ func (x *ControlRequest) GetBundle() *Upload {
 	return nil
 }
 
+func (x *ControlRequest) GetCancelled() bool {
+	if x != nil {
+		return x.Cancelled
+	}
+	return false
+}
+
+func (x *ControlRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
+	}
+	return false
+}
+
 type ControlResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Changed       uint32                 `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"`
 	RetryTask     uint64                 `protobuf:"varint,2,opt,name=retry_task,json=retryTask,proto3" json:"retry_task,omitempty"`
+	Warnings      []string               `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2057,7 +2393,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2406,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{26}
+	return file_api_tasks_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ControlResponse) GetChanged() uint32 {
@@ -2087,6 +2423,13 @@ func (x *ControlResponse) GetRetryTask() uint64 {
 	return 0
 }
 
+func (x *ControlResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type UsageRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	By            string                 `protobuf:"bytes,1,opt,name=by,proto3" json:"by,omitempty"`                        // site, user or group
@@ -2098,7 +2441,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2110,7 +2453,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2123,7 +2466,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{27}
+	return file_api_tasks_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *UsageRequest) GetBy() string {
@@ -2156,7 +2499,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2511,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2524,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{28}
+	return file_api_tasks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *UsageResponse) GetRows() []*UsageRow {
@@ -2207,7 +2550,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2562,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2575,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{29}
+	return file_api_tasks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UsageRow) GetName() string {
@@ -2296,7 +2639,7 @@ type VisitsRequest struct {
 
 func (x *VisitsRequest) Reset() {
 	*x = VisitsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2308,7 +2651,7 @@ func (x *VisitsRequest) String() string {
 func (*VisitsRequest) ProtoMessage() {}
 
 func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2321,7 +2664,7 @@ func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsRequest.ProtoReflect.Descriptor instead.
 func (*VisitsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{30}
+	return file_api_tasks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VisitsRequest) GetSite() string {
@@ -2362,7 +2705,7 @@ type VisitsResponse struct {
 
 func (x *VisitsResponse) Reset() {
 	*x = VisitsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2374,7 +2717,7 @@ func (x *VisitsResponse) String() string {
 func (*VisitsResponse) ProtoMessage() {}
 
 func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2387,7 +2730,7 @@ func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsResponse.ProtoReflect.Descriptor instead.
 func (*VisitsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{31}
+	return file_api_tasks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *VisitsResponse) GetVisits() []*Visit {
@@ -2417,7 +2760,7 @@ type Visit struct {
 
 func (x *Visit) Reset() {
 	*x = Visit{}
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2429,7 +2772,7 @@ func (x *Visit) String() string {
 func (*Visit) ProtoMessage() {}
 
 func (x *Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2442,7 +2785,7 @@ func (x *Visit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visit.ProtoReflect.Descriptor instead.
 func (*Visit) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{32}
+	return file_api_tasks_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Visit) GetUser() string {
@@ -2500,7 +2843,7 @@ type AddDatasetRequest struct {
 
 func (x *AddDatasetRequest) Reset() {
 	*x = AddDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2512,7 +2855,7 @@ func (x *AddDatasetRequest) String() string {
 func (*AddDatasetRequest) ProtoMessage() {}
 
 func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2525,7 +2868,7 @@ func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDatasetRequest.ProtoReflect.Descriptor instead.
 func (*AddDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{33}
+	return file_api_tasks_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *AddDatasetRequest) GetName() string {
@@ -2612,7 +2955,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2624,7 +2967,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2637,7 +2980,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{34}
+	return file_api_tasks_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Dataset) GetName() string {
@@ -2692,7 +3035,7 @@ type RemoveDatasetRequest struct {
 
 func (x *RemoveDatasetRequest) Reset() {
 	*x = RemoveDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2704,7 +3047,7 @@ func (x *RemoveDatasetRequest) String() string {
 func (*RemoveDatasetRequest) ProtoMessage() {}
 
 func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2717,7 +3060,7 @@ func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDatasetRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+	return file_api_tasks_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveDatasetRequest) GetName() string {
@@ -2743,7 +3086,7 @@ type ListArchiveRequest struct {
 
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2755,7 +3098,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2768,7 +3111,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{36}
+	return file_api_tasks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -2787,7 +3130,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2799,7 +3142,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2812,7 +3155,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{37}
+	return file_api_tasks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -2830,7 +3173,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2842,7 +3185,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2855,7 +3198,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{38}
+	return file_api_tasks_proto_rawDescGZIP(), []int{41}
 }
 
 type ListDatasetsResponse struct {
@@ -2867,7 +3210,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2879,7 +3222,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2892,7 +3235,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{39}
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -2913,7 +3256,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2925,7 +3268,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2938,7 +3281,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{40}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -2967,13 +3310,14 @@ type ShowDatasetResponse struct {
 	Dataset       *Dataset               `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
 	WarmBytes     map[string]int64       `protobuf:"bytes,2,rep,name=warm_bytes,json=warmBytes,proto3" json:"warm_bytes,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by region; only when from is 0, and estimated from a sample past 20,000 files
 	Files         []*File                `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
+	Warnings      []string               `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"` // only when from is 0: what it leaves out, or why it cannot be read
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2985,7 +3329,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2998,7 +3342,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{41}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -3022,6 +3366,13 @@ func (x *ShowDatasetResponse) GetFiles() []*File {
 	return nil
 }
 
+func (x *ShowDatasetResponse) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
+	}
+	return nil
+}
+
 type OpenRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Dataset       string                 `protobuf:"bytes,1,opt,name=dataset,proto3" json:"dataset,omitempty"`
@@ -3033,7 +3384,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3045,7 +3396,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3058,7 +3409,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -3092,7 +3443,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3104,7 +3455,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3117,7 +3468,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -3145,7 +3496,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3157,7 +3508,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3170,7 +3521,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -3203,7 +3554,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3215,7 +3566,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3228,7 +3579,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -3248,7 +3599,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3260,7 +3611,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3273,7 +3624,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -3292,7 +3643,7 @@ func (x *TombstonesRequest) GetHoldS() float64 {
 
 type TombstonesResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Prefixes      []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"` // every object whose name starts with one is dead for ever
+	Prefixes      []string               `protobuf:"bytes,1,rep,name=prefixes,proto3" json:"prefixes,omitempty"` // every object whose name starts with one is dead; one that starts with Revival lifts those under the rest of it
 	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3300,7 +3651,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3312,7 +3663,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3325,7 +3676,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -3346,7 +3697,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xd0\x03\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xa1\x05\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -3363,7 +3714,16 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04each\x18\v \x03(\v2\x0e.tess.v1.SweepR\x04each\x12%\n" +
 	"\x05image\x18\f \x01(\v2\x0f.tess.v1.UploadR\x05image\x12\x19\n" +
 	"\bmax_jobs\x18\r \x01(\rR\amaxJobs\x12\x18\n" +
-	"\aprivate\x18\x0e \x01(\bR\aprivate\"3\n" +
+	"\aprivate\x18\x0e \x01(\bR\aprivate\x12\x14\n" +
+	"\x05after\x18( \x03(\x04R\x05after\x12\x1f\n" +
+	"\vinput_tasks\x18) \x03(\x04R\n" +
+	"inputTasks\x12\x12\n" +
+	"\x04glob\x18* \x01(\tR\x04glob\x12\x16\n" +
+	"\x06gather\x18+ \x01(\bR\x06gather\x12\x1f\n" +
+	"\vskip_failed\x18, \x01(\rR\n" +
+	"skipFailed\x12.\n" +
+	"\x13skip_failed_percent\x18- \x01(\x01R\x11skipFailedPercent\x12\x1b\n" +
+	"\thard_time\x18. \x01(\bR\bhardTime\"3\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06values\x18\x02 \x03(\tR\x06values\"\xb1\x02\n" +
@@ -3443,7 +3803,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\":\n" +
 	"\rStatusRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\x8c\x04\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xcb\x04\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
@@ -3465,7 +3825,9 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bretry_of\x18\x10 \x01(\x04R\aretryOf\x12!\n" +
 	"\fstored_bytes\x18\x11 \x01(\x03R\vstoredBytes\x12$\n" +
 	"\x0efirst_start_ms\x18\x12 \x01(\x03R\ffirstStartMs\x12(\n" +
-	"\x10committed_wall_s\x18\x13 \x01(\x01R\x0ecommittedWallS\"]\n" +
+	"\x10committed_wall_s\x18\x13 \x01(\x01R\x0ecommittedWallS\x12#\n" +
+	"\rskipped_steps\x18( \x01(\rR\fskippedSteps\x12\x18\n" +
+	"\apartial\x18) \x01(\bR\apartial\"]\n" +
 	"\x10ListTasksRequest\x12\x1b\n" +
 	"\tall_users\x18\x01 \x01(\bR\ballUsers\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
@@ -3488,7 +3850,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x11CapabilitiesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\a\n" +
-	"\x05_next\"\xe4\x02\n" +
+	"\x05_next\"\x91\x03\n" +
 	"\x03Job\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x16\n" +
@@ -3500,7 +3862,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04args\x18\b \x03(\tR\x04args\x12\"\n" +
 	"\fintermediate\x18\t \x01(\bR\fintermediate\x12\x18\n" +
 	"\aremoved\x18\n" +
-	" \x01(\bR\aremoved\x1a9\n" +
+	" \x01(\bR\aremoved\x12+\n" +
+	"\askipped\x18( \x03(\v2\x11.tess.v1.OmissionR\askipped\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9e\x03\n" +
@@ -3522,31 +3885,55 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bend_step\x18\x14 \x01(\rR\aendStep\x12\x14\n" +
 	"\x05steps\x18\x15 \x01(\rR\x05steps\"!\n" +
 	"\vShowRequest\x12\x12\n" +
-	"\x04task\x18\x01 \x01(\x04R\x04task\"\xdf\x01\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\"\x8b\x02\n" +
 	"\fShowResponse\x12+\n" +
 	"\x06status\x18\x01 \x01(\v2\x13.tess.v1.TaskStatusR\x06status\x12%\n" +
 	"\x04spec\x18\x02 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\x12'\n" +
 	"\x06bundle\x18\x03 \x01(\v2\x0f.tess.v1.UploadR\x06bundle\x12+\n" +
 	"\x11bundle_capability\x18\x04 \x01(\tR\x10bundleCapability\x12%\n" +
-	"\x06stores\x18\x05 \x03(\v2\r.tess.v1.NodeR\x06stores\"?\n" +
+	"\x06stores\x18\x05 \x03(\v2\r.tess.v1.NodeR\x06stores\x12*\n" +
+	"\alineage\x18( \x01(\v2\x10.tess.v1.LineageR\alineage\"~\n" +
+	"\aLineage\x12!\n" +
+	"\x04code\x18\x01 \x03(\v2\r.tess.v1.CodeR\x04code\x12,\n" +
+	"\bleft_out\x18\x02 \x03(\v2\x11.tess.v1.OmissionR\aleftOut\x12\"\n" +
+	"\rmore_left_out\x18\x03 \x01(\x04R\vmoreLeftOut\"\xad\x01\n" +
+	"\x04Code\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x19\n" +
+	"\bretry_of\x18\x02 \x01(\x04R\aretryOf\x12\x18\n" +
+	"\acommand\x18\x03 \x03(\tR\acommand\x12\x14\n" +
+	"\x05merge\x18\x04 \x03(\tR\x05merge\x12\x12\n" +
+	"\x04sent\x18\x05 \x01(\tR\x04sent\x12\x14\n" +
+	"\x05image\x18\x06 \x01(\tR\x05image\x12\x1c\n" +
+	"\tcommitted\x18\a \x01(\rR\tcommitted\"\x8f\x01\n" +
+	"\bOmission\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
+	"\x03job\x18\x02 \x01(\rH\x00R\x03job\x88\x01\x01\x12\x17\n" +
+	"\x04step\x18\x03 \x01(\rH\x01R\x04step\x88\x01\x01\x12\x16\n" +
+	"\x06inputs\x18\x04 \x03(\tR\x06inputs\x12\x16\n" +
+	"\x06reason\x18\x05 \x01(\tR\x06reasonB\x06\n" +
+	"\x04_jobB\a\n" +
+	"\x05_step\"?\n" +
 	"\n" +
 	"WhyRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
 	"\x03job\x18\x02 \x01(\rH\x00R\x03job\x88\x01\x01B\x06\n" +
 	"\x04_job\"#\n" +
 	"\vWhyResponse\x12\x14\n" +
-	"\x05lines\x18\x01 \x03(\tR\x05lines\"\xb1\x01\n" +
+	"\x05lines\x18\x01 \x03(\tR\x05lines\"\xe5\x01\n" +
 	"\x0eControlRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04jobs\x18\x03 \x03(\rR\x04jobs\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12$\n" +
 	"\x05needs\x18\x05 \x01(\v2\x0e.tess.v1.NeedsR\x05needs\x12'\n" +
-	"\x06bundle\x18\x06 \x01(\v2\x0f.tess.v1.UploadR\x06bundle\"J\n" +
+	"\x06bundle\x18\x06 \x01(\v2\x0f.tess.v1.UploadR\x06bundle\x12\x1c\n" +
+	"\tcancelled\x18( \x01(\bR\tcancelled\x12\x14\n" +
+	"\x05force\x18) \x01(\bR\x05force\"f\n" +
 	"\x0fControlResponse\x12\x18\n" +
 	"\achanged\x18\x01 \x01(\rR\achanged\x12\x1d\n" +
 	"\n" +
-	"retry_task\x18\x02 \x01(\x04R\tretryTask\"L\n" +
+	"retry_task\x18\x02 \x01(\x04R\tretryTask\x12\x1a\n" +
+	"\bwarnings\x18( \x03(\tR\bwarnings\"L\n" +
 	"\fUsageRequest\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
@@ -3608,12 +3995,13 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x12ShowDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"\xf0\x01\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\"\x8c\x02\n" +
 	"\x13ShowDatasetResponse\x12*\n" +
 	"\adataset\x18\x01 \x01(\v2\x10.tess.v1.DatasetR\adataset\x12J\n" +
 	"\n" +
 	"warm_bytes\x18\x02 \x03(\v2+.tess.v1.ShowDatasetResponse.WarmBytesEntryR\twarmBytes\x12#\n" +
-	"\x05files\x18\x03 \x03(\v2\r.tess.v1.FileR\x05files\x1a<\n" +
+	"\x05files\x18\x03 \x03(\v2\r.tess.v1.FileR\x05files\x12\x1a\n" +
+	"\bwarnings\x18( \x03(\tR\bwarnings\x1a<\n" +
 	"\x0eWarmBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"S\n" +
@@ -3679,7 +4067,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 56)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -3704,151 +4092,158 @@ var file_api_tasks_proto_goTypes = []any{
 	(*Attempt)(nil),              // 20: tess.v1.Attempt
 	(*ShowRequest)(nil),          // 21: tess.v1.ShowRequest
 	(*ShowResponse)(nil),         // 22: tess.v1.ShowResponse
-	(*WhyRequest)(nil),           // 23: tess.v1.WhyRequest
-	(*WhyResponse)(nil),          // 24: tess.v1.WhyResponse
-	(*ControlRequest)(nil),       // 25: tess.v1.ControlRequest
-	(*ControlResponse)(nil),      // 26: tess.v1.ControlResponse
-	(*UsageRequest)(nil),         // 27: tess.v1.UsageRequest
-	(*UsageResponse)(nil),        // 28: tess.v1.UsageResponse
-	(*UsageRow)(nil),             // 29: tess.v1.UsageRow
-	(*VisitsRequest)(nil),        // 30: tess.v1.VisitsRequest
-	(*VisitsResponse)(nil),       // 31: tess.v1.VisitsResponse
-	(*Visit)(nil),                // 32: tess.v1.Visit
-	(*AddDatasetRequest)(nil),    // 33: tess.v1.AddDatasetRequest
-	(*Dataset)(nil),              // 34: tess.v1.Dataset
-	(*RemoveDatasetRequest)(nil), // 35: tess.v1.RemoveDatasetRequest
-	(*ListArchiveRequest)(nil),   // 36: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 37: tess.v1.ListArchiveResponse
-	(*ListDatasetsRequest)(nil),  // 38: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 39: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 40: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 41: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 42: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 43: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 44: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 45: tess.v1.SetHashResponse
-	(*TombstonesRequest)(nil),    // 46: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 47: tess.v1.TombstonesResponse
-	nil,                          // 48: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 49: tess.v1.JobSpec.EnvEntry
-	nil,                          // 50: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 51: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 52: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 53: tess.v1.Job.LabelsEntry
-	nil,                          // 54: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 55: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 56: tess.v1.Program
-	(*Needs)(nil),                // 57: tess.v1.Needs
-	(*Stored)(nil),               // 58: tess.v1.Stored
-	(*Manifest)(nil),             // 59: tess.v1.Manifest
-	(*Node)(nil),                 // 60: tess.v1.Node
-	(*Binding)(nil),              // 61: tess.v1.Binding
-	(*Directory)(nil),            // 62: tess.v1.Directory
-	(*AttemptID)(nil),            // 63: tess.v1.AttemptID
-	(Outcome)(0),                 // 64: tess.v1.Outcome
-	(*Usage)(nil),                // 65: tess.v1.Usage
-	(*File)(nil),                 // 66: tess.v1.File
-	(*Input)(nil),                // 67: tess.v1.Input
+	(*Lineage)(nil),              // 23: tess.v1.Lineage
+	(*Code)(nil),                 // 24: tess.v1.Code
+	(*Omission)(nil),             // 25: tess.v1.Omission
+	(*WhyRequest)(nil),           // 26: tess.v1.WhyRequest
+	(*WhyResponse)(nil),          // 27: tess.v1.WhyResponse
+	(*ControlRequest)(nil),       // 28: tess.v1.ControlRequest
+	(*ControlResponse)(nil),      // 29: tess.v1.ControlResponse
+	(*UsageRequest)(nil),         // 30: tess.v1.UsageRequest
+	(*UsageResponse)(nil),        // 31: tess.v1.UsageResponse
+	(*UsageRow)(nil),             // 32: tess.v1.UsageRow
+	(*VisitsRequest)(nil),        // 33: tess.v1.VisitsRequest
+	(*VisitsResponse)(nil),       // 34: tess.v1.VisitsResponse
+	(*Visit)(nil),                // 35: tess.v1.Visit
+	(*AddDatasetRequest)(nil),    // 36: tess.v1.AddDatasetRequest
+	(*Dataset)(nil),              // 37: tess.v1.Dataset
+	(*RemoveDatasetRequest)(nil), // 38: tess.v1.RemoveDatasetRequest
+	(*ListArchiveRequest)(nil),   // 39: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 40: tess.v1.ListArchiveResponse
+	(*ListDatasetsRequest)(nil),  // 41: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 42: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 43: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 44: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 45: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 46: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 47: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 48: tess.v1.SetHashResponse
+	(*TombstonesRequest)(nil),    // 49: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 50: tess.v1.TombstonesResponse
+	nil,                          // 51: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 52: tess.v1.JobSpec.EnvEntry
+	nil,                          // 53: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 54: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 55: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 56: tess.v1.Job.LabelsEntry
+	nil,                          // 57: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 58: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 59: tess.v1.Program
+	(*Needs)(nil),                // 60: tess.v1.Needs
+	(*Stored)(nil),               // 61: tess.v1.Stored
+	(*Manifest)(nil),             // 62: tess.v1.Manifest
+	(*Node)(nil),                 // 63: tess.v1.Node
+	(*Binding)(nil),              // 64: tess.v1.Binding
+	(*Directory)(nil),            // 65: tess.v1.Directory
+	(*AttemptID)(nil),            // 66: tess.v1.AttemptID
+	(Outcome)(0),                 // 67: tess.v1.Outcome
+	(*Usage)(nil),                // 68: tess.v1.Usage
+	(*File)(nil),                 // 69: tess.v1.File
+	(*Input)(nil),                // 70: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	56, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	57, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	59, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	60, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	57, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	48, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	49, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	58, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	59, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	60, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	60, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	51, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	52, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	61, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	62, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	63, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,  // 13: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	50, // 14: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	61, // 15: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	57, // 16: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	53, // 14: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	64, // 15: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	60, // 16: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	3,  // 17: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	3,  // 18: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	51, // 19: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	61, // 20: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	62, // 21: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	54, // 19: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	64, // 20: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	65, // 21: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
 	14, // 22: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	19, // 23: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	60, // 24: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	52, // 25: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	63, // 24: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	55, // 25: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	20, // 26: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	53, // 27: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	63, // 28: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	64, // 29: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	65, // 30: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	58, // 31: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	14, // 32: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
-	0,  // 33: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	3,  // 34: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	60, // 35: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	57, // 36: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	3,  // 37: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	29, // 38: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	32, // 39: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	63, // 40: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	66, // 41: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	3,  // 42: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	66, // 43: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	34, // 44: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	34, // 45: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	54, // 46: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	66, // 47: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	67, // 48: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	62, // 49: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	55, // 50: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	4,  // 51: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 52: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	8,  // 53: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	10, // 54: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	13, // 55: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	15, // 56: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	17, // 57: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	11, // 58: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	21, // 59: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	23, // 60: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	25, // 61: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	27, // 62: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	30, // 63: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	33, // 64: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	35, // 65: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	36, // 66: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	38, // 67: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	40, // 68: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	42, // 69: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	44, // 70: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	46, // 71: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	5,  // 72: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 73: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	9,  // 74: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	7,  // 75: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	14, // 76: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	16, // 77: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	18, // 78: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	12, // 79: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	22, // 80: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	24, // 81: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	26, // 82: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	28, // 83: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	31, // 84: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	34, // 85: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	34, // 86: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	37, // 87: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	39, // 88: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	41, // 89: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	43, // 90: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	45, // 91: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	47, // 92: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	72, // [72:93] is the sub-list for method output_type
-	51, // [51:72] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	56, // 27: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	25, // 28: tess.v1.Job.skipped:type_name -> tess.v1.Omission
+	66, // 29: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	67, // 30: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	68, // 31: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	61, // 32: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	14, // 33: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	0,  // 34: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
+	3,  // 35: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
+	63, // 36: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	23, // 37: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
+	24, // 38: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	25, // 39: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	60, // 40: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	3,  // 41: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	32, // 42: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	35, // 43: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	66, // 44: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	69, // 45: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	3,  // 46: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	69, // 47: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	37, // 48: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	37, // 49: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	57, // 50: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	69, // 51: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	70, // 52: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	65, // 53: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	58, // 54: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	4,  // 55: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 56: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	8,  // 57: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	10, // 58: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	13, // 59: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	15, // 60: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	17, // 61: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	11, // 62: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	21, // 63: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	26, // 64: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	28, // 65: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	30, // 66: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	33, // 67: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	36, // 68: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	38, // 69: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	39, // 70: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	41, // 71: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	43, // 72: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	45, // 73: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	47, // 74: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	49, // 75: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	5,  // 76: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 77: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	9,  // 78: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	7,  // 79: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	14, // 80: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	16, // 81: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	18, // 82: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	12, // 83: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	22, // 84: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	27, // 85: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	29, // 86: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	31, // 87: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	34, // 88: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	37, // 89: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	37, // 90: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	40, // 91: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	42, // 92: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	44, // 93: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	46, // 94: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	48, // 95: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	50, // 96: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	76, // [76:97] is the sub-list for method output_type
+	55, // [55:76] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -3860,14 +4255,15 @@ func file_api_tasks_proto_init() {
 	file_api_grid_proto_init()
 	file_api_pilot_proto_init()
 	file_api_tasks_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[23].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[26].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   56,
+			NumMessages:   59,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

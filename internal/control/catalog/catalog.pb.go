@@ -248,6 +248,7 @@ type Seal struct {
 	Variants      []*Variant             `protobuf:"bytes,5,rep,name=variants,proto3" json:"variants,omitempty"`
 	Upload        string                 `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"` // the object that holds its files, which is kept under the name `keeper`
 	Keeper        string                 `protobuf:"bytes,7,opt,name=keeper,proto3" json:"keeper,omitempty"`
+	VersionFloor  uint32                 `protobuf:"varint,8,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"` // the dataset's version is above this
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -329,6 +330,13 @@ func (x *Seal) GetKeeper() string {
 		return x.Keeper
 	}
 	return ""
+}
+
+func (x *Seal) GetVersionFloor() uint32 {
+	if x != nil {
+		return x.VersionFloor
+	}
+	return 0
 }
 
 // Variant is what must never be mixed in one job or one merged result.
@@ -648,6 +656,7 @@ type Counters struct {
 	Version       uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Files         uint64                 `protobuf:"varint,2,opt,name=files,proto3" json:"files,omitempty"`
 	Datasets      uint64                 `protobuf:"varint,3,opt,name=datasets,proto3" json:"datasets,omitempty"`
+	VersionFloor  uint32                 `protobuf:"varint,4,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"` // versions up to this may have been given in a history that a restore dropped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -703,6 +712,13 @@ func (x *Counters) GetDatasets() uint64 {
 	return 0
 }
 
+func (x *Counters) GetVersionFloor() uint32 {
+	if x != nil {
+		return x.VersionFloor
+	}
+	return 0
+}
+
 var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
@@ -724,7 +740,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x05names\x18\x06 \x03(\tR\x05names\x12\x1a\n" +
 	"\bvariants\x18\a \x03(\rR\bvariants\x12)\n" +
 	"\x04seal\x18\b \x01(\v2\x15.tess.catalog.v1.SealR\x04seal\x12\x18\n" +
-	"\ahearsay\x18\t \x01(\bR\ahearsay\"\xdb\x01\n" +
+	"\ahearsay\x18\t \x01(\bR\ahearsay\"\x80\x02\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x1e\n" +
 	"\n" +
@@ -735,7 +751,8 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"sourceTask\x124\n" +
 	"\bvariants\x18\x05 \x03(\v2\x18.tess.catalog.v1.VariantR\bvariants\x12\x16\n" +
 	"\x06upload\x18\x06 \x01(\tR\x06upload\x12\x16\n" +
-	"\x06keeper\x18\a \x01(\tR\x06keeper\"\x9c\x01\n" +
+	"\x06keeper\x18\a \x01(\tR\x06keeper\x12#\n" +
+	"\rversion_floor\x18\b \x01(\rR\fversionFloor\"\x9c\x01\n" +
 	"\aVariant\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12<\n" +
 	"\x06labels\x18\x02 \x03(\v2$.tess.catalog.v1.Variant.LabelsEntryR\x06labels\x1a9\n" +
@@ -763,11 +780,12 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\x04R\x05files\x12\x14\n" +
 	"\x05sizes\x18\x02 \x03(\x03R\x05sizes\x12\x14\n" +
 	"\x05names\x18\x03 \x03(\tR\x05names\x12\x1a\n" +
-	"\bvariants\x18\x04 \x03(\rR\bvariants\"V\n" +
+	"\bvariants\x18\x04 \x03(\rR\bvariants\"{\n" +
 	"\bCounters\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05files\x18\x02 \x01(\x04R\x05files\x12\x1a\n" +
-	"\bdatasets\x18\x03 \x01(\x04R\bdatasetsB+Z)example.org/tess/internal/control/catalogb\x06proto3"
+	"\bdatasets\x18\x03 \x01(\x04R\bdatasets\x12#\n" +
+	"\rversion_floor\x18\x04 \x01(\rR\fversionFloorB+Z)example.org/tess/internal/control/catalogb\x06proto3"
 
 var (
 	file_internal_control_catalog_catalog_proto_rawDescOnce sync.Once
