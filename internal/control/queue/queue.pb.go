@@ -76,7 +76,7 @@ func (x Control_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Control_Action.Descriptor instead.
 func (Control_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Command carries every limit that decides its outcome, so that the machine needs no other state.
@@ -94,6 +94,7 @@ type Command struct {
 	//	*Command_Sweep
 	//	*Command_Restored
 	//	*Command_RemoveDataset
+	//	*Command_PieceBatch
 	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -225,6 +226,15 @@ func (x *Command) GetRemoveDataset() *RemoveDataset {
 	return nil
 }
 
+func (x *Command) GetPieceBatch() *Batch {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_PieceBatch); ok {
+			return x.PieceBatch
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Keep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -274,6 +284,10 @@ type Command_RemoveDataset struct {
 	RemoveDataset *RemoveDataset `protobuf:"bytes,10,opt,name=remove_dataset,json=removeDataset,proto3,oneof"`
 }
 
+type Command_PieceBatch struct {
+	PieceBatch *Batch `protobuf:"bytes,30,opt,name=piece_batch,json=pieceBatch,proto3,oneof"` // a batch that may cut a job; a member that knows no pieces must stop at it
+}
+
 type Command_Abandon struct {
 	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
 }
@@ -295,6 +309,8 @@ func (*Command_Sweep) isCommand_Kind() {}
 func (*Command_Restored) isCommand_Kind() {}
 
 func (*Command_RemoveDataset) isCommand_Kind() {}
+
+func (*Command_PieceBatch) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
@@ -367,6 +383,7 @@ type Op struct {
 	Undo          *api.AttemptID         `protobuf:"bytes,3,opt,name=undo,proto3" json:"undo,omitempty"`     // a binding that never started
 	Fail          *Fail                  `protobuf:"bytes,4,opt,name=fail,proto3" json:"fail,omitempty"`
 	Lent          *Lent                  `protobuf:"bytes,5,opt,name=lent,proto3" json:"lent,omitempty"`
+	Trim          *Trim                  `protobuf:"bytes,6,opt,name=trim,proto3" json:"trim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -436,6 +453,74 @@ func (x *Op) GetLent() *Lent {
 	return nil
 }
 
+func (x *Op) GetTrim() *Trim {
+	if x != nil {
+		return x.Trim
+	}
+	return nil
+}
+
+// Trim takes from a live attempt the steps that its pilot has given up. They wait as a new piece.
+type Trim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *api.AttemptID         `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	EndStep       uint32                 `protobuf:"varint,2,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`
+	Steps         uint32                 `protobuf:"varint,3,opt,name=steps,proto3" json:"steps,omitempty"` // of the job
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Trim) Reset() {
+	*x = Trim{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Trim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Trim) ProtoMessage() {}
+
+func (x *Trim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Trim.ProtoReflect.Descriptor instead.
+func (*Trim) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Trim) GetId() *api.AttemptID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Trim) GetEndStep() uint32 {
+	if x != nil {
+		return x.EndStep
+	}
+	return 0
+}
+
+func (x *Trim) GetSteps() uint32 {
+	if x != nil {
+		return x.Steps
+	}
+	return 0
+}
+
 // Fail ends a job that can never run.
 type Fail struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -448,7 +533,7 @@ type Fail struct {
 
 func (x *Fail) Reset() {
 	*x = Fail{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -460,7 +545,7 @@ func (x *Fail) String() string {
 func (*Fail) ProtoMessage() {}
 
 func (x *Fail) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[3]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -473,7 +558,7 @@ func (x *Fail) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fail.ProtoReflect.Descriptor instead.
 func (*Fail) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Fail) GetTask() uint64 {
@@ -508,7 +593,7 @@ type Lent struct {
 
 func (x *Lent) Reset() {
 	*x = Lent{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -520,7 +605,7 @@ func (x *Lent) String() string {
 func (*Lent) ProtoMessage() {}
 
 func (x *Lent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[4]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -533,7 +618,7 @@ func (x *Lent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lent.ProtoReflect.Descriptor instead.
 func (*Lent) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lent) GetSite() string {
@@ -563,7 +648,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +660,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +673,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Run) GetAttempt() *api.Attempt {
@@ -635,7 +720,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +732,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +745,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Submit) GetInfo() *Info {
@@ -722,7 +807,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +819,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +832,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Page) GetLast() uint32 {
@@ -774,7 +859,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -786,7 +871,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -799,7 +884,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Seal) GetAbsent() []byte {
@@ -836,7 +921,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +933,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +946,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Plan) GetJob() uint32 {
@@ -969,7 +1054,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -981,7 +1066,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -994,7 +1079,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Info) GetUser() string {
@@ -1164,7 +1249,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1176,7 +1261,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1189,7 +1274,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Progress) GetWaiting() uint32 {
@@ -1378,7 +1463,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1475,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1488,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Cause) GetOutcome() api.Outcome {
@@ -1422,30 +1507,33 @@ func (x *Cause) GetExitCode() int32 {
 
 // History appears when a job is first bound or changed by itself.
 type History struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Runs          []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"` // oldest first; the oldest interrupted ones are dropped from a long list
-	LastAttempt   uint32                 `protobuf:"varint,2,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
-	Tries         uint32                 `protobuf:"varint,3,opt,name=tries,proto3" json:"tries,omitempty"`
-	Losses        uint32                 `protobuf:"varint,4,opt,name=losses,proto3" json:"losses,omitempty"`                           // since it last made progress
-	LostPilots    uint32                 `protobuf:"varint,5,opt,name=lost_pilots,json=lostPilots,proto3" json:"lost_pilots,omitempty"` // of losses, those on another pilot than the attempt before
-	SavedS        float64                `protobuf:"fixed64,6,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`
-	MemoryRaises  uint32                 `protobuf:"varint,7,opt,name=memory_raises,json=memoryRaises,proto3" json:"memory_raises,omitempty"` // each doubles the request
-	TimeRaises    uint32                 `protobuf:"varint,8,opt,name=time_raises,json=timeRaises,proto3" json:"time_raises,omitempty"`
-	DiskRaises    uint32                 `protobuf:"varint,9,opt,name=disk_raises,json=diskRaises,proto3" json:"disk_raises,omitempty"`
-	Reason        string                 `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
-	SinceMs       int64                  `protobuf:"varint,11,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"` // when it began to wait or be held
-	Files         []uint64               `protobuf:"varint,12,rep,packed,name=files,proto3" json:"files,omitempty"`             // of an unblocked job
-	Sizes         []int64                `protobuf:"varint,13,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
-	Removed       bool                   `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
-	Cause         *Cause                 `protobuf:"bytes,15,opt,name=cause,proto3" json:"cause,omitempty"`
-	SinceAge      int64                  `protobuf:"varint,16,opt,name=since_age,json=sinceAge,proto3" json:"since_age,omitempty"`
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Runs         []*Run                 `protobuf:"bytes,1,rep,name=runs,proto3" json:"runs,omitempty"` // oldest first; the oldest interrupted ones are dropped from a long list
+	LastAttempt  uint32                 `protobuf:"varint,2,opt,name=last_attempt,json=lastAttempt,proto3" json:"last_attempt,omitempty"`
+	Tries        uint32                 `protobuf:"varint,3,opt,name=tries,proto3" json:"tries,omitempty"`
+	Losses       uint32                 `protobuf:"varint,4,opt,name=losses,proto3" json:"losses,omitempty"`                           // since it last made progress
+	LostPilots   uint32                 `protobuf:"varint,5,opt,name=lost_pilots,json=lostPilots,proto3" json:"lost_pilots,omitempty"` // of losses, those on another pilot than the attempt before
+	SavedS       float64                `protobuf:"fixed64,6,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`
+	MemoryRaises uint32                 `protobuf:"varint,7,opt,name=memory_raises,json=memoryRaises,proto3" json:"memory_raises,omitempty"` // each doubles the request
+	TimeRaises   uint32                 `protobuf:"varint,8,opt,name=time_raises,json=timeRaises,proto3" json:"time_raises,omitempty"`
+	DiskRaises   uint32                 `protobuf:"varint,9,opt,name=disk_raises,json=diskRaises,proto3" json:"disk_raises,omitempty"`
+	Reason       string                 `protobuf:"bytes,10,opt,name=reason,proto3" json:"reason,omitempty"`
+	SinceMs      int64                  `protobuf:"varint,11,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"` // when it began to wait or be held
+	Files        []uint64               `protobuf:"varint,12,rep,packed,name=files,proto3" json:"files,omitempty"`             // of an unblocked job
+	Sizes        []int64                `protobuf:"varint,13,rep,packed,name=sizes,proto3" json:"sizes,omitempty"`
+	Removed      bool                   `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
+	Cause        *Cause                 `protobuf:"bytes,15,opt,name=cause,proto3" json:"cause,omitempty"`
+	SinceAge     int64                  `protobuf:"varint,16,opt,name=since_age,json=sinceAge,proto3" json:"since_age,omitempty"`
+	// Once the job has been cut, and until it ends: in step order, and last the merge. The counts above are then the highest of theirs.
+	Pieces        []*PieceState `protobuf:"bytes,30,rep,name=pieces,proto3" json:"pieces,omitempty"`
+	Home          string        `protobuf:"bytes,31,opt,name=home,proto3" json:"home,omitempty"` // the region where parts are gathered
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1457,7 +1545,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1470,7 +1558,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *History) GetRuns() []*Run {
@@ -1585,6 +1673,89 @@ func (x *History) GetSinceAge() int64 {
 	return 0
 }
 
+func (x *History) GetPieces() []*PieceState {
+	if x != nil {
+		return x.Pieces
+	}
+	return nil
+}
+
+func (x *History) GetHome() string {
+	if x != nil {
+		return x.Home
+	}
+	return ""
+}
+
+// PieceState is the steps of a job from first up to the next piece's.
+type PieceState struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Live          bool                   `protobuf:"varint,2,opt,name=live,proto3" json:"live,omitempty"`
+	Part          *api.Part              `protobuf:"bytes,3,opt,name=part,proto3" json:"part,omitempty"`     // once it is done
+	Counts        *History               `protobuf:"bytes,4,opt,name=counts,proto3" json:"counts,omitempty"` // its own last attempt, tries, losses, saved time and raises
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PieceState) Reset() {
+	*x = PieceState{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PieceState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PieceState) ProtoMessage() {}
+
+func (x *PieceState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PieceState.ProtoReflect.Descriptor instead.
+func (*PieceState) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *PieceState) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *PieceState) GetLive() bool {
+	if x != nil {
+		return x.Live
+	}
+	return false
+}
+
+func (x *PieceState) GetPart() *api.Part {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+func (x *PieceState) GetCounts() *History {
+	if x != nil {
+		return x.Counts
+	}
+	return nil
+}
+
 type Control struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Action        Control_Action         `protobuf:"varint,1,opt,name=action,proto3,enum=tess.queue.v1.Control_Action" json:"action,omitempty"`
@@ -1598,7 +1769,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1610,7 +1781,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1623,7 +1794,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Control) GetAction() Control_Action {
@@ -1672,7 +1843,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1684,7 +1855,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1697,7 +1868,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Reserve) GetUser() string {
@@ -1735,7 +1906,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1918,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1931,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Reservation) GetUser() string {
@@ -1810,7 +1981,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1822,7 +1993,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1835,7 +2006,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Keep) GetUser() string {
@@ -1872,7 +2043,7 @@ type RemoveDataset struct {
 
 func (x *RemoveDataset) Reset() {
 	*x = RemoveDataset{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1884,7 +2055,7 @@ func (x *RemoveDataset) String() string {
 func (*RemoveDataset) ProtoMessage() {}
 
 func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1897,7 +2068,7 @@ func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDataset.ProtoReflect.Descriptor instead.
 func (*RemoveDataset) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RemoveDataset) GetName() string {
@@ -1941,7 +2112,7 @@ type Unblock struct {
 
 func (x *Unblock) Reset() {
 	*x = Unblock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2124,7 @@ func (x *Unblock) String() string {
 func (*Unblock) ProtoMessage() {}
 
 func (x *Unblock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2137,7 @@ func (x *Unblock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unblock.ProtoReflect.Descriptor instead.
 func (*Unblock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Unblock) GetTask() uint64 {
@@ -2008,7 +2179,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2191,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2204,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Sweep) GetMaxWaitMs() int64 {
@@ -2059,7 +2230,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2071,7 +2242,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2084,7 +2255,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
 }
 
 type Counters struct {
@@ -2104,7 +2275,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2287,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2300,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -2192,7 +2363,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2204,7 +2375,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2217,7 +2388,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -2258,7 +2429,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2270,7 +2441,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2283,7 +2454,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Account) GetName() string {
@@ -2346,7 +2517,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x0fapi/tasks.proto\"\xae\x04\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x0fapi/tasks.proto\"\xe7\x04\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -2358,20 +2529,27 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05sweep\x18\b \x01(\v2\x14.tess.queue.v1.SweepH\x00R\x05sweep\x125\n" +
 	"\brestored\x18\t \x01(\v2\x17.tess.queue.v1.RestoredH\x00R\brestored\x12E\n" +
 	"\x0eremove_dataset\x18\n" +
-	" \x01(\v2\x1c.tess.queue.v1.RemoveDatasetH\x00R\rremoveDataset\x12/\n" +
+	" \x01(\v2\x1c.tess.queue.v1.RemoveDatasetH\x00R\rremoveDataset\x127\n" +
+	"\vpiece_batch\x18\x1e \x01(\v2\x14.tess.queue.v1.BatchH\x00R\n" +
+	"pieceBatch\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
 	"\x04kind\"{\n" +
 	"\x05Batch\x12#\n" +
 	"\x03ops\x18\x01 \x03(\v2\x11.tess.queue.v1.OpR\x03ops\x12,\n" +
 	"\x12output_quota_bytes\x18\x02 \x01(\x03R\x10outputQuotaBytes\x12\x1f\n" +
 	"\vkeep_untold\x18\x03 \x01(\bR\n" +
-	"keepUntold\"\xcf\x01\n" +
+	"keepUntold\"\xf8\x01\n" +
 	"\x02Op\x12&\n" +
 	"\x04bind\x18\x01 \x01(\v2\x12.tess.queue.v1.RunR\x04bind\x12'\n" +
 	"\x06report\x18\x02 \x01(\v2\x0f.tess.v1.ReportR\x06report\x12&\n" +
 	"\x04undo\x18\x03 \x01(\v2\x12.tess.v1.AttemptIDR\x04undo\x12'\n" +
 	"\x04fail\x18\x04 \x01(\v2\x13.tess.queue.v1.FailR\x04fail\x12'\n" +
-	"\x04lent\x18\x05 \x01(\v2\x13.tess.queue.v1.LentR\x04lent\"D\n" +
+	"\x04lent\x18\x05 \x01(\v2\x13.tess.queue.v1.LentR\x04lent\x12'\n" +
+	"\x04trim\x18\x06 \x01(\v2\x13.tess.queue.v1.TrimR\x04trim\"[\n" +
+	"\x04Trim\x12\"\n" +
+	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x19\n" +
+	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x14\n" +
+	"\x05steps\x18\x03 \x01(\rR\x05steps\"D\n" +
 	"\x04Fail\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x16\n" +
@@ -2469,7 +2647,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\areaders\x18\x17 \x03(\tR\areaders\"P\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
-	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xe5\x03\n" +
+	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xac\x04\n" +
 	"\aHistory\x12&\n" +
 	"\x04runs\x18\x01 \x03(\v2\x12.tess.queue.v1.RunR\x04runs\x12!\n" +
 	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x14\n" +
@@ -2490,7 +2668,15 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05sizes\x18\r \x03(\x03R\x05sizes\x12\x18\n" +
 	"\aremoved\x18\x0e \x01(\bR\aremoved\x12*\n" +
 	"\x05cause\x18\x0f \x01(\v2\x14.tess.queue.v1.CauseR\x05cause\x12\x1b\n" +
-	"\tsince_age\x18\x10 \x01(\x03R\bsinceAge\"\xf7\x01\n" +
+	"\tsince_age\x18\x10 \x01(\x03R\bsinceAge\x121\n" +
+	"\x06pieces\x18\x1e \x03(\v2\x19.tess.queue.v1.PieceStateR\x06pieces\x12\x12\n" +
+	"\x04home\x18\x1f \x01(\tR\x04home\"\x89\x01\n" +
+	"\n" +
+	"PieceState\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
+	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
+	"\x04part\x18\x03 \x01(\v2\r.tess.v1.PartR\x04part\x12.\n" +
+	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xf7\x01\n" +
 	"\aControl\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tess.queue.v1.Control.ActionR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -2570,82 +2756,91 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),   // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),       // 1: tess.queue.v1.Command
 	(*Batch)(nil),         // 2: tess.queue.v1.Batch
 	(*Op)(nil),            // 3: tess.queue.v1.Op
-	(*Fail)(nil),          // 4: tess.queue.v1.Fail
-	(*Lent)(nil),          // 5: tess.queue.v1.Lent
-	(*Run)(nil),           // 6: tess.queue.v1.Run
-	(*Submit)(nil),        // 7: tess.queue.v1.Submit
-	(*Page)(nil),          // 8: tess.queue.v1.Page
-	(*Seal)(nil),          // 9: tess.queue.v1.Seal
-	(*Plan)(nil),          // 10: tess.queue.v1.Plan
-	(*Info)(nil),          // 11: tess.queue.v1.Info
-	(*Progress)(nil),      // 12: tess.queue.v1.Progress
-	(*Cause)(nil),         // 13: tess.queue.v1.Cause
-	(*History)(nil),       // 14: tess.queue.v1.History
-	(*Control)(nil),       // 15: tess.queue.v1.Control
-	(*Reserve)(nil),       // 16: tess.queue.v1.Reserve
-	(*Reservation)(nil),   // 17: tess.queue.v1.Reservation
-	(*Keep)(nil),          // 18: tess.queue.v1.Keep
-	(*RemoveDataset)(nil), // 19: tess.queue.v1.RemoveDataset
-	(*Unblock)(nil),       // 20: tess.queue.v1.Unblock
-	(*Sweep)(nil),         // 21: tess.queue.v1.Sweep
-	(*Restored)(nil),      // 22: tess.queue.v1.Restored
-	(*Counters)(nil),      // 23: tess.queue.v1.Counters
-	(*Keyed)(nil),         // 24: tess.queue.v1.Keyed
-	(*Account)(nil),       // 25: tess.queue.v1.Account
-	nil,                   // 26: tess.queue.v1.Plan.LabelsEntry
-	nil,                   // 27: tess.queue.v1.Plan.EnvEntry
-	(*api.Report)(nil),    // 28: tess.v1.Report
-	(*api.AttemptID)(nil), // 29: tess.v1.AttemptID
-	(*api.Attempt)(nil),   // 30: tess.v1.Attempt
-	(*api.Resources)(nil), // 31: tess.v1.Resources
-	(*api.Needs)(nil),     // 32: tess.v1.Needs
-	(*api.TaskSpec)(nil),  // 33: tess.v1.TaskSpec
-	(api.Outcome)(0),      // 34: tess.v1.Outcome
-	(*api.File)(nil),      // 35: tess.v1.File
+	(*Trim)(nil),          // 4: tess.queue.v1.Trim
+	(*Fail)(nil),          // 5: tess.queue.v1.Fail
+	(*Lent)(nil),          // 6: tess.queue.v1.Lent
+	(*Run)(nil),           // 7: tess.queue.v1.Run
+	(*Submit)(nil),        // 8: tess.queue.v1.Submit
+	(*Page)(nil),          // 9: tess.queue.v1.Page
+	(*Seal)(nil),          // 10: tess.queue.v1.Seal
+	(*Plan)(nil),          // 11: tess.queue.v1.Plan
+	(*Info)(nil),          // 12: tess.queue.v1.Info
+	(*Progress)(nil),      // 13: tess.queue.v1.Progress
+	(*Cause)(nil),         // 14: tess.queue.v1.Cause
+	(*History)(nil),       // 15: tess.queue.v1.History
+	(*PieceState)(nil),    // 16: tess.queue.v1.PieceState
+	(*Control)(nil),       // 17: tess.queue.v1.Control
+	(*Reserve)(nil),       // 18: tess.queue.v1.Reserve
+	(*Reservation)(nil),   // 19: tess.queue.v1.Reservation
+	(*Keep)(nil),          // 20: tess.queue.v1.Keep
+	(*RemoveDataset)(nil), // 21: tess.queue.v1.RemoveDataset
+	(*Unblock)(nil),       // 22: tess.queue.v1.Unblock
+	(*Sweep)(nil),         // 23: tess.queue.v1.Sweep
+	(*Restored)(nil),      // 24: tess.queue.v1.Restored
+	(*Counters)(nil),      // 25: tess.queue.v1.Counters
+	(*Keyed)(nil),         // 26: tess.queue.v1.Keyed
+	(*Account)(nil),       // 27: tess.queue.v1.Account
+	nil,                   // 28: tess.queue.v1.Plan.LabelsEntry
+	nil,                   // 29: tess.queue.v1.Plan.EnvEntry
+	(*api.Report)(nil),    // 30: tess.v1.Report
+	(*api.AttemptID)(nil), // 31: tess.v1.AttemptID
+	(*api.Attempt)(nil),   // 32: tess.v1.Attempt
+	(*api.Resources)(nil), // 33: tess.v1.Resources
+	(*api.Needs)(nil),     // 34: tess.v1.Needs
+	(*api.TaskSpec)(nil),  // 35: tess.v1.TaskSpec
+	(api.Outcome)(0),      // 36: tess.v1.Outcome
+	(*api.Part)(nil),      // 37: tess.v1.Part
+	(*api.File)(nil),      // 38: tess.v1.File
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	2,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
-	7,  // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
-	15, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
-	16, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
-	18, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
-	20, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
-	21, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	22, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
-	19, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
-	18, // 9: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,  // 10: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	6,  // 11: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	28, // 12: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	29, // 13: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	4,  // 14: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	5,  // 15: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	30, // 16: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	31, // 17: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	11, // 18: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	8,  // 19: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	9,  // 20: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	32, // 21: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	26, // 22: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	27, // 23: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	33, // 24: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	13, // 25: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	34, // 26: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	6,  // 27: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	13, // 28: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	0,  // 29: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	35, // 30: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	8,  // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
+	17, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
+	18, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
+	20, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
+	22, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
+	23, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
+	24, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	21, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
+	2,  // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
+	20, // 10: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,  // 11: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	7,  // 12: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	30, // 13: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	31, // 14: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	5,  // 15: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	6,  // 16: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	4,  // 17: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	31, // 18: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	32, // 19: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	33, // 20: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	12, // 21: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	9,  // 22: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	10, // 23: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	34, // 24: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	28, // 25: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	29, // 26: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	35, // 27: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	14, // 28: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	36, // 29: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	7,  // 30: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	14, // 31: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	16, // 32: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	37, // 33: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	15, // 34: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 35: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	38, // 36: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	37, // [37:37] is the sub-list for method output_type
+	37, // [37:37] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -2663,6 +2858,7 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_Sweep)(nil),
 		(*Command_Restored)(nil),
 		(*Command_RemoveDataset)(nil),
+		(*Command_PieceBatch)(nil),
 		(*Command_Abandon)(nil),
 	}
 	type x struct{}
@@ -2671,7 +2867,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
