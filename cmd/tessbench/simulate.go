@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"runtime"
 	"slices"
@@ -113,7 +114,7 @@ func printSample(w io.Writer, s virtual.Sample) {
 // printSimulations prints each figure's median over the seeds, and its worst.
 func printSimulations(w io.Writer, rows [][]simulation) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "scenario\tpolicy\tfinished\tfinish/bound\tstalled %\tinbound/read %\trefetch\tsmall task s\tplanner CPU s")
+	fmt.Fprintln(table, "scenario\tpolicy\tfinished\tfinish/bound\tstalled %\tinbound/read %\trefetch\tsmall task s\tmedium/fair\tlarge/fair\tplanner CPU s")
 	for _, row := range rows {
 		figure := func(format string, of func(*virtual.Result) float64) string {
 			var values []float64
@@ -129,13 +130,20 @@ func printSimulations(w io.Writer, rows [][]simulation) error {
 				finished++
 			}
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d/%d\t%s\t%s\t%s\t%s\t%s\t%s\n", row[0].Scenario, row[0].Policy, finished, len(row),
+		fmt.Fprintf(table, "%s\t%s\t%d/%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", row[0].Scenario, row[0].Policy, finished, len(row),
 			figure("%.3f", func(r *virtual.Result) float64 { return r.OverBound }),
 			figure("%.2f", func(r *virtual.Result) float64 { return 100 * r.StalledShare }),
 			figure("%.2f", func(r *virtual.Result) float64 { return 100 * r.InboundShare }),
 			figure("%.3f", func(r *virtual.Result) float64 { return r.WorstRefetch }),
 			figure("%.1f", func(r *virtual.Result) float64 { return r.SmallExtraS }),
+			figure("%.2f", func(r *virtual.Result) float64 { return r.Turnaround.Medium.OverIdeal.P50 }),
+			figure("%.2f", func(r *virtual.Result) float64 { return r.Turnaround.Large.OverIdeal.P50 }),
 			figure("%.1f", func(r *virtual.Result) float64 { return r.PlannerCPUS }))
+	}
+	for _, row := range rows {
+		if out := row[0].LeftOut; len(out) > 0 {
+			fmt.Fprintf(table, "%s has events that the model leaves out: %s\n", row[0].Scenario, strings.Join(slices.Sorted(maps.Keys(out)), ", "))
+		}
 	}
 	return table.Flush()
 }

@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"slices"
 
+	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/data/blockstore"
 	realcache "example.org/tess/internal/data/cache"
@@ -13,8 +14,11 @@ import (
 // A cache holds the files of its region that it owns, and evicts them whole.
 type cache struct {
 	name   string
+	region *region
+	up     bool
 	size   int64
 	used   float64
+	disk   []*replica                     // what it had when it stopped
 	byRank [schedule.Pinned + 1]list.List // least recently used first
 }
 
@@ -36,23 +40,87 @@ type replica struct {
 }
 
 func (r *region) owner(file uint64) *cache {
-	return content.Rendezvous(file, r.caches, func(c *cache) (string, int64) { return c.name, c.size })[0]
+	candidates := r.up
+	if len(candidates) == 0 {
+		candidates = r.caches
+	}
+	return content.Rendezvous(file, candidates, func(c *cache) (string, int64) { return c.name, c.size })[0]
 }
 
 // Owner implements schedule.Source.
 func (w *world) Owner(file uint64, region string) string { return w.byName[region].owner(file).name }
 
-// declare tells the scheduler of r's caches and all that they hold.
-func (w *world) declare(r *region) {
-	for _, c := range r.caches {
-		w.sched.AddCache(c.name, r.name)
-		w.sched.SetTraffic(c.name, c.traffic())
-		for rank := range c.byRank {
-			for e := c.byRank[rank].Front(); e != nil; e = e.Next() {
-				held := e.Value.(*replica)
-				w.sched.SetWarmth(c.name, uint64(held.file), held.parts)
-			}
+// each calls fn for all that c holds, which fn may remove.
+func (c *cache) each(fn func(*replica)) {
+	for rank := range c.byRank {
+		for e := c.byRank[rank].Front(); e != nil; {
+			held := e.Value.(*replica)
+			e = e.Next()
+			fn(held)
 		}
+	}
+}
+
+// startCache tells the scheduler of c, and of the files on its disk that no other cache has taken over.
+func (w *world) startCache(c *cache) {
+	r := c.region
+	if len(r.up) == 0 && r.busy == 0 {
+		r.joined = w.now
+	}
+	c.up, r.up, r.staging = true, append(r.up, c), nil
+	w.sched.AddCache(c.name, r.name)
+	w.sched.SetTraffic(c.name, c.traffic())
+	for _, old := range c.disk {
+		if r.copies[old.file] == nil {
+			r.add(old.file, c)
+		}
+		if r.copies[old.file].cache.up {
+			w.store(r, old.file, old.parts)
+		}
+	}
+	c.disk = nil
+	for _, other := range r.caches {
+		if !other.up {
+			w.vacate(other)
+		}
+	}
+}
+
+func (w *world) stopCache(c *cache) {
+	r := c.region
+	c.up, r.up, r.staging = false, slices.DeleteFunc(r.up, func(o *cache) bool { return o == c }), nil
+	w.sched.RemoveCache(c.name)
+	w.vacate(c)
+}
+
+// vacate sends the readers of a cache that is down to the files' next owners.
+func (w *world) vacate(c *cache) {
+	r := c.region
+	var waiting []*attempt
+	c.each(func(held *replica) {
+		if held.parts != 0 {
+			c.disk = append(c.disk, held)
+		}
+		waiting, r.backlog = append(waiting, held.waiting...), r.backlog-w.files[held.file].bytes(held.asked)
+		c.byRank[held.rank].Remove(held.elem)
+		delete(r.copies, held.file)
+	})
+	c.used = 0
+	r.demand = slices.DeleteFunc(r.demand, func(t transfer) bool { return r.copies[t.file] == nil })
+	for _, a := range waiting {
+		w.advance(a)
+	}
+}
+
+func (w *world) moveCache(c *cache, m scenario.Move) {
+	switch {
+	case m.Action == scenario.Join && !c.up:
+		w.startCache(c)
+	case m.Stops() && m.Action != scenario.Reclaim && c.up:
+		w.stopCache(c)
+	}
+	if m.Action == scenario.Wipe {
+		c.disk = nil
 	}
 }
 
@@ -63,7 +131,11 @@ func (r *region) touch(id int32) *replica {
 		c.cache.byRank[c.rank].MoveToBack(c.elem)
 		return c
 	}
-	c = &replica{file: id, cache: r.owner(uint64(id)), rank: schedule.Ordinary}
+	return r.add(id, r.owner(uint64(id)))
+}
+
+func (r *region) add(id int32, owner *cache) *replica {
+	c := &replica{file: id, cache: owner, rank: schedule.Ordinary}
 	if rank, ok := r.ranks[id]; ok {
 		c.rank = rank
 	}

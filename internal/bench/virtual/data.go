@@ -32,9 +32,9 @@ func (f *file) parts(offset, length int64) uint64 {
 // A region is some caches behind one link. Readers' misses cross the link in order, before any staging.
 type region struct {
 	name     string
-	online   bool
 	rate     float64
 	caches   []*cache
+	up       []*cache
 	copies   map[int32]*replica
 	ranks    map[int32]schedule.Rank
 	seen     map[int32]uint64 // parts ever fetched from an origin
@@ -67,28 +67,34 @@ func (w *world) loadData() {
 	for _, f := range w.Files {
 		w.files = append(w.files, file{f.Size, origins[f.Origin]})
 	}
-	w.byName = map[string]*region{}
+	w.byName, w.caches = map[string]*region{}, map[string]*cache{}
 	for _, r := range w.Regions {
 		reg := &region{
-			name: r.Name, online: r.OnlineAtStart, rate: r.LinkBytesPerS,
+			name: r.Name, rate: r.LinkBytesPerS,
 			copies: map[int32]*replica{}, ranks: map[int32]schedule.Rank{}, seen: map[int32]uint64{},
 		}
 		for _, n := range r.CacheNodes {
-			reg.caches = append(reg.caches, &cache{name: n.Name, size: n.Bytes})
+			w.caches[n.Name] = &cache{name: n.Name, region: reg, size: n.Bytes}
+			reg.caches = append(reg.caches, w.caches[n.Name])
 		}
 		w.regions, w.byName[r.Name] = append(w.regions, reg), reg
 	}
 }
 
 func (w *world) warmCaches() {
-	for _, r := range w.regions {
-		if r.online {
-			w.declare(r)
-		}
-	}
 	index := w.FileIndex()
 	for _, warm := range w.Warm {
 		w.store(w.byName[warm.Region], int32(index[warm.File]), schedule.Whole)
+	}
+	for i, r := range w.regions {
+		for _, c := range r.caches {
+			w.vacate(c)
+		}
+		for _, c := range r.caches {
+			if w.Regions[i].OnlineAtStart {
+				w.startCache(c)
+			}
+		}
 	}
 }
 
@@ -115,7 +121,7 @@ func (w *world) flow() {
 	w.turn++
 	for i := range w.regions {
 		r := w.regions[(i+w.turn)%len(w.regions)]
-		if !r.online {
+		if len(r.up) == 0 {
 			continue
 		}
 		before := r.fetched
@@ -125,15 +131,15 @@ func (w *world) flow() {
 			budget = w.carry(r, &r.staging, budget)
 		}
 		r.busy += w.step - budget/r.rate
-		traffic := r.caches[0].traffic() // the first accounts for the whole link
+		traffic := r.up[0].traffic() // the first accounts for the whole link
 		traffic.Fetched, traffic.Backlog = int64(r.fetched-before), int64(max(r.backlog, 0))
-		w.sched.SetTraffic(r.caches[0].name, traffic)
+		w.sched.SetTraffic(r.up[0].name, traffic)
 	}
 }
 
 // holds reports whether r, which may be nil, can send the parts to another region.
 func (r *region) holds(id int32, parts uint64) bool {
-	return r != nil && r.online && r.copies[id] != nil && parts&^r.copies[id].parts == 0
+	return r != nil && r.copies[id] != nil && parts&^r.copies[id].parts == 0
 }
 
 // carry spends the link's budget on a queue of transfers, and returns what is left of it.
@@ -177,20 +183,4 @@ func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
 		}
 	}
 	return budget
-}
-
-// moveCache applies an event to a whole region's cache or link.
-func (w *world) moveCache(r *region, m scenario.Move) {
-	switch {
-	case m.Action == scenario.Throttle:
-		r.rate *= m.Factor
-	case m.Action == scenario.Join && !r.online:
-		r.online, r.joined = true, w.now
-		w.declare(r)
-	case m.Stops() && m.Action != scenario.Reclaim:
-		r.online, r.staging = false, nil
-		for _, c := range r.caches {
-			w.sched.RemoveCache(c.name)
-		}
-	}
 }

@@ -8,10 +8,16 @@ import (
 )
 
 func (w *world) move(m scenario.Move) {
-	if m.Kind == scenario.KindRegion {
-		w.moveCache(w.byName[m.Target], m)
+	if m.Action == scenario.Throttle && m.Kind == scenario.KindRegion {
+		w.byName[m.Target].rate *= m.Factor
+	}
+	if !modelled(m.Event) && !m.AfterNotice {
+		w.leftOut[m.Action+" "+m.Kind]++
 	}
 	for _, name := range m.Nodes {
+		if c := w.caches[name]; c != nil {
+			w.moveCache(c, m)
+		}
 		p := w.pilots[name]
 		switch {
 		case p == nil || (p.id == 0) != (m.Action == scenario.Join):
@@ -26,6 +32,17 @@ func (w *world) move(m scenario.Move) {
 			w.silence(p, m.Action == scenario.Pause, m.DurationS)
 		}
 	}
+}
+
+// modelled reports whether all of an event's effect is in the model.
+func modelled(e scenario.Event) bool {
+	switch e.Kind {
+	case scenario.KindPilot, scenario.KindSite:
+		return e.Action != scenario.Corrupt
+	case scenario.KindCache, scenario.KindRegion:
+		return e.Stops() && e.Action != scenario.Rollback || e.Action == scenario.Join || e.Action == scenario.Throttle
+	}
+	return e.Action == scenario.Join
 }
 
 func (w *world) join(p *pilot) {
@@ -68,13 +85,17 @@ func (w *world) interrupt(a *attempt, save bool) {
 	w.become(a, over)
 	j := a.job
 	kept := a.from
-	if j.Checkpoints && j.Tag != scenario.TagFails {
-		if kept = a.done; !save {
-			kept = a.from + math.Floor((a.done-a.from)/w.CheckpointIntervalS)*w.CheckpointIntervalS
-		}
-		if kept > 0 {
-			j.saved, j.savedIn = min(kept, j.ComputeS*0.999), a.pilot.region.name
-		}
+	switch {
+	case j.Divisible():
+		kept = max(kept, a.steps.begin(a.steps.at(a.done)))
+	case !j.Checkpoints || j.Tag == scenario.TagFails:
+	case save:
+		kept = a.done
+	default:
+		kept += math.Floor((a.done-a.from)/w.CheckpointIntervalS) * w.CheckpointIntervalS
+	}
+	if kept > 0 {
+		j.saved, j.savedIn = min(kept, j.ComputeS*0.999), a.pilot.region.name
 	}
 	w.redone += (a.done - kept) * float64(j.Cores)
 }

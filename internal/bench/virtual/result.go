@@ -27,6 +27,9 @@ type Result struct {
 		Idle      float64 `json:"idle"`
 		Redone    float64 `json:"redone"`
 	} `json:"slot_s"`
+	Turnaround scenario.Turnarounds `json:"turnaround"`
+	// LeftOut counts the events whose effect the model lacks, by action and kind.
+	LeftOut map[string]int `json:"left_out,omitempty"`
 	// LinkBusy is the share of the time, from its region's joining to the lower bound, that each link was in use.
 	LinkBusy  map[string]float64 `json:"link_busy"`
 	WorkShare map[string]float64 `json:"work_share"`
@@ -58,6 +61,7 @@ type tally struct {
 	work, pinnedEvicted   float64
 	last, most            float64 // when the last commit came, and that of nine tenths of the work
 	smallExtra            []float64
+	leftOut               map[string]int
 	userWork              map[string]float64
 	linkBusy              map[string]float64
 	lastBusy              []float64
@@ -112,12 +116,13 @@ func (w *world) commit(j *job, r *region) {
 }
 
 func (w *world) taskEnded(t *task) {
+	t.endedS = w.now
 	if w.Jobs[t.Jobs[0]].Tag != scenario.TagSmall {
 		return
 	}
 	var longest float64
 	for _, at := range t.Jobs {
-		longest = max(longest, w.Jobs[at].ComputeS)
+		longest = max(longest, w.Jobs[at].LengthS(w.sizes))
 	}
 	w.smallExtra = append(w.smallExtra, w.now-t.SubmitS-longest)
 }
@@ -140,11 +145,15 @@ func (w *world) result() *Result {
 		r.WorstRefetch = max(r.WorstRefetch, reg.fromOrigins/max(reg.distinct, 1))
 		r.WorkShare[reg.name] = reg.work / max(w.work, 1)
 	}
+	ended := make([]float64, len(w.tasks))
 	for i := range w.tasks {
 		if w.tasks[i].left > 0 {
 			w.taskEnded(&w.tasks[i])
 		}
+		ended[i] = w.tasks[i].endedS
 	}
+	r.LeftOut, r.Turnaround = w.leftOut, w.Turnarounds(ended)
+	r.Turnaround.Tasks = nil
 	if n := len(w.smallExtra); n > 0 {
 		slices.Sort(w.smallExtra)
 		r.SmallExtraS = w.smallExtra[int(math.Ceil(0.99*float64(n)))-1]

@@ -1,7 +1,7 @@
 // Package virtual runs a scenario against the real schedule package in virtual time.
 //
 // Everything else is a model: a region is some caches behind one link, control messages take a fixed
-// time, and of the faults only those of pilots and of a region's cache and link have any effect.
+// time, and of the faults only those of pilots, of links' rates, and caches' stopping and starting have any effect.
 // It ranks policies in seconds and reaches sizes that no replay can; a replay has the last word.
 package virtual
 
@@ -43,6 +43,8 @@ type world struct {
 	files   []file
 	regions []*region
 	byName  map[string]*region
+	caches  map[string]*cache
+	sizes   scenario.Sizes
 	pilots  map[string]*pilot
 	living  map[uint64]*pilot // by incarnation
 	born    uint64
@@ -57,7 +59,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 		o.Latency = 0.05
 	}
 	w := &world{Scenario: s, Options: o, lease: s.LeaseS(), step: s.MeanComputeS() / stepsPerJob, living: map[uint64]*pilot{}}
-	w.userWork = map[string]float64{}
+	w.userWork, w.leftOut, w.sizes = map[string]float64{}, map[string]int{}, s.Sizes()
 	w.loadData()
 	w.loadWork()
 

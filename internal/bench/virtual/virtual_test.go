@@ -1,11 +1,14 @@
 package virtual
 
 import (
+	"maps"
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.org/tess/internal/bench/generate"
+	"example.org/tess/internal/bench/scenario"
 )
 
 func run(t *testing.T, name, policy string) *Result {
@@ -44,5 +47,28 @@ func TestPlanningBeatsWarmFirstAndRepeatsExactly(t *testing.T) {
 	}
 	if again := run(t, "stampede", "planned"); !reflect.DeepEqual(planned, again) {
 		t.Errorf("a second run gave %+v, not %+v", again, planned)
+	}
+}
+
+func TestARegionWhoseCachesJoinOneByOneDoesItsShare(t *testing.T) {
+	t.Parallel()
+	s, err := generate.Generate("stampede", 1, generate.Options{Scale: 0.1, Divisible: 0.5})
+	if err != nil {
+		t.Fatal(err)
+	}
+	at := slices.IndexFunc(s.Events, func(e scenario.Event) bool { return e.Kind == scenario.KindRegion })
+	join := s.Events[at]
+	s.Events[at].Kind, s.Events[at].Target = scenario.KindRelay, scenario.RelayName(join.Target, 0)
+	for i, c := range s.Regions[0].CacheNodes {
+		s.Events = append(s.Events, scenario.Event{TimeS: join.TimeS + float64(i), Action: scenario.Join, Kind: scenario.KindCache, Target: c.Name})
+	}
+	s.Events = append(s.Events, scenario.Event{TimeS: 50, Action: scenario.Kill, Kind: scenario.KindStore, Target: scenario.StoreName(0)})
+	s.SortEvents()
+	r, err := Run(t.Context(), s, Options{})
+	if err != nil {
+		t.Fatal(err)
+	}
+	if !r.Finished || r.WorkShare[join.Target] < 0.1 || !maps.Equal(r.LeftOut, map[string]int{"kill store": 1}) {
+		t.Errorf("%+v", r)
 	}
 }

@@ -12,8 +12,9 @@ const tries = 3
 
 type task struct {
 	scenario.Task
-	spec schedule.Task
-	left int
+	spec   schedule.Task
+	left   int
+	endedS float64
 }
 
 type job struct {
@@ -41,6 +42,7 @@ type attempt struct {
 	job      *job
 	id       schedule.AttemptID
 	pilot    *pilot
+	steps    steps // if the job is divisible
 	state    state
 	since    float64 // in that state
 	from     float64 // seconds of compute behind it when it started
@@ -82,7 +84,7 @@ func (w *world) loadWork() {
 				w.left++
 			}
 		}
-		w.tasks = append(w.tasks, task{t, spec, len(t.Jobs)})
+		w.tasks = append(w.tasks, task{Task: t, spec: spec, left: len(t.Jobs)})
 		w.at(t.SubmitS, func() { w.sched.OpenTask(spec) })
 	}
 	sites := map[string]scenario.Site{}
@@ -115,7 +117,7 @@ func (w *world) Origin(file uint64) string { return w.Files[file].Origin }
 
 // spec is all that the scheduler is told of a job.
 func (w *world) spec(j *job) schedule.Job {
-	spec := schedule.Job{ID: j.id, Needs: needs(j.Job), Estimate: j.EstimateS, Saves: j.Checkpoints, Resume: j.savedIn, Done: j.saved, Avoid: j.failed,
+	spec := schedule.Job{ID: j.id, Needs: needs(j.Job), Estimate: j.EstimateS, Saves: j.Saves(), Resume: j.savedIn, Done: j.saved, Avoid: j.failed,
 		Displaced: j.displaced}
 	for _, f := range j.inputs {
 		spec.Inputs = append(spec.Inputs, schedule.Input{File: uint64(f), Size: w.files[f].size})
@@ -127,6 +129,9 @@ func (w *world) bind(b schedule.Binding) {
 	j, p := &w.jobs[w.tasks[b.ID.Task].Jobs[b.ID.Job]], w.living[b.Pilot]
 	j.waiting = false
 	a := &attempt{job: j, id: b.ID, pilot: p, from: j.saved, done: j.saved, since: w.now}
+	if j.Divisible() {
+		a.steps = w.stepsOf(j)
+	}
 	p.attempts = append(p.attempts, a)
 	w.cores[starting] += j.Cores
 	if p.id != b.Pilot { // it has died, which the leader has yet to learn
@@ -142,7 +147,7 @@ func (w *world) bind(b schedule.Binding) {
 		start += w.leaveS()
 	}
 	w.after(start, func() { w.advance(a) })
-	if j.Checkpoints {
+	if j.Checkpoints && !j.Divisible() {
 		w.after(start+w.CheckpointIntervalS+w.lease/6, func() {
 			if a.state != over {
 				w.sched.SetMovable(a.id, 0, w.CheckpointBytes)
@@ -220,6 +225,9 @@ func (w *world) read(a *attempt) float64 {
 	streams := w.tasks[a.id.Task].spec.Streams
 	if j.Tag == scenario.TagFails && streams {
 		return j.ComputeS
+	}
+	if j.Divisible() {
+		return w.readSteps(a, streams)
 	}
 	if !streams {
 		for ; a.fetching < len(j.inputs); a.fetching++ {
