@@ -706,21 +706,24 @@ func (x *Stored) GetReceipts() []string {
 
 // Program says how a job runs.
 type Program struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Command       []string               `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"` // with placeholders
-	Env           map[string]string      `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Outputs       []string               `protobuf:"bytes,3,rep,name=outputs,proto3" json:"outputs,omitempty"` // globs
-	Stream        bool                   `protobuf:"varint,4,opt,name=stream,proto3" json:"stream,omitempty"`
-	Slices        uint32                 `protobuf:"varint,5,opt,name=slices,proto3" json:"slices,omitempty"`
-	Merge         []string               `protobuf:"bytes,6,rep,name=merge,proto3" json:"merge,omitempty"` // already split into words
-	KeepSteps     bool                   `protobuf:"varint,7,opt,name=keep_steps,json=keepSteps,proto3" json:"keep_steps,omitempty"`
-	Checkpoint    string                 `protobuf:"bytes,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	SaveEveryS    float64                `protobuf:"fixed64,9,opt,name=save_every_s,json=saveEveryS,proto3" json:"save_every_s,omitempty"`
-	ImagePath     string                 `protobuf:"bytes,12,opt,name=image_path,json=imagePath,proto3" json:"image_path,omitempty"`    // an image that is already on the machine, under /cvmfs
-	SaveSignal    string                 `protobuf:"bytes,13,opt,name=save_signal,json=saveSignal,proto3" json:"save_signal,omitempty"` // HUP, INT, USR1 or USR2: asks for a save at each interval, without an exit
-	Result        string                 `protobuf:"bytes,14,opt,name=result,proto3" json:"result,omitempty"`                           // of a job in a merge's tree: fills {output}, and no sent file may pass for it
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Command        []string               `protobuf:"bytes,1,rep,name=command,proto3" json:"command,omitempty"` // with placeholders
+	Env            map[string]string      `protobuf:"bytes,2,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Outputs        []string               `protobuf:"bytes,3,rep,name=outputs,proto3" json:"outputs,omitempty"` // globs
+	Stream         bool                   `protobuf:"varint,4,opt,name=stream,proto3" json:"stream,omitempty"`
+	Slices         uint32                 `protobuf:"varint,5,opt,name=slices,proto3" json:"slices,omitempty"`
+	Merge          []string               `protobuf:"bytes,6,rep,name=merge,proto3" json:"merge,omitempty"` // already split into words
+	KeepSteps      bool                   `protobuf:"varint,7,opt,name=keep_steps,json=keepSteps,proto3" json:"keep_steps,omitempty"`
+	Checkpoint     string                 `protobuf:"bytes,8,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	SaveEveryS     float64                `protobuf:"fixed64,9,opt,name=save_every_s,json=saveEveryS,proto3" json:"save_every_s,omitempty"`
+	ImagePath      string                 `protobuf:"bytes,12,opt,name=image_path,json=imagePath,proto3" json:"image_path,omitempty"`                   // an image that is already on the machine, under /cvmfs
+	SaveSignal     string                 `protobuf:"bytes,13,opt,name=save_signal,json=saveSignal,proto3" json:"save_signal,omitempty"`                // HUP, INT, USR1 or USR2: asks for a save at each interval, without an exit
+	Result         string                 `protobuf:"bytes,14,opt,name=result,proto3" json:"result,omitempty"`                                          // of a job in a merge's tree: fills {output}, and no sent file may pass for it
+	Entries        string                 `protobuf:"bytes,20,opt,name=entries,proto3" json:"entries,omitempty"`                                        // a tree in each input: a run of the program covers some of its entries, {first} up to {last}
+	EntriesPerStep uint64                 `protobuf:"varint,21,opt,name=entries_per_step,json=entriesPerStep,proto3" json:"entries_per_step,omitempty"` // 0 has the pilot size each run to about save_every_s
+	StayUp         bool                   `protobuf:"varint,22,opt,name=stay_up,json=stayUp,proto3" json:"stay_up,omitempty"`                           // the program is started once, and asks for one step after another
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Program) Reset() {
@@ -835,6 +838,27 @@ func (x *Program) GetResult() string {
 		return x.Result
 	}
 	return ""
+}
+
+func (x *Program) GetEntries() string {
+	if x != nil {
+		return x.Entries
+	}
+	return ""
+}
+
+func (x *Program) GetEntriesPerStep() uint64 {
+	if x != nil {
+		return x.EntriesPerStep
+	}
+	return 0
+}
+
+func (x *Program) GetStayUp() bool {
+	if x != nil {
+		return x.StayUp
+	}
+	return false
 }
 
 // Claims is the signed content of every token.
@@ -1041,7 +1065,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12#\n" +
 	"\rmanifest_hash\x18\x02 \x01(\fR\fmanifestHash\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1a\n" +
-	"\breceipts\x18\x04 \x03(\tR\breceipts\"\xa1\x03\n" +
+	"\breceipts\x18\x04 \x03(\tR\breceipts\"\xfe\x03\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -1060,7 +1084,10 @@ const file_api_common_proto_rawDesc = "" +
 	"image_path\x18\f \x01(\tR\timagePath\x12\x1f\n" +
 	"\vsave_signal\x18\r \x01(\tR\n" +
 	"saveSignal\x12\x16\n" +
-	"\x06result\x18\x0e \x01(\tR\x06result\x1a6\n" +
+	"\x06result\x18\x0e \x01(\tR\x06result\x12\x18\n" +
+	"\aentries\x18\x14 \x01(\tR\aentries\x12(\n" +
+	"\x10entries_per_step\x18\x15 \x01(\x04R\x0eentriesPerStep\x12\x17\n" +
+	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x90\x04\n" +

@@ -9,6 +9,16 @@ import (
 // MaxPieces is how many pieces a job may be cut into. The log's record of a job grows with them.
 const MaxPieces = 256
 
+// EntrySteps is how many steps share an input under --entries. Only a pilot knows a file's entries and
+// how long they take, so the steps are fine, and it joins adjacent ones into one run of the program.
+const EntrySteps = 10_000
+
+// EntriesTag is on the machines whose pilots know Program.entries and Program.stay_up.
+const EntriesTag = "tess=entries"
+
+// CannotSave is in the warning that a task gets when a reclaim would cost its jobs their whole run.
+const CannotSave = "cannot save"
+
 // Steps is how a job divides into runs of its program: by input if its command has {input}, and each of those by slice.
 // Steps count from 0. The queue, the scheduler and the pilot all count them here.
 type Steps struct {
@@ -33,7 +43,12 @@ func StepsOf(program *Program, args []string, sizes []int64) Steps {
 }
 
 // slicesOf is how many steps share an input of that size.
-func (p *Program) slicesOf(int64) int { return int(max(p.GetSlices(), 1)) }
+func (p *Program) slicesOf(int64) int {
+	if p.GetEntries() != "" {
+		return EntrySteps
+	}
+	return int(max(p.GetSlices(), 1))
+}
 
 // Count is the number of steps.
 func (s Steps) Count() int { return s.starts[len(s.starts)-1] }

@@ -84,6 +84,10 @@ func describeTask(out *table, task *api.ShowResponse) {
 	for _, sweep := range spec.GetEach() {
 		out.row("Each", sweep.GetName()+"="+strings.Join(sweep.GetValues(), ","))
 	}
+	out.pair("Entries", describeEntries(program))
+	if program.GetStayUp() {
+		out.row("Stays up", "from step to step")
+	}
 	if n := program.GetSlices(); n > 0 {
 		out.row("Slices", n)
 	}

@@ -59,13 +59,14 @@ A task has at most 10000000 jobs, and a job at most 10000 inputs, 10000 slices a
 			return showPlan(cmd, c, submission, *asJSON)
 		}
 		task, err := c.Submit(cmd.Context(), submission)
+		warnUnsaved(cmd, submission.Spec, task)
 		return announce(cmd, c, task, err, *wait)
 	})
 }
 
 // gatherTask combines the flags with the file, if one is named.
 func gatherTask(cmd *cobra.Command, given *taskOptions, taskFile, condorFile string) (_ client.Submission, err error) {
-	for _, name := range []string{"count", "files-per-job", "size-per-job", "max-jobs", "slices", "cores", "save-every"} {
+	for _, name := range []string{"count", "files-per-job", "size-per-job", "max-jobs", "slices", "entries-per-step", "cores", "save-every"} {
 		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "0" {
 			return client.Submission{}, fmt.Errorf("--%s must be more than 0", name)
 		}
@@ -101,6 +102,9 @@ var bracedWord = regexp.MustCompile(`\$?\{(\w{4,})\}`)
 // misspeltPlaceholders only warns, because braces also belong to shells, awk and Python.
 func misspeltPlaceholders(spec *api.TaskSpec) (doubts []string) {
 	known := []string{"input", "inputs", "job", "dataset", "slice", "slices", "output", "parts"}
+	if spec.GetProgram().GetEntries() != "" {
+		known = append(known, "first", "last")
+	}
 	for _, sweep := range spec.GetEach() {
 		known = append(known, sweep.GetName())
 	}
@@ -111,6 +115,8 @@ func misspeltPlaceholders(spec *api.TaskSpec) (doubts []string) {
 	for _, m := range bracedWord.FindAllStringSubmatch(command, -1) {
 		if near := textfile.Nearest(m[1], known); near != "" && m[0][0] != '$' && !slices.Contains(known, m[1]) {
 			doubts = append(doubts, fmt.Sprintf("%s is not filled in; did you mean {%s}?", m[0], near))
+		} else if (m[0] == "{first}" || m[0] == "{last}") && !slices.Contains(known, m[1]) {
+			doubts = append(doubts, m[0]+" is not filled in without --entries")
 		}
 	}
 	return doubts
@@ -142,7 +148,11 @@ func showPlan(cmd *cobra.Command, c *client.Client, s client.Submission, asJSON 
 		return printJSON(cmd.OutOrStdout(), plan)
 	}
 	out := newTable(cmd.OutOrStdout())
-	out.row("Split", counted(plan.GetJobs(), "job")+", "+counted(plan.GetSteps(), "step"))
+	if tree := s.Spec.GetProgram().GetEntries(); tree != "" {
+		out.row("Split", counted(plan.GetJobs(), "job")+", in ranges of the entries of "+tree)
+	} else {
+		out.row("Split", counted(plan.GetJobs(), "job")+", "+counted(plan.GetSteps(), "step"))
+	}
 	if plan.GetFiles() > 0 {
 		out.row("Inputs", fmt.Sprintf("%s, %s, of %s", counted(plan.GetFiles(), "file"), humanBytes(plan.GetBytes()), strings.Join(plan.GetDatasets(), ", ")))
 		out.row("Largest job", counted(plan.GetMostFiles(), "file")+", "+humanBytes(plan.GetMostBytes()))
@@ -155,6 +165,9 @@ func showPlan(cmd *cobra.Command, c *client.Client, s client.Submission, asJSON 
 		if warning != plan.GetReclaim() {
 			out.row("Warning", warning)
 		}
+	}
+	for _, way := range waysToDivide(cmd, s.Spec, plan.GetReclaim()) {
+		out.row("To limit that", way.condition+": "+way.command)
 	}
 	return out.flush()
 }

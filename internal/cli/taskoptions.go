@@ -49,6 +49,9 @@ type taskOptions struct {
 	Env         settings       `yaml:"env"`
 	Stream      bool           `yaml:"stream"`
 	Slices      uint32         `yaml:"slices"`
+	Entries     string         `yaml:"entries"`
+	PerStep     uint64         `yaml:"entries-per-step"`
+	StayUp      bool           `yaml:"stay-up"`
 	Merge       words          `yaml:"merge"`
 	KeepSteps   bool           `yaml:"keep-steps"`
 	Checkpoint  string         `yaml:"checkpoint"`
@@ -108,10 +111,13 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.Var(&o.Output, "output", "keep the files that match this `GLOB`, and fail if there are none; may repeat")
 	f.BoolVar(&o.Stream, "stream", false, "give inputs as URLs that fetch only what is read, not as paths")
 	f.Uint32Var(&o.Slices, "slices", 0, "run the program `N` times where it would run once, with {slice} and {slices}")
+	f.StringVar(&o.Entries, "entries", "", "make steps of ranges of this `TREE`'s entries in each ROOT file, from {first} up to but excluding {last}")
+	f.Uint64Var(&o.PerStep, "entries-per-step", 0, fmt.Sprintf("give each range `N` entries, in at most %d ranges a file (default: as many as last about --save-every)", api.EntrySteps))
+	f.BoolVar(&o.StayUp, "stay-up", false, "start the program once, and let it ask for one step after another, as tess.steps() does in Python")
 	f.Var(&o.Merge, "merge", "join the steps' outputs with this `CMD`, run once for each output, with {output} and {parts}")
 	f.BoolVar(&o.KeepSteps, "keep-steps", false, "keep each step's outputs in step-K/ instead of merging them")
 	f.StringVar(&o.Checkpoint, "checkpoint", "", "on SIGTERM the program saves its state at this `PATH` and exits 85, and is started again")
-	f.Var(&o.SaveEvery, "save-every", "the `TIME` between checkpoints (default 5m)")
+	f.Var(&o.SaveEvery, "save-every", "the `TIME` between checkpoints, or of a step of --entries (default 5m)")
 	f.StringVar(&o.SaveSignal, "save-signal", "", "at each interval send `SIG` (HUP, INT, USR1 or USR2) instead; the program renames a new file onto the checkpoint and runs on")
 	f.BoolVar(&o.NoHold, "no-hold", false, "do not hold the task when its first jobs all fail alike")
 	f.BoolVar(&o.Private, "private", false, "hide the task and its outputs from your groups")
@@ -162,6 +168,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 		Program: &api.Program{
 			Command: o.Command, Env: env, Outputs: o.Output, Stream: o.Stream, Slices: o.Slices, Merge: o.Merge,
 			KeepSteps: o.KeepSteps, Checkpoint: o.Checkpoint, SaveEveryS: o.SaveEvery.Std().Seconds(),
+			Entries: o.Entries, EntriesPerStep: o.PerStep, StayUp: o.StayUp,
 			SaveSignal: strings.TrimPrefix(strings.ToUpper(o.SaveSignal), "SIG"),
 		},
 	}

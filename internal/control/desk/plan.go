@@ -59,7 +59,7 @@ func (r *risk) sentence() string {
 	if r.unsaved < r.jobs {
 		who = fmt.Sprintf("%d of these jobs", r.unsaved)
 	}
-	return fmt.Sprintf("%s cannot save, so a reclaim costs a job %s; --checkpoint, --slices or several files with {input} would limit that", who, cost)
+	return fmt.Sprintf("%s %s, so a reclaim costs a job %s; --entries, --slices, --checkpoint or several files with {input} would limit that", who, api.CannotSave, cost)
 }
 
 // warnings leaves out jobs that are known to be shorter than a save's interval: saving would gain them nothing.

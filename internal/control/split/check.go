@@ -59,10 +59,13 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 		return nil, invalid("the command, environment and sweeps take %s, and the limit is %s: send them as a file",
 			units.Size(size).Human(), units.Size(maxSpecBytes).Human())
 	}
-	err := cmp.Or(checkSource(spec), checkProgram(spec.GetProgram()), CheckNeeds(spec.GetNeeds()), checkSweeps(spec))
+	err := cmp.Or(checkSource(spec), checkProgram(spec.GetProgram()), checkEntries(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec))
 	frozen.Needs = withDefaults(frozen.GetNeeds())
 	if (spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "") && !slices.Contains(frozen.GetNeeds().GetTags(), queue.ImageTag) {
 		frozen.Needs.Tags = append(frozen.Needs.Tags, queue.ImageTag)
+	}
+	if p := spec.GetProgram(); (p.GetEntries() != "" || p.GetStayUp()) && !slices.Contains(frozen.GetNeeds().GetTags(), api.EntriesTag) {
+		frozen.Needs.Tags = append(frozen.Needs.Tags, api.EntriesTag)
 	}
 	return frozen, err
 }
@@ -214,6 +217,12 @@ func checkJob(p *api.Program, args []string, inputs int) error {
 		return invalid("the command has {input}, and the job has no inputs")
 	case inputs > MaxJobInputs:
 		return invalid("a job would have more than %d inputs: split the task finer", MaxJobInputs)
+	case p.GetEntries() != "" && !one:
+		return invalid("--entries needs {input} in the command: each step reads a range of one file")
+	case p.GetEntries() != "" && !p.GetStayUp() && (!has("{first}") || !has("{last}")):
+		return invalid("the command must use {first} and {last}, or every step of --entries would read the same entries")
+	case p.GetEntries() != "" && len(p.GetOutputs()) > 0 && len(p.GetMerge()) == 0 && !p.GetKeepSteps():
+		return invalid("with --entries each range writes its outputs: add --merge CMD to combine them, or --keep-steps")
 	case p.GetSlices() > 0 && !has("{slice}"):
 		return invalid("the command does not use {slice}, so every one of --slices would do the same")
 	case p.GetSlices() == 0 && has("{slice}"):

@@ -151,7 +151,7 @@ func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api
 func (f *Factory) machine() *api.Machine {
 	p, seen := f.cfg.Pilot, f.largest.GetTotal()
 	return &api.Machine{
-		Tags: f.largest.Widened(&api.Machine{Tags: f.cfg.tags}).GetTags(), Reclaimable: p.Reclaimable,
+		Tags: f.largest.Widened(&api.Machine{Tags: append([]string{api.EntriesTag}, f.cfg.tags...)}).GetTags(), Reclaimable: p.Reclaimable,
 		Total: &api.Resources{
 			Cores: uint32(p.Cores), MemoryBytes: cmp.Or(int64(p.Memory), seen.GetMemoryBytes()), DiskBytes: cmp.Or(int64(p.Disk), seen.GetDiskBytes()),
 		},

@@ -1,0 +1,38 @@
+package split
+
+import (
+	"slices"
+	"strings"
+
+	"example.org/tess/api"
+)
+
+// checkEntries holds the rules of --entries and --stay-up that are the same for every job.
+func checkEntries(spec *api.TaskSpec) error {
+	p := spec.GetProgram()
+	tree := p.GetEntries()
+	switch {
+	case p.GetStayUp() && p.GetCheckpoint() != "":
+		return invalid("--stay-up and --checkpoint exclude each other: a program that stays up is saved at the end of each step")
+	case tree == "" && p.GetEntriesPerStep() > 0:
+		return invalid("--entries-per-step needs --entries, to name the tree")
+	case tree == "":
+		return nil
+	case len(tree) > maxName || strings.ContainsFunc(tree, isControl):
+		return invalid("--entries %.200q is not the name of a tree", tree)
+	case p.GetSlices() > 0:
+		return invalid("--entries and --slices exclude each other: choose one way to divide a file")
+	case p.GetCheckpoint() != "":
+		return invalid("--entries and --checkpoint exclude each other: each range is saved when it ends")
+	}
+	for _, name := range []string{"first", "last"} {
+		if slices.ContainsFunc(spec.GetEach(), func(s *api.Sweep) bool { return s.GetName() == name }) ||
+			slices.ContainsFunc(spec.GetJobs(), func(j *api.JobSpec) bool { return j.GetLabels()[name] != "" }) {
+			return invalid("with --entries, {%s} already has a meaning: choose another name", name)
+		}
+		if uses(p.GetOutputs(), "{"+name+"}") {
+			return invalid("--output cannot use {%s}: write each range to the same name, or match them with *", name)
+		}
+	}
+	return nil
+}
