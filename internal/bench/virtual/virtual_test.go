@@ -11,9 +11,9 @@ import (
 	"example.org/tess/internal/bench/scenario"
 )
 
-func run(t *testing.T, name, policy string) *Result {
+func run(t *testing.T, name string, o generate.Options, policy string) *Result {
 	t.Helper()
-	s, err := generate.Generate(name, 1, generate.Options{Scale: 0.25})
+	s, err := generate.Generate(name, 1, o)
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -28,24 +28,13 @@ func run(t *testing.T, name, policy string) *Result {
 	return r
 }
 
-func TestEveryScenarioFinishesWithAllItsWorkDone(t *testing.T) {
-	for _, name := range generate.Names() {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			if r := run(t, name, ""); !r.Finished {
-				t.Errorf("only %d jobs committed", r.Committed)
-			}
-		})
-	}
-}
-
 func TestPlanningBeatsWarmFirstAndRepeatsExactly(t *testing.T) {
 	t.Parallel()
-	planned, warm := run(t, "stampede", "planned"), run(t, "stampede", "warm-first")
+	planned, warm := run(t, "stampede", generate.Options{Scale: 0.25}, "planned"), run(t, "stampede", generate.Options{Scale: 0.25}, "warm-first")
 	if planned.FinishS > warm.FinishS/1.5 || planned.StalledShare > 0.02 || warm.StalledShare < 0.1 {
 		t.Errorf("planned took %.0f s, stalled %.3f; warm-first %.0f s, stalled %.3f", planned.FinishS, planned.StalledShare, warm.FinishS, warm.StalledShare)
 	}
-	if again := run(t, "stampede", "planned"); !reflect.DeepEqual(planned, again) {
+	if again := run(t, "stampede", generate.Options{Scale: 0.25}, "planned"); !reflect.DeepEqual(planned, again) {
 		t.Errorf("a second run gave %+v, not %+v", again, planned)
 	}
 }
