@@ -38,7 +38,7 @@ func newGrid(t testing.TB, cfg Config) *grid {
 
 func (g *grid) Waiting(task uint64, from, to uint32) (jobs []Job) {
 	for n := from; n < to; n++ {
-		if j, ok := g.waiting[JobID{task, n}]; ok {
+		if j, ok := g.waiting[JobID{Task: task, Job: n}]; ok {
 			jobs = append(jobs, j)
 			g.reads++
 		}
@@ -59,7 +59,7 @@ func (g *grid) submit(t Task, jobs ...Job) uint64 {
 	g.nextID++
 	t.ID, t.Jobs, t.Needs, t.Submitted = g.nextID, uint32(len(jobs)), jobs[0].Needs, g.now
 	for n, j := range jobs {
-		j.ID = AttemptID{JobID{t.ID, uint32(n)}, 1}
+		j.ID = AttemptID{JobID{Task: t.ID, Job: uint32(n)}, 1}
 		g.waiting[j.ID.JobID] = j
 	}
 	g.OpenTask(t)
@@ -71,7 +71,7 @@ func many(n int, j Job) []Job { return slices.Repeat([]Job{j}, n) }
 func reading(files ...uint64) Job {
 	j := Job{Saves: true, Estimate: 1000}
 	for _, f := range files {
-		j.Inputs = append(j.Inputs, Input{f, gib})
+		j.Inputs = append(j.Inputs, Input{File: f, Size: gib})
 	}
 	return j
 }

@@ -13,7 +13,7 @@ func flushed(t *testing.T) *grid {
 	g := newGrid(t, Config{Links: links()})
 	g.cramp("a", 5, 6, 7, 8, 9, 10)
 	for f := range uint64(10) {
-		g.RecallStaged("a", Input{f + 1, gib}, Whole, 0)
+		g.RecallStaged("a", Input{File: f + 1, Size: gib}, Whole, 0)
 	}
 	g.join(Machine{Region: "a", Cores: 1})
 	return g
@@ -31,7 +31,7 @@ func TestALinkWaitsForALullInTasksThatReturnToEvictedData(t *testing.T) {
 	g := flushed(t)
 	task := g.submit(Task{User: "u"}, many(50, reading(1))...)
 	g.idle(overdueS / 2)
-	if w := g.Explain(g.waiting[JobID{task, 0}]); w.Data != DataHeld || w.Arrival < overdueS/2 || w.Arrival > overdueS {
+	if w := g.Explain(g.waiting[JobID{Task: task, Job: 0}]); w.Data != DataHeld || w.Arrival < overdueS/2 || w.Arrival > overdueS {
 		t.Errorf("explained as %+v", w)
 	}
 	g.submit(Task{User: "v"}, many(50, reading(1))...)
@@ -66,7 +66,7 @@ func TestALinkDoesNotWaitForALull(t *testing.T) {
 		"for a small task": func(g *grid) { g.submit(Task{User: "u"}, reading(1)) },
 		"once half a day has shown that little is asked for again": func(g *grid) {
 			g.Advance(g.now + pageLeases*lease + 1)
-			g.RecallStaged("a", Input{11, gib}, Whole, 0)
+			g.RecallStaged("a", Input{File: 11, Size: gib}, Whole, 0)
 			g.submit(Task{User: "u"}, many(50, reading(1))...)
 		},
 	} {

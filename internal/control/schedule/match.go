@@ -8,6 +8,7 @@ import (
 // Binding proposes that a pilot run an attempt.
 type Binding struct {
 	ID           AttemptID
+	End          uint32 // it runs steps ID.Piece to End-1 of a unit that waited. The rest of that unit goes on waiting.
 	Pilot        uint64
 	Cores        int
 	Memory, Disk int64
@@ -87,7 +88,7 @@ func (s *Scheduler) bind(j *job, p *pilot) Binding {
 	s.begin(j, p)
 	s.drop(j)
 	s.start(j, p, s.now)
-	b := Binding{j.id, p.id, j.need.cores, j.need.memory, j.need.disk, p.leaving}
+	b := Binding{j.id, j.end, p.id, j.need.cores, j.need.memory, j.need.disk, p.leaving}
 	p.leaving = nil
 	return b
 }

@@ -53,7 +53,7 @@ func TestEachNeedRulesOutAPilot(t *testing.T) {
 			g.join(m)
 			g.expect()
 		}
-		w := g.Explain(g.waiting[JobID{task, 0}])
+		w := g.Explain(g.waiting[JobID{Task: task, Job: 0}])
 		if w.Fit != 0 || [...]int{w.LackCores, w.LackMemory, w.LackDisk, w.LackTime, w.LackTags, w.OtherUser} != [...]int{1, 1, 1, 1, 1, 1} {
 			t.Errorf("explained as %+v", w)
 		}
@@ -149,7 +149,7 @@ func TestAnInterruptedJobWaitsBrieflyForItsCheckpointsRegion(t *testing.T) {
 		task := g.submit(Task{User: "u"}, Job{Saves: true}, Job{Saves: true})
 		g.match()
 		away := g.join(Machine{Region: "away", Cores: 1})
-		g.Offer(Job{ID: AttemptID{JobID{task, 1}, 2}, Saves: true, Resume: "home"})
+		g.Offer(Job{ID: AttemptID{JobID{Task: task, Job: 1}, 2}, Saves: true, Resume: "home"})
 		g.expect()
 		if g.Due() > g.now+2 {
 			t.Fatalf("the wait lasts %g s", g.Due()-g.now)

@@ -14,6 +14,8 @@ type Machine struct {
 	Memory, Disk int64
 	Tags         []string
 	Reclaimable  bool
+	Pieces       bool // it can run a piece of a job, and give up steps
+	Site         string
 	Deadline     float64 // when its time ends; 0 is never
 	OneUser      bool    // serves only the user of its first job
 	User         string  // that user, if it has had one
@@ -183,6 +185,7 @@ func (s *Scheduler) Release(id AttemptID) {
 type Usage struct {
 	Computed     float64 // run time, without waits for input
 	Read, Missed int64
+	Next         uint32 // the first step that it has not finished
 }
 
 // End forgets an attempt. If it ran to the end, finished says what it used, to be learned from.

@@ -64,7 +64,7 @@ func TestAColdJobIsStagedInOneRegionAndBoundOnlyOnceItIsThere(t *testing.T) {
 	if bound := g.match(); len(bound) > 0 {
 		t.Fatalf("bound %v before its data", bound)
 	}
-	if w := g.Explain(g.waiting[JobID{task, 0}]); w.Data != DataOnOrder || w.Region != "a" || w.Missing != gib || w.Arrival < 30 || w.Arrival > 120 {
+	if w := g.Explain(g.waiting[JobID{Task: task, Job: 0}]); w.Data != DataOnOrder || w.Region != "a" || w.Missing != gib || w.Arrival < 30 || w.Arrival > 120 {
 		t.Errorf("explained as %+v", w)
 	}
 	g.pass(3)
@@ -307,7 +307,7 @@ func TestALongJobStartsBeforeFairShareWouldLetIt(t *testing.T) {
 	long := g.submit(Task{User: "heavy"}, slices.Concat([]Job{{Saves: true, Estimate: 6000}}, many(20, Job{Saves: true, Estimate: 1}))...)
 	g.pass(3)
 	g.End(g.running[0].ID, nil)
-	if b := g.match()[0]; b.ID.JobID != (JobID{long, 0}) {
+	if b := g.match()[0]; b.ID.JobID != (JobID{Task: long, Job: 0}) {
 		t.Errorf("bound %v", b)
 	}
 }
@@ -331,7 +331,7 @@ func TestTheForecastLearnsWhatPredictsRunTimes(t *testing.T) {
 	g.match()
 	task := g.submit(Task{User: "u"}, spec(6))
 	g.match()
-	if got := g.expected(g.jobs[JobID{task, 0}]); math.Abs(got/700-1) > 0.15 {
+	if got := g.expected(g.jobs[JobID{Task: task, Job: 0}]); math.Abs(got/700-1) > 0.15 {
 		t.Errorf("expects %.0f s of seven files", got)
 	}
 }

@@ -14,7 +14,7 @@ func (g *grid) cramp(region string, room int64, files ...uint64) {
 // spend has a region fetch a file from its origin twice, under an earlier leader.
 func (g *grid) spend(region string, file uint64) {
 	for range 2 {
-		g.RecallStaged(region, Input{file, gib}, Whole, 0)
+		g.RecallStaged(region, Input{File: file, Size: gib}, Whole, 0)
 	}
 }
 

@@ -22,6 +22,7 @@ type Config struct {
 	Lease      float64 // the pilots' lease, from which short timers derive
 	HalfLife   float64 // of fair-share usage
 	MaxRunning int     // jobs per user; 0 is no limit
+	Pieces     bool    // jobs may be cut into pieces
 	Window     int     // least number of waiting jobs to look at; 0 is the default
 	// GroupWeights gives groups their shares, which their users divide. Any other user weighs 1.
 	GroupWeights map[string]float64
@@ -29,10 +30,11 @@ type Config struct {
 	Links, Egress map[string]float64
 }
 
-// JobID names a job.
+// JobID names a job, or one of its pieces.
 type JobID struct {
-	Task uint64
-	Job  uint32
+	Task  uint64
+	Job   uint32
+	Piece uint32 // its first step
 }
 
 // AttemptID names one run of a job.
@@ -77,6 +79,7 @@ type Scheduler struct {
 
 	pilots map[uint64]*pilot
 	runs   map[AttemptID]*run
+	trims  []Trim
 	pinned map[AttemptID]*job // by Pin
 	memory float64            // of pilots that take work
 	loans  map[string]loan    // by factory

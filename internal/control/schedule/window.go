@@ -27,6 +27,15 @@ type Job struct {
 	Avoid    []Place // where it failed
 	// Displaced counts the earlier attempts that were stopped on purpose.
 	Displaced int
+	// Interrupted counts all the earlier attempts, those included.
+	Interrupted int
+
+	// The unit is steps ID.Piece to End-1 of the job's Steps. A merge has none, and begins at Steps.
+	End, Steps uint32
+	Next       uint32  // the first step that is not known to be saved
+	CutFrom    uint32  // the first step at which it may be cut
+	Share      float64 // its part of the job. Estimate is the whole job's, and Done the unit's.
+	Room       int64   // the part of Needs.Disk that is for Inputs
 }
 
 // Place names a pilot and its machine.
@@ -34,8 +43,9 @@ type Place struct{ Host, Pilot string }
 
 // Input is a file that a job reads.
 type Input struct {
-	File uint64
-	Size int64
+	File       uint64
+	Size       int64
+	First, End uint32 // the steps that read it
 }
 
 // Source is the queue, as the Scheduler reads it.
@@ -89,6 +99,7 @@ type job struct {
 	need      size
 	estimate  float64
 	done      float64
+	end       uint32
 	inputs    []input
 	bytes     int64
 	spots     []spot  // by region
@@ -270,8 +281,8 @@ func (s *Scheduler) newJob(t *task, f *feed, spec Job) *job {
 	s.serial++
 	j := &job{
 		id: spec.ID, serial: s.serial, task: t, feed: f, class: f.class,
-		need:     size{f.class.cores, spec.Needs.Memory, spec.Needs.Disk, spec.Needs.Time, f.class.bits},
-		estimate: spec.Estimate, done: spec.Done, avoid: spec.Avoid, saves: spec.Saves, displaced: spec.Displaced, entered: s.now,
+		need: size{f.class.cores, spec.Needs.Memory, spec.Needs.Disk, spec.Needs.Time, f.class.bits},
+		end:  spec.End, estimate: spec.Estimate, done: spec.Done, avoid: spec.Avoid, saves: spec.Saves, displaced: spec.Displaced, entered: s.now,
 		inputs: make([]input, len(spec.Inputs)),
 	}
 	s.label(j)
