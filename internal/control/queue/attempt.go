@@ -50,6 +50,8 @@ func (s *step) batch(b *Batch) []Verdict {
 			verdicts[i] = s.report(op.GetReport(), true)
 		case op.GetUndo() != nil:
 			verdicts[i] = s.report(&api.Report{Id: op.GetUndo(), Outcome: api.Outcome_OUTCOME_LOST, Reason: "it never started"}, false)
+		case op.GetTrim() != nil:
+			verdicts[i] = s.trim(op.GetTrim())
 		case op.GetFail() != nil:
 			verdicts[i] = s.fail(op.GetFail())
 		case op.GetLent() != nil:
@@ -62,27 +64,34 @@ func (s *step) batch(b *Batch) []Verdict {
 func (s *step) bind(run *Run, b *Batch) Verdict {
 	id := run.GetAttempt().GetId()
 	t, at := s.find(id.GetTask(), id.GetJob())
-	if at != waiting {
+	if at != waiting && at != running {
 		return Stale
 	}
 	h := s.history(t, id.GetJob())
-	if id.GetAttempt() < nextAttempt(t.progress, h) {
+	if !h.covers(run.GetAttempt(), at) {
+		return Stale
+	}
+	if id.GetAttempt() < nextAttempt(t.progress, h.counts(id.GetPiece())) {
 		return Outdated
 	}
-	if stored, quota := t.owner.account.GetStoredBytes(), b.GetOutputQuotaBytes(); quota > 0 && stored >= quota {
+	if stored, quota := t.owner.account.GetStoredBytes(), b.GetOutputQuotaBytes(); quota > 0 && stored >= quota && len(h.GetPieces()) == 0 {
 		s.holdAll(t, fmt.Sprintf("%s stores %s of outputs and the quota is %s: free some with `tess rm`, then run `tess release %d`",
 			t.User, units.Size(stored).Human(), units.Size(quota).Human(), cmp.Or(t.progress.GetRetryOf(), t.ID)))
 		return Stale
 	}
 	run.Attempt.StartedMs = s.now
-	if len(h.GetRuns()) >= maxRuns {
-		h.forgetOne(b.GetKeepUntold())
+	if run.GetAttempt().GetEndStep() > 0 {
+		s.take(h, run.GetAttempt())
 	}
-	h.Runs, h.LastAttempt, h.Reason = append(h.Runs, run), id.GetAttempt(), ""
+	if len(h.GetRuns()) >= maxRuns+2*len(h.GetPieces()) {
+		h.forgetOne(id.GetPiece(), b.GetKeepUntold())
+	}
+	h.counts(id.GetPiece()).LastAttempt = id.GetAttempt()
+	h.Runs, h.LastAttempt, h.Reason = append(h.Runs, run), max(h.GetLastAttempt(), id.GetAttempt()), ""
 	if t.progress.GetFirstStartMs() == 0 {
 		t.progress.FirstStartMs = s.now
 	}
-	s.settle(t, id.GetJob(), h, running)
+	s.store(t, id.GetJob(), h, running)
 	s.feed.add(Change{Kind: AttemptBound, Task: t.Task, Job: id.GetJob(), Run: run})
 	return Accepted
 }
@@ -91,19 +100,27 @@ func nextAttempt(p *Progress, h *History) uint32 {
 	return max(h.GetLastAttempt(), p.GetAttemptFloor()) + 1
 }
 
-func (h *History) index(attempt uint32) int {
-	return slices.IndexFunc(h.GetRuns(), func(r *Run) bool { return r.GetAttempt().GetId().GetAttempt() == attempt })
+func (h *History) index(id *api.AttemptID) int {
+	return slices.IndexFunc(h.GetRuns(), func(r *Run) bool {
+		other := r.GetAttempt().GetId()
+		return other.GetAttempt() == id.GetAttempt() && other.GetPiece() == id.GetPiece()
+	})
 }
 
-// forgetOne drops an attempt that left nothing in a store: the oldest of those least likely to hold the newest save.
+// forgetOne drops an attempt of a piece that left nothing in a store: the oldest of those least likely to hold the newest save.
 // Without keepUntold it chooses as the first releases did, since every member must choose alike.
-func (h *History) forgetOne(keepUntold bool) {
+func (h *History) forgetOne(piece uint32, keepUntold bool) {
 	runs, lastSaver := h.GetRuns(), -1
+	own := func(i int) bool { return runs[i].GetAttempt().GetId().GetPiece() == piece }
 	saved := func(i int) bool { return runs[i].GetAttempt().GetUsage().GetSaves() > 0 }
 	for i := range runs {
-		if saved(i) {
+		if own(i) && saved(i) {
 			lastSaver = i
 		}
+	}
+	const fewest = 8 // of its own, since the other pieces' attempts fill the list too
+	if len(h.GetPieces()) > 0 && len(h.runsOf(piece)) < fewest {
+		return
 	}
 	for _, needless := range []func(int) bool{
 		func(i int) bool { return keepUntold && !saved(i) && !runs[i].Untold() },
@@ -112,7 +129,7 @@ func (h *History) forgetOne(keepUntold bool) {
 		func(int) bool { return true },
 	} {
 		for i, run := range runs {
-			if !run.Live() && run.GetAttempt().GetStored() == nil && needless(i) {
+			if own(i) && !run.Live() && run.GetAttempt().GetStored() == nil && needless(i) {
 				h.Runs = slices.Delete(runs, i, i+1)
 				return
 			}
@@ -126,44 +143,80 @@ func (r *Run) Untold() bool {
 	return r.Live() || outcome == api.Outcome_OUTCOME_LOST || outcome == api.Outcome_OUTCOME_STOPPED
 }
 
-// report ends a live attempt. This is the fence: nothing else commits a job, and an attempt ends only once.
-func (s *step) report(r *api.Report, started bool) Verdict {
-	id := r.GetId()
+// runsOf returns the attempts of a piece, oldest first.
+func (h *History) runsOf(piece uint32) (runs []*Run) {
+	if len(h.GetPieces()) == 0 && piece == 0 {
+		return h.GetRuns()
+	}
+	for _, run := range h.GetRuns() {
+		if run.GetAttempt().GetId().GetPiece() == piece {
+			runs = append(runs, run)
+		}
+	}
+	return runs
+}
+
+// liveRun finds a live attempt. Its index is negative if there is none.
+func (s *step) liveRun(id *api.AttemptID) (*task, *History, int) {
 	t, at := s.find(id.GetTask(), id.GetJob())
 	if at != running {
+		return nil, nil, -1
+	}
+	h := t.live[id.GetJob()]
+	if i := h.index(id); i >= 0 && h.GetRuns()[i].Live() {
+		return t, h, i
+	}
+	return nil, nil, -1
+}
+
+// report ends a live attempt. This is the fence: nothing else commits a job or finishes a piece, and an attempt ends only once.
+func (s *step) report(r *api.Report, started bool) Verdict {
+	id := r.GetId()
+	t, h, i := s.liveRun(id)
+	if i < 0 {
 		return s.repeated(r)
 	}
-	job, h := id.GetJob(), t.live[id.GetJob()]
-	i := h.index(id.GetAttempt())
-	if i < 0 || !h.GetRuns()[i].Live() {
-		return s.repeated(r)
-	}
+	job, counts := id.GetJob(), h.counts(id.GetPiece())
 	if r.GetStored().GetObject() != api.AttemptObject(id) {
 		r.Stored = nil
 	}
-	if _, known := api.Outcome_name[int32(r.GetOutcome())]; !known || r.GetOutcome() == api.Outcome_OUTCOME_UNSPECIFIED ||
-		r.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && r.GetStored() == nil {
-		r.Outcome, r.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, "the pilot reported neither a failure nor a stored output"
+	if reason := flaw(r, h.GetRuns()[i].GetAttempt()); reason != "" {
+		r.Outcome, r.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, reason
 	}
-	progressed := r.GetUsage().GetSavedS() > h.GetSavedS()
+	lostParts := len(r.GetLostParts()) > 0 && r.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT && len(h.GetPieces()) > 0 && id.GetPiece() == h.steps()
+	if lostParts {
+		r.Outcome = api.Outcome_OUTCOME_LOST // its machine is not to blame
+	}
+	progressed := r.GetUsage().GetSavedS() > counts.GetSavedS()
 	a := s.end(t, h, i, r)
-	if r.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
-		t.progress.CommittedWallS += wallSeconds(a)
+	reason := ""
+	switch {
+	case a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED:
+		t.progress.CommittedWallS += wallSeconds(a) + h.partsRan()
 		s.settle(t, job, h, committed)
 		return Accepted
+	case a.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE:
+		h.keepPart(r)
+		counts.Losses, counts.LostPilots = 0, 0
+		s.goOn(t, h, id)
+		return Accepted
+	case progressed && !lostParts:
+		counts.Losses, counts.LostPilots = 0, 0
 	}
-	if progressed {
-		h.Losses, h.LostPilots = 0, 0
-	}
-	reason := ""
 	if started {
-		reason = h.count(i, progressed)
+		reason = counts.count(h.runsOf(id.GetPiece()), progressed && !lostParts)
 	}
-	if reason == "" {
-		s.settle(t, job, h, waiting)
-	} else {
+	if len(h.GetPieces()) > 0 {
+		h.absorb(counts)
+	}
+	if reason != "" {
 		s.failJob(t, job, h, &Cause{Outcome: a.GetOutcome(), ExitCode: a.GetExitCode()}, reason)
+		return Accepted
 	}
+	if lostParts {
+		s.redo(t, job, h, r.GetLostParts())
+	}
+	s.goOn(t, h, id)
 	return Accepted
 }
 
@@ -171,7 +224,7 @@ func (s *step) report(r *api.Report, started bool) Verdict {
 func (s *step) repeated(r *api.Report) Verdict {
 	h := &History{}
 	s.Get(jobsKey(r.GetId().GetTask()).U32(r.GetId().GetJob()), h)
-	if i := h.index(r.GetId().GetAttempt()); i >= 0 {
+	if i := h.index(r.GetId()); i >= 0 {
 		a := h.GetRuns()[i].GetAttempt()
 		if a.GetOutcome() == r.GetOutcome() && bytes.Equal(a.GetStored().GetManifestHash(), r.GetStored().GetManifestHash()) {
 			return Accepted
@@ -180,14 +233,20 @@ func (s *step) repeated(r *api.Report) Verdict {
 	return Stale
 }
 
+// Finished reports whether an outcome is that of an attempt which did all that it was bound for.
+func Finished(o api.Outcome) bool {
+	return o == api.Outcome_OUTCOME_SUCCEEDED || o == api.Outcome_OUTCOME_PIECE_DONE
+}
+
 // CostsTry reports whether an outcome is the program's fault.
 func CostsTry(o api.Outcome) bool {
 	return o >= api.Outcome_OUTCOME_FAILED && o <= api.Outcome_OUTCOME_OUT_OF_DISK
 }
 
-// count charges the job for the end of its i-th run, and says why it must fail, if it must.
-func (h *History) count(i int, progressed bool) (reason string) {
-	a := h.GetRuns()[i].GetAttempt()
+// count charges a job or a piece for the end of the last of its runs, and says why the job must fail, if it must.
+func (h *History) count(runs []*Run, progressed bool) (reason string) {
+	i := len(runs) - 1
+	a := runs[i].GetAttempt()
 	what := Describe(a)
 	switch {
 	case a.GetOutcome() == api.Outcome_OUTCOME_INPUT_UNAVAILABLE:
@@ -199,7 +258,7 @@ func (h *History) count(i int, progressed bool) (reason string) {
 		h.raise(a.GetOutcome())
 	case !progressed:
 		h.Losses++
-		if i == 0 || h.GetRuns()[i-1].GetIncarnation() != h.GetRuns()[i].GetIncarnation() {
+		if i == 0 || runs[i-1].GetIncarnation() != runs[i].GetIncarnation() {
 			h.LostPilots++
 		}
 		if h.GetLostPilots() >= maxLostPilots || h.GetLosses() >= maxLosses {
@@ -239,23 +298,30 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 	bound := old.GetAttempt()
 	a := &api.Attempt{
 		Id: bound.GetId(), Region: bound.GetRegion(), Site: bound.GetSite(), Pilot: bound.GetPilot(), Host: bound.GetHost(),
-		StartedMs: bound.GetStartedMs(), EndedMs: s.now,
+		StartedMs: bound.GetStartedMs(), EndedMs: s.now, EndStep: bound.GetEndStep(), Steps: bound.GetSteps(),
 		Outcome: r.GetOutcome(), ExitCode: r.GetExitCode(), Reason: clip(r.GetReason()), Usage: r.GetUsage(),
 	}
-	if stored := r.GetStored(); stored != nil {
+	switch stored := r.GetStored(); {
+	case a.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE: // any object is its part, and is buried with that
+	case stored != nil:
 		a.Stored = &api.Stored{Object: stored.GetObject(), ManifestHash: stored.GetManifestHash(), Size: stored.GetSize()}
 		t.progress.StoredBytes += stored.GetSize()
 		s.charge(t.owner, stored.GetSize())
-	} else if !old.GetSpared() {
+	case !old.GetSpared():
 		s.bury(api.AttemptObject(a.GetId()))
 	}
 	run := &Run{Attempt: a, Incarnation: old.GetIncarnation(), Resources: old.GetResources()}
 	h.Runs[i] = run
-	s.account(t, run, h.GetSavedS())
-	h.SavedS = max(h.GetSavedS(), a.GetUsage().GetSavedS())
+	piece := a.GetId().GetPiece()
+	counts := h.counts(piece)
+	s.account(t, run, counts.GetSavedS())
+	counts.SavedS = max(counts.GetSavedS(), a.GetUsage().GetSavedS())
+	if len(h.GetPieces()) > 0 {
+		h.Pieces[h.pieceAt(piece)].Live = false
+	}
 	change := Change{Kind: AttemptEnded, Task: t.Task, Job: a.GetId().GetJob(), Run: run}
-	if a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
-		for _, earlier := range h.GetRuns() {
+	if Finished(a.GetOutcome()) {
+		for _, earlier := range h.runsOf(piece) {
 			if o := earlier.GetAttempt().GetOutcome(); o == api.Outcome_OUTCOME_FAILED || o == api.Outcome_OUTCOME_SYSTEM_FAULT {
 				change.Blamed = append(change.Blamed, earlier)
 			}
@@ -272,7 +338,7 @@ func clip(reason string) string {
 	return strings.ToValidUTF8(reason[:maxReason], "") + "…"
 }
 
-// stopRun makes a job's live attempt stale, if it has one.
+// stopRun makes a job's live attempts stale.
 func (s *step) stopRun(t *task, h *History, reason string) {
 	for i, run := range h.GetRuns() {
 		if run.Live() {

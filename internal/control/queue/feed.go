@@ -33,9 +33,11 @@ const (
 	TaskEnded
 	// JobWaiting: the job waits again, or is released or unblocked. It may belong to a stopped task.
 	JobWaiting
-	// JobWithdrawn: the job has stopped waiting without being bound.
+	// JobWithdrawn: the job, or all that waited of it, has stopped waiting without being bound.
 	JobWithdrawn
-	// AttemptBound: Run is live, and may be revealed to its pilot.
+	// PieceWaiting: the job's steps from First up to End wait, or its merge does. It may belong to a stopped task.
+	PieceWaiting
+	// AttemptBound: Run is live, and may be revealed to its pilot. It is said again when the attempt is trimmed.
 	AttemptBound
 	// AttemptEnded: Run has its outcome. A pilot that still holds it must stop.
 	AttemptEnded
@@ -43,12 +45,13 @@ const (
 
 // A Change is one event of the feed. What it points to is shared, and must not be modified.
 type Change struct {
-	Kind    Kind
-	Task    *Task
-	Job     uint32
-	Waiting uint32 // with TaskRunnable: how many jobs wait
-	Run     *Run
-	Blamed  []*Run // with a commit: the job's attempts that failed, which their machines may have caused
+	Kind       Kind
+	Task       *Task
+	Job        uint32
+	Waiting    uint32 // with TaskRunnable: how many jobs wait
+	First, End uint32
+	Run        *Run
+	Blamed     []*Run // with a commit or a finished piece: its attempts that failed, which their machines may have caused
 }
 
 // News is what the services that wait on the queue need to hear.

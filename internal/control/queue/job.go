@@ -41,11 +41,15 @@ type Job struct {
 	Room        int64      // disk for its inputs
 	Files       []uint64   // catalogue ids
 	Sizes       []int64
+	Steps       api.Steps
 	Saves       bool // an interruption does not cost it everything
 	Since       time.Time
 	Earlier     []*Run // its attempts, oldest first; those whose outcome CostsTry name machines to avoid
 	Plan        *Plan
 	History     *History
+
+	asked        *api.Needs // before any raise
+	attemptFloor uint32
 }
 
 // Window reads up to limit waiting jobs of a task, numbered from `from` up, and the number to go on from.
@@ -77,6 +81,12 @@ func (v *View) State(job uint32) (string, error) {
 	return st.phase().word(), err
 }
 
+// MayWait reports whether a job waits, or has pieces that may.
+func (v *View) MayWait(job uint32) (bool, error) {
+	st, err := v.state(job)
+	return st.phase() == waiting || st.phase() == running && st&inPieces != 0, err
+}
+
 // Blocked lists the jobs that wait for other jobs.
 func (v *View) Blocked() (jobs []uint32, err error) {
 	err = v.each(0, 1<<blocked, func(job uint32) (bool, error) {
@@ -104,7 +114,7 @@ func (v *View) Job(number uint32) (*Job, error) {
 		return nil, err
 	}
 	j := NewJob(v.Info, plan, h)
-	j.Task = v
+	j.Task, j.attemptFloor = v, v.Progress.GetAttemptFloor()
 	j.State, j.Waiting, j.Blocked = st.phase().word(), st.phase() == waiting, st.phase() == blocked
 	j.NextAttempt, j.Reason = nextAttempt(v.Progress, h), v.reason(st.phase(), h)
 	j.Since = time.UnixMilli(max(h.GetSinceMs(), v.Progress.GetSinceMs()))
@@ -132,13 +142,14 @@ func (v *View) reason(at phase, h *History) string {
 func NewJob(info *Info, plan *Plan, h *History) *Job {
 	program := info.GetSpec().GetProgram()
 	j := &Job{
-		Number: plan.GetJob(), Needs: h.raised(Override(info.GetSpec().GetNeeds(), plan.GetNeeds())),
+		Number: plan.GetJob(), asked: Override(info.GetSpec().GetNeeds(), plan.GetNeeds()),
 		Files: plan.GetFiles(), Sizes: plan.GetSizes(), Earlier: h.GetRuns(), Plan: plan, History: h,
 	}
 	if len(h.GetFiles()) > 0 {
 		j.Files, j.Sizes = h.GetFiles(), h.GetSizes()
 	}
-	j.Saves = program.GetCheckpoint() != "" || Steps(program, plan.GetArgs(), len(j.Files)) > 1
+	j.Needs, j.Steps = h.raised(j.asked), api.StepsOf(program, plan.GetArgs(), j.Sizes)
+	j.Saves = program.GetCheckpoint() != "" || j.Steps.Count() > 1
 	if !program.GetStream() {
 		for _, size := range j.Sizes {
 			j.Room += size

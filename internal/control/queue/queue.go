@@ -7,6 +7,7 @@ package queue
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,7 +21,11 @@ import (
 // Tag is the machine's name in the log and the first byte of its keys.
 const Tag = 'q'
 
-const version = 1
+const (
+	version = 1
+	// formatWithPieces is that of the records once a job has been cut. A release that knows no pieces refuses them.
+	formatWithPieces = 2
+)
 
 // A Queue is the machine.
 type Queue struct {
@@ -55,7 +60,11 @@ func Encode(c *Command) ([]byte, error) {
 
 // EncodeBatch marshals the dispatcher's command. Applying it gives a Result with a verdict for each operation.
 func EncodeBatch(ops []*Op, s *api.Settings, keepUntold bool) ([]byte, error) {
-	return Encode(&Command{Kind: &Command_Batch{&Batch{Ops: ops, OutputQuotaBytes: s.GetOutputQuotaBytes(), KeepUntold: keepUntold}}})
+	b := &Batch{Ops: ops, OutputQuotaBytes: s.GetOutputQuotaBytes(), KeepUntold: keepUntold}
+	if slices.ContainsFunc(ops, func(op *Op) bool { return op.GetTrim() != nil || op.GetBind().GetAttempt().GetEndStep() > 0 }) {
+		return Encode(&Command{Kind: &Command_PieceBatch{b}})
+	}
+	return Encode(&Command{Kind: &Command_Batch{b}})
 }
 
 // step is the application of one command.
@@ -85,6 +94,8 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	switch kind := c.GetKind().(type) {
 	case *Command_Batch:
 		result.Verdicts = s.batch(kind.Batch)
+	case *Command_PieceBatch:
+		result.Verdicts = s.batch(kind.PieceBatch)
 	case *Command_Submit:
 		result = s.submit(kind.Submit)
 	case *Command_Control:
@@ -132,8 +143,8 @@ func (q *Queue) Restore(r pebble.Reader) error {
 	if _, err := record.Get(r, countersKey(), q.counters); err != nil {
 		return err
 	}
-	if v := q.counters.GetVersion(); v != version {
-		return fmt.Errorf("the queue on disk has format %d, and this build reads %d: upgrade tess", v, version)
+	if v := q.counters.GetVersion(); v < version || v > formatWithPieces {
+		return fmt.Errorf("the queue on disk has format %d, and this build reads up to %d: upgrade tess", v, formatWithPieces)
 	}
 	for _, by := range []By{BySite, ByUser, ByGroup} {
 		err := record.Each(r, accountKeys(by), accountKeys(by).End(), func(_ record.Key, a *Account) (bool, error) {

@@ -3,6 +3,7 @@ package queue
 import (
 	"cmp"
 	"fmt"
+	"math"
 	"strconv"
 	"strings"
 	"testing"
@@ -44,7 +45,7 @@ type story struct {
 }
 
 func (s *story) follow() {
-	names := []string{"", "runnable", "stopped", "ended", "waiting", "withdrawn", "bound", "over"}
+	names := []string{"", "runnable", "stopped", "ended", "waiting", "withdrawn", "waiting", "bound", "over"}
 	s.q.Follow(func(changes []Change) {
 		for _, c := range changes {
 			line := fmt.Sprint("  ", names[c.Kind], " ", c.Task.ID)
@@ -53,6 +54,9 @@ func (s *story) follow() {
 			}
 			if c.Run != nil {
 				line += fmt.Sprint(".", c.Run.GetAttempt().GetId().GetAttempt())
+			}
+			if a := c.Run.GetAttempt(); a.GetEndStep()+c.End > 0 {
+				line += fmt.Sprintf(" steps %d to %d", a.GetId().GetPiece()+c.First, a.GetEndStep()+c.End)
 			}
 			for _, run := range c.Blamed {
 				line += " blames " + run.GetAttempt().GetHost()
@@ -76,7 +80,7 @@ func (s *story) duration(name string) time.Duration {
 
 // id reads id=TASK[.JOB[.ATTEMPT]], and how many parts it has.
 func (s *story) id() (*api.AttemptID, int) {
-	id := &api.AttemptID{}
+	id := &api.AttemptID{Piece: uint32(s.number("piece"))}
 	parts, _ := fmt.Sscanf(s.args["id"], "%d.%d.%d", &id.Task, &id.Job, &id.Attempt)
 	return id, parts
 }
@@ -104,7 +108,14 @@ func (s *story) run(directive string) string {
 	case "submit":
 		return s.submit(user)
 	case "bind":
-		return s.say(batchCommand(int64(s.number("quota")), bindOp(id, s.number("pilot"))))
+		op := bindOp(id, s.number("pilot"))
+		if end := s.number("end"); end > 0 {
+			op.Bind.Attempt.EndStep, op.Bind.Attempt.Steps = uint32(end), uint32(s.job(id.GetTask(), id.GetJob()).Steps.Count())
+		}
+		return s.say(batchCommand(int64(s.number("quota")), op))
+	case "trim":
+		steps := s.job(id.GetTask(), id.GetJob()).Steps.Count()
+		return s.say(batchCommand(0, &Op{Trim: &Trim{Id: id, EndStep: uint32(s.number("end")), Steps: uint32(steps)}}))
 	case "report":
 		return s.say(batchCommand(0, s.reportOp(id)))
 	case "undo":
@@ -145,6 +156,7 @@ func (s *story) submit(user string) string {
 	if c.GetDraft() == 0 {
 		c.Info = newInfo(user, uint32(s.number("jobs")))
 		c.Info.Key, c.Info.Digest, c.Info.Spec.NoHold = s.args["key"], []byte(s.args["jobs"]), s.args["no-hold"] != ""
+		c.Info.Spec.Program.Slices = uint32(s.number("slices"))
 		if n := s.number("bundle"); n != 0 {
 			c.Info.Spec.Bundle = upload(n)
 		}
@@ -161,7 +173,13 @@ func (s *story) submit(user string) string {
 func (s *story) reportOp(id *api.AttemptID) *Op {
 	r := &api.Report{
 		Id: id, Outcome: api.Outcome(api.Outcome_value["OUTCOME_"+strings.ToUpper(s.args["as"])]), ExitCode: int32(s.number("exit")),
-		Usage: &api.Usage{SavedS: s.duration("saved").Seconds()},
+		Usage: &api.Usage{SavedS: s.duration("saved").Seconds(), NextStep: uint32(s.number("next")), EndStep: uint32(s.number("end"))},
+	}
+	if r.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE {
+		r.Part = &api.Part{Region: s.args["region"], Size: 100}
+	}
+	if s.args["lost"] != "" {
+		r.LostParts = []uint32{uint32(s.number("lost"))}
 	}
 	if size := s.number("size"); size > 0 {
 		r.Stored = stored(id, int64(size))
@@ -198,6 +216,12 @@ func (s *story) look(directive string, id *api.AttemptID) string {
 		j := s.job(id.GetTask(), id.GetJob())
 		return fmt.Sprintf("%s: tries %d, memory %d, time %v, next attempt %d, keeps %d, output %q\n%s", j.State, j.History.GetTries(),
 			j.Needs.GetResources().GetMemoryBytes(), j.Needs.GetTimeS(), j.NextAttempt, len(j.Earlier), j.Output().GetObject(), j.Reason)
+	case "pieces":
+		for _, p := range s.job(id.GetTask(), id.GetJob()).WaitingPieces(0, math.MaxUint32) {
+			next, cutFrom := p.Progress()
+			s.out = append(s.out, fmt.Sprintf("  steps %d to %d: attempt %d, tries %d, memory %d, room %d, next step %d, cut from %d",
+				p.First, p.End, p.NextAttempt, p.Tries, p.Needs.GetResources().GetMemoryBytes(), p.Room, next, cutFrom))
+		}
 	case "usage":
 		rows, err := Usage(s.db, By(s.args["by"][0]), 0, s.now.UnixMilli())
 		s.check(err)

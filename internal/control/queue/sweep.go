@@ -74,7 +74,7 @@ func (s *step) expire(t *task, maxWaitMs int64) {
 		}
 		s.move(t, uint32(job), failed)
 		if h != nil {
-			h.Reason = waitedTooLong
+			h.Reason, h.Pieces, h.Home = waitedTooLong, nil, ""
 			s.Put(jobsKey(t.ID).U32(uint32(job)), h)
 		}
 	}

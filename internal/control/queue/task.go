@@ -23,12 +23,16 @@ const (
 	absent // a number that a retry does not use
 )
 
-const hasHistory state = 0x80
+const (
+	hasHistory state = 0x80
+	inPieces   state = 0x40 // its History has pieces
+	flags            = hasHistory | inPieces
+)
 
 // States are stored in pages of this many. A page that is missing, or short, is filled up with zeros.
 const statePage = 256
 
-func (s state) phase() phase { return phase(s &^ hasHistory) }
+func (s state) phase() phase { return phase(s &^ flags) }
 func (p phase) ended() bool  { return p >= committed }
 
 // task is an open task in memory.
@@ -108,6 +112,12 @@ func (s *step) move(t *task, job uint32, to phase) {
 	from := t.states[job].phase()
 	*t.progress.counter(from)--
 	*t.progress.counter(to)++
+	if to.ended() && t.states[job]&inPieces != 0 { // it ends with its whole task, which writes no other record
+		h := s.history(t, job)
+		s.forgetPieces(t, job, h)
+		s.Put(jobsKey(t.ID).U32(job), h)
+		t.states[job] &^= inPieces
+	}
 	if to.ended() {
 		t.owner.unended--
 		s.unended--
@@ -115,7 +125,7 @@ func (s *step) move(t *task, job uint32, to phase) {
 	if from == running && to != running {
 		delete(t.live, job)
 	}
-	t.states[job] = t.states[job]&hasHistory | state(to)
+	t.states[job] = t.states[job]&flags | state(to)
 	t.markDirty(job)
 	s.touch(t)
 }
@@ -126,7 +136,7 @@ func (t *task) markDirty(job uint32) {
 	}
 }
 
-// history returns a job's record, or a new one. A change to it counts once settle is called.
+// history returns a job's record, or a new one. A change to it counts once it is stored.
 func (s *step) history(t *task, job uint32) *History {
 	h := t.live[job]
 	if h == nil {
@@ -138,26 +148,38 @@ func (s *step) history(t *task, job uint32) *History {
 	return h
 }
 
-// settle stores a job's record, moves it to a phase, and tells the feed.
+// settle stores a job's record, moves it to a phase other than running, and tells the feed.
 func (s *step) settle(t *task, job uint32, h *History, to phase) {
+	waited := t.states[job].phase() == waiting || t.states[job]&inPieces != 0
+	switch {
+	case s.store(t, job, h, to) == waiting:
+		s.feed.add(Change{Kind: JobWaiting, Task: t.Task, Job: job})
+	case waited:
+		s.feed.add(Change{Kind: JobWithdrawn, Task: t.Task, Job: job})
+	}
+}
+
+// store writes a job's record and moves it to a phase, which it returns: a job of a held task is held instead of waiting.
+func (s *step) store(t *task, job uint32, h *History, to phase) phase {
 	if to == waiting && t.progress.GetHold() != "" {
 		to = held
 	}
-	from := t.states[job].phase()
 	if to == waiting || to == held {
 		h.SinceMs, h.SinceAge = s.now, s.age
 	}
-	t.states[job] |= hasHistory
+	if to.ended() {
+		s.forgetPieces(t, job, h)
+	}
+	t.states[job] = t.states[job]&^inPieces | hasHistory
+	if len(h.GetPieces()) > 0 {
+		t.states[job] |= inPieces
+	}
 	s.move(t, job, to)
 	s.Put(jobsKey(t.ID).U32(job), h)
-	switch {
-	case to == running:
+	if to == running {
 		t.setLive(job, h)
-	case to == waiting:
-		s.feed.add(Change{Kind: JobWaiting, Task: t.Task, Job: job})
-	case from == waiting:
-		s.feed.add(Change{Kind: JobWithdrawn, Task: t.Task, Job: job})
 	}
+	return to
 }
 
 // save writes what a command has changed in a task, and drops it from memory if it has ended.

@@ -81,7 +81,10 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 	wall := wallSeconds(a)
 	useful, spent := 0.0, &Account{Attempts: 1}
 	if a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
-		useful, spent.Committed = wall, 1
+		spent.Committed = 1
+	}
+	if Finished(a.GetOutcome()) {
+		useful = wall
 	} else if saved := a.GetUsage().GetSavedS() - savedBefore; saved > 0 {
 		useful = min(wall, saved)
 	}
@@ -93,6 +96,9 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 
 	id := a.GetId()
 	key := visitsKey(s.week(), a.GetSite(), a.GetHost()).U64(uint64(s.now)).U64(id.GetTask()).U32(id.GetJob()).U32(id.GetAttempt())
+	if id.GetPiece() > 0 {
+		key = key.U32(id.GetPiece())
+	}
 	s.Put(key, visit(t.User, a))
 }
 

@@ -109,12 +109,12 @@ func TestVisitsAreKeptForAYearOfWork(t *testing.T) {
 
 func TestUnknownFormatsAreRefused(t *testing.T) {
 	m := newMember(t)
-	cmd, err := proto.Marshal(&Command{Version: version + 1, Kind: &Command_Restored{&Restored{}}})
+	cmd, err := proto.Marshal(&Command{Version: formatWithPieces + 1, Kind: &Command_Restored{&Restored{}}})
 	m.check(err)
 	if _, err := m.q.Apply(nil, m.now, cmd); err == nil || !strings.Contains(err.Error(), "upgrade tess") {
 		t.Errorf("a newer command gave %v", err)
 	}
-	counters, err := proto.Marshal(&Counters{Version: version + 1})
+	counters, err := proto.Marshal(&Counters{Version: formatWithPieces + 1})
 	m.check(err)
 	m.check(m.db.Set(countersKey(), counters, nil))
 	if err := New().Restore(m.db); err == nil || !strings.Contains(err.Error(), "upgrade tess") {
@@ -138,7 +138,7 @@ func TestAFullHistoryKeepsTheAttemptThatMayHoldTheNewestSave(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	if job, err := v.Job(0); err != nil || len(job.Earlier) != maxRuns || job.History.index(silent) < 0 {
+	if job, err := v.Job(0); err != nil || len(job.Earlier) != maxRuns || job.History.index(&api.AttemptID{Attempt: silent}) < 0 {
 		t.Fatalf("the history is %v, %v", job.History, err)
 	}
 }

@@ -11,9 +11,10 @@ import (
 const (
 	Abandoning = 1 + iota // Command.abandon, and the catalogue's commands of that release
 	KeepUntold            // Batch.keep_untold
+	Pieces                // Command.piece_batch
 
 	// Vocabulary is this build's.
-	Vocabulary = KeepUntold
+	Vocabulary = Pieces
 )
 
 // Known reports whether no matchmaker is known to lack an addition.

@@ -1,0 +1,121 @@
+package queue
+
+import (
+	"cmp"
+	"slices"
+
+	"example.org/tess/api"
+)
+
+// A Piece is a run of a job's steps, as it was in a snapshot: the whole job, what was cut from it, or the merge of those.
+type Piece struct {
+	Job         *Job
+	First, End  uint32 // its steps; both are the job's number of steps in a merge
+	Waiting     bool   // may be bound, as may any run of its steps
+	NextAttempt uint32 // the least number that a bind may use
+	Tries       uint32
+	SavedS      float64
+	Needs       *api.Needs // as raised, without Room
+	Room        int64      // disk for its inputs, or for the parts that it merges
+	From, To    int        // its inputs, among the job's
+	Earlier     []*Run     // its attempts, oldest first
+}
+
+// Whole reports whether it is all of a job that has not been cut.
+func (p *Piece) Whole() bool { return p.First == 0 && p.End == p.Job.stepCount() }
+
+// Merges reports whether it joins the other pieces' parts.
+func (p *Piece) Merges() bool { return p.First == p.End && !p.Whole() }
+
+func (j *Job) stepCount() uint32 { return uint32(j.Steps.Count()) }
+
+// Piece returns the steps from first up to end, or to the end of the piece that holds first if that comes sooner.
+func (j *Job) Piece(first, end uint32) *Piece {
+	h := j.History
+	p := &Piece{Job: j, First: first, End: min(end, j.stepCount()), Waiting: j.Waiting, Needs: j.Needs, Earlier: h.runsOf(first)}
+	counts, start := h, uint32(0)
+	if len(h.GetPieces()) > 0 {
+		i := h.pieceAt(first)
+		counts, start = h.Pieces[i].GetCounts(), h.Pieces[i].GetFirst()
+		p.End, p.Waiting, p.Needs = min(end, h.endOf(i)), (j.Waiting || j.State == Running) && h.waits(i), counts.raised(j.asked)
+	}
+	if first == start {
+		p.SavedS = counts.GetSavedS()
+	}
+	p.NextAttempt, p.Tries = max(counts.GetLastAttempt(), j.attemptFloor)+1, counts.GetTries()
+	p.From, p.To = j.Steps.Inputs(int(p.First), int(p.End))
+	switch {
+	case p.Whole():
+		p.From, p.To, p.Room = 0, len(j.Files), j.Room
+	case p.Merges():
+		for _, part := range j.Parts() {
+			p.Room += 2 * part.GetSize() // the result may be as large as its parts
+		}
+	case j.Room > 0:
+		for _, size := range j.Sizes[p.From:p.To] {
+			p.Room += size
+		}
+	}
+	return p
+}
+
+// Running returns the piece that an attempt of the job runs, or ran.
+func (j *Job) Running(id *api.AttemptID) *Piece {
+	end := j.stepCount()
+	if i := j.History.index(id); i >= 0 {
+		end = cmp.Or(j.Earlier[i].GetAttempt().GetEndStep(), end)
+	}
+	return j.Piece(id.GetPiece(), end)
+}
+
+// WaitingPieces returns what waits of the steps from first up to end, and the merge if it waits and end is past them all.
+func (j *Job) WaitingPieces(first, end uint32) (pieces []*Piece) {
+	h := j.History
+	if len(h.GetPieces()) == 0 && j.Waiting {
+		return []*Piece{j.Piece(first, end)}
+	}
+	for i := max(h.pieceAt(first), 0); i < len(h.GetPieces()) && (j.Waiting || j.State == Running); i++ {
+		from := max(first, h.Pieces[i].GetFirst())
+		if (from < end || i == h.merge() && from == end) && h.waits(i) {
+			pieces = append(pieces, j.Piece(from, end))
+		}
+	}
+	return pieces
+}
+
+// Parts returns the outputs of the finished pieces, in step order.
+func (j *Job) Parts() (parts []*api.Part) {
+	for i, p := range j.History.GetPieces() {
+		if kept := p.GetPart(); kept != nil {
+			parts = append(parts, &api.Part{
+				Piece: p.GetFirst(), EndStep: j.History.endOf(i), Attempt: kept.GetAttempt(),
+				Region: kept.GetRegion(), Serial: kept.GetSerial(), Hash: kept.GetHash(), Size: kept.GetSize(), RanS: kept.GetRanS(),
+			})
+		}
+	}
+	return parts
+}
+
+// Spent is the run time of the finished pieces.
+func (j *Job) Spent() float64 { return j.History.partsRan() }
+
+// Progress returns the first step that is not known to be saved, and the first at which the piece
+// may be cut without losing what a save holds, which is its end if there is none.
+func (p *Piece) Progress() (next, cutFrom uint32) {
+	next, known := p.First, len(p.Job.History.GetPieces()) <= api.MaxPieces
+	for _, run := range slices.Backward(p.Earlier) {
+		u := run.GetAttempt().GetUsage()
+		if run.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE { // and its part was lost
+			break
+		}
+		if next = max(next, min(u.GetNextStep(), p.End)); next > p.First {
+			known = known && !run.Untold()
+			break
+		}
+		known = known && !run.Untold() && u.GetSaves() == 0
+	}
+	if !known {
+		return next, p.End
+	}
+	return next, min(next+1, p.End)
+}
