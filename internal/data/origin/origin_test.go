@@ -243,6 +243,35 @@ func TestAServerThatMisbehavesForAWhileOnlyDelaysReads(t *testing.T) {
 	}
 }
 
+func TestOneBadReadingDoesNotGiveAFileItsHash(t *testing.T) {
+	t.Parallel()
+	for bad := range int64(2) {
+		var readings atomic.Int64
+		var s *site
+		s = newSite(t, func(files http.Handler, w http.ResponseWriter, r *http.Request) {
+			if r.Method == http.MethodGet && readings.Add(1) == bad+1 {
+				http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(append([]byte{s.data[0] ^ 1}, s.data[1:]...)))
+				return
+			}
+			files.ServeHTTP(w, r)
+		})
+		s.check(s.read())
+	}
+}
+
+func TestAnOnlyCopyThatLacksItsLoggedHashIsListedAsANewFile(t *testing.T) {
+	t.Parallel()
+	s := newSite(t, nil)
+	s.check(s.read())
+	listed := s.stamp.Load()
+	s.entry.Id++
+	s.hashes.Store(s.entry.Id, bytes.Repeat([]byte{1}, 32))
+	s.mustBeSetAside("add it to a dataset again")
+	if s.stamp.Load() == listed {
+		t.Fatal("the catalogue would take the next listing for the entry that cannot be read")
+	}
+}
+
 func TestAServerThatFailsTheListingBeforeAHashOnlyDelaysReads(t *testing.T) {
 	t.Parallel()
 	var faults sync.Map // a status, by method

@@ -11,6 +11,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,7 +25,10 @@ import (
 	"example.org/tess/internal/node"
 )
 
-const hashers = 64
+const (
+	hashers      = 64
+	mostReadings = 3
+)
 
 // trees keeps a file's tree only once the log has confirmed its hash. Trees are
 // not synced: a torn one fails its proofs, and is made again.
@@ -82,20 +86,26 @@ func (t *trees) open(file *api.File) (*content.Tree, io.Closer, error) {
 	return tree.(*content.Tree), io.NopCloser(nil), nil
 }
 
-// make condemns a replica only if two readings agree on what it holds. One bad transfer proves nothing.
+// make believes a reading that has the catalogue's adler32 or the logged hash, and any other only once a second one agrees.
+// So one bad transfer neither condemns a replica nor gives a file its hash.
 func (t *trees) make(file *api.File) (*content.Tree, error) {
-	var first content.Hash
-	for {
-		// Taken first: if the file is replaced meanwhile, the next listing must not pass for these bytes.
-		listed, err := t.list(file)
-		if err != nil {
-			return nil, err
-		}
+	// Taken first: if the file is replaced meanwhile, the next listing must not pass for these bytes.
+	listed, err := t.list(file)
+	if err != nil {
+		return nil, err
+	}
+	var earlier []content.Hash
+	for range mostReadings {
 		tree, sum, err := t.hash(file)
 		if err != nil {
 			return nil, err
 		}
-		fault, err := t.judge(file, listed, tree, sum)
+		repeated := slices.Contains(earlier, tree.Hash)
+		earlier = append(earlier, tree.Hash)
+		if !repeated && file.Adler32 == nil && content.HashFrom(file.GetHash()) != tree.Hash {
+			continue
+		}
+		fault, err := t.judge(file, listed, tree, sum, repeated)
 		switch {
 		case err != nil:
 			return nil, err
@@ -105,14 +115,11 @@ func (t *trees) make(file *api.File) (*content.Tree, error) {
 				_ = t.trouble.note(fmt.Errorf("cannot keep trees, so it hashes a file for every read: %w", err))
 			}
 			return tree, nil
-		case first.IsZero():
-			first = tree.Hash
-		case first == tree.Hash:
+		case repeated:
 			return nil, t.trouble.setAside(file, fault)
-		default:
-			return nil, t.trouble.note(fmt.Errorf("the archive gave different bytes in two readings of %q", file.GetPath()))
 		}
 	}
+	return nil, t.trouble.note(fmt.Errorf("the archive gave different bytes in %d readings of %q", mostReadings, file.GetPath()))
 }
 
 // list leaves it to the reading to report a file that is missing or cannot be served.
@@ -158,7 +165,7 @@ func (t *trees) hash(file *api.File) (*content.Tree, uint32, error) {
 
 // judge says what is wrong with a replica, if anything. Only the log's hash counts:
 // the one in a request is not covered by the reader's capability.
-func (t *trees) judge(file *api.File, listed archive.Entry, tree *content.Tree, sum uint32) (fault string, err error) {
+func (t *trees) judge(file *api.File, listed archive.Entry, tree *content.Tree, sum uint32, repeated bool) (fault string, err error) {
 	if file.Adler32 != nil && sum != file.GetAdler32() {
 		return fmt.Sprintf("has adler32 %08x, and the catalogue says %08x", sum, file.GetAdler32()), nil
 	}
@@ -168,10 +175,18 @@ func (t *trees) judge(file *api.File, listed archive.Entry, tree *content.Tree, 
 	if err != nil {
 		return "", fmt.Errorf("log the hash of %q: %w", file.GetPath(), err)
 	}
-	if !bytes.Equal(logged.GetHash(), tree.Hash[:]) {
-		return fmt.Sprintf("has BLAKE3 hash %s, and had %x when it was first read", tree.Hash, logged.GetHash()), nil
+	if bytes.Equal(logged.GetHash(), tree.Hash[:]) {
+		return "", nil
 	}
-	return "", nil
+	fault = fmt.Sprintf("has BLAKE3 hash %s, and had %x when it was first read", tree.Hash, logged.GetHash())
+	onlyCopy := len(file.GetOrigins()) == 1 || len(t.node.Directory().Servers(api.Role_ROLE_ORIGIN, "")) == 1
+	if !repeated || !onlyCopy {
+		return fault, nil
+	}
+	// Nothing is left that has the logged hash. With another stamp beside it, the next listing gets an entry of its own.
+	listed.Stamp = ^listed.Stamp
+	_, err = dial.Retry(ctx, 250*time.Millisecond, t.custody.SetHash, &api.SetHashRequest{File: file.GetId(), Hash: logged.GetHash(), Stamps: stamps(t.node.Name, listed)})
+	return fault + " (to take it as it is now, add it to a dataset again)", err
 }
 
 func (t *trees) save(file *api.File, tree *content.Tree) error {

@@ -98,6 +98,11 @@ func Clean(name string) (string, error) {
 
 func missing(name string) error { return fmt.Errorf("%q is %w", name, ErrMissing) }
 
+// vanished is not ErrMissing, which would pass for an archive that has none of what was asked for.
+func vanished(name string) error {
+	return fmt.Errorf("%q %w: it is a broken symlink, or changed while its folder was listed", name, ErrInvalid)
+}
+
 type readCloser struct {
 	io.Reader
 	io.Closer

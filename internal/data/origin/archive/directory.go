@@ -107,7 +107,9 @@ func walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, abo
 		return nil
 	}
 	entries, err := fs.ReadDir(root.FS(), name)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, syscall.ENOTDIR) {
+		return vanished(name)
+	} else if err != nil {
 		return classify(name, err)
 	}
 	above = append(above, info)
@@ -117,8 +119,8 @@ func walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, abo
 		if err == nil && info.Mode().Type() == fs.ModeSymlink {
 			info, err = root.Stat(child)
 		}
-		if errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("%q %w: it is a broken symlink, or has just been removed", child, ErrInvalid)
+		if err != nil && errors.Is(classify(child, err), ErrMissing) {
+			return vanished(child)
 		} else if err != nil {
 			return classify(child, err)
 		}

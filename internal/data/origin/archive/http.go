@@ -8,10 +8,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/url"
 	"os"
+	"path"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/internal/data/pulse"
@@ -24,37 +27,42 @@ const serverPatience = 30 * time.Second
 // which every storage system gets right, and follows redirects afresh each time.
 type server struct {
 	base      url.URL
+	transport *http.Transport
 	client    *pulse.Client
+	redirects *atomic.Bool // an XRootD manager has sent a request on
 	authorize func(*http.Request) error
 }
 
 func newServer(base *url.URL, cfg Config) (*server, error) {
-	transport := &http.Transport{DialContext: cfg.Dial, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, DisableCompression: true}
+	transport := &http.Transport{DialContext: cfg.Dial, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, DisableCompression: true, TLSClientConfig: &tls.Config{}}
+	if cfg.Dial == nil {
+		transport.DialContext = new(net.Dialer).DialContext
+	}
 	if cfg.CA != "" {
 		pem, err := os.ReadFile(cfg.CA)
 		if err != nil {
 			return nil, fmt.Errorf("read the archive's certificates: %w", err)
 		}
-		transport.TLSClientConfig = &tls.Config{RootCAs: x509.NewCertPool()}
+		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
 		if !transport.TLSClientConfig.RootCAs.AppendCertsFromPEM(pem) {
 			return nil, fmt.Errorf("%s holds no PEM certificate", cfg.CA)
 		}
 	}
-	client := &http.Client{Transport: transport, CheckRedirect: func(req *http.Request, via []*http.Request) error {
+	client := &http.Client{Transport: keepPercent{transport}, CheckRedirect: func(req *http.Request, via []*http.Request) error {
 		// Go would repeat a redirected PROPFIND as a GET.
 		if len(via) >= 10 || req.Method != via[0].Method {
 			return http.ErrUseLastResponse
 		}
 		return nil
 	}}
-	return &server{base: *base, client: pulse.NewClient(client), authorize: func(*http.Request) error { return nil }}, nil
+	return &server{base: *base, transport: transport, redirects: new(atomic.Bool), client: pulse.NewClient(client), authorize: func(*http.Request) error { return nil }}, nil
 }
 
 // url escapes all but unreserved characters: S3 signs that form, and some servers read "+" as a space.
 func (s *server) url(name string) *url.URL {
 	u := s.base
 	u.Path = strings.TrimSuffix(u.Path, "/") + "/"
-	if name != "." {
+	if path.Clean(name) != "." {
 		u.Path += name
 	}
 	u.RawPath = strings.NewReplacer("+", "%20", "%2F", "/").Replace(url.QueryEscape(u.Path))
@@ -80,7 +88,37 @@ func (s *server) do(ctx context.Context, method string, u *url.URL, header http.
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", s.base.Host, err)
 	}
+	if isXRootD(resp) && resp.Request.URL.Host != u.Host {
+		s.redirects.Store(true)
+	}
+	if isXRootD(resp) && strings.Contains(u.Path, "?") {
+		_ = resp.Body.Close()
+		return nil, questionMark(u.Path)
+	}
 	return resp, nil
+}
+
+// keepPercent mends the redirects of XRootD 5, which leave "%" unescaped, so that "a%20b" would lead to "a b".
+type keepPercent struct{ http.RoundTripper }
+
+func (k keepPercent) RoundTrip(req *http.Request) (*http.Response, error) {
+	resp, err := k.RoundTripper.RoundTrip(req)
+	if err != nil || !isXRootD(resp) || !strings.Contains(req.URL.Path, "%") {
+		return resp, err
+	}
+	target, query, _ := strings.Cut(resp.Header.Get("Location"), "?")
+	if parts := strings.SplitN(target, "/", 4); len(parts) == 4 {
+		resp.Header.Set("Location", strings.TrimSuffix(parts[0]+"//"+parts[2]+req.URL.EscapedPath()+"?"+query, "?"))
+	}
+	return resp, nil
+}
+
+func isXRootD(resp *http.Response) bool {
+	return strings.HasPrefix(strings.ToLower(resp.Header.Get("Server")), "xrootd")
+}
+
+func questionMark(name string) error {
+	return fmt.Errorf("%q %w: XRootD ends a path at \"?\", and would serve another file; rename it", name, ErrInvalid)
 }
 
 // refusal takes only "not found" as final. An expired token, say, is the operator's to mend while jobs wait.
@@ -88,24 +126,30 @@ func (s *server) refusal(name string, resp *http.Response) error {
 	if resp.StatusCode == http.StatusNotFound || resp.StatusCode == http.StatusGone {
 		return missing(name)
 	}
+	if resp.StatusCode == http.StatusForbidden {
+		return fmt.Errorf("%s answers %w for %q", s.base.Host, errForbidden, name)
+	}
 	return fmt.Errorf("%s answers %q for %q", s.base.Host, resp.Status, name)
 }
 
-func (s *server) head(ctx context.Context, name string) (Entry, error) {
+var errForbidden = errors.New(`"403 Forbidden"`)
+
+func (s *server) head(ctx context.Context, name string) (_ Entry, contentType string, _ error) {
 	resp, err := s.do(ctx, http.MethodHead, s.url(name), nil, nil)
 	if err != nil {
-		return Entry{}, err
+		return Entry{}, "", err
 	}
 	defer resp.Body.Close()
+	contentType = resp.Header.Get("Content-Type")
 	switch {
 	case resp.StatusCode != http.StatusOK:
-		return Entry{}, s.refusal(name, resp)
-	case strings.HasSuffix(resp.Request.URL.Path, "/"):
-		return Entry{}, fmt.Errorf("%q %w: it is a folder, which this server cannot list; name its files instead", name, ErrInvalid)
+		return Entry{}, "", s.refusal(name, resp)
+	case strings.HasSuffix(resp.Request.URL.Path, "/"), strings.HasSuffix(contentType, "-directory"):
+		return Entry{}, "", fmt.Errorf("%q %w: it is a folder, which this server cannot list; name its files instead", name, ErrInvalid)
 	case resp.ContentLength < 0:
-		return Entry{}, fmt.Errorf("%q %w: %s does not give its size", name, ErrInvalid, s.base.Host)
+		return Entry{}, "", fmt.Errorf("%q %w: %s does not give its size", name, ErrInvalid, s.base.Host)
 	}
-	return Entry{name, resp.ContentLength, httpStamp(resp.Header.Get("ETag"), resp.Header.Get("Last-Modified"))}, nil
+	return Entry{name, resp.ContentLength, httpStamp(resp.Header.Get("ETag"), resp.Header.Get("Last-Modified"))}, contentType, nil
 }
 
 // httpStamp prefers the ETag, since an S3 listing gives the time in another form than HEAD does.
@@ -115,7 +159,7 @@ func httpStamp(etag, modified string) uint64 {
 
 func (s *server) Read(ctx context.Context, name string, offset, length int64) (io.ReadCloser, int64, error) {
 	nothing := func() (io.ReadCloser, int64, error) {
-		file, err := s.head(ctx, name)
+		file, _, err := s.head(ctx, name)
 		return http.NoBody, file.Size, err
 	}
 	if length == 0 {

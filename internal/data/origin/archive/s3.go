@@ -57,30 +57,39 @@ type s3Page struct {
 		Size int64
 		ETag string
 	}
+	CommonPrefixes        []struct{}
 	IsTruncated           bool
 	NextContinuationToken string
 }
 
 func (s s3) List(ctx context.Context, name string, found func(Entry) error) error {
-	// A file is tried first, which needs no right to list.
-	if name != "." {
-		if file, err := s.head(ctx, name); err == nil && file.Size > 0 {
-			return found(file)
-		}
-	}
-	folder := s.prefix
+	folder, file, noFile := s.prefix, Entry{}, missing(name)
 	if name != "." {
 		folder += name + "/"
+		file, _, noFile = s.head(ctx, name)
+	}
+	// One name can be both a file and a folder. An empty object with others under it only stands for the folder.
+	if noFile == nil && file.Size > 0 {
+		if err := found(file); err != nil {
+			return err
+		}
 	}
 	query, exists := url.Values{"list-type": {"2"}, "prefix": {folder}}, name == "."
 	for more := true; more; {
 		page, err := s.page(ctx, name, query)
-		if err != nil {
+		switch {
+		case errors.Is(err, errForbidden) && noFile == nil && file.Size > 0 && !exists: // naming a file needs no right to list
+			return nil
+		case errors.Is(err, ErrMissing) && exists:
+			return vanished(name)
+		case err != nil:
 			return err
+		case len(page.CommonPrefixes) > 0:
+			return fmt.Errorf("%q %w: %s does not list the folders in it", name, ErrInvalid, s.base.Host)
 		}
 		for _, object := range page.Contents {
 			exists = true
-			if strings.HasSuffix(object.Key, "/") { // stands for a folder
+			if strings.HasSuffix(object.Key, "/") && object.Size == 0 { // stands for a folder
 				continue
 			}
 			child := strings.TrimPrefix(object.Key, s.prefix)
@@ -97,12 +106,13 @@ func (s s3) List(ctx context.Context, name string, found func(Entry) error) erro
 		}
 		query.Set("continuation-token", page.NextContinuationToken)
 	}
-	if exists {
+	switch {
+	case exists && noFile != nil && !errors.Is(noFile, ErrMissing) && !errors.Is(noFile, ErrInvalid) && !errors.Is(noFile, errForbidden):
+		return noFile
+	case exists, file.Size > 0:
 		return nil
-	}
-	file, err := s.head(ctx, name)
-	if err != nil {
-		return err
+	case noFile != nil:
+		return noFile
 	}
 	return found(file)
 }
