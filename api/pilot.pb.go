@@ -298,6 +298,7 @@ type SyncRequest struct {
 	HoldS          float64                `protobuf:"fixed64,9,opt,name=hold_s,json=holdS,proto3" json:"hold_s,omitempty"` // at most a third of the lease
 	User           string                 `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`                 // whom a one_user pilot serves
 	Peeked         []*Peeked              `protobuf:"bytes,20,rep,name=peeked,proto3" json:"peeked,omitempty"`
+	BacklogBytes   int64                  `protobuf:"varint,30,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"` // of inputs that the machine is fetching and has yet to get
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -407,6 +408,13 @@ func (x *SyncRequest) GetPeeked() []*Peeked {
 		return x.Peeked
 	}
 	return nil
+}
+
+func (x *SyncRequest) GetBacklogBytes() int64 {
+	if x != nil {
+		return x.BacklogBytes
+	}
+	return 0
 }
 
 type Held struct {
@@ -636,6 +644,7 @@ type Report struct {
 	Fault         Fault                  `protobuf:"varint,30,opt,name=fault,proto3,enum=tess.v1.Fault" json:"fault,omitempty"`              // what the pilot knows of an OUTCOME_SYSTEM_FAULT
 	Part          *Part                  `protobuf:"bytes,20,opt,name=part,proto3" json:"part,omitempty"`                                    // with OUTCOME_PIECE_DONE: its region, serial, hash and size
 	LostParts     []uint32               `protobuf:"varint,21,rep,packed,name=lost_parts,json=lostParts,proto3" json:"lost_parts,omitempty"` // with a merge's OUTCOME_SYSTEM_FAULT: the pieces whose parts are gone, and must run again
+	Skipped       []*Skipped             `protobuf:"bytes,31,rep,name=skipped,proto3" json:"skipped,omitempty"`                              // with OUTCOME_SUCCEEDED: all that the job's output leaves out; with OUTCOME_PIECE_DONE: the piece's
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -733,6 +742,82 @@ func (x *Report) GetLostParts() []uint32 {
 	return nil
 }
 
+func (x *Report) GetSkipped() []*Skipped {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
+// Skipped is a run of the program that failed for good, and was left out.
+type Skipped struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Step          uint32                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"` // of the job
+	EndStep       uint32                 `protobuf:"varint,2,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`
+	Inputs        []string               `protobuf:"bytes,3,rep,name=inputs,proto3" json:"inputs,omitempty"` // their paths, the first few if there are many
+	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Skipped) Reset() {
+	*x = Skipped{}
+	mi := &file_api_pilot_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Skipped) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Skipped) ProtoMessage() {}
+
+func (x *Skipped) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Skipped.ProtoReflect.Descriptor instead.
+func (*Skipped) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Skipped) GetStep() uint32 {
+	if x != nil {
+		return x.Step
+	}
+	return 0
+}
+
+func (x *Skipped) GetEndStep() uint32 {
+	if x != nil {
+		return x.EndStep
+	}
+	return 0
+}
+
+func (x *Skipped) GetInputs() []string {
+	if x != nil {
+		return x.Inputs
+	}
+	return nil
+}
+
+func (x *Skipped) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
 // Part is the outputs and logs of a finished piece. It has the form of a save, and like a save it may be lost.
 type Part struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -750,7 +835,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_api_pilot_proto_msgTypes[5]
+	mi := &file_api_pilot_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +847,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[5]
+	mi := &file_api_pilot_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +860,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{5}
+	return file_api_pilot_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Part) GetPiece() uint32 {
@@ -852,7 +937,7 @@ type Piece struct {
 
 func (x *Piece) Reset() {
 	*x = Piece{}
-	mi := &file_api_pilot_proto_msgTypes[6]
+	mi := &file_api_pilot_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +949,7 @@ func (x *Piece) String() string {
 func (*Piece) ProtoMessage() {}
 
 func (x *Piece) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[6]
+	mi := &file_api_pilot_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +962,7 @@ func (x *Piece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Piece.ProtoReflect.Descriptor instead.
 func (*Piece) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{6}
+	return file_api_pilot_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Piece) GetEndStep() uint32 {
@@ -952,7 +1037,7 @@ type Nodes struct {
 
 func (x *Nodes) Reset() {
 	*x = Nodes{}
-	mi := &file_api_pilot_proto_msgTypes[7]
+	mi := &file_api_pilot_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1049,7 @@ func (x *Nodes) String() string {
 func (*Nodes) ProtoMessage() {}
 
 func (x *Nodes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[7]
+	mi := &file_api_pilot_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1062,7 @@ func (x *Nodes) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Nodes.ProtoReflect.Descriptor instead.
 func (*Nodes) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{7}
+	return file_api_pilot_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Nodes) GetNodes() []*Node {
@@ -998,7 +1083,7 @@ type Trim struct {
 
 func (x *Trim) Reset() {
 	*x = Trim{}
-	mi := &file_api_pilot_proto_msgTypes[8]
+	mi := &file_api_pilot_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1095,7 @@ func (x *Trim) String() string {
 func (*Trim) ProtoMessage() {}
 
 func (x *Trim) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[8]
+	mi := &file_api_pilot_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1108,7 @@ func (x *Trim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Trim.ProtoReflect.Descriptor instead.
 func (*Trim) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{8}
+	return file_api_pilot_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Trim) GetId() *AttemptID {
@@ -1061,7 +1146,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_api_pilot_proto_msgTypes[9]
+	mi := &file_api_pilot_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1158,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[9]
+	mi := &file_api_pilot_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1171,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{9}
+	return file_api_pilot_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SyncResponse) GetSeq() uint64 {
@@ -1190,13 +1275,14 @@ type Binding struct {
 	Image                *Input                 `protobuf:"bytes,13,opt,name=image,proto3" json:"image,omitempty"`                                                                             // a container image to run in, if any
 	Piece                *Piece                 `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`                                                                             // unset if it runs the whole job
 	Tries                uint32                 `protobuf:"varint,31,opt,name=tries,proto3" json:"tries,omitempty"`                                                                            // how many the job, or this piece, has used
+	MaySkip              uint32                 `protobuf:"varint,32,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`                                                         // how many failed steps this attempt's result may leave out, on the job's last try or for want of an input
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *Binding) Reset() {
 	*x = Binding{}
-	mi := &file_api_pilot_proto_msgTypes[10]
+	mi := &file_api_pilot_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1208,7 +1294,7 @@ func (x *Binding) String() string {
 func (*Binding) ProtoMessage() {}
 
 func (x *Binding) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[10]
+	mi := &file_api_pilot_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1221,7 +1307,7 @@ func (x *Binding) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Binding.ProtoReflect.Descriptor instead.
 func (*Binding) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{10}
+	return file_api_pilot_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Binding) GetId() *AttemptID {
@@ -1329,6 +1415,13 @@ func (x *Binding) GetTries() uint32 {
 	return 0
 }
 
+func (x *Binding) GetMaySkip() uint32 {
+	if x != nil {
+		return x.MaySkip
+	}
+	return 0
+}
+
 // Resume names an earlier attempt whose checkpoints may be used.
 type Resume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1341,7 +1434,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_api_pilot_proto_msgTypes[11]
+	mi := &file_api_pilot_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1446,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[11]
+	mi := &file_api_pilot_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1459,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{11}
+	return file_api_pilot_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Resume) GetAttempt() uint32 {
@@ -1401,7 +1494,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1413,7 +1506,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1426,7 +1519,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{12}
+	return file_api_pilot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PushRequest) GetRelaySession() string {
@@ -1461,7 +1554,7 @@ type Hangup struct {
 
 func (x *Hangup) Reset() {
 	*x = Hangup{}
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1566,7 @@ func (x *Hangup) String() string {
 func (*Hangup) ProtoMessage() {}
 
 func (x *Hangup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1579,7 @@ func (x *Hangup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hangup.ProtoReflect.Descriptor instead.
 func (*Hangup) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{13}
+	return file_api_pilot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Hangup) GetIncarnation() uint64 {
@@ -1513,7 +1606,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1618,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1631,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{14}
+	return file_api_pilot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Ask) GetPilot() *Claims {
@@ -1563,7 +1656,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1575,7 +1668,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1588,7 +1681,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{15}
+	return file_api_pilot_proto_rawDescGZIP(), []int{16}
 }
 
 type PullRequest struct {
@@ -1602,7 +1695,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1614,7 +1707,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1627,7 +1720,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{16}
+	return file_api_pilot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PullRequest) GetRelaySession() string {
@@ -1661,7 +1754,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1673,7 +1766,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1686,7 +1779,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{17}
+	return file_api_pilot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PullResponse) GetReign() uint64 {
@@ -1713,7 +1806,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1725,7 +1818,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1738,7 +1831,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{18}
+	return file_api_pilot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -1768,7 +1861,7 @@ type LineCall struct {
 
 func (x *LineCall) Reset() {
 	*x = LineCall{}
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1780,7 +1873,7 @@ func (x *LineCall) String() string {
 func (*LineCall) ProtoMessage() {}
 
 func (x *LineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1793,7 +1886,7 @@ func (x *LineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
 func (*LineCall) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{19}
+	return file_api_pilot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *LineCall) GetId() uint64 {
@@ -1829,7 +1922,7 @@ type LineReply struct {
 
 func (x *LineReply) Reset() {
 	*x = LineReply{}
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1841,7 +1934,7 @@ func (x *LineReply) String() string {
 func (*LineReply) ProtoMessage() {}
 
 func (x *LineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1854,7 +1947,7 @@ func (x *LineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
 func (*LineReply) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{20}
+	return file_api_pilot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LineReply) GetId() uint64 {
@@ -1897,7 +1990,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\vreclaimable\x18\x04 \x01(\bR\vreclaimable\x12\x19\n" +
 	"\bone_user\x18\x05 \x01(\bR\aoneUser\x12\x16\n" +
 	"\x06pieces\x18\n" +
-	" \x01(\bR\x06pieces\"\x87\x03\n" +
+	" \x01(\bR\x06pieces\"\xac\x03\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12*\n" +
@@ -1910,7 +2003,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x06hold_s\x18\t \x01(\x01R\x05holdS\x12\x12\n" +
 	"\x04user\x18\n" +
 	" \x01(\tR\x04user\x12'\n" +
-	"\x06peeked\x18\x14 \x03(\v2\x0f.tess.v1.PeekedR\x06peekedB\x0e\n" +
+	"\x06peeked\x18\x14 \x03(\v2\x0f.tess.v1.PeekedR\x06peeked\x12#\n" +
+	"\rbacklog_bytes\x18\x1e \x01(\x03R\fbacklogBytesB\x0e\n" +
 	"\f_time_left_s\"\x90\x02\n" +
 	"\x04Held\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12)\n" +
@@ -1942,7 +2036,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\vsave_serial\x18\f \x01(\x04R\n" +
 	"saveSerial\x12\x1b\n" +
 	"\tnext_step\x18\x14 \x01(\rR\bnextStep\x12\x19\n" +
-	"\bend_step\x18\x15 \x01(\rR\aendStepJ\x04\b\a\x10\b\"\xc4\x02\n" +
+	"\bend_step\x18\x15 \x01(\rR\aendStepJ\x04\b\a\x10\b\"\xf0\x02\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12'\n" +
@@ -1953,7 +2047,13 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05fault\x18\x1e \x01(\x0e2\x0e.tess.v1.FaultR\x05fault\x12!\n" +
 	"\x04part\x18\x14 \x01(\v2\r.tess.v1.PartR\x04part\x12\x1d\n" +
 	"\n" +
-	"lost_parts\x18\x15 \x03(\rR\tlostParts\"\xbe\x01\n" +
+	"lost_parts\x18\x15 \x03(\rR\tlostParts\x12*\n" +
+	"\askipped\x18\x1f \x03(\v2\x10.tess.v1.SkippedR\askipped\"h\n" +
+	"\aSkipped\x12\x12\n" +
+	"\x04step\x18\x01 \x01(\rR\x04step\x12\x19\n" +
+	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x16\n" +
+	"\x06inputs\x18\x03 \x03(\tR\x06inputs\x12\x16\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xbe\x01\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\rR\x05piece\x12\x19\n" +
 	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x18\n" +
@@ -1994,7 +2094,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12\x1c\n" +
 	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12#\n" +
 	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\x12#\n" +
-	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\xef\x04\n" +
+	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\x8a\x05\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -2011,7 +2111,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x06labels\x18\f \x03(\v2\x1c.tess.v1.Binding.LabelsEntryR\x06labels\x12$\n" +
 	"\x05image\x18\r \x01(\v2\x0e.tess.v1.InputR\x05image\x12$\n" +
 	"\x05piece\x18\x1e \x01(\v2\x0e.tess.v1.PieceR\x05piece\x12\x14\n" +
-	"\x05tries\x18\x1f \x01(\rR\x05tries\x1a9\n" +
+	"\x05tries\x18\x1f \x01(\rR\x05tries\x12\x19\n" +
+	"\bmay_skip\x18  \x01(\rR\amaySkip\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
@@ -2086,7 +2187,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_pilot_proto_goTypes = []any{
 	(Outcome)(0),         // 0: tess.v1.Outcome
 	(Fault)(0),           // 1: tess.v1.Fault
@@ -2096,93 +2197,95 @@ var file_api_pilot_proto_goTypes = []any{
 	(*Held)(nil),         // 5: tess.v1.Held
 	(*Usage)(nil),        // 6: tess.v1.Usage
 	(*Report)(nil),       // 7: tess.v1.Report
-	(*Part)(nil),         // 8: tess.v1.Part
-	(*Piece)(nil),        // 9: tess.v1.Piece
-	(*Nodes)(nil),        // 10: tess.v1.Nodes
-	(*Trim)(nil),         // 11: tess.v1.Trim
-	(*SyncResponse)(nil), // 12: tess.v1.SyncResponse
-	(*Binding)(nil),      // 13: tess.v1.Binding
-	(*Resume)(nil),       // 14: tess.v1.Resume
-	(*PushRequest)(nil),  // 15: tess.v1.PushRequest
-	(*Hangup)(nil),       // 16: tess.v1.Hangup
-	(*Ask)(nil),          // 17: tess.v1.Ask
-	(*PushResponse)(nil), // 18: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 19: tess.v1.PullRequest
-	(*PullResponse)(nil), // 20: tess.v1.PullResponse
-	(*Answer)(nil),       // 21: tess.v1.Answer
-	(*LineCall)(nil),     // 22: tess.v1.LineCall
-	(*LineReply)(nil),    // 23: tess.v1.LineReply
-	nil,                  // 24: tess.v1.Piece.CachesEntry
-	nil,                  // 25: tess.v1.Binding.LabelsEntry
-	(*Resources)(nil),    // 26: tess.v1.Resources
-	(*Peeked)(nil),       // 27: tess.v1.Peeked
-	(*AttemptID)(nil),    // 28: tess.v1.AttemptID
-	(*Stored)(nil),       // 29: tess.v1.Stored
-	(*Node)(nil),         // 30: tess.v1.Node
-	(*Directory)(nil),    // 31: tess.v1.Directory
-	(*Peek)(nil),         // 32: tess.v1.Peek
-	(*Program)(nil),      // 33: tess.v1.Program
-	(*Needs)(nil),        // 34: tess.v1.Needs
-	(*Input)(nil),        // 35: tess.v1.Input
-	(*Claims)(nil),       // 36: tess.v1.Claims
+	(*Skipped)(nil),      // 8: tess.v1.Skipped
+	(*Part)(nil),         // 9: tess.v1.Part
+	(*Piece)(nil),        // 10: tess.v1.Piece
+	(*Nodes)(nil),        // 11: tess.v1.Nodes
+	(*Trim)(nil),         // 12: tess.v1.Trim
+	(*SyncResponse)(nil), // 13: tess.v1.SyncResponse
+	(*Binding)(nil),      // 14: tess.v1.Binding
+	(*Resume)(nil),       // 15: tess.v1.Resume
+	(*PushRequest)(nil),  // 16: tess.v1.PushRequest
+	(*Hangup)(nil),       // 17: tess.v1.Hangup
+	(*Ask)(nil),          // 18: tess.v1.Ask
+	(*PushResponse)(nil), // 19: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 20: tess.v1.PullRequest
+	(*PullResponse)(nil), // 21: tess.v1.PullResponse
+	(*Answer)(nil),       // 22: tess.v1.Answer
+	(*LineCall)(nil),     // 23: tess.v1.LineCall
+	(*LineReply)(nil),    // 24: tess.v1.LineReply
+	nil,                  // 25: tess.v1.Piece.CachesEntry
+	nil,                  // 26: tess.v1.Binding.LabelsEntry
+	(*Resources)(nil),    // 27: tess.v1.Resources
+	(*Peeked)(nil),       // 28: tess.v1.Peeked
+	(*AttemptID)(nil),    // 29: tess.v1.AttemptID
+	(*Stored)(nil),       // 30: tess.v1.Stored
+	(*Node)(nil),         // 31: tess.v1.Node
+	(*Directory)(nil),    // 32: tess.v1.Directory
+	(*Peek)(nil),         // 33: tess.v1.Peek
+	(*Program)(nil),      // 34: tess.v1.Program
+	(*Needs)(nil),        // 35: tess.v1.Needs
+	(*Input)(nil),        // 36: tess.v1.Input
+	(*Claims)(nil),       // 37: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	26, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	27, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	3,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	5,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	7,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	27, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
-	28, // 5: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	28, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	29, // 5: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	2,  // 6: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
 	6,  // 7: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	28, // 8: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	29, // 8: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	0,  // 9: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	29, // 10: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	30, // 10: tess.v1.Report.stored:type_name -> tess.v1.Stored
 	6,  // 11: tess.v1.Report.usage:type_name -> tess.v1.Usage
 	1,  // 12: tess.v1.Report.fault:type_name -> tess.v1.Fault
-	8,  // 13: tess.v1.Report.part:type_name -> tess.v1.Part
-	24, // 14: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
-	8,  // 15: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	30, // 16: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	28, // 17: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
-	13, // 18: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	28, // 19: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	28, // 20: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	28, // 21: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	31, // 22: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	28, // 23: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	32, // 24: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	11, // 25: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	28, // 26: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	33, // 27: tess.v1.Binding.program:type_name -> tess.v1.Program
-	34, // 28: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	35, // 29: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	35, // 30: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	14, // 31: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	25, // 32: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	35, // 33: tess.v1.Binding.image:type_name -> tess.v1.Input
-	9,  // 34: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	30, // 35: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	17, // 36: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	16, // 37: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	36, // 38: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	4,  // 39: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	21, // 40: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	12, // 41: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	4,  // 42: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	12, // 43: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	10, // 44: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	4,  // 45: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
-	15, // 46: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	19, // 47: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	12, // 48: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
-	18, // 49: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	20, // 50: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	48, // [48:51] is the sub-list for method output_type
-	45, // [45:48] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	9,  // 13: tess.v1.Report.part:type_name -> tess.v1.Part
+	8,  // 14: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
+	25, // 15: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	9,  // 16: tess.v1.Piece.parts:type_name -> tess.v1.Part
+	31, // 17: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	29, // 18: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	14, // 19: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
+	29, // 20: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	29, // 21: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	29, // 22: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	32, // 23: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	29, // 24: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	33, // 25: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	12, // 26: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
+	29, // 27: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	34, // 28: tess.v1.Binding.program:type_name -> tess.v1.Program
+	35, // 29: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	36, // 30: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	36, // 31: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	15, // 32: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	26, // 33: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	36, // 34: tess.v1.Binding.image:type_name -> tess.v1.Input
+	10, // 35: tess.v1.Binding.piece:type_name -> tess.v1.Piece
+	31, // 36: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	18, // 37: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	17, // 38: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	37, // 39: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	4,  // 40: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	22, // 41: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	13, // 42: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	4,  // 43: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	13, // 44: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	11, // 45: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	4,  // 46: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
+	16, // 47: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	20, // 48: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	13, // 49: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
+	19, // 50: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	21, // 51: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	49, // [49:52] is the sub-list for method output_type
+	46, // [46:49] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -2200,7 +2303,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   2,
 		},
