@@ -43,6 +43,8 @@ const (
 const (
 	// TasksReserveProcedure is the fully-qualified name of the Tasks's Reserve RPC.
 	TasksReserveProcedure = "/tess.v1.Tasks/Reserve"
+	// TasksUnreserveProcedure is the fully-qualified name of the Tasks's Unreserve RPC.
+	TasksUnreserveProcedure = "/tess.v1.Tasks/Unreserve"
 	// TasksSubmitProcedure is the fully-qualified name of the Tasks's Submit RPC.
 	TasksSubmitProcedure = "/tess.v1.Tasks/Submit"
 	// TasksPlanProcedure is the fully-qualified name of the Tasks's Plan RPC.
@@ -89,6 +91,8 @@ const (
 type TasksClient interface {
 	// Reserve logs a name under which the caller may upload one object.
 	Reserve(context.Context, *ReserveRequest) (*Reservation, error)
+	// Unreserve frees an upload that no task or dataset uses, and leaves any other alone.
+	Unreserve(context.Context, *UnreserveRequest) (*UnreserveResponse, error)
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// Plan says what Submit would do, and does nothing. The spec's uploads may be left out.
 	Plan(context.Context, *PlanRequest) (*PlanResponse, error)
@@ -121,6 +125,12 @@ func NewTasksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+TasksReserveProcedure,
 			connect.WithSchema(tasksMethods.ByName("Reserve")),
+			connect.WithClientOptions(opts...),
+		),
+		unreserve: connect.NewClient[UnreserveRequest, UnreserveResponse](
+			httpClient,
+			baseURL+TasksUnreserveProcedure,
+			connect.WithSchema(tasksMethods.ByName("Unreserve")),
 			connect.WithClientOptions(opts...),
 		),
 		submit: connect.NewClient[SubmitRequest, SubmitResponse](
@@ -189,6 +199,7 @@ func NewTasksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 // tasksClient implements TasksClient.
 type tasksClient struct {
 	reserve   *connect.Client[ReserveRequest, Reservation]
+	unreserve *connect.Client[UnreserveRequest, UnreserveResponse]
 	submit    *connect.Client[SubmitRequest, SubmitResponse]
 	plan      *connect.Client[PlanRequest, PlanResponse]
 	merge     *connect.Client[MergeRequest, SubmitResponse]
@@ -204,6 +215,15 @@ type tasksClient struct {
 // Reserve calls tess.v1.Tasks.Reserve.
 func (c *tasksClient) Reserve(ctx context.Context, req *ReserveRequest) (*Reservation, error) {
 	response, err := c.reserve.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Unreserve calls tess.v1.Tasks.Unreserve.
+func (c *tasksClient) Unreserve(ctx context.Context, req *UnreserveRequest) (*UnreserveResponse, error) {
+	response, err := c.unreserve.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -304,6 +324,8 @@ func (c *tasksClient) Control(ctx context.Context, req *ControlRequest) (*Contro
 type TasksHandler interface {
 	// Reserve logs a name under which the caller may upload one object.
 	Reserve(context.Context, *ReserveRequest) (*Reservation, error)
+	// Unreserve frees an upload that no task or dataset uses, and leaves any other alone.
+	Unreserve(context.Context, *UnreserveRequest) (*UnreserveResponse, error)
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
 	// Plan says what Submit would do, and does nothing. The spec's uploads may be left out.
 	Plan(context.Context, *PlanRequest) (*PlanResponse, error)
@@ -332,6 +354,12 @@ func NewTasksHandler(svc TasksHandler, opts ...connect.HandlerOption) (string, h
 		TasksReserveProcedure,
 		svc.Reserve,
 		connect.WithSchema(tasksMethods.ByName("Reserve")),
+		connect.WithHandlerOptions(opts...),
+	)
+	tasksUnreserveHandler := connect.NewUnaryHandlerSimple(
+		TasksUnreserveProcedure,
+		svc.Unreserve,
+		connect.WithSchema(tasksMethods.ByName("Unreserve")),
 		connect.WithHandlerOptions(opts...),
 	)
 	tasksSubmitHandler := connect.NewUnaryHandlerSimple(
@@ -398,6 +426,8 @@ func NewTasksHandler(svc TasksHandler, opts ...connect.HandlerOption) (string, h
 		switch r.URL.Path {
 		case TasksReserveProcedure:
 			tasksReserveHandler.ServeHTTP(w, r)
+		case TasksUnreserveProcedure:
+			tasksUnreserveHandler.ServeHTTP(w, r)
 		case TasksSubmitProcedure:
 			tasksSubmitHandler.ServeHTTP(w, r)
 		case TasksPlanProcedure:
@@ -429,6 +459,10 @@ type UnimplementedTasksHandler struct{}
 
 func (UnimplementedTasksHandler) Reserve(context.Context, *ReserveRequest) (*Reservation, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Reserve is not implemented"))
+}
+
+func (UnimplementedTasksHandler) Unreserve(context.Context, *UnreserveRequest) (*UnreserveResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Unreserve is not implemented"))
 }
 
 func (UnimplementedTasksHandler) Submit(context.Context, *SubmitRequest) (*SubmitResponse, error) {

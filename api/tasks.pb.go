@@ -514,6 +514,86 @@ func (x *Reservation) GetStores() []*Node {
 	return nil
 }
 
+type UnreserveRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Object        string                 `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnreserveRequest) Reset() {
+	*x = UnreserveRequest{}
+	mi := &file_api_tasks_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnreserveRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnreserveRequest) ProtoMessage() {}
+
+func (x *UnreserveRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnreserveRequest.ProtoReflect.Descriptor instead.
+func (*UnreserveRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UnreserveRequest) GetObject() string {
+	if x != nil {
+		return x.Object
+	}
+	return ""
+}
+
+type UnreserveResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UnreserveResponse) Reset() {
+	*x = UnreserveResponse{}
+	mi := &file_api_tasks_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UnreserveResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UnreserveResponse) ProtoMessage() {}
+
+func (x *UnreserveResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UnreserveResponse.ProtoReflect.Descriptor instead.
+func (*UnreserveResponse) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{7}
+}
+
 type SubmitRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"` // a repeat is compared by content: the bundle counts by its members' hashes
@@ -524,7 +604,7 @@ type SubmitRequest struct {
 
 func (x *SubmitRequest) Reset() {
 	*x = SubmitRequest{}
-	mi := &file_api_tasks_proto_msgTypes[6]
+	mi := &file_api_tasks_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -536,7 +616,7 @@ func (x *SubmitRequest) String() string {
 func (*SubmitRequest) ProtoMessage() {}
 
 func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[6]
+	mi := &file_api_tasks_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -549,7 +629,7 @@ func (x *SubmitRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitRequest.ProtoReflect.Descriptor instead.
 func (*SubmitRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{6}
+	return file_api_tasks_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SubmitRequest) GetKey() string {
@@ -571,13 +651,14 @@ type SubmitResponse struct {
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
 	Jobs          uint32                 `protobuf:"varint,2,opt,name=jobs,proto3" json:"jobs,omitempty"`
 	Warnings      []string               `protobuf:"bytes,3,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Repeated      bool                   `protobuf:"varint,40,opt,name=repeated,proto3" json:"repeated,omitempty"` // the key already had this task
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_api_tasks_proto_msgTypes[7]
+	mi := &file_api_tasks_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +670,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[7]
+	mi := &file_api_tasks_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +683,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{7}
+	return file_api_tasks_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SubmitResponse) GetTask() uint64 {
@@ -626,6 +707,13 @@ func (x *SubmitResponse) GetWarnings() []string {
 	return nil
 }
 
+func (x *SubmitResponse) GetRepeated() bool {
+	if x != nil {
+		return x.Repeated
+	}
+	return false
+}
+
 type PlanRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Spec          *TaskSpec              `protobuf:"bytes,1,opt,name=spec,proto3" json:"spec,omitempty"`
@@ -635,7 +723,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_api_tasks_proto_msgTypes[8]
+	mi := &file_api_tasks_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -647,7 +735,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[8]
+	mi := &file_api_tasks_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -660,7 +748,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{8}
+	return file_api_tasks_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PlanRequest) GetSpec() *TaskSpec {
@@ -689,7 +777,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_api_tasks_proto_msgTypes[9]
+	mi := &file_api_tasks_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +789,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[9]
+	mi := &file_api_tasks_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +802,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{9}
+	return file_api_tasks_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlanResponse) GetJobs() uint32 {
@@ -813,7 +901,7 @@ type MergeRequest struct {
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_api_tasks_proto_msgTypes[10]
+	mi := &file_api_tasks_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -825,7 +913,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[10]
+	mi := &file_api_tasks_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -838,7 +926,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{10}
+	return file_api_tasks_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *MergeRequest) GetKey() string {
@@ -922,7 +1010,7 @@ type RehearseRequest struct {
 
 func (x *RehearseRequest) Reset() {
 	*x = RehearseRequest{}
-	mi := &file_api_tasks_proto_msgTypes[11]
+	mi := &file_api_tasks_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -934,7 +1022,7 @@ func (x *RehearseRequest) String() string {
 func (*RehearseRequest) ProtoMessage() {}
 
 func (x *RehearseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[11]
+	mi := &file_api_tasks_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -947,7 +1035,7 @@ func (x *RehearseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearseRequest.ProtoReflect.Descriptor instead.
 func (*RehearseRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{11}
+	return file_api_tasks_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RehearseRequest) GetTask() uint64 {
@@ -982,7 +1070,7 @@ type RehearseResponse struct {
 
 func (x *RehearseResponse) Reset() {
 	*x = RehearseResponse{}
-	mi := &file_api_tasks_proto_msgTypes[12]
+	mi := &file_api_tasks_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -994,7 +1082,7 @@ func (x *RehearseResponse) String() string {
 func (*RehearseResponse) ProtoMessage() {}
 
 func (x *RehearseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[12]
+	mi := &file_api_tasks_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1007,7 +1095,7 @@ func (x *RehearseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearseResponse.ProtoReflect.Descriptor instead.
 func (*RehearseResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{12}
+	return file_api_tasks_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RehearseResponse) GetBinding() *Binding {
@@ -1041,7 +1129,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tasks_proto_msgTypes[13]
+	mi := &file_api_tasks_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1053,7 +1141,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[13]
+	mi := &file_api_tasks_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1066,7 +1154,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{13}
+	return file_api_tasks_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *StatusRequest) GetTask() uint64 {
@@ -1105,14 +1193,13 @@ type TaskStatus struct {
 	FirstStartMs   int64                  `protobuf:"varint,18,opt,name=first_start_ms,json=firstStartMs,proto3" json:"first_start_ms,omitempty"`
 	CommittedWallS float64                `protobuf:"fixed64,19,opt,name=committed_wall_s,json=committedWallS,proto3" json:"committed_wall_s,omitempty"` // summed over its committed attempts
 	SkippedSteps   uint32                 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"`          // left out of committed jobs, and once it is done, those of failed jobs too
-	Partial        bool                   `protobuf:"varint,41,opt,name=partial,proto3" json:"partial,omitempty"`                                        // its outputs leave something out, here or earlier in its chain: see ShowResponse.lineage
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TaskStatus) Reset() {
 	*x = TaskStatus{}
-	mi := &file_api_tasks_proto_msgTypes[14]
+	mi := &file_api_tasks_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1124,7 +1211,7 @@ func (x *TaskStatus) String() string {
 func (*TaskStatus) ProtoMessage() {}
 
 func (x *TaskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[14]
+	mi := &file_api_tasks_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1137,7 +1224,7 @@ func (x *TaskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskStatus.ProtoReflect.Descriptor instead.
 func (*TaskStatus) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{14}
+	return file_api_tasks_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TaskStatus) GetTask() uint64 {
@@ -1280,13 +1367,6 @@ func (x *TaskStatus) GetSkippedSteps() uint32 {
 	return 0
 }
 
-func (x *TaskStatus) GetPartial() bool {
-	if x != nil {
-		return x.Partial
-	}
-	return false
-}
-
 type ListTasksRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AllUsers      bool                   `protobuf:"varint,1,opt,name=all_users,json=allUsers,proto3" json:"all_users,omitempty"` // admins only
@@ -1298,7 +1378,7 @@ type ListTasksRequest struct {
 
 func (x *ListTasksRequest) Reset() {
 	*x = ListTasksRequest{}
-	mi := &file_api_tasks_proto_msgTypes[15]
+	mi := &file_api_tasks_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1310,7 +1390,7 @@ func (x *ListTasksRequest) String() string {
 func (*ListTasksRequest) ProtoMessage() {}
 
 func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[15]
+	mi := &file_api_tasks_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1323,7 +1403,7 @@ func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksRequest.ProtoReflect.Descriptor instead.
 func (*ListTasksRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{15}
+	return file_api_tasks_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListTasksRequest) GetAllUsers() bool {
@@ -1357,7 +1437,7 @@ type ListTasksResponse struct {
 
 func (x *ListTasksResponse) Reset() {
 	*x = ListTasksResponse{}
-	mi := &file_api_tasks_proto_msgTypes[16]
+	mi := &file_api_tasks_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1369,7 +1449,7 @@ func (x *ListTasksResponse) String() string {
 func (*ListTasksResponse) ProtoMessage() {}
 
 func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[16]
+	mi := &file_api_tasks_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1382,7 +1462,7 @@ func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksResponse.ProtoReflect.Descriptor instead.
 func (*ListTasksResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{16}
+	return file_api_tasks_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListTasksResponse) GetTasks() []*TaskStatus {
@@ -1412,7 +1492,7 @@ type JobsRequest struct {
 
 func (x *JobsRequest) Reset() {
 	*x = JobsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[17]
+	mi := &file_api_tasks_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1424,7 +1504,7 @@ func (x *JobsRequest) String() string {
 func (*JobsRequest) ProtoMessage() {}
 
 func (x *JobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[17]
+	mi := &file_api_tasks_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1437,7 +1517,7 @@ func (x *JobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsRequest.ProtoReflect.Descriptor instead.
 func (*JobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{17}
+	return file_api_tasks_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *JobsRequest) GetTask() uint64 {
@@ -1487,7 +1567,7 @@ type JobsResponse struct {
 
 func (x *JobsResponse) Reset() {
 	*x = JobsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[18]
+	mi := &file_api_tasks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1579,7 @@ func (x *JobsResponse) String() string {
 func (*JobsResponse) ProtoMessage() {}
 
 func (x *JobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[18]
+	mi := &file_api_tasks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1592,7 @@ func (x *JobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsResponse.ProtoReflect.Descriptor instead.
 func (*JobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{18}
+	return file_api_tasks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JobsResponse) GetJobs() []*Job {
@@ -1562,7 +1642,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_tasks_proto_msgTypes[19]
+	mi := &file_api_tasks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1574,7 +1654,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[19]
+	mi := &file_api_tasks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1587,7 +1667,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{19}
+	return file_api_tasks_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Job) GetJob() uint32 {
@@ -1689,7 +1769,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_tasks_proto_msgTypes[20]
+	mi := &file_api_tasks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1701,7 +1781,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[20]
+	mi := &file_api_tasks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1714,7 +1794,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{20}
+	return file_api_tasks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Attempt) GetId() *AttemptID {
@@ -1824,7 +1904,7 @@ type ShowRequest struct {
 
 func (x *ShowRequest) Reset() {
 	*x = ShowRequest{}
-	mi := &file_api_tasks_proto_msgTypes[21]
+	mi := &file_api_tasks_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1836,7 +1916,7 @@ func (x *ShowRequest) String() string {
 func (*ShowRequest) ProtoMessage() {}
 
 func (x *ShowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[21]
+	mi := &file_api_tasks_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1849,7 +1929,7 @@ func (x *ShowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowRequest.ProtoReflect.Descriptor instead.
 func (*ShowRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{21}
+	return file_api_tasks_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ShowRequest) GetTask() uint64 {
@@ -1873,7 +1953,7 @@ type ShowResponse struct {
 
 func (x *ShowResponse) Reset() {
 	*x = ShowResponse{}
-	mi := &file_api_tasks_proto_msgTypes[22]
+	mi := &file_api_tasks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1885,7 +1965,7 @@ func (x *ShowResponse) String() string {
 func (*ShowResponse) ProtoMessage() {}
 
 func (x *ShowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[22]
+	mi := &file_api_tasks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1898,7 +1978,7 @@ func (x *ShowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowResponse.ProtoReflect.Descriptor instead.
 func (*ShowResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{22}
+	return file_api_tasks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShowResponse) GetStatus() *TaskStatus {
@@ -1955,7 +2035,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +2047,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +2060,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{23}
+	return file_api_tasks_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Lineage) GetCode() []*Code {
@@ -2020,7 +2100,7 @@ type Code struct {
 
 func (x *Code) Reset() {
 	*x = Code{}
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2032,7 +2112,7 @@ func (x *Code) String() string {
 func (*Code) ProtoMessage() {}
 
 func (x *Code) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2045,7 +2125,7 @@ func (x *Code) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Code.ProtoReflect.Descriptor instead.
 func (*Code) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{24}
+	return file_api_tasks_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Code) GetTask() uint64 {
@@ -2111,7 +2191,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2203,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2136,7 +2216,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{25}
+	return file_api_tasks_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Omission) GetTask() uint64 {
@@ -2184,7 +2264,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2276,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2289,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{26}
+	return file_api_tasks_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *WhyRequest) GetTask() uint64 {
@@ -2235,7 +2315,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2247,7 +2327,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2260,7 +2340,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{27}
+	return file_api_tasks_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WhyResponse) GetLines() []string {
@@ -2286,7 +2366,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2298,7 +2378,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2311,7 +2391,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{28}
+	return file_api_tasks_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ControlRequest) GetAction() string {
@@ -2381,7 +2461,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2393,7 +2473,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2406,7 +2486,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{29}
+	return file_api_tasks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ControlResponse) GetChanged() uint32 {
@@ -2441,7 +2521,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2453,7 +2533,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2466,7 +2546,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{30}
+	return file_api_tasks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *UsageRequest) GetBy() string {
@@ -2499,7 +2579,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2511,7 +2591,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2524,7 +2604,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{31}
+	return file_api_tasks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UsageResponse) GetRows() []*UsageRow {
@@ -2550,7 +2630,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2642,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2655,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{32}
+	return file_api_tasks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UsageRow) GetName() string {
@@ -2639,7 +2719,7 @@ type VisitsRequest struct {
 
 func (x *VisitsRequest) Reset() {
 	*x = VisitsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2651,7 +2731,7 @@ func (x *VisitsRequest) String() string {
 func (*VisitsRequest) ProtoMessage() {}
 
 func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2664,7 +2744,7 @@ func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsRequest.ProtoReflect.Descriptor instead.
 func (*VisitsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{33}
+	return file_api_tasks_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *VisitsRequest) GetSite() string {
@@ -2705,7 +2785,7 @@ type VisitsResponse struct {
 
 func (x *VisitsResponse) Reset() {
 	*x = VisitsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2717,7 +2797,7 @@ func (x *VisitsResponse) String() string {
 func (*VisitsResponse) ProtoMessage() {}
 
 func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2730,7 +2810,7 @@ func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsResponse.ProtoReflect.Descriptor instead.
 func (*VisitsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{34}
+	return file_api_tasks_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VisitsResponse) GetVisits() []*Visit {
@@ -2760,7 +2840,7 @@ type Visit struct {
 
 func (x *Visit) Reset() {
 	*x = Visit{}
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2772,7 +2852,7 @@ func (x *Visit) String() string {
 func (*Visit) ProtoMessage() {}
 
 func (x *Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2785,7 +2865,7 @@ func (x *Visit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visit.ProtoReflect.Descriptor instead.
 func (*Visit) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+	return file_api_tasks_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Visit) GetUser() string {
@@ -2843,7 +2923,7 @@ type AddDatasetRequest struct {
 
 func (x *AddDatasetRequest) Reset() {
 	*x = AddDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2855,7 +2935,7 @@ func (x *AddDatasetRequest) String() string {
 func (*AddDatasetRequest) ProtoMessage() {}
 
 func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2868,7 +2948,7 @@ func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDatasetRequest.ProtoReflect.Descriptor instead.
 func (*AddDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{36}
+	return file_api_tasks_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *AddDatasetRequest) GetName() string {
@@ -2955,7 +3035,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2967,7 +3047,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2980,7 +3060,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{37}
+	return file_api_tasks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Dataset) GetName() string {
@@ -3035,7 +3115,7 @@ type RemoveDatasetRequest struct {
 
 func (x *RemoveDatasetRequest) Reset() {
 	*x = RemoveDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3047,7 +3127,7 @@ func (x *RemoveDatasetRequest) String() string {
 func (*RemoveDatasetRequest) ProtoMessage() {}
 
 func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3060,7 +3140,7 @@ func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDatasetRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{38}
+	return file_api_tasks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *RemoveDatasetRequest) GetName() string {
@@ -3086,7 +3166,7 @@ type ListArchiveRequest struct {
 
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3098,7 +3178,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3111,7 +3191,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{39}
+	return file_api_tasks_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -3130,7 +3210,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3142,7 +3222,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3155,7 +3235,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{40}
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -3173,7 +3253,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3185,7 +3265,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3198,7 +3278,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{41}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 type ListDatasetsResponse struct {
@@ -3210,7 +3290,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3222,7 +3302,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3235,7 +3315,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -3256,7 +3336,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3268,7 +3348,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3281,7 +3361,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -3317,7 +3397,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3329,7 +3409,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3342,7 +3422,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -3384,7 +3464,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3396,7 +3476,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3409,7 +3489,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -3443,7 +3523,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3455,7 +3535,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3468,7 +3548,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -3496,7 +3576,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3508,7 +3588,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3521,7 +3601,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -3554,7 +3634,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3566,7 +3646,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3579,7 +3659,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -3599,7 +3679,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3611,7 +3691,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3624,7 +3704,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{49}
+	return file_api_tasks_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -3651,7 +3731,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3663,7 +3743,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3676,7 +3756,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{50}
+	return file_api_tasks_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -3749,14 +3829,18 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
 	"capability\x18\x02 \x01(\tR\n" +
 	"capability\x12%\n" +
-	"\x06stores\x18\x03 \x03(\v2\r.tess.v1.NodeR\x06stores\"H\n" +
+	"\x06stores\x18\x03 \x03(\v2\r.tess.v1.NodeR\x06stores\"*\n" +
+	"\x10UnreserveRequest\x12\x16\n" +
+	"\x06object\x18\x01 \x01(\tR\x06object\"\x13\n" +
+	"\x11UnreserveResponse\"H\n" +
 	"\rSubmitRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
-	"\x04spec\x18\x02 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\"T\n" +
+	"\x04spec\x18\x02 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\"p\n" +
 	"\x0eSubmitResponse\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x1a\n" +
-	"\bwarnings\x18\x03 \x03(\tR\bwarnings\"4\n" +
+	"\bwarnings\x18\x03 \x03(\tR\bwarnings\x12\x1a\n" +
+	"\brepeated\x18( \x01(\bR\brepeated\"4\n" +
 	"\vPlanRequest\x12%\n" +
 	"\x04spec\x18\x01 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\"\x9f\x03\n" +
 	"\fPlanResponse\x12\x12\n" +
@@ -3803,7 +3887,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\":\n" +
 	"\rStatusRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xcb\x04\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xb1\x04\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
@@ -3826,8 +3910,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\fstored_bytes\x18\x11 \x01(\x03R\vstoredBytes\x12$\n" +
 	"\x0efirst_start_ms\x18\x12 \x01(\x03R\ffirstStartMs\x12(\n" +
 	"\x10committed_wall_s\x18\x13 \x01(\x01R\x0ecommittedWallS\x12#\n" +
-	"\rskipped_steps\x18( \x01(\rR\fskippedSteps\x12\x18\n" +
-	"\apartial\x18) \x01(\bR\apartial\"]\n" +
+	"\rskipped_steps\x18( \x01(\rR\fskippedSteps\"]\n" +
 	"\x10ListTasksRequest\x12\x1b\n" +
 	"\tall_users\x18\x01 \x01(\bR\ballUsers\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
@@ -4026,9 +4109,10 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06hold_s\x18\x02 \x01(\x01R\x05holdS\"D\n" +
 	"\x12TombstonesResponse\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last2\x80\x05\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last2\xc4\x05\n" +
 	"\x05Tasks\x128\n" +
-	"\aReserve\x12\x17.tess.v1.ReserveRequest\x1a\x14.tess.v1.Reservation\x129\n" +
+	"\aReserve\x12\x17.tess.v1.ReserveRequest\x1a\x14.tess.v1.Reservation\x12B\n" +
+	"\tUnreserve\x12\x19.tess.v1.UnreserveRequest\x1a\x1a.tess.v1.UnreserveResponse\x129\n" +
 	"\x06Submit\x12\x16.tess.v1.SubmitRequest\x1a\x17.tess.v1.SubmitResponse\x123\n" +
 	"\x04Plan\x12\x14.tess.v1.PlanRequest\x1a\x15.tess.v1.PlanResponse\x127\n" +
 	"\x05Merge\x12\x15.tess.v1.MergeRequest\x1a\x17.tess.v1.SubmitResponse\x125\n" +
@@ -4067,7 +4151,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 59)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -4075,172 +4159,176 @@ var file_api_tasks_proto_goTypes = []any{
 	(*Upload)(nil),               // 3: tess.v1.Upload
 	(*ReserveRequest)(nil),       // 4: tess.v1.ReserveRequest
 	(*Reservation)(nil),          // 5: tess.v1.Reservation
-	(*SubmitRequest)(nil),        // 6: tess.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 7: tess.v1.SubmitResponse
-	(*PlanRequest)(nil),          // 8: tess.v1.PlanRequest
-	(*PlanResponse)(nil),         // 9: tess.v1.PlanResponse
-	(*MergeRequest)(nil),         // 10: tess.v1.MergeRequest
-	(*RehearseRequest)(nil),      // 11: tess.v1.RehearseRequest
-	(*RehearseResponse)(nil),     // 12: tess.v1.RehearseResponse
-	(*StatusRequest)(nil),        // 13: tess.v1.StatusRequest
-	(*TaskStatus)(nil),           // 14: tess.v1.TaskStatus
-	(*ListTasksRequest)(nil),     // 15: tess.v1.ListTasksRequest
-	(*ListTasksResponse)(nil),    // 16: tess.v1.ListTasksResponse
-	(*JobsRequest)(nil),          // 17: tess.v1.JobsRequest
-	(*JobsResponse)(nil),         // 18: tess.v1.JobsResponse
-	(*Job)(nil),                  // 19: tess.v1.Job
-	(*Attempt)(nil),              // 20: tess.v1.Attempt
-	(*ShowRequest)(nil),          // 21: tess.v1.ShowRequest
-	(*ShowResponse)(nil),         // 22: tess.v1.ShowResponse
-	(*Lineage)(nil),              // 23: tess.v1.Lineage
-	(*Code)(nil),                 // 24: tess.v1.Code
-	(*Omission)(nil),             // 25: tess.v1.Omission
-	(*WhyRequest)(nil),           // 26: tess.v1.WhyRequest
-	(*WhyResponse)(nil),          // 27: tess.v1.WhyResponse
-	(*ControlRequest)(nil),       // 28: tess.v1.ControlRequest
-	(*ControlResponse)(nil),      // 29: tess.v1.ControlResponse
-	(*UsageRequest)(nil),         // 30: tess.v1.UsageRequest
-	(*UsageResponse)(nil),        // 31: tess.v1.UsageResponse
-	(*UsageRow)(nil),             // 32: tess.v1.UsageRow
-	(*VisitsRequest)(nil),        // 33: tess.v1.VisitsRequest
-	(*VisitsResponse)(nil),       // 34: tess.v1.VisitsResponse
-	(*Visit)(nil),                // 35: tess.v1.Visit
-	(*AddDatasetRequest)(nil),    // 36: tess.v1.AddDatasetRequest
-	(*Dataset)(nil),              // 37: tess.v1.Dataset
-	(*RemoveDatasetRequest)(nil), // 38: tess.v1.RemoveDatasetRequest
-	(*ListArchiveRequest)(nil),   // 39: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 40: tess.v1.ListArchiveResponse
-	(*ListDatasetsRequest)(nil),  // 41: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 42: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 43: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 44: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 45: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 46: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 47: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 48: tess.v1.SetHashResponse
-	(*TombstonesRequest)(nil),    // 49: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 50: tess.v1.TombstonesResponse
-	nil,                          // 51: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 52: tess.v1.JobSpec.EnvEntry
-	nil,                          // 53: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 54: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 55: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 56: tess.v1.Job.LabelsEntry
-	nil,                          // 57: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 58: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 59: tess.v1.Program
-	(*Needs)(nil),                // 60: tess.v1.Needs
-	(*Stored)(nil),               // 61: tess.v1.Stored
-	(*Manifest)(nil),             // 62: tess.v1.Manifest
-	(*Node)(nil),                 // 63: tess.v1.Node
-	(*Binding)(nil),              // 64: tess.v1.Binding
-	(*Directory)(nil),            // 65: tess.v1.Directory
-	(*AttemptID)(nil),            // 66: tess.v1.AttemptID
-	(Outcome)(0),                 // 67: tess.v1.Outcome
-	(*Usage)(nil),                // 68: tess.v1.Usage
-	(*File)(nil),                 // 69: tess.v1.File
-	(*Input)(nil),                // 70: tess.v1.Input
+	(*UnreserveRequest)(nil),     // 6: tess.v1.UnreserveRequest
+	(*UnreserveResponse)(nil),    // 7: tess.v1.UnreserveResponse
+	(*SubmitRequest)(nil),        // 8: tess.v1.SubmitRequest
+	(*SubmitResponse)(nil),       // 9: tess.v1.SubmitResponse
+	(*PlanRequest)(nil),          // 10: tess.v1.PlanRequest
+	(*PlanResponse)(nil),         // 11: tess.v1.PlanResponse
+	(*MergeRequest)(nil),         // 12: tess.v1.MergeRequest
+	(*RehearseRequest)(nil),      // 13: tess.v1.RehearseRequest
+	(*RehearseResponse)(nil),     // 14: tess.v1.RehearseResponse
+	(*StatusRequest)(nil),        // 15: tess.v1.StatusRequest
+	(*TaskStatus)(nil),           // 16: tess.v1.TaskStatus
+	(*ListTasksRequest)(nil),     // 17: tess.v1.ListTasksRequest
+	(*ListTasksResponse)(nil),    // 18: tess.v1.ListTasksResponse
+	(*JobsRequest)(nil),          // 19: tess.v1.JobsRequest
+	(*JobsResponse)(nil),         // 20: tess.v1.JobsResponse
+	(*Job)(nil),                  // 21: tess.v1.Job
+	(*Attempt)(nil),              // 22: tess.v1.Attempt
+	(*ShowRequest)(nil),          // 23: tess.v1.ShowRequest
+	(*ShowResponse)(nil),         // 24: tess.v1.ShowResponse
+	(*Lineage)(nil),              // 25: tess.v1.Lineage
+	(*Code)(nil),                 // 26: tess.v1.Code
+	(*Omission)(nil),             // 27: tess.v1.Omission
+	(*WhyRequest)(nil),           // 28: tess.v1.WhyRequest
+	(*WhyResponse)(nil),          // 29: tess.v1.WhyResponse
+	(*ControlRequest)(nil),       // 30: tess.v1.ControlRequest
+	(*ControlResponse)(nil),      // 31: tess.v1.ControlResponse
+	(*UsageRequest)(nil),         // 32: tess.v1.UsageRequest
+	(*UsageResponse)(nil),        // 33: tess.v1.UsageResponse
+	(*UsageRow)(nil),             // 34: tess.v1.UsageRow
+	(*VisitsRequest)(nil),        // 35: tess.v1.VisitsRequest
+	(*VisitsResponse)(nil),       // 36: tess.v1.VisitsResponse
+	(*Visit)(nil),                // 37: tess.v1.Visit
+	(*AddDatasetRequest)(nil),    // 38: tess.v1.AddDatasetRequest
+	(*Dataset)(nil),              // 39: tess.v1.Dataset
+	(*RemoveDatasetRequest)(nil), // 40: tess.v1.RemoveDatasetRequest
+	(*ListArchiveRequest)(nil),   // 41: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 42: tess.v1.ListArchiveResponse
+	(*ListDatasetsRequest)(nil),  // 43: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 44: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 45: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 46: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 47: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 48: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 49: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 50: tess.v1.SetHashResponse
+	(*TombstonesRequest)(nil),    // 51: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 52: tess.v1.TombstonesResponse
+	nil,                          // 53: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 54: tess.v1.JobSpec.EnvEntry
+	nil,                          // 55: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 56: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 57: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 58: tess.v1.Job.LabelsEntry
+	nil,                          // 59: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 60: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 61: tess.v1.Program
+	(*Needs)(nil),                // 62: tess.v1.Needs
+	(*Stored)(nil),               // 63: tess.v1.Stored
+	(*Manifest)(nil),             // 64: tess.v1.Manifest
+	(*Node)(nil),                 // 65: tess.v1.Node
+	(*Binding)(nil),              // 66: tess.v1.Binding
+	(*Directory)(nil),            // 67: tess.v1.Directory
+	(*AttemptID)(nil),            // 68: tess.v1.AttemptID
+	(Outcome)(0),                 // 69: tess.v1.Outcome
+	(*Usage)(nil),                // 70: tess.v1.Usage
+	(*File)(nil),                 // 71: tess.v1.File
+	(*Input)(nil),                // 72: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	59, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	60, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	61, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	62, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	60, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	51, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	52, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	61, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	62, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	63, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	62, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	53, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	54, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	63, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	64, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	65, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,  // 13: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	53, // 14: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	64, // 15: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	60, // 16: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	55, // 14: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	66, // 15: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	62, // 16: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	3,  // 17: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	3,  // 18: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	54, // 19: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	64, // 20: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	65, // 21: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	14, // 22: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
-	19, // 23: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	63, // 24: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	55, // 25: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
-	20, // 26: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	56, // 27: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	25, // 28: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	66, // 29: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	67, // 30: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	68, // 31: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	61, // 32: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	14, // 33: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	56, // 19: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	66, // 20: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	67, // 21: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	16, // 22: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
+	21, // 23: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
+	65, // 24: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	57, // 25: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	22, // 26: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
+	58, // 27: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	27, // 28: tess.v1.Job.skipped:type_name -> tess.v1.Omission
+	68, // 29: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	69, // 30: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	70, // 31: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	63, // 32: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	16, // 33: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,  // 34: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	3,  // 35: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	63, // 36: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	23, // 37: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	24, // 38: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	25, // 39: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	60, // 40: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	65, // 36: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	25, // 37: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
+	26, // 38: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	27, // 39: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	62, // 40: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	3,  // 41: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	32, // 42: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	35, // 43: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	66, // 44: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	69, // 45: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	34, // 42: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	37, // 43: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	68, // 44: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	71, // 45: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	3,  // 46: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	69, // 47: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	37, // 48: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	37, // 49: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	57, // 50: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	69, // 51: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	70, // 52: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	65, // 53: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	58, // 54: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	71, // 47: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	39, // 48: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	39, // 49: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	59, // 50: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	71, // 51: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	72, // 52: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	67, // 53: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	60, // 54: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
 	4,  // 55: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 56: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	8,  // 57: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	10, // 58: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	13, // 59: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	15, // 60: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	17, // 61: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	11, // 62: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	21, // 63: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	26, // 64: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	28, // 65: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	30, // 66: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	33, // 67: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	36, // 68: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	38, // 69: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	39, // 70: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	41, // 71: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	43, // 72: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	45, // 73: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	47, // 74: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	49, // 75: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	5,  // 76: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 77: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	9,  // 78: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	7,  // 79: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	14, // 80: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	16, // 81: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	18, // 82: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	12, // 83: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	22, // 84: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	27, // 85: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	29, // 86: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	31, // 87: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	34, // 88: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	37, // 89: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	37, // 90: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	40, // 91: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	42, // 92: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	44, // 93: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	46, // 94: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	48, // 95: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	50, // 96: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	76, // [76:97] is the sub-list for method output_type
-	55, // [55:76] is the sub-list for method input_type
+	6,  // 56: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	8,  // 57: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	10, // 58: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	12, // 59: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	15, // 60: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	17, // 61: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	19, // 62: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	13, // 63: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	23, // 64: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	28, // 65: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	30, // 66: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	32, // 67: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	35, // 68: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	38, // 69: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	40, // 70: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	41, // 71: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	43, // 72: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	45, // 73: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	47, // 74: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	49, // 75: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	51, // 76: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	5,  // 77: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 78: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	9,  // 79: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	11, // 80: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	9,  // 81: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	16, // 82: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	18, // 83: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	20, // 84: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	14, // 85: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	24, // 86: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	29, // 87: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	31, // 88: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	33, // 89: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	36, // 90: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	39, // 91: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	39, // 92: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	42, // 93: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	44, // 94: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	46, // 95: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	48, // 96: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	50, // 97: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	52, // 98: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	77, // [77:99] is the sub-list for method output_type
+	55, // [55:77] is the sub-list for method input_type
 	55, // [55:55] is the sub-list for extension type_name
 	55, // [55:55] is the sub-list for extension extendee
 	0,  // [0:55] is the sub-list for field type_name
@@ -4254,16 +4342,16 @@ func file_api_tasks_proto_init() {
 	file_api_common_proto_init()
 	file_api_grid_proto_init()
 	file_api_pilot_proto_init()
-	file_api_tasks_proto_msgTypes[18].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[25].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[26].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[20].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   59,
+			NumMessages:   61,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

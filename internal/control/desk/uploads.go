@@ -56,3 +56,11 @@ func (d *Desk) abandonStrays(ctx context.Context) {
 		d.note(ctx, "free the uploads that no dataset holds", err)
 	}
 }
+
+// Unreserve implements api.TasksHandler.
+func (d *Desk) Unreserve(ctx context.Context, req *api.UnreserveRequest) (*api.UnreserveResponse, error) {
+	if len(req.GetObject()) > maxKey {
+		return nil, invalid("%.40q is not an upload", req.GetObject())
+	}
+	return &api.UnreserveResponse{}, d.abandon(ctx, &queue.Keep{User: auth.Caller(ctx).GetName(), Object: req.GetObject()})
+}

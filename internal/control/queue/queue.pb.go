@@ -76,7 +76,7 @@ func (x Control_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Control_Action.Descriptor instead.
 func (Control_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18, 0}
 }
 
 // Command carries every limit that decides its outcome, so that the machine needs no other state.
@@ -95,6 +95,8 @@ type Command struct {
 	//	*Command_Restored
 	//	*Command_RemoveDataset
 	//	*Command_PieceBatch
+	//	*Command_Start
+	//	*Command_Register
 	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -235,6 +237,24 @@ func (x *Command) GetPieceBatch() *Batch {
 	return nil
 }
 
+func (x *Command) GetStart() *Start {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Start); ok {
+			return x.Start
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRegister() *Register {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Register); ok {
+			return x.Register
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Keep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -288,6 +308,14 @@ type Command_PieceBatch struct {
 	PieceBatch *Batch `protobuf:"bytes,30,opt,name=piece_batch,json=pieceBatch,proto3,oneof"` // a batch that may cut a job; a member that knows no pieces must stop at it
 }
 
+type Command_Start struct {
+	Start *Start `protobuf:"bytes,40,opt,name=start,proto3,oneof"`
+}
+
+type Command_Register struct {
+	Register *Register `protobuf:"bytes,41,opt,name=register,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
 }
@@ -311,6 +339,10 @@ func (*Command_Restored) isCommand_Kind() {}
 func (*Command_RemoveDataset) isCommand_Kind() {}
 
 func (*Command_PieceBatch) isCommand_Kind() {}
+
+func (*Command_Start) isCommand_Kind() {}
+
+func (*Command_Register) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
@@ -714,6 +746,7 @@ type Submit struct {
 	MaxQueued        uint64                 `protobuf:"varint,5,opt,name=max_queued,json=maxQueued,proto3" json:"max_queued,omitempty"`
 	MaxQueuedPerUser uint64                 `protobuf:"varint,6,opt,name=max_queued_per_user,json=maxQueuedPerUser,proto3" json:"max_queued_per_user,omitempty"`
 	Abandon          bool                   `protobuf:"varint,7,opt,name=abandon,proto3" json:"abandon,omitempty"`
+	Inherited        *api.Lineage           `protobuf:"bytes,40,opt,name=inherited,proto3" json:"inherited,omitempty"` // with the seal: that of the tasks before it in its chain
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -797,6 +830,168 @@ func (x *Submit) GetAbandon() bool {
 	return false
 }
 
+func (x *Submit) GetInherited() *api.Lineage {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
+}
+
+// Start lets a task run whose awaited tasks are done, or fails it if `failure` is set. An unplanned one first gets its
+// jobs, in one command or several, of which the last has `seal`.
+type Start struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Task             uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	First            bool                   `protobuf:"varint,2,opt,name=first,proto3" json:"first,omitempty"` // drops the pages of an earlier try
+	Pages            []*Page                `protobuf:"bytes,3,rep,name=pages,proto3" json:"pages,omitempty"`
+	Seal             *Seal                  `protobuf:"bytes,4,opt,name=seal,proto3" json:"seal,omitempty"`
+	Info             *Info                  `protobuf:"bytes,5,opt,name=info,proto3" json:"info,omitempty"` // with the seal: as it is from now on
+	Inherited        *api.Lineage           `protobuf:"bytes,6,opt,name=inherited,proto3" json:"inherited,omitempty"`
+	Failure          string                 `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
+	MaxQueued        uint64                 `protobuf:"varint,8,opt,name=max_queued,json=maxQueued,proto3" json:"max_queued,omitempty"`
+	MaxQueuedPerUser uint64                 `protobuf:"varint,9,opt,name=max_queued_per_user,json=maxQueuedPerUser,proto3" json:"max_queued_per_user,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Start) Reset() {
+	*x = Start{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Start) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Start) ProtoMessage() {}
+
+func (x *Start) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Start.ProtoReflect.Descriptor instead.
+func (*Start) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Start) GetTask() uint64 {
+	if x != nil {
+		return x.Task
+	}
+	return 0
+}
+
+func (x *Start) GetFirst() bool {
+	if x != nil {
+		return x.First
+	}
+	return false
+}
+
+func (x *Start) GetPages() []*Page {
+	if x != nil {
+		return x.Pages
+	}
+	return nil
+}
+
+func (x *Start) GetSeal() *Seal {
+	if x != nil {
+		return x.Seal
+	}
+	return nil
+}
+
+func (x *Start) GetInfo() *Info {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *Start) GetInherited() *api.Lineage {
+	if x != nil {
+		return x.Inherited
+	}
+	return nil
+}
+
+func (x *Start) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *Start) GetMaxQueued() uint64 {
+	if x != nil {
+		return x.MaxQueued
+	}
+	return 0
+}
+
+func (x *Start) GetMaxQueuedPerUser() uint64 {
+	if x != nil {
+		return x.MaxQueuedPerUser
+	}
+	return 0
+}
+
+// Register gives outputs their ids in the catalogue.
+type Register struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Files         []*api.File            `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Register) Reset() {
+	*x = Register{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Register) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Register) ProtoMessage() {}
+
+func (x *Register) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Register.ProtoReflect.Descriptor instead.
+func (*Register) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *Register) GetFiles() []*api.File {
+	if x != nil {
+		return x.Files
+	}
+	return nil
+}
+
 type Page struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Last          uint32                 `protobuf:"varint,1,opt,name=last,proto3" json:"last,omitempty"`  // the highest job in it
@@ -807,7 +1002,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -819,7 +1014,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -832,7 +1027,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Page) GetLast() uint32 {
@@ -853,13 +1048,14 @@ type Seal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Absent        []byte                 `protobuf:"bytes,1,opt,name=absent,proto3" json:"absent,omitempty"`   // bit j: the task has no job j
 	Blocked       []byte                 `protobuf:"bytes,2,opt,name=blocked,proto3" json:"blocked,omitempty"` // bit j: job j waits for its parts
+	Held          []byte                 `protobuf:"bytes,40,opt,name=held,proto3" json:"held,omitempty"`      // bit j: a retry takes job j over, and it stays held
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +1067,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +1080,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Seal) GetAbsent() []byte {
@@ -897,6 +1093,13 @@ func (x *Seal) GetAbsent() []byte {
 func (x *Seal) GetBlocked() []byte {
 	if x != nil {
 		return x.Blocked
+	}
+	return nil
+}
+
+func (x *Seal) GetHeld() []byte {
+	if x != nil {
+		return x.Held
 	}
 	return nil
 }
@@ -921,7 +1124,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -933,7 +1136,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -946,7 +1149,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Plan) GetJob() uint32 {
@@ -1028,33 +1231,41 @@ func (x *Plan) GetIntermediate() bool {
 
 // Info is the frozen part of a task.
 type Info struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	User           string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
-	Groups         []string               `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
-	Key            string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Digest         []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`           // of the request, to tell a repeat from another task with the same key
-	Spec           *api.TaskSpec          `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`               // without jobs
-	Span           uint32                 `protobuf:"varint,6,opt,name=span,proto3" json:"span,omitempty"`              // job numbers are below this
-	Total          uint32                 `protobuf:"varint,7,opt,name=total,proto3" json:"total,omitempty"`            // less than span only in a retry
-	Sources        []uint64               `protobuf:"varint,9,rep,packed,name=sources,proto3" json:"sources,omitempty"` // tasks whose outputs it reads
-	RetryOf        uint64                 `protobuf:"varint,10,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
-	EarlierRetries uint32                 `protobuf:"varint,11,opt,name=earlier_retries,json=earlierRetries,proto3" json:"earlier_retries,omitempty"` // how many the original had when this one was planned
-	Merges         string                 `protobuf:"bytes,12,opt,name=merges,proto3" json:"merges,omitempty"`                                        // if set, the task is a tree that merges the outputs of this name of its one source
-	SubmittedMs    int64                  `protobuf:"varint,13,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
-	Bundle         uint64                 `protobuf:"varint,14,opt,name=bundle,proto3" json:"bundle,omitempty"` // file ids
-	Image          uint64                 `protobuf:"varint,15,opt,name=image,proto3" json:"image,omitempty"`
-	Submitter      string                 `protobuf:"bytes,16,opt,name=submitter,proto3" json:"submitter,omitempty"`                        // whose key it is, in a retry, which an admin may make for the user
-	Mixed          bool                   `protobuf:"varint,17,opt,name=mixed,proto3" json:"mixed,omitempty"`                               // some job may fit a pilot that the task's needs do not
-	DraftAge       int64                  `protobuf:"varint,18,opt,name=draft_age,json=draftAge,proto3" json:"draft_age,omitempty"`         // when its first part was logged
-	ReadUploads    []string               `protobuf:"bytes,19,rep,name=read_uploads,json=readUploads,proto3" json:"read_uploads,omitempty"` // the objects of the uploaded datasets that it reads
-	Warnings       []string               `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`                          // kept for a repeat of the submission, since the first reply may be lost
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	User            string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Groups          []string               `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
+	Key             string                 `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Digest          []byte                 `protobuf:"bytes,4,opt,name=digest,proto3" json:"digest,omitempty"`           // of the request, to tell a repeat from another task with the same key
+	Spec            *api.TaskSpec          `protobuf:"bytes,5,opt,name=spec,proto3" json:"spec,omitempty"`               // without jobs
+	Span            uint32                 `protobuf:"varint,6,opt,name=span,proto3" json:"span,omitempty"`              // job numbers are below this
+	Total           uint32                 `protobuf:"varint,7,opt,name=total,proto3" json:"total,omitempty"`            // less than span only in a retry
+	Sources         []uint64               `protobuf:"varint,9,rep,packed,name=sources,proto3" json:"sources,omitempty"` // tasks whose outputs it reads
+	RetryOf         uint64                 `protobuf:"varint,10,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	EarlierRetries  uint32                 `protobuf:"varint,11,opt,name=earlier_retries,json=earlierRetries,proto3" json:"earlier_retries,omitempty"` // how many the original had when this one was planned
+	Merges          string                 `protobuf:"bytes,12,opt,name=merges,proto3" json:"merges,omitempty"`                                        // if set, the task is a tree that merges the outputs of this name of its one source
+	SubmittedMs     int64                  `protobuf:"varint,13,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
+	Bundle          uint64                 `protobuf:"varint,14,opt,name=bundle,proto3" json:"bundle,omitempty"` // file ids
+	Image           uint64                 `protobuf:"varint,15,opt,name=image,proto3" json:"image,omitempty"`
+	Submitter       string                 `protobuf:"bytes,16,opt,name=submitter,proto3" json:"submitter,omitempty"`                                                                                                             // whose key it is, in a retry, which an admin may make for the user
+	Mixed           bool                   `protobuf:"varint,17,opt,name=mixed,proto3" json:"mixed,omitempty"`                                                                                                                    // some job may fit a pilot that the task's needs do not
+	DraftAge        int64                  `protobuf:"varint,18,opt,name=draft_age,json=draftAge,proto3" json:"draft_age,omitempty"`                                                                                              // when its first part was logged
+	ReadUploads     []string               `protobuf:"bytes,19,rep,name=read_uploads,json=readUploads,proto3" json:"read_uploads,omitempty"`                                                                                      // the objects of the uploaded datasets that it reads
+	Warnings        []string               `protobuf:"bytes,20,rep,name=warnings,proto3" json:"warnings,omitempty"`                                                                                                               // kept for a repeat of the submission, since the first reply may be lost
+	Trial           string                 `protobuf:"bytes,40,opt,name=trial,proto3" json:"trial,omitempty"`                                                                                                                     // how much of the task max_jobs kept, in words
+	SourceRemovals  map[uint64]uint32      `protobuf:"bytes,41,rep,name=source_removals,json=sourceRemovals,proto3" json:"source_removals,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // by source: its Progress.removals when the task was planned
+	Awaits          []uint64               `protobuf:"varint,42,rep,packed,name=awaits,proto3" json:"awaits,omitempty"`                                                                                                           // tasks that must be done before it starts; empty once it has
+	Unplanned       bool                   `protobuf:"varint,43,opt,name=unplanned,proto3" json:"unplanned,omitempty"`                                                                                                            // its jobs depend on their outputs, and one job stands for them until it starts
+	FanIn           uint32                 `protobuf:"varint,44,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"`                                                                                                       // of a merge
+	MaySkip         uint32                 `protobuf:"varint,45,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`                                                                                                 // steps, in the task and its retries together
+	RerunsCancelled uint32                 `protobuf:"varint,46,opt,name=reruns_cancelled,json=rerunsCancelled,proto3" json:"reruns_cancelled,omitempty"`                                                                         // in a retry: how many of its jobs are cancelled where they counted before
+	TakesOver       uint32                 `protobuf:"varint,47,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`                                                                                           // of those, how many are cancelled by its seal
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1277,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1290,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Info) GetUser() string {
@@ -1215,41 +1426,102 @@ func (x *Info) GetWarnings() []string {
 	return nil
 }
 
+func (x *Info) GetTrial() string {
+	if x != nil {
+		return x.Trial
+	}
+	return ""
+}
+
+func (x *Info) GetSourceRemovals() map[uint64]uint32 {
+	if x != nil {
+		return x.SourceRemovals
+	}
+	return nil
+}
+
+func (x *Info) GetAwaits() []uint64 {
+	if x != nil {
+		return x.Awaits
+	}
+	return nil
+}
+
+func (x *Info) GetUnplanned() bool {
+	if x != nil {
+		return x.Unplanned
+	}
+	return false
+}
+
+func (x *Info) GetFanIn() uint32 {
+	if x != nil {
+		return x.FanIn
+	}
+	return 0
+}
+
+func (x *Info) GetMaySkip() uint32 {
+	if x != nil {
+		return x.MaySkip
+	}
+	return 0
+}
+
+func (x *Info) GetRerunsCancelled() uint32 {
+	if x != nil {
+		return x.RerunsCancelled
+	}
+	return 0
+}
+
+func (x *Info) GetTakesOver() uint32 {
+	if x != nil {
+		return x.TakesOver
+	}
+	return 0
+}
+
 // Progress is the part of a task that changes.
 type Progress struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	Waiting        uint32                 `protobuf:"varint,1,opt,name=waiting,proto3" json:"waiting,omitempty"`
-	Blocked        uint32                 `protobuf:"varint,2,opt,name=blocked,proto3" json:"blocked,omitempty"`
-	Running        uint32                 `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`
-	Held           uint32                 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
-	Committed      uint32                 `protobuf:"varint,5,opt,name=committed,proto3" json:"committed,omitempty"`
-	Failed         uint32                 `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`
-	Cancelled      uint32                 `protobuf:"varint,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
-	Hold           string                 `protobuf:"bytes,8,opt,name=hold,proto3" json:"hold,omitempty"`                       // why the whole task is held
-	SinceMs        int64                  `protobuf:"varint,9,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"` // when it was submitted, held or released
-	EndedMs        int64                  `protobuf:"varint,10,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
-	FirstStartMs   int64                  `protobuf:"varint,11,opt,name=first_start_ms,json=firstStartMs,proto3" json:"first_start_ms,omitempty"`
-	StoredBytes    int64                  `protobuf:"varint,12,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
-	CommittedWallS float64                `protobuf:"fixed64,13,opt,name=committed_wall_s,json=committedWallS,proto3" json:"committed_wall_s,omitempty"`
-	Retries        []uint64               `protobuf:"varint,14,rep,packed,name=retries,proto3" json:"retries,omitempty"`
-	FirstCause     *Cause                 `protobuf:"bytes,15,opt,name=first_cause,json=firstCause,proto3" json:"first_cause,omitempty"`
-	Alike          uint32                 `protobuf:"varint,24,opt,name=alike,proto3" json:"alike,omitempty"`                                   // jobs that failed with the outcome and exit code of the first
-	Trusted        bool                   `protobuf:"varint,16,opt,name=trusted,proto3" json:"trusted,omitempty"`                               // is never held for failing
-	AttemptFloor   uint32                 `protobuf:"varint,17,opt,name=attempt_floor,json=attemptFloor,proto3" json:"attempt_floor,omitempty"` // new attempts are numbered above this
-	TimerAge       int64                  `protobuf:"varint,18,opt,name=timer_age,json=timerAge,proto3" json:"timer_age,omitempty"`             // none of its jobs has waited since before this
-	SinceAge       int64                  `protobuf:"varint,25,opt,name=since_age,json=sinceAge,proto3" json:"since_age,omitempty"`
-	Name           string                 `protobuf:"bytes,19,opt,name=name,proto3" json:"name,omitempty"` // these repeat Info, so that a listing reads one record
-	User           string                 `protobuf:"bytes,20,opt,name=user,proto3" json:"user,omitempty"`
-	RetryOf        uint64                 `protobuf:"varint,21,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
-	SubmittedMs    int64                  `protobuf:"varint,22,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
-	Readers        []string               `protobuf:"bytes,23,rep,name=readers,proto3" json:"readers,omitempty"` // the groups that may see it
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Waiting         uint32                 `protobuf:"varint,1,opt,name=waiting,proto3" json:"waiting,omitempty"`
+	Blocked         uint32                 `protobuf:"varint,2,opt,name=blocked,proto3" json:"blocked,omitempty"`
+	Running         uint32                 `protobuf:"varint,3,opt,name=running,proto3" json:"running,omitempty"`
+	Held            uint32                 `protobuf:"varint,4,opt,name=held,proto3" json:"held,omitempty"`
+	Committed       uint32                 `protobuf:"varint,5,opt,name=committed,proto3" json:"committed,omitempty"`
+	Failed          uint32                 `protobuf:"varint,6,opt,name=failed,proto3" json:"failed,omitempty"`
+	Cancelled       uint32                 `protobuf:"varint,7,opt,name=cancelled,proto3" json:"cancelled,omitempty"`
+	Hold            string                 `protobuf:"bytes,8,opt,name=hold,proto3" json:"hold,omitempty"`                       // why the whole task is held
+	SinceMs         int64                  `protobuf:"varint,9,opt,name=since_ms,json=sinceMs,proto3" json:"since_ms,omitempty"` // when it was submitted, held or released
+	EndedMs         int64                  `protobuf:"varint,10,opt,name=ended_ms,json=endedMs,proto3" json:"ended_ms,omitempty"`
+	FirstStartMs    int64                  `protobuf:"varint,11,opt,name=first_start_ms,json=firstStartMs,proto3" json:"first_start_ms,omitempty"`
+	StoredBytes     int64                  `protobuf:"varint,12,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	CommittedWallS  float64                `protobuf:"fixed64,13,opt,name=committed_wall_s,json=committedWallS,proto3" json:"committed_wall_s,omitempty"`
+	Retries         []uint64               `protobuf:"varint,14,rep,packed,name=retries,proto3" json:"retries,omitempty"`
+	FirstCause      *Cause                 `protobuf:"bytes,15,opt,name=first_cause,json=firstCause,proto3" json:"first_cause,omitempty"`
+	Alike           uint32                 `protobuf:"varint,24,opt,name=alike,proto3" json:"alike,omitempty"`                                   // jobs that failed with the outcome and exit code of the first
+	Trusted         bool                   `protobuf:"varint,16,opt,name=trusted,proto3" json:"trusted,omitempty"`                               // is never held for failing
+	AttemptFloor    uint32                 `protobuf:"varint,17,opt,name=attempt_floor,json=attemptFloor,proto3" json:"attempt_floor,omitempty"` // new attempts are numbered above this
+	TimerAge        int64                  `protobuf:"varint,18,opt,name=timer_age,json=timerAge,proto3" json:"timer_age,omitempty"`             // none of its jobs has waited since before this
+	SinceAge        int64                  `protobuf:"varint,25,opt,name=since_age,json=sinceAge,proto3" json:"since_age,omitempty"`
+	Name            string                 `protobuf:"bytes,19,opt,name=name,proto3" json:"name,omitempty"` // these repeat Info, so that a listing reads one record
+	User            string                 `protobuf:"bytes,20,opt,name=user,proto3" json:"user,omitempty"`
+	RetryOf         uint64                 `protobuf:"varint,21,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	SubmittedMs     int64                  `protobuf:"varint,22,opt,name=submitted_ms,json=submittedMs,proto3" json:"submitted_ms,omitempty"`
+	Readers         []string               `protobuf:"bytes,23,rep,name=readers,proto3" json:"readers,omitempty"`       // the groups that may see it
+	Removals        uint32                 `protobuf:"varint,40,opt,name=removals,proto3" json:"removals,omitempty"`    // commands that have removed some of its jobs' outputs
+	Awaits          []uint64               `protobuf:"varint,41,rep,packed,name=awaits,proto3" json:"awaits,omitempty"` // these three repeat Info too
+	MaySkip         uint32                 `protobuf:"varint,42,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`
+	RerunsCancelled uint32                 `protobuf:"varint,43,opt,name=reruns_cancelled,json=rerunsCancelled,proto3" json:"reruns_cancelled,omitempty"`
+	Skipped         uint32                 `protobuf:"varint,44,opt,name=skipped,proto3" json:"skipped,omitempty"` // steps that its committed jobs left out
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1533,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1546,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Progress) GetWaiting() uint32 {
@@ -1452,6 +1724,41 @@ func (x *Progress) GetReaders() []string {
 	return nil
 }
 
+func (x *Progress) GetRemovals() uint32 {
+	if x != nil {
+		return x.Removals
+	}
+	return 0
+}
+
+func (x *Progress) GetAwaits() []uint64 {
+	if x != nil {
+		return x.Awaits
+	}
+	return nil
+}
+
+func (x *Progress) GetMaySkip() uint32 {
+	if x != nil {
+		return x.MaySkip
+	}
+	return 0
+}
+
+func (x *Progress) GetRerunsCancelled() uint32 {
+	if x != nil {
+		return x.RerunsCancelled
+	}
+	return 0
+}
+
+func (x *Progress) GetSkipped() uint32 {
+	if x != nil {
+		return x.Skipped
+	}
+	return 0
+}
+
 // Cause is why a job failed.
 type Cause struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1463,7 +1770,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1475,7 +1782,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1488,7 +1795,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Cause) GetOutcome() api.Outcome {
@@ -1524,6 +1831,7 @@ type History struct {
 	Removed      bool                   `protobuf:"varint,14,opt,name=removed,proto3" json:"removed,omitempty"`
 	Cause        *Cause                 `protobuf:"bytes,15,opt,name=cause,proto3" json:"cause,omitempty"`
 	SinceAge     int64                  `protobuf:"varint,16,opt,name=since_age,json=sinceAge,proto3" json:"since_age,omitempty"`
+	Skipped      []*api.Omission        `protobuf:"bytes,40,rep,name=skipped,proto3" json:"skipped,omitempty"` // steps that it committed without
 	// Once the job has been cut, and until it ends: in step order, and last the merge. The counts above are then the highest of theirs.
 	Pieces        []*PieceState `protobuf:"bytes,30,rep,name=pieces,proto3" json:"pieces,omitempty"`
 	Home          string        `protobuf:"bytes,31,opt,name=home,proto3" json:"home,omitempty"` // the region where parts are gathered
@@ -1533,7 +1841,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1853,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1866,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *History) GetRuns() []*Run {
@@ -1673,6 +1981,13 @@ func (x *History) GetSinceAge() int64 {
 	return 0
 }
 
+func (x *History) GetSkipped() []*api.Omission {
+	if x != nil {
+		return x.Skipped
+	}
+	return nil
+}
+
 func (x *History) GetPieces() []*PieceState {
 	if x != nil {
 		return x.Pieces
@@ -1700,7 +2015,7 @@ type PieceState struct {
 
 func (x *PieceState) Reset() {
 	*x = PieceState{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +2027,7 @@ func (x *PieceState) String() string {
 func (*PieceState) ProtoMessage() {}
 
 func (x *PieceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1725,7 +2040,7 @@ func (x *PieceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceState.ProtoReflect.Descriptor instead.
 func (*PieceState) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PieceState) GetFirst() uint32 {
@@ -1763,13 +2078,14 @@ type Control struct {
 	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"` // empty is all
 	By            string                 `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`             // whose right to it has been checked
 	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Recorded      bool                   `protobuf:"varint,40,opt,name=recorded,proto3" json:"recorded,omitempty"` // its key is kept even if it changes nothing, and a removal of jobs is counted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +2097,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +2110,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Control) GetAction() Control_Action {
@@ -1832,18 +2148,26 @@ func (x *Control) GetKey() string {
 	return ""
 }
 
+func (x *Control) GetRecorded() bool {
+	if x != nil {
+		return x.Recorded
+	}
+	return false
+}
+
 type Reserve struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
 	User             string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
 	Size             int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	OutputQuotaBytes int64                  `protobuf:"varint,3,opt,name=output_quota_bytes,json=outputQuotaBytes,proto3" json:"output_quota_bytes,omitempty"`
+	Strict           bool                   `protobuf:"varint,40,opt,name=strict,proto3" json:"strict,omitempty"` // the quota binds a small upload too
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1855,7 +2179,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1868,7 +2192,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Reserve) GetUser() string {
@@ -1892,6 +2216,13 @@ func (x *Reserve) GetOutputQuotaBytes() int64 {
 	return 0
 }
 
+func (x *Reserve) GetStrict() bool {
+	if x != nil {
+		return x.Strict
+	}
+	return false
+}
+
 // Reservation is the right to one upload. It is deleted, and its object buried, in one step.
 type Reservation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1906,7 +2237,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1918,7 +2249,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1931,7 +2262,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reservation) GetUser() string {
@@ -1981,7 +2312,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +2324,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2006,7 +2337,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Keep) GetUser() string {
@@ -2043,7 +2374,7 @@ type RemoveDataset struct {
 
 func (x *RemoveDataset) Reset() {
 	*x = RemoveDataset{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2055,7 +2386,7 @@ func (x *RemoveDataset) String() string {
 func (*RemoveDataset) ProtoMessage() {}
 
 func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2068,7 +2399,7 @@ func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDataset.ProtoReflect.Descriptor instead.
 func (*RemoveDataset) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RemoveDataset) GetName() string {
@@ -2112,7 +2443,7 @@ type Unblock struct {
 
 func (x *Unblock) Reset() {
 	*x = Unblock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2124,7 +2455,7 @@ func (x *Unblock) String() string {
 func (*Unblock) ProtoMessage() {}
 
 func (x *Unblock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2137,7 +2468,7 @@ func (x *Unblock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unblock.ProtoReflect.Descriptor instead.
 func (*Unblock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Unblock) GetTask() uint64 {
@@ -2179,7 +2510,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2522,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2535,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Sweep) GetMaxWaitMs() int64 {
@@ -2224,13 +2555,14 @@ func (x *Sweep) GetElapsedMs() int64 {
 // Restored is the first command after a backup is restored.
 type Restored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
+	Thorough      bool                   `protobuf:"varint,1,opt,name=thorough,proto3" json:"thorough,omitempty"` // also skips dataset versions, and lifts tombstones of the lost history
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2242,7 +2574,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2255,7 +2587,14 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *Restored) GetThorough() bool {
+	if x != nil {
+		return x.Thorough
+	}
+	return false
 }
 
 type Counters struct {
@@ -2275,7 +2614,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2287,7 +2626,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2300,7 +2639,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -2363,7 +2702,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2375,7 +2714,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2388,7 +2727,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -2429,7 +2768,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2441,7 +2780,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2454,7 +2793,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Account) GetName() string {
@@ -2517,7 +2856,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x0fapi/tasks.proto\"\xe7\x04\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x0fapi/tasks.proto\"\xcc\x05\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -2531,7 +2870,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x0eremove_dataset\x18\n" +
 	" \x01(\v2\x1c.tess.queue.v1.RemoveDatasetH\x00R\rremoveDataset\x127\n" +
 	"\vpiece_batch\x18\x1e \x01(\v2\x14.tess.queue.v1.BatchH\x00R\n" +
-	"pieceBatch\x12/\n" +
+	"pieceBatch\x12,\n" +
+	"\x05start\x18( \x01(\v2\x14.tess.queue.v1.StartH\x00R\x05start\x125\n" +
+	"\bregister\x18) \x01(\v2\x17.tess.queue.v1.RegisterH\x00R\bregister\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
 	"\x04kind\"{\n" +
 	"\x05Batch\x12#\n" +
@@ -2561,7 +2902,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\aattempt\x18\x01 \x01(\v2\x10.tess.v1.AttemptR\aattempt\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x120\n" +
 	"\tresources\x18\x03 \x01(\v2\x12.tess.v1.ResourcesR\tresources\x12\x16\n" +
-	"\x06spared\x18\x05 \x01(\bR\x06sparedJ\x04\b\x04\x10\x05\"\x83\x02\n" +
+	"\x06spared\x18\x05 \x01(\bR\x06sparedJ\x04\b\x04\x10\x05\"\xb3\x02\n" +
 	"\x06Submit\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.tess.queue.v1.InfoR\x04info\x12\x14\n" +
 	"\x05draft\x18\x02 \x01(\x04R\x05draft\x12)\n" +
@@ -2570,13 +2911,28 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
 	"max_queued\x18\x05 \x01(\x04R\tmaxQueued\x12-\n" +
 	"\x13max_queued_per_user\x18\x06 \x01(\x04R\x10maxQueuedPerUser\x12\x18\n" +
-	"\aabandon\x18\a \x01(\bR\aabandon\"0\n" +
+	"\aabandon\x18\a \x01(\bR\aabandon\x12.\n" +
+	"\tinherited\x18( \x01(\v2\x10.tess.v1.LineageR\tinherited\"\xc6\x02\n" +
+	"\x05Start\x12\x12\n" +
+	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
+	"\x05first\x18\x02 \x01(\bR\x05first\x12)\n" +
+	"\x05pages\x18\x03 \x03(\v2\x13.tess.queue.v1.PageR\x05pages\x12'\n" +
+	"\x04seal\x18\x04 \x01(\v2\x13.tess.queue.v1.SealR\x04seal\x12'\n" +
+	"\x04info\x18\x05 \x01(\v2\x13.tess.queue.v1.InfoR\x04info\x12.\n" +
+	"\tinherited\x18\x06 \x01(\v2\x10.tess.v1.LineageR\tinherited\x12\x18\n" +
+	"\afailure\x18\a \x01(\tR\afailure\x12\x1d\n" +
+	"\n" +
+	"max_queued\x18\b \x01(\x04R\tmaxQueued\x12-\n" +
+	"\x13max_queued_per_user\x18\t \x01(\x04R\x10maxQueuedPerUser\"/\n" +
+	"\bRegister\x12#\n" +
+	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\"0\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\rR\x04last\x12\x14\n" +
-	"\x05plans\x18\x02 \x01(\fR\x05plans\"8\n" +
+	"\x05plans\x18\x02 \x01(\fR\x05plans\"L\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\fR\x06absent\x12\x18\n" +
-	"\ablocked\x18\x02 \x01(\fR\ablocked\"\xc2\x03\n" +
+	"\ablocked\x18\x02 \x01(\fR\ablocked\x12\x12\n" +
+	"\x04held\x18( \x01(\fR\x04held\"\xc2\x03\n" +
 	"\x04Plan\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05files\x12\x14\n" +
@@ -2595,7 +2951,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x84\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe1\x06\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -2616,7 +2972,19 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05mixed\x18\x11 \x01(\bR\x05mixed\x12\x1b\n" +
 	"\tdraft_age\x18\x12 \x01(\x03R\bdraftAge\x12!\n" +
 	"\fread_uploads\x18\x13 \x03(\tR\vreadUploads\x12\x1a\n" +
-	"\bwarnings\x18\x14 \x03(\tR\bwarnings\"\xdd\x05\n" +
+	"\bwarnings\x18\x14 \x03(\tR\bwarnings\x12\x14\n" +
+	"\x05trial\x18( \x01(\tR\x05trial\x12P\n" +
+	"\x0fsource_removals\x18) \x03(\v2'.tess.queue.v1.Info.SourceRemovalsEntryR\x0esourceRemovals\x12\x16\n" +
+	"\x06awaits\x18* \x03(\x04R\x06awaits\x12\x1c\n" +
+	"\tunplanned\x18+ \x01(\bR\tunplanned\x12\x15\n" +
+	"\x06fan_in\x18, \x01(\rR\x05fanIn\x12\x19\n" +
+	"\bmay_skip\x18- \x01(\rR\amaySkip\x12)\n" +
+	"\x10reruns_cancelled\x18. \x01(\rR\x0frerunsCancelled\x12\x1d\n" +
+	"\n" +
+	"takes_over\x18/ \x01(\rR\ttakesOver\x1aA\n" +
+	"\x13SourceRemovalsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf1\x06\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -2644,10 +3012,15 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04user\x18\x14 \x01(\tR\x04user\x12\x19\n" +
 	"\bretry_of\x18\x15 \x01(\x04R\aretryOf\x12!\n" +
 	"\fsubmitted_ms\x18\x16 \x01(\x03R\vsubmittedMs\x12\x18\n" +
-	"\areaders\x18\x17 \x03(\tR\areaders\"P\n" +
+	"\areaders\x18\x17 \x03(\tR\areaders\x12\x1a\n" +
+	"\bremovals\x18( \x01(\rR\bremovals\x12\x16\n" +
+	"\x06awaits\x18) \x03(\x04R\x06awaits\x12\x19\n" +
+	"\bmay_skip\x18* \x01(\rR\amaySkip\x12)\n" +
+	"\x10reruns_cancelled\x18+ \x01(\rR\x0frerunsCancelled\x12\x18\n" +
+	"\askipped\x18, \x01(\rR\askipped\"P\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
-	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xac\x04\n" +
+	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xd9\x04\n" +
 	"\aHistory\x12&\n" +
 	"\x04runs\x18\x01 \x03(\v2\x12.tess.queue.v1.RunR\x04runs\x12!\n" +
 	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x14\n" +
@@ -2668,7 +3041,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05sizes\x18\r \x03(\x03R\x05sizes\x12\x18\n" +
 	"\aremoved\x18\x0e \x01(\bR\aremoved\x12*\n" +
 	"\x05cause\x18\x0f \x01(\v2\x14.tess.queue.v1.CauseR\x05cause\x12\x1b\n" +
-	"\tsince_age\x18\x10 \x01(\x03R\bsinceAge\x121\n" +
+	"\tsince_age\x18\x10 \x01(\x03R\bsinceAge\x12+\n" +
+	"\askipped\x18( \x03(\v2\x11.tess.v1.OmissionR\askipped\x121\n" +
 	"\x06pieces\x18\x1e \x03(\v2\x19.tess.queue.v1.PieceStateR\x06pieces\x12\x12\n" +
 	"\x04home\x18\x1f \x01(\tR\x04home\"\x89\x01\n" +
 	"\n" +
@@ -2676,23 +3050,25 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\x04part\x18\x03 \x01(\v2\r.tess.v1.PartR\x04part\x12.\n" +
-	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xf7\x01\n" +
+	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\x93\x02\n" +
 	"\aControl\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tess.queue.v1.Control.ActionR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04jobs\x18\x03 \x03(\rR\x04jobs\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x10\n" +
-	"\x03key\x18\x05 \x01(\tR\x03key\"k\n" +
+	"\x03key\x18\x05 \x01(\tR\x03key\x12\x1a\n" +
+	"\brecorded\x18( \x01(\bR\brecorded\"k\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x0f\n" +
 	"\vACTION_HOLD\x10\x02\x12\x12\n" +
 	"\x0eACTION_RELEASE\x10\x03\x12\x11\n" +
-	"\rACTION_REMOVE\x10\x04\"_\n" +
+	"\rACTION_REMOVE\x10\x04\"w\n" +
 	"\aReserve\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12,\n" +
-	"\x12output_quota_bytes\x18\x03 \x01(\x03R\x10outputQuotaBytes\"~\n" +
+	"\x12output_quota_bytes\x18\x03 \x01(\x03R\x10outputQuotaBytes\x12\x16\n" +
+	"\x06strict\x18( \x01(\bR\x06strict\"~\n" +
 	"\vReservation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
@@ -2716,9 +3092,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05Sweep\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x01 \x01(\x03R\tmaxWaitMs\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\n" +
-	"\n" +
-	"\bRestored\"\xbd\x01\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"&\n" +
+	"\bRestored\x12\x1a\n" +
+	"\bthorough\x18\x01 \x01(\bR\bthorough\"\xbd\x01\n" +
 	"\bCounters\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05tasks\x18\x02 \x01(\x04R\x05tasks\x12\"\n" +
@@ -2756,7 +3132,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),   // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),       // 1: tess.queue.v1.Command
@@ -2767,80 +3143,95 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*Lent)(nil),          // 6: tess.queue.v1.Lent
 	(*Run)(nil),           // 7: tess.queue.v1.Run
 	(*Submit)(nil),        // 8: tess.queue.v1.Submit
-	(*Page)(nil),          // 9: tess.queue.v1.Page
-	(*Seal)(nil),          // 10: tess.queue.v1.Seal
-	(*Plan)(nil),          // 11: tess.queue.v1.Plan
-	(*Info)(nil),          // 12: tess.queue.v1.Info
-	(*Progress)(nil),      // 13: tess.queue.v1.Progress
-	(*Cause)(nil),         // 14: tess.queue.v1.Cause
-	(*History)(nil),       // 15: tess.queue.v1.History
-	(*PieceState)(nil),    // 16: tess.queue.v1.PieceState
-	(*Control)(nil),       // 17: tess.queue.v1.Control
-	(*Reserve)(nil),       // 18: tess.queue.v1.Reserve
-	(*Reservation)(nil),   // 19: tess.queue.v1.Reservation
-	(*Keep)(nil),          // 20: tess.queue.v1.Keep
-	(*RemoveDataset)(nil), // 21: tess.queue.v1.RemoveDataset
-	(*Unblock)(nil),       // 22: tess.queue.v1.Unblock
-	(*Sweep)(nil),         // 23: tess.queue.v1.Sweep
-	(*Restored)(nil),      // 24: tess.queue.v1.Restored
-	(*Counters)(nil),      // 25: tess.queue.v1.Counters
-	(*Keyed)(nil),         // 26: tess.queue.v1.Keyed
-	(*Account)(nil),       // 27: tess.queue.v1.Account
-	nil,                   // 28: tess.queue.v1.Plan.LabelsEntry
-	nil,                   // 29: tess.queue.v1.Plan.EnvEntry
-	(*api.Report)(nil),    // 30: tess.v1.Report
-	(*api.AttemptID)(nil), // 31: tess.v1.AttemptID
-	(*api.Attempt)(nil),   // 32: tess.v1.Attempt
-	(*api.Resources)(nil), // 33: tess.v1.Resources
-	(*api.Needs)(nil),     // 34: tess.v1.Needs
-	(*api.TaskSpec)(nil),  // 35: tess.v1.TaskSpec
-	(api.Outcome)(0),      // 36: tess.v1.Outcome
-	(*api.Part)(nil),      // 37: tess.v1.Part
+	(*Start)(nil),         // 9: tess.queue.v1.Start
+	(*Register)(nil),      // 10: tess.queue.v1.Register
+	(*Page)(nil),          // 11: tess.queue.v1.Page
+	(*Seal)(nil),          // 12: tess.queue.v1.Seal
+	(*Plan)(nil),          // 13: tess.queue.v1.Plan
+	(*Info)(nil),          // 14: tess.queue.v1.Info
+	(*Progress)(nil),      // 15: tess.queue.v1.Progress
+	(*Cause)(nil),         // 16: tess.queue.v1.Cause
+	(*History)(nil),       // 17: tess.queue.v1.History
+	(*PieceState)(nil),    // 18: tess.queue.v1.PieceState
+	(*Control)(nil),       // 19: tess.queue.v1.Control
+	(*Reserve)(nil),       // 20: tess.queue.v1.Reserve
+	(*Reservation)(nil),   // 21: tess.queue.v1.Reservation
+	(*Keep)(nil),          // 22: tess.queue.v1.Keep
+	(*RemoveDataset)(nil), // 23: tess.queue.v1.RemoveDataset
+	(*Unblock)(nil),       // 24: tess.queue.v1.Unblock
+	(*Sweep)(nil),         // 25: tess.queue.v1.Sweep
+	(*Restored)(nil),      // 26: tess.queue.v1.Restored
+	(*Counters)(nil),      // 27: tess.queue.v1.Counters
+	(*Keyed)(nil),         // 28: tess.queue.v1.Keyed
+	(*Account)(nil),       // 29: tess.queue.v1.Account
+	nil,                   // 30: tess.queue.v1.Plan.LabelsEntry
+	nil,                   // 31: tess.queue.v1.Plan.EnvEntry
+	nil,                   // 32: tess.queue.v1.Info.SourceRemovalsEntry
+	(*api.Report)(nil),    // 33: tess.v1.Report
+	(*api.AttemptID)(nil), // 34: tess.v1.AttemptID
+	(*api.Attempt)(nil),   // 35: tess.v1.Attempt
+	(*api.Resources)(nil), // 36: tess.v1.Resources
+	(*api.Lineage)(nil),   // 37: tess.v1.Lineage
 	(*api.File)(nil),      // 38: tess.v1.File
+	(*api.Needs)(nil),     // 39: tess.v1.Needs
+	(*api.TaskSpec)(nil),  // 40: tess.v1.TaskSpec
+	(api.Outcome)(0),      // 41: tess.v1.Outcome
+	(*api.Omission)(nil),  // 42: tess.v1.Omission
+	(*api.Part)(nil),      // 43: tess.v1.Part
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	2,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
 	8,  // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
-	17, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
-	18, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
-	20, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
-	22, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
-	23, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	24, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
-	21, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
+	19, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
+	20, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
+	22, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
+	24, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
+	25, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
+	26, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	23, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
 	2,  // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
-	20, // 10: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,  // 11: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	7,  // 12: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	30, // 13: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	31, // 14: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	5,  // 15: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	6,  // 16: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	4,  // 17: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	31, // 18: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	32, // 19: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	33, // 20: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	12, // 21: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	9,  // 22: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	10, // 23: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	34, // 24: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	28, // 25: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	29, // 26: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	35, // 27: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	14, // 28: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	36, // 29: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	7,  // 30: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	14, // 31: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	16, // 32: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	37, // 33: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	15, // 34: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 35: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	38, // 36: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	9,  // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
+	10, // 11: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
+	22, // 12: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,  // 13: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	7,  // 14: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	33, // 15: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	34, // 16: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	5,  // 17: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	6,  // 18: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	4,  // 19: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	34, // 20: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	35, // 21: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	36, // 22: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	14, // 23: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	11, // 24: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	12, // 25: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	37, // 26: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	11, // 27: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	12, // 28: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	14, // 29: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	37, // 30: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	38, // 31: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	39, // 32: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	30, // 33: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	31, // 34: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	40, // 35: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	32, // 36: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	16, // 37: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	41, // 38: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	7,  // 39: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	16, // 40: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	42, // 41: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	18, // 42: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	43, // 43: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	17, // 44: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 45: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	38, // 46: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -2859,6 +3250,8 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_Restored)(nil),
 		(*Command_RemoveDataset)(nil),
 		(*Command_PieceBatch)(nil),
+		(*Command_Start)(nil),
+		(*Command_Register)(nil),
 		(*Command_Abandon)(nil),
 	}
 	type x struct{}
@@ -2867,7 +3260,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   29,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
