@@ -4,6 +4,7 @@ import (
 	"errors"
 	"io/fs"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -51,6 +52,9 @@ func (s *Shelf) Bury(tombstones []string, after, last uint64) error {
 				_ = c.Set([]byte("t"+t), nil, nil)
 				gone, err = list(c, within(prefix), batch)
 				more = len(gone) == batch
+				for _, o := range gone {
+					c.remove(o)
+				}
 				return gone, err
 			})
 			if err != nil {
@@ -77,11 +81,11 @@ func (s *Shelf) drop(o Object, why error) error {
 		if err == nil && now == o {
 			s.cfg.Log.Warn("dropped a bad copy", "key", o.Key, "pack", s.packPath(o.pack), "error", why)
 			c.remove(o)
-			c.note(droppedKey(o.ID), o)
 			if o.pack == s.state.Settled {
 				s.closePack() // it may have been cut short or deleted under us
 			}
 			s.losses.Add(1)
+			return c.setAside(o)
 		}
 		return nil, err
 	})
@@ -96,12 +100,37 @@ func (s *Shelf) Dropped(limit int) ([]Object, error) {
 	return list(s.index, within([]byte{'d'}), limit)
 }
 
-// Forget takes an object out of Dropped.
+// Forget takes an object out of Dropped, and frees the bad copy's bytes.
 func (s *Shelf) Forget(id ID) error {
-	return s.update(func(c *change) ([]Object, error) { return nil, c.Delete(droppedKey(id), nil) })
+	return s.update(func(c *change) ([]Object, error) { return c.forget(id) })
 }
 
-// update applies a change, and deletes the objects that it returns.
+// setAside records a bad copy in place of any earlier one, which it returns to be freed.
+func (c *change) setAside(o Object) ([]Object, error) {
+	earlier, err := c.forget(o.ID)
+	c.note(droppedKey(o.ID), o)
+	_ = c.Set(packKey(o), nil, nil)
+	return slices.DeleteFunc(earlier, func(e Object) bool { return e == o }), err
+}
+
+// forget returns the bad copy of an object, if there is one to be freed.
+func (c *change) forget(id ID) ([]Object, error) {
+	bad, err := get(c, droppedKey(id))
+	if errors.Is(err, ErrNotFound) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	_ = c.Delete(droppedKey(id), nil)
+	// A read that failed once may have succeeded at a later start.
+	if live, err := find(c, id); live == bad || err != nil && !errors.Is(err, ErrNotFound) {
+		return nil, err
+	}
+	_ = c.Delete(packKey(bad), nil)
+	return []Object{bad}, nil
+}
+
+// update applies a change, and frees the bytes of the objects that it returns.
 func (s *Shelf) update(edit func(*change) ([]Object, error)) error {
 	if err := s.enter(); err != nil {
 		return err
@@ -116,7 +145,6 @@ func (s *Shelf) update(edit func(*change) ([]Object, error)) error {
 	}
 	byPack := map[uint64][]Object{}
 	for _, o := range gone {
-		c.remove(o)
 		byPack[o.pack] = append(byPack[o.pack], o)
 	}
 	if err := s.apply(c); err != nil {
@@ -130,7 +158,7 @@ func (s *Shelf) update(edit func(*change) ([]Object, error)) error {
 	return nil
 }
 
-// reclaim removes a pack with nothing live in it, and otherwise frees the
+// reclaim removes a pack with no object or bad copy in it, and otherwise frees the
 // blocks under the objects that are gone. No live byte ever moves.
 func (s *Shelf) reclaim(id uint64, gone []Object) error {
 	it, err := s.index.NewIter(within(packPrefix(id)))

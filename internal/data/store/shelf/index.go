@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -20,8 +21,8 @@ import (
 // The index's keys:
 //
 //	'o' key 0 hash     where an object lies
-//	'd' key 0 hash     where a bad copy lay, until a good one is known
-//	'p' pack offset    that a pack holds a live object there
+//	'd' key 0 hash     where a bad copy lies, until a good one is known
+//	'p' pack offset    that a pack holds a live object or a bad copy there
 //	't' key            a tombstone
 //	's'                the state, written with every change
 const indexVersion = 1
@@ -64,11 +65,12 @@ func decode(key, value []byte) (Object, error) {
 		return o, err
 	}
 	hashAt := len(key) - len(o.Hash)
-	return Object{ID{string(key[1 : hashAt-1]), parcel.Hash(key[hashAt:])}, p.Size, p.Pack, p.Offset}, nil
+	return Object{ID{Key: string(key[1 : hashAt-1]), Hash: parcel.Hash(key[hashAt:])}, p.Size, p.Pack, p.Offset}, nil
 }
 
-func find(index pebble.Reader, id ID) (Object, error) {
-	key := objectKey(id)
+func find(index pebble.Reader, id ID) (Object, error) { return get(index, objectKey(id)) }
+
+func get(index pebble.Reader, key []byte) (Object, error) {
 	value, closer, err := index.Get(key)
 	if errors.Is(err, pebble.ErrNotFound) {
 		return Object{}, ErrNotFound
@@ -254,7 +256,12 @@ func (s *Shelf) replay() error {
 		}
 	}
 	s.state.Settled = s.state.NextPack
-	return errors.Join(s.syncPath(s.path("packs")), s.apply(s.begin()))
+	c := s.begin()
+	dropped, err := list(c, within([]byte{'d'}), math.MaxInt)
+	for _, o := range dropped { // the first release did not mark their packs
+		_ = c.Set(packKey(o), nil, nil)
+	}
+	return errors.Join(err, s.syncPath(s.path("packs")), s.apply(c))
 }
 
 // numbered lists, in order, the names in dir that are hexadecimal numbers of at least from.
@@ -294,7 +301,8 @@ func (s *Shelf) replayPack(id uint64) error {
 		switch {
 		case dead || old == o:
 		case parcel.Verify(io.NewSectionReader(pack, o.offset, o.Size), o.Hash) != nil:
-			c.note(droppedKey(o.ID), o)
+			_, err = c.setAside(o) // packs are not freed here, since later ones may hold what is not indexed yet
+			return err
 		case known:
 			c.remove(old)
 			fallthrough

@@ -23,6 +23,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/pebbleio"
 )
 
@@ -39,10 +40,7 @@ var (
 )
 
 // ID names an object.
-type ID struct {
-	Key  string      `json:"key"`
-	Hash parcel.Hash `json:"hash"` // of its manifest
-}
+type ID = storeclient.ID
 
 // Object is an object on this shelf.
 type Object struct {

@@ -44,7 +44,7 @@ func put(s *Shelf, key string, p *parcel.Parcel) (ID, error) {
 	if err != nil {
 		return ID{}, err
 	}
-	return ID{key, p.Hash}, s.Put(key, m, r, Once)
+	return ID{Key: key, Hash: p.Hash}, s.Put(key, m, r, Once)
 }
 
 // fill stores n objects, of which every tenth is large.
@@ -272,5 +272,36 @@ func BenchmarkPut(b *testing.B) {
 			b.ReportMetric(float64(b.N)/b.Elapsed().Seconds(), "objects/s")
 			b.ReportMetric(float64(syncs.Load())/float64(b.N), "fsyncs/op")
 		})
+	}
+}
+
+func TestABadCopyKeepsItsBytesUntilItIsForgotten(t *testing.T) {
+	for _, bytes := range []int{20_000, 2 * SmallObject} {
+		dir := t.TempDir()
+		s := open(t, Config{Dir: dir})
+		id, err := put(s, "task/1/", object(t, "bad", bytes))
+		check(t, err)
+		fill(t, s, "task/2/", 3)
+		o, err := s.Find(id)
+		check(t, err)
+		path := s.packPath(o.pack)
+		data, err := os.ReadFile(path)
+		check(t, err)
+		data[o.offset+o.Size-1] ^= 1
+		check(t, os.WriteFile(path, data, 0o600))
+		if whole(s, id) {
+			t.Fatal("the damage was not found")
+		}
+		check(t, s.Close())
+		s = open(t, Config{Dir: dir})
+		check(t, s.Bury([]string{"task/2/"}, 0, 1))
+		kept, err := os.ReadFile(path)
+		if err != nil || string(kept[:o.offset+o.Size]) != string(data[:o.offset+o.Size]) {
+			t.Errorf("%d bytes: the bad copy went with its neighbours: %v", bytes, err)
+		}
+		check(t, s.Forget(id))
+		if left := packBytes(t, dir); left != 0 {
+			t.Errorf("%d bytes: packs of %d bytes are left", bytes, left)
+		}
 	}
 }

@@ -50,7 +50,7 @@ func (s *Shelf) Put(key string, m *parcel.Manifest, r io.Reader, mode Mode) erro
 	if key == "" || len(key) > MaxKey || bytes.IndexByte([]byte(key), 0) >= 0 {
 		return fmt.Errorf("key %q must have 1 to %d bytes and no NUL", key, MaxKey)
 	}
-	w := &write{Object: Object{ID: ID{key, m.Hash}, Size: m.Size}, mode: mode, turn: make(chan bool, 1)}
+	w := &write{Object: Object{ID: ID{Key: key, Hash: m.Hash}, Size: m.Size}, mode: mode, turn: make(chan bool, 1)}
 	defer s.arriving.Add(-m.Size)
 	usage, err := s.Usage()
 	if arriving := s.arriving.Add(m.Size); err == nil && arriving > usage.Free {

@@ -1,0 +1,85 @@
+package storeclient
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+	"net/url"
+	"sync"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/pulse"
+)
+
+const (
+	// HoldsPath takes a list of ID and answers with a Holding. It needs a store's token.
+	HoldsPath = "/v1/holds"
+	// HoldsBatch is the longest list.
+	HoldsBatch = 1024
+)
+
+// ID names an object.
+type ID struct {
+	Key  string      `json:"key"`
+	Hash parcel.Hash `json:"hash"` // of its manifest; in a question, zero stands for any
+}
+
+// Generations gives stores' generations by their names.
+type Generations map[string]string
+
+// Holding is a store's answer about a list of objects.
+type Holding struct {
+	Name string `json:"name"`
+	// Generation changes whenever the store may have lost an object: at each
+	// start, since its disk may be old or empty, and when it drops a bad copy.
+	Generation string `json:"generation"`
+	Has        []bool `json:"has"` // true too for an object that it knows is deleted
+	// Standing answers an empty list. The first release gives none.
+	Standing *Standing `json:"standing,omitempty"`
+}
+
+// Standing is what a store has learned since it started.
+type Standing struct {
+	Status *api.NodeStatus `json:"status"`
+	// Surveyed is the other stores, and Draining all the draining ones, as they were
+	// when it last counted the copies of all its objects. Surveyed is nil before that.
+	Surveyed Generations `json:"surveyed"`
+	Draining []string    `json:"draining"`
+	// Audited is what Remember last gave it.
+	Audited Generations `json:"audited"`
+}
+
+// Holds returns the answers of those of the stores that gave one, by name.
+func (c *Client) Holds(ctx context.Context, token string, stores []*api.Node, ids []ID) map[string]Holding {
+	return c.holds(ctx, token, stores, ids, "")
+}
+
+// Remember leaves with the stores, for the next leader, the generations under which every object had its copies.
+func (c *Client) Remember(ctx context.Context, token string, stores []*api.Node, audited Generations) {
+	text, _ := json.Marshal(audited) // cannot fail
+	c.holds(ctx, token, stores, nil, "?audited="+url.QueryEscape(string(text)))
+}
+
+func (c *Client) holds(ctx context.Context, token string, stores []*api.Node, ids []ID, query string) map[string]Holding {
+	question, _ := json.Marshal(ids) // cannot fail
+	answers := map[string]Holding{}
+	var mu sync.Mutex
+	var wg sync.WaitGroup
+	for _, store := range stores {
+		wg.Go(func() {
+			text, err := c.pulse.Fetch(ctx, pulse.Request{Method: http.MethodPost, Address: store.GetAddress(), Path: HoldsPath + query,
+				Token: token, Body: io.NopCloser(bytes.NewReader(question)), Size: int64(len(question))}, pulse.Patience(c.directory().Lease()))
+			var h Holding
+			if err == nil && json.Unmarshal(text, &h) == nil && h.Name == store.GetName() && len(h.Has) == len(ids) {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[h.Name] = h
+			}
+		})
+	}
+	wg.Wait()
+	return answers
+}
