@@ -21,12 +21,29 @@ groups:
           action: >-
             `tess grid` shows which are down. Start them, or replace one by joining a new machine under the same
             name. Do not restart the others meanwhile.
+      - alert: TessMatchmakerNotVoting
+        expr: max(tess_grid_problems{check="vote"}) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: A matchmaker is down or has not caught up.
+          action: >-
+            `tess admin quorum` says why. Start or replace it, and take no other matchmaker down until `tess grid
+            --check` passes.
+      - alert: TessOutputsLost
+        expr: max(tess_grid_problems{check="lost"}) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: No store has some committed outputs.
+          action: >-
+            `tess grid --check` names their tasks and jobs. Start a store on its old disk if that still exists.
+            Otherwise have the owners `tess rm` those jobs and run them again.
       - alert: TessSingleCopy
         expr: max(tess_grid_problems{check="single_copy"}) > 0
         for: 15m
         labels: {severity: critical}
         annotations:
-          summary: Some outputs have one copy.
+          summary: Some outputs have one copy, or are not yet known to have two.
           action: >-
             Bring the stopped store back, or replace it. The others repair by themselves if two are up and have
             room. Take no other store down until `tess grid --check` passes.

@@ -1,12 +1,12 @@
 package matchmaker
 
 import (
+	"cmp"
 	"fmt"
 	"strings"
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/units"
 )
 
@@ -15,6 +15,8 @@ type check string
 
 const (
 	checkQuorum      check = "quorum"
+	checkVote        check = "vote"
+	checkLost        check = "lost"
 	checkSingleCopy  check = "single_copy"
 	checkNoCommits   check = "no_commits"
 	checkStoreSpace  check = "store_space"
@@ -24,7 +26,7 @@ const (
 )
 
 func checks() []check {
-	return []check{checkQuorum, checkSingleCopy, checkNoCommits, checkStoreSpace, checkSite, checkCertificate, checkServer}
+	return []check{checkQuorum, checkVote, checkLost, checkSingleCopy, checkNoCommits, checkStoreSpace, checkSite, checkCertificate, checkServer}
 }
 
 const (
@@ -38,10 +40,11 @@ type problem struct {
 }
 
 // findProblems judges the grid. state.Problems holds what the dispatcher has noticed.
-func findProblems(state *api.GridState, group replica.Status, now time.Time) (problems []problem) {
+func findProblems(state *api.GridState, found evidence, now time.Time) (problems []problem) {
 	add := func(c check, format string, args ...any) {
 		problems = append(problems, problem{c, fmt.Sprintf(format, args...)})
 	}
+	group := found.group
 	if group.Margin() < 1 {
 		var healthy []string
 		for _, m := range group.Members {
@@ -51,6 +54,7 @@ func findProblems(state *api.GridState, group replica.Status, now time.Time) (pr
 		}
 		add(checkQuorum, "the quorum has no margin: commits stop if one of %s fails", strings.Join(healthy, ", "))
 	}
+	problems = append(problems, found.copyProblems()...)
 	for _, text := range state.Problems {
 		add(checkNoCommits, "%s", text)
 	}
@@ -64,6 +68,10 @@ func findProblems(state *api.GridState, group replica.Status, now time.Time) (pr
 		switch {
 		case !n.Up && n.Node.Role == api.Role_ROLE_STORE:
 			add(checkSingleCopy, "%s is down, so the outputs on it have one copy until the others have repaired them", name)
+		case !n.Up && n.Node.Role == api.Role_ROLE_MATCHMAKER:
+			if !n.Node.Draining {
+				add(checkVote, "%s does not vote: %s", name, cmp.Or(found.abstaining[n.Node.Name], "it is down or behind"))
+			}
 		case !n.Up && !hasStandIn(state, n.Node):
 			add(checkServer, "%s is down, and no other takes its place", name)
 		}
@@ -85,6 +93,35 @@ func findProblems(state *api.GridState, group replica.Status, now time.Time) (pr
 		}
 		for _, text := range status.GetProblems() {
 			add(checkServer, "%s: %s", name, text)
+		}
+	}
+	return problems
+}
+
+// copyProblems says what keeps the stores' own counts of single copies from being the whole truth.
+func (e evidence) copyProblems() (problems []problem) {
+	add := func(c check, format string, args ...any) {
+		problems = append(problems, problem{c, fmt.Sprintf(format, args...)})
+	}
+	switch {
+	case !e.stores.complete(): // each that is down is named as such
+	case !e.stores.surveyed():
+		for _, store := range e.stores.stores {
+			if name := store.GetName(); !e.stores.current(name, e.stores.answers[name].Standing) {
+				add(checkSingleCopy, "store %s is still counting and restoring the copies of its outputs, since a store started or changed", name)
+			}
+		}
+	case e.audit == nil:
+		add(checkSingleCopy, "the leader is still comparing the committed outputs with what the stores hold")
+	default:
+		for _, line := range describeLost(e.audit.lost) {
+			add(checkLost, "%s", line)
+		}
+		if n := len(e.audit.single); n > 0 && e.stores.twoCopies() {
+			add(checkSingleCopy, "%d committed outputs have one copy", n)
+		}
+		if e.audit.unlisted > 0 {
+			add(checkSingleCopy, "%d more committed outputs have one copy or none", e.audit.unlisted)
 		}
 	}
 	return problems

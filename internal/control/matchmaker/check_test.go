@@ -24,11 +24,14 @@ func TestEachTroubleTripsItsCheck(t *testing.T) {
 		"one cache down": {func(s *api.GridState, _ *replica.Status) { s.Nodes[cache].Up = false }, nil},
 		"only relay":     {func(s *api.GridState, _ *replica.Status) { s.Nodes[relay].Up = false }, []check{checkServer}},
 		"voter down":     {func(_ *api.GridState, g *replica.Status) { g.Members[0].Healthy = false }, []check{checkQuorum}},
-		"store down":     {func(s *api.GridState, _ *replica.Status) { s.Nodes[store].Up = false }, []check{checkSingleCopy}},
-		"one copy":       {func(s *api.GridState, _ *replica.Status) { s.Nodes[store].Status.SingleCopies = 1 }, []check{checkSingleCopy}},
-		"nearly full":    {func(s *api.GridState, _ *replica.Status) { s.Nodes[store].Status.UsedBytes = 950 }, []check{checkStoreSpace}},
-		"stuck":          {func(s *api.GridState, _ *replica.Status) { s.Problems = []string{"x"} }, []check{checkNoCommits}},
-		"site":           {func(s *api.GridState, _ *replica.Status) { s.Sites[0].Problem = "x" }, []check{checkSite}},
+		"one vote of many": {func(s *api.GridState, _ *replica.Status) {
+			s.Nodes = append(s.Nodes, &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_MATCHMAKER}})
+		}, []check{checkVote}},
+		"store down":  {func(s *api.GridState, _ *replica.Status) { s.Nodes[store].Up = false }, []check{checkSingleCopy}},
+		"one copy":    {func(s *api.GridState, _ *replica.Status) { s.Nodes[store].Status.SingleCopies = 1 }, []check{checkSingleCopy}},
+		"nearly full": {func(s *api.GridState, _ *replica.Status) { s.Nodes[store].Status.UsedBytes = 950 }, []check{checkStoreSpace}},
+		"stuck":       {func(s *api.GridState, _ *replica.Status) { s.Problems = []string{"x"} }, []check{checkNoCommits}},
+		"site":        {func(s *api.GridState, _ *replica.Status) { s.Sites[0].Problem = "x" }, []check{checkSite}},
 		"certificate": {func(s *api.GridState, _ *replica.Status) {
 			s.Nodes[cache].Status.CertificateExpiresMs = now.Add(units.Day).UnixMilli()
 		}, []check{checkCertificate}},
@@ -41,7 +44,7 @@ func TestEachTroubleTripsItsCheck(t *testing.T) {
 		group := replica.Status{Members: slices.Repeat([]replica.Member{{Voter: true, Healthy: true}}, 3)}
 		c.damage(state, &group)
 		var got []check
-		for _, p := range findProblems(state, group, now) {
+		for _, p := range findProblems(state, evidence{group: group, audit: &audit{}}, now) {
 			got = append(got, p.check)
 		}
 		if !slices.Equal(got, c.want) {

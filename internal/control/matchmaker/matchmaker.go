@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/web"
@@ -81,7 +82,10 @@ func Run(ctx context.Context, n *node.Node) error {
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	frontDesk.Mount(handle)
-	view := &overview{log: log, members: members, live: dispatcher.Live}
+	toStores := n.Dialer.Bulk(api.Role_ROLE_STORE)
+	defer toStores.CloseIdleConnections()
+	auditor := newAuditor(n, log, storeclient.New(&http.Client{Transport: toStores}, n.Directory))
+	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: front.transport, auditor: auditor}
 	path, h = api.NewOverviewHandler(view)
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)
 	n.Metrics.MustRegister(view)
@@ -101,6 +105,7 @@ func Run(ctx context.Context, n *node.Node) error {
 				var chores sync.WaitGroup
 				defer chores.Wait()
 				chores.Go(func() { frontDesk.Lead(ctx) })
+				chores.Go(func() { auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() }) })
 				chores.Go(func() { spaceCollections(ctx) })
 				chores.Go(func() { abdicateWhenDrained(ctx, n.Name, log, m.registry) })
 				dispatcher.Lead(ctx)

@@ -2,6 +2,7 @@ package matchmaker
 
 import (
 	"context"
+	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -11,11 +12,15 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/node"
 )
 
 // overview answers `tess grid` and exports its checks as metrics.
 type overview struct {
+	node    *node.Node
 	log     *replica.Replica
+	peers   http.RoundTripper
+	auditor *auditor
 	members *registry.Service
 	// live gives the regions, the sites, and a problem if nothing commits though jobs are due to.
 	live func(context.Context) (*api.GridState, error)
@@ -26,8 +31,15 @@ type overview struct {
 func (o *overview) lead() { o.leadingSince.Store(time.Now().UnixNano()) }
 
 // Grid implements api.OverviewHandler.
-func (o *overview) Grid(ctx context.Context, _ *api.GridRequest) (*api.GridState, error) {
+func (o *overview) Grid(ctx context.Context, req *api.GridRequest) (*api.GridState, error) {
+	asked := time.Now()
 	state, problems, err := o.inspect(ctx)
+	// Relays and caches cannot be called from here, and the last report of one may be from before it was killed.
+	if req.GetCheck() && err == nil && len(problems) == 0 {
+		if err = o.members.AwaitFresh(ctx, asked); err == nil {
+			state, problems, err = o.inspect(ctx)
+		}
+	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
@@ -50,17 +62,10 @@ func (o *overview) inspect(ctx context.Context) (*api.GridState, []problem, erro
 	if err != nil {
 		return nil, nil, err
 	}
-	group := o.log.Status()
-	state.Leader, state.Nodes = group.Leader, o.members.Nodes()
-	for _, n := range state.Nodes {
-		if n.Node.Role == api.Role_ROLE_MATCHMAKER {
-			n.Up = false
-			for _, m := range group.Members {
-				n.Up = n.Up || m.Name == n.Node.Name && m.Voter && m.Healthy
-			}
-		}
-	}
-	return state, findProblems(state, group, time.Now()), nil
+	state.Nodes = o.members.Nodes()
+	found := o.gather(ctx, state.Nodes)
+	state.Leader = found.group.Leader
+	return state, findProblems(state, found, time.Now()), nil
 }
 
 func leaderDesc() *prometheus.Desc {

@@ -10,8 +10,8 @@ import (
 )
 
 // findLost reports the objects whose copy here was bad and that no store has. Nothing else would,
-// since a survey counts only what a store holds. One that another store has is forgotten: if that
-// copy is bad too, its own store will find out.
+// since a survey counts only what a store holds. The bad bytes are kept until the object
+// has been replaced here or is on two other stores, since one other copy may be bad too.
 func (s *server) findLost(ctx context.Context) error {
 	if !s.informed.Load() {
 		return nil // after a crash the index may list deleted objects, whose bytes are gone
@@ -32,13 +32,16 @@ func (s *server) findLost(ctx context.Context) error {
 	answers := s.ask(ctx, others, ids)
 	var lost []string
 	for i, id := range ids {
-		found, failure := s.has(id)
+		here, failure := s.has(id)
+		elsewhere := 0
 		for _, answer := range answers {
-			found = found || answer.Has[i]
+			if answer.Has[i] {
+				elsewhere++
+			}
 		}
-		if found {
+		if here || elsewhere >= 2 {
 			failure = s.shelf.Forget(id)
-		} else {
+		} else if elsewhere == 0 {
 			lost = append(lost, id.Key)
 		}
 		err = errors.Join(err, failure)

@@ -27,7 +27,7 @@ func TestAnObjectThatWasDeletedBeforeACrashIsNotReportedLost(t *testing.T) {
 	}
 	g.bury(deleted)
 
-	s := &server{Node: g.stores[0].Node, peers: g.raw}
+	s := &server{Node: g.stores[0].Node, peers: g.raw, client: g.client}
 	dir := filepath.Join(s.Dir, "objects")
 	check(t, os.RemoveAll(filepath.Join(dir, "packs")))
 	var err error

@@ -53,7 +53,8 @@ func (s *server) upload(r *http.Request, heart *pulse.Heart) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	defer s.recheck(id, s.surveys.Load())
+	surveys := s.surveys.Load()
+	defer s.recheck(id, surveys)
 	if m.Size > shelf.SmallObject {
 		if err := s.keep(id, m, body, shelf.Once); err != nil {
 			return nil, err
@@ -73,6 +74,9 @@ func (s *server) upload(r *http.Request, heart *pulse.Heart) ([]byte, error) {
 	})
 	if err := <-kept; err != nil {
 		return nil, err
+	}
+	if s.surveys.Load() != surveys { // the receipt may be from a disk since lost, and the survey has not seen this object
+		return s.finish(r, heart)
 	}
 	return s.stored(id, m, receipt, copyErr)
 }

@@ -1,12 +1,9 @@
 package store
 
 import (
-	"bytes"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"maps"
 	"net/http"
 	"slices"
@@ -17,16 +14,13 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/storeclient"
 )
 
 const (
-	// holdsPath takes a list of shelf.ID and answers with a holding.
-	holdsPath = "/v1/holds"
-
-	surveyBatch = 1024
+	surveyBatch = storeclient.HoldsBatch
 	copiers     = 32
 
 	// A store that has been away for less than this many leases is taken to be
@@ -35,63 +29,6 @@ const (
 	// Objects are surveyed this often even if nothing is known to have happened.
 	surveyLeases = 60
 )
-
-// holding is a store's answer about a list of objects.
-type holding struct {
-	Name string `json:"name"`
-	// Generation changes whenever the store may have lost an object: at each
-	// start, since its disk may be old or empty, and when it drops a bad copy.
-	Generation string `json:"generation"`
-	Has        []bool `json:"has"` // true too for an object that it knows is deleted
-}
-
-func (s *server) generation() string { return fmt.Sprintf("%s.%d", s.boot, s.shelf.Losses()) }
-
-func (s *server) has(id shelf.ID) (bool, error) {
-	_, err := s.shelf.Find(id)
-	if errors.Is(err, shelf.ErrNotFound) {
-		return s.shelf.Dead(id.Key)
-	}
-	return err == nil, err
-}
-
-func (s *server) holds(r *http.Request, heart *pulse.Heart) ([]byte, error) {
-	var ids []shelf.ID
-	if err := json.NewDecoder(io.LimitReader(r.Body, 4<<20)).Decode(&ids); err != nil {
-		return nil, refuse(http.StatusBadRequest, "want a list of objects: %v", err)
-	}
-	answer := holding{Name: s.Name, Generation: s.generation(), Has: make([]bool, len(ids))}
-	for i, id := range ids {
-		var err error
-		if answer.Has[i], err = s.has(id); err != nil {
-			return nil, err
-		}
-		heart.Moved()
-	}
-	return json.Marshal(answer)
-}
-
-// ask returns the answers of those of peers that gave one, by name.
-func (s *server) ask(ctx context.Context, peers []*api.Node, ids []shelf.ID) map[string]holding {
-	question, _ := json.Marshal(ids) // cannot fail
-	answers := map[string]holding{}
-	var mu sync.Mutex
-	var wg sync.WaitGroup
-	for _, peer := range peers {
-		wg.Go(func() {
-			text, err := s.peers.Fetch(ctx, pulse.Request{Method: http.MethodPost, Address: peer.GetAddress(), Path: holdsPath,
-				Token: s.Token(auth.Store), Body: io.NopCloser(bytes.NewReader(question)), Size: int64(len(question))}, s.patience())
-			var h holding
-			if err == nil && json.Unmarshal(text, &h) == nil && h.Name == peer.GetName() && len(h.Has) == len(ids) {
-				mu.Lock()
-				defer mu.Unlock()
-				answers[h.Name] = h
-			}
-		})
-	}
-	wg.Wait()
-	return answers
-}
 
 // view is all that can change what a survey would do, other than objects arriving.
 type view struct {
@@ -121,7 +58,10 @@ func (s *server) repair(ctx context.Context) error {
 		var err error
 		if overflowed || time.Now().After(due) || now.draining != surveyed.draining || !maps.Equal(now.peers, surveyed.peers) {
 			err = round.all(ctx)
-			s.singleCopies.Store(round.single.Load())
+			if round.complete {
+				s.singleCopies.Store(round.single.Load())
+				s.surveyed.Store(&now)
+			}
 			s.drained.Store(now.draining && err == nil)
 			surveyed, due = now, time.Now().Add(surveyLeases*lease)
 		} else {
@@ -174,6 +114,7 @@ type survey struct {
 	mayCopy  bool // no store is within its grace
 	draining bool
 	single   atomic.Uint64
+	complete bool // it has counted the copies of every object
 }
 
 func (s *survey) all(ctx context.Context) error {
@@ -182,6 +123,7 @@ func (s *survey) all(ctx context.Context) error {
 	for after := (shelf.ID{}); ctx.Err() == nil; {
 		objects, err := s.shelf.List(after, surveyBatch)
 		if err != nil || len(objects) == 0 {
+			s.complete = err == nil
 			return errors.Join(failure, err)
 		}
 		ids := make([]shelf.ID, len(objects))

@@ -56,8 +56,10 @@ type server struct {
 	informed     atomic.Bool            // it has had every tombstone up to some time since it started
 	surveys      atomic.Uint64          // whole ones begun
 	singleCopies atomic.Uint64
-	drained      atomic.Bool             // singleCopies comes from a whole survey made while draining
-	refused      atomic.Pointer[refusal] // the last upload that found no room, until one does
+	surveyed     atomic.Pointer[view]                    // of the last whole survey to end
+	audited      atomic.Pointer[storeclient.Generations] // kept for the matchmakers
+	drained      atomic.Bool                             // singleCopies comes from a whole survey made while draining
+	refused      atomic.Pointer[refusal]                 // the last upload that found no room, until one does
 
 	uploads, uploadedBytes, repairs, scrubbedBytes prometheus.Counter
 }
@@ -91,7 +93,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle("GET "+filePath, http.HandlerFunc(s.getFile), auth.Store, capability)
 	n.Handle("PUT "+filePath, http.HandlerFunc(s.putFile), auth.Store, capability)
 	n.Handle("PUT "+copyPath, s.answer(s.acceptCopy), auth.Store, store)
-	n.Handle("POST "+holdsPath, s.answer(s.holds), auth.Store, store)
+	n.Handle("POST "+storeclient.HoldsPath, s.answer(s.holds), auth.Store, store)
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
 	n.SetStatus(s.status)
 	s.addMetrics()

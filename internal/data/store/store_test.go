@@ -72,7 +72,7 @@ func TestCapabilitiesAllowOnlyWhatTheyName(t *testing.T) {
 			t.Errorf("reading with %v: %v", claims, err)
 		}
 	}
-	_, err := g.raw.Fetch(t.Context(), pulse.Request{Method: http.MethodPost, Address: g.stores[0].Address, Path: holdsPath, Token: g.reader()}, time.Minute)
+	_, err := g.raw.Fetch(t.Context(), pulse.Request{Method: http.MethodPost, Address: g.stores[0].Address, Path: storeclient.HoldsPath, Token: g.reader()}, time.Minute)
 	if pulse.Status(err) != http.StatusForbidden {
 		t.Errorf("a capability on the stores' own route: %v", err)
 	}

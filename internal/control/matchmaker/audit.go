@@ -1,0 +1,206 @@
+package matchmaker
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/node"
+)
+
+// mostShort bounds how many objects with too few copies an audit remembers. Others are only counted.
+const mostShort = 100_000
+
+// An auditor finds the objects that no store has. Stores count the copies of what they hold, so only the log can tell.
+//
+// Reading the log's whole list is needed only if two stores have changed generation since every object last had two copies.
+type auditor struct {
+	node   *node.Node
+	log    *replica.Replica
+	stores *storeclient.Client
+	wake   chan struct{}
+
+	mu      sync.Mutex
+	last    *audit
+	changed chan struct{} // closed and replaced after each round
+}
+
+// An audit is what was found under some generations. It is never changed once published.
+type audit struct {
+	generations storeclient.Generations
+	lost        []storeclient.ID
+	single      []storeclient.ID
+	unlisted    int // those of either kind past mostShort
+}
+
+func (a *audit) clean() bool { return len(a.lost)+len(a.single)+a.unlisted == 0 }
+
+func newAuditor(n *node.Node, log *replica.Replica, stores *storeclient.Client) *auditor {
+	return &auditor{node: n, log: log, stores: stores, wake: make(chan struct{}, 1), changed: make(chan struct{})}
+}
+
+func (a *auditor) token() string {
+	return a.node.Keys.SignOldest(auth.Store, &api.Claims{Role: api.Role_ROLE_STORE, Name: a.node.Name})
+}
+
+// poll asks the stores how they stand at this moment.
+func (a *auditor) poll(ctx context.Context, stores []*api.Node) storePoll {
+	return storePoll{stores, a.stores.Holds(ctx, a.token(), stores, nil)}
+}
+
+// result returns the audit of the poll's generations, or nil if there is none yet. It waits a moment for a short one.
+func (a *auditor) result(ctx context.Context, p storePoll) *audit {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	for {
+		a.mu.Lock()
+		last, changed := a.last, a.changed
+		a.mu.Unlock()
+		if last != nil && maps.Equal(last.generations, p.generations()) {
+			return last
+		}
+		select {
+		case a.wake <- struct{}{}:
+		default:
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (a *auditor) publish(result *audit) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	close(a.changed)
+	a.last, a.changed = result, make(chan struct{})
+}
+
+// lead keeps the audit current until ctx ends.
+func (a *auditor) lead(ctx context.Context, directory func() *api.Directory) {
+	defer a.publish(nil)
+	var last *audit
+	var repeat time.Time // zero unless the whole list is to be read again
+	for {
+		d := directory()
+		p := a.poll(ctx, d.Servers(api.Role_ROLE_STORE, ""))
+		if p.surveyed() {
+			due := !repeat.IsZero() && time.Now().After(repeat)
+			next, whole, err := a.round(ctx, p, last, due)
+			if err == nil {
+				// An output whose stores were both emptied after its upload may commit up to a lease later.
+				if whole && (!due || next.unlisted > 0) {
+					repeat = time.Now().Add(2 * d.Lease())
+				} else if whole {
+					repeat = time.Time{}
+				}
+				last = next
+				a.publish(next)
+			} else if ctx.Err() == nil && !errors.Is(err, errStoresChanged) {
+				a.node.Log.Warn("cannot compare the stores with the log", "error", err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-a.wake:
+		case <-time.After(node.StatusInterval(d)):
+		}
+	}
+}
+
+// round brings an audit up to date, and says whether that took the whole list.
+func (a *auditor) round(ctx context.Context, p storePoll, last *audit, forceWhole bool) (next *audit, whole bool, err error) {
+	next = &audit{generations: p.generations()}
+	switch {
+	case forceWhole:
+		whole = true
+	case last != nil && maps.Equal(last.generations, next.generations):
+		next.unlisted = last.unlisted
+		for ids := range slices.Chunk(slices.Concat(last.lost, last.single), storeclient.HoldsBatch) {
+			err = errors.Join(err, a.count(ctx, p, ids, next))
+		}
+	default:
+		whole = last != nil && !last.clean() || !p.cannotHaveLost()
+	}
+	if whole {
+		err = a.countAll(ctx, p, next)
+	}
+	if err == nil && next.clean() && p.twoCopies() && !p.remember() {
+		a.stores.Remember(ctx, a.token(), p.stores, next.generations)
+	}
+	if whole && len(next.lost) > 0 {
+		for ids := range slices.Chunk(next.lost, storeclient.HoldsBatch) {
+			a.node.Log.Error("no store has these objects", "objects", keys(ids))
+		}
+	}
+	return next, whole, err
+}
+
+func keys(ids []storeclient.ID) (names []string) {
+	for _, id := range ids {
+		names = append(names, id.Key)
+	}
+	return names
+}
+
+func (a *auditor) countAll(ctx context.Context, p storePoll, into *audit) error {
+	var batch []storeclient.ID
+	err := a.log.View(func(r pebble.Reader) error {
+		return queue.EachPromised(r, func(s *api.Stored) error {
+			if len(s.GetManifestHash()) == 0 && p.firstRelease() { // which finds nothing by name alone
+				return nil
+			}
+			batch = append(batch, storeclient.ID{Key: s.GetObject(), Hash: parcel.HashFrom(s.GetManifestHash())})
+			if len(batch) < storeclient.HoldsBatch {
+				return nil
+			}
+			defer func() { batch = batch[:0] }()
+			return a.count(ctx, p, batch, into)
+		})
+	})
+	if err != nil {
+		return err
+	}
+	return a.count(ctx, p, batch, into)
+}
+
+var errStoresChanged = errors.New("a store has stopped or changed its generation")
+
+func (a *auditor) count(ctx context.Context, p storePoll, ids []storeclient.ID, into *audit) error {
+	now := storePoll{p.stores, a.stores.Holds(ctx, a.token(), p.stores, ids)}
+	if !maps.Equal(now.generations(), p.generations()) {
+		return errStoresChanged
+	}
+	for i, id := range ids {
+		copies := 0
+		for _, answer := range now.answers {
+			if answer.Has[i] {
+				copies++
+			}
+		}
+		switch {
+		case copies >= 2:
+		case copies == 0 && len(into.lost) < mostShort:
+			into.lost = append(into.lost, id)
+		case copies == 1 && len(into.single) < mostShort:
+			into.single = append(into.single, id)
+		default:
+			into.unlisted++
+		}
+	}
+	return nil
+}

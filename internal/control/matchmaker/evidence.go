@@ -1,0 +1,96 @@
+package matchmaker
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/dial"
+)
+
+// askWait is how long a store or matchmaker has to answer before it is taken to be down.
+const askWait = 3 * time.Second
+
+// evidence is what the servers that hold copies and votes said after a check began. Their periodic
+// reports would not do: the last one may be from a process that has since been killed and emptied.
+type evidence struct {
+	group      replica.Status
+	abstaining map[string]string // why a matchmaker does not vote, by name
+	stores     storePoll
+	audit      *audit // nil unless there is one of the stores as they are
+}
+
+// gather asks the stores and matchmakers, and corrects their states by the answers.
+func (o *overview) gather(ctx context.Context, nodes []*api.NodeState) evidence {
+	asking, cancel := context.WithTimeout(ctx, askWait)
+	defer cancel()
+	found := evidence{abstaining: map[string]string{}}
+	var calls sync.WaitGroup
+	var storesUp []*api.Node
+	reasons := make([]string, len(nodes))
+	for i, n := range nodes {
+		switch {
+		case n.Node.Role == api.Role_ROLE_STORE:
+			found.stores.stores = append(found.stores.stores, n.Node)
+			if n.Up {
+				storesUp = append(storesUp, n.Node)
+			}
+		case n.Node.Role == api.Role_ROLE_MATCHMAKER && n.Node.Name != o.node.Name && votes(o.log.Status(), n.Node.Name):
+			calls.Go(func() { reasons[i] = o.whyNoVote(asking, n.Node) })
+		case n.Node.Role == api.Role_ROLE_MATCHMAKER && n.Node.Name != o.node.Name:
+			reasons[i] = "it is down or behind"
+		}
+	}
+	found.stores.answers = o.auditor.poll(asking, storesUp).answers
+	if found.stores.surveyed() {
+		found.audit = o.auditor.result(ctx, found.stores)
+	}
+	calls.Wait()
+
+	found.group = o.log.Status()
+	for i, n := range nodes {
+		name := n.Node.Name
+		switch n.Node.Role {
+		case api.Role_ROLE_MATCHMAKER:
+			found.abstaining[name] = reasons[i]
+			n.Up = reasons[i] == "" && votes(found.group, name)
+		case api.Role_ROLE_STORE:
+			answer, answered := found.stores.answers[name]
+			n.Up = answered
+			if answer.Standing != nil && answer.Standing.Status != nil {
+				fresh := answer.Standing.Status
+				fresh.CertificateExpiresMs, fresh.KeyId = n.Status.GetCertificateExpiresMs(), n.Status.GetKeyId()
+				n.Status = fresh
+			}
+		default:
+		}
+	}
+	for i, m := range found.group.Members {
+		found.group.Members[i].Healthy = m.Healthy && found.abstaining[m.Name] == ""
+	}
+	return found
+}
+
+func votes(group replica.Status, name string) bool {
+	return slices.ContainsFunc(group.Members, func(m replica.Member) bool { return m.Name == name && m.Voter && m.Healthy })
+}
+
+// whyNoVote returns "" if the process now at a matchmaker's address votes.
+func (o *overview) whyNoVote(ctx context.Context, member *api.Node) string {
+	client := dial.WithToken(o.peers, func() string {
+		return o.node.Keys.SignOldest(auth.Control, &api.Claims{Role: api.Role_ROLE_ADMIN, Name: o.node.Name})
+	})
+	standing, err := api.NewQuorumClient(client, "https://"+member.Address).Standing(ctx, &api.StandingRequest{})
+	switch {
+	case err != nil || standing.Name != member.Name:
+		return "it does not answer"
+	case standing.State != "follower":
+		return cmp.Or(standing.Detail, "it is "+standing.State)
+	}
+	return standing.Detail
+}

@@ -1,0 +1,34 @@
+package queue
+
+import (
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
+
+// EachPromised calls fn with every object that the stores must have: the uploads in use, of which only
+// the name is known, and the committed outputs that have not been removed.
+func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
+	err := record.Each(r, uploadKey(0), uploadKey(math.MaxUint64), func(key record.Key, upload *Reservation) (bool, error) {
+		if upload.GetUses() == 0 {
+			return true, nil
+		}
+		return true, fn(&api.Stored{Object: api.UploadObject(key.LastU64())})
+	})
+	if err != nil {
+		return err
+	}
+	return List(r, "", 0, func(task uint64, _ *Progress) (bool, error) {
+		return true, record.Each(r, jobsKey(task), jobsKey(task).End(), func(_ record.Key, h *History) (bool, error) {
+			for _, run := range h.GetRuns() {
+				if a := run.GetAttempt(); a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && a.GetStored() != nil && !h.GetRemoved() {
+					return true, fn(a.GetStored())
+				}
+			}
+			return true, nil
+		})
+	})
+}

@@ -1,0 +1,81 @@
+package store
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/storeclient"
+)
+
+func (s *server) generation() string { return fmt.Sprintf("%s.%d", s.boot, s.shelf.Losses()) }
+
+func (s *server) has(id shelf.ID) (bool, error) {
+	_, err := s.shelf.Find(id)
+	if !errors.Is(err, shelf.ErrNotFound) {
+		return err == nil, err
+	}
+	if id.Hash == (parcel.Hash{}) {
+		if named, err := s.shelf.Named(id.Key); err != nil || len(named) > 0 {
+			return err == nil, err
+		}
+	}
+	return s.shelf.Dead(id.Key)
+}
+
+func (s *server) holds(r *http.Request, heart *pulse.Heart) ([]byte, error) {
+	var ids []shelf.ID
+	if err := json.NewDecoder(io.LimitReader(r.Body, 4<<20)).Decode(&ids); err != nil {
+		return nil, refuse(http.StatusBadRequest, "want a list of objects: %v", err)
+	}
+	var audited storeclient.Generations
+	if json.Unmarshal([]byte(r.URL.Query().Get("audited")), &audited) == nil {
+		s.audited.Store(&audited)
+	}
+	answer := storeclient.Holding{Name: s.Name, Generation: s.generation(), Has: make([]bool, len(ids))}
+	for i, id := range ids {
+		var err error
+		if answer.Has[i], err = s.has(id); err != nil {
+			return nil, err
+		}
+		heart.Moved()
+	}
+	if len(ids) == 0 {
+		answer.Standing = s.standing()
+	}
+	return json.Marshal(answer)
+}
+
+// standing reads the survey before the status, which is then at least as new.
+func (s *server) standing() *storeclient.Standing {
+	standing := &storeclient.Standing{}
+	if v := s.surveyed.Load(); v != nil {
+		standing.Surveyed = storeclient.Generations{}
+		if v.draining {
+			standing.Draining = []string{s.Name}
+		}
+		for name, peer := range v.peers {
+			standing.Surveyed[name] = peer.generation
+			if peer.draining {
+				standing.Draining = append(standing.Draining, name)
+			}
+		}
+	}
+	if audited := s.audited.Load(); audited != nil {
+		standing.Audited = *audited
+	}
+	standing.Status = s.status()
+	return standing
+}
+
+func (s *server) ask(ctx context.Context, peers []*api.Node, ids []shelf.ID) map[string]storeclient.Holding {
+	return s.client.Holds(ctx, s.Token(auth.Store), peers, ids)
+}
