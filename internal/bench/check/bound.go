@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 
+	"example.org/tess/internal/bench/history"
 	"example.org/tess/internal/bench/scenario"
 )
 
@@ -28,21 +29,21 @@ func (n *Night) claims(region scenario.Region) map[*scenario.File][]claim {
 		room = min(room, blockShare*float64(c.Bytes))
 	}
 	for _, j := range n.jobs {
-		var reads int64
-		for _, name := range j.Inputs {
-			_, length := j.Span(n.files[name].Size)
-			reads += length
-		}
 		for _, a := range j.last().Attempts {
+			var reads int64
+			for _, name := range j.inputs(a) {
+				_, length := j.Span(n.files[name].Size)
+				reads += length
+			}
 			if a.Region != region.Name || float64(reads) > room {
 				continue
 			}
 			c := claim{Span: scenario.Span{From: a.BoundS, To: cmp.Or(a.EndedS, n.endS)}, attempt: a.ID, streams: j.Streams(), readS: math.Inf(1)}
-			// Inputs that are not streamed are whole before the program starts. A sender logs a run only after writing it.
-			if e := j.execution(a.ID); e != nil && !j.Streams() {
-				c.readS = e.FromS + restartLeases*n.start.LeaseS
-			}
-			for _, name := range j.Inputs {
+			for _, name := range j.inputs(a) {
+				// Inputs that are not streamed are whole before the program starts. A sender logs a run only after writing it.
+				if !j.Streams() {
+					c.readS = j.startedOn(a, name) + restartLeases*n.start.LeaseS
+				}
 				if offset, length := j.Span(n.files[name].Size); length > 0 {
 					c.first, c.last = offset/scenario.ChunkBytes, (offset+length-1)/scenario.ChunkBytes
 					claims[n.files[name]] = append(claims[n.files[name]], c)
@@ -54,6 +55,19 @@ func (n *Night) claims(region scenario.Region) map[*scenario.File][]claim {
 		slices.SortFunc(list, func(a, b claim) int { return cmp.Compare(a.From, b.From) })
 	}
 	return claims
+}
+
+// startedOn is when an attempt first started a program that was given the file, if it ever did.
+func (j *job) startedOn(a history.Attempt, file string) float64 {
+	if e := j.execution(a.ID); e != nil && !j.Divisible() {
+		return e.FromS
+	}
+	for _, run := range j.runs {
+		if run.Attempt == a.ID && *run.Step < len(j.steps) && j.Inputs[j.steps[*run.Step].Input] == file {
+			return run.FromS
+		}
+	}
+	return math.Inf(1)
 }
 
 // lostWhileBound finds whether a block that was sent at `before` and `again` must have left the region while a job that

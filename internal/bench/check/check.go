@@ -23,7 +23,11 @@ type job struct {
 	*scenario.Job
 	records    []*history.Job // oldest first
 	fetches    []*history.Fetch
-	executions []*history.Execution
+	executions []*history.Execution // one for each attempt
+
+	// Only a divisible job has these.
+	steps []scenario.Step
+	runs  []*history.Execution // of single steps, and of the merge
 }
 
 // last is the newest record. A job without one never had an attempt.
@@ -62,6 +66,7 @@ type Night struct {
 	endS     float64
 	atLimit  bool
 	files    map[string]*scenario.File
+	sizes    scenario.Sizes
 	presence map[string][]scenario.Span
 	lent     int // pilots started by factories
 
@@ -83,7 +88,7 @@ type Night struct {
 // Index sorts a history's entries, which must be in time order.
 func Index(s *scenario.Scenario, entries []history.Entry) *Night {
 	n := &Night{
-		Scenario: s, endS: s.LimitS, atLimit: true, files: map[string]*scenario.File{}, presence: s.Presence(),
+		Scenario: s, endS: s.LimitS, atLimit: true, files: map[string]*scenario.File{}, sizes: s.Sizes(), presence: s.Presence(),
 		submits: map[string][]timed[history.Submit]{}, statuses: map[uint64][]timed[history.Status]{}, counted: map[string]int{},
 	}
 	for i := range s.Files {
@@ -103,6 +108,12 @@ func Index(s *scenario.Scenario, entries []history.Entry) *Night {
 	}
 	for i := range entries {
 		n.add(&entries[i], named)
+	}
+	for _, j := range n.jobs {
+		if j.Divisible() && j.Commits() || len(j.runs) > 0 {
+			j.steps = j.Steps(n.sizes)
+			j.foldRuns()
+		}
 	}
 	n.lend(entries)
 	return n
@@ -124,6 +135,9 @@ func (n *Night) add(e *history.Entry, named func(scenario.Label) *job) {
 	case e.Fetch != nil:
 		j := named(e.Fetch.Job)
 		j.fetches = append(j.fetches, e.Fetch)
+	case e.Execution != nil && e.Execution.Step != nil:
+		j := named(e.Execution.Job)
+		j.runs = append(j.runs, e.Execution)
 	case e.Execution != nil:
 		j := named(e.Execution.Job)
 		// A later record of an attempt includes the earlier ones.

@@ -33,6 +33,10 @@ func (n *Night) checkContent() {
 			continue
 		}
 		workers.Go(func() error {
+			if j.Divisible() {
+				answers[i] = stepsAnswer(j, contents)
+				return nil
+			}
 			data, _ := buffers.Get().(*[]byte)
 			defer buffers.Put(data)
 			*data = (*data)[:0]
@@ -58,6 +62,14 @@ func (n *Night) checkContent() {
 			n.violate("P3", "a cache served wrong bytes", "%s in %s", r.File, r.Region)
 		}
 	}
+}
+
+func stepsAnswer(j *job, contents map[string]func() []byte) string {
+	sum := sha256.New()
+	for _, step := range j.steps {
+		sum.Write(scenario.StepDigest(j.Name, step.Input, step.Slice, contents[j.Inputs[step.Input]]()[step.Offset:][:step.Length]))
+	}
+	return hex.EncodeToString(sum.Sum(nil))
 }
 
 func (n *Night) checkDisks() {

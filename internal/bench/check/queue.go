@@ -106,6 +106,7 @@ func (n *Night) checkRecords(j *job) {
 		n.violate("P2", "an ended job was not there at the end", "%s was %s", j.Name, final.State)
 	}
 	n.checkFence(j)
+	n.checkSteps(j)
 }
 
 // checkFence compares the attempts that really ran with those on record.
@@ -120,7 +121,7 @@ func (n *Night) checkFence(j *job) {
 	if w == nil {
 		return
 	}
-	// The scheduler races no jobs, so binding an attempt makes all earlier ones stale.
+	// The scheduler races no jobs, so binding an attempt makes all earlier ones stale. Nor is a piece bound while its job is being merged.
 	for _, a := range r.Attempts[slices.Index(r.Attempts, *w)+1:] {
 		if a.BoundS > w.EndedS {
 			n.violate("P2", "bound after its commit", "%s of %s, at %.3f s", a.ID, j.Name, a.BoundS)
@@ -171,7 +172,7 @@ func (n *Night) checkResult(j *job, answer string) {
 func (n *Night) count(r *Report) {
 	for _, j := range n.jobs {
 		last := j.last()
-		late := len(last.Attempts) > 0 && last.Attempts[len(last.Attempts)-1].EndedS > n.LimitS
+		late := slices.ContainsFunc(last.Attempts, func(a history.Attempt) bool { return a.EndedS > n.LimitS })
 		switch {
 		case j.winner() != nil && j.winner().EndedS <= n.LimitS:
 			r.Committed++

@@ -10,7 +10,7 @@ import (
 	"example.org/tess/internal/bench/scenario"
 )
 
-// Reclaims are the figures for P6, over jobs that checkpoint unless said otherwise.
+// Reclaims are the figures for P6, over jobs that checkpoint and pieces of divisible ones unless said otherwise.
 type Reclaims struct {
 	Interruptions    int    `json:"interruptions"`
 	LostNoticedS     Spread `json:"lost_with_notice_s"`
@@ -39,69 +39,92 @@ type Reclaims struct {
 	ExposedOthers float64 `json:"others_on_reclaimable"`
 }
 
+// losses are the samples behind Reclaims.
+type losses struct{ noticed, unwarned, displaced, resume, resumeUnwarned []float64 }
+
+// judgePiece holds each interruption of one piece, or of a job that runs whole, to P6.
+func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *losses) {
+	var before *history.Execution
+	var outcome string
+	var beforeAt int // among the attempts
+	for i, a := range attempts {
+		e := j.execution(a.ID)
+		if a.UsedTry {
+			r.TriesUsed++
+		}
+		if e == nil && a.Outcome == history.PieceDone { // it found all its steps saved
+			e = &history.Execution{Attempt: a.ID, FromS: a.EndedS, ToS: a.EndedS}
+			for _, step := range j.steps[:min(j.end(a), len(j.steps))] {
+				e.ResumedS += step.ComputeS
+			}
+		}
+		if e == nil {
+			continue
+		}
+		if len(e.Results) > 0 && a.Outcome != history.Succeeded {
+			r.StaleResults++
+		}
+		finished := a.Outcome == history.Succeeded || a.Outcome == history.PieceDone
+		// One that started only after it was replaced, as on a pilot that woke late, resumed nothing.
+		// What the attempt before it had done is looked for in the one after.
+		if i+1 < len(attempts) && e.FromS > attempts[i+1].BoundS && !finished {
+			continue
+		}
+		if before != nil && j.Saves() && (a.Piece == 0 || a.Piece < len(j.steps)) {
+			// A stale attempt may run on after the next is bound, even one that is passed over here; that is not lost to the reclaim.
+			staleS := n.staleFrom(j, before, attempts[beforeAt+1].BoundS)
+			ranOn := scenario.Length(scenario.Span{From: staleS, To: math.Inf(1)}.Clip(before.Busy))
+			lost := max(0, before.ReachedS-ranOn-e.ResumedS)
+			l.add(outcome, lost, e.FromS-before.ToS)
+			switch {
+			case lost <= n.saveWindow(j):
+			case lost <= n.allowedLoss(j, before, staleS, a, e.FromS):
+				r.Excused++
+			default:
+				if r.OverOneSave++; r.OverOneSave <= 10*examples {
+					r.Examples = append(r.Examples, fmt.Sprintf("%s was %s at %.2f s, and %s in %s at %.2f s lacked %.2f s of its %.2f",
+						before.Attempt, outcome, before.ToS, a.ID, a.Region, e.FromS, lost, before.ReachedS))
+				}
+			}
+		}
+		if before, outcome, beforeAt = e, a.Outcome, i; finished {
+			before = nil
+		}
+	}
+}
+
+func (l *losses) add(outcome string, lost, resume float64) {
+	switch outcome {
+	case "stopped":
+		l.displaced = append(l.displaced, lost)
+	case "reclaimed":
+		l.noticed, l.resume = append(l.noticed, lost), append(l.resume, resume)
+	default:
+		l.unwarned, l.resumeUnwarned = append(l.unwarned, lost), append(l.resumeUnwarned, max(0, resume))
+	}
+}
+
 func (n *Night) measureReclaims(r *Report) {
-	var redone, noticed, unwarned, displaced, resume, resumeUnwarned []float64
+	var redone []float64
+	var l losses
 	for _, j := range n.jobs {
 		if !j.Commits() {
 			continue
 		}
-		var before *history.Execution
-		var outcome string
-		var beforeAt int // among the attempts
-		attempts := j.last().Attempts
-		for i, a := range attempts {
-			e := j.execution(a.ID)
-			if a.UsedTry {
-				r.Reclaims.TriesUsed++
-			}
-			if e == nil {
-				continue
-			}
-			if len(e.Results) > 0 && a.Outcome != history.Succeeded {
-				r.Reclaims.StaleResults++
-			}
-			// One that started only after it was replaced, as on a pilot that woke late, resumed nothing.
-			// What the attempt before it had done is looked for in the one after.
-			if i+1 < len(attempts) && e.FromS > attempts[i+1].BoundS && a.Outcome != history.Succeeded {
-				continue
-			}
-			if before != nil && j.Checkpoints && outcome != history.Succeeded {
-				// A stale attempt may run on after the next is bound, even one that is passed over here; that is not lost to the reclaim.
-				staleS := n.staleFrom(j, before, attempts[beforeAt+1].BoundS)
-				ranOn := scenario.Length(scenario.Span{From: staleS, To: math.Inf(1)}.Clip(before.Busy))
-				lost := max(0, before.ReachedS-ranOn-e.ResumedS)
-				switch outcome {
-				case "stopped":
-					displaced = append(displaced, lost)
-				case "reclaimed":
-					noticed, resume = append(noticed, lost), append(resume, e.FromS-before.ToS)
-				default:
-					unwarned, resumeUnwarned = append(unwarned, lost), append(resumeUnwarned, max(0, e.FromS-before.ToS))
-				}
-				switch {
-				case lost <= oneSave*n.CheckpointIntervalS:
-				case lost <= n.allowedLoss(j, before, staleS, a, e.FromS):
-					r.Reclaims.Excused++
-				default:
-					if r.Reclaims.OverOneSave++; r.Reclaims.OverOneSave <= 10*examples {
-						r.Reclaims.Examples = append(r.Reclaims.Examples, fmt.Sprintf("%s was %s at %.2f s, and %s in %s at %.2f s lacked %.2f s of its %.2f",
-							before.Attempt, outcome, before.ToS, a.ID, a.Region, e.FromS, lost, before.ReachedS))
-					}
-				}
-			}
-			before, outcome, beforeAt = e, a.Outcome, i
+		for _, piece := range j.pieces() {
+			n.judgePiece(j, piece, &r.Reclaims, &l)
 		}
 		interrupted := slices.ContainsFunc(j.last().Attempts, func(a history.Attempt) bool {
 			return (a.Outcome == "reclaimed" || a.Outcome == "lost" || a.Outcome == "system_fault") && j.execution(a.ID) != nil
 		})
-		if slept, useful := j.progress(); interrupted && j.Checkpoints {
+		if slept, useful := j.progress(); interrupted && j.Saves() {
 			redone = append(redone, (slept-useful)/n.CheckpointIntervalS)
 		}
 	}
-	r.RedoIntervals, r.Reclaims.ResumeUnwarnedS = spread(redone), spread(resumeUnwarned)
+	r.RedoIntervals, r.Reclaims.ResumeUnwarnedS = spread(redone), spread(l.resumeUnwarned)
 	r.Reclaims.RetryOriginBytes, r.Reclaims.DisplacedOriginBytes = n.movedBytes()
-	r.Reclaims.LostNoticedS, r.Reclaims.LostUnwarnedS, r.Reclaims.ResumeS = spread(noticed), spread(unwarned), spread(resume)
-	r.Reclaims.Interruptions, r.Reclaims.Displaced, r.Reclaims.LostDisplacedS = len(noticed)+len(unwarned), len(displaced), spread(displaced)
+	r.Reclaims.LostNoticedS, r.Reclaims.LostUnwarnedS, r.Reclaims.ResumeS = spread(l.noticed), spread(l.unwarned), spread(l.resume)
+	r.Reclaims.Interruptions, r.Reclaims.Displaced, r.Reclaims.LostDisplacedS = len(l.noticed)+len(l.unwarned), len(l.displaced), spread(l.displaced)
 	r.Reclaims.RetryOriginShare = float64(r.Reclaims.RetryOriginBytes) / float64(max(r.OriginBytes-r.Reclaims.RetryOriginBytes, 1))
 }
 
@@ -113,8 +136,8 @@ func (n *Night) measureExposure(r *Report) {
 	all, exposed := map[bool]float64{}, map[bool]float64{}
 	for _, s := range n.stays() {
 		held := float64(s.Cores) * scenario.Length(s.held)
-		if all[s.Checkpoints] += held; risky[s.attempt.Pilot] {
-			exposed[s.Checkpoints] += held
+		if all[s.Saves()] += held; risky[s.attempt.Pilot] {
+			exposed[s.Saves()] += held
 		}
 	}
 	r.Reclaims.Exposed, r.Reclaims.ExposedOthers = exposed[false]/cmp.Or(all[false], 1), exposed[true]/cmp.Or(all[true], 1)
@@ -141,17 +164,18 @@ func (n *Night) movedBytes() (retries, displaced int64) {
 	const afterDisplacement, afterInterruption, anyway = 1, 2, 3
 	why := map[[2]string]int{} // by region and file
 	for _, j := range n.jobs {
-		attempts := j.last().Attempts
-		for _, a := range attempts {
-			reason := afterInterruption
-			if came := slices.IndexFunc(attempts, func(o history.Attempt) bool { return o.Region == a.Region }); came == 0 || !j.Commits() {
-				reason = anyway
-			} else if attempts[came-1].Outcome == "stopped" {
-				reason = afterDisplacement
-			}
-			for _, name := range j.Inputs {
-				key := [2]string{a.Region, name}
-				why[key] = max(why[key], reason)
+		for _, attempts := range j.pieces() {
+			for _, a := range attempts {
+				reason := afterInterruption
+				if came := slices.IndexFunc(attempts, func(o history.Attempt) bool { return o.Region == a.Region }); came == 0 || !j.Commits() {
+					reason = anyway
+				} else if attempts[came-1].Outcome == "stopped" {
+					reason = afterDisplacement
+				}
+				for _, name := range j.inputs(a) {
+					key := [2]string{a.Region, name}
+					why[key] = max(why[key], reason)
+				}
 			}
 		}
 	}

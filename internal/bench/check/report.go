@@ -46,6 +46,10 @@ type Report struct {
 	// UserShare is each user's part of the computing in the first half of the bound, for those above 1%.
 	UserShare map[scenario.Label]float64 `json:"user_share"`
 
+	// Turnaround compares each task's with fluid fair share.
+	Turnaround scenario.Turnarounds `json:"turnaround"`
+
+	Pieces   *Pieces               `json:"pieces,omitempty"`
 	Loans    *Loans                `json:"factories,omitempty"`
 	Turnover Turnover              `json:"turnover"`
 	Reclaims Reclaims              `json:"reclaims"`
@@ -82,7 +86,7 @@ func spread(samples []float64) (s Spread) {
 	for _, v := range samples {
 		s.Mean += v / float64(len(samples))
 	}
-	s.P99 = quantiles(samples).P99
+	s.P99 = scenario.QuantilesOf(samples).P99
 	return s
 }
 
@@ -111,10 +115,12 @@ func (n *Night) Judge() *Report {
 	n.measureReclaims(r)
 	n.measureExposure(r)
 	n.measureFairness(r)
+	n.measurePieces(r)
 	r.Turnover = n.turnover()
 	chances := n.chances()
 	r.SlotWaitP99S, r.SettledWaitP99S = spread(n.slotWaits(chances, false)).P99, spread(n.slotWaits(chances, true)).P99
-	r.SmallTaskExtraP99S = spread(n.smallTaskExtras()).P99
+	ends := n.taskEnds()
+	r.SmallTaskExtraP99S, r.Turnaround = spread(n.smallTaskExtras(ends)).P99, n.Turnarounds(ends)
 	if n.Bounds.ReadBytes > 0 {
 		r.InboundOverRead = float64(r.InboundBytes) / n.Bounds.ReadBytes
 	}
@@ -139,7 +145,9 @@ func (n *Night) measureCommits(r *Report) {
 	for _, j := range done {
 		w := j.winner()
 		work, commits = work+j.Work(), append(commits, w.EndedS)
-		r.WorkShare[w.Region] += j.Work()
+		for region, part := range j.workByRegion() {
+			r.WorkShare[region] += part
+		}
 		if r.Finish90S == nil && work >= 0.9*n.Bounds.WorkSlotS {
 			r.Finish90S = &w.EndedS
 		}
@@ -166,21 +174,32 @@ func (n *Night) measureCommits(r *Report) {
 	}
 }
 
-// smallTaskExtras times small tasks from their first try. One that is unfinished counts to the end.
-func (n *Night) smallTaskExtras() (extras []float64) {
+// taskEnds gives each task's last commit. One that is unfinished counts to the end.
+func (n *Night) taskEnds() (ends []float64) {
 	for _, t := range n.Tasks() {
-		small, ended, longest := false, 0.0, 0.0
+		ended := 0.0
 		for _, i := range t.Jobs {
 			j := n.jobs[i]
-			small, longest = small || j.Tag == scenario.TagSmall, max(longest, j.ComputeS)
 			if w := j.winner(); w != nil {
 				ended = max(ended, w.EndedS)
 			} else if j.Commits() {
 				ended = n.endS
 			}
 		}
-		if small {
-			extras = append(extras, max(0, ended-t.SubmitS-longest))
+		ends = append(ends, ended)
+	}
+	return ends
+}
+
+// smallTaskExtras times small tasks from their first try.
+func (n *Night) smallTaskExtras(ends []float64) (extras []float64) {
+	for at, t := range n.Tasks() {
+		if slices.ContainsFunc(t.Jobs, func(i int) bool { return n.Jobs[i].Tag == scenario.TagSmall }) {
+			longest := 0.0
+			for _, i := range t.Jobs {
+				longest = max(longest, n.Jobs[i].LengthS(n.sizes))
+			}
+			extras = append(extras, max(0, ends[at]-t.SubmitS-longest))
 		}
 	}
 	return extras

@@ -15,17 +15,25 @@ const (
 	restartLeases = 0.25
 )
 
+// saveWindow is what P6 lets one interruption of the job cost. A finished step is a save, so for a divisible job its longest stands for the interval.
+func (n *Night) saveWindow(j *job) float64 {
+	if j.Divisible() {
+		return j.LengthS(n.sizes) + (oneSave-1)*n.CheckpointIntervalS
+	}
+	return oneSave * n.CheckpointIntervalS
+}
+
 // allowedLoss is the work that P6 lets a job lose between an execution and the next, which the attempt `next` starts at resumedS.
 // The execution counts as far as endS. If it ended before it could store a save, the job's progress is still only in
 // the save that it began from, and a fault that takes that one excuses what it would have excused then.
 func (n *Night) allowedLoss(j *job, e *history.Execution, endS float64, next history.Attempt, resumedS float64) float64 {
-	allowed, window := n.sinceSureSave(j, e, endS, next, resumedS), oneSave*n.CheckpointIntervalS
+	allowed, window := n.sinceSureSave(j, e, endS, next, resumedS), n.saveWindow(j)
 	warned := slices.Contains([]string{"reclaimed", "stopped"}, j.attempt(e).Outcome)
 	if scenario.Length(scenario.Span{From: e.FromS, To: endS}.Clip(e.Busy)) >= window || warned && e.Saves > 0 {
 		return allowed
 	}
 	for _, a := range slices.Backward(j.last().Attempts) {
-		if source := j.execution(a.ID); source != nil && source.FromS < e.FromS && source.ResumedS < e.ResumedS && e.ResumedS <= source.ReachedS {
+		if source := j.execution(a.ID); source != nil && a.Piece == next.Piece && source.FromS < e.FromS && source.ResumedS < e.ResumedS && e.ResumedS <= source.ReachedS {
 			if earlier := n.allowedLoss(j, source, source.ToS, next, resumedS); earlier > window {
 				return max(allowed, e.ReachedS-source.ReachedS+earlier)
 			}
@@ -37,7 +45,7 @@ func (n *Night) allowedLoss(j *job, e *history.Execution, endS float64, next his
 
 // sinceSureSave is one save, plus what an execution did after the last moment at which a save in its region was sure to be stored and found again.
 func (n *Night) sinceSureSave(j *job, e *history.Execution, endS float64, next history.Attempt, resumedS float64) float64 {
-	a, window := j.attempt(e), oneSave*n.CheckpointIntervalS
+	a, window := j.attempt(e), n.saveWindow(j)
 	i := slices.IndexFunc(n.Regions, func(r scenario.Region) bool { return r.Name == a.Region })
 	if i < 0 {
 		return window

@@ -14,7 +14,7 @@ type stay struct {
 	attempt history.Attempt
 	ran     *history.Execution // nil if the program never started
 	held    []scenario.Span    // while its pilot was present
-	staging []scenario.Span    // the part of held before the program started
+	staging []scenario.Span    // the part of held before the program started, and between its steps
 }
 
 // stays lists every attempt. One whose pilot died holds nothing afterwards,
@@ -44,12 +44,23 @@ func (n *Night) stays() (stays []stay) {
 			s.held = span.Clip(n.presence[a.Pilot])
 			s.staging = s.held
 			if s.ran != nil {
-				s.staging = scenario.Span{From: a.BoundS, To: s.ran.FromS}.Clip(s.held)
+				s.staging = j.staging(s)
 			}
 			stays = append(stays, s)
 		}
 	}
 	return stays
+}
+
+// staging is the part of a stay that was spent waiting for a run of the program to start.
+func (j *job) staging(s stay) []scenario.Span {
+	spans, from := scenario.Span{From: s.attempt.BoundS, To: s.ran.FromS}.Clip(s.held), s.ran.FromS
+	for _, run := range j.runs {
+		if run.Attempt == s.attempt.ID {
+			spans, from = append(spans, scenario.Span{From: from, To: run.FromS}.Clip(s.held)...), run.ToS
+		}
+	}
+	return spans
 }
 
 // endAtKills ends each execution when its pilot was killed. On a busy machine a
@@ -65,21 +76,33 @@ func (n *Night) endAtKills() {
 	}
 	for _, j := range n.jobs {
 		for _, a := range j.last().Attempts {
-			e := j.execution(a.ID)
-			if e == nil || len(e.Results) > 0 {
-				continue
-			}
-			if i, _ := slices.BinarySearch(kills[a.Pilot], e.FromS); i < len(kills[a.Pilot]) && kills[a.Pilot][i] < e.ToS {
-				lived := scenario.Span{From: e.FromS, To: kills[a.Pilot][i]}
-				dead := min(e.SleptS, scenario.Length(e.Busy)-scenario.Length(lived.Clip(e.Busy)))
-				e.ToS, e.Busy, e.SleptS, e.ReachedS = lived.To, lived.Clip(e.Busy), e.SleptS-dead, e.ReachedS-dead
+			for _, e := range slices.Concat(j.executions, j.runs) {
+				if e.Attempt == a.ID && len(e.Results) == 0 {
+					endAtKill(e, kills[a.Pilot])
+				}
 			}
 		}
 	}
 }
 
+func endAtKill(e *history.Execution, kills []float64) {
+	if i, _ := slices.BinarySearch(kills, e.FromS); i < len(kills) && kills[i] < e.ToS {
+		lived := scenario.Span{From: e.FromS, To: kills[i]}
+		dead := min(e.SleptS, scenario.Length(e.Busy)-scenario.Length(lived.Clip(e.Busy)))
+		e.ToS, e.Busy, e.SleptS, e.ReachedS = lived.To, lived.Clip(e.Busy), e.SleptS-dead, e.ReachedS-dead
+	}
+}
+
 // progress returns the time that a job slept over all attempts, and the part of it that was not repeated.
 func (j *job) progress() (slept, useful float64) {
+	if j.Divisible() {
+		most := map[int]float64{}
+		for _, run := range j.runs {
+			slept, useful = slept+run.SleptS, useful+max(0, run.SleptS-most[*run.Step])
+			most[*run.Step] = max(most[*run.Step], run.SleptS)
+		}
+		return slept, useful
+	}
 	for _, e := range j.executions {
 		slept, useful = slept+e.SleptS, max(useful, e.ReachedS)
 	}

@@ -21,6 +21,10 @@ func (r *Report) Summary() string {
 	fmt.Fprintf(&b, "links: %.0f MB in, %.2f%% of bytes read; worst refetch ratio %.3f\n", float64(r.InboundBytes)/1e6, 100*r.InboundOverRead, r.WorstRefetchRatio)
 	fmt.Fprintf(&b, "p99: slot wait %.3f s (settled %.3f s), small task's extra %.1f s; redone intervals %.2f (p99 %.2f); control gap %.2f s\n",
 		r.SlotWaitP99S, r.SettledWaitP99S, r.SmallTaskExtraP99S, r.RedoIntervals.Mean, r.RedoIntervals.P99, r.ControlGapS)
+	fmt.Fprintf(&b, "tasks' turnaround, median and p99: small %v; medium %v; large %v\n", r.Turnaround.Small, r.Turnaround.Medium, r.Turnaround.Large)
+	if p := r.Pieces; p != nil {
+		fmt.Fprintf(&b, "steps: %d in %d jobs, up to %.0f a second; %d jobs were cut into %d pieces, and %d finished pieces ran again\n", p.Steps, p.Jobs, p.StepsPerS, p.Cut, p.Pieces, p.Lost)
+	}
 	if c := r.Reclaims; c.Interruptions+c.Displaced > 0 {
 		fmt.Fprintf(&b, "reclaims: %d interruptions lost %.3f s with notice and %.2f s without; %d displacements lost %.3f s; retries added %.2f%% to origin bytes, and displaced jobs read another %.2f%%\n",
 			c.Interruptions, c.LostNoticedS.Mean, c.LostUnwarnedS.Mean, c.Displaced, c.LostDisplacedS.Mean, 100*c.RetryOriginShare,

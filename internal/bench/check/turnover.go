@@ -1,34 +1,18 @@
 package check
 
 import (
-	"math"
 	"slices"
 
 	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/scenario"
 )
 
 // Turnover times the steps from one job's end to the next one's start on its pilot.
 // It covers the first half of the bound, when work is plentiful.
 type Turnover struct {
-	CommitS Quantiles `json:"commit_s"` // from a program's end to its commit, the upload included
-	MatchS  Quantiles `json:"match_s"`  // from a program's end to its pilot's next binding, which need not wait for the commit
-	StartS  Quantiles `json:"start_s"`  // from a binding to its program's start
-}
-
-// Quantiles summarises samples with a long tail.
-type Quantiles struct {
-	P50 float64 `json:"p50"`
-	P90 float64 `json:"p90"`
-	P99 float64 `json:"p99"`
-}
-
-func quantiles(samples []float64) Quantiles {
-	if len(samples) == 0 {
-		return Quantiles{}
-	}
-	slices.Sort(samples)
-	at := func(q float64) float64 { return samples[int(math.Ceil(q*float64(len(samples))))-1] }
-	return Quantiles{at(0.5), at(0.9), at(0.99)}
+	CommitS scenario.Quantiles `json:"commit_s"` // from a program's end to its commit or its piece being done, the upload included
+	MatchS  scenario.Quantiles `json:"match_s"`  // from a program's end to its pilot's next binding, which need not wait for the commit
+	StartS  scenario.Quantiles `json:"start_s"`  // from a binding to its program's start
 }
 
 func (n *Night) turnover() Turnover {
@@ -45,7 +29,7 @@ func (n *Night) turnover() Turnover {
 			continue
 		}
 		start = append(start, s.ran.FromS-s.attempt.BoundS)
-		if s.attempt.Outcome != history.Succeeded || s.attempt.EndedS > n.Bounds.FinishS/2 {
+		if s.attempt.Outcome != history.Succeeded && s.attempt.Outcome != history.PieceDone || s.attempt.EndedS > n.Bounds.FinishS/2 {
 			continue
 		}
 		commit = append(commit, s.attempt.EndedS-s.ran.ToS)
@@ -54,5 +38,5 @@ func (n *Night) turnover() Turnover {
 			match = append(match, times[i]-s.ran.ToS)
 		}
 	}
-	return Turnover{quantiles(commit), quantiles(match), quantiles(start)}
+	return Turnover{scenario.QuantilesOf(commit), scenario.QuantilesOf(match), scenario.QuantilesOf(start)}
 }

@@ -48,7 +48,7 @@ func (n *Night) warmSince() map[string]map[*scenario.File][]float64 {
 	return since
 }
 
-// queued lists the stretches in which the job waited for a slot.
+// queued lists the stretches in which the job waited and no piece of it had a slot.
 func (n *Night) queued(j *job) (spans []scenario.Span) {
 	from := j.SubmitS
 	for _, a := range j.last().Attempts {
@@ -81,7 +81,7 @@ func (n *Night) chances() map[string][]chance {
 			}
 			for _, span := range n.queued(j) {
 				if span.From = max(span.From, warm); span.From < span.To {
-					chances[region] = append(chances[region], chance{room{j.Cores, j.MemoryMB}, span, j.Checkpoints})
+					chances[region] = append(chances[region], chance{room{j.Cores, j.MemoryMB}, span, j.Saves()})
 				}
 			}
 		}

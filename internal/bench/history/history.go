@@ -94,6 +94,9 @@ const (
 	Succeeded = "succeeded"
 )
 
+// PieceDone is the outcome of an attempt that left its steps' outputs for the merge.
+const PieceDone = "piece_done"
+
 // Job is the grid's account of a job that has had an attempt or has ended.
 type Job struct {
 	Name     scenario.Label `json:"name"`
@@ -110,7 +113,9 @@ func (j *Job) Ended() bool { return j.State == Committed || j.State == Failed ||
 
 // Attempt is part of a Job.
 type Attempt struct {
-	ID      string  `json:"id"` // task.job.attempt
+	ID      string  `json:"id"`                 // task.job.attempt, and @piece unless that is 0
+	Piece   int     `json:"piece,omitempty"`    // its first step; a merge of pieces has the job's number of steps
+	EndStep int     `json:"end_step,omitempty"` // the step before which it stops; 0 for a whole job
 	Pilot   string  `json:"pilot"`
 	Region  string  `json:"region"`
 	BoundS  float64 `json:"bound_s"`
@@ -139,6 +144,7 @@ type Read struct {
 }
 
 // Execution is what the job program did in one attempt, over all its restarts.
+// A divisible job has one for each run of a step or of the merge, and a step that ends counts as a save.
 type Execution struct {
 	Job      scenario.Label  `json:"job"`
 	Attempt  string          `json:"attempt"`
@@ -153,7 +159,18 @@ type Execution struct {
 	Stalls   []scenario.Span `json:"stalls,omitempty"` // its slow reads
 	Results  []string        `json:"results,omitempty"`
 	Failure  string          `json:"failure,omitempty"`
+	Step     *int            `json:"step,omitempty"`  // of a divisible job; its number of steps for the merge
+	Parts    []Part          `json:"parts,omitempty"` // what the merge was given, in order
 }
+
+// A Part is a step's output.
+type Part struct {
+	Step    int    `json:"step"`
+	Attempt string `json:"attempt"` // that ran the step
+}
+
+// NoStep is the Step of a file that is no step's whole output.
+const NoStep = -1
 
 // Sent is a line of an origin's or a cache's access log, from after the caches were warm.
 type Sent struct {

@@ -27,6 +27,10 @@ const (
 	// Command is the first argument that selects this program. The others are
 	// the socket, the job's name and its inputs.
 	Command = "scenario-job"
+	// StepCommand and MergeCommand stand in its place for a divisible job. After the name,
+	// a step has its input and any slice, and a merge its output and the parts.
+	StepCommand  = "scenario-step"
+	MergeCommand = "scenario-merge"
 	// StateFile is the checkpoint, and ResultFile the output.
 	StateFile  = "state"
 	ResultFile = "result"
@@ -39,12 +43,15 @@ const (
 
 // What the program tells the replay, each on a line with its time slept and a detail.
 const (
-	Hello = "hello" // detail: attempt and name; answered with a Brief
-	Read  = "read"  // it starts to read
-	Work  = "work"  // it starts to sleep; detail: the time slept at which it will stop
-	Saved = "saved"
-	Done  = "done" // detail: the id in its result
-	Fail  = "fail" // detail: why
+	Hello      = "hello" // detail: attempt and name; answered with a Brief
+	HelloStep  = "step"  // in its place; detail: attempt, input's number, slice and name
+	HelloMerge = "merge" // in its place; detail: attempt and name
+	Part       = "part"  // a merge was given a file; detail: its size, and the input's number, slice and attempt that it names
+	Read       = "read"  // it starts to read
+	Work       = "work"  // it starts to sleep; detail: the time slept at which it will stop
+	Saved      = "saved"
+	Done       = "done" // detail: the id in its result, or nothing for a step
+	Fail       = "fail" // detail: why
 )
 
 // A Brief is what the replay tells a job about itself.
@@ -93,20 +100,34 @@ type program struct {
 	left    *countdown // of the current sleep; see Gauge
 }
 
-var errTerminated = errors.New("told to stop")
+var (
+	errTerminated = errors.New("told to stop")
+	errUsage      = errors.New("this command is run by `tessbench replay`")
+)
+
+// AttemptName is how programs and users' records name an attempt. The piece is empty or 0 for a whole job.
+func AttemptName(task, job, attempt, piece string) string {
+	if piece != "" && piece != "0" {
+		attempt += "@" + piece
+	}
+	return task + "." + job + "." + attempt
+}
 
 // Main runs the job and returns its exit code.
-func Main(args []string) int {
+func Main(command string, args []string) int {
 	if len(args) < 2 {
-		fmt.Fprintln(os.Stderr, "this command is run by `tessbench replay`")
+		fmt.Fprintln(os.Stderr, errUsage)
 		return 2
 	}
-	p := &program{inputs: args[2:], state: state{hash: []byte(args[1])}}
-	p.attempt = os.Getenv("TESS_TASK") + "." + os.Getenv("TESS_JOB") + "." + os.Getenv("TESS_ATTEMPT")
-	err := p.start(args[0], args[1])
-	if err == nil {
-		err = p.run()
+	p := &program{attempt: AttemptName(os.Getenv("TESS_TASK"), os.Getenv("TESS_JOB"), os.Getenv("TESS_ATTEMPT"), os.Getenv("TESS_PIECE"))}
+	run := p.runWhole
+	switch command {
+	case StepCommand:
+		run = p.runStep
+	case MergeCommand:
+		run = p.runMerge
 	}
+	err := run(args[0], args[1], args[2:])
 	if errors.Is(err, errTerminated) && p.CheckpointBytes > 0 {
 		if err = p.save(); err == nil {
 			return exitSaved
@@ -126,7 +147,8 @@ func (p *program) report(what, detail string) {
 	}
 }
 
-func (p *program) start(socket, name string) (err error) {
+func (p *program) runWhole(socket, name string, inputs []string) (err error) {
+	p.inputs, p.hash = inputs, []byte(name)
 	if p.events, err = catchSignals(); err != nil {
 		return err
 	}
@@ -137,6 +159,14 @@ func (p *program) start(socket, name string) (err error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return fmt.Errorf("read the checkpoint: %w", err)
 	}
+	if err := p.greet(socket, Hello, name); err != nil {
+		return err
+	}
+	return p.run()
+}
+
+// greet tells the replay who this is, and gets the brief.
+func (p *program) greet(socket, hello, name string) error {
 	conn, err := dial(syscall.AF_UNIX, &syscall.SockaddrUnix{Name: socket})
 	if err != nil {
 		return err
@@ -145,7 +175,7 @@ func (p *program) start(socket, name string) (err error) {
 	if p.left, err = shareGauge(conn); err != nil {
 		return err
 	}
-	p.report(Hello, p.attempt+" "+name)
+	p.report(hello, p.attempt+" "+name)
 	if p.Brief, err = readBrief(bufio.NewReader(conn)); err != nil {
 		return fmt.Errorf("ask the replay about job %s: %w", name, err)
 	}
@@ -179,8 +209,12 @@ func (p *program) run() error {
 		sum.Write(part)
 		p.hash = sum.Sum(nil)
 	}
+	return p.finish(ResultFile, p.hash)
+}
+
+func (p *program) finish(result string, hash []byte) error {
 	id := fmt.Sprintf("%s-%08x", p.attempt, rand.Uint32()) //nolint:gosec // It only has to differ between runs.
-	if err := os.WriteFile(ResultFile, pad(hex.EncodeToString(p.hash)+" "+id+"\n", p.OutputBytes), 0o644); err != nil {
+	if err := os.WriteFile(result, pad(hex.EncodeToString(hash)+" "+id+"\n", p.OutputBytes), 0o644); err != nil {
 		return err
 	}
 	p.report(Done, id)

@@ -125,7 +125,8 @@ func (u *Users) describe(b *batch, j *api.Job, final bool) *history.Job {
 	r := &history.Job{Name: b.jobs[j.Job].Name, Task: b.task, Number: j.Job, State: j.State, Reason: j.Reason, Final: final}
 	for _, a := range j.Attempts {
 		seen := history.Attempt{
-			ID: fmt.Sprintf("%d.%d.%d", a.Id.GetTask(), a.Id.GetJob(), a.Id.GetAttempt()), Region: a.Region, Reason: a.Reason,
+			ID:    job.AttemptName(fmt.Sprint(a.Id.GetTask()), fmt.Sprint(a.Id.GetJob()), fmt.Sprint(a.Id.GetAttempt()), fmt.Sprint(a.Id.GetPiece())),
+			Piece: int(a.Id.GetPiece()), EndStep: int(a.EndStep), Region: a.Region, Reason: a.Reason,
 			Pilot: strings.TrimPrefix(a.Pilot, a.Site+"/"), BoundS: u.log.Seconds(time.UnixMilli(a.StartedMs)),
 			UsedTry: a.Outcome >= api.Outcome_OUTCOME_FAILED && a.Outcome <= api.Outcome_OUTCOME_OUT_OF_DISK,
 		}

@@ -51,12 +51,12 @@ type batch struct {
 
 // Users are all of a scenario's users.
 type Users struct {
-	scenario *scenario.Scenario
-	admin    *client.Client
-	log      *history.Writer
-	command  []string
-	files    map[string]int
-	batches  []*batch
+	scenario        *scenario.Scenario
+	admin           *client.Client
+	log             *history.Writer
+	program, socket string
+	files           map[string]int
+	batches         []*batch
 
 	committed, followedTasks, followedJobs atomic.Int64
 	storesOnce                             sync.Once
@@ -73,7 +73,7 @@ func plainName(label scenario.Label) string {
 
 // New gets each user a token. program and socket are those of the job program.
 func New(ctx context.Context, s *scenario.Scenario, admin *client.Client, log *history.Writer, program, socket string) (*Users, error) {
-	u := &Users{scenario: s, admin: admin, log: log, files: s.FileIndex(), command: []string{program, job.Command, socket, "{name}", "{inputs}"}}
+	u := &Users{scenario: s, admin: admin, log: log, files: s.FileIndex(), program: program, socket: socket}
 	byUser := map[scenario.Label][]*batch{}
 	for _, t := range s.Tasks() {
 		type way struct {
@@ -83,7 +83,7 @@ func New(ctx context.Context, s *scenario.Scenario, admin *client.Client, log *h
 		ways := map[way]*batch{}
 		for _, i := range t.Jobs {
 			j := &s.Jobs[i]
-			w := way{j.SubmitS, j.Checkpoints, j.Streams()}
+			w := way{j.SubmitS, j.Saves(), j.Streams()}
 			if ways[w] == nil || ways[w].bytes > batchBytes {
 				ways[w] = &batch{key: fmt.Sprintf("%s-%d", plainName(t.Name), len(u.batches)), recorded: map[uint32]string{}}
 				u.batches, byUser[t.User] = append(u.batches, ways[w]), append(byUser[t.User], ways[w])
@@ -144,13 +144,23 @@ func (u *Users) Register(ctx context.Context) error {
 	})
 }
 
+func (u *Users) command(which string, args ...string) []string {
+	return append([]string{u.program, which, u.socket, "{name}"}, args...)
+}
+
 // spec is what the batch's user could know of it: not its jobs' lengths, nor their tags.
 func (u *Users) spec(b *batch) *api.TaskSpec {
 	first := b.jobs[0]
 	spec := &api.TaskSpec{Name: plainName(first.Task), NoHold: true, Program: &api.Program{
-		Command: u.command, Env: map[string]string{"GOMAXPROCS": "1"}, Outputs: []string{job.ResultFile}, Stream: first.Streams(),
+		Command: u.command(job.Command, "{inputs}"), Env: map[string]string{"GOMAXPROCS": "1"}, Outputs: []string{job.ResultFile}, Stream: first.Streams(),
 	}}
-	if first.Checkpoints {
+	switch {
+	case first.Divisible():
+		spec.Program.Command, spec.Program.Merge = u.command(job.StepCommand, "{input}"), u.command(job.MergeCommand, "{output}", "{parts}")
+		if first.Slices > 1 {
+			spec.Program.Command, spec.Program.Slices = append(spec.Program.Command, "{slice}"), uint32(first.Slices)
+		}
+	case first.Checkpoints:
 		spec.Program.Checkpoint, spec.Program.SaveEveryS = job.StateFile, u.scenario.CheckpointIntervalS
 		if !b.restarts {
 			spec.Program.SaveSignal = "USR1"

@@ -27,7 +27,7 @@ const shortS = 0.03
 type Witness struct {
 	scenario *scenario.Scenario
 	jobs     map[scenario.Label]*scenario.Job
-	files    map[string]int
+	sizes    scenario.Sizes
 	log      *history.Writer
 	listener net.Listener
 	running  atomic.Int64
@@ -45,7 +45,7 @@ func Listen(ctx context.Context, socket string, s *scenario.Scenario, log *histo
 		return nil, err
 	}
 	w := &Witness{
-		scenario: s, jobs: map[scenario.Label]*scenario.Job{}, files: s.FileIndex(), log: log, listener: listener,
+		scenario: s, jobs: map[scenario.Label]*scenario.Job{}, sizes: s.Sizes(), log: log, listener: listener,
 		attempts: map[string]*history.Execution{}, unlogged: map[string]bool{},
 	}
 	for i := range s.Jobs {
@@ -91,7 +91,7 @@ func (w *Witness) brief(j *scenario.Job) job.Brief {
 		b.CheckpointBytes = max(1, int(w.scenario.CheckpointBytes))
 	}
 	for _, name := range j.Inputs {
-		offset, length := j.Span(w.scenario.Files[w.files[name]].Size)
+		offset, length := j.Span(w.sizes[name])
 		b.Spans = append(b.Spans, [2]int64{offset, length})
 	}
 	return b
@@ -129,13 +129,11 @@ func (w *Witness) serve(conn net.Conn) {
 		return m, ok
 	}
 	last, _ := next()
-	attempt, name, _ := strings.Cut(last.detail, " ")
-	j := w.jobs[scenario.Label(name)]
-	if last.what != job.Hello || j == nil {
+	run, brief := w.greet(last)
+	if run == nil {
 		return
 	}
-	_, _ = fmt.Fprintln(conn, w.brief(j))
-	run := history.Execution{Job: j.Name, Attempt: attempt, FromS: last.atS, ResumedS: last.sleptS}
+	_, _ = fmt.Fprintln(conn, brief)
 	for alive := true; alive; {
 		var m message
 		if m, alive = next(); !alive {
@@ -144,10 +142,17 @@ func (w *Witness) serve(conn net.Conn) {
 				m.sleptS = max(last.sleptS, min(last.sleptS+m.atS-last.atS, nanoseconds(last.detail)-gauge.Left().Seconds()))
 			}
 		}
-		account(&run, last, m)
+		if m.what == job.Part {
+			run.Parts = append(run.Parts, w.part(w.jobs[run.Job], m.detail))
+		}
+		account(run, last, m)
 		last = m
 	}
-	w.merge(&run)
+	if run.Step != nil {
+		w.log.Add(history.Entry{Execution: run})
+	} else {
+		w.merge(run)
+	}
 }
 
 // account adds the time between two messages to the run.
@@ -163,12 +168,12 @@ func account(run *history.Execution, last, m message) {
 			run.Stalls = append(run.Stalls, scenario.Span{From: last.atS, To: m.atS})
 		}
 	}
-	switch m.what {
-	case job.Saved:
+	switch {
+	case m.what == job.Saved, m.what == job.Done && m.detail == "":
 		run.Saves++
-	case job.Done:
+	case m.what == job.Done:
 		run.Results = append(run.Results, m.detail)
-	case job.Fail:
+	case m.what == job.Fail:
 		run.Failure = m.detail
 	}
 }

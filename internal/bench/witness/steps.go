@@ -1,0 +1,58 @@
+package witness
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+
+	"example.org/tess/internal/bench/history"
+	"example.org/tess/internal/bench/job"
+	"example.org/tess/internal/bench/scenario"
+)
+
+// greet answers a program's first message. It returns nil for a job or step that the scenario lacks.
+func (w *Witness) greet(hello message) (*history.Execution, job.Brief) {
+	attempt, name, _ := strings.Cut(hello.detail, " ")
+	var input, slice string
+	if hello.what == job.HelloStep {
+		input, name, _ = strings.Cut(name, " ")
+		slice, name, _ = strings.Cut(name, " ")
+	}
+	j := w.jobs[scenario.Label(name)]
+	if j == nil || j.Divisible() == (hello.what == job.Hello) {
+		return nil, job.Brief{}
+	}
+	run := &history.Execution{Job: j.Name, Attempt: attempt, FromS: hello.atS, ResumedS: hello.sleptS}
+	switch hello.what {
+	case job.HelloStep:
+		if run.Step = new(stepNumber(j, input, slice)); *run.Step == history.NoStep {
+			return nil, job.Brief{}
+		}
+		step := j.Steps(w.sizes)[*run.Step]
+		return run, job.Brief{Compute: scenario.Seconds(step.ComputeS), OutputBytes: int(w.scenario.StepOutput(j)), Spans: [][2]int64{{step.Offset, step.Length}}}
+	case job.HelloMerge:
+		run.Step = new(j.StepCount())
+		return run, job.Brief{OutputBytes: int(w.scenario.OutputBytes)}
+	}
+	return run, w.brief(j)
+}
+
+func stepNumber(j *scenario.Job, input, slice string) int {
+	i, badInput := strconv.Atoi(input)
+	k, badSlice := strconv.Atoi(slice)
+	if badInput != nil || badSlice != nil || i < 0 || i >= len(j.Inputs) || k < 0 || k >= j.Slices {
+		return history.NoStep
+	}
+	return i*j.Slices + k
+}
+
+// part reads what a merge says of a file that it was given.
+func (w *Witness) part(j *scenario.Job, detail string) (p history.Part) {
+	var size int64
+	var input, slice string
+	if _, err := fmt.Sscan(detail, &size, &input, &slice, &p.Attempt); err != nil || size < w.scenario.StepOutput(j) {
+		return history.Part{Step: history.NoStep}
+	}
+	p.Step = stepNumber(j, input, slice)
+	return p
+}
