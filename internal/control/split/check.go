@@ -219,7 +219,7 @@ func checkJob(p *api.Program, args []string, inputs int) error {
 		return invalid("a job would have more than %d inputs: split the task finer", MaxJobInputs)
 	case p.GetEntries() != "" && !one:
 		return invalid("--entries needs {input} in the command: each step reads a range of one file")
-	case p.GetEntries() != "" && !p.GetStayUp() && (!has("{first}") || !has("{last}")):
+	case p.GetEntries() != "" && (!has("{first}") || !has("{last}")):
 		return invalid("the command must use {first} and {last}, or every step of --entries would read the same entries")
 	case p.GetEntries() != "" && len(p.GetOutputs()) > 0 && len(p.GetMerge()) == 0 && !p.GetKeepSteps():
 		return invalid("with --entries each range writes its outputs: add --merge CMD to combine them, or --keep-steps")

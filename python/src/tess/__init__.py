@@ -1,0 +1,28 @@
+"""Run analyses on a tess grid.
+
+    >>> task = tess.map(len, dataset="dimuon", tree="Events", columns=["nMuon"])
+    >>> task.result()
+
+The package drives the `tess` command, which must be on PATH, and finds the grid as that does.
+"""
+
+from tess.command import Error, Unavailable, UsageError
+from tess.mapping import MapTask, map
+from tess.protocol import steps
+from tess.task import Options, Task, TaskFailed, get, merge, submit, wait
+
+__all__ = [
+    "Error",
+    "MapTask",
+    "Options",
+    "Task",
+    "TaskFailed",
+    "Unavailable",
+    "UsageError",
+    "get",
+    "map",
+    "merge",
+    "steps",
+    "submit",
+    "wait",
+]

@@ -1,0 +1,33 @@
+"""Calls to the `tess` command, which holds the rules for retries, failover, uploads and verification."""
+
+import subprocess
+import warnings
+
+
+class Error(Exception):
+    """A request failed."""
+
+
+class UsageError(Error, ValueError):
+    """A request is malformed, and repeating it will not help."""
+
+
+class Unavailable(Error):
+    """The grid refused, or could not be reached, for 30 s."""
+
+
+def run(*arguments: str, warn: bool = False) -> str:
+    """Return what the command prints. With `warn`, its notes become a warning."""
+    try:
+        done = subprocess.run(
+            ["tess", *arguments], stdin=subprocess.DEVNULL, capture_output=True, encoding="utf-8", errors="replace"
+        )
+    except FileNotFoundError:
+        raise Error("the tess command is not on PATH") from None
+    notes = done.stderr.strip()
+    if done.returncode != 0:
+        kind = {2: UsageError, 75: Unavailable}.get(done.returncode, Error)
+        raise kind(notes.removeprefix("tess: ") or f"tess {arguments[0]} ended with status {done.returncode}")
+    if warn and notes:
+        warnings.warn(notes.removeprefix("warning: "), stacklevel=3)
+    return done.stdout

@@ -1,0 +1,130 @@
+"""tess.map: a function over every entry of a dataset, reduced on the grid."""
+
+import operator
+import os
+import pickle
+import sys
+import tempfile
+import time
+import warnings
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, Generic, TypeVar, Unpack, cast
+
+from tess import parcel
+from tess.command import Error, UsageError
+from tess.task import Inputs, Needs, Options, Task, merge, submit
+
+T = TypeVar("T")
+
+RESULT = "result.pickle"
+
+
+@dataclass(frozen=True)
+class MapTask(Task, Generic[T]):
+    """What tess.map returns. `MapTask(id, reduce_id)` takes it up again in another session."""
+
+    reduce_id: int | None = None
+    """The task that joins the jobs' results, if there are several jobs."""
+
+    @property
+    def final_id(self) -> int:
+        return self.reduce_id or self.id
+
+    def wait(self, timeout: float | None = None) -> None:
+        start = time.monotonic()
+        super().wait(timeout)
+        if self.reduce_id:
+            Task(self.reduce_id).wait(None if timeout is None else start + timeout - time.monotonic())
+
+    def cancel(self) -> None:
+        for task in {self.id, self.final_id}:
+            Task(task).cancel()
+
+    def result(self, timeout: float | None = None) -> T:
+        """Wait, and return the result. If the function raised, raise TaskFailed with its traceback and its file."""
+        results = self.results(timeout)
+        if len(results) > 1:
+            raise Error(f"there is a result for each of {', '.join(results)}: call results()")
+        if not results:
+            raise Error(f"no file of task {self.id} has any entries, so the function was never called")
+        return results.popitem()[1]
+
+    def results(self, timeout: float | None = None) -> dict[str, T]:
+        """Wait, and return a result for each dataset, or for each variation in one made of a task's outputs."""
+        self.wait(timeout)
+        results: dict[str, T] = {}
+        with tempfile.TemporaryDirectory() as folder:
+            manifest = self.get(folder)
+            if not manifest["complete"]:
+                warnings.warn(f"the result leaves out some inputs: see tess why {self.id}", stacklevel=3)
+            for job in manifest["jobs"]:
+                labels = (f"{name}={value}" for name, value in sorted(job.get("labels", {}).items()))
+                path = Path(folder, str(job["job"]), RESULT)
+                for value in pickle.loads(path.read_bytes()) if path.exists() else []:
+                    results[" ".join([job.get("dataset", ""), *labels]).strip()] = value
+        return results
+
+
+def map(
+    fn: Callable[[Any], T],
+    dataset: str | Sequence[str] | None = None,
+    tree: str = "Events",
+    columns: str | Sequence[str] | None = None,
+    reduce: Callable[[T, T], T] = operator.add,
+    software: str | None = None,
+    *,
+    python: str | None = None,
+    chunk_size: int | str | None = None,
+    **options: Unpack[Inputs],
+) -> MapTask[T]:
+    """Call `fn` on every range of a dataset's events, and join what it returns. Returns at once.
+
+    Args:
+        fn: Gets an awkward array with a field for each column. It is sent with what it refers to, which
+            includes your own modules, but not installed ones.
+        dataset: One of ROOT files, or several. Or else give `input_task`.
+        tree: The TTree or RNTuple in each file.
+        columns: Names, or patterns such as "Muon_*". Only these are fetched. By default, all.
+        reduce: Joins the results of two adjacent ranges, the earlier first. It must be associative.
+        software: An environment from `tess software add`, with uproot and this version of Python.
+        python: The jobs' interpreter. By default `python3` in the software or image, or else this one's path.
+        chunk_size: The most that `fn` gets at once, as entries or as a size such as "20 MB".
+            By default `entries_per_step` if that is given, or else 20 MB.
+        options: Those of `submit` that apply, such as `memory`, `after` and `skip_failed`.
+    """
+    if not callable(fn) or not callable(reduce):
+        raise UsageError("fn and reduce must be functions")
+    if dataset is None and "input_task" not in options:
+        raise UsageError("tess.map needs a dataset or an input_task")
+    names = [columns] if isinstance(columns, str) else None if columns is None else list(columns)
+    if names == []:
+        raise UsageError("columns is empty: name one, or leave it out for all")
+    reading = parcel.Reading(tree, names, chunk_size or options.get("entries_per_step") or "20 MB")
+    python = python or ("python3" if software or "image" in options else sys.executable)
+    join = [python, parcel.NAME, "reduce", "{output}", "{parts}"]
+    sent = options.get("send", [])
+    with tempfile.TemporaryDirectory() as folder:
+        own = {
+            "dataset": dataset,
+            "software": software,
+            "name": options.get("name", f"map {getattr(fn, '__name__', type(fn).__name__)}"),
+            "send": [
+                parcel.write(Path(folder), fn, reduce, reading),
+                *([sent] if isinstance(sent, str | os.PathLike) else sent),
+            ],
+        }
+        task = submit(
+            [python, parcel.NAME, "map", RESULT, "{input}", "{first}", "{last}"],
+            **cast(
+                Options,
+                {**options, **own, "entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join},
+            ),
+        )
+    if task.status()["total"] == 1 and "input_task" not in options:
+        return MapTask(task.id)
+    needs = {name: options.get(name) for name in ("memory", "disk")} | {
+        "key": "key" in options and options["key"] + " reduce"
+    }
+    return MapTask(task.id, merge(task, join, output=RESULT, **cast(Needs, needs)).id)

@@ -1,0 +1,41 @@
+"""The program's side of `tess submit --stay-up`."""
+
+import ctypes
+import os
+import re
+import sys
+from collections.abc import Iterator
+
+
+def steps() -> Iterator[list[str]]:
+    """Yield the program's arguments, without its name, once for each step, and set `sys.argv` to match.
+
+    A step is finished when the loop comes round, so its outputs must be written and closed by then.
+    Without --stay-up, or outside tess, there is one step: the arguments as they are.
+    """
+    name, *arguments = sys.argv
+    if "TESS_ASK" not in os.environ:
+        yield arguments
+        return
+    with open(os.environ["TESS_ASK"], "wb", buffering=0) as ask, open(os.environ["TESS_STEP"], "rb") as answers:
+        while True:
+            _flush()
+            ask.write(b"\n")
+            line = os.fsdecode(answers.readline()).removesuffix("\n")
+            if not line:
+                return
+            step = dict(zip(["job", "slice", "first", "last", "input"], line.split(" ", 4), strict=True))
+            os.environ["TESS_JOB"] = step["job"]
+            sys.argv[:] = [name, *(_fill(word, step) for word in arguments)]
+            yield sys.argv[1:]
+
+
+def _fill(word: str, step: dict[str, str]) -> str:
+    return re.sub(r"\{(slice|first|last|input)\}", lambda match: step[match[1]], word)
+
+
+def _flush() -> None:
+    """Put what the step printed in its log, also if C or C++ printed it."""
+    sys.stdout.flush()
+    sys.stderr.flush()
+    ctypes.CDLL(None).fflush(None)

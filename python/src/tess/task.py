@@ -1,0 +1,202 @@
+"""Submit a task, wait for it and fetch its outputs."""
+
+import json
+import os
+import re
+import shlex
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeAlias, TypedDict, Unpack
+
+from tess.command import Error, Unavailable, run
+
+Word: TypeAlias = str | os.PathLike[str]
+
+
+class TaskFailed(Error):
+    """A task ended with jobs that failed or were cancelled, or it is held."""
+
+    def __init__(self, summary: str, job: str | None = None, file: str | None = None, traceback: str = "") -> None:
+        super().__init__(f"{summary}\n\nJob {job} ended with:\n{traceback}" if traceback else summary)
+        self.job = job
+        """The first job that failed, such as "17.3"."""
+        self.file = file
+        """The input that it was reading, by its path in the archive, if that is known."""
+        self.traceback = traceback
+        """Its Python traceback, or else the end of its stderr."""
+
+
+@dataclass(frozen=True)
+class Task:
+    """A task on the grid. `Task(17)` takes up one that was submitted earlier."""
+
+    id: int
+
+    @property
+    def final_id(self) -> int:
+        """The task whose outputs are this one's results."""
+        return self.id
+
+    def status(self) -> dict[str, Any]:
+        """Return the state and the counts of jobs, as `tess status --json` does."""
+        status: dict[str, Any] = json.loads(run("status", "--json", str(self.id)))
+        return status
+
+    def jobs(self) -> list[dict[str, Any]]:
+        """Return each job's state, as `tess jobs --json` does."""
+        return [json.loads(line) for line in run("jobs", "--json", str(self.id)).split("\n") if line]
+
+    def wait(self, timeout: float | None = None) -> None:
+        """Return once the task is done. Raise TaskFailed if it cannot be, and TimeoutError after so many seconds."""
+        limit = [] if timeout is None else [f"--timeout={max(timeout, 0.1):.3f}s"]
+        try:
+            run("wait", *limit, str(self.id))
+        except Unavailable as error:
+            if str(error).startswith("timed out"):
+                raise TimeoutError(str(error)) from None
+            raise
+        except Error as error:
+            if self.status()["state"] in ("failed", "cancelled", "held"):
+                raise self._explain(str(error)) from None
+            raise
+
+    def get(self, folder: Word, *, partial: bool = False) -> dict[str, Any]:
+        """Fetch and verify the outputs into `folder`/JOB/, and return the manifest that lists them."""
+        run("get", *flags({"partial": partial}), "--", str(self.final_id), os.fspath(folder))
+        manifest: dict[str, Any] = json.loads(Path(folder, "manifest.json").read_bytes())
+        return manifest
+
+    def cancel(self) -> None:
+        """Stop the task for good."""
+        run("cancel", str(self.id))
+
+    def _explain(self, summary: str) -> TaskFailed:
+        failed = [job for job in self.jobs() if job["reason"] and job["attempts"] and job["state"] != "committed"]
+        if not failed:
+            return TaskFailed(summary)
+        job = min(failed, key=lambda job: job["state"] != "failed")
+        name, stderr = f"{self.id}.{job['job']}", ""
+        with suppress(Error):  # it may have failed before it printed anything
+            stderr = run("logs", "--stderr", name)
+        named = [path for path in job["inputs"] if path in job["reason"] or len(job["inputs"]) == 1]
+        return TaskFailed(summary, name, max(named, key=len, default=None), _last_words(stderr))
+
+
+def _last_words(stderr: str) -> str:
+    """Return the last traceback, with those that it was raised from, or else the last lines."""
+    starts = list(
+        re.finditer(r"(?<!exception:\n\n)(?<!occurred:\n\n)^Traceback \(most recent call last\):", stderr, re.M)
+    )
+    return stderr[starts[-1].start() :].rstrip() if starts else "\n".join(stderr.splitlines()[-20:])
+
+
+class Needs(TypedDict, total=False):
+    """Options that every kind of task takes. Sizes and times are text, such as "4GB" and "90m"."""
+
+    name: str
+    key: str
+    send: Word | Sequence[Word]
+    image: Word
+    env: Mapping[str, str]
+    cores: int
+    memory: str
+    disk: str
+    time: str
+    estimate: str
+    require: str | Sequence[str]
+    cvmfs: str | Sequence[str]
+    arch: str
+
+
+class Inputs(Needs, total=False):
+    """Options that say when and over what a task runs."""
+
+    files_per_job: int
+    size_per_job: str
+    max_jobs: int
+    entries_per_step: int
+    save_every: str
+    after: Task | int | Sequence[Task | int]
+    input_task: Task | int
+    glob: str
+    gather: bool
+    skip_failed: int | str
+    no_hold: bool
+    private: bool
+
+
+class Options(Inputs, total=False):
+    """The options of `tess submit`, with _ for -. One that may repeat takes a list."""
+
+    dataset: str | Sequence[str]
+    software: str
+    count: int
+    each: Mapping[str, Sequence[object]]
+    output: str | Sequence[str]
+    stream: bool
+    slices: int
+    entries: str
+    stay_up: bool
+    merge: str | Sequence[Word]
+    keep_steps: bool
+    checkpoint: str
+    save_signal: str
+
+
+def flags(options: Mapping[str, object]) -> Iterator[str]:
+    for name, value in options.items():
+        flag = "--" + name.replace("_", "-")
+        if value is True:
+            yield flag
+        elif value is not None and value is not False:
+            yield from (f"{flag}={text}" for text in _texts(name, value))
+
+
+def _texts(name: str, value: object) -> list[str]:
+    match value:
+        case Task():
+            return [str(value.final_id)]
+        case str() | os.PathLike():
+            return [os.fsdecode(value)]
+        case Mapping() if name == "each":
+            return [f"{label}={','.join(_texts(label, values))}" for label, values in value.items()]
+        case Mapping():
+            return [f"{key}={text}" for key, text in value.items()]
+        case Sequence() if name == "merge":
+            return [shlex.join(_texts("word", value))]
+        case Sequence():
+            return [text for item in value for text in _texts(name, item)]
+    return [str(value)]
+
+
+def _words(command: str | Sequence[Word]) -> list[str]:
+    return shlex.split(command) if isinstance(command, str) else _texts("word", command)
+
+
+def _task(task: Task | int) -> Task:
+    return task if isinstance(task, Task) else Task(task)
+
+
+def submit(command: str | Sequence[Word], **options: Unpack[Options]) -> Task:
+    """Submit a task as `tess submit` does. A command given as text is split into words, but no shell runs it."""
+    return Task(int(run("submit", *flags(options), "--", *_words(command), warn=True)))
+
+
+def merge(
+    task: Task | int, command: str | Sequence[Word], *, output: str, fan_in: int | None = None, **needs: Unpack[Needs]
+) -> Task:
+    """Merge one output of all of a task's jobs on the grid, as `tess merge` does. The task need not have ended."""
+    given = flags({"output": output, "fan_in": fan_in, **needs})
+    return Task(int(run("merge", str(_task(task).final_id), *given, "--", *_words(command), warn=True)))
+
+
+def wait(task: Task | int, timeout: float | None = None) -> None:
+    """See Task.wait."""
+    _task(task).wait(timeout)
+
+
+def get(task: Task | int, folder: Word, *, partial: bool = False) -> dict[str, Any]:
+    """See Task.get."""
+    return _task(task).get(folder, partial=partial)

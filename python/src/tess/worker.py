@@ -1,0 +1,95 @@
+"""What the jobs of tess.map run. A step's output is a pickled list: its one result, or none if it had no entries."""
+
+import functools
+import linecache
+import os
+import pickle
+import sys
+import traceback
+from collections.abc import Callable, Iterable, Iterator
+from pathlib import Path
+from typing import Any
+from urllib.parse import unquote
+
+from tess import parcel
+from tess.protocol import steps
+
+
+def main() -> None:
+    sys.path.insert(1, os.getcwd())  # for modules that were sent
+    sys.excepthook = _report
+    if sys.argv[1] == "map":
+        _map()
+    else:
+        _reduce(Path(sys.argv[2]), [Path(part) for part in sys.argv[3:]])
+
+
+def _report(_kind: object, error: BaseException, _trace: object) -> None:
+    for name, lines in parcel.read("sources").items():
+        linecache.cache[name] = (0, None, lines, name)
+    traceback.print_exception(error)
+    # The pilot gives the last line as the reason for the failure.
+    if getattr(error, "__notes__", None) or "\n" in str(error):
+        print(f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0]}", file=sys.stderr)
+
+
+def _map() -> None:
+    fn, reading = parcel.read("fn")
+    reduce = parcel.read("reduce")
+    reader = _Reader(reading)
+    for _, output, url, first, last in steps():
+        try:
+            _write(Path(output), reduce, (fn(events) for events in reader.chunks(url, int(first), int(last))))
+        except Exception as error:
+            error.add_note(f"in entries {first} to {last} of {unquote(url.rpartition('/')[2])}")
+            raise
+
+
+def _reduce(output: Path, parts: list[Path]) -> None:
+    if len(parts) == 1:
+        output.write_bytes(parts[0].read_bytes())
+    else:
+        _write(output, parcel.read("reduce"), (value for part in parts for value in pickle.loads(part.read_bytes())))
+
+
+def _write(output: Path, reduce: Callable[[Any, Any], Any], values: Iterable[Any]) -> None:
+    import cloudpickle
+
+    rest = iter(values)
+    output.write_bytes(cloudpickle.dumps([functools.reduce(reduce, rest, first) for first in rest]))
+
+
+class _Reader:
+    """Reads ranges of events, and keeps a file open from one step to the next."""
+
+    def __init__(self, reading: parcel.Reading) -> None:
+        import uproot  # here, since a job that only reduces can do without
+
+        self._open = functools.partial(uproot.open, handler=uproot.HTTPSource, timeout=None, array_cache=None)
+        self._reading = reading
+        self._chosen = {"filter_name": reading.columns} if reading.columns else {}
+        self._url = ""
+        self._tree: Any = None
+        self._chunk = 0
+
+    def chunks(self, url: str, first: int, last: int) -> Iterator[Any]:
+        if first == last:
+            return
+        if url != self._url:
+            self._turn_to(url)
+        if self._tree.classname != "ROOT::RNTuple":
+            yield from self._tree.iterate(entry_start=first, entry_stop=last, step_size=self._chunk, **self._chosen)
+            return
+        # An RNTuple's own iterate, in uproot 5.7, reads past entry_stop.
+        for start in range(first, last, self._chunk):
+            yield self._tree.arrays(entry_start=start, entry_stop=min(start + self._chunk, last), **self._chosen)
+
+    def _turn_to(self, url: str) -> None:
+        name, columns, size = self._reading
+        if self._tree is not None:
+            self._tree.file.close()
+        self._url, self._tree = url, self._open({url: name})
+        for column in columns or []:
+            if column not in self._tree and not self._tree.keys(filter_name=column):
+                raise KeyError(f"{name} has no column {column}")
+        self._chunk = size if isinstance(size, int) else max(self._tree.num_entries_for(size, **self._chosen), 1)
