@@ -7,6 +7,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -28,6 +29,7 @@ type Cell struct {
 	cgroup   cgroup
 	keeper   *os.Process
 	link     *link
+	outlets  atomic.Pointer[[]*outlet] // of the last run
 	ready    bool
 	broken   bool
 	dirty    bool

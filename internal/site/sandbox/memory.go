@@ -24,8 +24,11 @@ func nextWatch(limit, used int64) time.Duration {
 }
 
 // descendants lists the processes below the calling one.
-func descendants() []int {
-	pids := []int{os.Getpid()}
+func descendants() []int { return below(os.Getpid()) }
+
+// below lists the processes below one, parents first.
+func below(ancestor int) []int {
+	pids := []int{ancestor}
 	for i := 0; i < len(pids); i++ {
 		// Errors here mean that a process ended meanwhile.
 		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pids[i]))

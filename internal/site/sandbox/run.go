@@ -54,14 +54,18 @@ func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
 	cmd.Env = append([]string{"HOME=" + c.Home(), "TMPDIR=" + c.Inside(c.dir+"/tmp")}, cmd.Env...)
 	var copying sync.WaitGroup
 	var reading, writing []*os.File
+	var outlets []*outlet
 	err := errors.Join(c.awaitKeeper(), c.cgroup.setLimit(cmd.Memory))
 	for _, w := range []io.Writer{cmd.Stdout, cmd.Stderr} {
 		r, pipe, pipeErr := c.pipe()
 		if err = errors.Join(err, pipeErr); pipeErr == nil {
 			reading, writing = append(reading, r), append(writing, pipe)
-			copying.Go(func() { drain(w, r) })
+			o := &outlet{pipe: r, w: w}
+			outlets = append(outlets, o)
+			copying.Go(o.drain)
 		}
 	}
+	c.outlets.Store(&outlets)
 	if err == nil {
 		err = c.link.send(order{Run: &cmd, Dir: c.Inside(c.Work()), Until: instantOf(cmd.Until)}, writing...)
 	}
@@ -102,23 +106,6 @@ func (c *Cell) pipe() (r, w *os.File, err error) {
 		return nil, nil, err
 	}
 	return r, w, nil
-}
-
-// drain copies r to w. It reads on when w fails, so the program never blocks.
-func drain(w io.Writer, r *os.File) {
-	buf := make([]byte, 512) // most programs print little
-	for {
-		n, err := r.Read(buf)
-		if n > 0 {
-			_, _ = w.Write(buf[:n])
-		}
-		if err != nil {
-			return
-		}
-		if n == len(buf) && n < 64<<10 {
-			buf = make([]byte, 4*n)
-		}
-	}
 }
 
 // await relays steering to the keeper until it reports the program's end.

@@ -1,0 +1,47 @@
+package sandbox
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"time"
+)
+
+// Usage returns the CPU time that the running program's processes have used, and the memory that the
+// largest of them has held at most or that all hold now. It may be called during Run.
+func (c *Cell) Usage() (cpu time.Duration, memory int64) {
+	const tick = time.Second / 100 // USER_HZ, on every architecture that tess runs on
+	pids := below(c.keeper.Pid)
+	for _, pid := range pids {
+		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)) // a process that has gone is counted in its parent
+		if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > 14 {
+			for _, field := range fields[11:15] { // utime, stime, cutime and cstime
+				ticks, _ := strconv.ParseInt(string(field), 10, 64)
+				cpu += time.Duration(ticks) * tick
+			}
+		}
+		peak, _ := sumFields(pid, "status", "VmHWM:")
+		memory = max(memory, peak)
+	}
+	return cpu, max(memory, memoryUsed(pids, 0))
+}
+
+// Writing lists the regular files that the running program's processes have open for writing, as far as
+// the pilot may see them. It may be called during Run.
+func (c *Cell) Writing() (files []fs.FileInfo) {
+	for _, pid := range below(c.keeper.Pid) {
+		dir := fmt.Sprintf("/proc/%d/fd/", pid)
+		for _, fd := range numbered(dir) {
+			// The link's own mode says how the file was opened.
+			if link, err := os.Lstat(dir + strconv.Itoa(fd)); err != nil || link.Mode()&0o200 == 0 {
+				continue
+			}
+			if file, err := os.Stat(dir + strconv.Itoa(fd)); err == nil && file.Mode().IsRegular() {
+				files = append(files, file)
+			}
+		}
+	}
+	return files
+}
