@@ -32,7 +32,7 @@ const (
 	Rank_RANK_SCANNED_ONCE   Rank = 1
 	Rank_RANK_HELD_ELSEWHERE Rank = 2
 	Rank_RANK_ORDINARY       Rank = 3
-	Rank_RANK_WANTED         Rank = 6 // older caches take it for RANK_ORDINARY
+	Rank_RANK_WANTED         Rank = 6
 	Rank_RANK_NEEDED_SOON    Rank = 4
 	Rank_RANK_PINNED         Rank = 5
 )
@@ -98,7 +98,9 @@ type TellRequest struct {
 	Unavailable []*Unavailable         `protobuf:"bytes,8,rep,name=unavailable,proto3" json:"unavailable,omitempty"`
 	Staged      []*Staged              `protobuf:"bytes,9,rep,name=staged,proto3" json:"staged,omitempty"` // with reset: the latest orders that origins filled, so that a new leader knows what would be a refetch
 	// Those of files that the cache asks leave to evict from. Their parts are what it would then hold.
-	Evicting      []uint64 `protobuf:"varint,10,rep,packed,name=evicting,proto3" json:"evicting,omitempty"`
+	Evicting []uint64 `protobuf:"varint,10,rep,packed,name=evicting,proto3" json:"evicting,omitempty"`
+	// All the files on order here whose archive has not begun to send them, or has stopped, as when they are on tape. They take none of the link.
+	Delayed       []uint64 `protobuf:"varint,11,rep,packed,name=delayed,proto3" json:"delayed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -203,6 +205,13 @@ func (x *TellRequest) GetEvicting() []uint64 {
 	return nil
 }
 
+func (x *TellRequest) GetDelayed() []uint64 {
+	if x != nil {
+		return x.Delayed
+	}
+	return nil
+}
+
 type Staged struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
@@ -283,8 +292,9 @@ type CacheStats struct {
 	DemandBacklogBytes int64                  `protobuf:"varint,7,opt,name=demand_backlog_bytes,json=demandBacklogBytes,proto3" json:"demand_backlog_bytes,omitempty"` // that readers wait for now
 	RegionBytes        int64                  `protobuf:"varint,8,opt,name=region_bytes,json=regionBytes,proto3" json:"region_bytes,omitempty"`                        // fetched from other regions' caches; not among origin_bytes
 	LentBytes          int64                  `protobuf:"varint,9,opt,name=lent_bytes,json=lentBytes,proto3" json:"lent_bytes,omitempty"`                              // sent to other regions' caches; not among served_bytes
-	RoomBytes          int64                  `protobuf:"varint,10,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`                             // of files that it can hold beside its checkpoints; older caches leave it 0
+	RoomBytes          int64                  `protobuf:"varint,10,opt,name=room_bytes,json=roomBytes,proto3" json:"room_bytes,omitempty"`                             // of files that it can hold beside its checkpoints
 	PinnableBytes      int64                  `protobuf:"varint,11,opt,name=pinnable_bytes,json=pinnableBytes,proto3" json:"pinnable_bytes,omitempty"`                 // the same, were checkpoints to take all that they may
+	RoundTripS         float64                `protobuf:"fixed64,12,opt,name=round_trip_s,json=roundTripS,proto3" json:"round_trip_s,omitempty"`                       // the longest to a server that it lately fetched from; 0 if unknown
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
@@ -396,6 +406,13 @@ func (x *CacheStats) GetPinnableBytes() int64 {
 	return 0
 }
 
+func (x *CacheStats) GetRoundTripS() float64 {
+	if x != nil {
+		return x.RoundTripS
+	}
+	return 0
+}
+
 // Unavailable says that no origin can supply a file that was to be staged.
 type Unavailable struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -453,7 +470,6 @@ type TellResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	NeedSnapshot bool                   `protobuf:"varint,1,opt,name=need_snapshot,json=needSnapshot,proto3" json:"need_snapshot,omitempty"` // nothing in the request was taken or allowed
 	// Those of evicting that must stay, as when a bound job reads them. Their parts were not taken, and must be told again.
-	// Older leaders spare none.
 	Spared        []uint64 `protobuf:"varint,2,rep,packed,name=spared,proto3" json:"spared,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -773,7 +789,7 @@ var File_api_warmth_proto protoreflect.FileDescriptor
 
 const file_api_warmth_proto_rawDesc = "" +
 	"\n" +
-	"\x10api/warmth.proto\x12\atess.v1\x1a\x10api/common.proto\"\xc5\x02\n" +
+	"\x10api/warmth.proto\x12\atess.v1\x1a\x10api/common.proto\"\xdf\x02\n" +
 	"\vTellRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
@@ -785,12 +801,13 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\vunavailable\x18\b \x03(\v2\x14.tess.v1.UnavailableR\vunavailable\x12'\n" +
 	"\x06staged\x18\t \x03(\v2\x0f.tess.v1.StagedR\x06staged\x12\x1a\n" +
 	"\bevicting\x18\n" +
-	" \x03(\x04R\bevicting\"[\n" +
+	" \x03(\x04R\bevicting\x12\x18\n" +
+	"\adelayed\x18\v \x03(\x04R\adelayed\"[\n" +
 	"\x06Staged\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x14\n" +
 	"\x05parts\x18\x03 \x01(\x06R\x05parts\x12\x13\n" +
-	"\x05age_s\x18\x04 \x01(\x01R\x04ageS\"\x94\x03\n" +
+	"\x05age_s\x18\x04 \x01(\x01R\x04ageS\"\xb6\x03\n" +
 	"\n" +
 	"CacheStats\x12%\n" +
 	"\x0ecapacity_bytes\x18\x01 \x01(\x03R\rcapacityBytes\x12\x1d\n" +
@@ -808,7 +825,9 @@ const file_api_warmth_proto_rawDesc = "" +
 	"\n" +
 	"room_bytes\x18\n" +
 	" \x01(\x03R\troomBytes\x12%\n" +
-	"\x0epinnable_bytes\x18\v \x01(\x03R\rpinnableBytes\"9\n" +
+	"\x0epinnable_bytes\x18\v \x01(\x03R\rpinnableBytes\x12 \n" +
+	"\fround_trip_s\x18\f \x01(\x01R\n" +
+	"roundTripS\"9\n" +
 	"\vUnavailable\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
 	"\x06reason\x18\x02 \x01(\tR\x06reason\"K\n" +
