@@ -21,6 +21,9 @@ func ParseRole(word string) Role { return Role(Role_value["ROLE_"+strings.ToUppe
 // TaskObjects is the prefix of all objects that a task's attempts store.
 func TaskObjects(task uint64) string { return fmt.Sprintf("task/%d/", task) }
 
+// JobObjects is the prefix of all objects that a job's attempts store.
+func JobObjects(task uint64, job uint32) string { return fmt.Sprintf("task/%d/%d/", task, job) }
+
 // AttemptObject names the one object that an attempt may store.
 func AttemptObject(id *AttemptID) string {
 	if id.GetPiece() > 0 {

@@ -50,11 +50,15 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 	if err != nil {
 		return nil, err
 	}
-	binding, err := b.Describe(v.Info, job)
+	piece := job.Running(id)
+	binding, err := b.describe(v.Info, piece)
 	if err != nil {
 		return nil, err
 	}
-	binding.Id = id
+	binding.Id, binding.Tries = id, piece.Tries
+	if !piece.Whole() {
+		binding.Piece = b.piece(piece)
+	}
 	settings := b.directory.GetLayout().GetSettings()
 	output := &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: api.AttemptObject(id)}
 	if settings.GetMaxOutputBytes() > 0 {
@@ -64,26 +68,61 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 	binding.OutputCapability = b.keys.Sign(auth.Store, output)
 	if job.Saves {
 		binding.CheckpointCapability = b.keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id})
-		binding.Resume = b.resumes(id, job.Earlier)
+		binding.Resume = b.resumes(id, piece.Earlier)
 	}
 	return binding, nil
 }
 
-// Describe returns the part of a binding that does not depend on the attempt.
-func (b *Builder) Describe(info *queue.Info, job *queue.Job) (binding *api.Binding, err error) {
+// piece tells a pilot which steps to run, and where the job's parts go or are.
+func (b *Builder) piece(p *queue.Piece) *api.Piece {
+	job := p.Job
+	piece := &api.Piece{
+		EndStep: p.End, Steps: uint32(job.Steps.Count()), FirstInput: uint32(p.From),
+		Home: job.History.GetHome(), Caches: map[string]*api.Nodes{}, SpentS: job.Spent(),
+	}
+	if p.From < p.To {
+		first, _ := job.Steps.Reading(p.From)
+		piece.FirstInputStep = uint32(first)
+	}
+	name := func(region string) {
+		if region != "" && piece.Caches[region] == nil {
+			piece.Caches[region] = &api.Nodes{Nodes: b.directory.Servers(api.Role_ROLE_CACHE, region)}
+		}
+	}
+	name(piece.GetHome())
+	if p.Merges() {
+		piece.Parts = job.Parts()
+	}
+	for _, part := range piece.GetParts() {
+		name(part.GetRegion())
+		if part.GetRegion() == "" && piece.GetPartsCapability() == "" {
+			piece.PartsCapability = b.keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: api.JobObjects(job.Task.ID, job.Number)})
+		}
+	}
+	return piece
+}
+
+// Describe returns the part of a whole job's binding that does not depend on the attempt.
+func (b *Builder) Describe(info *queue.Info, job *queue.Job) (*api.Binding, error) {
+	whole := &queue.Piece{Job: job, Needs: job.Needs, Room: job.Room, To: len(job.Files)}
+	return b.describe(info, whole)
+}
+
+func (b *Builder) describe(info *queue.Info, piece *queue.Piece) (binding *api.Binding, err error) {
+	job := piece.Job
 	binding = &api.Binding{
-		User: info.GetUser(), Program: info.GetSpec().GetProgram(), Needs: job.Needs,
+		User: info.GetUser(), Program: info.GetSpec().GetProgram(), Needs: piece.Needs,
 		Args: job.Plan.GetArgs(), Dataset: job.Plan.GetDataset(), Labels: job.Plan.GetLabels(),
 	}
 	if env := job.Plan.GetEnv(); len(env) > 0 {
 		binding.Program = proto.CloneOf(binding.GetProgram())
 		proto.Merge(binding.GetProgram(), &api.Program{Env: maps.Clone(env)})
 	}
-	if job.Room > 0 {
-		binding.Needs = queue.Override(job.Needs, &api.Needs{Resources: &api.Resources{DiskBytes: job.Needs.GetResources().GetDiskBytes() + job.Room}})
+	if piece.Room > 0 {
+		binding.Needs = queue.Override(piece.Needs, &api.Needs{Resources: &api.Resources{DiskBytes: piece.Needs.GetResources().GetDiskBytes() + piece.Room}})
 	}
-	binding.Inputs = make([]*api.Input, len(job.Files))
-	for i, file := range job.Files {
+	binding.Inputs = make([]*api.Input, piece.To-piece.From)
+	for i, file := range job.Files[piece.From:piece.To] {
 		if binding.Inputs[i], err = b.input(file); err != nil {
 			return nil, err
 		}

@@ -76,8 +76,12 @@ func (r *reign) propose(b schedule.Binding) {
 		r.displace(r.attempts[id])
 	}
 	a := r.track(b.ID, r.tasks[b.ID.Task], p)
+	bound := &api.Attempt{Id: wireID(b.ID), Region: p.region, Site: p.site.name, Pilot: p.name, Host: p.request.GetMachine().GetHost()}
+	if steps := r.steps(a); b.End-b.ID.Piece < steps {
+		a.end, bound.EndStep, bound.Steps = b.End, b.End, steps
+	}
 	r.log(&queue.Op{Bind: &queue.Run{
-		Attempt:     &api.Attempt{Id: wireID(b.ID), Region: p.region, Site: p.site.name, Pilot: p.name, Host: p.request.GetMachine().GetHost()},
+		Attempt:     bound,
 		Incarnation: p.id,
 		Resources:   &api.Resources{Cores: uint32(b.Cores), MemoryBytes: b.Memory, DiskBytes: b.Disk},
 	}}, func(accepted bool) {
@@ -86,7 +90,7 @@ func (r *reign) propose(b schedule.Binding) {
 			return
 		}
 		r.untrack(a)
-		r.offer(a.id.JobID)
+		r.offer(a.id.JobID, a.end)
 	})
 }
 
@@ -103,11 +107,19 @@ func (r *reign) end(a *attempt, op *queue.Op) {
 	}
 	a.ending = true
 	r.reprieve(a)
-	var finished *schedule.Usage
-	if u := op.GetReport().GetUsage(); op.GetReport().GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
-		finished = new(usage(u))
+	report := op.GetReport()
+	if r.logTrim(a, report.GetUsage()) {
+		r.sched.Trimmed(a.id, a.end)
 	}
-	r.sched.Uploaded(a.pilot.region, op.GetReport().GetStored().GetSize())
+	var finished *schedule.Usage
+	if queue.Finished(report.GetOutcome()) {
+		finished = new(usage(report.GetUsage()))
+	}
+	sent := report.GetStored().GetSize()
+	if part := report.GetPart(); part.GetRegion() != a.pilot.region {
+		sent = max(sent, part.GetSize())
+	}
+	r.sched.Uploaded(a.pilot.region, sent)
 	r.sched.End(a.id, finished)
 	r.log(op, func(bool) {
 		if r.attempts[a.id] == a { // the log was busy
@@ -118,7 +130,7 @@ func (r *reign) end(a *attempt, op *queue.Op) {
 }
 
 func usage(u *api.Usage) schedule.Usage {
-	return schedule.Usage{Computed: u.GetWallS() - u.GetStalledS(), Read: u.GetReadBytes(), Missed: u.GetMissedBytes()}
+	return schedule.Usage{Computed: u.GetWallS() - u.GetStalledS(), Read: u.GetReadBytes(), Missed: u.GetMissedBytes(), Next: u.GetNextStep()}
 }
 
 func (r *reign) lose(a *attempt, reason string) {

@@ -27,11 +27,15 @@ func (r *reign) attribute(a *attempt, report *api.Report) *api.Report {
 		return report
 	}
 	j := r.job(a.id.JobID)
-	if j == nil || report.GetUsage().GetSavedS() > j.History.GetSavedS() {
+	if j == nil {
+		return report
+	}
+	piece := j.Piece(a.id.Piece, a.end)
+	if report.GetUsage().GetSavedS() > piece.SavedS {
 		return report
 	}
 	faults := 0
-	for _, run := range slices.Backward(j.Earlier) {
+	for _, run := range slices.Backward(piece.Earlier) {
 		earlier := run.GetAttempt()
 		if earlier.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT {
 			faults++
@@ -53,7 +57,7 @@ func (r *reign) attribute(a *attempt, report *api.Report) *api.Report {
 func (r *reign) judge(a *attempt, ended *api.Attempt) {
 	p := a.pilot
 	switch ended.GetOutcome() {
-	case api.Outcome_OUTCOME_SUCCEEDED:
+	case api.Outcome_OUTCOME_SUCCEEDED, api.Outcome_OUTCOME_PIECE_DONE:
 		p.strikes, p.spoiltFor, p.site.fault = 0, "", ""
 	case api.Outcome_OUTCOME_SYSTEM_FAULT:
 		if a.diskFault || p.spoiltFor != "" && p.spoiltFor != a.task.User {

@@ -125,8 +125,8 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 	c.spared = r.judgeEvictions(c, req.GetEvicting(), remains) // after its size, which decides what can be pinned
 	for _, u := range req.GetUnavailable() {
 		for _, id := range r.sched.Unavailable(u.GetFile()) {
-			r.sched.Withdraw(id)
-			r.log(&queue.Op{Fail: &queue.Fail{Task: id.Task, Job: id.Job, Reason: u.GetReason()}}, func(bool) { r.offer(id) })
+			r.sched.WithdrawJob(id.Task, id.Job)
+			r.log(&queue.Op{Fail: &queue.Fail{Task: id.Task, Job: id.Job, Reason: u.GetReason()}}, func(bool) { r.offer(schedule.JobID{Task: id.Task, Job: id.Job}, allSteps) })
 		}
 	}
 	c.deliver(r.id)

@@ -14,17 +14,19 @@ import (
 
 // An attempt is proposed or live. It is in reign.attempts and in its pilot's list until the log has ended or refused it.
 type attempt struct {
-	id        schedule.AttemptID
-	task      *queue.Task
-	pilot     *pilot
-	cores     uint32
-	bound     float64 // when
-	logged    bool
-	ending    bool // its end is on its way to the log
-	diskFault bool // its pilot has reported that its disk is full or failing
-	displaced bool // it is to save and leave
-	seen      bool // its pilot has listed it
-	listed    bool // in the pilot's newest request
+	id         schedule.AttemptID
+	task       *queue.Task
+	pilot      *pilot
+	cores      uint32
+	end, steps uint32  // the step before which it ends, which may be allSteps, and how many its job has, if that is known
+	trimTo     uint32  // where its pilot is being asked to end it
+	bound      float64 // when
+	logged     bool
+	ending     bool // its end is on its way to the log
+	diskFault  bool // its pilot has reported that its disk is full or failing
+	displaced  bool // it is to save and leave
+	seen       bool // its pilot has listed it
+	listed     bool // in the pilot's newest request
 
 	phase   api.Held_Phase
 	usage   *api.Usage
@@ -33,17 +35,17 @@ type attempt struct {
 }
 
 func attemptID(id *api.AttemptID) schedule.AttemptID {
-	return schedule.AttemptID{JobID: schedule.JobID{Task: id.GetTask(), Job: id.GetJob()}, Attempt: id.GetAttempt()}
+	return schedule.AttemptID{JobID: schedule.JobID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece()}, Attempt: id.GetAttempt()}
 }
 
 func wireID(id schedule.AttemptID) *api.AttemptID {
-	return &api.AttemptID{Task: id.Task, Job: id.Job, Attempt: id.Attempt}
+	return &api.AttemptID{Task: id.Task, Job: id.Job, Piece: id.Piece, Attempt: id.Attempt}
 }
 
 // follow takes the queue's changes.
 func (r *reign) follow(changes []queue.Change) {
 	for _, c := range changes {
-		id := schedule.JobID{Task: c.Task.ID, Job: c.Job}
+		id := schedule.JobID{Task: c.Task.ID, Job: c.Job, Piece: c.First}
 		switch c.Kind {
 		case queue.TaskRunnable:
 			if len(r.attempts) == 0 && !r.sched.Runnable() {
@@ -57,9 +59,11 @@ func (r *reign) follow(changes []queue.Change) {
 			delete(r.tasks, id.Task)
 			r.sched.CloseTask(id.Task)
 		case queue.JobWaiting:
-			r.offer(id)
+			r.offer(id, allSteps)
+		case queue.PieceWaiting:
+			r.offer(id, c.End)
 		case queue.JobWithdrawn:
-			r.sched.Withdraw(id)
+			r.sched.WithdrawJob(id.Task, id.Job)
 		case queue.AttemptBound:
 			r.bound(c.Task, c.Run)
 		case queue.AttemptEnded:
@@ -78,12 +82,15 @@ func (r *reign) bound(t *queue.Task, run *queue.Run) {
 		a.bound = float64(at.GetStartedMs()-r.began.UnixMilli()) / 1000
 		r.inherited[p.region] = append(r.inherited[p.region], id)
 	}
+	if at := run.GetAttempt(); at.GetEndStep() > 0 {
+		a.end, a.steps = min(a.end, at.GetEndStep()), at.GetSteps()
+	}
 	a.logged, a.cores = true, run.GetResources().GetCores()
 	r.touch(a.pilot)
 }
 
 func (r *reign) track(id schedule.AttemptID, t *queue.Task, p *pilot) *attempt {
-	a := &attempt{id: id, task: t, pilot: p, bound: r.now}
+	a := &attempt{id: id, task: t, pilot: p, bound: r.now, end: allSteps}
 	r.attempts[id], p.attempts = a, append(p.attempts, a)
 	return a
 }
@@ -99,7 +106,7 @@ func (r *reign) untrack(a *attempt) {
 func (r *reign) ended(run *queue.Run, blamed []*queue.Run) {
 	outcome := run.GetAttempt().GetOutcome()
 	r.metrics.ended.WithLabelValues(outcome.String()).Inc()
-	if outcome == api.Outcome_OUTCOME_SUCCEEDED {
+	if queue.Finished(outcome) {
 		r.lastProgress = r.now
 	}
 	for _, earlier := range blamed {
@@ -110,18 +117,11 @@ func (r *reign) ended(run *queue.Run, blamed []*queue.Run) {
 	if a := r.attempts[attemptID(run.GetAttempt().GetId())]; a != nil {
 		r.untrack(a)
 		a.pilot.over = append(a.pilot.over, a.id)
-		if outcome == api.Outcome_OUTCOME_SUCCEEDED && run.GetAttempt().GetUsage().GetSavedS() > 0 {
+		if queue.Finished(outcome) && (run.GetAttempt().GetUsage().GetSavedS() > 0 || run.GetAttempt().GetEndStep() > 0) {
 			a.pilot.won = append(a.pilot.won, a.id)
 		}
 		r.judge(a, run.GetAttempt())
 		r.touch(a.pilot)
-	}
-}
-
-// offer gives the scheduler a job as it is now, if it waits.
-func (r *reign) offer(id schedule.JobID) {
-	if j := r.job(id); j != nil && j.Waiting {
-		r.sched.Offer(jobSpec(id.Task, j))
 	}
 }
 
@@ -155,19 +155,6 @@ func (r *reign) job(id schedule.JobID) *queue.Job {
 	return nil
 }
 
-// Waiting implements schedule.Source.
-func (r *reign) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
-	v := r.view(task)
-	for n := from; v != nil && n < to; n++ {
-		if state, err := v.State(n); r.check(err) && state == queue.Queued {
-			if j, err := v.Job(n); r.check(err) && j.Waiting {
-				jobs = append(jobs, jobSpec(task, j))
-			}
-		}
-	}
-	return jobs
-}
-
 // Origin implements schedule.Source.
 func (r *reign) Origin(file uint64) string {
 	f, err := catalog.File(r.db, file)
@@ -192,53 +179,4 @@ func (r *reign) taskSpec(t *queue.Task) schedule.Task {
 		spec.Needs = needs(t.Needs)
 	}
 	return spec
-}
-
-func needs(n *api.Needs) schedule.Needs {
-	res := n.GetResources()
-	return schedule.Needs{Cores: int(res.GetCores()), Memory: res.GetMemoryBytes(), Disk: res.GetDiskBytes(), Time: n.GetTimeS(), Tags: n.GetTags()}
-}
-
-func jobSpec(task uint64, j *queue.Job) schedule.Job {
-	spec := schedule.Job{
-		ID:    schedule.AttemptID{JobID: schedule.JobID{Task: task, Job: j.Number}, Attempt: j.NextAttempt},
-		Needs: needs(j.Needs), Estimate: cmp.Or(j.Needs.GetEstimateS(), j.Needs.GetTimeS()), Saves: j.Saves,
-		Inputs: inputs(j.Files, j.Sizes), Done: j.History.GetSavedS(),
-	}
-	spec.Needs.Disk += j.Room
-	if j.Saves {
-		spec.Needs.Time = 0 // it can carry on elsewhere
-	}
-	for _, run := range j.Earlier {
-		a := run.GetAttempt()
-		if j.Saves && (run.Live() || a.GetUsage().GetSaves() > 0) {
-			spec.Resume = a.GetRegion()
-		}
-		if a.GetOutcome() == api.Outcome_OUTCOME_STOPPED {
-			spec.Displaced++
-		}
-		if queue.CostsTry(a.GetOutcome()) || a.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT {
-			spec.Avoid = append(spec.Avoid, place(a.GetSite(), a.GetHost(), a.GetPilot()))
-		}
-	}
-	return spec
-}
-
-// spec describes a's job j as a runs it.
-func (a *attempt) spec(j *queue.Job) schedule.Job {
-	spec := jobSpec(a.id.Task, j)
-	spec.ID = a.id
-	return spec
-}
-
-func place(site, host, pilot string) schedule.Place {
-	return schedule.Place{Host: site + "/" + host, Pilot: pilot}
-}
-
-func inputs(files []uint64, sizes []int64) []schedule.Input {
-	in := make([]schedule.Input, len(files))
-	for i, f := range files {
-		in[i] = schedule.Input{File: f, Size: sizes[i]}
-	}
-	return in
 }

@@ -117,7 +117,8 @@ func (r *reign) orphan(p *pilot) {
 		r.sched.End(a.id, nil)
 		r.orphans[a.id.JobID] = a
 		if j != nil && j.State == queue.Running {
-			spec := jobSpec(a.id.Task, j)
+			spec := unit(a.id.Task, j.Piece(a.id.Piece, a.end))
+			spec.CutFrom = spec.End // its place is taken as a whole
 			spec.Done = max(spec.Done, a.usage.GetSavedS())
 			r.sched.Offer(spec)
 		}

@@ -140,8 +140,15 @@ func (r *reign) reconcile(p *pilot) {
 	for _, h := range p.request.GetHeld() {
 		if r.isOver(p, h.GetId()) {
 			reply.response.Stop = append(reply.response.Stop, h.GetId())
-		} else if a := r.own(p, h.GetId()); a != nil && a.displaced && h.GetMovable() {
+		}
+		a := r.own(p, h.GetId())
+		if a != nil && a.displaced && h.GetMovable() {
 			reply.response.Displace = append(reply.response.Displace, h.GetId())
+		}
+		if a != nil && a.trimTo != 0 && a.trimTo != h.GetTrimmedTo() {
+			reply.response.Trims = append(reply.response.Trims, &api.Trim{Id: h.GetId(), EndStep: a.trimTo})
+		} else if a != nil && a.trimTo != 0 { // it has been asked the same before
+			r.hearTrim(a, h)
 		}
 	}
 	for _, report := range p.request.GetReports() {
@@ -153,7 +160,7 @@ func (r *reign) reconcile(p *pilot) {
 		}
 	}
 	reply.response.Dismissed = r.tellsToGo(p)
-	if p.open && (reply.response.Dismissed || len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks)+len(reply.response.Displace) > 0) {
+	if p.open && (reply.response.Dismissed || len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks)+len(reply.response.Displace)+len(reply.response.Trims) > 0) {
 		p.open = false
 		p.relay.outbox = append(p.relay.outbox, reply)
 	}
@@ -231,6 +238,7 @@ func (r *reign) takeRequest(p *pilot) {
 		}
 		a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
 		r.sched.Observe(a.id, usage(a.usage))
+		r.hearTrim(a, h)
 		if h.GetMovable() && !a.displaced {
 			r.sched.SetMovable(a.id, a.usage.GetStalledS(), a.usage.GetSaveBytes())
 		}
@@ -253,6 +261,7 @@ func (r *reign) enrol(p *pilot) {
 	}
 	if takesWork {
 		m := machine(req.GetMachine(), p.region)
+		m.Site = p.site.name
 		m.Place, m.User = place(p.site.name, req.GetMachine().GetHost(), p.name), req.GetUser()
 		if req.TimeLeftS != nil {
 			m.Deadline = p.heard + req.GetTimeLeftS()
@@ -268,7 +277,7 @@ func (r *reign) enrol(p *pilot) {
 		}
 		r.reprieve(a)
 		if j := r.job(a.id.JobID); j != nil {
-			r.sched.Adopt(p.id, r.taskSpec(a.task), a.spec(j), r.now-a.bound)
+			r.sched.Adopt(p.id, r.taskSpec(a.task), a.unit(j), r.now-a.bound)
 		}
 	}
 }
@@ -276,7 +285,7 @@ func (r *reign) enrol(p *pilot) {
 func machine(m *api.Machine, region string) schedule.Machine {
 	return schedule.Machine{
 		Region: region, Cores: int(m.GetTotal().GetCores()), Memory: m.GetTotal().GetMemoryBytes(), Disk: m.GetTotal().GetDiskBytes(),
-		Tags: m.GetTags(), Reclaimable: m.GetReclaimable(), OneUser: m.GetOneUser(),
+		Tags: m.GetTags(), Reclaimable: m.GetReclaimable(), OneUser: m.GetOneUser(), Pieces: m.GetPieces(),
 	}
 }
 

@@ -57,6 +57,6 @@ func (r *reign) sizesKnown(region string) bool {
 // pin keeps the inputs of a, whose job is j, until the log has ended it.
 func (r *reign) pin(a *attempt, j *queue.Job) {
 	if j != nil {
-		r.sched.Pin(a.pilot.region, r.taskSpec(a.task), a.spec(j))
+		r.sched.Pin(a.pilot.region, r.taskSpec(a.task), a.unit(j))
 	}
 }

@@ -60,6 +60,7 @@ type reign struct {
 	lastSweep, nextSweep, nextLent float64
 	graceUntil                     float64 // no lease runs out before this
 	storesFull, keepUntold         bool
+	pieces                         bool    // every member knows them
 	lastProgress                   float64 // when a job last committed or computed, or none was due to
 }
 
@@ -87,7 +88,7 @@ func (r *reign) lease() float64 { return r.settings.GetLeaseS() }
 
 func (r *reign) scheduleConfig() schedule.Config {
 	cfg := schedule.Config{
-		Policy: r.settings.GetPolicy(), Lease: r.lease(), HalfLife: r.settings.GetHalfLifeS(),
+		Policy: r.settings.GetPolicy(), Pieces: r.pieces, Lease: r.lease(), HalfLife: r.settings.GetHalfLifeS(),
 		MaxRunning: int(r.settings.GetMaxRunningPerUser()), GroupWeights: map[string]float64{},
 		Links: map[string]float64{}, Egress: map[string]float64{},
 	}
@@ -192,6 +193,7 @@ func (r *reign) turn(inbox []func()) {
 		for _, b := range bound {
 			r.propose(b)
 		}
+		r.askForTrims()
 		r.flush() // the log writes while the links are planned
 		if !r.snapshotsArriving() {
 			orders, morePlans := r.sched.Plan()
@@ -237,6 +239,10 @@ func (r *reign) sweep() {
 	stores, full := 0, 0
 	nodes := r.Nodes()
 	r.keepUntold = queue.Known(nodes, queue.KeepUntold)
+	if known := queue.Known(nodes, queue.Pieces); known && !r.pieces {
+		r.pieces = true
+		r.redirect(r.dir)
+	}
 	for _, n := range nodes {
 		if n.GetNode().GetRole() == api.Role_ROLE_STORE {
 			stores++

@@ -11,6 +11,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/binding"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/schedule"
 )
@@ -107,16 +108,23 @@ func (s *Service) Push(ctx context.Context, req *api.PushRequest) (*api.PushResp
 	})
 }
 
+// maxPartField bounds the name of a part's region, and its hash.
+const maxPartField = 256
+
 // vet makes a report fit for the log: small, and naming an object only if two stores vouch for it.
 func (s *Service) vet(report *api.Report) {
 	if runes := []rune(report.GetReason()); len(runes) > maxReason {
 		report.Reason = string(runes[:maxReason])
 	}
+	if part := report.GetPart(); len(part.GetHash()) > maxPartField || len(part.GetRegion()) > maxPartField {
+		report.Part = nil
+	}
+	report.LostParts = report.GetLostParts()[:min(len(report.GetLostParts()), 2*api.MaxPieces)]
 	var stored *api.Stored
 	if claimed := report.GetStored(); claimed != nil {
 		if err := s.cfg.Node.Keys.CheckStored(claimed, api.AttemptObject(report.GetId())); err == nil {
 			stored = &api.Stored{Object: claimed.GetObject(), ManifestHash: claimed.GetManifestHash(), Size: claimed.GetSize()}
-		} else if report.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
+		} else if queue.Finished(report.GetOutcome()) {
 			report.Outcome, report.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, "its output is not proven to be stored: "+err.Error()
 		}
 	}

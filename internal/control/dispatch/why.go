@@ -15,16 +15,18 @@ import (
 func (s *Service) WhyWaiting(ctx context.Context, task uint64, job uint32) []string {
 	lines, err := ask(ctx, s, func(r *reign) []string {
 		j := r.job(schedule.JobID{Task: task, Job: job})
-		switch {
-		case j == nil:
+		if j == nil {
 			return nil
-		case j.Waiting:
-			return r.whyWaiting(task, j)
 		}
 		var lines []string
 		for _, run := range j.Earlier {
-			if a := r.attempts[attemptID(run.GetAttempt().GetId())]; a != nil {
-				lines = append(lines, r.whyRunning(a))
+			if a := r.attempts[attemptID(run.GetAttempt().GetId())]; a != nil && len(lines) < piecesExplained {
+				lines = append(lines, about(j.Running(run.GetAttempt().GetId()))+r.whyRunning(a))
+			}
+		}
+		if waiting := j.WaitingPieces(0, allSteps); len(waiting) > 0 {
+			for _, line := range r.whyWaiting(task, waiting[0]) {
+				lines = append(lines, about(waiting[0])+line)
 			}
 		}
 		return lines
@@ -33,6 +35,17 @@ func (s *Service) WhyWaiting(ctx context.Context, task uint64, job uint32) []str
 		return []string{"the matchmakers are choosing a new leader; ask again in a moment"}
 	}
 	return lines
+}
+
+// piecesExplained is how many of a job's running pieces get a line each.
+const piecesExplained = 8
+
+// about starts a line that concerns only a piece of a job.
+func about(p *queue.Piece) string {
+	if p.Whole() {
+		return ""
+	}
+	return api.NameSteps(p.First, p.End) + ": "
 }
 
 func (r *reign) whyRunning(a *attempt) string {
@@ -51,8 +64,8 @@ func (r *reign) whyRunning(a *attempt) string {
 	return fmt.Sprintf("it has been computing on %s for %s", where, human(r.now-a.bound))
 }
 
-func (r *reign) whyWaiting(task uint64, j *queue.Job) (lines []string) {
-	spec := jobSpec(task, j)
+func (r *reign) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
+	spec := unit(task, p)
 	w, n := r.sched.Explain(spec), spec.Needs
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
 	if r.storesFull {

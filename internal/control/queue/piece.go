@@ -68,7 +68,7 @@ func (j *Job) Running(id *api.AttemptID) *Piece {
 	return j.Piece(id.GetPiece(), end)
 }
 
-// WaitingPieces returns what waits of the steps from first up to end, and the merge if it waits and end is past them all.
+// WaitingPieces returns what waits of the steps from first up to end, in which the merge counts as the step after the last.
 func (j *Job) WaitingPieces(first, end uint32) (pieces []*Piece) {
 	h := j.History
 	if len(h.GetPieces()) == 0 && j.Waiting {
@@ -76,7 +76,7 @@ func (j *Job) WaitingPieces(first, end uint32) (pieces []*Piece) {
 	}
 	for i := max(h.pieceAt(first), 0); i < len(h.GetPieces()) && (j.Waiting || j.State == Running); i++ {
 		from := max(first, h.Pieces[i].GetFirst())
-		if (from < end || i == h.merge() && from == end) && h.waits(i) {
+		if (from < end || from == first && i == h.merge()) && h.waits(i) {
 			pieces = append(pieces, j.Piece(from, end))
 		}
 	}

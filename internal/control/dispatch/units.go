@@ -1,0 +1,129 @@
+package dispatch
+
+import (
+	"cmp"
+	"math"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/schedule"
+)
+
+// The scheduler's unit is a piece of a job, which may be all of it. This file describes the queue's pieces in its terms.
+
+// allSteps is past the last step of any job.
+const allSteps = math.MaxUint32
+
+// Waiting implements schedule.Source.
+func (r *reign) Waiting(task uint64, from, to uint32) (units []schedule.Job) {
+	v := r.view(task)
+	for n := from; v != nil && n < to; n++ {
+		if may, err := v.MayWait(n); r.check(err) && may {
+			if j, err := v.Job(n); r.check(err) {
+				for _, p := range j.WaitingPieces(0, allSteps) {
+					units = append(units, unit(task, p))
+				}
+			}
+		}
+	}
+	return units
+}
+
+// offer gives the scheduler what now waits of a job's steps from id.Piece up to end.
+func (r *reign) offer(id schedule.JobID, end uint32) {
+	if j := r.job(id); j != nil {
+		for _, p := range j.WaitingPieces(id.Piece, end) {
+			r.sched.Offer(unit(id.Task, p))
+		}
+	}
+}
+
+func unit(task uint64, p *queue.Piece) schedule.Job {
+	j := p.Job
+	u := schedule.Job{
+		ID:    schedule.AttemptID{JobID: schedule.JobID{Task: task, Job: j.Number, Piece: p.First}, Attempt: p.NextAttempt},
+		Needs: needs(p.Needs), Estimate: cmp.Or(p.Needs.GetEstimateS(), p.Needs.GetTimeS()), Saves: j.Saves,
+		Inputs: inputs(j.Files[p.From:p.To], j.Sizes[p.From:p.To]), Done: p.SavedS, Interrupted: len(p.Earlier),
+		End: p.End, Steps: uint32(j.Steps.Count()), Share: 1, Room: p.Room,
+	}
+	u.Next, u.CutFrom = p.Progress()
+	u.Needs.Disk += p.Room
+	if j.Saves {
+		u.Needs.Time = 0 // it can carry on elsewhere
+	}
+	for i := range u.Inputs {
+		first, end := j.Steps.Reading(p.From + i)
+		u.Inputs[i].First, u.Inputs[i].End = uint32(first), uint32(end)
+	}
+	if !p.Whole() {
+		u.Share = share(p)
+	}
+	for _, run := range p.Earlier {
+		a := run.GetAttempt()
+		if j.Saves && (run.Live() || a.GetUsage().GetSaves() > 0) {
+			u.Resume = a.GetRegion()
+		}
+		if a.GetOutcome() == api.Outcome_OUTCOME_STOPPED {
+			u.Displaced++
+		}
+		if queue.CostsTry(a.GetOutcome()) || a.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT {
+			u.Avoid = append(u.Avoid, place(a.GetSite(), a.GetHost(), a.GetPilot()))
+		}
+	}
+	if p.Merges() {
+		u.Resume = nearParts(j)
+	}
+	return u
+}
+
+// share is a piece's part of its job's work, by the bytes that its steps read, or else by their number.
+func share(p *queue.Piece) float64 {
+	j := p.Job
+	var own, all float64
+	for i, size := range j.Sizes {
+		first, end := j.Steps.Reading(i)
+		own += float64(size) * float64(max(min(end, int(p.End))-max(first, int(p.First)), 0)) / float64(end-first)
+		all += float64(size)
+	}
+	if all == 0 {
+		return float64(p.End-p.First) / float64(j.Steps.Count())
+	}
+	return own / all
+}
+
+// nearParts returns the region that keeps most of the bytes of a job's parts.
+func nearParts(j *queue.Job) (best string) {
+	kept := map[string]int64{}
+	for _, part := range j.Parts() {
+		if region := part.GetRegion(); region != "" {
+			if kept[region] += part.GetSize() + 1; kept[region] > kept[best] {
+				best = region
+			}
+		}
+	}
+	return best
+}
+
+// unit describes what a runs of its job j.
+func (a *attempt) unit(j *queue.Job) schedule.Job {
+	u := unit(a.id.Task, j.Piece(a.id.Piece, a.end))
+	u.ID = a.id
+	return u
+}
+
+func needs(n *api.Needs) schedule.Needs {
+	res := n.GetResources()
+	return schedule.Needs{Cores: int(res.GetCores()), Memory: res.GetMemoryBytes(), Disk: res.GetDiskBytes(), Time: n.GetTimeS(), Tags: n.GetTags()}
+}
+
+func place(site, host, pilot string) schedule.Place {
+	return schedule.Place{Host: site + "/" + host, Pilot: pilot}
+}
+
+func inputs(files []uint64, sizes []int64) []schedule.Input {
+	in := make([]schedule.Input, len(files))
+	for i, f := range files {
+		in[i] = schedule.Input{File: f, Size: sizes[i]}
+	}
+	return in
+}
