@@ -21,25 +21,56 @@ func (a *Attempt) Piece() string {
 	return NameSteps(a.GetId().GetPiece(), a.GetEndStep())
 }
 
-// AttemptCount is how many attempts a job has had. Its pieces run side by side, so it is the most that any of its steps has had.
-func (j *Job) AttemptCount() int {
-	type task struct{ whole, most int }
-	of, byTask, total := map[[2]uint64]int{}, map[uint64]*task{}, 0
+// AttemptCount is how many attempts a job has had, over all retries. Pieces run side by side,
+// so of those only the one that needed most counts.
+func (j *Job) AttemptCount() (count int) {
+	type piece struct {
+		task  uint64
+		first uint32
+	}
+	had, most := map[piece]int{}, map[uint64]int{}
 	for _, a := range j.GetAttempts() {
-		id := a.GetId()
-		if byTask[id.GetTask()] == nil {
-			byTask[id.GetTask()] = &task{}
+		p := piece{a.GetId().GetTask(), a.GetId().GetPiece()}
+		if a.GetEndStep() > 0 {
+			had[p]++
+			if had[p] <= most[p.task] {
+				continue
+			}
+			most[p.task]++
 		}
-		t, piece := byTask[id.GetTask()], [2]uint64{id.GetTask(), uint64(id.GetPiece())}
-		if a.GetEndStep() == 0 {
-			t.whole++
-		} else {
-			of[piece]++
-			t.most = max(t.most, of[piece])
+		count++
+	}
+	return count
+}
+
+// PieceProgress says how far a job that is in pieces has got, or is empty if it is whole or has ended.
+func (j *Job) PieceProgress() string {
+	attempts := j.GetAttempts()
+	if len(attempts) == 0 || j.GetState() != "queued" && j.GetState() != "running" && j.GetState() != "held" {
+		return ""
+	}
+	last := attempts[len(attempts)-1]
+	if last.GetEndStep() == 0 {
+		return ""
+	}
+	newest := map[uint32]*Attempt{}
+	for _, a := range attempts {
+		if a.GetId().GetTask() == last.GetId().GetTask() {
+			newest[a.GetId().GetPiece()] = a
 		}
 	}
-	for _, t := range byTask {
-		total += t.whole + t.most
+	var done, running uint32
+	for first, a := range newest {
+		switch a.GetOutcome() {
+		case Outcome_OUTCOME_PIECE_DONE:
+			done += a.GetEndStep() - first
+		case Outcome_OUTCOME_UNSPECIFIED:
+			running += a.GetEndStep() - first
+		default:
+		}
 	}
-	return total
+	if done == last.GetSteps() {
+		return fmt.Sprintf("all its %d steps are done, and their outputs are to be merged", done)
+	}
+	return fmt.Sprintf("of its %d steps, %d are in finished pieces, %d in running ones, and %d wait", last.GetSteps(), done, running, last.GetSteps()-done-running)
 }

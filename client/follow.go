@@ -21,6 +21,7 @@ var errNotLive = errors.New("its pilot does not answer")
 
 // Follow copies what a job prints while it runs, until it has ended or is held, and returns it.
 // Each attempt is copied from its start; started, if not nil, is first called with its number.
+// Of a job in pieces it copies the first piece as that runs, and the others in step order once they are merged.
 // Of a job that has already ended, Follow copies the logs that [Job.Logged] picks.
 func (c *Client) Follow(ctx context.Context, task uint64, number uint32, stdout, stderr io.Writer, started func(attempt int)) (Job, error) {
 	var f *follower // of the attempt that was begun last
@@ -33,6 +34,9 @@ func (c *Client) Follow(ctx context.Context, task uint64, number uint32, stdout,
 		job, err := c.Job(ctx, task, number)
 		if err != nil {
 			return job, err
+		}
+		if f.awaitsMerge(job) && job.Result() != nil {
+			f.id, f.finished = job.Result().GetId(), false // whose logs begin with the first piece's
 		}
 		if a := f.find(job); f.live() && (a == nil || OutcomeWord(a) != Running) {
 			if err := f.finish(ctx, c, job); err != nil {
@@ -47,7 +51,7 @@ func (c *Client) Follow(ctx context.Context, task uint64, number uint32, stdout,
 			return job, err
 		}
 		for _, a := range job.GetAttempts() {
-			if !f.live() && OutcomeWord(a) == Running {
+			if !f.live() && OutcomeWord(a) == Running && a.GetId().GetPiece() == 0 {
 				begin(job, a)
 			}
 		}
@@ -79,6 +83,10 @@ func newFollower(a *api.Attempt, stdout, stderr io.Writer) *follower {
 }
 
 func (f *follower) live() bool { return f != nil && !f.finished }
+
+func (f *follower) awaitsMerge(job Job) bool {
+	return f.find(job).GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE && f.id.GetTask() == job.Result().GetId().GetTask()
+}
 
 // find goes by id, since a job with many attempts forgets old ones and the rest move up.
 func (f *follower) find(job Job) *api.Attempt {

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -29,12 +30,29 @@ func (j Job) Logged(number int) (*api.Attempt, error) {
 	case j.Result() != nil:
 		return j.Result(), nil
 	}
+	var last *api.Attempt // pieces end in any order
 	for _, attempt := range slices.Backward(attempts) {
-		if attempt.GetStored() != nil || OutcomeWord(attempt) == Running {
+		if OutcomeWord(attempt) == Running {
 			return attempt, nil
 		}
+		if attempt.GetStored() != nil && (last == nil || attempt.Piece() != "" && attempt.GetEndedMs() > last.GetEndedMs()) {
+			last = attempt
+		}
+	}
+	if last != nil {
+		return last, nil
+	}
+	if attempts[len(attempts)-1].GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE {
+		return nil, fmt.Errorf("job %d %w: a finished piece's logs join the job's when it is merged", j.GetJob(), ErrNothingStored)
 	}
 	return nil, fmt.Errorf("job %d %w: the attempt was %s", j.GetJob(), ErrNothingStored, OutcomeWord(attempts[len(attempts)-1]))
+}
+
+// RunningPieces returns the live attempts of a job that is in pieces, in step order.
+func (j Job) RunningPieces() []*api.Attempt {
+	pieces := slices.DeleteFunc(slices.Clone(j.GetAttempts()), func(a *api.Attempt) bool { return a.Piece() == "" || OutcomeWord(a) != Running })
+	slices.SortFunc(pieces, func(a, b *api.Attempt) int { return cmp.Compare(a.GetId().GetPiece(), b.GetId().GetPiece()) })
+	return pieces
 }
 
 // Logs returns an attempt's logs: from the stores or, so far, from its pilot if it is running.
@@ -60,8 +78,12 @@ func (c *Client) liveLogs(ctx context.Context, job Job, attempt *api.Attempt) (L
 			if job, err = c.Job(ctx, attempt.GetId().GetTask(), job.GetJob()); err != nil {
 				return Logs{}, err
 			}
-			if last := job.GetAttempts()[len(job.GetAttempts())-1]; OutcomeWord(last) != Running {
-				return c.Logs(ctx, job, last)
+			now := cmp.Or(job.Result(), f.find(job))
+			if now.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE {
+				break
+			}
+			if now != nil && OutcomeWord(now) != Running {
+				return c.Logs(ctx, job, now)
 			}
 			return Logs{}, fmt.Errorf("job %d is running, but %w", job.GetJob(), errNotLive)
 		}

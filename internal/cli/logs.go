@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"example.org/tess/api"
 	"example.org/tess/client"
 )
 
@@ -16,6 +17,7 @@ func newLogsCommand() *cobra.Command {
 		Use:   "logs TASK|JOB",
 		Short: "Print what the program wrote to stdout and stderr",
 		Long: `Print a job's stdout and then its stderr: of the attempt that committed, or else of the last one that is running or kept any.
+Of a job that runs in pieces, print what each running piece has written; --follow prints the first piece as it runs, and the rest in order when the job commits.
 For a task, print those that its jobs have stored, each under a heading. The grid keeps 10MB of each stream by default.`,
 	}
 	attempt := cmd.Flags().Uint16("attempt", 0, "print attempt `N`, counted from 1 as in tess show")
@@ -84,6 +86,9 @@ func jobLogs(cmd *cobra.Command, c *client.Client, t target, number int, to logP
 	if err != nil {
 		return err
 	}
+	if pieces := job.RunningPieces(); number == 0 && len(pieces) > 0 {
+		return pieceLogs(cmd, c, t, job, pieces, to)
+	}
 	attempt, err := job.Logged(number)
 	if err != nil {
 		return err
@@ -96,6 +101,21 @@ func jobLogs(cmd *cobra.Command, c *client.Client, t target, number int, to logP
 		defer note(cmd, "Job %s is still running; --follow prints the rest as it comes.", t)
 	}
 	return to.print(logs)
+}
+
+func pieceLogs(cmd *cobra.Command, c *client.Client, t target, job client.Job, pieces []*api.Attempt, to logPrinter) error {
+	for _, piece := range pieces {
+		logs, err := c.Logs(cmd.Context(), job, piece)
+		if err != nil {
+			return err
+		}
+		note(cmd, "Job %s, %s, on %s:", t, piece.Piece(), printable(piece.GetHost()))
+		if err := to.print(client.Logs{Stdout: endLine(logs.Stdout), Stderr: endLine(logs.Stderr)}); err != nil {
+			return err
+		}
+	}
+	note(cmd, "Job %s runs in pieces: %s. It commits all their logs, in step order.", t, job.PieceProgress())
+	return nil
 }
 
 func followLogs(cmd *cobra.Command, c *client.Client, t target, to logPrinter) error {

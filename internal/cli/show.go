@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -145,6 +146,7 @@ func describeJob(out *table, t target, job client.Job) {
 	out.row("Job", t)
 	out.row("State", job.GetState())
 	out.pair("Reason", job.GetReason())
+	out.pair("Pieces", job.PieceProgress())
 	out.pair("Dataset", job.GetDataset())
 	out.pair("Labels", pairs(job.GetLabels()))
 	out.pair("Arguments", client.CommandLine(job.GetArgs()))
@@ -158,14 +160,14 @@ func describeAttempts(out *table, task uint64, jobs []client.Job) {
 		return
 	}
 	out.row()
-	out.row("JOB", "ATTEMPT", "OUTCOME", "EXIT", "HOST", "SITE", "REGION", "STARTED", "WALL", "CPU", "STALLED", "MEMORY", "READ", "REASON")
+	out.row("JOB", "ATTEMPT", "RUNS", "OUTCOME", "EXIT", "HOST", "SITE", "REGION", "STARTED", "WALL", "CPU", "STALLED", "MEMORY", "READ", "REASON")
 	for _, job := range jobs {
 		for i, a := range job.GetAttempts() {
 			outcome, exit, used := client.OutcomeWord(a), "-", a.GetUsage()
 			if a.GetStored() != nil || a.GetExitCode() != 0 {
 				exit = fmt.Sprint(a.GetExitCode())
 			}
-			out.row(target{task, job.GetJob(), true}, i+1, outcome, exit, a.GetHost(), a.GetSite(), a.GetRegion(),
+			out.row(target{task, job.GetJob(), true}, i+1, cmp.Or(a.Piece(), "all"), outcome, exit, a.GetHost(), a.GetSite(), a.GetRegion(),
 				humanTime(a.GetStartedMs()), humanSeconds(used.GetWallS()), humanSeconds(used.GetCpuS()),
 				humanSeconds(used.GetStalledS()), humanBytes(used.GetPeakMemoryBytes()), humanBytes(used.GetReadBytes()), a.GetReason())
 		}

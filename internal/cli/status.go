@@ -113,7 +113,7 @@ func newJobsCommand() *cobra.Command {
 				return errors.Join(err, w.Flush())
 			}
 			line := jobLine{
-				job.GetJob(), job.GetState(), len(job.GetAttempts()), telling(job).GetRegion(),
+				job.GetJob(), job.GetState(), job.AttemptCount(), telling(job).GetRegion(),
 				append([]string{}, job.GetInputs()...), job.GetReason(), job.GetDataset(), job.GetLabels(),
 			}
 			if !*asJSON {

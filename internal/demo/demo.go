@@ -188,7 +188,7 @@ func (d *Demo) report(ctx context.Context, task uint64) error {
 		if err != nil {
 			return err
 		}
-		if jobs++; len(job.GetAttempts()) > 1 {
+		if jobs++; job.AttemptCount() > 1 {
 			interrupted++
 		}
 	}

@@ -67,18 +67,29 @@ func (d *Desk) whyJob(ctx context.Context, chain queue.Chain, number uint32, lin
 	default:
 		lines.say("job %s is running", name)
 	}
+	listed := &api.Job{State: job.State}
+	for _, run := range job.Earlier {
+		listed.Attempts = append(listed.Attempts, run.GetAttempt())
+	}
+	if progress := listed.PieceProgress(); progress != "" {
+		lines.say("it runs in pieces: %s", progress)
+	}
 	if job.Waiting || job.State == queue.Running {
 		*lines = append(*lines, d.Live.WhyWaiting(ctx, job.Task.ID, number)...)
 	}
 	for _, run := range job.Earlier {
 		a := run.GetAttempt()
 		where := fmt.Sprintf("attempt %d on %s at %s", a.GetId().GetAttempt(), a.GetHost(), a.GetSite())
+		if a.Piece() != "" {
+			where = a.Piece() + ", " + where
+		}
 		switch {
+		case run.Live() && a.Piece() != "": // told above
 		case run.Live():
 			lines.say("%s began %s ago", where, since(time.UnixMilli(a.GetStartedMs())))
 		case queue.CostsTry(a.GetOutcome()):
 			lines.say("%s: %s", where, queue.Describe(a))
-		case a.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED:
+		case !queue.Finished(a.GetOutcome()):
 			lines.say("%s cost no try: %s", where, queue.Describe(a))
 		}
 	}
