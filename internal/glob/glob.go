@@ -1,0 +1,39 @@
+// Package glob holds the one meaning of the patterns that name outputs: those of a shell, with ** for any depth.
+package glob
+
+import (
+	"errors"
+	"io/fs"
+	"strings"
+
+	"github.com/bmatcuk/doublestar/v4"
+)
+
+// Check refuses a pattern that is malformed, or would match less than it seems to.
+func Check(pattern string) error {
+	if !doublestar.ValidatePattern(pattern) {
+		return errors.New("it is not a valid pattern")
+	}
+	for element := range strings.SplitSeq(pattern, "/") {
+		if element != "**" && strings.Contains(element, "**") {
+			return errors.New("** stands for any number of folders, so it needs slashes around it, as in plots/**/*.png")
+		}
+	}
+	return nil
+}
+
+// Match reports whether a name fits a pattern that has passed Check.
+func Match(pattern, name string) bool { return doublestar.MatchUnvalidated(pattern, name) }
+
+// Find returns the names that fit a pattern. As in a shell, ** does not lead through symbolic links.
+func Find(files fs.FS, pattern string) ([]string, error) {
+	if strings.Contains(pattern, "**") {
+		return doublestar.Glob(files, pattern, doublestar.WithNoFollow(), doublestar.WithFailOnIOErrors())
+	}
+	return doublestar.Glob(files, pattern)
+}
+
+// Escape returns the pattern that only text fits.
+func Escape(text string) string {
+	return strings.NewReplacer(`\`, `\\`, "*", `\*`, "?", `\?`, "[", `\[`, "]", `\]`, "{", `\{`, "}", `\}`).Replace(text)
+}
