@@ -721,6 +721,7 @@ type Program struct {
 	Result         string                 `protobuf:"bytes,14,opt,name=result,proto3" json:"result,omitempty"`                                          // of a job in a merge's tree: fills {output}, and no sent file may pass for it
 	Entries        string                 `protobuf:"bytes,20,opt,name=entries,proto3" json:"entries,omitempty"`                                        // a tree in each input: a run of the program covers some of its entries, {first} up to {last}
 	EntriesPerStep uint64                 `protobuf:"varint,21,opt,name=entries_per_step,json=entriesPerStep,proto3" json:"entries_per_step,omitempty"` // 0 has the pilot size each run to about save_every_s
+	DiscardFiles   bool                   `protobuf:"varint,30,opt,name=discard_files,json=discardFiles,proto3" json:"discard_files,omitempty"`         // without outputs, keep none of the files that the program makes
 	StayUp         bool                   `protobuf:"varint,22,opt,name=stay_up,json=stayUp,proto3" json:"stay_up,omitempty"`                           // the program is started once, and asks for one step after another
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -852,6 +853,13 @@ func (x *Program) GetEntriesPerStep() uint64 {
 		return x.EntriesPerStep
 	}
 	return 0
+}
+
+func (x *Program) GetDiscardFiles() bool {
+	if x != nil {
+		return x.DiscardFiles
+	}
+	return false
 }
 
 func (x *Program) GetStayUp() bool {
@@ -1065,7 +1073,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\x06object\x18\x01 \x01(\tR\x06object\x12#\n" +
 	"\rmanifest_hash\x18\x02 \x01(\fR\fmanifestHash\x12\x12\n" +
 	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x1a\n" +
-	"\breceipts\x18\x04 \x03(\tR\breceipts\"\xfe\x03\n" +
+	"\breceipts\x18\x04 \x03(\tR\breceipts\"\xa3\x04\n" +
 	"\aProgram\x12\x18\n" +
 	"\acommand\x18\x01 \x03(\tR\acommand\x12+\n" +
 	"\x03env\x18\x02 \x03(\v2\x19.tess.v1.Program.EnvEntryR\x03env\x12\x18\n" +
@@ -1086,7 +1094,8 @@ const file_api_common_proto_rawDesc = "" +
 	"saveSignal\x12\x16\n" +
 	"\x06result\x18\x0e \x01(\tR\x06result\x12\x18\n" +
 	"\aentries\x18\x14 \x01(\tR\aentries\x12(\n" +
-	"\x10entries_per_step\x18\x15 \x01(\x04R\x0eentriesPerStep\x12\x17\n" +
+	"\x10entries_per_step\x18\x15 \x01(\x04R\x0eentriesPerStep\x12#\n" +
+	"\rdiscard_files\x18\x1e \x01(\bR\fdiscardFiles\x12\x17\n" +
 	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -29,8 +29,7 @@ type Steps struct {
 
 // StepsOf divides a job that has its own args, and inputs of the given sizes.
 func StepsOf(program *Program, args []string, sizes []int64) Steps {
-	perInput := func(word string) bool { return strings.Contains(word, "{input}") }
-	s := Steps{PerInput: slices.ContainsFunc(program.GetCommand(), perInput) || slices.ContainsFunc(args, perInput), inputs: len(sizes)}
+	s := Steps{PerInput: PerInput(program.GetCommand()) || PerInput(args), inputs: len(sizes)}
 	if !s.PerInput {
 		s.starts = []int{0, program.slicesOf(0)}
 		return s
@@ -40,6 +39,11 @@ func StepsOf(program *Program, args []string, sizes []int64) Steps {
 		s.starts[i+1] = s.starts[i] + program.slicesOf(size)
 	}
 	return s
+}
+
+// PerInput reports whether words have {input}. ${input} is a shell's variable.
+func PerInput(words []string) bool {
+	return slices.ContainsFunc(words, func(w string) bool { return strings.Count(w, "{input}") > strings.Count(w, "${input}") })
 }
 
 // slicesOf is how many steps share an input of that size.

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/dial"
 )
 
@@ -172,15 +173,7 @@ func Summary(s *api.TaskStatus) string {
 }
 
 // CommandLine writes a command as it would be typed, with its placeholders bare.
-func CommandLine(words []string) string {
-	typed := make([]string, len(words))
-	for i, word := range words {
-		if typed[i] = word; word == "" || strings.ContainsAny(word, " \t\n'\"\\$`;&|<>()*?[#~!") {
-			typed[i] = "'" + strings.ReplaceAll(word, "'", `'\''`) + "'"
-		}
-	}
-	return strings.Join(typed, " ")
-}
+func CommandLine(words []string) string { return cmdline.Join(words) }
 
 // Job is a job's record, with the means to read what its attempts stored.
 type Job struct {

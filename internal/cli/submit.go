@@ -158,7 +158,11 @@ func showPlan(cmd *cobra.Command, c *client.Client, s client.Submission, asJSON 
 		out.row("Largest job", counted(plan.GetMostFiles(), "file")+", "+humanBytes(plan.GetMostBytes()))
 		out.row("Warm", describeWarmth(plan.GetWarmBytes(), plan.GetBytes()))
 	}
-	out.row("Job 0 runs", client.CommandLine(job.FirstCommand(plan.GetFirst())))
+	command, err := job.FirstCommand(plan.GetFirst())
+	if err != nil {
+		return usageError{err}
+	}
+	out.row("Job 0 runs", client.CommandLine(command))
 	out.row("Job 0 needs", describeNeeds(plan.GetFirst().GetNeeds()))
 	out.pair("A reclaim", plan.GetReclaim())
 	for _, warning := range plan.GetWarnings() {

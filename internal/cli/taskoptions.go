@@ -8,11 +8,11 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/kballard/go-shellquote"
 	"github.com/spf13/pflag"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/units"
 )
@@ -33,32 +33,33 @@ type needOptions struct {
 type taskOptions struct {
 	needOptions `yaml:",inline"`
 
-	Name        string         `yaml:"name"`
-	Key         string         `yaml:"key"`
-	Command     words          `yaml:"command"`
-	Dataset     list           `yaml:"dataset"`
-	FilesPerJob uint32         `yaml:"files-per-job"`
-	SizePerJob  units.Size     `yaml:"size-per-job"`
-	Count       uint32         `yaml:"count"`
-	Jobs        []jobOptions   `yaml:"jobs"`
-	Each        settings       `yaml:"each"`
-	MaxJobs     uint32         `yaml:"max-jobs"`
-	Send        list           `yaml:"send"`
-	Image       string         `yaml:"image"`
-	Output      list           `yaml:"output"`
-	Env         settings       `yaml:"env"`
-	Stream      bool           `yaml:"stream"`
-	Slices      uint32         `yaml:"slices"`
-	Entries     string         `yaml:"entries"`
-	PerStep     uint64         `yaml:"entries-per-step"`
-	StayUp      bool           `yaml:"stay-up"`
-	Merge       words          `yaml:"merge"`
-	KeepSteps   bool           `yaml:"keep-steps"`
-	Checkpoint  string         `yaml:"checkpoint"`
-	SaveEvery   units.Duration `yaml:"save-every"`
-	SaveSignal  string         `yaml:"save-signal"`
-	NoHold      bool           `yaml:"no-hold"`
-	Private     bool           `yaml:"private"`
+	Name         string         `yaml:"name"`
+	Key          string         `yaml:"key"`
+	Command      words          `yaml:"command"`
+	Dataset      list           `yaml:"dataset"`
+	FilesPerJob  uint32         `yaml:"files-per-job"`
+	SizePerJob   units.Size     `yaml:"size-per-job"`
+	Count        uint32         `yaml:"count"`
+	Jobs         []jobOptions   `yaml:"jobs"`
+	Each         settings       `yaml:"each"`
+	MaxJobs      uint32         `yaml:"max-jobs"`
+	Send         list           `yaml:"send"`
+	Image        string         `yaml:"image"`
+	Output       list           `yaml:"output"`
+	DiscardFiles bool           `yaml:"discard-files"`
+	Env          settings       `yaml:"env"`
+	Stream       bool           `yaml:"stream"`
+	Slices       uint32         `yaml:"slices"`
+	Entries      string         `yaml:"entries"`
+	PerStep      uint64         `yaml:"entries-per-step"`
+	StayUp       bool           `yaml:"stay-up"`
+	Merge        words          `yaml:"merge"`
+	KeepSteps    bool           `yaml:"keep-steps"`
+	Checkpoint   string         `yaml:"checkpoint"`
+	SaveEvery    units.Duration `yaml:"save-every"`
+	SaveSignal   string         `yaml:"save-signal"`
+	NoHold       bool           `yaml:"no-hold"`
+	Private      bool           `yaml:"private"`
 
 	files []client.File // to send, once their names are settled
 }
@@ -108,7 +109,8 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.Uint32Var(&o.Count, "count", 0, "run `N` jobs with no input (default 1)")
 	f.Var((*list)(&o.Each), "each", "run every job once for each value in `NAME=A,B,C`, which fills {NAME}; may repeat")
 	f.Uint32Var(&o.MaxJobs, "max-jobs", 0, "run only the first `N` jobs (default all)")
-	f.Var(&o.Output, "output", "keep the files that match this `GLOB`, and fail if there are none; may repeat")
+	f.Var(&o.Output, "output", "keep the files that match this `GLOB`, and fail if there are none; ** is any depth; may repeat (default: every new file)")
+	f.BoolVar(&o.DiscardFiles, "discard-files", false, "without --output, keep only stdout and stderr")
 	f.BoolVar(&o.Stream, "stream", false, "give inputs as URLs that fetch only what is read, not as paths")
 	f.Uint32Var(&o.Slices, "slices", 0, "run the program `N` times where it would run once, with {slice} and {slices}")
 	f.StringVar(&o.Entries, "entries", "", "make steps of ranges of this `TREE`'s entries in each ROOT file, from {first} up to but excluding {last}")
@@ -166,7 +168,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 		Name: o.Name, Needs: needs, Datasets: o.Dataset, FilesPerJob: o.FilesPerJob, SizePerJob: int64(o.SizePerJob),
 		Count: o.Count, Each: sweeps, MaxJobs: o.MaxJobs, NoHold: o.NoHold, Private: o.Private,
 		Program: &api.Program{
-			Command: o.Command, Env: env, Outputs: o.Output, Stream: o.Stream, Slices: o.Slices, Merge: o.Merge,
+			Command: o.Command, Env: env, Outputs: o.Output, DiscardFiles: o.DiscardFiles, Stream: o.Stream, Slices: o.Slices, Merge: o.Merge,
 			KeepSteps: o.KeepSteps, Checkpoint: o.Checkpoint, SaveEveryS: o.SaveEvery.Std().Seconds(),
 			Entries: o.Entries, EntriesPerStep: o.PerStep, StayUp: o.StayUp,
 			SaveSignal: strings.TrimPrefix(strings.ToUpper(o.SaveSignal), "SIG"),
@@ -247,15 +249,8 @@ func (w *words) String() string { return strings.Join(*w, " ") }
 func (*words) Type() string     { return "command" }
 
 func (w *words) Set(text string) (err error) {
-	if *w, err = shellquote.Split(text); err != nil {
-		return fmt.Errorf("cannot split %q into words: %w", text, err)
-	}
-	for _, word := range *w {
-		if slices.Contains([]string{">", ">>", "<", "|", "&&", "||"}, word) {
-			return fmt.Errorf("%q needs a shell, and none is involved unless you name one: write sh -c '...'", word)
-		}
-	}
-	return nil
+	*w, err = cmdline.Split(text)
+	return err
 }
 
 // settings is a list of NAME=VALUE, which a file may also give as keys and values.

@@ -4,11 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strings"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/localgrid"
 )
@@ -79,7 +79,7 @@ how to start each again. The same DIR later brings back the queue, the outputs, 
 			if err != nil {
 				return err
 			}
-			quoted := "'" + strings.ReplaceAll(localgrid.ConfigPath(g.Dir), "'", `'\''`) + "'"
+			quoted := cmdline.Quote(localgrid.ConfigPath(g.Dir))
 			fmt.Fprintf(cmd.ErrOrStderr(), "The grid is ready, with %d processes. To use it:\n  export TESS_CONFIG=%s\n", len(g.Processes()), quoted)
 			if detach {
 				return nil

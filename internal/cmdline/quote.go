@@ -5,6 +5,7 @@ package cmdline
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 
 	"mvdan.cc/sh/v3/syntax"
@@ -34,11 +35,13 @@ func Join(words []string) string {
 	return strings.Join(quoted, " ")
 }
 
+var leadingComments = regexp.MustCompile(`^(\s|#.*)*`)
+
 // Split divides one command into words as a shell would. It refuses what only a shell could run.
 // Nothing is expanded: $NAME, ~ and patterns stay as they are.
 func Split(text string) ([]string, error) {
 	// After a first word of ours, none of the user's is a keyword or an assignment.
-	script := ": " + strings.TrimLeft(text, " \t\n")
+	script := ": " + leadingComments.ReplaceAllString(text, "")
 	file, err := syntax.NewParser().Parse(strings.NewReader(script), "")
 	if failure, ok := errors.AsType[syntax.ParseError](err); ok {
 		return nil, fmt.Errorf("cannot split %q into words: %s; quote it as you would for a shell", text, failure.Text)

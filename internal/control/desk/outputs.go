@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/glob"
 )
 
 const (
@@ -94,9 +95,9 @@ func readComplete(ctx context.Context, r pebble.Reader, task uint64) (queue.Chai
 
 // listOutputs makes a listing of a task's outputs. Each keeps its job's dataset and labels, so that later tasks never mix them.
 func (d *Desk) listOutputs(ctx context.Context, req *api.AddDatasetRequest, l *listing) error {
-	glob := req.GetGlob()
-	if _, err := path.Match(glob, ""); err != nil {
-		return invalid("--glob %q is not a valid pattern", glob)
+	pattern := req.GetGlob()
+	if err := glob.Check(pattern); err != nil {
+		return invalid("--glob %q: %v", pattern, err)
 	}
 	var outputs []*output
 	var variantOf []uint32
@@ -128,12 +129,10 @@ func (d *Desk) listOutputs(ctx context.Context, req *api.AddDatasetRequest, l *l
 	}
 	// A job may rightly have no such output, as when a skim keeps nothing.
 	err = d.fetchFiles(ctx, outputs, "", func(name string) bool {
-		if glob == "" {
+		if pattern == "" {
 			return name != "stdout" && name != "stderr"
 		}
-		whole, _ := path.Match(glob, name)
-		base, _ := path.Match(glob, path.Base(name))
-		return whole || base
+		return glob.Match(pattern, name) || glob.Match(pattern, path.Base(name))
 	})
 	l.seal.Variants = variants.List
 	for i, o := range outputs {
@@ -142,7 +141,7 @@ func (d *Desk) listOutputs(ctx context.Context, req *api.AddDatasetRequest, l *l
 		}
 	}
 	if err == nil && len(l.files) == 0 {
-		return invalid("no output of task %d matches %q", req.GetFromTask(), cmp.Or(glob, "*"))
+		return invalid("no output of task %d matches %q", req.GetFromTask(), cmp.Or(pattern, "*"))
 	}
 	return err
 }

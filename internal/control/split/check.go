@@ -13,8 +13,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/glob"
 	"example.org/tess/internal/units"
 )
 
@@ -59,7 +61,7 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 		return nil, invalid("the command, environment and sweeps take %s, and the limit is %s: send them as a file",
 			units.Size(size).Human(), units.Size(maxSpecBytes).Human())
 	}
-	err := cmp.Or(checkSource(spec), checkProgram(spec.GetProgram()), checkEntries(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec))
+	err := cmp.Or(checkSource(spec), checkProgram(spec.GetProgram()), checkEntries(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec))
 	frozen.Needs = withDefaults(frozen.GetNeeds())
 	if (spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "") && !slices.Contains(frozen.GetNeeds().GetTags(), queue.ImageTag) {
 		frozen.Needs.Tags = append(frozen.Needs.Tags, queue.ImageTag)
@@ -113,6 +115,8 @@ func checkProgram(p *api.Program) error {
 		return invalid("--merge does not use {parts}, as in 'hadd {output} {parts}'")
 	case len(p.GetMerge()) > 0 && len(p.GetOutputs()) == 0:
 		return invalid("--merge has nothing to merge: name the files with --output")
+	case p.GetDiscardFiles() && len(p.GetOutputs()) > 0:
+		return invalid("--discard-files and --output exclude each other: only the files that --output names are kept")
 	case !isTime(p.GetSaveEveryS()):
 		return invalid("--save-every is not a time")
 	case !slices.Contains([]string{"", "HUP", "INT", "USR1", "USR2"}, p.GetSaveSignal()):
@@ -122,12 +126,12 @@ func checkProgram(p *api.Program) error {
 	case p.GetCheckpoint() != "" && !isInside(p.GetCheckpoint()):
 		return invalid("--checkpoint %q is not a path inside the job's directory", p.GetCheckpoint())
 	}
-	for _, glob := range p.GetOutputs() {
-		if _, err := path.Match(glob, ""); err != nil {
-			return invalid("--output %q is not a valid pattern", glob)
+	for _, pattern := range p.GetOutputs() {
+		if err := glob.Check(pattern); err != nil {
+			return invalid("--output %q: %v", pattern, err)
 		}
-		if !isInside(glob) {
-			return invalid("--output %q is not a path inside the job's directory", glob)
+		if !isInside(pattern) {
+			return invalid("--output %q is not a path inside the job's directory", pattern)
 		}
 	}
 	return checkEnv(p.GetEnv())
@@ -170,9 +174,7 @@ func CheckNeeds(n *api.Needs) error {
 	return nil
 }
 
-func uses(words []string, placeholder string) bool {
-	return slices.ContainsFunc(words, func(w string) bool { return strings.Contains(w, placeholder) })
-}
+func uses(words []string, placeholder string) bool { return cmdline.Uses(words, placeholder) }
 
 func checkLabel(name string) error {
 	if slices.Contains([]string{"input", "inputs", "job", "dataset", "slice", "slices", "output", "parts"}, name) {
@@ -206,10 +208,36 @@ func checkSweeps(spec *api.TaskSpec) error {
 	return nil
 }
 
+// checkLabels refuses listed jobs of which some have a label that the task uses, and others lack it.
+func checkLabels(spec *api.TaskSpec) error {
+	p, holder := spec.GetProgram(), map[string]int{}
+	for i, job := range slices.Backward(spec.GetJobs()) {
+		for name := range job.GetLabels() {
+			holder[name] = i
+		}
+	}
+	for i, job := range spec.GetJobs() {
+		if len(job.GetLabels()) == len(holder) {
+			continue
+		}
+		words := slices.Concat(p.GetCommand(), job.GetArgs())
+		for _, m := range braced.FindAllStringSubmatch(strings.Join(slices.Concat(words, p.GetMerge(), p.GetOutputs()), " "), -1) {
+			other, isLabel := holder[m[1]]
+			if _, has := job.GetLabels()[m[1]]; isLabel && !has && (uses(words, m[0]) || uses(p.GetMerge(), m[0]) || uses(p.GetOutputs(), m[0])) {
+				return invalid("job %d has no label %s to fill %s with, though job %d has", i, m[1], m[0], other)
+			}
+		}
+	}
+	return nil
+}
+
+var braced = regexp.MustCompile(`\{([^{} ]+)\}`)
+
 // checkJob refuses a job whose command cannot be filled in, or whose steps would overwrite each other's outputs.
 func checkJob(p *api.Program, args []string, inputs int) error {
-	has := func(placeholder string) bool { return uses(p.GetCommand(), placeholder) || uses(args, placeholder) }
-	one, all := has("{input}"), has("{inputs}")
+	words := slices.Concat(p.GetCommand(), args)
+	has := func(placeholder string) bool { return uses(words, placeholder) }
+	one, all := api.PerInput(words), has("{inputs}")
 	switch {
 	case one && all:
 		return invalid("the command has both {input} and {inputs}: the first runs it once per file, the second once with all")

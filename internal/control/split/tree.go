@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 )
@@ -57,9 +58,7 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 	}
 	proto.Merge(program, &api.Program{Env: source.GetProgram().GetEnv()})
 	proto.Merge(program, &api.Program{Env: req.GetEnv()})
-	for _, word := range req.GetCommand() {
-		program.Command = append(program.Command, strings.ReplaceAll(word, "{parts}", "{inputs}"))
-	}
+	program.Command = cmdline.Rename(req.GetCommand(), "{parts}", "{inputs}")
 	needs := queue.Override(&api.Needs{Tags: source.GetNeeds().GetTags()}, req.GetNeeds())
 	spec, err := Freeze(&api.TaskSpec{
 		Name:    cmp.Or(req.GetName(), fmt.Sprintf("merge of %d", req.GetTask())),

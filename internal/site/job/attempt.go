@@ -43,7 +43,7 @@ type Attempt struct {
 	bundle stamp   // of the tar file, if there is one
 	shown  []stamp // of the files that the program is given
 	held   []*item // software to release at the end
-	sent   map[string]bool
+	sent   sentFiles
 	saver  *saver
 	progress
 

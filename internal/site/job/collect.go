@@ -11,12 +11,13 @@ import (
 	"syscall"
 
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/glob"
 )
 
 // collect takes a finished program's outputs out of its cell.
 func (a *Attempt) collect(patterns []string) ([]file, error) {
 	if len(patterns) == 0 {
-		return nil, nil
+		return a.collectAll()
 	}
 	outputs, err := a.gather(patterns, true)
 	for _, f := range outputs {
@@ -25,6 +26,41 @@ func (a *Attempt) collect(patterns []string) ([]file, error) {
 		}
 	}
 	return outputs, err
+}
+
+// collectAll is for a task that names no outputs. It takes each file that the program made or changed, and
+// passes over what could not be an output, since nobody asked for it.
+func (a *Attempt) collectAll() ([]file, error) {
+	if a.b.GetProgram().GetDiscardFiles() {
+		return nil, nil
+	}
+	work, err := openWork(a.cell)
+	if err != nil {
+		return nil, err
+	}
+	defer work.Close()
+	g := &gathering{work: work, spool: a.spool, checkSize: a.checkSize, sent: a.sent, found: map[string]file{}}
+	state := path.Clean(a.b.GetProgram().GetCheckpoint())
+	err = fs.WalkDir(work.FS(), ".", func(at string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+			return g.unreadable(at, err)
+		case at == ".":
+		case entry.IsDir() && (at == state || entry.Name() == "__pycache__"):
+			return fs.SkipDir
+		case entry.Type().IsRegular() && at != state:
+			name := strings.ToValidUTF8(at, "?")
+			if top, _, _ := strings.Cut(name, "/"); top == "stdout" || top == "stderr" {
+				name = "_" + name
+			}
+			return g.add(name, at, 0)
+		}
+		return nil
+	})
+	if f, ours := errors.AsType[*failure](err); ours {
+		f.reason += " (with no --output, every new file is kept: name the ones you want, or add --discard-files)"
+	}
+	return g.sorted(), err
 }
 
 // gather takes the files that the patterns match, and all that is in the folders they match, in name order.
@@ -44,8 +80,10 @@ func (a *Attempt) gather(patterns []string, outputs bool) ([]file, error) {
 		if _, err := work.Lstat(names[0]); err != nil && leaves(err) {
 			return nil, errOutside(names[0])
 		} else if err != nil {
-			if names, err = fs.Glob(work.FS(), names[0]); err != nil {
-				return nil, blame("bad pattern %q: %v", pattern, err)
+			if names, err = glob.Find(work.FS(), names[0]); machineFault(err) {
+				return nil, err
+			} else if err != nil {
+				return nil, blame("cannot look for %s: %v", pattern, err)
 			}
 		}
 		g.matched = 0
@@ -56,23 +94,27 @@ func (a *Attempt) gather(patterns []string, outputs bool) ([]file, error) {
 		}
 		switch {
 		case !outputs || g.matched > 0:
-		case len(names) > 0 && a.sent[names[0]]:
+		case len(names) > 0 && a.sent[names[0]] != nil:
 			return nil, blame("the program wrote no output %s: %s was sent, and is untouched", pattern, names[0])
 		default:
 			return nil, blame("the program wrote no output %s%s", pattern, wroteInstead(work, a.sent))
 		}
 	}
-	return slices.SortedFunc(maps.Values(g.found), func(a, b file) int { return strings.Compare(a.name, b.name) }), nil
+	return g.sorted(), nil
 }
 
 type gathering struct {
 	work      workdir
 	spool     *spool
-	sent      map[string]bool // left out if untouched
+	sent      sentFiles // left out if untouched
 	found     map[string]file
 	matched   int
 	bytes     int64
 	checkSize func(int64) error
+}
+
+func (g *gathering) sorted() []file {
+	return slices.SortedFunc(maps.Values(g.found), func(a, b file) int { return strings.Compare(a.name, b.name) })
 }
 
 // add takes what is at the path `at` under the given name.
@@ -82,7 +124,7 @@ func (g *gathering) add(name, at string, links int) error {
 	switch {
 	case err != nil:
 		return g.unreadable(name, err)
-	case g.sent[name] && (info.Mode()&fs.ModeSymlink != 0 || info.ModTime().Equal(sentAt())):
+	case info.Mode().IsRegular() && g.sent.untouched(at, info) && (at == name || g.sent[name] != nil):
 		return nil
 	case info.Mode()&fs.ModeSymlink != 0:
 		if links == mostLinks {
@@ -92,13 +134,16 @@ func (g *gathering) add(name, at string, links int) error {
 		if err != nil {
 			return g.unreadable(name, err)
 		}
+		if now, err := g.work.Stat(target); g.sent.untouched(name, info) && (err != nil || now.IsDir()) {
+			return nil // a sent link counts only for a file that the program wrote through it
+		}
 		return g.add(name, target, links+1)
 	case info.IsDir():
 		entries, err := fs.ReadDir(g.work.FS(), at)
 		if err != nil {
 			return g.unreadable(name, err)
 		}
-		if len(entries) == 0 && !g.sent[name] {
+		if len(entries) == 0 && g.sent[name] == nil {
 			g.matched++
 		}
 		for _, entry := range entries {
@@ -172,11 +217,11 @@ func machineFault(err error) bool {
 }
 
 // wroteInstead names a few of the files that the program did leave.
-func wroteInstead(work workdir, sent map[string]bool) string {
+func wroteInstead(work workdir, sent sentFiles) string {
 	entries, _ := fs.ReadDir(work.FS(), ".") // only a hint
 	var names []string
 	for _, entry := range entries {
-		if !sent[entry.Name()] && len(names) < 5 {
+		if sent[entry.Name()] == nil && len(names) < 5 {
 			names = append(names, entry.Name())
 		}
 	}

@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/cmdline"
+	"example.org/tess/internal/glob"
 )
 
 // plan is how a job divides into steps: by input if its command has {input}, and each of those by slice.
@@ -20,7 +22,7 @@ type plan struct {
 
 func newPlan(b *api.Binding) plan {
 	p := plan{b: b, words: slices.Concat(b.GetProgram().GetCommand(), b.GetArgs()), slices: max(int(b.GetProgram().GetSlices()), 1)}
-	p.perInput = slices.ContainsFunc(p.words, func(w string) bool { return strings.Contains(w, "{input}") })
+	p.perInput = api.PerInput(p.words)
 	return p
 }
 
@@ -58,26 +60,28 @@ func (p plan) during(step int, err error) error {
 }
 
 // placeholders returns those given, and those that are the same throughout the job.
-func (p plan) placeholders(more ...placeholder) []placeholder {
-	known := append(more, text("{job}", fmt.Sprint(p.b.GetId().GetJob())), text("{dataset}", p.b.GetDataset()), text("{slices}", strconv.Itoa(p.slices)))
+func (p plan) placeholders(more ...cmdline.Value) []cmdline.Value {
+	known := append(more, cmdline.Text("{job}", fmt.Sprint(p.b.GetId().GetJob())), cmdline.Text("{dataset}", p.b.GetDataset()), cmdline.Text("{slices}", strconv.Itoa(p.slices)))
 	for name, value := range p.b.GetLabels() {
-		known = append(known, text("{"+name+"}", value))
+		known = append(known, cmdline.Text("{"+name+"}", value))
 	}
 	return known
 }
 
-func (p plan) slice(step int) placeholder { return text("{slice}", strconv.Itoa(step%p.slices)) }
+func (p plan) slice(step int) cmdline.Value {
+	return cmdline.Text("{slice}", strconv.Itoa(step%p.slices))
+}
 
 // command returns a step's arguments, given the name by which the program knows each input.
-func (p plan) command(step int, input func(int) string) []string {
-	files := placeholder{name: "{inputs}", list: true, file: true}
+func (p plan) command(step int, input func(int) string) ([]string, error) {
+	files := cmdline.Value{Name: "{inputs}", List: true, File: true}
 	if p.perInput {
-		files = placeholder{name: "{input}", file: true}
+		files = cmdline.Value{Name: "{input}", File: true}
 	}
 	for i, to := p.inputs(step); i < to; i++ {
-		files.items = append(files.items, input(i))
+		files.Items = append(files.Items, input(i))
 	}
-	known := []placeholder{files, p.slice(step)}
+	known := []cmdline.Value{files, p.slice(step)}
 	if name := p.b.GetProgram().GetResult(); name != "" {
 		known = append(known, output(name))
 	}
@@ -86,27 +90,40 @@ func (p plan) command(step int, input func(int) string) []string {
 
 // outputs returns a step's output patterns.
 func (p plan) outputs(step int) []string {
-	return fill(p.b.GetProgram().GetOutputs(), p.placeholders(p.slice(step)))
+	var patterns []string
+	for _, pattern := range p.b.GetProgram().GetOutputs() {
+		patterns = append(patterns, cmdline.Replace(pattern, p.placeholders(p.slice(step)), glob.Escape))
+	}
+	return patterns
 }
 
 // merge returns the arguments that make the named file from parts.
-func (p plan) merge(name string, parts []string) []string {
-	return fill(p.b.GetProgram().GetMerge(), p.placeholders(output(name), placeholder{name: "{parts}", items: parts, list: true, file: true}))
+func (p plan) merge(name string, parts []string) ([]string, error) {
+	return fill(p.b.GetProgram().GetMerge(), p.placeholders(output(name), cmdline.Value{Name: "{parts}", Items: parts, List: true, File: true}))
+}
+
+// fill blames the task for a value that its script has no way to take.
+func fill(words []string, known []cmdline.Value) ([]string, error) {
+	args, err := cmdline.Fill(words, known)
+	if err != nil {
+		return nil, blame("%v", err)
+	}
+	return args, nil
 }
 
 // output is the file that a merge writes, named so that it cannot be taken for an option.
-func output(name string) placeholder {
+func output(name string) cmdline.Value {
 	if strings.HasPrefix(name, "-") {
 		name = "./" + name
 	}
-	return placeholder{name: "{output}", items: []string{name}, file: true}
+	return cmdline.Value{Name: "{output}", Items: []string{name}, File: true}
 }
 
 // FirstCommand returns the arguments of a job's first step, with inputs under their paths in the archive.
-func FirstCommand(b *api.Binding) []string {
+func FirstCommand(b *api.Binding) ([]string, error) {
 	p := newPlan(b)
 	if p.steps() == 0 {
-		return p.words
+		return p.words, nil
 	}
 	return p.command(0, func(i int) string { return b.GetInputs()[i].GetFile().GetPath() })
 }

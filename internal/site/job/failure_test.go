@@ -52,5 +52,5 @@ func TestACopyOfAnInputIsWritable(t *testing.T) {
 	m := newMachine(t)
 	b := shell(`cp $1 copy && stat -c %a copy`, "{input}")
 	b.Inputs = []*api.Input{m.input("a.txt", "data")}
-	m.run(b).gives(map[string]string{"stdout": "644\n"})
+	m.run(b).gives(map[string]string{"stdout": "644\n", "copy": "data"})
 }

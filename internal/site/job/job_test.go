@@ -18,8 +18,8 @@ func TestPlaceholders(t *testing.T) {
 		Inputs:  []*api.Input{{File: &api.File{Path: "a/{job}.root"}}, {File: &api.File{Path: "it's; b"}}},
 		Program: &api.Program{Command: []string{"{inputs}", "-i={inputs}", "cat {inputs} >{dataset}", "{syst}", "{other}", "{slice}/{slices}"}},
 	}
-	want := []string{"a/{job}.root", "it's; b", "-i=a/{job}.root", "-i=it's; b", `cat 'a/{job}.root' 'it'\''s; b' >mu`, "{job}", "{other}", "0/1", "j3"}
-	if got := FirstCommand(b); !slices.Equal(got, want) {
+	want := []string{"a/{job}.root", "it's; b", "-i=a/{job}.root", "-i=it's; b", `cat a/{job}.root "it's; b" >mu`, "{job}", "{other}", "0/1", "j3"}
+	if got, err := FirstCommand(b); err != nil || !slices.Equal(got, want) {
 		t.Errorf("got %q\nwant %q", got, want)
 	}
 }

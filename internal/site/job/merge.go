@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"context"
+	"example.org/tess/internal/glob"
 	"fmt"
 	"maps"
 	"path"
@@ -38,10 +39,14 @@ func (a *Attempt) merge(ctx context.Context) ([]file, error) {
 }
 
 func (a *Attempt) mergeOne(ctx context.Context, name string, parts []string) ([]file, error) {
-	if err := a.runOnce(ctx, a.plan.merge(name, parts), name); err != nil {
+	args, err := a.plan.merge(name, parts)
+	if err != nil {
 		return nil, err
 	}
-	return a.collect([]string{name})
+	if err := a.runOnce(ctx, args, name); err != nil {
+		return nil, err
+	}
+	return a.collect([]string{glob.Escape(name)})
 }
 
 // makeWayFor removes a sent file that a merge might otherwise add to.

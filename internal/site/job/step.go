@@ -29,8 +29,10 @@ func (a *Attempt) runStep(ctx context.Context, step int) ([]file, error) {
 	}
 	a.saver.warm()
 	a.shown = a.inputs.stamps(step)
-	args := a.plan.command(step, a.inputs.name)
-	var err error
+	args, err := a.plan.command(step, a.inputs.name)
+	if err != nil {
+		return nil, err
+	}
 	if a.b.GetProgram().GetCheckpoint() == "" {
 		err = a.runOnce(ctx, args, a.b.GetProgram().GetResult())
 	} else {

@@ -14,8 +14,14 @@ import (
 	"example.org/tess/internal/site/sandbox"
 )
 
-// sentAt is the modification time of sent files, by which an untouched one is known.
-func sentAt() time.Time { return time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC) }
+// sentFiles holds what was sent, by name, as it was when it had been put in the working directory.
+type sentFiles map[string]fs.FileInfo
+
+// untouched reports whether the file that now has a name is still the one that was sent.
+func (s sentFiles) untouched(name string, now fs.FileInfo) bool {
+	then := s[name]
+	return then != nil && !then.IsDir() && os.SameFile(then, now) && then.Size() == now.Size() && then.ModTime().Equal(now.ModTime())
+}
 
 // workdir is a cell's working directory. No name given to it can lead outside.
 type workdir struct {
@@ -69,22 +75,24 @@ func mode(executable bool) fs.FileMode {
 	return 0o644
 }
 
-// unpack copies a bundle in, and returns the names of its files.
-func (w workdir) unpack(bundle string) (map[string]bool, error) {
+// unpack copies a bundle in, and lists it.
+func (w workdir) unpack(bundle string) (sentFiles, error) {
 	f, err := os.Open(bundle)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	names := map[string]bool{}
+	names := sentFiles{}
 	for archive := tar.NewReader(bufio.NewReader(f)); ; {
 		h, err := archive.Next()
 		if errors.Is(err, io.EOF) {
 			return names, nil
 		}
 		if err == nil {
-			names[path.Clean(h.Name)] = true
 			err = w.unpackEntry(h, archive)
+		}
+		if err == nil {
+			names[path.Clean(h.Name)], err = w.Lstat(path.Clean(h.Name))
 		}
 		if err != nil && !machineFault(err) {
 			return nil, blame("cannot unpack what was sent: %v", err)
@@ -109,7 +117,9 @@ func (w workdir) unpackEntry(h *tar.Header, content io.Reader) error {
 		if err := w.write(name, h.Mode&0o100 != 0, content); err != nil {
 			return err
 		}
-		return w.Chtimes(name, sentAt(), sentAt())
+		// A date is only a file's rank by age. Long past, it differs from that of any write.
+		date := time.Date(2000, 1, 1, 0, 0, int(h.ModTime.Unix()), 0, time.UTC)
+		return w.Chtimes(name, date, date)
 	default:
 		return errors.New(name + " is not a file, folder or symbolic link")
 	}

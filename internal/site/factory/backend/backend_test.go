@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
+	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/site/factory/backend/slurmtest"
-	shell "example.org/tess/internal/site/job"
 	"example.org/tess/internal/units"
 	"example.org/tess/internal/waittest"
 )
@@ -134,7 +134,7 @@ func TestRealSlurm(t *testing.T) {
 	if os.Getuid() == 0 { // the cluster runs only its own user's jobs
 		bin := t.TempDir()
 		for _, name := range []string{"sbatch", "squeue", "scancel"} {
-			wrapper := "#!/bin/sh\nPATH=" + shell.Quote([]string{os.Getenv("PATH")}) + " exec " + shell.Quote(cluster.Command(name).Args) + ` "$@"`
+			wrapper := "#!/bin/sh\nPATH=" + cmdline.Join([]string{os.Getenv("PATH")}) + " exec " + cmdline.Join(cluster.Command(name).Args) + ` "$@"`
 			check(t, os.WriteFile(filepath.Join(bin, name), []byte(wrapper), 0o755))
 		}
 		t.Setenv("PATH", bin+":"+os.Getenv("PATH"))

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	shell "example.org/tess/internal/site/job"
+	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/units"
 )
 
@@ -72,6 +72,6 @@ func (c Commands) Lag() time.Duration { return c.Config.Lag.Std() }
 
 // Describe implements Backend.
 func (c Commands) Describe(name string) string {
-	return fmt.Sprintf("env %s %s <<'SCRIPT'\n%sSCRIPT\n", shell.Quote(c.environment(Pilot{Name: name})),
-		shell.Quote([]string{"/bin/sh", "-ec", c.Config.Start}), c.redacted().script(name, "", "exec"))
+	return fmt.Sprintf("env %s %s <<'SCRIPT'\n%sSCRIPT\n", cmdline.Join(c.environment(Pilot{Name: name})),
+		cmdline.Join([]string{"/bin/sh", "-ec", c.Config.Start}), c.redacted().script(name, "", "exec"))
 }

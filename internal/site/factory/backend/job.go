@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	shell "example.org/tess/internal/site/job"
+	"example.org/tess/internal/cmdline"
 )
 
 // Job is what each of a factory's pilots is to be.
@@ -52,7 +52,7 @@ func (j Job) script(name, preamble, launcher string) string {
 			lines = append(lines, part)
 		}
 	}
-	return fmt.Sprintf("%s\n%s %s%s\n", strings.Join(lines, "\n"), launcher, shell.Quote(append(words, j.Args...)), input)
+	return fmt.Sprintf("%s\n%s %s%s\n", strings.Join(lines, "\n"), launcher, cmdline.Join(append(words, j.Args...)), input)
 }
 
 // redacted is the job as it may be shown.

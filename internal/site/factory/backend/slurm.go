@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	shell "example.org/tess/internal/site/job"
+	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/units"
 )
 
@@ -103,5 +103,5 @@ func (Slurm) Lag() time.Duration { return 0 }
 
 // Describe implements Backend.
 func (s Slurm) Describe(name string) string {
-	return shell.Quote(s.sbatch(name)) + " <<'SCRIPT'\n" + s.redacted().script(name, slurmPreamble, slurmLauncher) + "SCRIPT\n"
+	return cmdline.Join(s.sbatch(name)) + " <<'SCRIPT'\n" + s.redacted().script(name, slurmPreamble, slurmLauncher) + "SCRIPT\n"
 }
