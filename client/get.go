@@ -2,6 +2,7 @@ package client
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"encoding/json"
@@ -14,6 +15,7 @@ import (
 	"strings"
 	"syscall"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/data/storeclient"
 )
 
@@ -27,11 +29,19 @@ const (
 
 // Manifest is the content of the file ManifestName.
 type Manifest struct {
-	Version  int           `json:"version"`
-	Task     uint64        `json:"task"`
-	Jobs     []ManifestJob `json:"jobs"`    // those that were fetched, each into the folder of its number
-	Missing  []ManifestJob `json:"missing"` // those that have no result
-	Complete bool          `json:"complete"`
+	Version int           `json:"version"`
+	Task    uint64        `json:"task"`
+	Jobs    []ManifestJob `json:"jobs"`    // those that were fetched, each into the folder of its number
+	Missing []ManifestJob `json:"missing"` // those that have no result
+	ManifestLineage
+	Complete bool `json:"complete"` // nothing is missing or left out, here or earlier in the task's chain
+}
+
+// ManifestLineage says what the outputs come from, and what they leave out.
+type ManifestLineage struct {
+	Code        []*api.Code     `json:"code"`     // of the task, its retries and the tasks before it
+	LeftOut     []*api.Omission `json:"left_out"` // by a trial or by --skip-failed
+	MoreLeftOut uint64          `json:"more_left_out,omitempty"`
 }
 
 // ManifestJob says what one job covers.
@@ -42,6 +52,8 @@ type ManifestJob struct {
 	Dataset string            `json:"dataset,omitempty"`
 	Labels  map[string]string `json:"labels,omitempty"`
 	Inputs  []string          `json:"inputs"`
+	MadeBy  uint64            `json:"made_by,omitempty"` // the task or retry whose Code made its files
+	Sent    string            `json:"sent,omitempty"`    // as in that Code
 	Files   []Output          `json:"files,omitempty"`
 }
 
@@ -55,6 +67,7 @@ type GetOptions struct {
 type GetResult struct {
 	Jobs, Missing int
 	Bytes         int64
+	Lineage       *api.Lineage
 }
 
 // Get fetches and verifies the outputs of a task's committed jobs into dir/JOB/, and then writes the
@@ -80,7 +93,15 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		return result, err
 	}
 	defer manifest.file.Close()
+	if result.Lineage, err = c.Lineage(ctx, task); err != nil {
+		return result, err
+	}
+	sent := map[uint64]string{}
+	for _, code := range result.Lineage.GetCode() {
+		sent[code.GetTask()] = code.GetSent()
+	}
 	err = c.fetchJobs(ctx, task, dir, func(job ManifestJob) {
+		job.Sent = sent[job.MadeBy]
 		manifest.add(job)
 		if job.Files == nil {
 			result.Missing++
@@ -95,7 +116,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		}
 	})
 	if err == nil {
-		err = manifest.finish()
+		err = manifest.finish(result.Lineage)
 	}
 	if err == nil && result.Missing > 0 && !opts.Partial {
 		err = fmt.Errorf("task %d is %w: the outputs of %d jobs have been removed or lost; see %s", task, ErrIncomplete, result.Missing, filepath.Join(dir, ManifestName))
@@ -123,6 +144,7 @@ func (c *Client) fetchJob(ctx context.Context, job Job, dir string) (entry Manif
 	case job.GetRemoved():
 		entry.Reason = "its outputs have been removed"
 	case job.GetState() == Committed:
+		entry.MadeBy = job.Result().GetId().GetTask()
 		entry.Files, err = c.Extract(ctx, job, job.Result(), filepath.Join(dir, strconv.Itoa(int(job.GetJob()))))
 		if errors.Is(err, storeclient.ErrGone) { // which must not keep the other jobs' outputs from their owner
 			entry.Reason, err = "no store has a whole copy of its outputs", nil
@@ -204,13 +226,16 @@ func (m *manifestWriter) write(index int, job ManifestJob) {
 	fmt.Fprintf(m.text, "%s\n%s", ","[:min(index, 1)], line)
 }
 
-func (m *manifestWriter) finish() error {
+func (m *manifestWriter) finish(lineage *api.Lineage) error {
 	fmt.Fprint(m.text, "\n],\"missing\":[")
 	for i, job := range m.missing {
 		m.write(i, job)
 	}
-	fmt.Fprintf(m.text, "\n],\"complete\":%t}\n", len(m.missing) == 0)
-	if err := errors.Join(m.text.Flush(), m.file.Close()); err != nil {
+	fields, err := json.Marshal(ManifestLineage{
+		Code: append([]*api.Code{}, lineage.GetCode()...), LeftOut: append([]*api.Omission{}, lineage.GetLeftOut()...), MoreLeftOut: lineage.GetMoreLeftOut(),
+	})
+	fmt.Fprintf(m.text, "\n],%s,\n\"complete\":%t}\n", bytes.Trim(fields, "{}"), len(m.missing) == 0 && lineage.Omissions() == 0)
+	if err := errors.Join(err, m.text.Flush(), m.file.Close()); err != nil {
 		return err
 	}
 	return os.Rename(m.file.Name(), m.path)

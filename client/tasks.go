@@ -126,6 +126,12 @@ func (c *Client) Status(ctx context.Context, task uint64) (*api.TaskStatus, erro
 	return c.Tasks.Status(ctx, &api.StatusRequest{Task: task})
 }
 
+// Lineage says which code made a task's outputs, and what they leave out, in it and in the tasks before it.
+func (c *Client) Lineage(ctx context.Context, task uint64) (*api.Lineage, error) {
+	shown, err := c.Tasks.Show(ctx, &api.ShowRequest{Task: task})
+	return shown.GetLineage(), err
+}
+
 // Wait returns when a task has ended or is held, with an error that wraps [ErrIncomplete] unless
 // every job committed. It calls progress, if not nil, twice a second. Whatever the error, it
 // returns the last status that it saw, if any.

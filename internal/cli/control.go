@@ -18,8 +18,22 @@ func newControlCommands() []*cobra.Command {
 		newControlCommand("hold", "Held", "Hold tasks or jobs, stopping those that run, until they are released", nil),
 		newControlCommand("release", "Released", "Let held tasks or jobs run again", nil),
 		newRetryCommand(),
-		newControlCommand("rm", "Removed", "Remove ended tasks or jobs with their outputs, for good", nil),
+		newRemoveCommand(),
 	}
+}
+
+func newRemoveCommand() *cobra.Command {
+	var force bool
+	cmd := newControlCommand("rm", "Removed", "Remove ended tasks or jobs with their outputs, for good", func(_ context.Context, _ *client.Client, req *api.ControlRequest) ([]client.File, error) {
+		req.Force = force
+		return nil, nil
+	})
+	cmd.Long = `Remove ended tasks or jobs with their outputs, for good.
+
+It is refused while an unfinished task reads the outputs, and if it would empty a dataset or spoil another user's.
+Single jobs may be removed from under a dataset of your own, over which no task can then run.`
+	cmd.Flags().BoolVar(&force, "force", false, "remove even outputs that a dataset is made of")
+	return cmd
 }
 
 func newRetryCommand() *cobra.Command {
@@ -85,6 +99,7 @@ func newControlCommand(action, done, short string, amend amendment) *cobra.Comma
 				continue
 			}
 			note(cmd, "%s %s of task %d.", done, counted(resp.GetChanged(), "job"), req.GetTask())
+			warn(cmd, resp.GetWarnings())
 			if resp.GetRetryTask() != 0 {
 				fmt.Fprintln(cmd.OutOrStdout(), resp.GetRetryTask())
 			}
@@ -118,4 +133,10 @@ func controlRequests(action string, args []string) ([]*api.ControlRequest, error
 		req.Jobs = slices.Compact(req.Jobs)
 	}
 	return requests, nil
+}
+
+func warn(cmd *cobra.Command, warnings []string) {
+	for _, warning := range warnings {
+		note(cmd, "warning: %s", printable(warning))
+	}
 }

@@ -152,6 +152,7 @@ func newDatasetShowCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		defer warn(cmd, shown.GetWarnings())
 		d, warm := shown.GetDataset(), shown.GetWarmBytes()
 		if *asJSON {
 			all := plainMessage(d)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -47,6 +48,10 @@ func waitFor(cmd *cobra.Command, c *client.Client, task uint64, timeout units.Du
 	switch {
 	case err == nil:
 		note(cmd, "Task %d is done: %s.", task, client.Summary(status))
+		if status.GetRetryOf() == 0 {
+			lineage, _ := c.Lineage(ctx, task) // the task is done, whatever has become of the grid
+			noteLeftOut(cmd, lineage)
+		}
 	case errors.Is(err, client.ErrIncomplete):
 		why, _ := c.WithPatience(0).Tasks.Why(ctx, &api.WhyRequest{Task: task})
 		for i, line := range why.GetLines() {
@@ -63,12 +68,39 @@ func waitFor(cmd *cobra.Command, c *client.Client, task uint64, timeout units.Du
 	return err
 }
 
+func noteLeftOut(cmd *cobra.Command, lineage *api.Lineage) {
+	const few = 10
+	left := lineage.GetLeftOut()
+	if len(left) == 0 {
+		return
+	}
+	note(cmd, "The result is not complete. Left out:")
+	for _, o := range left[:min(len(left), few)] {
+		note(cmd, "  %s", printable(o.Describe()))
+	}
+	if len(left) > few {
+		note(cmd, "  and %d more, which the manifest of tess get lists", lineage.Omissions()-few)
+	}
+}
+
+// noteMixedCode tells of each task in a chain whose outputs were not all made with the same files.
+func noteMixedCode(cmd *cobra.Command, lineage *api.Lineage) {
+	first := map[uint64]*api.Code{}
+	for _, code := range lineage.GetCode() {
+		task := cmp.Or(code.GetRetryOf(), code.GetTask())
+		first[task] = cmp.Or(first[task], code)
+		if first[task].GetSent() != code.GetSent() {
+			note(cmd, "%s of task %d ran other files than the rest, those of retry %d.", counted(code.GetCommitted(), "job"), task, code.GetTask())
+		}
+	}
+}
+
 func newGetCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "get TASK DIR",
 		Short: "Fetch a task's outputs",
 		Long: `Fetch and verify each committed job's outputs, stdout and stderr into DIR/JOB/, following retries.
-DIR/manifest.json lists each job's inputs, labels and files, and the jobs that are missing.
+DIR/manifest.json lists each job's inputs, labels and files, which code made them, and what is missing or left out.
 
 Run it again to resume. A file gets its name only when it is whole, and a folder that holds another task is refused.`,
 		Args: wantArgs(2, 2),
@@ -103,7 +135,10 @@ Run it again to resume. A file gets its name only when it is whole, and a folder
 		}
 		if original := status.GetRetryOf(); original != 0 {
 			note(cmd, "These are only the jobs that were retried: tess get %d fetches the whole task.", original)
+		} else {
+			noteLeftOut(cmd, result.Lineage)
 		}
+		noteMixedCode(cmd, result.Lineage)
 		if result.Missing > 0 {
 			note(cmd, "Missing: %s, listed in %s.", counted(result.Missing, "job"), filepath.Join(rest[0], client.ManifestName))
 		}

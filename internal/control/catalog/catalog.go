@@ -100,6 +100,25 @@ func SkipIDs(tx *record.Txn, n uint64) {
 	tx.Put(countersKey(), c)
 }
 
+// SkipVersions leaves n versions of every name unused, even of names that it does not know: the history that a
+// restore has dropped may have given them to other files.
+func SkipVersions(tx *record.Txn, n uint32) {
+	c := counters(tx)
+	tx.Check(record.Each(tx.Batch, datasetsKey(), datasetsKey().End(), func(_ record.Key, h *Header) (bool, error) {
+		c.VersionFloor = max(c.GetVersionFloor(), h.GetDataset().GetVersion())
+		return true, nil
+	}))
+	c.VersionFloor += n
+	tx.Put(countersKey(), c)
+}
+
+// VersionFloor is what a Seal must carry.
+func VersionFloor(r pebble.Reader) (uint32, error) {
+	c := &Counters{}
+	_, err := record.Get(r, countersKey(), c)
+	return c.GetVersionFloor(), err
+}
+
 func appendFiles(tx *record.Txn, now time.Time, a *Append, wary bool) (*api.Dataset, error) {
 	h := &Header{Dataset: &api.Dataset{Name: a.GetName(), Owner: a.GetOwner()}}
 	known := tx.Get(draftKey(a.GetOwner(), a.GetKey()), h)
@@ -135,6 +154,7 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append, wary bool) (*api.Data
 			}
 			return nil, err
 		}
+		d.Version = max(d.GetVersion(), a.GetSeal().GetVersionFloor()+1)
 	}
 	if !known {
 		c := counters(tx)

@@ -34,7 +34,15 @@ func (d *Desk) Control(ctx context.Context, req *api.ControlRequest) (*api.Contr
 		return nil, invalid("a key may have at most %d bytes", maxKey)
 	}
 	caller := auth.Caller(ctx)
-	c := &queue.Control{Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(), Key: req.GetKey()}
+	c := &queue.Control{Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(), Key: req.GetKey(), Recorded: d.Known(queue.Chains)}
+	if action == queue.Control_ACTION_REMOVE {
+		unlock, err := d.outputs.lock(ctx, req.GetTask())
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
+	}
+	var warnings []string
 	earlier, err := read(ctx, d, func(r pebble.Reader) (*api.ControlResponse, error) {
 		if changed, found, err := c.Repeats(r); found || err != nil {
 			return &api.ControlResponse{Changed: changed}, err
@@ -51,7 +59,10 @@ func (d *Desk) Control(ctx context.Context, req *api.ControlRequest) (*api.Contr
 				return nil, cmp.Or(err, record.Refuse(record.ErrNotFound, "task %d has no job %d; jobs count from 0", v.ID, job))
 			}
 		}
-		return nil, nil
+		if action == queue.Control_ACTION_REMOVE {
+			warnings, err = checkRemoval(ctx, r, v, req)
+		}
+		return nil, err
 	})
 	if earlier != nil || err != nil {
 		return earlier, err
@@ -60,7 +71,7 @@ func (d *Desk) Control(ctx context.Context, req *api.ControlRequest) (*api.Contr
 		return d.retry(ctx, req)
 	}
 	result, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Control{Control: c}})
-	return &api.ControlResponse{Changed: result.Count}, err
+	return &api.ControlResponse{Changed: result.Count, Warnings: warnings}, err
 }
 
 // retry submits a task's failed jobs again, under the same numbers, as a task of its owner.
@@ -93,7 +104,10 @@ func planRetry(req *api.ControlRequest, named *queue.View, chain queue.Chain, t 
 	}
 	t.info.Spec, t.info.RetryOf, t.info.EarlierRetries = spec, original.ID, uint32(len(chain)-1)
 	t.info.Submitter, t.info.User, t.info.Groups = t.info.GetUser(), original.Info.GetUser(), original.Info.GetGroups()
-	t.info.Sources, t.info.ReadUploads, t.info.Merges = original.Info.GetSources(), original.Info.GetReadUploads(), original.Info.GetMerges()
+	t.info.ReadUploads, t.info.Merges = original.Info.GetReadUploads(), original.Info.GetMerges()
+	if err := t.readFrom(original.Info.GetSources()...); err != nil {
+		return err
+	}
 	asked := slices.Sorted(slices.Values(req.GetJobs()))
 	err := chain.Each(0, queue.Failed, func(v *queue.View, job uint32) (bool, error) {
 		state, err := named.State(job)

@@ -46,11 +46,24 @@ func (d *Desk) addDataset(ctx context.Context, req *api.AddDatasetRequest) (*api
 	}
 	// The log checks this too, but only once the files are registered and an upload is kept.
 	caller := auth.Caller(ctx)
-	_, err := read(ctx, d, func(r pebble.Reader) (uint32, error) {
-		return catalog.NextVersion(r, req.GetName(), caller.GetName(), isAdmin(caller))
+	floor, err := read(ctx, d, func(r pebble.Reader) (uint32, error) {
+		if _, err := catalog.NextVersion(r, req.GetName(), caller.GetName(), isAdmin(caller)); err != nil {
+			return 0, err
+		}
+		return catalog.VersionFloor(r)
 	})
 	if err != nil {
 		return nil, err
+	}
+	if floor > 0 && !d.Known(queue.Chains) {
+		return nil, errUpgrading
+	}
+	if task := req.GetFromTask(); task != 0 {
+		unlock, err := d.outputs.lock(ctx, task)
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
 	}
 	if len(req.GetPaths()) > 0 || req.GetFromTask() != 0 {
 		leave, err := d.gate.enterLarge(ctx)
@@ -60,7 +73,7 @@ func (d *Desk) addDataset(ctx context.Context, req *api.AddDatasetRequest) (*api
 		defer leave()
 	}
 	req.Key = cmp.Or(req.GetKey(), rand.Text())
-	l := &listing{seal: &catalog.Seal{Admin: isAdmin(caller)}}
+	l := &listing{seal: &catalog.Seal{Admin: isAdmin(caller), VersionFloor: floor}}
 	switch {
 	case len(req.GetPaths()) > 0:
 		if l.files, err = d.listArchive(ctx, req.GetPaths()); err == nil {
@@ -230,9 +243,13 @@ func (d *Desk) ShowDataset(ctx context.Context, req *api.ShowDatasetRequest) (*a
 			}
 			return true, err
 		})
-		if req.GetFrom() == 0 && err == nil {
-			resp.WarmBytes, err = d.datasetWarmth(ctx, r, h)
+		if req.GetFrom() > 0 || err != nil {
+			return resp, err
 		}
+		if resp.Warnings, err = datasetWarnings(r, h); err != nil {
+			return nil, err
+		}
+		resp.WarmBytes, err = d.datasetWarmth(ctx, r, h)
 		return resp, err
 	})
 }
@@ -278,6 +295,6 @@ func (d *Desk) Open(ctx context.Context, req *api.OpenRequest) (*api.OpenRespons
 		if err != nil {
 			return nil, err
 		}
-		return &api.OpenResponse{Input: d.input(f), Directory: directory.ForRegion(region)}, nil
+		return &api.OpenResponse{Input: d.input(f), Directory: directory.ForRegion(region)}, queue.CheckKept(r, f)
 	})
 }

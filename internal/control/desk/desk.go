@@ -41,7 +41,7 @@ type Config struct {
 	Queue     *queue.Queue
 	Directory func() *api.Directory // the logged one, which may be newer than the node's
 	Live      Live
-	Upgraded  func() bool // whether every member knows the commands added since the first release
+	Known     func(addition uint32) bool // as queue.Known
 }
 
 // A Desk serves the API.
@@ -53,6 +53,7 @@ type Desk struct {
 	settled wakeups // by task
 	buried  wakeups
 	trees   *treeWork
+	outputs taskLocks
 }
 
 // New returns a desk, which must be given each leadership through Lead.
@@ -64,7 +65,7 @@ func New(cfg Config) *Desk {
 		Config:  cfg,
 		origins: dial.WithToken(origins, func() string { return n.Token(auth.Data) }),
 		stores:  storeclient.New(&http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}, cfg.Directory),
-		gate:    newGate(), trees: newTreeWork(),
+		gate:    newGate(), trees: newTreeWork(), outputs: newTaskLocks(),
 	}
 	d.stores.GiveUpAfter = storePatience
 	cfg.Queue.Listen(func(news queue.News) {

@@ -152,6 +152,7 @@ func (d *Desk) Merge(ctx context.Context, req *api.MergeRequest) (*api.SubmitRes
 	if err != nil {
 		return nil, err
 	}
+	var warnings []string
 	result, err := d.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
 		source, err := readComplete(ctx, r, req.GetTask())
 		if err != nil {
@@ -160,7 +161,15 @@ func (d *Desk) Merge(ctx context.Context, req *api.MergeRequest) (*api.SubmitRes
 		if t.info.Spec, err = split.MergeSpec(req, source[len(source)-1].Info.GetSpec()); err != nil {
 			return err
 		}
-		t.info.Sources, t.info.Merges = []uint64{req.GetTask()}, path.Clean(req.GetOutput())
+		t.info.Merges = path.Clean(req.GetOutput())
+		if err := t.readFrom(req.GetTask()); err != nil {
+			return err
+		}
+		if t.inherited, err = readLineage(r, req.GetTask()); err != nil {
+			return err
+		}
+		t.info.Warnings = leftOutWarnings(t.inherited)
+		warnings = t.info.GetWarnings()
 		// A misspelt name is told now. The other jobs' outputs are looked at as the merge reaches them.
 		first, err := readOutput(source, 0)
 		if err != nil {
@@ -175,7 +184,7 @@ func (d *Desk) Merge(ctx context.Context, req *api.MergeRequest) (*api.SubmitRes
 		}
 		return err
 	})
-	return &api.SubmitResponse{Task: result.ID, Jobs: result.Count}, err
+	return &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}, err
 }
 
 // fetchParts returns each output's file of that name, or those of its kept steps in step order.

@@ -118,7 +118,11 @@ func (d *Desk) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRespons
 		info := &queue.Info{User: auth.Caller(ctx).GetName(), Spec: frozen}
 		resp, risk, warmth, seen := &api.PlanResponse{}, &risk{spec: frozen}, d.newWarmth(), map[uint64]uint64{}
 		var first *queue.Plan
-		err := splitTask(ctx, r, req.GetSpec(), info, func(plan *queue.Plan) error {
+		t := &draft{info: info, r: r}
+		err := splitTask(ctx, req.GetSpec(), t, func(plan *queue.Plan) error {
+			if err := t.checkInputs(plan); err != nil {
+				return err
+			}
 			if risk.add(plan); first == nil {
 				first = proto.CloneOf(plan)
 			}
@@ -140,6 +144,7 @@ func (d *Desk) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRespons
 		}
 		resp.Jobs, resp.Steps, resp.WarmBytes = uint32(risk.jobs), risk.steps, warmth.total(ctx)
 		resp.Datasets, resp.Reclaim = frozen.GetDatasets(), risk.sentence()
+		resp.Warnings = leftOutWarnings(t.inherited)
 		if err := d.Queue.CheckRoom(info.GetUser(), resp.GetJobs(), d.settings()); err != nil {
 			resp.Warnings = append(resp.Warnings, "it would be refused now: "+err.Error())
 		}

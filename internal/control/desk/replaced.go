@@ -13,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
 )
 
 const (
@@ -34,7 +35,7 @@ func (d *Desk) prove(ctx context.Context, files []*api.File) (wary bool, err err
 
 func (d *Desk) needWary(ctx context.Context, files []*api.File) (bool, error) {
 	left, err := d.unproven(ctx, files)
-	if len(left) > 0 && !d.Upgraded() {
+	if len(left) > 0 && !d.Known(queue.Abandoning) {
 		return false, errUpgrading
 	}
 	return len(left) > 0, err

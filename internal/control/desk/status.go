@@ -77,10 +77,14 @@ func (d *Desk) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRespons
 			return nil, err
 		}
 		status, err := queue.Status(r, req.GetTask(), chain[0].Progress)
+		if err != nil {
+			return nil, err
+		}
 		resp := &api.ShowResponse{Status: status, Spec: chain[0].Info.GetSpec(), Bundle: chain[len(chain)-1].Info.GetSpec().GetBundle()}
 		if b := resp.GetBundle(); b != nil {
 			resp.BundleCapability, resp.Stores = d.readCapability(b.GetStored().GetObject()), d.Directory().Servers(api.Role_ROLE_STORE, "")
 		}
+		resp.Lineage, err = readLineage(r, req.GetTask())
 		return resp, err
 	})
 }
@@ -189,9 +193,13 @@ func (d *Desk) Rehearse(ctx context.Context, req *api.RehearseRequest) (*api.Reh
 			return nil, err
 		}
 		for _, in := range append([]*api.Input{b.GetBundle(), b.GetImage()}, b.GetInputs()...) {
-			if in != nil {
-				in.Capability = d.input(in.GetFile()).GetCapability()
+			if in == nil {
+				continue
 			}
+			if err := queue.CheckKept(r, in.GetFile()); err != nil {
+				return nil, err
+			}
+			in.Capability = d.input(in.GetFile()).GetCapability()
 		}
 		b.Id = &api.AttemptID{Task: job.Task.ID, Job: req.GetJob(), Attempt: job.NextAttempt}
 		region := req.GetRegion()

@@ -84,10 +84,17 @@ type draft struct {
 	pager queue.Pager
 	enter func() (leave func(), err error)
 	leave func() // set once it has a turn to be large
+
+	r         pebble.Reader // the snapshot that it is planned from
+	inherited *api.Lineage
+	thinned   bool // some outputs of its sources have been removed
 }
 
 // add appends a job. Jobs come in order, and a retry skips some.
 func (t *draft) add(plan *queue.Plan) (err error) {
+	if err := t.checkInputs(plan); err != nil {
+		return err
+	}
 	for ; t.info.GetSpan() < plan.GetJob(); t.info.Span++ {
 		(*queue.Bits)(&t.seal.Absent).Add(t.info.GetSpan())
 	}
@@ -137,8 +144,12 @@ func (d *Desk) submit(ctx context.Context, key string, digest []byte, plan func(
 		if err := cmp.Or(d.Queue.CheckRoom(caller.GetName(), 1, settings), d.checkDisk()); err != nil {
 			return earlier, err
 		}
+		t.r = r
 		if err := plan(r, t); err != nil {
 			return earlier, err
+		}
+		if !d.Known(queue.Chains) {
+			t.inherited, t.info.SourceRemovals = nil, nil
 		}
 		return earlier, d.Queue.CheckRoom(t.info.GetUser(), t.info.GetTotal(), settings)
 	})
@@ -161,7 +172,7 @@ func (d *Desk) logDraft(ctx context.Context, t *draft, settings *api.Settings) (
 			c.Pages, size = append(c.Pages, pages[0]), size+len(pages[0].GetPlans())
 		}
 		if sealed = len(pages) == 0; sealed {
-			c.Seal = &t.seal
+			c.Seal, c.Inherited = &t.seal, t.inherited
 		}
 		if result, err = d.propose(ctx, &queue.Command{Kind: &queue.Command_Submit{Submit: c}}); !sealed && !result.Repeat {
 			id = cmp.Or(id, result.ID)
@@ -186,16 +197,18 @@ func (d *Desk) Submit(ctx context.Context, req *api.SubmitRequest) (*api.SubmitR
 		return nil, err
 	}
 	risk := &risk{spec: frozen}
+	var warnings []string
 	result, err := d.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
 		t.info.Spec = frozen
-		err := splitTask(ctx, r, spec, t.info, func(plan *queue.Plan) error {
+		err := splitTask(ctx, spec, t, func(plan *queue.Plan) error {
 			risk.add(plan)
 			return t.add(plan)
 		})
-		t.info.Warnings = risk.warnings()
+		warnings = append(risk.warnings(), leftOutWarnings(t.inherited)...)
+		t.info.Warnings = warnings
 		return err
 	})
-	resp := &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: risk.warnings()}
+	resp := &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}
 	if result.Repeat && err == nil {
 		err = d.Log.View(func(r pebble.Reader) error {
 			v, err := queue.Read(r, result.ID)
@@ -210,21 +223,32 @@ func (d *Desk) Submit(ctx context.Context, req *api.SubmitRequest) (*api.SubmitR
 	return resp, err
 }
 
-// splitTask freezes a spec's datasets into info, and calls emit with each job.
-func splitTask(ctx context.Context, r pebble.Reader, spec *api.TaskSpec, info *queue.Info, emit func(*queue.Plan) error) error {
+// splitTask freezes a spec's datasets into the draft, and calls emit with each job.
+func splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*queue.Plan) error) (err error) {
+	info := t.info
 	datasets := make([]*catalog.Header, len(spec.GetDatasets()))
+	var sources []uint64
 	for i, ref := range spec.GetDatasets() {
-		h, err := findDataset(ctx, r, ref)
+		h, err := findDataset(ctx, t.r, ref)
 		if err != nil {
 			return err
 		}
 		datasets[i], info.Spec.Datasets[i] = h, h.Ref()
-		if source := h.GetSeal().GetSourceTask(); source != 0 && !slices.Contains(info.GetSources(), source) {
-			info.Sources = append(info.Sources, source)
+		if source := h.GetSeal().GetSourceTask(); source != 0 && !slices.Contains(sources, source) {
+			sources = append(sources, source)
 		}
 		if object := h.GetSeal().GetUpload(); object != "" {
 			info.ReadUploads = append(info.ReadUploads, object)
 		}
 	}
-	return split.Jobs(r, info.GetUser(), spec, datasets, emit)
+	if err := t.readFrom(sources...); err != nil {
+		return err
+	}
+	if t.inherited, err = readLineage(t.r, sources...); err != nil {
+		return err
+	}
+	if info.Trial, err = split.Jobs(t.r, info.GetUser(), spec, datasets, emit); info.GetTrial() == "" {
+		info.Spec.MaxJobs = 0
+	}
+	return err
 }

@@ -34,7 +34,7 @@ func (d *Desk) listUpload(ctx context.Context, req *api.AddDatasetRequest, l *li
 }
 
 func (d *Desk) abandon(ctx context.Context, keep *queue.Keep) error {
-	if !d.Upgraded() {
+	if !d.Known(queue.Abandoning) {
 		return errUpgrading
 	}
 	_, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Abandon{Abandon: keep}})

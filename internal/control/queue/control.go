@@ -30,7 +30,8 @@ func (s *step) controlOnce(c *Control) (uint32, error) {
 	if s.Check(err); found {
 		return changed, nil
 	}
-	if changed, err = s.control(c); changed > 0 && c.GetKey() != "" {
+	changed, err = s.control(c)
+	if err == nil && (changed > 0 || c.GetRecorded()) && c.GetKey() != "" {
 		s.Put(c.keyed(), &Keyed{Total: changed})
 	}
 	return changed, err
@@ -160,6 +161,9 @@ func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
 			changed++
 		}
 	}
+	if changed > 0 && c.GetRecorded() {
+		s.change(c.GetTask(), func(p *Progress) { p.Removals++ })
+	}
 	return changed, nil
 }
 
@@ -187,6 +191,7 @@ func (s *step) removeTask(id uint64) {
 		s.use(upload.GetStored().GetObject(), -1)
 	}
 	s.Delete(infoKey(id))
+	s.Delete(lineageKey(id))
 	s.Delete(listKeys(info.GetUser()).U64(^id))
 	s.Delete(listKeys("").U64(^id))
 	s.DeleteAll(plansKey(id))
@@ -209,6 +214,10 @@ func (s *step) removeJob(id uint64, job uint32) bool {
 	})
 	h.Removed = true
 	s.Put(jobsKey(id).U32(job), h)
-	s.bury(fmt.Sprintf("%s%d/", api.TaskObjects(id), job))
+	s.bury(jobObjects(id, job))
 	return true
+}
+
+func jobObjects(task uint64, job uint32) string {
+	return fmt.Sprintf("%s%d/", api.TaskObjects(task), job)
 }

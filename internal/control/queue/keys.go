@@ -4,12 +4,13 @@ import "example.org/tess/internal/control/record"
 
 // The layout on disk. Job numbers and ids are big-endian, so ranges of them are ranges of keys.
 
-func countersKey() record.Key         { return record.Key("q#") }
-func infoKey(task uint64) record.Key  { return record.Key("qi").U64(task) } // Info, of a task or a draft
-func plansKey(task uint64) record.Key { return record.Key("qp").U64(task) } // + last job: Page.plans
-func openKeys() record.Key            { return record.Key("qo") }           // + task: it has not ended
-func uploadKey(id uint64) record.Key  { return record.Key("qr").U64(id) }   // Reservation
-func tombstoneKeys() record.Key       { return record.Key("qz") }           // + number: an object prefix
+func countersKey() record.Key           { return record.Key("q#") }
+func infoKey(task uint64) record.Key    { return record.Key("qi").U64(task) } // Info, of a task or a draft
+func plansKey(task uint64) record.Key   { return record.Key("qp").U64(task) } // + last job: Page.plans
+func openKeys() record.Key              { return record.Key("qo") }           // + task: it has not ended
+func uploadKey(id uint64) record.Key    { return record.Key("qr").U64(id) }   // Reservation
+func lineageKey(task uint64) record.Key { return record.Key("ql").U64(task) } // api.Lineage of the tasks before it
+func tombstoneKeys() record.Key         { return record.Key("qz") }           // + number: an object prefix
 
 // What a start or a commit writes about a task lies together. Finding a key's place in the memtable is most of
 // the cost of applying a command, and neighbours share that work.

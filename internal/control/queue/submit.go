@@ -49,6 +49,7 @@ func (s *step) submit(c *Submit) Result {
 	}
 	if c.GetSeal() != nil {
 		s.seal(id, info, c.GetSeal())
+		s.inherit(id, c.GetInherited())
 	}
 	return Result{ID: id, Count: info.GetTotal()}
 }
@@ -86,8 +87,12 @@ func (s *step) checkNamed(info *Info) error {
 		}
 	}
 	for _, source := range info.GetSources() {
-		if s.progressOf(source) == nil {
-			return record.Refuse(record.ErrTooEarly, "its inputs were outputs of task %d, which has been removed", source)
+		p := s.progressOf(source)
+		if p == nil {
+			return sourceRemoved(source)
+		}
+		if seen, checked := info.GetSourceRemovals()[source]; checked && seen != p.GetRemovals() {
+			return record.Refuse(record.ErrFull, "some outputs of task %d have just been removed", source)
 		}
 	}
 	for _, object := range info.GetReadUploads() {

@@ -15,7 +15,7 @@ import (
 	"example.org/tess/internal/control/queue"
 )
 
-// errEnough stops a split that has reached the task's max_jobs.
+// errEnough stops a split that would pass the task's max_jobs.
 var errEnough = errors.New("enough jobs")
 
 type splitter struct {
@@ -24,21 +24,22 @@ type splitter struct {
 	spec   *api.TaskSpec
 	emit   func(*queue.Plan) error
 	jobs   uint32
-	widest int // the most inputs that checkJob has passed for a job without arguments; -1 at first
+	files  uint64 // that those jobs read, counted once for all combinations of the sweeps
+	widest int    // the most inputs that checkJob has passed for a job without arguments; -1 at first
 }
 
 // Jobs calls emit with the plan of each job of a checked spec, in order. datasets are those that it names.
-// A plan lasts only for the call.
-func Jobs(r pebble.Reader, user string, spec *api.TaskSpec, datasets []*catalog.Header, emit func(*queue.Plan) error) error {
+// A plan lasts only for the call. If max_jobs leaves some out, trial says in words how much is kept.
+func Jobs(r pebble.Reader, user string, spec *api.TaskSpec, datasets []*catalog.Header, emit func(*queue.Plan) error) (trial string, err error) {
 	s := &splitter{r: r, user: user, spec: spec, emit: emit, widest: -1}
 	jobs := float64(max(int(spec.GetCount()), len(spec.GetJobs()), 1))
 	for _, sweep := range spec.GetEach() {
 		jobs *= float64(len(sweep.GetValues()))
 	}
 	if jobs > MaxJobs && (spec.GetMaxJobs() == 0 || spec.GetMaxJobs() > MaxJobs) {
-		return tooMany()
+		return "", tooMany()
 	}
-	err := s.listed()
+	err = s.listed()
 	empty := &queue.Plan{}
 	for i := uint32(0); i < spec.GetCount() && err == nil; i++ {
 		err = s.job(empty)
@@ -47,17 +48,24 @@ func Jobs(r pebble.Reader, user string, spec *api.TaskSpec, datasets []*catalog.
 		name := datasets[i].GetDataset().GetName()
 		for j, other := range datasets {
 			if j != i && other.GetId() == datasets[i].GetId() {
-				return invalid("the dataset %s is given twice", other.Ref())
+				return "", invalid("the dataset %s is given twice", other.Ref())
 			} else if j != i && other.GetDataset().GetName() == name {
 				name = datasets[i].Ref()
 			}
 		}
 		err = s.dataset(datasets[i], name)
 	}
-	if errors.Is(err, errEnough) {
-		return nil
+	if !errors.Is(err, errEnough) {
+		return "", err
 	}
-	return err
+	if len(datasets) == 0 {
+		return fmt.Sprintf("the first %d of its %.0f jobs", s.jobs, jobs), nil
+	}
+	var files uint64
+	for _, h := range datasets {
+		files += h.GetDataset().GetFiles()
+	}
+	return fmt.Sprintf("its first %d jobs, over %d of %d files", s.jobs, s.files, files), nil
 }
 
 func tooMany() error {
@@ -66,6 +74,10 @@ func tooMany() error {
 
 // job emits a job once for each combination of the sweeps.
 func (s *splitter) job(plan *queue.Plan) error {
+	if s.enough() {
+		return errEnough
+	}
+	s.files += uint64(len(plan.GetFiles()))
 	if inputs := len(plan.GetFiles()); inputs > s.widest || len(s.spec.GetJobs()) > 0 {
 		if err := checkJob(s.spec.GetProgram(), plan.GetArgs(), inputs); err != nil {
 			return err
@@ -97,18 +109,18 @@ func (s *splitter) vary(plan *queue.Plan, sweeps []*api.Sweep) error {
 		}
 		return nil
 	}
+	if s.enough() {
+		return errEnough
+	}
 	if s.jobs == MaxJobs {
 		return tooMany()
 	}
 	plan.Job = s.jobs
-	if err := s.emit(plan); err != nil {
-		return err
-	}
-	if s.jobs++; s.jobs == s.spec.GetMaxJobs() {
-		return errEnough
-	}
-	return nil
+	s.jobs++
+	return s.emit(plan)
 }
+
+func (s *splitter) enough() bool { return s.jobs > 0 && s.jobs == s.spec.GetMaxJobs() }
 
 func (s *splitter) listed() error {
 	known := map[string]catalog.Member{}

@@ -73,7 +73,8 @@ func plan(t *testing.T, db *pebble.DB, text string, emit func(*queue.Plan) error
 		check(t, err)
 		datasets = append(datasets, h)
 	}
-	return Jobs(db, "ada", spec, datasets, emit)
+	_, err := Jobs(db, "ada", spec, datasets, emit)
+	return err
 }
 
 func TestSplits(t *testing.T) {
