@@ -198,9 +198,9 @@ func TestAMergeSurvivesAFailedPartAndANewLeader(t *testing.T) {
 	// Outputs that an unfinished task reads cannot be removed, and once they are, no task may name them.
 	g.Run("dataset", "add", "parts", "--from-task", source)
 	reader := g.Run("submit", "--dataset", "parts", "--require", "nowhere", "--", "true")
-	g.refuses("still reads", "rm", source)
+	g.refuses("still reads", "rm", "--force", source)
 	g.Run("cancel", reader)
-	g.Run("rm", source)
+	g.Run("rm", "--force", source)
 	g.refuses("has been removed", "submit", "--dataset", "parts", "--", "true")
 }
 

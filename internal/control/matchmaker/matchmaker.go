@@ -78,7 +78,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	dispatcher.Mount(handle)
 	frontDesk := desk.New(desk.Config{
 		Node: n, Log: log, Queue: m.queue, Live: dispatcher,
-		Upgraded:  func() bool { return queue.Known(members.Nodes(), queue.Abandoning) },
+		Known:     func(addition uint32) bool { return queue.Known(members.Nodes(), addition) },
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	frontDesk.Mount(handle)

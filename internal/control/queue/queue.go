@@ -113,7 +113,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	case *Command_Sweep:
 		result.More = s.sweep(kind.Sweep)
 	case *Command_Restored:
-		s.restored()
+		s.restored(kind.Restored)
 	}
 	if result.Err == nil {
 		s.flush()

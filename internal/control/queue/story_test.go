@@ -142,7 +142,7 @@ func (s *story) run(directive string) string {
 		return s.say(sweepCommand(0))
 	case "restored":
 		s.now = s.now.Add(s.duration("after"))
-		return s.say(&Command{Kind: &Command_Restored{&Restored{}}})
+		return s.say(&Command{Kind: &Command_Restored{&Restored{Thorough: true}}})
 	case "restart":
 		s.restart()
 		s.follow()

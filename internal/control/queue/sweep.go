@@ -90,7 +90,7 @@ func (s *step) expire(t *task, maxWaitMs int64) {
 // restored makes a backup safe to go on from. The history that followed it is lost, but stores, caches and pilots
 // remember it. So every counter skips more than that history can have used, by an amount that grows with the
 // backup's age, which keeps two restores of one backup apart too. And nothing that was in doubt is ever buried.
-func (s *step) restored() {
+func (s *step) restored(c *Restored) {
 	const margin = 1000
 	skip := uint64(max(s.now-s.counters.GetNowMs(), 0))/1000 + margin
 	if s.counters.GetNowMs() == 0 {
@@ -100,6 +100,9 @@ func (s *step) restored() {
 	s.counters.Reservations += skip * 1000
 	s.counters.Tombstones += skip * 100_000
 	catalog.SkipIDs(&s.Txn, skip*1_000_000)
+	if c.GetThorough() {
+		catalog.SkipVersions(&s.Txn, uint32(skip))
+	}
 
 	for _, id := range s.timers(uploadTimer, uploadTimer.keys().End(), math.MaxInt) {
 		s.use(api.UploadObject(id), +1)
@@ -107,10 +110,19 @@ func (s *step) restored() {
 	for _, id := range slices.Sorted(maps.Keys(s.open)) {
 		t := s.open[id]
 		var highest uint32
-		s.Check(record.Each(s.Batch, jobsKey(id), jobsKey(id).End(), func(_ record.Key, h *History) (bool, error) {
+		tombstones := []string{api.Revival + api.TaskObjects(id)} // its owner may have removed it, or jobs of it, since
+		s.Check(record.Each(s.Batch, jobsKey(id), jobsKey(id).End(), func(key record.Key, h *History) (bool, error) {
 			highest = max(highest, h.GetLastAttempt())
+			if h.GetRemoved() {
+				tombstones = append(tombstones, jobObjects(id, key.LastU32()))
+			}
 			return true, nil
 		}))
+		if c.GetThorough() {
+			for _, prefix := range tombstones {
+				s.bury(prefix)
+			}
+		}
 		t.progress.AttemptFloor = max(t.progress.GetAttemptFloor(), highest) + uint32(skip)
 		s.touch(t)
 		for _, job := range slices.Sorted(maps.Keys(t.live)) {
@@ -128,5 +140,5 @@ func (s *step) restored() {
 
 // EncodeRestored marshals the command that must be the first after a backup is restored.
 func EncodeRestored() ([]byte, error) {
-	return Encode(&Command{Kind: &Command_Restored{&Restored{}}})
+	return Encode(&Command{Kind: &Command_Restored{&Restored{Thorough: true}}})
 }

@@ -12,9 +12,10 @@ const (
 	Abandoning = 1 + iota // Command.abandon, and the catalogue's commands of that release
 	KeepUntold            // Batch.keep_untold
 	Pieces                // Command.piece_batch
+	Chains                // Command.start and register, the other fields numbered from 40, and the catalogue's Seal.version_floor
 
 	// Vocabulary is this build's.
-	Vocabulary = Pieces
+	Vocabulary = Chains
 )
 
 // Known reports whether no matchmaker is known to lack an addition.

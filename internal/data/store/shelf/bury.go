@@ -8,6 +8,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
 )
 
 // buried reports whether a tombstone covers key: its own, or that of a prefix ending in "/".
@@ -42,6 +44,12 @@ func (s *Shelf) Buried() uint64 {
 // is a key, or a prefix ending in "/". Their objects are deleted and refused from now on.
 func (s *Shelf) Bury(tombstones []string, after, last uint64) error {
 	for _, t := range tombstones {
+		if prefix, ok := strings.CutPrefix(t, api.Revival); ok {
+			if err := s.revive(prefix); err != nil {
+				return err
+			}
+			continue
+		}
 		for more := t != ""; more; {
 			err := s.update(func(c *change) (gone []Object, err error) {
 				const batch = 1024 // uploads get a turn between batches
@@ -67,6 +75,20 @@ func (s *Shelf) Bury(tombstones []string, after, last uint64) error {
 			s.state.Buried = last
 		}
 		return nil, nil
+	})
+}
+
+// revive lifts the tombstones under a prefix, so that new objects may have such names.
+func (s *Shelf) revive(prefix string) error {
+	return s.update(func(c *change) ([]Object, error) {
+		it, err := s.index.NewIter(within([]byte("t" + prefix)))
+		if err != nil {
+			return nil, err
+		}
+		for ok := it.First(); ok; ok = it.Next() {
+			_ = c.Delete(it.Key(), nil) // a batch in memory does not fail
+		}
+		return nil, it.Close()
 	})
 }
 
