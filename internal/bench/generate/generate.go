@@ -81,6 +81,9 @@ func recipes() map[string]func(*builder) {
 		"slow-links":      (*builder).slowLinks,
 		"wrong-estimates": (*builder).wrongEstimates,
 		"equal-users":     (*builder).equalUsers,
+
+		"short-steps": (*builder).shortSteps,
+		"short-jobs":  (*builder).shortJobs,
 	}
 }
 
