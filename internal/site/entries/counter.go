@@ -1,0 +1,194 @@
+// Package entries counts the entries of a tree in a ROOT file, and cuts them into ranges that last about as long as wanted.
+package entries
+
+import (
+	"bytes"
+	"context"
+	"encoding/gob"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/data/content"
+)
+
+const (
+	helperName   = "tess-entries"
+	helperMemory = 2 << 30
+	helperIdle   = 3 * time.Second
+	maxRead      = 256 << 20
+)
+
+// BadFileError says why a file has no count. It is the fault of the file, or of the tree's name.
+type BadFileError string
+
+func (e BadFileError) Error() string { return string(e) }
+
+// Fetch copies some of a file's bytes.
+type Fetch func(w io.Writer, offset, length int64) error
+
+// A Counter counts in helper processes, so that no file can bring down the pilot or leave it larger.
+// Helpers end when they have had nothing to do for a moment. The zero value is ready, and safe for concurrent use.
+type Counter struct {
+	mu   sync.Mutex
+	idle []*helper
+}
+
+// A helper is sent a question. It replies with requests for bytes, each of which is answered, and then with the count.
+type (
+	question struct {
+		Size int64
+		Tree string
+	}
+	reply struct {
+		Offset, Length int64
+		Entries        int64
+		Problem        string
+	}
+)
+
+type helper struct {
+	cmd    *exec.Cmd
+	in     *gob.Encoder
+	out    *gob.Decoder
+	stderr bytes.Buffer
+	expiry *time.Timer
+}
+
+// Count returns the number of entries in the named tree. An error is a BadFileError, or fetch's own, or the machine's.
+func (c *Counter) Count(ctx context.Context, size int64, tree string, fetch Fetch) (int64, error) {
+	h, err := c.take()
+	if err != nil {
+		return 0, fmt.Errorf("start counting entries: %w", err)
+	}
+	leave := context.AfterFunc(ctx, func() { _ = h.cmd.Process.Kill() })
+	answer, err := h.ask(question{size, tree}, fetch)
+	if !leave() || err != nil {
+		h.end()
+		if h.cmd.ProcessState.ExitCode() == 2 { // the Go runtime gave up, as it does when out of memory
+			first, _, _ := bytes.Cut(h.stderr.Bytes(), []byte("\n"))
+			return 0, BadFileError(fmt.Sprintf("it is damaged: reading it ended in %q", first))
+		}
+		return 0, errors.Join(context.Cause(ctx), err)
+	}
+	c.keep(h)
+	if answer.Problem != "" {
+		return 0, BadFileError(answer.Problem)
+	}
+	return answer.Entries, nil
+}
+
+func (c *Counter) take() (*helper, error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if last := len(c.idle) - 1; last >= 0 {
+		h := c.idle[last]
+		c.idle = c.idle[:last]
+		h.expiry.Stop()
+		return h, nil
+	}
+	h := &helper{cmd: &exec.Cmd{Path: "/proc/self/exe", Args: []string{helperName}, Env: []string{"GOMAXPROCS=1"}}}
+	h.cmd.Stderr, h.cmd.SysProcAttr = &h.stderr, &unix.SysProcAttr{Setsid: true}
+	in, inErr := h.cmd.StdinPipe()
+	out, outErr := h.cmd.StdoutPipe()
+	if err := errors.Join(inErr, outErr); err != nil {
+		return nil, err
+	}
+	h.in, h.out = gob.NewEncoder(in), gob.NewDecoder(out)
+	return h, h.cmd.Start()
+}
+
+func (c *Counter) keep(h *helper) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.idle = append(c.idle, h)
+	h.expiry = time.AfterFunc(helperIdle, func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		if i := slices.Index(c.idle, h); i >= 0 {
+			c.idle = slices.Delete(c.idle, i, i+1)
+			go h.end()
+		}
+	})
+}
+
+func (h *helper) ask(q question, fetch Fetch) (reply, error) {
+	for next := any(q); ; {
+		var r reply
+		if err := h.in.Encode(next); err != nil {
+			return r, fmt.Errorf("count entries: %w", err)
+		}
+		if err := h.out.Decode(&r); err != nil {
+			return r, fmt.Errorf("count entries: %w", err)
+		}
+		if r.Length == 0 {
+			return r, nil
+		}
+		var data bytes.Buffer
+		if err := fetch(&data, r.Offset, r.Length); err != nil {
+			return r, err
+		}
+		next = data.Bytes()
+	}
+}
+
+func (h *helper) end() {
+	_ = h.cmd.Process.Kill()
+	_ = h.cmd.Wait()
+}
+
+// A copy of the binary started as a helper never reaches main. It ends when the pilot does.
+func init() { //nolint:gochecknoinits // see above
+	if len(os.Args) != 1 || os.Args[0] != helperName {
+		return
+	}
+	_ = unix.Setrlimit(unix.RLIMIT_DATA, &unix.Rlimit{Cur: helperMemory, Max: helperMemory}) // it may be lower already
+	for in, out := gob.NewDecoder(os.Stdin), gob.NewEncoder(os.Stdout); ; {
+		var q question
+		var r reply
+		var err error
+		exitIf(in.Decode(&q))
+		if r.Entries, err = count(&remote{in: in, out: out, size: q.Size}, q.Size, q.Tree); err != nil {
+			r.Problem = err.Error()
+		}
+		exitIf(out.Encode(r))
+	}
+}
+
+func exitIf(pilotGone error) {
+	if pilotGone != nil {
+		os.Exit(0)
+	}
+}
+
+// remote is the file as a helper reads it: in whole blocks of the caches, of which it keeps the last.
+type remote struct {
+	in     *gob.Decoder
+	out    *gob.Encoder
+	size   int64
+	offset int64
+	data   []byte
+}
+
+// ReadAt is asked only for bytes within the file.
+func (r *remote) ReadAt(p []byte, offset int64) (int, error) {
+	if len(p) > maxRead {
+		return 0, fmt.Errorf("it has a record of %d bytes", len(p))
+	}
+	if end := offset + int64(len(p)); len(p) == 0 {
+		return 0, nil
+	} else if offset < r.offset || end > r.offset+int64(len(r.data)) {
+		r.offset = offset - offset%content.BlockSize
+		end = min((end+content.BlockSize-1)/content.BlockSize*content.BlockSize, r.size)
+		exitIf(r.out.Encode(reply{Offset: r.offset, Length: end - r.offset}))
+		exitIf(r.in.Decode(&r.data))
+	}
+	return copy(p, r.data[offset-r.offset:]), nil
+}

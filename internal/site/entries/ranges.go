@@ -1,0 +1,54 @@
+package entries
+
+import (
+	"cmp"
+	"sort"
+)
+
+// maxEntries keeps a count times a number of steps within an int64.
+const maxEntries = 1 << 48
+
+// Division shares a file's entries among its steps. It depends on nothing that is measured, so every attempt
+// and every piece agrees on it, and runs that tile the steps tile the entries.
+type Division struct {
+	Entries int64
+	Steps   int
+	// PerRun, if set, is the size of every range but the last.
+	PerRun int64
+}
+
+// Ranges is into how many the entries can be cut. With PerRun, it must not be more than Steps.
+func (d Division) Ranges() int64 { return divideUp(d.Entries, d.unit()) }
+
+func (d Division) unit() int64 { return min(cmp.Or(d.PerRun, 1), max(d.Entries, 1)) }
+
+// First returns a step's first entry, and for Steps the number of entries. Many steps may have none.
+func (d Division) First(step int) int64 {
+	return min(divideUp(d.Ranges()*int64(step), int64(d.Steps))*d.unit(), d.Entries)
+}
+
+// Runs reports whether the program must run for the steps from first up to end: if they have entries, or
+// start a file that has none, so that there are outputs even then.
+func (d Division) Runs(first, end int) bool {
+	return d.First(first) < d.First(end) || first == 0 && d.Entries == 0
+}
+
+// Reach returns where a run that starts at a step should end, at most at limit, to cover about want entries.
+// Runs come out alike, rather than leaving a short one for last.
+func (d Division) Reach(step, limit int, want int64) int {
+	from := d.First(step)
+	left := d.First(limit) - from
+	if d.PerRun > 0 {
+		want = d.unit()
+	} else if want = max(want, 1); left > 0 {
+		want = divideUp(left, divideUp(left, want))
+	}
+	beyond := func(entry int64) int {
+		return step + sort.Search(limit-step+1, func(i int) bool { return d.First(step+i) > entry })
+	}
+	// A single step may have more than is wanted.
+	least := d.First(min(beyond(from), limit))
+	return beyond(max(from+want, least)) - 1
+}
+
+func divideUp(a, b int64) int64 { return (a + b - 1) / b }

@@ -1,0 +1,146 @@
+package entries
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"go-hep.org/x/hep/groot/rbytes"
+	"go-hep.org/x/hep/groot/riofs"
+)
+
+// count reads how many entries the named TTree or RNTuple has. A malformed file can make groot panic or
+// ask for any amount of memory, so only a Counter's helper process calls it.
+func count(r io.ReaderAt, size int64, tree string) (n int64, err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("it is damaged: %v", p)
+		}
+	}()
+	file, err := open(r, size)
+	if err != nil {
+		return 0, err
+	}
+	key, err := find(file, tree)
+	if err != nil {
+		return 0, err
+	}
+	if !isTree(*key) {
+		return 0, fmt.Errorf("%s is a %s, not a TTree or an RNTuple", tree, key.ClassName())
+	}
+	data, err := key.Bytes()
+	switch {
+	case err != nil:
+	case key.ClassName() == rntupleClass:
+		n, err = countRNTuple(file, data)
+	default:
+		n, err = countTTree(key.ClassName(), data)
+	}
+	if err == nil && (n < 0 || n > maxEntries) {
+		err = fmt.Errorf("it claims %d entries", n)
+	}
+	if err != nil {
+		return 0, fmt.Errorf("cannot read %s: %w", tree, err)
+	}
+	return n, nil
+}
+
+// headed is a file with a header of our choosing.
+type headed struct {
+	*io.SectionReader
+	header []byte
+}
+
+func (h headed) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := h.SectionReader.ReadAt(p, offset)
+	if offset < int64(len(h.header)) {
+		copy(p[:n], h.header[offset:])
+	}
+	return n, err
+}
+
+func (headed) Close() error { return nil }
+
+// open shows groot the file without its class descriptions. A count needs none, and groot
+// refuses those of a ROOT newer than itself.
+func open(r io.ReaderAt, size int64) (*riofs.File, error) {
+	const headerSize, firstLargeVersion = 64, 1_000_000
+	h := headed{io.NewSectionReader(r, 0, size), make([]byte, headerSize)}
+	if _, err := h.SectionReader.ReadAt(h.header, 0); err != nil || string(h.header[:4]) != "root" {
+		return nil, errors.New("it is not a ROOT file")
+	}
+	end, seekInfo := int64(binary.BigEndian.Uint32(h.header[12:])), h.header[37:41]
+	if binary.BigEndian.Uint32(h.header[4:]) >= firstLargeVersion {
+		end, seekInfo = int64(binary.BigEndian.Uint64(h.header[12:])), h.header[45:53]
+	}
+	if end > size {
+		return nil, fmt.Errorf("it is cut short: it has %d of %d bytes", size, end)
+	}
+	clear(seekInfo)
+	file, err := riofs.NewReader(h)
+	if err != nil {
+		return nil, fmt.Errorf("it is damaged: %w", err)
+	}
+	return file, nil
+}
+
+func isTree(key riofs.Key) bool {
+	return slices.Contains([]string{"TTree", "TNtuple", "TNtupleD", rntupleClass}, key.ClassName())
+}
+
+// find follows a path such as folder/Events or Events;2. Without a cycle it takes the last, as ROOT does.
+func find(dir riofs.Directory, path string) (*riofs.Key, error) {
+	first, rest, deeper := strings.Cut(strings.TrimLeft(path, "/"), "/")
+	name, cycle, _ := strings.Cut(first, ";")
+	var found *riofs.Key
+	var others []string
+	for _, key := range dir.Keys() {
+		if key.Name() == name && (cycle == "" || cycle == strconv.Itoa(key.Cycle())) && (found == nil || key.Cycle() > found.Cycle()) {
+			found = &key
+		}
+		if isTree(key) {
+			others = append(others, key.Name())
+		} else if key.ClassName() == "TDirectoryFile" {
+			others = append(others, key.Name()+"/")
+		}
+	}
+	switch others = slices.Compact(others); {
+	case found == nil && len(others) == 0:
+		return nil, fmt.Errorf("it has no %s, and no other tree", first)
+	case found == nil:
+		return nil, fmt.Errorf("it has no %s, only %s", first, strings.Join(others[:min(len(others), 10)], ", "))
+	case !deeper:
+		return found, nil
+	case found.ClassName() != "TDirectoryFile":
+		return nil, fmt.Errorf("%s is a %s, not a folder", first, found.ClassName())
+	}
+	object, err := found.Object()
+	if err != nil {
+		return nil, fmt.Errorf("it is damaged: %w", err)
+	}
+	return find(object.(riofs.Directory), rest)
+}
+
+// countTTree reads fEntries, the first member after a tree's base classes. Decoding the whole tree
+// would fail on any branch of a class that groot does not know.
+func countTTree(class string, data []byte) (int64, error) {
+	const bases = 4 // TNamed, TAttLine, TAttFill and TAttMarker
+	const anyVersion, oldestVersion = -1, 16
+	r := rbytes.NewRBuffer(data, nil, 0, nil)
+	if class != "TTree" {
+		r.ReadHeader(class, anyVersion)
+	}
+	version := r.ReadHeader("TTree", anyVersion).Vers
+	for range bases {
+		base := r.ReadHeader("", anyVersion)
+		r.SetPos(base.Pos + 4 + int64(base.Len))
+	}
+	if version < oldestVersion {
+		return 0, fmt.Errorf("it is a TTree of version %d, and tess reads %d and later", version, oldestVersion)
+	}
+	return r.ReadI64(), r.Err()
+}
