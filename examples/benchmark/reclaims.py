@@ -1,0 +1,123 @@
+"""Run tess.map over large files while 30% of the pilots are reclaimed, and see what each step and each reclaim cost.
+
+Needs what speed.py does, and can share its WORK.
+"""
+
+import argparse
+import json
+import os
+import random
+import signal
+import socket
+import statistics
+import subprocess
+import sys
+import threading
+import time
+from collections import Counter
+from functools import partial
+from pathlib import Path
+from typing import Any
+
+import dimuon
+import numpy as np
+from setting import BYTES_PER_EVENT, Dataset, grid, prepare, run
+
+import tess
+
+
+def traced(address: tuple[str, int], passes: int, events: Any) -> tuple[np.ndarray, set[str]]:
+    """Analyse some events, and tell the benchmark, since a lost step leaves no other trace."""
+    pilot = Path("/proc/self/ns/pid").stat().st_ino  # a cell of its own for each start of the program
+    step = " ".join([str(pilot), *sys.argv[-3:]])
+    with socket.socket(type=socket.SOCK_DGRAM) as report:
+        start = time.monotonic()
+        report.sendto(json.dumps([step, start, start]).encode(), address)
+        for _ in range(passes):  # as for systematic variations
+            counts = dimuon.histograms(events)
+        report.sendto(json.dumps([step, start, time.monotonic()]).encode(), address)
+    return counts, {step}
+
+
+def join(a: tuple[np.ndarray, set[str]], b: tuple[np.ndarray, set[str]]) -> tuple[np.ndarray, set[str]]:
+    return a[0] + b[0], a[1] | b[1]
+
+
+def listen(reports: socket.socket, calls: dict[str, list[tuple[float, float]]]) -> None:
+    while True:
+        step, start, end = json.loads(reports.recv(4096))
+        calls.setdefault(step, []).append((start, end))
+
+
+def reclaim(pilots: list[dict[str, Any]], notice: float) -> list[subprocess.Popen[bytes]]:
+    """Take the pilots away, and start others in their place."""
+    for pilot in pilots if notice else []:
+        os.kill(pilot["pid"], signal.SIGTERM)
+    time.sleep(notice)
+    for pilot in pilots:
+        if Path("/proc", str(pilot["pid"])).exists():
+            os.kill(pilot["pid"], signal.SIGKILL)
+    time.sleep(0.2)
+    return [subprocess.Popen(pilot["argv"], stderr=subprocess.DEVNULL) for pilot in pilots]
+
+
+def attempts(task: tess.Task) -> list[dict[str, Any]]:
+    jobs = (json.loads(run("tess", "show", "--json", f"{task.id}.{job['job']}")) for job in task.jobs())
+    return [attempt for job in jobs for attempt in job["job"]["attempts"]]
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("work", metavar="WORK", type=Path)
+    parser.add_argument("--cores", type=int, default=16, help="each has a pilot of one slot")
+    parser.add_argument("--large", type=int, default=4, help="files of 2 GB")
+    parser.add_argument("--passes", type=int, default=8, help="over each event")
+    parser.add_argument("--save-every", type=float, default=5, help="seconds")
+    parser.add_argument("--after", type=float, default=20, help="seconds until the reclaim")
+    parser.add_argument("--notice", type=float, default=0, help="seconds")
+    parser.add_argument("--seed", type=int, default=1, help="chooses the pilots")
+    args = parser.parse_args()
+    dataset = Dataset("large", args.large, int(2e9 / BYTES_PER_EVENT))
+    args.work.mkdir(parents=True, exist_ok=True)
+    os.chdir(args.work)
+    prepare([dataset])
+    os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: args.cores])
+
+    calls: dict[str, list[tuple[float, float]]] = {}
+    reports = socket.socket(type=socket.SOCK_DGRAM)
+    reports.bind(("127.0.0.1", 0))
+    threading.Thread(target=listen, args=(reports, calls), daemon=True).start()
+    with grid([dataset], args.cores, 1, "--lease=6s") as processes:
+        expected = tess.map(dimuon.histograms, dataset.name, "Events", dimuon.COLUMNS).result()
+        pilots = [process for process in processes if process["role"] == "pilot"]
+        fn, start = partial(traced, reports.getsockname(), args.passes), time.monotonic()
+        task = tess.map(fn, dataset.name, "Events", dimuon.COLUMNS, join, save_every=f"{args.save_every}s")
+        time.sleep(args.after)
+        others = reclaim(random.Random(args.seed).sample(pilots, round(0.3 * len(pilots))), args.notice)
+        try:
+            counts, kept = task.result()
+            wall, tried = time.monotonic() - start, attempts(task)
+        finally:
+            for pilot in others:
+                pilot.terminate()
+                pilot.wait()
+    if not np.array_equal(counts, expected) or counts[0].sum() != dataset.files * dataset.events:
+        sys.exit("the histograms differ from those of a run with no reclaim")
+
+    spans = {step: max(end for _, end in times) - times[0][0] for step, times in calls.items()}
+    lost = Counter(step.split()[0] for step in spans if step not in kept)
+    lengths = sorted(spans[step] for step in kept)
+    by_time = lengths[int(np.searchsorted(np.cumsum(lengths), sum(lengths) / 2))]
+    # A lost attempt's slot is gone from the moment of the reclaim, and its last report is older.
+    slots = sum(attempt["usage"]["wall_s"] for attempt in tried if attempt["outcome"] in ("SUCCEEDED", "PIECE_DONE"))
+    cpu = sum(attempt["usage"]["cpu_s"] for attempt in tried if attempt["outcome"] in ("SUCCEEDED", "PIECE_DONE"))
+    print(f"{wall:.1f} s, {len(others)} of {len(pilots)} pilots reclaimed: {dict(Counter(a['outcome'] for a in tried))}")
+    print(f"{len(kept)} steps: median {statistics.median(lengths):.1f} s, {by_time:.1f} s by time, most {lengths[-1]:.1f} s")
+    print(f"steps lost by each interrupted piece: {sorted(lost.values())}, {sum(spans.values()) - sum(lengths):.1f} s in all")
+    print(f"programs computed for {cpu / slots:.1%} of their slots' time, and {sum(lengths) / (wall * len(pilots)):.1%} of the grid's")
+    if max(lost.values(), default=0) > 1:
+        sys.exit("a piece lost more than one step")
+
+
+if __name__ == "__main__":
+    main()
