@@ -47,13 +47,16 @@ func doors(t *testing.T) map[string]door {
 		"POST /v1/object/suspect":       {"store-0", auth.Store, "capability"},
 		"PUT /v1/copy":                  {"store-0", auth.Store, "store"},
 		"POST /v1/holds":                {"store-0", auth.Store, "store"},
-		"POST /v1/checkpoint-copies":    {"store-0", auth.Data, "cache"},
+		"POST /v2/checkpoint-copies":    {"store-0", auth.Data, "cache"},
 		"GET /v1/checkpoints/1/0/1/2/0": {"store-0", auth.Data, "capability"},
 		"POST /v1/members":              {"r0-cache-0", auth.Data, "cache"},
 		"POST /v1/pace":                 {"r0-cache-0", auth.Data, "cache"},
 		"GET /v1/checkpoints/1/0":       {"r0-cache-0", auth.Data, "capability"},
 		"DELETE /v1/checkpoints/1/0":    {"r0-cache-0", auth.Data, "capability"},
 		"GET /v1/checkpoints/1/0/1/1/0": {"r0-cache-0", auth.Data, "capability"},
+		"PUT /v1/parts/1/0/0/1/0":       {"r0-cache-0", auth.Data, "capability"},
+		"GET /v1/parts/1/0/0/1/0":       {"r0-cache-0", auth.Data, "capability"},
+		"DELETE /v1/parts/1/0":          {"r0-cache-0", auth.Data, "capability"},
 		"PUT /v1/checkpoints/1/0/1/1/0": {"r0-cache-0", auth.Data, "capability"},
 	}
 	protoregistry.GlobalFiles.RangeFilesByPackage("tess.v1", func(f protoreflect.FileDescriptor) bool {

@@ -1,9 +1,11 @@
 // Package checkpoint keeps running jobs' progress on the caches of their region.
 //
-// A checkpoint is a parcel, filed by task, job, attempt and serial on the two
-// caches that the job hashes to. It never touches the log and is not synced to
+// A checkpoint is a parcel, filed by task, job, piece, attempt and serial on the two
+// caches that the piece hashes to. It never touches the log and is not synced to
 // disk: losing one only costs work. As far as a small share of the link allows, caches
 // send copies to the stores, for the day when a whole region loses its disks. Whoever loads one verifies all of it.
+//
+// The caches also keep parts: what the finished pieces of a job leave for its merge.
 package checkpoint
 
 import (
@@ -35,7 +37,11 @@ type Version struct {
 	Hash    parcel.Hash `json:"hash"`
 }
 
+// jobPath names the saves of a whole job, or of one piece.
 func jobPath(id *api.AttemptID) string {
+	if id.GetPiece() > 0 {
+		return fmt.Sprintf("%s%d/%d-%d", routePrefix, id.GetTask(), id.GetJob(), id.GetPiece())
+	}
 	return fmt.Sprintf("%s%d/%d", routePrefix, id.GetTask(), id.GetJob())
 }
 
@@ -63,15 +69,22 @@ func NewClient(caches, stores *http.Client, region string, directory func() *api
 
 func (c *Client) patience() time.Duration { return pulse.Patience(c.directory().Lease()) }
 
+// rank orders caches for what is filed under a path.
+func rank(path string, caches []*api.Node) []*api.Node {
+	return content.Rendezvous(content.Key(path), caches, func(n *api.Node) (string, int64) { return n.GetName(), n.GetCapacityBytes() })
+}
+
 func keepers(id *api.AttemptID, caches []*api.Node) []*api.Node {
-	caches = content.Rendezvous(content.Key(jobPath(id)), caches,
-		func(n *api.Node) (string, int64) { return n.GetName(), n.GetCapacityBytes() })
-	return caches[:min(len(caches), reach)]
+	return rank(jobPath(id), caches)[:min(len(caches), reach)]
 }
 
 // targets are the caches to save to, best first.
 func (c *Client) targets(id *api.AttemptID) []*api.Node {
-	caches := keepers(id, c.directory().Servers(api.Role_ROLE_CACHE, c.region))
+	return c.willing(keepers(id, c.directory().Servers(api.Role_ROLE_CACHE, c.region)))
+}
+
+// willing leaves out the caches that are draining, unless all are, and puts last those that have failed.
+func (c *Client) willing(caches []*api.Node) []*api.Node {
 	if staying := slices.DeleteFunc(slices.Clone(caches), (*api.Node).GetDraining); len(staying) > 0 {
 		caches = staying
 	}
@@ -86,7 +99,7 @@ func (c *Client) Warm(ctx context.Context, id *api.AttemptID) {
 	}
 }
 
-// Discard frees the checkpoints of a job that has committed, as far as the caches answer.
+// Discard frees the checkpoints of a job that has committed or a piece that is done, as far as the caches answer.
 func (c *Client) Discard(ctx context.Context, capability string, id *api.AttemptID) {
 	for _, n := range c.targets(id) {
 		_, _ = c.pulse.Fetch(ctx, pulse.Request{Method: http.MethodDelete, Address: n.GetAddress(), Path: jobPath(id), Token: capability}, c.patience())

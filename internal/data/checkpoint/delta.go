@@ -36,8 +36,12 @@ func (c *Client) send(ctx context.Context, req pulse.Request, p *parcel.Parcel) 
 			return err
 		} // a refusal: the cache has no earlier save, or has just lost it
 	}
+	return c.sendWhole(ctx, req, p)
+}
+
+func (c *Client) sendWhole(ctx context.Context, req pulse.Request, p *parcel.Parcel) error {
 	req.Method, req.Body, req.Size = http.MethodPut, p.Open(), p.Size
-	_, err := c.pulse.Fetch(ctx, req, patience)
+	_, err := c.pulse.Fetch(ctx, req, c.patience())
 	return err
 }
 

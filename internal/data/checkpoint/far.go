@@ -29,13 +29,14 @@ const (
 	mostInBatch = 256
 
 	// The body of a request to batchPath is a run of saves, each a label and then the parcel.
-	batchPath = "/v1/checkpoint-copies"
+	batchPath = "/v2/checkpoint-copies"
 )
 
 // label goes before a save in a batch, in big-endian order.
 type label struct {
 	Task    uint64
 	Job     uint32
+	Piece   uint32
 	Attempt uint32
 	Serial  uint64
 	Hash    parcel.Hash
@@ -133,7 +134,7 @@ func (c *courier) send(ctx context.Context, client *pulse.Client, address string
 		if info, err := f.Stat(); err != nil || info.Size() != s.size {
 			continue // it is damaged, and would leave the batch short
 		}
-		head, _ := binary.Append(nil, binary.BigEndian, label{s.task, s.job.job, s.Attempt, s.Serial, s.Hash, s.size}) // cannot fail
+		head, _ := binary.Append(nil, binary.BigEndian, label{s.task, s.job.job, s.piece, s.Attempt, s.Serial, s.Hash, s.size}) // cannot fail
 		parts, size = append(parts, bytes.NewReader(head), f), size+int64(len(head))+s.size
 	}
 	_, err := client.Fetch(ctx, pulse.Request{Method: http.MethodPost, Address: address, Path: batchPath,

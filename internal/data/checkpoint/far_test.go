@@ -75,7 +75,7 @@ func TestADamagedSaveSpoilsNoOtherOfItsBatch(t *testing.T) {
 	var batch []saved
 	for n := range uint32(4) {
 		r.check(keep(t, c.vault, n, 1, state(attempt(n, 1), 1)))
-		s, _ := c.vault.best(job{1, n})
+		s, _ := c.vault.best(job{1, n, 0})
 		batch = append(batch, s)
 	}
 	parceltest.Flip(t, c.vault.dir, state(attempt(0, 1), 1)["state"])
@@ -98,7 +98,7 @@ func keep(t *testing.T, v *vault, n uint32, serial uint64, files parceltest.File
 	if _, err := io.CopyN(io.Discard, body, int64(len(p.Head()))); err != nil {
 		return err
 	}
-	return v.put(job{1, n}, Version{1, serial, p.Hash}, p.Manifest, body, time.Now())
+	return v.put(job{1, n, 0}, Version{1, serial, p.Hash}, p.Manifest, body, time.Now())
 }
 
 func TestSmallSavesGoOftenAndLargeOnesSeldomWithinTheAllowance(t *testing.T) {
@@ -113,7 +113,7 @@ func TestSmallSavesGoOftenAndLargeOnesSeldomWithinTheAllowance(t *testing.T) {
 	copied, sent := make([]int, 20), int64(0)
 	for turn := range int64(turns) {
 		for n := range uint32(20) {
-			c.note(job{1, n})
+			c.note(job{1, n, 0})
 		}
 		var batch int64
 		for _, s := range c.due(allowance) {

@@ -47,7 +47,7 @@ func (s *FarServer) Run(ctx context.Context) error {
 	if err := s.open(); err != nil {
 		s.node.Log.Warn("copies of checkpoints cannot be kept", "error", err)
 	}
-	s.expire(ctx)
+	s.expire(ctx, s.vault)
 	return nil
 }
 
@@ -73,7 +73,7 @@ func (s *FarServer) keepBatch(batch io.Reader) error {
 		body := io.LimitReader(batch, l.Size)
 		m, err := parcel.ReadManifest(body, l.Hash)
 		if err == nil {
-			err = s.vault.put(job{l.Task, l.Job}, Version{l.Attempt, l.Serial, l.Hash}, m, body, time.Now())
+			err = s.vault.put(job{l.Task, l.Job, l.Piece}, Version{l.Attempt, l.Serial, l.Hash}, m, body, time.Now())
 		}
 		if err != nil && !errors.Is(err, parcel.ErrCorrupt) && !errors.Is(err, errPastLimit) && !errors.Is(err, io.ErrUnexpectedEOF) {
 			return err

@@ -221,7 +221,7 @@ func TestSavesThatNobodyRenewsGiveWayOldestFirst(t *testing.T) {
 			t.Fatalf("job %d: %v, with %d bytes used", n, err, v.usedBytes())
 		}
 	}
-	if len(v.versions(job{1, 0})) > 0 || len(v.versions(job{1, 40})) == 0 {
+	if len(v.versions(job{1, 0, 0})) > 0 || len(v.versions(job{1, 40, 0})) == 0 {
 		t.Error("the wrong saves went")
 	}
 	if v.expire(time.Now()); v.usedBytes() > 0 {

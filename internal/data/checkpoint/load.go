@@ -116,6 +116,12 @@ func (l *loader) fetchLatest(ctx context.Context, o offer, dir string) (offer, *
 }
 
 func (l *loader) fetch(ctx context.Context, o offer, dir string) (*parcel.Manifest, error) {
+	// Later tries wait longer, in case the checkpoint is behind a slow link.
+	return unpack(ctx, o.via, pulse.Request{Address: o.address, Path: o.path(l.id), Token: l.capability}, o.Hash, dir, l.patience()<<(2*l.tried[o]))
+}
+
+// unpack fetches the parcel that req names into dir, which it empties first.
+func unpack(ctx context.Context, via *pulse.Client, req pulse.Request, hash parcel.Hash, dir string, patience time.Duration) (*parcel.Manifest, error) {
 	if err := empty(dir); err != nil {
 		return nil, err
 	}
@@ -124,13 +130,12 @@ func (l *loader) fetch(ctx context.Context, o offer, dir string) (*parcel.Manife
 		return nil, fmt.Errorf("%w: %w", parcel.ErrLocal, err)
 	}
 	defer root.Close()
-	// Later tries wait longer, in case the checkpoint is behind a slow link.
-	patience := l.patience() << (2 * l.tried[o])
 	stream := &parcel.Stream{Open: func(offset int64) (io.ReadCloser, error) {
-		return o.via.Call(ctx, pulse.Request{Method: http.MethodGet, Address: o.address, Path: o.path(l.id), Token: l.capability, From: offset}, patience)
+		req.Method, req.From = http.MethodGet, offset
+		return via.Call(ctx, req, patience)
 	}}
 	defer stream.Close()
-	m, err := parcel.ReadManifest(stream, o.Hash)
+	m, err := parcel.ReadManifest(stream, hash)
 	if err != nil {
 		return nil, err
 	}

@@ -21,7 +21,7 @@ type delivery struct {
 	cache   *api.Node
 	suspect bool // the cache had failed before, and has not been seen well since
 	repeat  bool
-	far     bool // this cache is to send it out of the region too
+	first   bool
 	err     error
 }
 
@@ -30,20 +30,33 @@ type delivery struct {
 // It succeeds with one copy if no other cache takes one in time, or if ctx ends first. A copy that
 // is late goes on in the background, where it fails harmlessly if the files change.
 func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel) error {
+	return c.replicate(ctx, c.targets(id), copies, func(ctx context.Context, address string, first bool) error {
+		req := pulse.Request{Address: address, Path: Version{id.GetAttempt(), serial, p.Hash}.path(id) + "?", Token: capability}
+		if first { // that cache is to send it out of the region too
+			req.Path += farParameter
+		}
+		return c.send(ctx, req, p)
+	})
+}
+
+// A sender sends one copy. first is set for the best of the caches.
+type sender func(ctx context.Context, address string, first bool) error
+
+// replicate sends so many copies, to the first of the caches that take them.
+func (c *Client) replicate(ctx context.Context, caches []*api.Node, copies int, send sender) error {
 	sending, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, cancel)()
 	var untried, awaited, failed []*delivery
-	for i, n := range c.targets(id) {
-		untried = append(untried, &delivery{cache: n, suspect: c.pulse.Shunned(n.GetAddress()), far: i == 0})
+	for i, n := range caches {
+		untried = append(untried, &delivery{cache: n, suspect: c.pulse.Shunned(n.GetAddress()), first: i == 0})
 	}
-	req := pulse.Request{Path: Version{id.GetAttempt(), serial, p.Hash}.path(id), Token: capability}
 	ended, began := make(chan *delivery, 2*reach), time.Now()
 	var stored int
 	var took time.Duration // to store the first copy
 	for stored < copies && len(untried)+len(awaited) > 0 {
 		for ; len(untried) > 0 && stored+len(awaited) < copies; untried = untried[1:] {
 			awaited = append(awaited, untried[0])
-			go c.deliver(sending, untried[0], req, p, ended)
+			go c.deliver(sending, untried[0], send, ended)
 		}
 		var late <-chan time.Time
 		if stored > 0 {
@@ -59,7 +72,7 @@ func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID,
 			case d.err == nil:
 				stored, took = stored+1, time.Since(began)
 			case d.mayBeAnOldConnection():
-				untried = slices.Insert(untried, 0, &delivery{cache: d.cache, repeat: true, far: d.far})
+				untried = slices.Insert(untried, 0, &delivery{cache: d.cache, repeat: true, first: d.first})
 			default:
 				failed = append(failed, d)
 			}
@@ -71,13 +84,9 @@ func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID,
 	return explain(failed)
 }
 
-func (c *Client) deliver(ctx context.Context, d *delivery, req pulse.Request, p *parcel.Parcel, ended chan<- *delivery) {
-	req.Address, req.Path = d.cache.GetAddress(), req.Path+"?"
-	if d.far {
-		req.Path += farParameter
-	}
-	if d.err = c.send(ctx, req, p); d.err == nil {
-		c.pulse.Readmit(req.Address)
+func (c *Client) deliver(ctx context.Context, d *delivery, send sender, ended chan<- *delivery) {
+	if d.err = send(ctx, d.cache.GetAddress(), d.first); d.err == nil {
+		c.pulse.Readmit(d.cache.GetAddress())
 	}
 	ended <- d
 }

@@ -54,14 +54,16 @@ func (s service) open() error {
 }
 
 // expire drops old checkpoints until ctx ends.
-func (s service) expire(ctx context.Context) {
+func (s service) expire(ctx context.Context, vaults ...*vault) {
 	for {
 		lease := s.node.Directory().Lease()
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(lease):
-			s.vault.expire(time.Now().Add(-lifeInLeases * lease))
+			for _, v := range vaults {
+				v.expire(time.Now().Add(-lifeInLeases * lease))
+			}
 		}
 	}
 }
@@ -70,18 +72,20 @@ func (s service) expire(ctx context.Context) {
 type Server struct {
 	service
 	courier *courier
+	parts   *vault
 }
 
-// NewServer mounts the service on n. It keeps at most limit bytes in dir, all reserved from room.
+// NewServer mounts the service on n. It keeps at most limit bytes in dir, and half as many of parts beside it, all reserved from room.
 func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error) {
-	s := &Server{service: newService(n, dir, limit, room)}
-	if err := s.open(); err != nil {
+	s := &Server{service: newService(n, dir, limit, room), parts: newVault(dir+"-parts", limit/2, room)}
+	if err := errors.Join(s.open(), s.parts.scan()); err != nil {
 		return nil, fmt.Errorf("open checkpoints: %w", err)
 	}
 	s.courier = &courier{node: n, vault: s.vault, earned: map[job]float64{}}
 	s.handle("DELETE "+jobRoute, s.discard)
 	s.handle("POST "+versionRoute, s.compare)
 	s.handle("PUT "+versionRoute, s.save)
+	s.serveParts()
 	return s, nil
 }
 
@@ -90,7 +94,7 @@ func (s *Server) Run(ctx context.Context) error {
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	sending.Go(func() { s.courier.run(ctx) })
-	s.expire(ctx)
+	s.expire(ctx, s.vault, s.parts)
 	return nil
 }
 
@@ -103,7 +107,7 @@ func (s service) handle(pattern string, h func(http.ResponseWriter, *http.Reques
 			return
 		}
 		<-s.opened
-		h(w, r, job{id.GetTask(), id.GetJob()}, id.GetAttempt())
+		h(w, r, job{id.GetTask(), id.GetJob(), id.GetPiece()}, id.GetAttempt())
 	}), auth.Data, api.Role_ROLE_CAPABILITY)
 }
 
@@ -128,10 +132,13 @@ func (s *Server) discard(_ http.ResponseWriter, _ *http.Request, j job, attempt 
 
 func (s service) load(w http.ResponseWriter, r *http.Request, j job, _ uint32) {
 	v, ok := parseVersion(w, r)
-	if !ok {
-		return
+	if ok {
+		s.vault.serve(w, r, j, v)
 	}
-	f, err := s.vault.open(j, v)
+}
+
+func (v *vault) serve(w http.ResponseWriter, r *http.Request, j job, version Version) {
+	f, err := v.open(j, version)
 	if err != nil {
 		http.Error(w, "that checkpoint is no longer here", http.StatusNotFound)
 		return
@@ -153,11 +160,16 @@ func (s *Server) save(w http.ResponseWriter, r *http.Request, j job, attempt uin
 	heart := pulse.Beat(w, pulse.Patience(s.node.Directory().Lease()))
 	err := s.receive(r, heart, j, v)
 	heart.Stop()
+	if err != nil {
+		refuse(w, err)
+	} else if r.URL.Query().Has(farParameter) {
+		s.courier.note(j)
+	}
+}
+
+// refuse says why a save or a part was not kept.
+func refuse(w http.ResponseWriter, err error) {
 	switch {
-	case err == nil:
-		if r.URL.Query().Has(farParameter) {
-			s.courier.note(j)
-		}
 	case errors.Is(err, parcel.ErrCorrupt):
 		http.Error(w, err.Error(), http.StatusUnprocessableEntity)
 	case errors.Is(err, errPastLimit):

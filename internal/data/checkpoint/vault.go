@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	nameFormat = "v1-%d-%d-%d-%d-%s"
+	// A file is named for its task, job, attempt, serial and hash. That of any piece but the first starts with piecePrefix.
+	nameFormat  = "v1-%d-%d-%d-%d-%s"
+	piecePrefix = "piece%d-"
 	// A job keeps the newest save of this many attempts: the live ones, two in a race, and the one before.
 	keptAttempts = 3
 	// mostJobs bounds the memory and the files that tiny saves take.
@@ -34,9 +36,10 @@ type Room interface {
 	Release(bytes int64)
 }
 
+// job is a whole job, or one piece of it.
 type job struct {
-	task uint64
-	job  uint32
+	task       uint64
+	job, piece uint32
 }
 
 type saved struct {
@@ -78,7 +81,11 @@ func (v *vault) scan() error {
 	var found []*saved
 	for _, e := range entries {
 		s, hash := &saved{}, ""
-		_, badName := fmt.Sscanf(e.Name(), nameFormat, &s.task, &s.job.job, &s.Attempt, &s.Serial, &hash)
+		fields := []any{&s.piece, &s.task, &s.job.job, &s.Attempt, &s.Serial, &hash}
+		_, badName := fmt.Sscanf(e.Name(), piecePrefix+nameFormat, fields...)
+		if badName != nil {
+			_, badName = fmt.Sscanf(e.Name(), nameFormat, fields[1:]...)
+		}
 		info, gone := e.Info()
 		if errors.Join(badName, gone, s.Hash.UnmarshalText([]byte(hash))) != nil {
 			_ = os.Remove(filepath.Join(v.dir, e.Name())) // unfinished, or of another format
@@ -99,7 +106,11 @@ func (v *vault) scan() error {
 }
 
 func (v *vault) path(j job, version Version) string {
-	return filepath.Join(v.dir, fmt.Sprintf(nameFormat, j.task, j.job, version.Attempt, version.Serial, version.Hash))
+	name := fmt.Sprintf(nameFormat, j.task, j.job, version.Attempt, version.Serial, version.Hash)
+	if j.piece > 0 {
+		name = fmt.Sprintf(piecePrefix, j.piece) + name
+	}
+	return filepath.Join(v.dir, name)
 }
 
 // put keeps a save. Other jobs' last saves give way to it only if they are from before stale.

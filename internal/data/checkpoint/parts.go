@@ -1,0 +1,101 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/dial"
+)
+
+// A part is filed by task, job, piece and attempt. All of a job's go to the same caches, in whichever region
+// the caller names. The log says which attempt's part counts and has its hash, so a load needs no survey.
+
+const (
+	partsPrefix = "/v1/parts/"
+	// A larger part crosses a link once, and so has one copy: making it again now and then costs less than a second crossing for all.
+	mostSentTwice = 256 << 10
+)
+
+// ErrLost says that no cache has a part, or that those which may have it have long been unreachable.
+var ErrLost = errors.New("no cache has it")
+
+func partsPath(id *api.AttemptID) string {
+	return fmt.Sprintf("%s%d/%d", partsPrefix, id.GetTask(), id.GetJob())
+}
+
+func partPath(id *api.AttemptID, piece, attempt uint32, hash parcel.Hash) string {
+	return fmt.Sprintf("%s/%d/%d/%s", partsPath(id), piece, attempt, hash)
+}
+
+// PutPart stores an attempt's part on the given caches, which are one region's.
+// Of another region's it passes over those that have lately failed, since the caller has its own to fall back on.
+func (c *Client) PutPart(ctx context.Context, capability string, id *api.AttemptID, region string, caches []*api.Node, p *parcel.Parcel) error {
+	caches, n := c.willing(rank(partsPath(id), caches)[:min(len(caches), reach)]), copies
+	if region != c.region {
+		caches = slices.DeleteFunc(caches, func(n *api.Node) bool { return c.pulse.Shunned(n.GetAddress()) })
+		if p.Size > mostSentTwice {
+			n = 1
+		}
+	}
+	path := partPath(id, id.GetPiece(), id.GetAttempt(), p.Hash)
+	return c.replicate(ctx, caches, n, func(ctx context.Context, address string, _ bool) error {
+		return c.sendWhole(ctx, pulse.Request{Address: address, Path: path, Token: capability}, p)
+	})
+}
+
+// LoadPart unpacks a part of id's job into dir, from whichever of its region's caches has it.
+// For caches that do not answer it waits until a lease after began, as one that is restarting would need.
+func (c *Client) LoadPart(ctx context.Context, capability string, id *api.AttemptID, part *api.Part, caches []*api.Node, dir string, began time.Time) (*parcel.Manifest, error) {
+	hash := parcel.HashFrom(part.GetHash())
+	req := pulse.Request{Path: partPath(id, part.GetPiece(), part.GetAttempt(), hash), Token: capability}
+	caches = c.pulse.Prefer(rank(partsPath(id), caches), c.patience())
+	giveUp := began.Add(max(c.directory().Lease(), waitForOne*c.patience()))
+	for round := 0; ; round++ {
+		var unheard []*api.Node
+		for _, n := range caches {
+			req.Address = n.GetAddress()
+			m, err := unpack(ctx, c.pulse, req, hash, dir, c.patience()<<min(round, 2))
+			if err == nil || errors.Is(err, parcel.ErrLocal) {
+				return m, err
+			}
+			if pulse.Status(err) != http.StatusNotFound && !errors.Is(err, parcel.ErrCorrupt) {
+				unheard = append(unheard, n)
+			}
+		}
+		if caches = unheard; ctx.Err() == nil && (len(caches) == 0 || round > 0 && time.Now().After(giveUp)) {
+			return nil, ErrLost
+		}
+		if err := dial.Pause(ctx, round+3, c.patience()/2); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// DiscardParts frees the parts of a job that has committed, as far as the caches answer.
+func (c *Client) DiscardParts(ctx context.Context, capability string, id *api.AttemptID, merge *api.Piece) {
+	byRegion := map[string]url.Values{}
+	for _, part := range merge.GetParts() {
+		if byRegion[part.GetRegion()] == nil {
+			byRegion[part.GetRegion()] = url.Values{}
+		}
+		byRegion[part.GetRegion()].Add("piece", fmt.Sprint(part.GetPiece()))
+	}
+	var asking sync.WaitGroup
+	for region, query := range byRegion {
+		caches := merge.GetCaches()[region].GetNodes()
+		for _, n := range rank(partsPath(id), caches)[:min(len(caches), reach)] {
+			req := pulse.Request{Method: http.MethodDelete, Address: n.GetAddress(), Path: partsPath(id) + "?" + query.Encode(), Token: capability}
+			asking.Go(func() { _, _ = c.pulse.Fetch(ctx, req, c.patience()) })
+		}
+	}
+	asking.Wait()
+}
