@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"strconv"
 	"time"
 
 	"example.org/tess/api"
@@ -26,12 +25,14 @@ type Options struct {
 	Stdout, Stderr io.Writer
 }
 
-// Attempt is one run of a job. Run is called once, and then Close; the other methods at any time.
+// Attempt is one run of a job, of a piece of it, or of the merge of its pieces.
+// Run is called once, and then Close; the other methods at any time.
 type Attempt struct {
 	runner *Runner
 	b      *api.Binding
 	opts   Options
 	plan   plan
+	span   *span
 	env    []string
 	meter  *meter
 	spool  *spool
@@ -55,14 +56,22 @@ type Attempt struct {
 func (r *Runner) NewAttempt(b *api.Binding, opts Options) *Attempt {
 	id := b.GetId()
 	a := &Attempt{runner: r, b: b, opts: opts, plan: newPlan(b), env: environment(b), meter: newMeter(r.cfg.Source)}
-	a.spool = &spool{dir: filepath.Join(r.cfg.Dir, fmt.Sprintf("%d.%d.%d", id.GetTask(), id.GetJob(), id.GetAttempt()))}
+	a.span, a.first = newSpan(b, a.plan.steps()), int(id.GetPiece())
+	a.spool = &spool{dir: filepath.Join(r.cfg.Dir, fmt.Sprintf("%d.%d.%d.%d", id.GetTask(), id.GetJob(), id.GetPiece(), id.GetAttempt()))}
 	limit := r.cfg.Settings().GetMaxLogBytes()
 	a.stdout, a.stderr = newLog("stdout", a.spool, limit, opts.Stdout), newLog("stderr", a.spool, limit, opts.Stderr)
 	return a
 }
 
 // Usage is what the attempt has used so far.
-func (a *Attempt) Usage() *api.Usage { return a.meter.usage() }
+func (a *Attempt) Usage() *api.Usage {
+	u := a.meter.usage()
+	a.span.describe(u)
+	return u
+}
+
+// Trim gives up the steps from end on, as far as they have not been started. Usage then says what is left.
+func (a *Attempt) Trim(end uint32) { a.span.trim(int(end)) }
 
 // Movable reports whether the job could leave now and lose nothing. One that saves only between steps
 // would lose the one that it is in.
@@ -76,18 +85,24 @@ func (a *Attempt) Peek(q *api.Peek) *api.Peeked {
 	return &api.Peeked{Serial: q.GetSerial(), Stdout: a.stdout.piece(q.GetStdoutFrom()), Stderr: a.stderr.piece(q.GetStderrFrom())}
 }
 
-// Run runs the job until it ends, the machine is reclaimed or ctx ends. It
-// returns the report, which lacks only Stored, and what should be stored, which
-// is nil if nothing should and can be read until Close.
+// Run runs the job until it ends, the machine is reclaimed or ctx ends. It returns the report, which
+// lacks only where things are stored, and what should be stored: outputs, a piece's part or a failure's logs.
+// That is nil if nothing should, and can be read until Close.
 func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 	report := &api.Report{Id: a.b.GetId(), Outcome: api.Outcome_OUTCOME_SUCCEEDED}
 	outputs, err := a.execute(ctx)
+	a.span.claim(a.plan.steps()) // the report is its last word on what it has given up
 	var result *parcel.Parcel
-	if err == nil {
+	switch {
+	case err != nil:
+	case a.leavesPart():
+		result, err = a.packPart(report)
+	default:
 		result, err = a.pack(outputs)
 	}
 	report.Usage = a.Usage()
 	if err == nil {
+		report.Skipped = a.skipped()
 		return report, result
 	}
 	Explain(report, err)
@@ -100,6 +115,9 @@ func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 
 // Close removes the attempt's files.
 func (a *Attempt) Close() {
+	if a.saver != nil {
+		a.saver.stop()
+	}
 	a.stdout.close()
 	a.stderr.close()
 	a.spool.remove()
@@ -114,6 +132,13 @@ func (a *Attempt) checkSize(size int64) error {
 }
 
 func (a *Attempt) pack(outputs []file) (*parcel.Parcel, error) {
+	return a.packWith(outputs, func() (*parcel.Parcel, error) {
+		return parcel.New(append(sources("", outputs), a.stdout.snapshot(), a.stderr.snapshot()), nil)
+	})
+}
+
+// packWith has build make a parcel of the outputs and the logs, if they can be kept.
+func (a *Attempt) packWith(outputs []file, build func() (*parcel.Parcel, error)) (*parcel.Parcel, error) {
 	if err := errors.Join(a.stdout.failed(), a.stderr.failed()); err != nil {
 		return nil, err
 	}
@@ -124,7 +149,7 @@ func (a *Attempt) pack(outputs []file) (*parcel.Parcel, error) {
 	if err := a.checkSize(size); err != nil {
 		return nil, err
 	}
-	p, err := parcel.New(append(sources("", outputs), a.stdout.snapshot(), a.stderr.snapshot()), nil)
+	p, err := build()
 	if _, ours := errors.AsType[*os.PathError](err); err != nil && !ours {
 		return nil, blame("cannot keep the outputs: %v", err)
 	}
@@ -142,10 +167,16 @@ func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
 	defer cancel(nil)
 
 	a.saver = newSaver(parent, a, cancel)
-	defer a.saver.stop()
 	defer a.vacate()
 	if err = a.prepare(ctx); err == nil {
-		outputs, err = a.runSteps(ctx)
+		err = a.runSteps(ctx)
+	}
+	if err == nil && a.leavesPart() {
+		return nil, nil // its last save goes on, since the part may never arrive
+	}
+	defer a.saver.stop()
+	if err == nil {
+		outputs, err = a.joinSteps(ctx)
 	}
 	if err == nil {
 		return outputs, nil
@@ -167,7 +198,7 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if a.b.GetBundle() != nil || a.b.GetImage() != nil || a.saves() && len(a.b.GetResume()) > 0 {
+	if a.b.GetBundle() != nil || a.b.GetImage() != nil || a.saves() && len(a.b.GetResume()) > 0 || a.gathers() {
 		err = a.waitFor(ctx, func(ctx context.Context) (err error) {
 			if a.bundle, err = a.bring(ctx, a.b.GetBundle(), nil); err != nil {
 				return err
@@ -177,11 +208,18 @@ func (a *Attempt) prepare(ctx context.Context) error {
 				return err
 			}
 			tenant.Image = image.path
+			if a.gathers() {
+				return a.gatherParts(ctx)
+			}
 			return a.resume(ctx)
 		})
 		if err != nil {
 			return err
 		}
+	}
+	a.span.resumeAt(a.next())
+	if a.gathers() && !a.merges() {
+		return nil // it runs no program
 	}
 	if a.cell, err = a.runner.cfg.Cells.Acquire(tenant); err != nil {
 		return err
@@ -237,42 +275,4 @@ func (a *Attempt) waitFor(ctx context.Context, wait func(context.Context) error)
 		return context.Cause(ctx)
 	}
 	return err
-}
-
-// runSteps runs the steps that are not done yet, and returns the job's outputs.
-func (a *Attempt) runSteps(ctx context.Context) ([]file, error) {
-	program, steps := a.b.GetProgram(), a.plan.steps()
-	merges := len(program.GetMerge()) > 0 && len(program.GetOutputs()) > 0
-	var took time.Duration
-	for step := len(a.done); step < steps; step++ {
-		// After a notice a step starts only if, going by the last one, it can end in time.
-		if n := a.opts.Notice; n.given() && (took == 0 || took > time.Until(n.Deadline())/2 || program.GetCheckpoint() != "") {
-			return nil, reclaimed()
-		}
-		start := time.Now()
-		outputs, err := a.runStep(ctx, step)
-		if err != nil {
-			return nil, a.plan.during(step, err)
-		}
-		took = time.Since(start)
-		a.done = append(a.done, outputs)
-		a.setState(nil)
-		if step+1 < steps || merges {
-			a.save()
-		}
-	}
-	switch {
-	case merges:
-		return a.merge(ctx)
-	case steps == 1 && !program.GetKeepSteps():
-		return a.done[0], nil
-	}
-	var kept []file
-	for step, outputs := range a.done {
-		for _, f := range outputs {
-			f.name = "step-" + strconv.Itoa(step) + "/" + f.name
-			kept = append(kept, f)
-		}
-	}
-	return kept, nil
 }

@@ -12,43 +12,53 @@ import (
 	"example.org/tess/internal/glob"
 )
 
-// plan is how a job divides into steps: by input if its command has {input}, and each of those by slice.
+// plan is how a job divides into steps. Steps are numbered as in the whole job, and inputs as in the binding, which may list only a piece's.
 type plan struct {
-	b        *api.Binding
-	words    []string
-	perInput bool
-	slices   int
+	b      *api.Binding
+	words  []string
+	listed api.Steps // the steps of the binding's inputs
+	base   int       // the job's number for the first of those
 }
 
 func newPlan(b *api.Binding) plan {
-	p := plan{b: b, words: slices.Concat(b.GetProgram().GetCommand(), b.GetArgs()), slices: max(int(b.GetProgram().GetSlices()), 1)}
-	p.perInput = api.PerInput(p.words)
-	return p
+	sizes := make([]int64, len(b.GetInputs()))
+	for i, in := range b.GetInputs() {
+		sizes[i] = in.GetFile().GetSize()
+	}
+	return plan{
+		b: b, words: slices.Concat(b.GetProgram().GetCommand(), b.GetArgs()),
+		listed: api.StepsOf(b.GetProgram(), b.GetArgs(), sizes), base: int(b.GetPiece().GetFirstInputStep()),
+	}
 }
 
+// steps is how many the whole job has.
 func (p plan) steps() int {
-	if p.perInput {
-		return len(p.b.GetInputs()) * p.slices
+	if piece := p.b.GetPiece(); piece != nil {
+		return int(piece.GetSteps())
 	}
-	return p.slices
+	return p.listed.Count()
 }
 
 // inputs returns the range of the inputs that a step reads.
-func (p plan) inputs(step int) (from, to int) {
-	if p.perInput {
-		return step / p.slices, step/p.slices + 1
+func (p plan) inputs(step int) (from, to int) { return p.listed.Inputs(step-p.base, step-p.base+1) }
+
+// paths names the first few inputs that a step reads.
+func (p plan) paths(step int) (paths []string) {
+	from, to := p.inputs(step)
+	for _, in := range p.b.GetInputs()[from:min(to, from+10)] {
+		paths = append(paths, in.GetFile().GetPath())
 	}
-	return 0, len(p.b.GetInputs())
+	return paths
 }
 
 // during adds to err which step met it, counted from 1, and what that step was given.
 func (p plan) during(step int, err error) error {
 	var given []string
-	if from, to := p.inputs(step); to-from == 1 {
-		given = append(given, p.b.GetInputs()[from].GetFile().GetPath())
+	if paths := p.paths(step); len(paths) == 1 {
+		given = paths
 	}
-	if p.slices > 1 {
-		given = append(given, fmt.Sprint("slice ", step%p.slices))
+	if slice, of := p.listed.Slice(step - p.base); of > 1 {
+		given = append(given, fmt.Sprint("slice ", slice))
 	}
 	switch {
 	case p.steps() > 1:
@@ -61,7 +71,7 @@ func (p plan) during(step int, err error) error {
 
 // placeholders returns those given, and those that are the same throughout the job.
 func (p plan) placeholders(more ...cmdline.Value) []cmdline.Value {
-	known := append(more, cmdline.Text("{job}", fmt.Sprint(p.b.GetId().GetJob())), cmdline.Text("{dataset}", p.b.GetDataset()), cmdline.Text("{slices}", strconv.Itoa(p.slices)))
+	known := append(more, cmdline.Text("{job}", fmt.Sprint(p.b.GetId().GetJob())), cmdline.Text("{dataset}", p.b.GetDataset()), cmdline.Text("{slices}", fmt.Sprint(max(p.b.GetProgram().GetSlices(), 1))))
 	for name, value := range p.b.GetLabels() {
 		known = append(known, cmdline.Text("{"+name+"}", value))
 	}
@@ -69,13 +79,14 @@ func (p plan) placeholders(more ...cmdline.Value) []cmdline.Value {
 }
 
 func (p plan) slice(step int) cmdline.Value {
-	return cmdline.Text("{slice}", strconv.Itoa(step%p.slices))
+	slice, _ := p.listed.Slice(step - p.base)
+	return cmdline.Text("{slice}", strconv.Itoa(slice))
 }
 
 // command returns a step's arguments, given the name by which the program knows each input.
 func (p plan) command(step int, input func(int) string) ([]string, error) {
 	files := cmdline.Value{Name: "{inputs}", List: true, File: true}
-	if p.perInput {
+	if p.listed.PerInput {
 		files = cmdline.Value{Name: "{input}", File: true}
 	}
 	for i, to := p.inputs(step); i < to; i++ {
@@ -144,5 +155,5 @@ func environment(b *api.Binding) []string {
 	}
 	id := b.GetId()
 	return append(env, "TESS_CORES="+cores, fmt.Sprint("TESS_TASK=", id.GetTask()),
-		fmt.Sprint("TESS_JOB=", id.GetJob()), fmt.Sprint("TESS_ATTEMPT=", id.GetAttempt()))
+		fmt.Sprint("TESS_JOB=", id.GetJob()), fmt.Sprint("TESS_PIECE=", id.GetPiece()), fmt.Sprint("TESS_ATTEMPT=", id.GetAttempt()))
 }

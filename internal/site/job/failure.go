@@ -74,6 +74,7 @@ func Explain(report *api.Report, err error) {
 	case classed:
 		report.Outcome, report.ExitCode = f.outcome, int32(f.exitCode)
 	case grids:
+		report.LostParts, _ = errors.AsType[lostParts](err)
 	case diskFault(err):
 		report.Fault = api.Fault_FAULT_MACHINE
 	case errors.Is(err, syscall.ENAMETOOLONG):

@@ -43,7 +43,7 @@ func (a *Attempt) openInputs(ctx context.Context) (*inputs, error) {
 	}
 	if a.b.GetProgram().GetStream() {
 		var err error
-		in.session, err = a.runner.streams.Open(all, a.meter)
+		in.session, err = a.runner.streams.Open(all, int(a.b.GetPiece().GetFirstInput()), a.meter)
 		return in, err
 	}
 	in.staged = make([]staged, len(all))
@@ -52,8 +52,8 @@ func (a *Attempt) openInputs(ctx context.Context) (*inputs, error) {
 		in.staged[i].done = make(chan struct{})
 	}
 	in.needed = len(all)
-	if len(a.done) < a.plan.steps() {
-		in.needed, _ = a.plan.inputs(len(a.done))
+	if end, _ := a.span.limit(); a.next() < end {
+		in.needed, _ = a.plan.inputs(a.next())
 	}
 	ctx, in.cancel = context.WithCancel(ctx)
 	var next atomic.Int64
@@ -71,9 +71,9 @@ func (a *Attempt) openInputs(ctx context.Context) (*inputs, error) {
 	return in, nil
 }
 
-// path gives each input a folder of its own, since two may have one name.
+// path gives each input a folder of its own, since two may have one name. It is numbered as in the whole job.
 func (in *inputs) path(i int) string {
-	return filepath.Join(in.a.cell.Inputs(), strconv.Itoa(i), path.Base("/"+in.a.b.GetInputs()[i].GetFile().GetPath()))
+	return filepath.Join(in.a.cell.Inputs(), strconv.Itoa(int(in.a.b.GetPiece().GetFirstInput())+i), path.Base("/"+in.a.b.GetInputs()[i].GetFile().GetPath()))
 }
 
 // name is what the program gets for the i-th input.

@@ -15,8 +15,8 @@ import (
 // merge runs the merge command once for each output name, on that name's parts in step order.
 func (a *Attempt) merge(ctx context.Context) ([]file, error) {
 	parts, stamps := map[string][]string{}, map[string][]stamp{}
-	for step, outputs := range a.done {
-		for _, f := range outputs {
+	for step, done := range a.done {
+		for _, f := range done.outputs {
 			at := filepath.Join(a.cell.Inputs(), "step-"+strconv.Itoa(step), f.name)
 			placed, err := f.place(at)
 			if err != nil {

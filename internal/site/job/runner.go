@@ -34,6 +34,7 @@ type Config struct {
 	Source stream.Source
 	// Checkpoints may be nil, and then progress is not kept.
 	Checkpoints Checkpoints
+	LoadPart    PartLoader
 	// Settings gives the grid's current limits.
 	Settings func() *api.Settings
 	// SoftwareBytes bounds the bundles and images kept for later jobs.

@@ -22,11 +22,8 @@ const (
 	answerTime = 30 * time.Second
 )
 
-// runStep runs one step, through all its saves and restarts, and returns its outputs.
-func (a *Attempt) runStep(ctx context.Context, step int) ([]file, error) {
-	if err := a.inputs.await(ctx, step); err != nil {
-		return nil, err
-	}
+// runStep runs the program for the steps from step up to end, through all its saves and restarts, and returns its outputs.
+func (a *Attempt) runStep(ctx context.Context, step, _ int) ([]file, error) {
 	a.saver.warm()
 	a.shown = a.inputs.stamps(step)
 	args, err := a.plan.command(step, a.inputs.name)

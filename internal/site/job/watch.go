@@ -42,6 +42,9 @@ func (a *Attempt) newWatch(interval time.Duration) (w *watch, err error) {
 	return w, err
 }
 
+// spent is the run time that counts toward the job's limit.
+func (a *Attempt) spent() time.Duration { return a.ran + api.Duration(a.b.GetPiece().GetSpentS()) }
+
 // loop returns when the run has ended, or with the reason why it must.
 func (w *watch) loop(ctx context.Context) error {
 	limit := api.Duration(w.a.b.GetNeeds().GetTimeS())
@@ -52,7 +55,7 @@ func (w *watch) loop(ctx context.Context) error {
 		if err := w.steer(ctx); err != nil {
 			return err
 		}
-		if limit > 0 && w.a.ran >= limit {
+		if limit > 0 && w.a.spent() >= limit {
 			return failf(api.Outcome_OUTCOME_OUT_OF_TIME, "the job ran for longer than its %s (--time)", units.Duration(limit).Human())
 		}
 		if err := w.a.checkDisk(); err != nil {
@@ -75,7 +78,7 @@ func (w *watch) nap(limit time.Duration) time.Duration {
 		nap = min(nap, w.toAsk()-time.Since(w.advanced))
 	}
 	if limit > 0 {
-		nap = min(nap, limit-w.a.ran)
+		nap = min(nap, limit-w.a.spent())
 	}
 	return max(nap, shortestNap)
 }
@@ -214,8 +217,8 @@ func (a *Attempt) checkDisk() error {
 		return nil
 	}
 	used := a.cell.DiskUsed() - a.b.GetBundle().GetFile().GetSize() - int64(len(a.sent))*4096
-	for _, outputs := range a.done {
-		for _, f := range outputs {
+	for _, done := range a.done {
+		for _, f := range done.outputs {
 			used += f.size
 		}
 	}

@@ -185,6 +185,12 @@ func (l *loop) obey(ctx context.Context, resp *api.SyncResponse) {
 			l.slots[keyOf(b.GetId())] = l.start(ctx, b)
 		}
 	}
+	for _, trim := range resp.GetTrims() {
+		if s := l.slots[keyOf(trim.GetId())]; s != nil {
+			s.trim(trim.GetEndStep())
+			s.tell()
+		}
+	}
 	if resp.GetDismissed() && len(l.slots) == 0 {
 		l.leaveIdle("the region can do without it")
 	}

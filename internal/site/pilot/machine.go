@@ -58,7 +58,7 @@ func (p *Pilot) inspect() error {
 	if err != nil {
 		return err
 	}
-	p.machine = &api.Machine{Host: host, Total: total, Tags: slices.Compact(tags), Reclaimable: cfg.Reclaimable}
+	p.machine = &api.Machine{Host: host, Total: total, Tags: slices.Compact(tags), Reclaimable: cfg.Reclaimable, Pieces: true}
 	if why := p.cells.Isolation(); why != nil {
 		p.machine.OneUser = !cfg.AnyUser
 		p.log.Warn("jobs are not isolated on this machine", "why", why, "one_user", p.machine.OneUser)

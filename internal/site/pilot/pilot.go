@@ -164,7 +164,7 @@ func (p *Pilot) lend(ctx context.Context, source stream.Source) (err error) {
 
 func (p *Pilot) newRunner(source stream.Source, checkpoints job.Checkpoints, directory func() *api.Directory) (*job.Runner, error) {
 	return job.NewRunner(job.Config{
-		Dir: filepath.Join(p.dir, "jobs"), Cells: p.cells, Source: source, Checkpoints: checkpoints,
+		Dir: filepath.Join(p.dir, "jobs"), Cells: p.cells, Source: source, Checkpoints: checkpoints, LoadPart: p.loadPart,
 		Settings:      func() *api.Settings { return directory().GetLayout().GetSettings() },
 		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer, CVMFS: p.cvmfs,
 	})

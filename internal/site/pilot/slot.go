@@ -8,18 +8,16 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/site/job"
 )
 
 type attemptKey struct {
-	task         uint64
-	job, attempt uint32
+	task                uint64
+	job, piece, attempt uint32
 }
 
 func keyOf(id *api.AttemptID) attemptKey {
-	return attemptKey{id.GetTask(), id.GetJob(), id.GetAttempt()}
+	return attemptKey{id.GetTask(), id.GetJob(), id.GetPiece(), id.GetAttempt()}
 }
 
 // slot is an attempt that the pilot holds, from its binding until its report is settled.
@@ -34,10 +32,11 @@ type slot struct {
 	// not worth two requests, and usage over less says nothing of the job.
 	brief time.Duration
 
-	mu     sync.Mutex
-	phase  api.Held_Phase
-	report *api.Report
-	news   *time.Timer // pending word of a change that may not last
+	mu        sync.Mutex
+	phase     api.Held_Phase
+	report    *api.Report
+	trimmedTo uint32      // as last asked
+	news      *time.Timer // pending word of a change that may not last
 }
 
 func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
@@ -65,42 +64,18 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 		if ctx.Err() != nil {
 			return
 		}
-		if report.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+		if !didItsWork(report) {
 			l.log.Info("attempt ended", "job", fmt.Sprintf("%d.%d", b.GetId().GetTask(), b.GetId().GetJob()),
-				"attempt", b.GetId().GetAttempt(), "reason", report.GetReason())
+				"piece", b.GetId().GetPiece(), "attempt", b.GetId().GetAttempt(), "reason", report.GetReason())
 		}
 		s.finish(report)
 	})
 	return s
 }
 
-// store uploads an attempt's result and notes that in its report. While the stores are away
-// or full, outputs are held for as long as a job may wait; a failure's logs only for a lease.
-func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, result *parcel.Parcel) {
-	succeeded := report.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED
-	ctx, cancel := p.notice.forJobs().Before(ctx, 0.1)
-	defer cancel(nil)
-	hold := max(p.uplink.lease(), 10*time.Second)
-	if succeeded {
-		hold = max(hold, api.Duration(p.uplink.directory().GetLayout().GetSettings().GetMaxWaitS()))
-	}
-	defer time.AfterFunc(hold, func() { cancel(errors.New("no two stores took its outputs within the grid's max_wait")) }).Stop()
-	stored, err := p.stores.Put(ctx, b.GetOutputCapability(), api.AttemptObject(b.GetId()), result)
-	switch {
-	case err == nil:
-		report.Stored = stored
-	case !succeeded:
-	case ctx.Err() != nil:
-		explained(report, job.GridFault(context.Cause(ctx)))
-	case errors.Is(err, storeclient.ErrTooLarge):
-		explained(report, job.GridFault(err)).Outcome = api.Outcome_OUTCOME_FAILED
-	default:
-		explained(report, job.GridFault(fmt.Errorf("store the outputs: %w", err)))
-	}
-}
-
 func explained(report *api.Report, err error) *api.Report {
 	job.Explain(report, err)
+	report.Part, report.Skipped = nil, nil
 	return report
 }
 
@@ -112,12 +87,27 @@ func (l *loop) forget(id *api.AttemptID) {
 	}
 }
 
-// discardSaves frees the checkpoints of an attempt that has committed. One that
-// merely succeeded may have been replaced, and its successor needs them.
+// discardSaves frees the checkpoints of an attempt whose result the log has accepted, or the parts of a merge.
+// One that merely succeeded may have been replaced, and its successor needs them.
 func (l *loop) discardSaves(ctx context.Context, id *api.AttemptID) {
-	if s := l.slots[keyOf(id)]; s != nil {
-		l.working.Go(func() { l.checkpoints.Discard(ctx, s.binding.GetCheckpointCapability(), id) })
+	s := l.slots[keyOf(id)]
+	if s == nil {
+		return
 	}
+	capability, piece := s.binding.GetCheckpointCapability(), s.binding.GetPiece()
+	if len(piece.GetParts()) > 0 {
+		l.working.Go(func() { l.checkpoints.DiscardParts(ctx, capability, id, piece) })
+	} else if u := s.attempt.Usage(); u.GetSaves() > 0 || len(s.binding.GetResume()) > 0 {
+		l.working.Go(func() { l.checkpoints.Discard(ctx, capability, id) })
+	}
+}
+
+// trim has the attempt give up what it can of its steps from end on.
+func (s *slot) trim(end uint32) {
+	s.attempt.Trim(end)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.trimmedTo = end
 }
 
 func (s *slot) tell() {
@@ -174,8 +164,8 @@ func (s *slot) describe(req *api.SyncRequest) {
 		req.Reports = append(req.Reports, s.report)
 		return
 	}
-	held := &api.Held{Id: s.binding.GetId(), Phase: s.phase}
-	if time.Since(s.began) >= s.brief {
+	held := &api.Held{Id: s.binding.GetId(), Phase: s.phase, TrimmedTo: s.trimmedTo}
+	if time.Since(s.began) >= s.brief || s.trimmedTo > 0 {
 		held.Usage = s.attempt.Usage()
 		held.Movable = s.attempt.Movable() && s.eviction.given.Err() == nil
 	}

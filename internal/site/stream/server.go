@@ -50,6 +50,7 @@ type Session struct {
 	prefix string
 	secret string
 	inputs []*api.Input
+	first  int
 	source Source
 
 	mu  sync.Mutex
@@ -63,8 +64,8 @@ type run struct {
 	failed   func(error)
 }
 
-// Open gives inputs URLs that only the caller knows, until Close.
-func (s *Server) Open(inputs []*api.Input, source Source) (*Session, error) {
+// Open gives inputs URLs that only the caller knows, until Close. They are numbered from first.
+func (s *Server) Open(inputs []*api.Input, first int, source Source) (*Session, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.http == nil {
@@ -76,7 +77,7 @@ func (s *Server) Open(inputs []*api.Input, source Source) (*Session, error) {
 		s.http = &http.Server{Handler: http.HandlerFunc(s.serve), MaxHeaderBytes: 1 << 20}
 		go s.http.Serve(listener) //nolint:errcheck // it ends with Close
 	}
-	session := &Session{server: s, secret: rand.Text(), inputs: inputs, source: source}
+	session := &Session{server: s, secret: rand.Text(), inputs: inputs, first: first, source: source}
 	session.prefix = s.base + "/" + session.secret
 	s.sessions[session.secret] = session
 	return session, nil
@@ -95,7 +96,7 @@ func (s *Server) Close() {
 // readers choose a format, and holds nothing that a shell or uproot would interpret.
 func (s *Session) URL(i int) string {
 	name := url.QueryEscape(path.Base(s.inputs[i].GetFile().GetPath()))
-	return fmt.Sprintf("%s/%d/%s", s.prefix, i, strings.ReplaceAll(name, "+", "%20"))
+	return fmt.Sprintf("%s/%d/%s", s.prefix, s.first+i, strings.ReplaceAll(name, "+", "%20"))
 }
 
 // Begin answers reads until end is called, which waits for those in progress.
@@ -143,7 +144,11 @@ func (s *Server) find(urlPath string) (*Session, *api.Input) {
 	session := s.sessions[parts[1]]
 	s.mu.Unlock()
 	i, err := strconv.Atoi(parts[2])
-	if session == nil || err != nil || i < 0 || i >= len(session.inputs) || parts[3] != path.Base(session.inputs[i].GetFile().GetPath()) {
+	if session == nil || err != nil {
+		return nil, nil
+	}
+	i -= session.first
+	if i < 0 || i >= len(session.inputs) || parts[3] != path.Base(session.inputs[i].GetFile().GetPath()) {
 		return nil, nil
 	}
 	return session, session.inputs[i]

@@ -50,7 +50,7 @@ func open(t *testing.T, size int) (*Session, *memory) {
 	_, _ = rand.NewChaCha8([32]byte{}).Read(m.data)
 	var server Server
 	t.Cleanup(server.Close)
-	s, err := server.Open([]*api.Input{{File: &api.File{Path: "run/a b:c;%.root", Size: int64(size)}}}, m)
+	s, err := server.Open([]*api.Input{{File: &api.File{Path: "run/a b:c;%.root", Size: int64(size)}}}, 0, m)
 	if err != nil {
 		t.Fatal(err)
 	}

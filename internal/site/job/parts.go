@@ -1,0 +1,116 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/parcel"
+)
+
+// partsAtOnce is how many parts a merge fetches at a time.
+const partsAtOnce = 16
+
+// A PartLoader unpacks one of the parts that a merge's binding lists into dir. It fails with
+// checkpoint.ErrLost if the piece must run again. Its wait for servers that are away counts from began.
+type PartLoader func(ctx context.Context, merge *api.Binding, part *api.Part, dir string, began time.Time) (*parcel.Manifest, error)
+
+// gathers reports whether the attempt is the merge of a job's pieces.
+func (a *Attempt) gathers() bool {
+	return a.b.GetPiece() != nil && a.b.GetId().GetPiece() == a.b.GetPiece().GetSteps()
+}
+
+// leavesPart reports whether the attempt runs only some of the job's steps.
+func (a *Attempt) leavesPart() bool {
+	_, trimmed := a.span.limit()
+	return trimmed || a.b.GetPiece() != nil && !a.gathers()
+}
+
+// packPart makes the part of a piece whose steps are all done, and describes it in the report.
+func (a *Attempt) packPart(report *api.Report) (*parcel.Parcel, error) {
+	var outputs []file
+	for _, done := range a.done {
+		outputs = append(outputs, done.outputs...)
+	}
+	p, err := a.packWith(outputs, a.snapshot().parcel)
+	if err != nil {
+		return nil, err
+	}
+	report.Outcome = api.Outcome_OUTCOME_PIECE_DONE
+	report.Part = &api.Part{
+		Piece: uint32(a.first), EndStep: uint32(a.next()), Attempt: a.b.GetId().GetAttempt(),
+		Hash: p.Hash[:], Size: p.Size, RanS: a.ran.Seconds(),
+	}
+	return p, nil
+}
+
+// lostParts are the pieces whose parts a merge could not get.
+type lostParts []uint32
+
+func (l lostParts) Error() string {
+	return fmt.Sprintf("the outputs of %d of its pieces were lost, so their steps run again", len(l))
+}
+
+// gatherParts takes up all the pieces' progress, which is then as if this attempt had run every step.
+func (a *Attempt) gatherParts(ctx context.Context) error {
+	parts, began := a.b.GetPiece().GetParts(), time.Now()
+	saves := make([]*save, len(parts))
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(partsAtOnce)
+	for i, part := range parts {
+		group.Go(func() (err error) {
+			saves[i], err = a.loadPart(ctx, part, began)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	var lost lostParts
+	for i, s := range saves {
+		if s == nil {
+			lost = append(lost, parts[i].GetPiece())
+		}
+	}
+	if lost != nil {
+		return GridFault(lost)
+	}
+	a.first = 0
+	for _, s := range saves {
+		if s.first != a.next() {
+			return fmt.Errorf("after the steps up to %d comes a part that starts at %d", a.next(), s.first)
+		}
+		a.done = append(a.done, s.done...)
+		if err := a.appendLogs(s); err != nil {
+			return err
+		}
+	}
+	if a.next() != a.plan.steps() {
+		return fmt.Errorf("the parts cover %d steps of %d", a.next(), a.plan.steps())
+	}
+	return nil
+}
+
+// loadPart returns nil for a part that is lost, or does not hold the steps that the log has it down for.
+func (a *Attempt) loadPart(ctx context.Context, part *api.Part, began time.Time) (*save, error) {
+	dir, err := a.spool.newPath()
+	if err != nil {
+		return nil, err
+	}
+	manifest, err := a.runner.cfg.LoadPart(ctx, a.b, part, dir, began)
+	if errors.Is(err, checkpoint.ErrLost) {
+		return nil, nil //nolint:nilnil // see above
+	} else if err != nil {
+		return nil, err
+	}
+	s, err := readSave(manifest, dir)
+	if err != nil || s.first != int(part.GetPiece()) || s.next() != int(part.GetEndStep()) {
+		return nil, err
+	}
+	return s, nil
+}

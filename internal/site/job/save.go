@@ -1,0 +1,157 @@
+package job
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/parcel"
+)
+
+// save is progress and logs as a checkpoint or a part holds them:
+//
+//	steps/K/NAME   an output of the K-th finished run
+//	state/NAME     what the program saved in the run that is under way
+//	stdout, stderr
+type save struct {
+	progress
+	logs []parcel.Source
+	// copyOf is set for a save that was loaded. It is stored again under its old number,
+	// so that it hides no later save of an attempt that has yet to hear of its successor.
+	copyOf *checkpoint.Version
+}
+
+// A note has the lower version if that tells the whole truth, so that a job can move between releases.
+const (
+	oneStepARun = 1 // the runs start at step 0, cover a step each, and none is skipped; Runs may be missing
+	anyRuns     = 2
+)
+
+// note is the part of a save that is not files.
+type note struct {
+	Version int           `json:"version"`
+	Count   int           `json:"steps"` // of finished runs
+	Ran     time.Duration `json:"ran_ns"`
+	First   int           `json:"first,omitempty"`
+	Runs    []finished    `json:"runs,omitempty"`
+}
+
+func (s *save) parcel() (*parcel.Parcel, error) {
+	list := append(sources("state/", s.state), s.logs...)
+	for i, done := range s.done {
+		list = append(list, sources(fmt.Sprintf("steps/%d/", i), done.outputs)...)
+	}
+	n := note{Version: anyRuns, Count: len(s.done), Ran: s.ran, First: s.first, Runs: s.done}
+	if s.next() == len(s.done) && len(s.skipped()) == 0 {
+		n.Version = oneStepARun
+	}
+	text, err := json.Marshal(n)
+	if err != nil {
+		return nil, err
+	}
+	return parcel.New(list, text)
+}
+
+func readNote(text []byte) (*save, error) {
+	var n note
+	if err := json.Unmarshal(text, &n); err != nil {
+		return nil, fmt.Errorf("read the checkpoint's note: %w", err)
+	}
+	if n.Version != oneStepARun && n.Version != anyRuns {
+		return nil, fmt.Errorf("the checkpoint has format version %d and this pilot reads up to version %d", n.Version, anyRuns)
+	}
+	s := &save{progress: progress{first: n.First, done: n.Runs, ran: n.Ran}}
+	for len(s.done) < n.Count {
+		s.done = append(s.done, finished{End: s.next() + 1, Printed: [2]int64{unknown, unknown}})
+	}
+	return s, nil
+}
+
+// unknown stands for how much a run had printed, in a save that does not say.
+const unknown = -1
+
+// readSave interprets a checkpoint or a part that has been unpacked in dir.
+func readSave(manifest *parcel.Manifest, dir string) (*save, error) {
+	s, err := readNote(manifest.Note)
+	if err != nil {
+		return nil, err
+	}
+	var all []file
+	for _, member := range manifest.Files {
+		stamp, err := stampOf(filepath.Join(dir, member.Name))
+		if err != nil {
+			return nil, err
+		}
+		f := file{name: member.Name, executable: member.Executable, stamp: stamp}
+		all = append(all, f)
+		switch kind, rest, _ := strings.Cut(member.Name, "/"); kind {
+		case "state":
+			f.name = rest
+			s.state = append(s.state, f)
+		case "steps":
+			var number string
+			number, f.name, _ = strings.Cut(rest, "/")
+			i, err := strconv.Atoi(number)
+			if err != nil || i < 0 || i >= len(s.done) {
+				return nil, fmt.Errorf("the checkpoint holds %s, of no finished step", member.Name)
+			}
+			s.done[i].outputs = append(s.done[i].outputs, f)
+		default:
+			s.logs = append(s.logs, sources("", []file{f})...)
+		}
+	}
+	// The files were verified before they were stamped, so they are read once more.
+	again, err := parcel.New(sources("", all), manifest.Note)
+	if err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(again.Files, manifest.Files, func(a, b parcel.File) bool { return a.Hash == b.Hash }) {
+		return nil, stamp{path: dir}.damaged()
+	}
+	return s, nil
+}
+
+// confine drops what lies outside the steps from first up to end, as when a stale attempt ran on into
+// steps that are now another piece's. A log is whole up to logHead bytes.
+func (s *save) confine(first, end int, logHead int64) error {
+	if s.first != first {
+		return fmt.Errorf("the checkpoint starts at step %d, not %d", s.first, first)
+	}
+	if s.next() < end || s.next() == end && len(s.state) == 0 {
+		return nil
+	}
+	s.done, s.state = slices.DeleteFunc(s.done, func(done finished) bool { return done.End > end }), nil
+	var last finished
+	if len(s.done) > 0 {
+		last = s.done[len(s.done)-1]
+	}
+	if last.Printed[0] == unknown {
+		return errors.New("the checkpoint covers too many steps, and does not say which printed what")
+	}
+	s.ran = last.Ran
+	for i, log := range s.logs {
+		length, tail := last.Printed[0], ""
+		if log.Name == "stderr" {
+			length = last.Printed[1]
+		}
+		if length > logHead {
+			length, tail = logHead, api.LogCut
+		}
+		s.logs[i].Open = func() (io.ReadCloser, error) {
+			r, err := log.Open()
+			return struct {
+				io.Reader
+				io.Closer
+			}{io.MultiReader(io.LimitReader(r, length), strings.NewReader(tail)), r}, err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,70 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"example.org/tess/api"
+)
+
+// lastTry is how many tries a job has used when a failure would be its last.
+const lastTry = 2
+
+// runOrSkip is runFrom for a task that may leave out steps that fail for good. The job's tries may have gone
+// on other steps, so one that fails on the last try is run once more here before it is left out.
+func (a *Attempt) runOrSkip(ctx context.Context, step int) (finished, error) {
+	printed := a.stdout.mark()
+	done, err := a.runFrom(ctx, step)
+	if a.maySkip(ctx, err) && outcomeOf(err) == api.Outcome_OUTCOME_FAILED && a.b.GetProgram().GetCheckpoint() == "" {
+		a.stdout.rewind(printed)
+		done, err = a.runFrom(ctx, step)
+	}
+	if !a.maySkip(ctx, err) {
+		return done, err
+	}
+	if len(a.state) == 0 { // or a save on its way may hold what was printed
+		a.stdout.rewind(printed)
+	}
+	fmt.Fprintln(a.stderr, "tess: left out", a.plan.during(step, err))
+	return finished{End: done.End, Skipped: &skipped{Inputs: a.plan.paths(step), Reason: brief(err.Error())}}, nil
+}
+
+func (a *Attempt) maySkip(ctx context.Context, err error) bool {
+	if err == nil || ctx.Err() != nil || len(a.skipped()) >= int(a.b.GetMaySkip()) {
+		return false
+	}
+	switch outcomeOf(err) {
+	case api.Outcome_OUTCOME_INPUT_UNAVAILABLE:
+		return true
+	case api.Outcome_OUTCOME_FAILED, api.Outcome_OUTCOME_OUT_OF_MEMORY:
+		return a.b.GetTries() >= lastTry
+	default: // time and disk are the whole job's
+		return false
+	}
+}
+
+func outcomeOf(err error) api.Outcome {
+	if f, ok := errors.AsType[*failure](err); ok {
+		return f.outcome
+	}
+	return api.Outcome_OUTCOME_SYSTEM_FAULT
+}
+
+// skipped says why a run was left out.
+type skipped struct {
+	Inputs []string `json:"inputs"`
+	Reason string   `json:"reason"`
+}
+
+// skipped lists the runs that were left out.
+func (p *progress) skipped() (list []*api.Skipped) {
+	step := p.first
+	for _, done := range p.done {
+		if s := done.Skipped; s != nil {
+			list = append(list, &api.Skipped{Step: uint32(step), EndStep: uint32(done.End), Inputs: s.Inputs, Reason: s.Reason})
+		}
+		step = done.End
+	}
+	return list
+}

@@ -1,0 +1,69 @@
+package job
+
+import (
+	"context"
+	"strconv"
+	"time"
+)
+
+// runSteps runs the attempt's steps that are not done yet, and saves after each.
+func (a *Attempt) runSteps(ctx context.Context) error {
+	var took time.Duration
+	for step := a.next(); a.span.claim(step+1) > step; step = a.next() {
+		// After a notice a step starts only if, going by the last one, it can end in time.
+		if n := a.opts.Notice; n.given() && (took == 0 || took > time.Until(n.Deadline())/2 || a.b.GetProgram().GetCheckpoint() != "") {
+			return reclaimed()
+		}
+		start := time.Now()
+		done, err := a.runOrSkip(ctx, step)
+		if err != nil {
+			return a.plan.during(step, err)
+		}
+		took = time.Since(start)
+		a.finish(done)
+		// A piece's last step is saved by its part.
+		if end, _ := a.span.limit(); done.End < end || a.merges() && !a.leavesPart() {
+			a.save()
+		}
+	}
+	return nil
+}
+
+// runFrom runs the program to its end once, for a step and any that follow within its reach. Even with an error it returns their end.
+func (a *Attempt) runFrom(ctx context.Context, step int) (done finished, err error) {
+	if err := a.inputs.await(ctx, step); err != nil {
+		return finished{End: step + 1}, err
+	}
+	limit, _ := a.span.limit()
+	end, err := a.reach(ctx, step, limit)
+	done.End = a.span.claim(max(end, step+1))
+	if err == nil {
+		done.outputs, err = a.runStep(ctx, step, done.End)
+	}
+	return done, err
+}
+
+// reach returns the end of the steps that one run of the program covers if it starts at step. That is at most limit.
+func (a *Attempt) reach(_ context.Context, step, _ int) (int, error) { return step + 1, nil }
+
+func (a *Attempt) merges() bool {
+	return len(a.b.GetProgram().GetMerge()) > 0 && len(a.b.GetProgram().GetOutputs()) > 0
+}
+
+// joinSteps makes the job's outputs from those of all its steps.
+func (a *Attempt) joinSteps(ctx context.Context) ([]file, error) {
+	switch {
+	case a.merges():
+		return a.merge(ctx)
+	case a.plan.steps() == 1 && !a.b.GetProgram().GetKeepSteps():
+		return a.done[0].outputs, nil
+	}
+	var kept []file
+	for i, done := range a.done {
+		for _, f := range done.outputs {
+			f.name = "step-" + strconv.Itoa(i) + "/" + f.name
+			kept = append(kept, f)
+		}
+	}
+	return kept, nil
+}

@@ -1,0 +1,85 @@
+package pilot
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/site/job"
+)
+
+func didItsWork(report *api.Report) bool {
+	return report.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED || report.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE
+}
+
+// store uploads an attempt's result and notes that in its report. While the stores are away
+// or full, outputs are held for as long as a job may wait; a failure's logs only for a lease.
+func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, result *parcel.Parcel) {
+	succeeded := didItsWork(report)
+	ctx, cancel := p.notice.forJobs().Before(ctx, 0.1)
+	defer cancel(nil)
+	if report.GetPart() != nil && p.cachePart(ctx, b, report.GetPart(), result) {
+		return
+	}
+	hold := max(p.uplink.lease(), 10*time.Second)
+	if succeeded {
+		hold = max(hold, api.Duration(p.uplink.directory().GetLayout().GetSettings().GetMaxWaitS()))
+	}
+	defer time.AfterFunc(hold, func() { cancel(errors.New("no two stores took its outputs within the grid's max_wait")) }).Stop()
+	stored, err := p.stores.Put(ctx, b.GetOutputCapability(), api.AttemptObject(b.GetId()), result)
+	switch {
+	case err == nil:
+		report.Stored = stored
+	case !succeeded:
+	case ctx.Err() != nil:
+		explained(report, job.GridFault(context.Cause(ctx)))
+	case errors.Is(err, storeclient.ErrTooLarge):
+		explained(report, job.GridFault(err)).Outcome = api.Outcome_OUTCOME_FAILED
+	default:
+		explained(report, job.GridFault(fmt.Errorf("store the outputs: %w", err)))
+	}
+}
+
+// cachePart puts a piece's part on the caches of its job's home, where the merge will run, or else on the pilot's own.
+// After a notice the link gets only half of the time. It reports whether any took it, and notes which.
+func (p *Pilot) cachePart(ctx context.Context, b *api.Binding, part *api.Part, result *parcel.Parcel) bool {
+	put := func(ctx context.Context, region string, caches []*api.Node) bool {
+		err := p.checkpoints.PutPart(ctx, b.GetCheckpointCapability(), b.GetId(), region, caches, result)
+		if err != nil {
+			p.log.Info("a region's caches did not take a piece's outputs", "region", region, "error", err)
+			return false
+		}
+		part.Region = region
+		return true
+	}
+	if home := b.GetPiece().GetHome(); home != "" && home != p.uplink.region {
+		crossing, cancel := p.notice.forJobs().Before(ctx, 0.5)
+		defer cancel(nil)
+		if put(crossing, home, b.GetPiece().GetCaches()[home].GetNodes()) {
+			return true
+		}
+	}
+	return put(ctx, p.uplink.region, p.uplink.directory().Servers(api.Role_ROLE_CACHE, p.uplink.region))
+}
+
+// loadPart is a job.PartLoader.
+func (p *Pilot) loadPart(ctx context.Context, merge *api.Binding, part *api.Part, dir string, began time.Time) (*parcel.Manifest, error) {
+	id, piece := merge.GetId(), merge.GetPiece()
+	if region := part.GetRegion(); region != "" {
+		return p.checkpoints.LoadPart(ctx, merge.GetCheckpointCapability(), id, part, piece.GetCaches()[region].GetNodes(), dir, began)
+	}
+	object := api.AttemptObject(&api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: part.GetPiece(), Attempt: part.GetAttempt()})
+	manifest, err := p.stores.Extract(ctx, piece.GetPartsCapability(), &api.Stored{Object: object, ManifestHash: part.GetHash()}, dir)
+	switch {
+	case errors.Is(err, storeclient.ErrGone), errors.Is(err, parcel.ErrCorrupt):
+		return nil, checkpoint.ErrLost
+	case err != nil && !errors.Is(err, parcel.ErrLocal):
+		return nil, job.GridFault(err)
+	}
+	return manifest, err
+}
