@@ -43,7 +43,7 @@ func (d *Desk) Visits(ctx context.Context, req *api.VisitsRequest) (*api.VisitsR
 	// Live ones first: one that ends in between is then found twice, rather than missed.
 	live := d.Queue.LiveVisits(req)
 	return browse(ctx, d, func(r pebble.Reader) (*api.VisitsResponse, error) {
-		ended, err := queue.Visits(r, req, largestPage)
+		ended, err := d.Archive.Find(ctx, r, req, largestPage)
 		visits := slices.Concat(ended, live)
 		order := func(a, b *api.Visit) int {
 			return cmp.Or(cmp.Compare(a.GetStartedMs(), b.GetStartedMs()), cmp.Compare(api.AttemptObject(a.GetId()), api.AttemptObject(b.GetId())))

@@ -19,6 +19,7 @@ import (
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/control/visits"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
@@ -41,6 +42,7 @@ type Config struct {
 	Queue     *queue.Queue
 	Directory func() *api.Directory // the logged one, which may be newer than the node's
 	Live      Live
+	Archive   *visits.Archive
 	Known     func(addition uint32) bool // as queue.Known
 }
 

@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/control/visits"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
@@ -76,15 +77,17 @@ func Run(ctx context.Context, n *node.Node) error {
 	n.Mux.Handle(path, front.leaderOnly(h))
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes})
 	dispatcher.Mount(handle)
+	toStores := n.Dialer.Bulk(api.Role_ROLE_STORE)
+	defer toStores.CloseIdleConnections()
+	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
+	archive := &visits.Archive{Node: n, Log: log, Stores: stores, Batch: visits.Batch}
 	frontDesk := desk.New(desk.Config{
-		Node: n, Log: log, Queue: m.queue, Live: dispatcher,
+		Node: n, Log: log, Queue: m.queue, Live: dispatcher, Archive: archive,
 		Known:     func(addition uint32) bool { return queue.Known(members.Nodes(), addition) },
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	frontDesk.Mount(handle)
-	toStores := n.Dialer.Bulk(api.Role_ROLE_STORE)
-	defer toStores.CloseIdleConnections()
-	auditor := newAuditor(n, log, storeclient.New(&http.Client{Transport: toStores}, n.Directory))
+	auditor := newAuditor(n, log, stores)
 	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: front.transport, auditor: auditor}
 	path, h = api.NewOverviewHandler(view)
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)
@@ -106,6 +109,7 @@ func Run(ctx context.Context, n *node.Node) error {
 				defer chores.Wait()
 				chores.Go(func() { frontDesk.Lead(ctx) })
 				chores.Go(func() { auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() }) })
+				chores.Go(func() { archive.Lead(ctx, func() bool { return queue.Known(members.Nodes(), queue.Pieces) }) })
 				chores.Go(func() { spaceCollections(ctx) })
 				chores.Go(func() { abdicateWhenDrained(ctx, n.Name, log, m.registry) })
 				dispatcher.Lead(ctx)

@@ -10,7 +10,7 @@ import (
 )
 
 // EachPromised calls fn with every object that the stores must have: the uploads in use, of which only
-// the name is known, and the committed outputs that have not been removed.
+// the name is known, the archives of visits, and the committed outputs that have not been removed.
 func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
 	err := record.Each(r, uploadKey(0), uploadKey(math.MaxUint64), func(key record.Key, upload *Reservation) (bool, error) {
 		if upload.GetUses() == 0 {
@@ -18,6 +18,13 @@ func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
 		}
 		return true, fn(&api.Stored{Object: api.UploadObject(key.LastU64())})
 	})
+	if err != nil {
+		return err
+	}
+	archives, err := VisitArchives(r, math.MinInt64, math.MaxInt64)
+	for i := 0; i < len(archives) && err == nil; i++ {
+		err = fn(archives[i])
+	}
 	if err != nil {
 		return err
 	}

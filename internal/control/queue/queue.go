@@ -110,6 +110,8 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		result.Dataset, result.Err = s.removeDataset(kind.RemoveDataset)
 	case *Command_Unblock:
 		s.unblock(kind.Unblock)
+	case *Command_ArchiveVisits:
+		s.archiveVisits(kind.ArchiveVisits)
 	case *Command_Sweep:
 		result.More = s.sweep(kind.Sweep)
 	case *Command_Restored:

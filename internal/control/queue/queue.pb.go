@@ -97,6 +97,7 @@ type Command struct {
 	//	*Command_PieceBatch
 	//	*Command_Start
 	//	*Command_Register
+	//	*Command_ArchiveVisits
 	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -255,6 +256,15 @@ func (x *Command) GetRegister() *Register {
 	return nil
 }
 
+func (x *Command) GetArchiveVisits() *ArchiveVisits {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ArchiveVisits); ok {
+			return x.ArchiveVisits
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Keep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -316,6 +326,10 @@ type Command_Register struct {
 	Register *Register `protobuf:"bytes,41,opt,name=register,proto3,oneof"`
 }
 
+type Command_ArchiveVisits struct {
+	ArchiveVisits *ArchiveVisits `protobuf:"bytes,31,opt,name=archive_visits,json=archiveVisits,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
 }
@@ -343,6 +357,8 @@ func (*Command_PieceBatch) isCommand_Kind() {}
 func (*Command_Start) isCommand_Kind() {}
 
 func (*Command_Register) isCommand_Kind() {}
+
+func (*Command_ArchiveVisits) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
@@ -2597,6 +2613,144 @@ func (x *Restored) GetThorough() bool {
 	return false
 }
 
+// ArchiveVisits closes the number under which visits are filed, if that is the only one. Otherwise it
+// drops the oldest number's visits up to `last`, which are now in the stores.
+type ArchiveVisits struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Week          uint32                 `protobuf:"varint,1,opt,name=week,proto3" json:"week,omitempty"`     // the oldest number
+	Number        uint64                 `protobuf:"varint,2,opt,name=number,proto3" json:"number,omitempty"` // of the next archive
+	Last          []byte                 `protobuf:"bytes,3,opt,name=last,proto3" json:"last,omitempty"`
+	Archive       *VisitArchive          `protobuf:"bytes,4,opt,name=archive,proto3" json:"archive,omitempty"` // unset if there were none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveVisits) Reset() {
+	*x = ArchiveVisits{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveVisits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveVisits) ProtoMessage() {}
+
+func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveVisits.ProtoReflect.Descriptor instead.
+func (*ArchiveVisits) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *ArchiveVisits) GetWeek() uint32 {
+	if x != nil {
+		return x.Week
+	}
+	return 0
+}
+
+func (x *ArchiveVisits) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ArchiveVisits) GetLast() []byte {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *ArchiveVisits) GetArchive() *VisitArchive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+type VisitArchive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stored        *api.Stored            `protobuf:"bytes,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	FromMs        int64                  `protobuf:"varint,2,opt,name=from_ms,json=fromMs,proto3" json:"from_ms,omitempty"` // its earliest start
+	ToMs          int64                  `protobuf:"varint,3,opt,name=to_ms,json=toMs,proto3" json:"to_ms,omitempty"`       // and its latest end
+	MadeAge       int64                  `protobuf:"varint,4,opt,name=made_age,json=madeAge,proto3" json:"made_age,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VisitArchive) Reset() {
+	*x = VisitArchive{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VisitArchive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VisitArchive) ProtoMessage() {}
+
+func (x *VisitArchive) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VisitArchive.ProtoReflect.Descriptor instead.
+func (*VisitArchive) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *VisitArchive) GetStored() *api.Stored {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *VisitArchive) GetFromMs() int64 {
+	if x != nil {
+		return x.FromMs
+	}
+	return 0
+}
+
+func (x *VisitArchive) GetToMs() int64 {
+	if x != nil {
+		return x.ToMs
+	}
+	return 0
+}
+
+func (x *VisitArchive) GetMadeAge() int64 {
+	if x != nil {
+		return x.MadeAge
+	}
+	return 0
+}
+
 type Counters struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Version      uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -2606,15 +2760,17 @@ type Counters struct {
 	NowMs        int64                  `protobuf:"varint,5,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // of the last command
 	// Age is the time for which the queue has had a leader, in milliseconds. Timers run on it, so neither a clock
 	// that jumps nor a grid that was down for a week can fail a job or bury an upload.
-	Age           int64    `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
-	Weeks         []uint32 `protobuf:"varint,7,rep,packed,name=weeks,proto3" json:"weeks,omitempty"` // for which there are visits, oldest first
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Age             int64    `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
+	Weeks           []uint32 `protobuf:"varint,7,rep,packed,name=weeks,proto3" json:"weeks,omitempty"` // for which there are visits, oldest first
+	VisitArchives   uint64   `protobuf:"varint,30,opt,name=visit_archives,json=visitArchives,proto3" json:"visit_archives,omitempty"`
+	VisitsClosedAge int64    `protobuf:"varint,31,opt,name=visits_closed_age,json=visitsClosedAge,proto3" json:"visits_closed_age,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2626,7 +2782,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2639,7 +2795,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -2691,6 +2847,20 @@ func (x *Counters) GetWeeks() []uint32 {
 	return nil
 }
 
+func (x *Counters) GetVisitArchives() uint64 {
+	if x != nil {
+		return x.VisitArchives
+	}
+	return 0
+}
+
+func (x *Counters) GetVisitsClosedAge() int64 {
+	if x != nil {
+		return x.VisitsClosedAge
+	}
+	return 0
+}
+
 type Keyed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -2702,7 +2872,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2714,7 +2884,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2727,7 +2897,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -2768,7 +2938,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2780,7 +2950,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2793,7 +2963,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Account) GetName() string {
@@ -2856,7 +3026,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x0fapi/tasks.proto\"\xcc\x05\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x0fapi/tasks.proto\"\x93\x06\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -2872,7 +3042,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\vpiece_batch\x18\x1e \x01(\v2\x14.tess.queue.v1.BatchH\x00R\n" +
 	"pieceBatch\x12,\n" +
 	"\x05start\x18( \x01(\v2\x14.tess.queue.v1.StartH\x00R\x05start\x125\n" +
-	"\bregister\x18) \x01(\v2\x17.tess.queue.v1.RegisterH\x00R\bregister\x12/\n" +
+	"\bregister\x18) \x01(\v2\x17.tess.queue.v1.RegisterH\x00R\bregister\x12E\n" +
+	"\x0earchive_visits\x18\x1f \x01(\v2\x1c.tess.queue.v1.ArchiveVisitsH\x00R\rarchiveVisits\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
 	"\x04kind\"{\n" +
 	"\x05Batch\x12#\n" +
@@ -3094,7 +3265,17 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"&\n" +
 	"\bRestored\x12\x1a\n" +
-	"\bthorough\x18\x01 \x01(\bR\bthorough\"\xbd\x01\n" +
+	"\bthorough\x18\x01 \x01(\bR\bthorough\"\x86\x01\n" +
+	"\rArchiveVisits\x12\x12\n" +
+	"\x04week\x18\x01 \x01(\rR\x04week\x12\x16\n" +
+	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04last\x18\x03 \x01(\fR\x04last\x125\n" +
+	"\aarchive\x18\x04 \x01(\v2\x1b.tess.queue.v1.VisitArchiveR\aarchive\"\x80\x01\n" +
+	"\fVisitArchive\x12'\n" +
+	"\x06stored\x18\x01 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x17\n" +
+	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
+	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12\x19\n" +
+	"\bmade_age\x18\x04 \x01(\x03R\amadeAge\"\x90\x02\n" +
 	"\bCounters\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05tasks\x18\x02 \x01(\x04R\x05tasks\x12\"\n" +
@@ -3104,7 +3285,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"tombstones\x12\x15\n" +
 	"\x06now_ms\x18\x05 \x01(\x03R\x05nowMs\x12\x10\n" +
 	"\x03age\x18\x06 \x01(\x03R\x03age\x12\x14\n" +
-	"\x05weeks\x18\a \x03(\rR\x05weeks\"I\n" +
+	"\x05weeks\x18\a \x03(\rR\x05weeks\x12%\n" +
+	"\x0evisit_archives\x18\x1e \x01(\x04R\rvisitArchives\x12*\n" +
+	"\x11visits_closed_age\x18\x1f \x01(\x03R\x0fvisitsClosedAge\"I\n" +
 	"\x05Keyed\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
@@ -3132,7 +3315,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),   // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),       // 1: tess.queue.v1.Command
@@ -3161,23 +3344,26 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*Unblock)(nil),       // 24: tess.queue.v1.Unblock
 	(*Sweep)(nil),         // 25: tess.queue.v1.Sweep
 	(*Restored)(nil),      // 26: tess.queue.v1.Restored
-	(*Counters)(nil),      // 27: tess.queue.v1.Counters
-	(*Keyed)(nil),         // 28: tess.queue.v1.Keyed
-	(*Account)(nil),       // 29: tess.queue.v1.Account
-	nil,                   // 30: tess.queue.v1.Plan.LabelsEntry
-	nil,                   // 31: tess.queue.v1.Plan.EnvEntry
-	nil,                   // 32: tess.queue.v1.Info.SourceRemovalsEntry
-	(*api.Report)(nil),    // 33: tess.v1.Report
-	(*api.AttemptID)(nil), // 34: tess.v1.AttemptID
-	(*api.Attempt)(nil),   // 35: tess.v1.Attempt
-	(*api.Resources)(nil), // 36: tess.v1.Resources
-	(*api.Lineage)(nil),   // 37: tess.v1.Lineage
-	(*api.File)(nil),      // 38: tess.v1.File
-	(*api.Needs)(nil),     // 39: tess.v1.Needs
-	(*api.TaskSpec)(nil),  // 40: tess.v1.TaskSpec
-	(api.Outcome)(0),      // 41: tess.v1.Outcome
-	(*api.Omission)(nil),  // 42: tess.v1.Omission
-	(*api.Part)(nil),      // 43: tess.v1.Part
+	(*ArchiveVisits)(nil), // 27: tess.queue.v1.ArchiveVisits
+	(*VisitArchive)(nil),  // 28: tess.queue.v1.VisitArchive
+	(*Counters)(nil),      // 29: tess.queue.v1.Counters
+	(*Keyed)(nil),         // 30: tess.queue.v1.Keyed
+	(*Account)(nil),       // 31: tess.queue.v1.Account
+	nil,                   // 32: tess.queue.v1.Plan.LabelsEntry
+	nil,                   // 33: tess.queue.v1.Plan.EnvEntry
+	nil,                   // 34: tess.queue.v1.Info.SourceRemovalsEntry
+	(*api.Report)(nil),    // 35: tess.v1.Report
+	(*api.AttemptID)(nil), // 36: tess.v1.AttemptID
+	(*api.Attempt)(nil),   // 37: tess.v1.Attempt
+	(*api.Resources)(nil), // 38: tess.v1.Resources
+	(*api.Lineage)(nil),   // 39: tess.v1.Lineage
+	(*api.File)(nil),      // 40: tess.v1.File
+	(*api.Needs)(nil),     // 41: tess.v1.Needs
+	(*api.TaskSpec)(nil),  // 42: tess.v1.TaskSpec
+	(api.Outcome)(0),      // 43: tess.v1.Outcome
+	(*api.Omission)(nil),  // 44: tess.v1.Omission
+	(*api.Part)(nil),      // 45: tess.v1.Part
+	(*api.Stored)(nil),    // 46: tess.v1.Stored
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	2,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
@@ -3192,46 +3378,49 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	2,  // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
 	9,  // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
 	10, // 11: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
-	22, // 12: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,  // 13: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	7,  // 14: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	33, // 15: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	34, // 16: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	5,  // 17: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	6,  // 18: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	4,  // 19: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	34, // 20: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	35, // 21: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	36, // 22: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	14, // 23: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	11, // 24: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	12, // 25: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	37, // 26: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	11, // 27: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	12, // 28: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	14, // 29: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	37, // 30: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	38, // 31: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	39, // 32: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	30, // 33: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	31, // 34: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	40, // 35: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	32, // 36: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	16, // 37: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	41, // 38: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	7,  // 39: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	16, // 40: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	42, // 41: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	18, // 42: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	43, // 43: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	17, // 44: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 45: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	38, // 46: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	27, // 12: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
+	22, // 13: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,  // 14: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	7,  // 15: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	35, // 16: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	36, // 17: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	5,  // 18: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	6,  // 19: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	4,  // 20: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	36, // 21: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	37, // 22: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	38, // 23: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	14, // 24: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	11, // 25: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	12, // 26: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	39, // 27: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	11, // 28: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	12, // 29: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	14, // 30: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	39, // 31: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	40, // 32: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	41, // 33: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	32, // 34: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	33, // 35: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	42, // 36: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	34, // 37: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	16, // 38: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	43, // 39: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	7,  // 40: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	16, // 41: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	44, // 42: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	18, // 43: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	45, // 44: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	17, // 45: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 46: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	40, // 47: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	28, // 48: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	46, // 49: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -3252,6 +3441,7 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_PieceBatch)(nil),
 		(*Command_Start)(nil),
 		(*Command_Register)(nil),
+		(*Command_ArchiveVisits)(nil),
 		(*Command_Abandon)(nil),
 	}
 	type x struct{}
@@ -3260,7 +3450,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

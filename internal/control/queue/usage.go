@@ -93,28 +93,7 @@ func (s *step) account(t *task, run *Run, savedBefore float64) {
 	s.today(s.spender(BySite, a.GetSite())).add(spent)
 	s.today(t.owner).add(spent)
 	s.today(s.spender(ByGroup, t.Group)).add(spent)
-
-	id := a.GetId()
-	key := visitsKey(s.week(), a.GetSite(), a.GetHost()).U64(uint64(s.now)).U64(id.GetTask()).U32(id.GetJob()).U32(id.GetAttempt())
-	if id.GetPiece() > 0 {
-		key = key.U32(id.GetPiece())
-	}
-	s.Put(key, visit(t.User, a))
-}
-
-// visitWeeks is how many weeks' visits are kept. Only weeks that had any count, so a clock that jumps costs one.
-const visitWeeks = 54
-
-func (s *step) week() uint32 {
-	c, week := s.counters, day(s.now)/7
-	if n := len(c.GetWeeks()); n > 0 && c.GetWeeks()[n-1] >= week {
-		return c.GetWeeks()[n-1]
-	}
-	if c.Weeks = append(c.Weeks, week); len(c.GetWeeks()) > visitWeeks {
-		s.DeleteAll(weekKeys(c.GetWeeks()[0]))
-		c.Weeks = c.GetWeeks()[1:]
-	}
-	return week
+	s.fileVisit(t.User, a)
 }
 
 // wallSeconds prefers the pilot's word, which no jump of a matchmaker's clock can spoil.
@@ -124,10 +103,6 @@ func wallSeconds(a *api.Attempt) float64 {
 		return reported
 	}
 	return float64(a.GetEndedMs()-a.GetStartedMs()) / 1000
-}
-
-func visit(user string, a *api.Attempt) *api.Visit {
-	return &api.Visit{User: user, Id: a.GetId(), Pilot: a.GetPilot(), StartedMs: a.GetStartedMs(), EndedMs: a.GetEndedMs()}
 }
 
 // Usage adds up the days in which two times fall, and those between.
@@ -160,36 +135,4 @@ func Usage(r pebble.Reader, by By, fromMs, toMs int64) ([]*api.UsageRow, error) 
 		})
 	}
 	return rows, err
-}
-
-// Visits lists up to limit ended attempts that were on a host at some time from fromMs to toMs.
-func Visits(r pebble.Reader, req *api.VisitsRequest, limit int) (visits []*api.Visit, err error) {
-	var c Counters
-	_, err = record.Get(r, countersKey(), &c)
-	for i := 0; i < len(c.GetWeeks()) && len(visits) < limit && err == nil; i++ {
-		host := visitsKey(c.GetWeeks()[i], req.GetSite(), req.GetHost())
-		err = record.Each(r, host.U64(uint64(max(req.GetFromMs(), 0))), host.End(), func(_ record.Key, v *api.Visit) (bool, error) {
-			if v.GetStartedMs() <= req.GetToMs() {
-				visits = append(visits, v)
-			}
-			return len(visits) < limit, nil
-		})
-	}
-	return visits, err
-}
-
-// LiveVisits lists the attempts that are on a host now and were bound by toMs.
-func (q *Queue) LiveVisits(req *api.VisitsRequest) (visits []*api.Visit) {
-	q.mu.Lock()
-	defer q.mu.Unlock()
-	for _, t := range q.open {
-		for _, h := range t.live {
-			for _, run := range h.GetRuns() {
-				if a := run.GetAttempt(); run.Live() && a.GetHost() == req.GetHost() && a.GetSite() == req.GetSite() && a.GetStartedMs() <= req.GetToMs() {
-					visits = append(visits, visit(t.User, a))
-				}
-			}
-		}
-	}
-	return visits
 }
