@@ -8,7 +8,7 @@ import (
 	"example.org/tess/internal/bench/history"
 )
 
-// keptAttempts is how many of a job's attempts the grid says that it lists.
+// keptAttempts is how many of a job's attempts the grid says that it lists, and two more for each further piece.
 const keptAttempts = 64
 
 func accepted(try timed[history.Submit]) bool { return try.v.Code == "" }
@@ -111,9 +111,9 @@ func (n *Night) checkRecords(j *job) {
 
 // checkFence compares the attempts that really ran with those on record.
 func (n *Night) checkFence(j *job) {
-	r := j.last()
+	r, kept := j.last(), keptAttempts+2*max(0, len(j.pieces())-1)
 	for _, e := range j.executions {
-		if len(r.Attempts) < keptAttempts && !slices.ContainsFunc(r.Attempts, func(a history.Attempt) bool { return a.ID == e.Attempt }) {
+		if len(r.Attempts) < kept && !slices.ContainsFunc(r.Attempts, func(a history.Attempt) bool { return a.ID == e.Attempt }) {
 			n.violate("P1", "an attempt ran that is not on record", "%s of %s", e.Attempt, j.Name)
 		}
 	}

@@ -96,6 +96,7 @@ type program struct {
 	attempt string
 	inputs  []string
 	replay  *os.File
+	buffer  []byte
 	events  events
 	left    *countdown // of the current sleep; see Gauge
 }
@@ -104,6 +105,11 @@ var (
 	errTerminated = errors.New("told to stop")
 	errUsage      = errors.New("this command is run by `tessbench replay`")
 )
+
+// Environment makes the program cheap to start: no threads for more cores, and no heap of the C library's for each.
+func Environment() map[string]string {
+	return map[string]string{"GOMAXPROCS": "1", "GODEBUG": "updatemaxprocs=0,decoratemappings=0", "MALLOC_ARENA_MAX": "1"}
+}
 
 // AttemptName is how programs and users' records name an attempt. The piece is empty or 0 for a whole job.
 func AttemptName(task, job, attempt, piece string) string {
@@ -196,25 +202,23 @@ func (p *program) run() error {
 	for _, span := range p.Spans {
 		size += span[1]
 	}
-	part := make([]byte, size/steps)
 	for ; p.step < steps; p.step++ {
-		if err := p.read(part); err != nil {
+		sum := sha256.New()
+		sum.Write(p.hash)
+		if err := p.read(sum, size/steps); err != nil {
 			return err
 		}
 		if err := p.sleepUntil(p.Compute * time.Duration(p.step+1) / steps); err != nil {
 			return err
 		}
-		sum := sha256.New() // last, so that a step cut short by a save is hashed only once
-		sum.Write(p.hash)
-		sum.Write(part)
-		p.hash = sum.Sum(nil)
+		p.hash = sum.Sum(nil) // last, so that a step cut short by a save counts only once
 	}
 	return p.finish(ResultFile, p.hash)
 }
 
 func (p *program) finish(result string, hash []byte) error {
 	id := fmt.Sprintf("%s-%08x", p.attempt, rand.Uint32()) //nolint:gosec // It only has to differ between runs.
-	if err := os.WriteFile(result, pad(hex.EncodeToString(hash)+" "+id+"\n", p.OutputBytes), 0o644); err != nil {
+	if err := write(result, hex.EncodeToString(hash)+" "+id+"\n", p.OutputBytes); err != nil {
 		return err
 	}
 	p.report(Done, id)
@@ -224,13 +228,9 @@ func (p *program) finish(result string, hash []byte) error {
 func (p *program) save() error {
 	p.saves++
 	text := fmt.Sprintf("%d %x %d %d\n", p.step, p.hash, p.slept, p.saves)
-	if err := os.WriteFile(StateFile+".new", pad(text, p.CheckpointBytes), 0o644); err != nil {
+	if err := write(StateFile+".new", text, p.CheckpointBytes); err != nil {
 		return err
 	}
 	p.report(Saved, "")
 	return os.Rename(StateFile+".new", StateFile)
-}
-
-func pad(text string, size int) []byte {
-	return []byte(text + strings.Repeat(" ", max(0, size-len(text))))
 }

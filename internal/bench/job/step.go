@@ -21,23 +21,19 @@ func (p *program) runStep(socket, name string, args []string) error {
 		return fmt.Errorf("find the number of the input %s: %w", args[0], err)
 	}
 	p.inputs = args[:1]
-	if p.events, err = catchSignals(); err != nil {
-		return err
-	}
 	if err := p.greet(socket, HelloStep, fmt.Sprint(input, " ", slice, " ", name)); err != nil {
 		return err
 	}
-	data := make([]byte, p.Spans[0][1])
-	if err := p.read(data); err != nil {
+	p.events[0] = int(p.replay.Fd()) // A step catches no signal, which would take two threads, and the replay says no more.
+	sum := sha256.New()
+	fmt.Fprintf(sum, "%s:%d:%s:", name, input, slice)
+	if err := p.read(sum, p.Spans[0][1]); err != nil {
 		return err
 	}
 	if err := p.sleepUntil(p.Compute); err != nil {
 		return err
 	}
-	sum := sha256.New()
-	fmt.Fprintf(sum, "%s:%d:%s:", name, input, slice)
-	sum.Write(data)
-	if err := os.WriteFile(ResultFile, pad(fmt.Sprintf("%x %d %s %s\n", sum.Sum(nil), input, slice, p.attempt), p.OutputBytes), 0o644); err != nil {
+	if err := write(ResultFile, fmt.Sprintf("%x %d %s %s\n", sum.Sum(nil), input, slice, p.attempt), p.OutputBytes); err != nil {
 		return err
 	}
 	p.report(Done, "")

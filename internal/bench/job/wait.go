@@ -1,7 +1,9 @@
 package job
 
 import (
+	"cmp"
 	"fmt"
+	"io"
 	"os"
 	"os/signal"
 	"syscall"
@@ -45,8 +47,8 @@ func catchSignals() (e events, err error) {
 // handle takes the next event, waiting if there is none.
 func (p *program) handle() (event byte, err error) {
 	b := []byte{0}
-	if _, err := syscall.Read(p.events[0], b); err != nil {
-		return 0, err
+	if n, err := syscall.Read(p.events[0], b); n <= 0 {
+		return 0, cmp.Or(err, io.EOF)
 	}
 	switch b[0] {
 	case toldToStop:
@@ -57,16 +59,16 @@ func (p *program) handle() (event byte, err error) {
 	return b[0], err
 }
 
-// read fills part with the current step's data. A stream may stall, and must not delay a save.
-func (p *program) read(part []byte) error {
-	at := int64(p.step * len(part))
+// read writes the current step's n bytes. A stream may stall, and must not delay a save.
+func (p *program) read(to io.Writer, n int64) error {
+	at := int64(p.step) * n
 	p.report(Read, "")
-	if len(p.inputs) == 0 || !isURL(p.inputs[0]) {
-		return readData(p.inputs, p.Spans, at, part)
+	if p.CheckpointBytes == 0 || len(p.inputs) == 0 || !isURL(p.inputs[0]) {
+		return p.readData(to, at, n)
 	}
 	done := make(chan error, 1)
 	go func() {
-		done <- readData(p.inputs, p.Spans, at, part)
+		done <- p.readData(to, at, n)
 		p.events.post(hasRead)
 	}()
 	for {

@@ -152,7 +152,7 @@ func (u *Users) command(which string, args ...string) []string {
 func (u *Users) spec(b *batch) *api.TaskSpec {
 	first := b.jobs[0]
 	spec := &api.TaskSpec{Name: plainName(first.Task), NoHold: true, Program: &api.Program{
-		Command: u.command(job.Command, "{inputs}"), Env: map[string]string{"GOMAXPROCS": "1"}, Outputs: []string{job.ResultFile}, Stream: first.Streams(),
+		Command: u.command(job.Command, "{inputs}"), Env: job.Environment(), Outputs: []string{job.ResultFile}, Stream: first.Streams(),
 	}}
 	switch {
 	case first.Divisible():
