@@ -1,13 +1,13 @@
 package line
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -15,20 +15,14 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/dial"
-)
-
-// A line is looked at ticks times in a client's silence, and pinged after pingAfter quiet ticks.
-// Counting ticks, not time, keeps a pilot that was itself frozen from blaming its relay.
-const (
-	ticks     = 6
-	pingAfter = 2
+	"example.org/tess/internal/liveness"
 )
 
 // Silence is how long a pilot lets a relay ignore pings. With a lease too short for that, an overdue answer is the sign instead.
 const Silence = 6 * time.Second
 
 var (
-	errSilent = errors.New("it ignores pings")
+	errSilent = fmt.Errorf("%w: it ignores pings", liveness.ErrSilent)
 	errClosed = errors.New("the line was closed")
 )
 
@@ -46,7 +40,6 @@ type Client struct {
 type line struct {
 	out     *outbox
 	end     context.CancelCauseFunc
-	heard   atomic.Bool
 	waiting map[uint64]Done // guarded by Client.mu
 }
 
@@ -125,8 +118,11 @@ func (c *Client) run(ctx context.Context, l *line, address, session string) {
 	if err == nil {
 		defer conn.Close()
 		go func() { l.end(l.out.writeTo(conn)) }()
-		go func() { l.end(c.read(l, conn)) }()
-		err = c.watch(ctx, l, address)
+		watchdog := c.watch(l, address)
+		defer watchdog.Stop()
+		go func() { l.end(c.read(l, watchdog.Reader(conn))) }()
+		<-ctx.Done()
+		err = context.Cause(ctx)
 	}
 	l.end(err)
 	l.out.close()
@@ -155,15 +151,13 @@ func (c *Client) open(ctx context.Context, address, session string) (io.ReadWrit
 			err = connect.NewWireError(connect.CodeUnauthenticated, err)
 		case http.StatusForbidden:
 			err = connect.NewWireError(connect.CodePermissionDenied, err)
-		case http.StatusNotFound:
-			err = errors.New("it is older than this pilot; upgrade the relays first")
 		}
 	}
 	return conn, err
 }
 
 func (c *Client) read(l *line, conn io.Reader) error {
-	for in := noting(conn, func() { l.heard.Store(true) }); ; {
+	for in := bufio.NewReader(conn); ; {
 		reply := new(api.LineReply)
 		if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(in, reply); err != nil {
 			return fmt.Errorf("the line broke: %w", err)
@@ -178,27 +172,18 @@ func (c *Client) read(l *line, conn io.Reader) error {
 	}
 }
 
-// watch returns why l has ended.
-func (c *Client) watch(ctx context.Context, l *line, address string) error {
-	ticker := time.NewTicker(c.silence / ticks)
-	defer ticker.Stop()
-	for quiet := 0; quiet < ticks; {
-		select {
-		case <-ctx.Done():
-			return context.Cause(ctx)
-		case <-ticker.C:
-		}
-		if quiet++; l.heard.Swap(false) {
-			quiet = 0
-		}
-		if quiet == pingAfter {
-			if c.retire(l, address) {
-				return errClosed
-			}
+// watch pings a relay that has been quiet, and ends l if that brings nothing or no call waits on it.
+func (c *Client) watch(l *line, address string) *liveness.Watchdog {
+	return liveness.Watch(func(err error) {
+		switch {
+		case errors.Is(err, liveness.ErrSilent):
+			l.end(err)
+		case c.retire(l, address):
+			l.end(errClosed)
+		default:
 			l.out.send(new(api.LineCall))
 		}
-	}
-	return errSilent
+	}, liveness.Limit{After: c.silence, Err: errSilent}, liveness.Limit{After: c.silence / 3})
 }
 
 // retire keeps further calls off l, if none waits on it.

@@ -155,8 +155,3 @@ func TestBadSessionOpensNoLine(t *testing.T) {
 	r.session = "tess1.nonsense"
 	r.expectFailure(r.sync(t.Context(), &api.SyncRequest{}), connect.CodeUnauthenticated, true, "token")
 }
-
-func TestOlderRelayIsNamed(t *testing.T) {
-	r := start(t, time.Minute, "/other", nil)
-	r.expectFailure(r.sync(t.Context(), &api.SyncRequest{}), connect.CodeUnavailable, false, "upgrade the relays")
-}

@@ -5,7 +5,6 @@
 package line
 
 import (
-	"bufio"
 	"errors"
 	"io"
 	"sync"
@@ -90,18 +89,4 @@ func (o *outbox) writeTo(w io.Writer) error {
 			buf = nil
 		}
 	}
-}
-
-// readerFunc is an io.Reader.
-type readerFunc func([]byte) (int, error)
-
-func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
-
-// noting calls heard whenever bytes arrive, so that a long message on a slow link is no silence.
-func noting(r io.Reader, heard func()) *bufio.Reader {
-	return bufio.NewReader(readerFunc(func(p []byte) (int, error) {
-		n, err := r.Read(p)
-		heard()
-		return n, err
-	}))
 }

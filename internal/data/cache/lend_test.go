@@ -284,7 +284,7 @@ func TestQueuedRunsPassOverALenderThatHasFailedMeanwhile(t *testing.T) {
 		defer link.mu.Unlock()
 		return len(link.urgent.waiting) > 0
 	})
-	l.borrower.lenders.failed.Add(l.lenders[0].node.Address, time.Hour, time.Second)
+	l.borrower.lenders.failed.Avoid(l.lenders[0].node.Address, time.Hour)
 	link.leave(full)
 	wait()
 	l.wantSent(0, f) // the lender is well, so any run that asked it would have spared the origin

@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/node"
@@ -32,9 +34,8 @@ type pacer struct {
 	mu sync.Mutex
 	// credit was scheduled for this cache and never came, as when an origin was down.
 	credit int64
-	// At the keeper, when the bytes scheduled so far will have crossed. Urgent bytes wait only
-	// for each other, and delay the staging that is scheduled after them.
-	allUntil, urgentUntil time.Time
+	// At the keeper. Urgent bytes wait only for each other, and delay the staging that is scheduled after them.
+	all, urgent rate.Limiter
 }
 
 func newPacer(n *node.Node, m *members, path string) *pacer {
@@ -115,15 +116,21 @@ func (p *pacer) schedule(bytes int64, urgent bool) time.Duration {
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now := time.Now()
-	book := func(until *time.Time) time.Duration {
-		wait := max(until.Sub(now), -paceBurst)
-		*until = now.Add(wait + time.Duration(float64(bytes)/limit*float64(time.Second)))
-		return wait
-	}
-	wait := book(&p.allUntil)
+	wait := book(&p.all, limit, bytes)
 	if urgent {
-		wait = book(&p.urgentUntil)
+		wait = book(&p.urgent, limit, bytes)
 	}
+	return wait
+}
+
+// book charges bytes to l, and returns the wait for those before them.
+func book(l *rate.Limiter, limit float64, bytes int64) time.Duration {
+	now, burst := time.Now(), int(limit*paceBurst.Seconds())
+	l.SetLimitAt(now, rate.Limit(limit))
+	wait := l.ReserveN(now, 0).DelayFrom(now)
+	// A limiter refuses a charge above its burst, and a run can be larger.
+	l.SetBurstAt(now, max(burst, int(bytes)))
+	l.ReserveN(now, int(bytes))
+	l.SetBurstAt(now, burst)
 	return wait
 }

@@ -13,6 +13,7 @@ import (
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
+	"example.org/tess/internal/liveness"
 )
 
 // minOriginPatience allows for a few lost packets on a long link.
@@ -37,7 +38,7 @@ func (c *Cache) fetch(r *run, deliver deliverFunc) error {
 	for _, former := range earlier {
 		if err := r.rest(f, former).Do(c.life, c.members.client, deliver); err == nil || local(err) {
 			return err
-		} else if errors.Is(err, content.ErrSilent) {
+		} else if errors.Is(err, liveness.ErrSilent) {
 			c.members.doubt(former)
 		}
 	}
@@ -75,7 +76,7 @@ func (c *Cache) borrow(f content.Fetch, r *run, deliver deliverFunc) error {
 	}
 	lenders := content.Owners(r.entry.GetId(), c.node.Directory().Servers(api.Role_ROLE_CACHE, o.GetFromRegion()))
 	for _, lender := range lenders[:min(len(lenders), 1+formerOwners)] {
-		if _, lacks := o.lacking.Load(lender.GetName()); lacks || c.lenders.failed.Has(lender.GetAddress()) {
+		if _, lacks := o.lacking.Load(lender.GetName()); lacks || c.lenders.failed.Avoided(lender.GetAddress()) {
 			continue
 		}
 		err := c.cross(c.lenders, lender, f, false, r, deliver)
@@ -101,7 +102,7 @@ func (c *Cache) sources(entry *api.File) (u *upstream, servers []*api.Node) {
 		servers = slices.DeleteFunc(servers, func(n *api.Node) bool { return !slices.Contains(holders, n.GetName()) })
 	}
 	// All regions prefer the same origin for a file, so that only one has to hash it.
-	return u, u.failed.Last(content.Owners(entry.GetId(), servers))
+	return u, u.failed.Prefer(content.Owners(entry.GetId(), servers), c.patience())
 }
 
 // fetchOriginal tries each origin or store once. Its error has a class only if every one's had.
@@ -135,17 +136,17 @@ func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) erro
 	}
 }
 
-// cross requests what remains of a run over the link, in its turn, and shuns a server that fails.
+// cross requests what remains of a run over the link, in its turn, and avoids a server that fails.
 // last says that no other could be asked.
 func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error {
 	defer c.link.leave(&r.ticket)
 	due := min(r.end*content.BlockSize, r.want.Size) - r.next*content.BlockSize
-	trusted := !u.failed.Has(server.GetAddress())
+	trusted := !u.failed.Avoided(server.GetAddress())
 	urgent, err := c.link.enter(c.life, &r.ticket, due)
 	if err != nil {
 		return err
 	}
-	if trusted && !last && u.failed.Has(server.GetAddress()) {
+	if trusted && !last && u.failed.Avoided(server.GetAddress()) {
 		return errPassedOver // or every run in the queue would sit out the same silence in turn
 	}
 	r.launch()
@@ -178,9 +179,9 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 	switch {
 	case err == nil, local(err), errors.Is(err, content.ErrUnavailable):
 	case errors.Is(err, content.ErrCorrupt), errors.Is(err, errStalled): // it would pass a probe
-		u.failed.Add(server.GetAddress(), 8*f.Patience, c.longestPause())
+		u.failed.Avoid(server.GetAddress(), 8*f.Patience)
 	default:
-		u.failed.Add(server.GetAddress(), 0, c.longestPause())
+		u.failed.Avoid(server.GetAddress(), 0)
 	}
 	return err
 }

@@ -12,8 +12,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/data/shun"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/liveness"
 	"example.org/tess/internal/node"
 )
 
@@ -36,8 +36,7 @@ type upstream struct {
 	node    *node.Node
 	role    api.Role
 	link    *link
-	probes  *http.Client
-	failed  *shun.List
+	failed  *liveness.Client
 	servers sync.Map // *source, by address
 }
 
@@ -49,12 +48,25 @@ type source struct {
 
 func newUpstream(n *node.Node, role api.Role, l *link) *upstream {
 	probes := &http.Client{Transport: n.Dialer.Bulk(role)}
-	return &upstream{node: n, role: role, link: l, probes: probes, failed: shun.New(probes)}
+	return &upstream{node: n, role: role, link: l, failed: liveness.NewClient(probes)}
+}
+
+// probeSources has the servers that failed probed while the link is idle too, so that the next run need not pass over one that is back.
+func (c *Cache) probeSources(ctx context.Context) error {
+	for {
+		select {
+		case <-time.After(c.longestPause() / 2):
+		case <-ctx.Done():
+			return nil
+		}
+		for _, u := range []*upstream{c.origins, c.stores, c.lenders} {
+			u.failed.Prefer(c.node.Directory().Servers(u.role, ""), c.patience())
+		}
+	}
 }
 
 func (u *upstream) close() {
-	u.failed.Close()
-	u.probes.CloseIdleConnections()
+	u.failed.CloseIdleConnections()
 	for _, s := range u.servers.Range {
 		s.(*source).close()
 	}
@@ -102,30 +114,22 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, last bool, delive
 	patience := f.Patience
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	server, own := u.source(f.Address), new(atomic.Int64)
+	server := u.source(f.Address)
 	pipe := server.take(f.Count * content.BlockSize)
 	defer func() { server.give(pipe, f.Count*content.BlockSize, ctx.Err() != nil) }()
-	go func() {
-		piped := lull{count: &pipe.reads}
-		heard, served, got := lull{count: &server.reads}, lull{count: &server.blocks}, lull{count: own}
-		for {
-			select {
-			case <-time.After(patience / 2):
-			case <-ctx.Done():
-				return
-			}
-			// Counting two halves keeps a freeze of this process from looking like the server's.
-			switch silent, cut, stalled, stuck := heard.halves()/2, piped.halves()/2, served.halves()/2, got.halves()/2; {
-			case silent >= 1, cut >= cutAfter:
-				cancel(content.ErrSilent)
-			case stalled >= stalledAfter && !last, stalled >= lastStalledAfter, stuck >= stuckAfter:
-				cancel(errStalled)
-			}
-		}
-	}()
+	stalled := stalledAfter * patience
+	if last {
+		stalled = lastStalledAfter * patience
+	}
+	watchdog := liveness.Watch(cancel,
+		liveness.Limit{After: patience, Others: &server.reads, Err: liveness.ErrSilent},
+		liveness.Limit{After: cutAfter * patience, Others: &pipe.reads, Err: liveness.ErrSilent},
+		liveness.Limit{After: stalled, Others: &server.blocks, Err: errStalled},
+		liveness.Limit{After: stuckAfter * patience, Err: errStalled})
+	defer watchdog.Stop()
 	f.Beat, f.Patience = patience/4, 2*stuckAfter*patience
 	err := f.Do(ctx, pipe.client, func(file content.File, b content.Block) error {
-		own.Add(1)
+		watchdog.Heard()
 		server.blocks.Add(1)
 		return deliver(file, b)
 	})
@@ -133,20 +137,4 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, last bool, delive
 		return context.Cause(ctx)
 	}
 	return err
-}
-
-// lull watches a counter.
-type lull struct {
-	count *atomic.Int64
-	seen  int64
-	still int
-}
-
-// halves returns how many calls in a row have found the counter unchanged.
-func (l *lull) halves() int {
-	l.still++
-	if now := l.count.Load(); now != l.seen {
-		l.seen, l.still = now, 0
-	}
-	return l.still
 }

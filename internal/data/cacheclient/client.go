@@ -14,8 +14,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
-	"example.org/tess/internal/data/shun"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/liveness"
 )
 
 // maxCorrupt is how many rounds of the caches in a row may end in wrong bytes before a read fails.
@@ -37,8 +37,7 @@ type Client struct {
 	region    string
 	directory func() *api.Directory
 	caches    *sealed.Client
-	probes    *http.Client
-	failed    *shun.List
+	failed    *liveness.Client
 	referrals referrals
 }
 
@@ -50,13 +49,15 @@ var errNoCache = errors.New("the region has no cache")
 // New returns a client of the caches that the newest directory lists for region.
 func New(dialer *dial.Dialer, region string, directory func() *api.Directory) *Client {
 	probes := &http.Client{Transport: dialer.Bulk(api.Role_ROLE_CACHE)}
-	return &Client{region: region, directory: directory, caches: sealed.NewClient(dialer), probes: probes, failed: shun.New(probes)}
+	return &Client{region: region, directory: directory, caches: sealed.NewClient(dialer), failed: liveness.NewClient(probes)}
 }
+
+// HTTP returns a client for other requests to the same caches. A cache that fails either is avoided by both.
+func (c *Client) HTTP() *liveness.Client { return c.failed }
 
 // Close drops the client's connections.
 func (c *Client) Close() {
-	c.failed.Close()
-	c.probes.CloseIdleConnections()
+	c.failed.CloseIdleConnections()
 	c.caches.Close()
 }
 
@@ -124,7 +125,7 @@ func (c *Client) round(ctx context.Context, r *read) error {
 	caches := content.Owners(id, d.Servers(api.Role_ROLE_CACHE, c.region))
 	referred := c.referrals.reorder(id, caches)
 	err := errNoCache
-	for i, cache := range c.failed.Last(caches) {
+	for i, cache := range c.failed.Prefer(caches, Patience(d)) {
 		before := r.at
 		r.fetch.Address, r.fetch.Patience = cache.GetAddress(), Patience(d)
 		req.First, req.Count = content.Span(r.at, r.end-r.at)
@@ -138,8 +139,8 @@ func (c *Client) round(ctx context.Context, r *read) error {
 			break
 		}
 		err = fmt.Errorf("cache %s: %w", cache.GetName(), err)
-		if r.at == before || errors.Is(err, content.ErrSilent) {
-			c.failed.Add(cache.GetAddress(), 0, Patience(d)/4)
+		if r.at == before || errors.Is(err, liveness.ErrSilent) {
+			c.failed.Avoid(cache.GetAddress(), 0)
 		}
 		if r.at > before {
 			break

@@ -4,16 +4,14 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"strings"
 	"time"
-)
 
-// ErrSilent says that a server sent nothing, not even a heartbeat, for a Fetch's Patience.
-var ErrSilent = errors.New("server has gone silent")
+	"example.org/tess/internal/liveness"
+)
 
 // Fetch is one request of the block protocol.
 type Fetch struct {
@@ -36,7 +34,7 @@ type Fetch struct {
 func (f Fetch) Do(ctx context.Context, client *http.Client, deliver func(File, Block) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	watchdog := time.AfterFunc(f.Patience, func() { cancel(ErrSilent) })
+	watchdog := liveness.Watch(cancel, liveness.Limit{After: f.Patience, Err: liveness.ErrSilent})
 	defer watchdog.Stop()
 
 	beat := cmp.Or(f.Beat, f.Patience/4)
@@ -57,7 +55,7 @@ func (f Fetch) Do(ctx context.Context, client *http.Client, deliver func(File, B
 		message, _ := io.ReadAll(io.LimitReader(resp.Body, maxMessage)) // the status alone will do
 		return FromStatus(resp.StatusCode, strings.TrimSpace(string(message)))
 	}
-	return f.receive(watchedReader{resp.Body, watchdog, f.Patience}, deliver)
+	return f.receive(watchdog.Reader(resp.Body), deliver)
 }
 
 func (f Fetch) receive(r io.Reader, deliver func(File, Block) error) error {
@@ -110,17 +108,4 @@ func readFrame(r io.Reader, want byte, heard func(bool), parts ...[]byte) error 
 		}
 	}
 	return nil
-}
-
-// watchedReader runs the watchdog only while it waits for the server, so a slow consumer never trips it.
-type watchedReader struct {
-	r        io.Reader
-	watchdog *time.Timer
-	patience time.Duration
-}
-
-func (w watchedReader) Read(p []byte) (int, error) {
-	w.watchdog.Reset(w.patience)
-	defer w.watchdog.Stop()
-	return w.r.Read(p)
 }

@@ -13,6 +13,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/tess/internal/liveness"
 	"lukechampine.com/blake3"
 )
 
@@ -153,7 +154,7 @@ func TestWaitingServerIsNotSilent(t *testing.T) {
 		t.Fatalf("slow server: %v", err)
 	}
 	_, err = fetchFrom(t, f, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() }))
-	if !errors.Is(err, ErrSilent) || Permanent(err) {
+	if !errors.Is(err, liveness.ErrSilent) || Permanent(err) {
 		t.Fatalf("frozen server: %v", err)
 	}
 }

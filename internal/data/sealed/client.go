@@ -12,6 +12,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/liveness"
 )
 
 const (
@@ -71,7 +72,7 @@ type Fetch struct {
 	Request *api.ReadRequest
 	// File is what the blocks are proved against. With a zero Hash the cache's word is taken.
 	File content.File
-	// Patience is the least that the cache may stay silent before Do returns content.ErrSilent.
+	// Patience is the least that the cache may stay silent before Do returns liveness.ErrSilent.
 	Patience time.Duration
 	// Missed, if set, is told the size of the blocks that the cache did not hold when it was asked.
 	Missed func(bytes int64)
@@ -84,7 +85,7 @@ func (c *Client) Do(ctx context.Context, f Fetch, deliver func(content.File, con
 	doublings := c.doublings()
 	f.Patience = max(f.Patience, min(f.Patience<<doublings, maxPatience))
 	err := c.do(ctx, f, deliver)
-	if errors.Is(err, content.ErrSilent) && f.Patience < maxPatience {
+	if errors.Is(err, liveness.ErrSilent) && f.Patience < maxPatience {
 		c.mu.Lock()
 		defer c.mu.Unlock()
 		// Requests that fall silent together count once.
@@ -115,11 +116,16 @@ func (c *Client) do(ctx context.Context, f Fetch, deliver func(content.File, con
 			return cause(ctx, err)
 		}
 		stop := context.AfterFunc(ctx, func() { conn.raw.Close() })
+		conn.watchdog = liveness.Watch(func(error) { conn.raw.Close() }, liveness.Limit{After: f.Patience, Err: liveness.ErrSilent})
 		err = c.exchange(conn, f, buf[:], deliver)
+		silence := conn.watchdog.Stop()
+		if err != nil && silence != nil {
+			err = silence
+		}
 		answered := conn.answered // once released, conn is another request's
-		c.release(pool, conn, stop() && conn.clean)
+		c.release(pool, conn, stop() && conn.clean && silence == nil)
 		// The cache may have closed an idle connection long ago. That is no failure of the cache.
-		if err == nil || !reused || answered || ctx.Err() != nil || errors.Is(err, os.ErrDeadlineExceeded) {
+		if err == nil || !reused || answered || ctx.Err() != nil || silence != nil {
 			return cause(ctx, err)
 		}
 	}
@@ -152,7 +158,7 @@ func cause(ctx context.Context, err error) error {
 	case ctx.Err() != nil:
 		return ctx.Err()
 	case errors.Is(err, os.ErrDeadlineExceeded), errors.Is(err, context.DeadlineExceeded):
-		return content.ErrSilent
+		return liveness.ErrSilent
 	case errors.Is(err, io.EOF):
 		return io.ErrUnexpectedEOF
 	}

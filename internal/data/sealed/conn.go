@@ -8,10 +8,9 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"os"
-	"time"
 
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/liveness"
 )
 
 // conn is a client's upgraded connection.
@@ -20,31 +19,17 @@ type conn struct {
 	secure   *tls.Conn
 	in       *bufio.Reader // of conn itself
 	messages *messages
-	patience time.Duration
+	watchdog *liveness.Watchdog // of the request under way
 	// answered and clean say whether the last request got any reply, and all of it.
 	answered, clean bool
 }
 
-// Read reads from beside TLS. Patience runs only while it waits, so a slow consumer never exhausts it.
-func (c *conn) Read(p []byte) (int, error) {
-	n, err := c.readWithin(p, c.patience*3/4)
-	if errors.Is(err, os.ErrDeadlineExceeded) {
-		// Go reports a deadline that has passed even if bytes are waiting, as after this process was starved or frozen.
-		return c.readWithin(p, c.patience/4)
-	}
-	return n, err
-}
-
-func (c *conn) readWithin(p []byte, limit time.Duration) (int, error) {
-	if err := c.raw.SetReadDeadline(time.Now().Add(limit)); err != nil {
-		return 0, err
-	}
-	return c.raw.Read(p)
-}
+// Read reads from beside TLS.
+func (c *conn) Read(p []byte) (int, error) { return c.watchdog.Read(c.raw, p) }
 
 // ask sends the request, and reads the reply up to its records. held says that the cache had all of them.
 func (c *conn) ask(f Fetch, buf []byte) (r *records, held bool, err error) {
-	c.patience, c.answered, c.clean = f.Patience, false, false
+	c.answered, c.clean = false, false
 	if err := writeRequest(c.secure, buf, f.Request); err != nil {
 		c.answered = errors.Is(err, content.ErrBadRequest)
 		return nil, false, err

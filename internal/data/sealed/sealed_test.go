@@ -12,6 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/liveness"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/node/nodetest"
 )
@@ -168,7 +169,7 @@ func TestHeartbeatsTellWaitingFromFrozen(t *testing.T) {
 		t.Errorf("waiting server: %v", err)
 	}
 	frozen := start(t, func(ctx context.Context, _ *Reply) error { <-ctx.Done(); return ctx.Err() })
-	if err := frozen.read(patience); !errors.Is(err, content.ErrSilent) {
+	if err := frozen.read(patience); !errors.Is(err, liveness.ErrSilent) {
 		t.Errorf("frozen server: %v", err)
 	}
 }

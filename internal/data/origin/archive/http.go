@@ -17,7 +17,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 )
 
 // A server may take this long to find a file, or between two bytes of it.
@@ -28,7 +28,7 @@ const serverPatience = 30 * time.Second
 type server struct {
 	base      url.URL
 	transport *http.Transport
-	client    *pulse.Client
+	client    *liveness.Client
 	redirects *atomic.Bool // an XRootD manager has sent a request on
 	authorize func(*http.Request) error
 }
@@ -55,7 +55,7 @@ func newServer(base *url.URL, cfg Config) (*server, error) {
 		}
 		return nil
 	}}
-	return &server{base: *base, transport: transport, redirects: new(atomic.Bool), client: pulse.NewClient(client), authorize: func(*http.Request) error { return nil }}, nil
+	return &server{base: *base, transport: transport, redirects: new(atomic.Bool), client: liveness.NewClient(client), authorize: func(*http.Request) error { return nil }}, nil
 }
 
 // url escapes all but unreserved characters: S3 signs that form, and some servers read "+" as a space.

@@ -1,4 +1,4 @@
-package pulse
+package liveness
 
 import (
 	"io"
@@ -8,8 +8,8 @@ import (
 	"time"
 )
 
-// Heart beats on a response until it is stopped.
-type Heart struct {
+// Heartbeat beats on a response until it is stopped.
+type Heartbeat struct {
 	mu    sync.Mutex
 	timer *time.Timer
 	done  bool
@@ -20,9 +20,9 @@ type Heart struct {
 // It skips beats once Moved has not been called for much longer, so that a
 // server whose disk hangs counts as frozen too, and it then fails the reading of the
 // request, so that a frozen client holds no room. Call Stop before touching w.
-func Beat(w http.ResponseWriter, patience time.Duration) *Heart {
+func Beat(w http.ResponseWriter, patience time.Duration) *Heartbeat {
 	const beatsPerPatience, stuck = 4, 4 * StuckAfter
-	h, still := &Heart{}, 0
+	h, still := &Heartbeat{}, 0
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.timer = time.AfterFunc(patience/beatsPerPatience, func() {
@@ -45,13 +45,13 @@ func Beat(w http.ResponseWriter, patience time.Duration) *Heart {
 }
 
 // Moved records that the work made progress.
-func (h *Heart) Moved() { h.moved.Store(true) }
+func (h *Heartbeat) Moved() { h.moved.Store(true) }
 
 // Watch returns a reader whose every read counts as progress.
-func (h *Heart) Watch(r io.Reader) io.Reader { return watched{r, h} }
+func (h *Heartbeat) Watch(r io.Reader) io.Reader { return watched{r, h} }
 
 // Stop ends the beats. It may be called more than once.
-func (h *Heart) Stop() {
+func (h *Heartbeat) Stop() {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.done = true
@@ -60,7 +60,7 @@ func (h *Heart) Stop() {
 
 type watched struct {
 	r io.Reader
-	h *Heart
+	h *Heartbeat
 }
 
 func (w watched) Read(p []byte) (int, error) {
