@@ -11,7 +11,6 @@ require (
 	github.com/google/renameio/v2 v2.0.2
 	github.com/spf13/cobra v1.10.2
 	github.com/spf13/pflag v1.0.9
-	github.com/zeebo/blake3 v0.3.0
 	go-hep.org/x/hep v0.39.0
 	golang.org/x/net v0.65.0
 	golang.org/x/sync v0.25.0

@@ -52,9 +52,9 @@ func TestLayering(t *testing.T) {
 		{`^internal/control/`, `^internal/site/|` + servers, "the control plane moves no data"},
 		{`^client$`, `^internal/(control|site)/|` + servers, "the client links no server"},
 		{`^api$`, `^(client|internal)`, "the wire formats stand alone"},
-		{`^internal/(auth|dial|line|node|textfile|units)$`, `^client$|^internal/(control|data|site)/`, "every role builds on it"},
+		{`^internal/(auth|dial|liveness|relayconn|node|textfile|units)$`, `^client$|^internal/(control|data|site)/`, "every role builds on it"},
 		{`^internal/(control|data|site)/`, `^internal/(cli|demo|localgrid)$`, "a role does not know how it was started"},
-		{`^(api|client|cmd/tess$|internal/(auth|cli|condor|control|data|demo|dial|filelist|line|localgrid|node|site|textfile|units|web))`, `^internal/bench/`, "the product does not know its benchmark"},
+		{`^(api|client|cmd/tess$|internal/(auth|cli|condor|control|data|demo|dial|filelist|liveness|relayconn|localgrid|node|site|textfile|units|web))`, `^internal/bench/`, "the product does not know its benchmark"},
 		{`^internal/bench/check$`, `^internal/(control|site|data)/`, "the checker reads only what clients and links saw"},
 		{``, `^testing$|^internal/.*test$`, "test helpers are for tests"},
 	} {

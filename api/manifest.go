@@ -1,8 +1,8 @@
 package api
 
 import (
-	"github.com/zeebo/blake3"
 	"google.golang.org/protobuf/proto"
+	"lukechampine.com/blake3"
 )
 
 // Encode gives the bytes that a parcel starts with, after their length.

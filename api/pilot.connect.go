@@ -23,8 +23,6 @@ import (
 const _ = connect.IsAtLeastVersion1_13_0
 
 const (
-	// RelayName is the fully-qualified name of the Relay service.
-	RelayName = "tess.v1.Relay"
 	// DispatchName is the fully-qualified name of the Dispatch service.
 	DispatchName = "tess.v1.Dispatch"
 )
@@ -37,93 +35,11 @@ const (
 // reflection-formatted method names, remove the leading slash and convert the remaining slash to a
 // period.
 const (
-	// RelaySyncProcedure is the fully-qualified name of the Relay's Sync RPC.
-	RelaySyncProcedure = "/tess.v1.Relay/Sync"
 	// DispatchPushProcedure is the fully-qualified name of the Dispatch's Push RPC.
 	DispatchPushProcedure = "/tess.v1.Dispatch/Push"
 	// DispatchPullProcedure is the fully-qualified name of the Dispatch's Pull RPC.
 	DispatchPullProcedure = "/tess.v1.Dispatch/Pull"
 )
-
-// RelayClient is a client for the tess.v1.Relay service.
-type RelayClient interface {
-	// Sync renews the lease, reports, and asks for work. It returns as soon as there is something to say, or after hold_s.
-	// A pilot whose state changes sends a new request at once; the relay then answers the older one, empty.
-	// A relay that cannot serve fails the call with `unavailable`; a bad session gives `unauthenticated`, and the pilot enters again.
-	Sync(context.Context, *SyncRequest) (*SyncResponse, error)
-}
-
-// NewRelayClient constructs a client for the tess.v1.Relay service. By default, it uses the Connect
-// protocol with the binary Protobuf Codec, asks for gzipped responses, and sends uncompressed
-// requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
-// connect.WithGRPCWeb() options.
-//
-// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
-// http://api.acme.com or https://acme.com/grpc).
-func NewRelayClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) RelayClient {
-	baseURL = strings.TrimRight(baseURL, "/")
-	relayMethods := File_api_pilot_proto.Services().ByName("Relay").Methods()
-	return &relayClient{
-		sync: connect.NewClient[SyncRequest, SyncResponse](
-			httpClient,
-			baseURL+RelaySyncProcedure,
-			connect.WithSchema(relayMethods.ByName("Sync")),
-			connect.WithClientOptions(opts...),
-		),
-	}
-}
-
-// relayClient implements RelayClient.
-type relayClient struct {
-	sync *connect.Client[SyncRequest, SyncResponse]
-}
-
-// Sync calls tess.v1.Relay.Sync.
-func (c *relayClient) Sync(ctx context.Context, req *SyncRequest) (*SyncResponse, error) {
-	response, err := c.sync.CallUnary(ctx, connect.NewRequest(req))
-	if response != nil {
-		return response.Msg, err
-	}
-	return nil, err
-}
-
-// RelayHandler is an implementation of the tess.v1.Relay service.
-type RelayHandler interface {
-	// Sync renews the lease, reports, and asks for work. It returns as soon as there is something to say, or after hold_s.
-	// A pilot whose state changes sends a new request at once; the relay then answers the older one, empty.
-	// A relay that cannot serve fails the call with `unavailable`; a bad session gives `unauthenticated`, and the pilot enters again.
-	Sync(context.Context, *SyncRequest) (*SyncResponse, error)
-}
-
-// NewRelayHandler builds an HTTP handler from the service implementation. It returns the path on
-// which to mount the handler and the handler itself.
-//
-// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
-// and JSON codecs. They also support gzip compression.
-func NewRelayHandler(svc RelayHandler, opts ...connect.HandlerOption) (string, http.Handler) {
-	relayMethods := File_api_pilot_proto.Services().ByName("Relay").Methods()
-	relaySyncHandler := connect.NewUnaryHandlerSimple(
-		RelaySyncProcedure,
-		svc.Sync,
-		connect.WithSchema(relayMethods.ByName("Sync")),
-		connect.WithHandlerOptions(opts...),
-	)
-	return "/tess.v1.Relay/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch r.URL.Path {
-		case RelaySyncProcedure:
-			relaySyncHandler.ServeHTTP(w, r)
-		default:
-			http.NotFound(w, r)
-		}
-	})
-}
-
-// UnimplementedRelayHandler returns CodeUnimplemented from all methods.
-type UnimplementedRelayHandler struct{}
-
-func (UnimplementedRelayHandler) Sync(context.Context, *SyncRequest) (*SyncResponse, error) {
-	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Relay.Sync is not implemented"))
-}
 
 // DispatchClient is a client for the tess.v1.Dispatch service.
 type DispatchClient interface {

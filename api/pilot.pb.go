@@ -285,6 +285,9 @@ func (x *Machine) GetPieces() bool {
 	return false
 }
 
+// SyncRequest renews the lease, reports, and asks for work. It is answered as soon as there is something to say, or after hold_s.
+// A pilot whose state changes sends a new request at once; the relay then answers the older one, empty.
+// A relay that cannot serve fails the call with `unavailable`; a bad session gives `unauthenticated`, and the pilot enters again.
 type SyncRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation    uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"` // random, new at each start of the pilot
@@ -1848,11 +1851,11 @@ func (x *Answer) GetResponse() *SyncResponse {
 	return nil
 }
 
-// LineCall is Relay.Sync on a line: a connection to a relay that carries nothing else, and costs it far less than
-// HTTP. With no id it is a ping, which gets an empty reply. With no request it hangs up on an earlier call.
+// LineCall is a pilot's call to its relay, on a connection that carries nothing else.
+// With no id it is a ping, which gets an empty reply. With no request it hangs up on an earlier call.
 type LineCall struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // not used before on this line
+	Id            uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"` // not used before on this connection
 	Session       string                 `protobuf:"bytes,2,opt,name=session,proto3" json:"session,omitempty"`
 	Request       *SyncRequest           `protobuf:"bytes,3,opt,name=request,proto3" json:"request,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2167,9 +2170,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05Fault\x12\x15\n" +
 	"\x11FAULT_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rFAULT_MACHINE\x10\x01\x12\x15\n" +
-	"\x11FAULT_UNEXPLAINED\x10\x022<\n" +
-	"\x05Relay\x123\n" +
-	"\x04Sync\x12\x14.tess.v1.SyncRequest\x1a\x15.tess.v1.SyncResponse2t\n" +
+	"\x11FAULT_UNEXPLAINED\x10\x022t\n" +
 	"\bDispatch\x123\n" +
 	"\x04Push\x12\x14.tess.v1.PushRequest\x1a\x15.tess.v1.PushResponse\x123\n" +
 	"\x04Pull\x12\x14.tess.v1.PullRequest\x1a\x15.tess.v1.PullResponseB\x16Z\x14example.org/tess/apib\x06proto3"
@@ -2275,14 +2276,12 @@ var file_api_pilot_proto_depIdxs = []int32{
 	4,  // 43: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
 	13, // 44: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
 	11, // 45: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	4,  // 46: tess.v1.Relay.Sync:input_type -> tess.v1.SyncRequest
-	16, // 47: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	20, // 48: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	13, // 49: tess.v1.Relay.Sync:output_type -> tess.v1.SyncResponse
-	19, // 50: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	21, // 51: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	49, // [49:52] is the sub-list for method output_type
-	46, // [46:49] is the sub-list for method input_type
+	16, // 46: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	20, // 47: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	19, // 48: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	21, // 49: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	48, // [48:50] is the sub-list for method output_type
+	46, // [46:48] is the sub-list for method input_type
 	46, // [46:46] is the sub-list for extension type_name
 	46, // [46:46] is the sub-list for extension extendee
 	0,  // [0:46] is the sub-list for field type_name
@@ -2305,7 +2304,7 @@ func file_api_pilot_proto_init() {
 			NumEnums:      3,
 			NumMessages:   24,
 			NumExtensions: 0,
-			NumServices:   2,
+			NumServices:   1,
 		},
 		GoTypes:           file_api_pilot_proto_goTypes,
 		DependencyIndexes: file_api_pilot_proto_depIdxs,

@@ -107,7 +107,7 @@ func (c *cache) next(reset bool) *api.TellRequest {
 			c.files = c.files[:len(c.files)-1]
 		}
 	}
-	req.Stats = &api.CacheStats{CapacityBytes: cacheBytes, UsedBytes: int64(len(c.files)) * fileBytes, OriginBytes: c.fetched, StagedBytes: c.fetched}
+	req.Stats = &api.CacheStats{CapacityBytes: cacheBytes, RoomBytes: cacheBytes, UsedBytes: int64(len(c.files)) * fileBytes, OriginBytes: c.fetched, StagedBytes: c.fetched}
 	return req
 }
 

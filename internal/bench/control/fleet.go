@@ -17,9 +17,9 @@ import (
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/dial"
-	"example.org/tess/internal/line"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/node"
+	"example.org/tess/internal/relayconn"
 )
 
 // A fleet is all the pilots, and what they have seen.
@@ -29,7 +29,7 @@ type fleet struct {
 	grid   *grid
 	stores [2]*node.Node
 	pilots []*pilot
-	lines  sync.Map // of *line.Client, by lineKey
+	conns  sync.Map // of *relayconn.Client, by connKey
 
 	running chan *pilot // those with a job, oldest first
 	rate    atomic.Int64
@@ -43,7 +43,7 @@ type fleet struct {
 }
 
 type (
-	lineKey struct {
+	connKey struct {
 		address    string
 		connection int
 	}
@@ -103,21 +103,21 @@ func (f *fleet) arrive(ctx context.Context) error {
 	return flow.Parallel(ctx, len(f.pilots), 20_000, func(ctx context.Context, i int) error { return f.pilots[i].arrive(ctx, sites[f.pilots[i].site]) })
 }
 
-// line returns a client for one of a relay's pilots.
-func (f *fleet) line(address string) *line.Client {
+// relayClient returns a client for one of a relay's pilots.
+func (f *fleet) relayClient(address string) *relayconn.Client {
 	if f.Pilots <= f.Connections {
-		return f.newLine(line.Silence)
+		return f.newClient(relayconn.Silence)
 	}
-	key := lineKey{address, rand.IntN(1 + f.Connections/(f.Regions*f.Relays))}
-	c, ok := f.lines.Load(key)
+	key := connKey{address, rand.IntN(1 + f.Connections/(f.Regions*f.Relays))}
+	c, ok := f.conns.Load(key)
 	if !ok {
-		c, _ = f.lines.LoadOrStore(key, f.newLine(time.Minute))
+		c, _ = f.conns.LoadOrStore(key, f.newClient(time.Minute))
 	}
-	return c.(*line.Client)
+	return c.(*relayconn.Client)
 }
 
-func (f *fleet) newLine(silence time.Duration) *line.Client {
-	c := line.NewClient(f.grid.admin.Dialer(), silence)
+func (f *fleet) newClient(silence time.Duration) *relayconn.Client {
+	c := relayconn.NewClient(f.grid.admin.Dialer(), silence)
 	context.AfterFunc(f.ctx, c.Close)
 	return c
 }

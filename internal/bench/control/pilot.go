@@ -10,7 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/dial"
-	"example.org/tess/internal/line"
+	"example.org/tess/internal/relayconn"
 )
 
 // A pilot has one slot. Like a real one it keeps a request waiting at its relay, and
@@ -22,7 +22,7 @@ type pilot struct {
 	incarnation uint64
 	machine     *api.Machine
 	relay       string // its address
-	client      *line.Client
+	client      *relayconn.Client
 
 	mu       sync.Mutex
 	session  string
@@ -53,7 +53,7 @@ func (p *pilot) arrive(ctx context.Context, grid api.GridClient) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.relay, p.session, p.epoch = relays[rand.IntN(len(relays))].Address, resp.Session, resp.Directory.Epoch
-	p.client = p.line(p.relay)
+	p.client = p.relayClient(p.relay)
 	p.sync()
 	return nil
 }

@@ -1,7 +1,6 @@
 package dispatch
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -106,7 +105,7 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 		}
 	}
 	if stats := req.GetStats(); stats != nil {
-		traffic := schedule.Traffic{Capacity: cmp.Or(stats.GetRoomBytes(), stats.GetCapacityBytes()), Pinnable: stats.GetPinnableBytes(), Backlog: stats.GetDemandBacklogBytes()}
+		traffic := schedule.Traffic{Capacity: stats.GetRoomBytes(), Pinnable: stats.GetPinnableBytes(), Backlog: stats.GetDemandBacklogBytes()}
 		if c.stats == nil {
 			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(fetched(stats))
 		} else {

@@ -114,13 +114,3 @@ func (r *reign) patience(id uint64) float64 {
 	}
 	return 0
 }
-
-// tellsToGo reports whether to answer p that it is dismissed. That is repeated in case
-// it was lost, but seldom, since an older pilot ignores it and asks again at once.
-func (r *reign) tellsToGo(p *pilot) bool {
-	if !p.dismissed || !p.open || len(p.attempts) > 0 || r.now < p.remindAt {
-		return false
-	}
-	p.remindAt = r.now + r.lease()
-	return true
-}

@@ -18,9 +18,9 @@ import (
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/replica/replicatest"
 	"example.org/tess/internal/dial"
-	"example.org/tess/internal/line"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/relayconn"
 	"example.org/tess/internal/waittest"
 )
 
@@ -139,7 +139,7 @@ func (g *grid) eventually(what string, done func() bool) {
 
 type pilot struct {
 	g      *grid
-	client api.RelayClient
+	client relayClient
 	id     uint64
 	seq    uint64
 }
@@ -147,24 +147,18 @@ type pilot struct {
 func (g *grid) pilot(name string) *pilot {
 	g.pilots++
 	session := g.Keyring().Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_PILOT, Name: name, Site: "s0", Region: "r0"})
-	if g.pilots%2 == 1 { // the others call over HTTP, as older pilots do
-		lines := line.NewClient(g.Matchmaker.Dialer, 10*time.Second)
-		g.t.Cleanup(lines.Close)
-		return &pilot{g: g, id: g.pilots, client: onLine{lines, g.relay.Address, session}}
-	}
-	transport := g.Matchmaker.Dialer.Control(api.Role_ROLE_RELAY, 10*time.Second)
-	g.t.Cleanup(transport.CloseIdleConnections)
-	client := dial.WithToken(transport, func() string { return session })
-	return &pilot{g: g, id: g.pilots, client: api.NewRelayClient(client, "https://"+g.relay.Address)}
+	conns := relayconn.NewClient(g.Matchmaker.Dialer, 10*time.Second)
+	g.t.Cleanup(conns.Close)
+	return &pilot{g: g, id: g.pilots, client: relayClient{conns, g.relay.Address, session}}
 }
 
-type onLine struct {
-	lines            *line.Client
+type relayClient struct {
+	conns            *relayconn.Client
 	address, session string
 }
 
-func (l onLine) Sync(ctx context.Context, req *api.SyncRequest) (*api.SyncResponse, error) {
-	return l.lines.Sync(ctx, l.address, l.session, req)
+func (l relayClient) Sync(ctx context.Context, req *api.SyncRequest) (*api.SyncResponse, error) {
+	return l.conns.Sync(ctx, l.address, l.session, req)
 }
 
 func (p *pilot) request(req *api.SyncRequest) *api.SyncRequest {

@@ -15,7 +15,7 @@ func stagingFor(t *testing.T) (g *grid, cache api.WarmthClient, p *pilot, task u
 	g = start(t, nil)
 	g.register("cold")
 	cache, p = g.cache(), g.pilot("p")
-	must(dial.Retry(t.Context(), time.Second, cache.Tell, &api.TellRequest{Incarnation: 7, Seq: 1, Reset_: true, Stats: &api.CacheStats{CapacityBytes: 1 << 30}}))
+	must(dial.Retry(t.Context(), time.Second, cache.Tell, &api.TellRequest{Incarnation: 7, Seq: 1, Reset_: true, Stats: &api.CacheStats{RoomBytes: 1 << 30}}))
 	task = g.submit(1, 1)
 	req := &api.OrdersRequest{Incarnation: 7, HoldS: 0.05}
 	g.eventually("the file is ordered", func() bool {

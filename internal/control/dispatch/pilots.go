@@ -23,9 +23,8 @@ type pilot struct {
 	heard        float64
 	hungUp       float64 // when its connection broke; 0 if it has not
 	expired      bool
-	dismissed    bool    // it is to leave once its attempts have ended
-	remindAt     float64 // when it may next be told so
-	enrolled     bool    // the scheduler gives it work
+	dismissed    bool // it is to leave once its attempts have ended
+	enrolled     bool // the scheduler gives it work
 
 	peeks    []*peek
 	attempts []*attempt
@@ -159,7 +158,7 @@ func (r *reign) reconcile(p *pilot) {
 			}
 		}
 	}
-	reply.response.Dismissed = r.tellsToGo(p)
+	reply.response.Dismissed = p.dismissed && p.open && len(p.attempts) == 0
 	if p.open && (reply.response.Dismissed || len(reply.bind)+len(reply.response.Stop)+len(reply.response.Settled)+len(reply.response.Peeks)+len(reply.response.Displace)+len(reply.response.Trims) > 0) {
 		p.open = false
 		p.relay.outbox = append(p.relay.outbox, reply)

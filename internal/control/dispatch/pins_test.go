@@ -33,7 +33,7 @@ type teller struct {
 
 func (c *teller) tell(req *api.TellRequest) *api.TellResponse {
 	c.seq++
-	req.Incarnation, req.Seq, req.Stats = 7, c.seq, &api.CacheStats{CapacityBytes: cmp.Or(c.size, 1<<30)}
+	req.Incarnation, req.Seq, req.Stats = 7, c.seq, &api.CacheStats{RoomBytes: cmp.Or(c.size, 1<<30)}
 	return must(dial.Retry(c.g.t.Context(), time.Second, c.client.Tell, req))
 }
 

@@ -18,8 +18,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/dial"
-	"example.org/tess/internal/line"
 	"example.org/tess/internal/node"
+	"example.org/tess/internal/relayconn"
 )
 
 // sessionLife is how long a renewed session lasts. It is renewed when half of that is left.
@@ -43,11 +43,11 @@ type relay struct {
 // A poll is one request that a pilot waits on.
 type poll struct {
 	ask    *api.Ask
-	done   line.Done   // called by whoever takes the poll out of relay.polls
-	timer  *time.Timer // releases it
-	queued bool        // it is in relay.due
-	pushes int         // under way, that carry it
-	stale  bool        // a newer request has replaced it
+	done   relayconn.Done // called by whoever takes the poll out of relay.polls
+	timer  *time.Timer    // releases it
+	queued bool           // it is in relay.due
+	pushes int            // under way, that carry it
+	stale  bool           // a newer request has replaced it
 }
 
 // Serve runs a relay on n until ctx ends.
@@ -61,9 +61,7 @@ func Serve(ctx context.Context, n *node.Node) error {
 		polls:   map[uint64]*poll{},
 		heard:   time.Now(),
 	}
-	path, handler := api.NewRelayHandler(r, connect.WithReadMaxBytes(line.MaxRequest), connect.WithCompressMinBytes(line.MaxRequest))
-	n.Handle(path, handler, auth.Relay, api.Role_ROLE_PILOT)
-	n.Handle(line.Path, line.Handler(r.call), auth.Relay, api.Role_ROLE_PILOT)
+	n.Handle(relayconn.Path, relayconn.Handler(r.call), auth.Relay, api.Role_ROLE_PILOT)
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "tess_relay_pilots", Help: "Pilots with a request waiting at this relay."},
 		func() float64 {
@@ -75,13 +73,8 @@ func Serve(ctx context.Context, n *node.Node) error {
 	return n.Serve(ctx, r.announce, r.push, r.push, r.push, r.push, r.pushRenewals, r.pull, r.pull, r.pull)
 }
 
-// Sync implements api.RelayHandler, for callers that have no line.
-func (r *relay) Sync(ctx context.Context, req *api.SyncRequest) (*api.SyncResponse, error) {
-	return line.Await(ctx, func(done line.Done) func() { return r.hold(auth.Caller(ctx), req, done) })
-}
-
-// call is the line.Handler. A line may outlast a session, or its site's token, so each call is checked.
-func (r *relay) call(session string, req *api.SyncRequest, done line.Done) (hangUp func()) {
+// call is the relayconn.Handler. A connection may outlast a session, or its site's token, so each call is checked.
+func (r *relay) call(session string, req *api.SyncRequest, done relayconn.Done) (hangUp func()) {
 	claims, err := r.node.Authorize(session, auth.Relay, api.Role_ROLE_PILOT)
 	if err != nil {
 		done(nil, err)
@@ -91,7 +84,7 @@ func (r *relay) call(session string, req *api.SyncRequest, done line.Done) (hang
 }
 
 // hold makes req its pilot's waiting request, and answers the older of the two if there was one.
-func (r *relay) hold(claims *api.Claims, req *api.SyncRequest, done line.Done) (hangUp func()) {
+func (r *relay) hold(claims *api.Claims, req *api.SyncRequest, done relayconn.Done) (hangUp func()) {
 	if req.Incarnation == 0 || req.GetMachine().GetTotal().GetCores() == 0 {
 		done(nil, connect.NewError(connect.CodeInvalidArgument, errors.New("a pilot's request needs an incarnation and a machine with cores")))
 		return nil

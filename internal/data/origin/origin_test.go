@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"connectrpc.com/connect"
-	"github.com/zeebo/blake3"
+	"lukechampine.com/blake3"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"

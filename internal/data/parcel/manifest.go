@@ -17,8 +17,8 @@ import (
 	"strings"
 	"unicode/utf8"
 
-	"github.com/zeebo/blake3"
 	"google.golang.org/protobuf/proto"
+	"lukechampine.com/blake3"
 
 	"example.org/tess/api"
 )
@@ -196,7 +196,7 @@ func (m *Manifest) Copy(w io.Writer, r io.Reader) error {
 	if _, err := w.Write(m.head); err != nil {
 		return err
 	}
-	hasher, buf := blake3.New(), m.buffer()
+	hasher, buf := blake3.New(32, nil), m.buffer()
 	for _, f := range m.Files {
 		hasher.Reset()
 		if err := f.finish(w, r, hasher, 0, buf); err != nil {
@@ -233,4 +233,6 @@ func (f File) finish(w io.Writer, r io.Reader, hasher *blake3.Hasher, done int64
 }
 
 // Copy copies the file's bytes from r, and then fails with ErrCorrupt if they were wrong.
-func (f File) Copy(w io.Writer, r io.Reader) error { return f.finish(w, r, blake3.New(), 0, nil) }
+func (f File) Copy(w io.Writer, r io.Reader) error {
+	return f.finish(w, r, blake3.New(32, nil), 0, nil)
+}

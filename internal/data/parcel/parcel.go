@@ -9,7 +9,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/zeebo/blake3"
+	"lukechampine.com/blake3"
 )
 
 // A parcel keeps this much of its files in memory, so that the usual one is read once.
@@ -42,7 +42,7 @@ func New(sources []Source, note []byte) (*Parcel, error) {
 	p := &Parcel{sources: slices.Clone(sources)}
 	slices.SortFunc(p.sources, func(a, b Source) int { return strings.Compare(a.Name, b.Name) })
 	files := make([]File, len(sources))
-	hasher, room := blake3.New(), int64(keepBytes)
+	hasher, room := blake3.New(32, nil), int64(keepBytes)
 	for i, s := range p.sources {
 		hasher.Reset()
 		file, start, err := scan(s, hasher, room)

@@ -7,7 +7,7 @@ import (
 	"os"
 	"path"
 
-	"github.com/zeebo/blake3"
+	"lukechampine.com/blake3"
 )
 
 const partPrefix = ".tess-part-"
@@ -22,7 +22,7 @@ var ErrLocal = errors.New("cannot write")
 // A file gets its name only once it is whole and verified. Files already there
 // with the right bytes are not fetched, and one that was cut short is resumed.
 func (m *Manifest) Unpack(root *os.Root, files []File, from func(offset int64) io.Reader) error {
-	hasher, buf := blake3.New(), m.buffer()
+	hasher, buf := blake3.New(32, nil), m.buffer()
 	for _, f := range files {
 		hasher.Reset()
 		if f.presentIn(root, hasher, buf) {

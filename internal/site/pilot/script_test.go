@@ -11,8 +11,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/store"
-	"example.org/tess/internal/line"
 	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/relayconn"
 	"example.org/tess/internal/site/pilot"
 )
 
@@ -69,7 +69,7 @@ func newGrid(t *testing.T, lease float64) *script {
 	t.Parallel()
 	s := &script{t: t, grid: nodetest.New(t, &api.Settings{LeaseS: lease}), calls: make(chan *call), left: make(chan error, 1)}
 	relay := s.grid.Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
-	relay.Handle(line.Path, line.Handler(func(_ string, req *api.SyncRequest, done line.Done) func() {
+	relay.Handle(relayconn.Path, relayconn.Handler(func(_ string, req *api.SyncRequest, done relayconn.Done) func() {
 		ctx, hangUp := context.WithCancel(t.Context())
 		go func() { done(s.Sync(ctx, req)) }()
 		return hangUp

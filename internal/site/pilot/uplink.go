@@ -14,17 +14,17 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/dial"
-	"example.org/tess/internal/line"
+	"example.org/tess/internal/relayconn"
 )
 
 // uplink is a pilot's session and its choice of relay. It is safe for concurrent use.
 type uplink struct {
-	dialer *dial.Dialer
-	name   string
-	region string
-	grid   api.GridClient
-	toGrid *http.Client
-	lines  *line.Client // to relays
+	dialer     *dial.Dialer
+	name       string
+	region     string
+	grid       api.GridClient
+	toGrid     *http.Client
+	relayConns *relayconn.Client
 
 	mu       sync.Mutex
 	session  string
@@ -44,7 +44,7 @@ func newUplink(cfg Config) (*uplink, error) {
 	if err != nil {
 		return nil, err
 	}
-	u := &uplink{dialer: dialer, name: cfg.Name, lines: line.NewClient(dialer, line.Silence)}
+	u := &uplink{dialer: dialer, name: cfg.Name, relayConns: relayconn.NewClient(dialer, relayconn.Silence)}
 	u.toGrid = dial.WithToken(dialer.Matchmakers(func() []string {
 		if known := u.directory().Servers(api.Role_ROLE_MATCHMAKER, ""); len(known) > 0 {
 			return api.Addresses(known)
@@ -183,14 +183,14 @@ func (u *uplink) sync(ctx context.Context, req *api.SyncRequest, late func()) (*
 		return nil, fmt.Errorf("region %s has no relay", u.region)
 	}
 	due := api.Duration(req.GetHoldS()) + u.grace()
-	ctx, cancel := context.WithTimeout(ctx, due+2*line.Silence)
+	ctx, cancel := context.WithTimeout(ctx, due+2*relayconn.Silence)
 	defer cancel()
 	overdue := time.AfterFunc(due, func() {
 		u.noteLateness(+1)
 		u.abandon(address)
 		late()
 	})
-	resp, err := u.lines.Sync(ctx, address, u.token(), req)
+	resp, err := u.relayConns.Sync(ctx, address, u.token(), req)
 	switch {
 	case !overdue.Stop():
 	case err != nil || resp.GetLeaderSilent():
@@ -214,7 +214,7 @@ func (u *uplink) needsRenewal(err error, failures int) bool {
 	if dial.Final(err) || len(u.relays()) == 0 {
 		return since > min(lease/8, time.Second)
 	}
-	return !errors.Is(err, errOverdue) && failures > len(u.relays()) && since > max(lease, line.Silence)
+	return !errors.Is(err, errOverdue) && failures > len(u.relays()) && since > max(lease, relayconn.Silence)
 }
 
-func (u *uplink) close() { u.lines.Close() }
+func (u *uplink) close() { u.relayConns.Close() }

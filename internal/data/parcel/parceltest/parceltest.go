@@ -10,7 +10,7 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/zeebo/blake3"
+	"lukechampine.com/blake3"
 
 	"example.org/tess/internal/data/parcel"
 )

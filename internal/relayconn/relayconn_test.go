@@ -1,4 +1,4 @@
-package line_test
+package relayconn_test
 
 import (
 	"context"
@@ -14,14 +14,14 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/dial"
-	"example.org/tess/internal/line"
 	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/relayconn"
 )
 
 // A rig is a client and a relay whose calls the test answers.
 type rig struct {
 	t                *testing.T
-	client           *line.Client
+	client           *relayconn.Client
 	address, session string
 	calls            chan call
 	stop             func()
@@ -30,7 +30,7 @@ type rig struct {
 type call struct {
 	session string
 	req     *api.SyncRequest
-	done    line.Done
+	done    relayconn.Done
 	hungUp  chan struct{}
 }
 
@@ -39,15 +39,15 @@ type result struct {
 	err  error
 }
 
-// start serves h, or else lines, at path.
+// start serves h, or else connections, at path.
 func start(t *testing.T, silence time.Duration, path string, h http.Handler) *rig {
 	t.Parallel()
 	g := nodetest.New(t, &api.Settings{})
 	n := g.Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
-	r := &rig{t: t, client: line.NewClient(n.Dialer, silence), address: n.Address, calls: make(chan call, 10)}
+	r := &rig{t: t, client: relayconn.NewClient(n.Dialer, silence), address: n.Address, calls: make(chan call, 10)}
 	r.session = g.Keyring().Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_PILOT, Name: "p"})
 	if h == nil {
-		h = line.Handler(func(session string, req *api.SyncRequest, done line.Done) func() {
+		h = relayconn.Handler(func(session string, req *api.SyncRequest, done relayconn.Done) func() {
 			c := call{session, req, done, make(chan struct{})}
 			r.calls <- c
 			return func() { close(c.hungUp) }
@@ -87,13 +87,13 @@ func (r *rig) expectFailure(results <-chan result, code connect.Code, final bool
 }
 
 func TestCallsOnOneLineEndInAnyOrder(t *testing.T) {
-	r := start(t, time.Minute, line.Path, nil)
+	r := start(t, time.Minute, relayconn.Path, nil)
 	older, first := r.sync(t.Context(), &api.SyncRequest{Seq: 1}), receive(t, r.calls)
 	newer, second := r.sync(t.Context(), &api.SyncRequest{Seq: 2}), receive(t, r.calls)
 	if second.req.Seq != 2 || second.session != r.session {
 		t.Fatalf("the relay got %v from %q", second.req, second.session)
 	}
-	large := strings.Repeat("x", 3*line.MaxRequest)
+	large := strings.Repeat("x", 3*relayconn.MaxRequest)
 	second.done(&api.SyncResponse{Session: large}, nil)
 	if got := receive(t, newer); got.resp.GetSession() != large {
 		t.Fatalf("got %d bytes and %v", len(got.resp.GetSession()), got.err)
@@ -103,7 +103,7 @@ func TestCallsOnOneLineEndInAnyOrder(t *testing.T) {
 }
 
 func TestRelayLearnsOfHangUps(t *testing.T) {
-	r := start(t, time.Minute, line.Path, nil)
+	r := start(t, time.Minute, relayconn.Path, nil)
 	ctx, cancel := context.WithCancel(t.Context())
 	_, first := r.sync(ctx, &api.SyncRequest{}), receive(t, r.calls)
 	other, second := r.sync(t.Context(), &api.SyncRequest{}), receive(t, r.calls)
@@ -119,9 +119,9 @@ func TestRelayLearnsOfHangUps(t *testing.T) {
 	r.expectFailure(other, connect.CodeUnavailable, false, "closed")
 }
 
-func TestOversizedRequestEndsOnlyItsLine(t *testing.T) {
-	r := start(t, time.Minute, line.Path, nil)
-	r.expectFailure(r.sync(t.Context(), &api.SyncRequest{User: strings.Repeat("x", line.MaxRequest)}), connect.CodeUnavailable, false, "")
+func TestOversizedRequestEndsOnlyItsConnection(t *testing.T) {
+	r := start(t, time.Minute, relayconn.Path, nil)
+	r.expectFailure(r.sync(t.Context(), &api.SyncRequest{User: strings.Repeat("x", relayconn.MaxRequest)}), connect.CodeUnavailable, false, "")
 	results, c := r.sync(t.Context(), &api.SyncRequest{Seq: 2}), receive(t, r.calls)
 	if c.req.Seq != 2 {
 		t.Fatal("the oversized request was served")
@@ -132,7 +132,7 @@ func TestOversizedRequestEndsOnlyItsLine(t *testing.T) {
 
 func TestPingsKeepAWaitingCall(t *testing.T) {
 	const silence = 2 * time.Second
-	r := start(t, silence, line.Path, nil)
+	r := start(t, silence, relayconn.Path, nil)
 	results, c := r.sync(t.Context(), &api.SyncRequest{}), receive(t, r.calls)
 	time.AfterFunc(2*silence, func() { c.done(&api.SyncResponse{Seq: 7}, nil) })
 	if got := receive(t, results); got.resp.GetSeq() != 7 {
@@ -141,7 +141,7 @@ func TestPingsKeepAWaitingCall(t *testing.T) {
 }
 
 func TestFrozenRelayFailsItsCalls(t *testing.T) {
-	r := start(t, 2*time.Second, line.Path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	r := start(t, 2*time.Second, relayconn.Path, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if conn := dial.Upgraded(w, r, r.Header.Get("Upgrade")); conn != nil {
 			defer conn.Close()
 			_, _ = io.Copy(io.Discard, conn)
@@ -150,8 +150,8 @@ func TestFrozenRelayFailsItsCalls(t *testing.T) {
 	r.expectFailure(r.sync(t.Context(), &api.SyncRequest{}), connect.CodeUnavailable, false, "ignores pings")
 }
 
-func TestBadSessionOpensNoLine(t *testing.T) {
-	r := start(t, time.Minute, line.Path, nil)
+func TestBadSessionOpensNoConnection(t *testing.T) {
+	r := start(t, time.Minute, relayconn.Path, nil)
 	r.session = "tess1.nonsense"
 	r.expectFailure(r.sync(t.Context(), &api.SyncRequest{}), connect.CodeUnauthenticated, true, "token")
 }

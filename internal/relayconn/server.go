@@ -1,4 +1,4 @@
-package line
+package relayconn
 
 import (
 	"bufio"
@@ -17,7 +17,7 @@ import (
 const (
 	// MaxRequest bounds a pilot's request, in bytes.
 	MaxRequest = 2 << 20
-	// maxCalls bounds those that wait on one line.
+	// maxCalls bounds those that wait on one connection.
 	maxCalls = 10_000
 )
 
@@ -25,7 +25,7 @@ const (
 type Done func(*api.SyncResponse, error)
 
 // A Handler starts a call without blocking, and checks its session. If the caller goes before done has been called,
-// hangUp is, unless it is nil. A Handler serves lines over HTTP.
+// hangUp is, unless it is nil. A Handler serves connections over HTTP.
 type Handler func(session string, req *api.SyncRequest, done Done) (hangUp func())
 
 // ServeHTTP takes over the connection until it or the request's context ends.
@@ -39,7 +39,7 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	s := &served{handle: h, out: newOutbox(), waiting: map[uint64]func(){}}
 	defer s.end()
 	go func() {
-		_ = s.out.writeTo(conn) // the pilot sees the line close
+		_ = s.out.writeTo(conn) // the pilot sees the connection close
 		conn.Close()
 	}()
 	for in := bufio.NewReader(conn); s.out.failure() == nil; {
@@ -58,7 +58,7 @@ func (h Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-// served is the relay's end of a line.
+// served is the relay's end of a connection.
 type served struct {
 	handle Handler
 	out    *outbox
@@ -85,7 +85,7 @@ func (s *served) start(id uint64, session string, req *api.SyncRequest) {
 	full := len(s.waiting) > maxCalls
 	s.mu.Unlock()
 	if full {
-		done(nil, connect.NewError(connect.CodeResourceExhausted, errors.New("too many calls wait on this line")))
+		done(nil, connect.NewError(connect.CodeResourceExhausted, errors.New("too many calls wait on this connection")))
 		return
 	}
 	hangUp := s.handle(session, req, done)

@@ -1,4 +1,4 @@
-package line
+package relayconn
 
 import (
 	"bufio"
@@ -23,21 +23,21 @@ const Silence = 6 * time.Second
 
 var (
 	errSilent = fmt.Errorf("%w: it ignores pings", liveness.ErrSilent)
-	errClosed = errors.New("the line was closed")
+	errClosed = errors.New("the connection was closed")
 )
 
-// A Client calls relays, over one line to each. A line lasts while it is used. It is safe for concurrent use.
+// A Client calls relays, over one connection to each. A connection lasts while it is used. It is safe for concurrent use.
 type Client struct {
 	dialer  *dial.Dialer
 	silence time.Duration
 
-	mu    sync.Mutex
-	lines map[string]*line // by address
-	calls uint64
+	mu          sync.Mutex
+	connections map[string]*connection // by address
+	calls       uint64
 }
 
-// line is the pilot's end.
-type line struct {
+// connection is the pilot's end.
+type connection struct {
 	out     *outbox
 	end     context.CancelCauseFunc
 	waiting map[uint64]Done // guarded by Client.mu
@@ -45,29 +45,22 @@ type line struct {
 
 // NewClient returns a client whose calls fail once their relay has ignored pings for about silence.
 func NewClient(dialer *dial.Dialer, silence time.Duration) *Client {
-	return &Client{dialer: dialer, silence: silence, lines: map[string]*line{}}
+	return &Client{dialer: dialer, silence: silence, connections: map[string]*connection{}}
 }
 
-// Sync makes a call and waits for it. Its errors are Connect errors.
+// Sync makes a call and waits for it, or hangs up when ctx ends. Its errors are Connect errors.
 func (c *Client) Sync(ctx context.Context, address, session string, req *api.SyncRequest) (*api.SyncResponse, error) {
-	return Await(ctx, func(done Done) func() { return c.Start(address, session, req, done) })
-}
-
-// Await starts a call and waits for its result, or hangs up when ctx ends.
-func Await(ctx context.Context, start func(Done) (hangUp func())) (*api.SyncResponse, error) {
 	type result struct {
 		resp *api.SyncResponse
 		err  error
 	}
 	results := make(chan result, 1)
-	hangUp := start(func(resp *api.SyncResponse, err error) { results <- result{resp, err} })
+	hangUp := c.Start(address, session, req, func(resp *api.SyncResponse, err error) { results <- result{resp, err} })
 	select {
 	case r := <-results:
 		return r.resp, r.err
 	case <-ctx.Done():
-		if hangUp != nil {
-			hangUp()
-		}
+		hangUp()
 		return nil, connect.NewError(connect.CodeUnavailable, ctx.Err())
 	}
 }
@@ -76,65 +69,65 @@ func Await(ctx context.Context, start func(Done) (hangUp func())) (*api.SyncResp
 func (c *Client) Start(address, session string, req *api.SyncRequest, done Done) (hangUp func()) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	l := c.lines[address]
-	if l == nil {
+	peer := c.connections[address]
+	if peer == nil {
 		ctx, end := context.WithCancelCause(context.Background())
-		l = &line{out: newOutbox(), end: end, waiting: map[uint64]Done{}}
-		c.lines[address] = l
-		go c.run(ctx, l, address, session)
+		peer = &connection{out: newOutbox(), end: end, waiting: map[uint64]Done{}}
+		c.connections[address] = peer
+		go c.run(ctx, peer, address, session)
 	}
 	c.calls++
 	id := c.calls
-	l.waiting[id] = done
-	l.out.send(&api.LineCall{Id: id, Session: session, Request: req})
+	peer.waiting[id] = done
+	peer.out.send(&api.LineCall{Id: id, Session: session, Request: req})
 	return func() {
-		if c.take(l, id) != nil {
-			l.out.send(&api.LineCall{Id: id})
+		if c.take(peer, id) != nil {
+			peer.out.send(&api.LineCall{Id: id})
 		}
 	}
 }
 
-// Close ends the lines that are open, and fails their calls.
+// Close ends the connections that are open, and fails their calls.
 func (c *Client) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, l := range c.lines {
-		l.end(errClosed)
+	for _, peer := range c.connections {
+		peer.end(errClosed)
 	}
-	clear(c.lines)
+	clear(c.connections)
 }
 
-func (c *Client) take(l *line, id uint64) Done {
+func (c *Client) take(peer *connection, id uint64) Done {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	done := l.waiting[id]
-	delete(l.waiting, id)
+	done := peer.waiting[id]
+	delete(peer.waiting, id)
 	return done
 }
 
-// run opens l and keeps it until it fails or falls idle. Then it fails the calls that are left.
-func (c *Client) run(ctx context.Context, l *line, address, session string) {
+// run opens the connection and keeps it until it fails or falls idle. Then it fails the calls that are left.
+func (c *Client) run(ctx context.Context, peer *connection, address, session string) {
 	conn, err := c.open(ctx, address, session)
 	if err == nil {
 		defer conn.Close()
-		go func() { l.end(l.out.writeTo(conn)) }()
-		watchdog := c.watch(l, address)
+		go func() { peer.end(peer.out.writeTo(conn)) }()
+		watchdog := c.watch(peer, address)
 		defer watchdog.Stop()
-		go func() { l.end(c.read(l, watchdog.Reader(conn))) }()
+		go func() { peer.end(c.read(peer, watchdog.Reader(conn))) }()
 		<-ctx.Done()
 		err = context.Cause(ctx)
 	}
-	l.end(err)
-	l.out.close()
+	peer.end(err)
+	peer.out.close()
 	if !connect.IsWireError(err) {
 		err = connect.NewError(connect.CodeUnavailable, err)
 	}
 	c.mu.Lock()
-	if c.lines[address] == l {
-		delete(c.lines, address)
+	if c.connections[address] == peer {
+		delete(c.connections, address)
 	}
-	left := l.waiting
-	l.waiting = nil
+	left := peer.waiting
+	peer.waiting = nil
 	c.mu.Unlock()
 	for _, done := range left {
 		done(nil, err)
@@ -156,13 +149,13 @@ func (c *Client) open(ctx context.Context, address, session string) (io.ReadWrit
 	return conn, err
 }
 
-func (c *Client) read(l *line, conn io.Reader) error {
+func (c *Client) read(peer *connection, conn io.Reader) error {
 	for in := bufio.NewReader(conn); ; {
 		reply := new(api.LineReply)
 		if err := (protodelim.UnmarshalOptions{MaxSize: -1}).UnmarshalFrom(in, reply); err != nil {
-			return fmt.Errorf("the line broke: %w", err)
+			return fmt.Errorf("the connection broke: %w", err)
 		}
-		switch done := c.take(l, reply.Id); {
+		switch done := c.take(peer, reply.Id); {
 		case done == nil:
 		case reply.Code != 0:
 			done(nil, connect.NewWireError(connect.Code(reply.Code), errors.New(reply.Error)))
@@ -172,27 +165,27 @@ func (c *Client) read(l *line, conn io.Reader) error {
 	}
 }
 
-// watch pings a relay that has been quiet, and ends l if that brings nothing or no call waits on it.
-func (c *Client) watch(l *line, address string) *liveness.Watchdog {
+// watch pings a relay that has been quiet, and ends the connection if that brings nothing or no call waits on it.
+func (c *Client) watch(peer *connection, address string) *liveness.Watchdog {
 	return liveness.Watch(func(err error) {
 		switch {
 		case errors.Is(err, liveness.ErrSilent):
-			l.end(err)
-		case c.retire(l, address):
-			l.end(errClosed)
+			peer.end(err)
+		case c.retire(peer, address):
+			peer.end(errClosed)
 		default:
-			l.out.send(new(api.LineCall))
+			peer.out.send(new(api.LineCall))
 		}
 	}, liveness.Limit{After: c.silence, Err: errSilent}, liveness.Limit{After: c.silence / 3})
 }
 
-// retire keeps further calls off l, if none waits on it.
-func (c *Client) retire(l *line, address string) bool {
+// retire keeps further calls off the connection, if none waits on it.
+func (c *Client) retire(peer *connection, address string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	idle := len(l.waiting) == 0
-	if idle && c.lines[address] == l {
-		delete(c.lines, address)
+	idle := len(peer.waiting) == 0
+	if idle && c.connections[address] == peer {
+		delete(c.connections, address)
 	}
 	return idle
 }

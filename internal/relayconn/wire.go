@@ -1,8 +1,8 @@
-// Package line carries pilots' calls to a relay as length-prefixed messages on one TLS connection.
+// Package relayconn carries pilots' calls to a relay as length-prefixed messages on one TLS connection.
 //
-// A call means what api.RelayClient.Sync means. But it waits for up to a third of a lease, and over HTTP/2 each
-// holds goroutines at both ends and passes through several more. Here a waiting call is an entry in a map.
-package line
+// A call waits for up to a third of a lease. Over HTTP/2 each would hold goroutines at both ends, and
+// pass through several more. Here a waiting call is an entry in a map.
+package relayconn
 
 import (
 	"errors"
@@ -14,18 +14,18 @@ import (
 )
 
 const (
-	// Path is where a relay turns an HTTP/1.1 connection into a line.
+	// Path is where a relay turns an HTTP/1.1 connection into a connection.
 	Path = "/line"
 	// protocol is the value of the Upgrade header, and the format's version.
 	protocol = "tess-line/1"
 
 	// maxUnsent is how many bytes may wait for a peer that does not read.
 	maxUnsent = 64 << 20
-	// keptBuffer is the largest buffer that an idle line keeps.
+	// keptBuffer is the largest buffer that an idle connection keeps.
 	keptBuffer = 16 << 10
 )
 
-var errNotReading = errors.New("the other end of the line does not read")
+var errNotReading = errors.New("the other end of the connection does not read")
 
 // An outbox holds messages for one connection, so that sending never waits. Those that
 // arrive during a write go together in the next.
