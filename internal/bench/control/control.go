@@ -28,6 +28,8 @@ type Options struct {
 
 	Connections int // that the pilots share; with as many as pilots, each has its own
 
+	Nights, NightJobs int // run so many nights of so many jobs, removing each night's tasks a week later
+
 	Rate     float64       // jobs a second at peak; latency is measured at half of it
 	Duration time.Duration // of each measurement
 	Lease    time.Duration
@@ -71,6 +73,7 @@ type Result struct {
 	// RSSAtFullSpeed is the same at each tenth of that measurement.
 	RSSAtFullSpeed []int64 `json:"rss_at_full_speed_bytes"`
 
+	Nights   []NightResult   `json:"nights,omitempty"`
 	Soak     *SoakResult     `json:"soak,omitempty"`
 	Replace  *ReplaceResult  `json:"replace,omitempty"`
 	Failover *FailoverResult `json:"failover,omitempty"`
@@ -132,7 +135,7 @@ func Run(ctx context.Context, o Options) (_ *Result, err error) {
 	if min(o.Connections, o.Pilots, o.Queued, o.Users, o.Shapes, o.Regions, o.Relays, o.Matchmakers) < 1 || o.Rate <= 0 || o.Duration <= 0 || o.Lease <= 0 {
 		return nil, errors.New("every count, rate and time must be above zero")
 	}
-	if (o.Failover || o.Replace || len(o.Outages) > 0) && o.Matchmakers < 3 {
+	if (o.Failover || o.Replace || o.Nights > 0 || len(o.Outages) > 0) && o.Matchmakers < 3 {
 		return nil, errors.New("losing a matchmaker needs three matchmakers or more")
 	}
 	for _, fault := range o.Outages {
@@ -187,6 +190,7 @@ func (r *run) measure(ctx context.Context, background *errgroup.Group) (err erro
 		{"full speed", true, r.fullSpeed},
 		{"half of peak", true, r.halfPeak},
 		{"soak", r.Soak > 0, r.soak},
+		{"nights", r.Nights > 0, r.month},
 		{"reclaim", r.Reclaim, r.reclaim},
 		{"replace a follower", r.Replace, r.replace},
 		{"outages", len(r.Outages) > 0, r.outages},

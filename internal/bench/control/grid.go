@@ -26,6 +26,8 @@ type grid struct {
 	*localgrid.Grid
 	admin   *client.Client
 	network *shaper.Network // carries the servers' connections, if a leader is to be cut off
+	// realStores run as processes, which take the archived visits and the tombstones. They get no outputs.
+	realStores bool
 }
 
 func regionName(i int) string   { return fmt.Sprint("r", i) }
@@ -74,7 +76,7 @@ func startGrid(ctx context.Context, o Options) (*grid, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := &grid{Grid: local, network: network}
+	g := &grid{Grid: local, network: network, realStores: o.Nights > 0}
 	for _, p := range g.Processes() {
 		network.Attach(shaper.Host{Name: p.Name}, p.Address)
 	}
@@ -95,6 +97,10 @@ func (g *grid) impersonate(ctx context.Context, background *errgroup.Group, role
 		Dir: p.Dir, Join: "@" + localgrid.TokenPath(g.Dir, role, name), Listen: p.Address, Capacity: capacity,
 		Log: slog.New(slog.DiscardHandler),
 	})
+	if err == nil && role == api.Role_ROLE_STORE && g.realStores {
+		n.Close() // its keys still sign
+		return n, g.Start(name)
+	}
 	if err == nil {
 		background.Go(func() error {
 			defer n.Close()

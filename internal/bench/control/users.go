@@ -6,6 +6,7 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -27,6 +28,8 @@ type users struct {
 	admin    *client.Client
 	clients  []*client.Client
 	datasets []dataset
+
+	removed atomic.Int64 // commits of the tasks that have been removed
 
 	mu        sync.Mutex
 	rand      *rand.Rand
@@ -187,7 +190,7 @@ func (u *users) timeStatus(ctx context.Context, times *samples) error {
 	return nil
 }
 
-// committed sums the commits that the log holds.
+// committed sums the commits that the log holds, or held until their tasks were removed.
 func (u *users) committed(ctx context.Context) (n int64, err error) {
 	for before := uint64(0); ; {
 		page, err := u.admin.Tasks.ListTasks(ctx, &api.ListTasksRequest{AllUsers: true, Before: before, Limit: 1000})
@@ -198,7 +201,7 @@ func (u *users) committed(ctx context.Context) (n int64, err error) {
 			n += int64(t.Committed)
 		}
 		if before = page.NextBefore; before == 0 {
-			return n, nil
+			return n + u.removed.Load(), nil
 		}
 	}
 }
