@@ -3,11 +3,14 @@ package client
 import (
 	"archive/tar"
 	"bytes"
+	"cmp"
 	"debug/elf"
 	"encoding/binary"
+	"fmt"
 	"io"
 	"maps"
 	"path"
+	"runtime"
 	"slices"
 	"strings"
 
@@ -19,11 +22,14 @@ import (
 // ArchTag starts the tag that names a machine's CPU architecture as Go does: "arch=amd64".
 const ArchTag = "arch="
 
-// arch returns the architecture that the tree's programs and libraries were built for. It is ""
-// if there are none, or if they differ, as when a script picks among several builds.
-func (t *tree) arch() string {
+// AnyArch among a submission's tags lets its jobs run on every architecture, whatever it sends.
+const AnyArch = ArchTag + "any"
+
+// arch returns the architecture that the tree's programs and libraries were built for, and one of them.
+// It is "" if there are none, or if they differ, as when a script picks among several builds.
+func (t *tree) arch() (arch, file string) {
 	const enough = 64
-	found, looked := map[string]bool{}, 0
+	found, looked := map[string]string{}, 0
 	for _, name := range slices.Sorted(maps.Keys(t.entries)) {
 		e := t.entries[name]
 		if e.header.Typeflag != tar.TypeReg || e.header.Mode&0o100 == 0 && path.Ext(name) != ".so" && name != "." {
@@ -37,15 +43,17 @@ func (t *tree) arch() string {
 		_, _ = io.ReadFull(r, head[:])
 		r.Close()
 		if arch := archOf(head); arch != "" {
-			if found[arch], looked = true, looked+1; looked == enough {
+			found[arch] = cmp.Or(found[arch], e.Path)
+			if looked++; looked == enough {
 				break
 			}
 		}
 	}
 	if len(found) != 1 {
-		return ""
+		return "", ""
 	}
-	return slices.Collect(maps.Keys(found))[0]
+	arch = slices.Collect(maps.Keys(found))[0]
+	return arch, found[arch]
 }
 
 // archOf reads the start of an ELF file or an Apptainer image.
@@ -61,14 +69,23 @@ func archOf(head [64]byte) string {
 	return ""
 }
 
-// withArch returns needs that also ask for an architecture, unless they already do.
-func withArch(needs *api.Needs, arch string) *api.Needs {
+// withArch returns needs that also ask for the architecture of a file, unless they already name one.
+// It warns if that is not this machine's, since the file may be a stray.
+func withArch(needs *api.Needs, arch, file string) (_ *api.Needs, warnings []string) {
+	if slices.Contains(needs.GetTags(), AnyArch) {
+		needs = proto.CloneOf(needs)
+		needs.Tags = slices.DeleteFunc(needs.Tags, func(tag string) bool { return tag == AnyArch })
+		return needs, nil
+	}
 	if arch == "" || namesArch(needs) {
-		return needs
+		return needs, nil
 	}
 	with := &api.Needs{Tags: []string{ArchTag + arch}}
 	proto.Merge(with, needs)
-	return with
+	if arch != runtime.GOARCH {
+		warnings = append(warnings, fmt.Sprintf("%s was built for %s, so the jobs wait for such machines; if they do not use it, add --arch any", file, arch))
+	}
+	return with, warnings
 }
 
 func namesArch(needs *api.Needs) bool {

@@ -4,7 +4,6 @@ import (
 	"archive/tar"
 	"bufio"
 	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -14,7 +13,11 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"strings"
+	"time"
 
+	"connectrpc.com/connect"
+	"example.org/tess/internal/condor"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/units"
 )
@@ -44,8 +47,8 @@ func (f File) name() string {
 	return "."
 }
 
-// tree is a set of local files by the names under which they arrive. It records no times or
-// owners, so the same files always make the same bytes, and a repeated submission is recognised.
+// tree is a set of local files by the names under which they arrive. It records no owners, and of
+// dates only their order, so the same files make the same bytes, and a repeated submission is recognised.
 type tree struct {
 	entries            map[string]entry
 	bytes              int64
@@ -56,7 +59,8 @@ type tree struct {
 
 type entry struct {
 	File
-	header tar.Header
+	header   tar.Header
+	modified time.Time
 }
 
 // linkRule says which symbolic links inside a folder are sent as links. The rest are followed.
@@ -77,7 +81,7 @@ func (t *tree) addAll(files []File) error {
 		}
 		var err error
 		if f.Path == "" {
-			err = t.put(entry{f, tar.Header{Typeflag: tar.TypeReg, Name: name, Mode: 0o755, Size: int64(len(f.Data))}})
+			err = t.put(entry{File: f, header: tar.Header{Typeflag: tar.TypeReg, Name: name, Mode: 0o755, Size: int64(len(f.Data))}})
 		} else {
 			err = t.follow(f.Path, name, nil)
 		}
@@ -93,10 +97,12 @@ func (t *tree) addAll(files []File) error {
 // follow adds what local is or points to. above holds the folders being walked, outermost first.
 func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 	info, err := os.Stat(local)
-	if err != nil {
+	if target, notLink := os.Readlink(local); err != nil && notLink == nil {
+		return fmt.Errorf("cannot send %s: it is a link to %s: %w", local, target, errors.Unwrap(err))
+	} else if err != nil {
 		return err
 	}
-	e := entry{File{Path: local}, tar.Header{Name: name, Mode: 0o755}}
+	e := entry{File{Path: local}, tar.Header{Name: name, Mode: 0o755}, info.ModTime()}
 	switch {
 	case info.Mode().IsRegular():
 		if info.Mode()&0o100 == 0 {
@@ -123,7 +129,7 @@ func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 		}
 		childLocal, childName := filepath.Join(local, child.Name()), path.Join(name, child.Name())
 		if target := t.keptLink(childLocal, child); target != "" {
-			err = t.put(entry{File{Path: childLocal}, tar.Header{Typeflag: tar.TypeSymlink, Name: childName, Linkname: target, Mode: 0o777}})
+			err = t.put(entry{File: File{Path: childLocal}, header: tar.Header{Typeflag: tar.TypeSymlink, Name: childName, Linkname: target, Mode: 0o777}})
 		} else {
 			err = t.follow(childLocal, childName, append(above, info))
 		}
@@ -132,13 +138,15 @@ func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 }
 
 // keptLink returns the target of a link that is sent as a link, or "". An inner link points to its
-// own folder or below, as lib.so does to lib.so.1, so it arrives with its target.
+// own folder or below, as lib.so does to lib.so.1, so it arrives with its target. One that leads
+// nowhere here, or into CVMFS, is meant for what the grid's machines have.
 func (t *tree) keptLink(local string, e fs.DirEntry) string {
 	if e.Type() != fs.ModeSymlink || t.links == keepNoLinks {
 		return ""
 	}
 	target, _ := os.Readlink(local)
-	if t.links == keepAllLinks || filepath.IsLocal(target) {
+	_, err := os.Stat(local)
+	if t.links == keepAllLinks || filepath.IsLocal(target) || errors.Is(err, fs.ErrNotExist) || strings.HasPrefix(target, "/cvmfs/") {
 		return target
 	}
 	return ""
@@ -179,13 +187,33 @@ func (t *tree) asTar(name string) parcel.Source {
 func (t *tree) writeTar(w io.Writer) error {
 	buffered := bufio.NewWriterSize(w, 256<<10)
 	archive := tar.NewWriter(buffered)
-	if t.base != "" {
-		if err := t.copyBase(archive); err != nil {
+	var newest int64
+	err := eachOf(t.base, func(header *tar.Header, content io.Reader) error {
+		if newest = max(newest, header.ModTime.Unix()); t.replaces(header.Name) {
+			return nil
+		}
+		if err := archive.WriteHeader(header); err != nil {
 			return err
 		}
+		_, err := io.Copy(archive, content)
+		return err
+	})
+	if err != nil {
+		return err
 	}
+	var dates []time.Time
+	for _, e := range t.entries {
+		if e.header.Typeflag == tar.TypeReg {
+			dates = append(dates, e.modified)
+		}
+	}
+	slices.SortFunc(dates, time.Time.Compare)
+	dates = slices.CompactFunc(dates, time.Time.Equal)
 	for _, name := range slices.Sorted(maps.Keys(t.entries)) {
 		e := t.entries[name]
+		if rank, _ := slices.BinarySearchFunc(dates, e.modified, time.Time.Compare); e.header.Typeflag == tar.TypeReg {
+			e.header.ModTime = time.Unix(newest+1+int64(rank), 0)
+		}
 		if err := archive.WriteHeader(&e.header); err != nil {
 			return err
 		}
@@ -204,8 +232,12 @@ func (t *tree) writeTar(w io.Writer) error {
 	return errors.Join(archive.Close(), buffered.Flush())
 }
 
-func (t *tree) copyBase(to *tar.Writer) error {
-	f, err := os.Open(t.base)
+// eachOf visits the entries of a tar file, if one is named.
+func eachOf(file string, visit func(*tar.Header, io.Reader) error) error {
+	if file == "" {
+		return nil
+	}
+	f, err := os.Open(file)
 	if err != nil {
 		return err
 	}
@@ -217,16 +249,33 @@ func (t *tree) copyBase(to *tar.Writer) error {
 		} else if err != nil {
 			return fmt.Errorf("read the files that were sent before: %w", err)
 		}
-		if t.replaces(header.Name) {
-			continue
-		}
-		if err := to.WriteHeader(header); err != nil {
-			return err
-		}
-		if _, err := io.Copy(to, from); err != nil {
+		if err := visit(header, from); err != nil {
 			return err
 		}
 	}
+}
+
+// resend names files so that each replaces the one of its path among those that a task was sent.
+func resend(earlier []string, send []File) ([]File, error) {
+	dir, err := filepath.Abs(".")
+	if err != nil {
+		return nil, err
+	}
+	var named []File
+	for _, f := range send {
+		clean := filepath.Clean(f.Path)
+		switch {
+		case f.Name != "":
+		case slices.Contains(earlier, condor.RunnerPath):
+			if f.Name, err = condor.Resent(earlier, dir, f.Path); err != nil {
+				return nil, connect.NewError(connect.CodeInvalidArgument, err)
+			}
+		case slices.Contains(earlier, clean):
+			named = append(named, File{Path: f.Path, Name: clean})
+		}
+		named = append(named, f)
+	}
+	return named, nil
 }
 
 func (t *tree) replaces(name string) bool {
@@ -242,6 +291,7 @@ func (t *tree) replaces(name string) bool {
 type software struct {
 	bundle, image []parcel.Source
 	arch          string
+	archFile      string // a file that was built for it
 }
 
 // gatherSoftware lists the files to send, over those in the tar file base if one is named.
@@ -251,14 +301,18 @@ func gatherSoftware(base string, send []File, imagePath string) (s software, err
 		if err := t.addAll(send); err != nil {
 			return s, err
 		}
-		s.bundle, s.arch = []parcel.Source{t.asTar("bundle.tar")}, t.arch()
+		s.bundle = []parcel.Source{t.asTar("bundle.tar")}
+		s.arch, s.archFile = t.arch()
 	}
 	if imagePath != "" {
 		t := &tree{maxBytes: MaxImageBytes, maxFiles: maxImageFiles, links: keepAllLinks}
 		if err := t.addAll([]File{{Path: imagePath, Name: "."}}); err != nil {
 			return s, err
 		}
-		s.image, s.arch = []parcel.Source{t.asTar("image.tar")}, cmp.Or(t.arch(), s.arch)
+		s.image = []parcel.Source{t.asTar("image.tar")}
+		if arch, file := t.arch(); arch != "" {
+			s.arch, s.archFile = arch, file
+		}
 		if file, isFile := t.entries["."]; isFile {
 			s.image = []parcel.Source{{Name: "image.sif", Open: file.open}}
 		}

@@ -1,16 +1,19 @@
 package client
 
 import (
+	"archive/tar"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/condor"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
 )
@@ -53,10 +56,11 @@ func (c *Client) upload(ctx context.Context, files []parcel.Source) (*api.Upload
 type uploaded struct {
 	bundle, image *api.Upload
 	arch          string
+	archFile      string
 }
 
 // uploadOver uploads files together with the rest of those that a task was sent.
-func (c *Client) uploadOver(ctx context.Context, task uint64, send []File, imagePath string) (uploaded, error) {
+func (c *Client) uploadOver(ctx context.Context, task uint64, send []File, imagePath string, merging bool) (uploaded, error) {
 	if len(send) == 0 {
 		return c.uploadSoftware(ctx, "", nil, imagePath)
 	}
@@ -77,12 +81,22 @@ func (c *Client) uploadOver(ctx context.Context, task uint64, send []File, image
 		}
 		base = filepath.Join(dir, manifest.Files[0].Name) // the grid takes no bundle without its one member
 	}
+	var names []string
+	if err := eachOf(base, func(h *tar.Header, _ io.Reader) error { names = append(names, h.Name); return nil }); err != nil {
+		return uploaded{}, err
+	}
+	if merging { // it does not run through the script of a submit file
+		names = slices.DeleteFunc(names, func(name string) bool { return name == condor.RunnerPath })
+	}
+	if send, err = resend(names, send); err != nil {
+		return uploaded{}, err
+	}
 	return c.uploadSoftware(ctx, base, send, imagePath)
 }
 
 func (c *Client) uploadSoftware(ctx context.Context, base string, send []File, imagePath string) (uploaded, error) {
 	s, err := gatherSoftware(base, send, imagePath)
-	u := uploaded{arch: s.arch}
+	u := uploaded{arch: s.arch, archFile: s.archFile}
 	if err == nil {
 		u.bundle, err = c.upload(ctx, s.bundle)
 	}

@@ -68,19 +68,24 @@ func keyed[R any](key string, call func(key string) (R, error)) (R, error) {
 // Submit uploads the submission's files and submits it. Once it returns nil, the task is durable.
 // If it sends binaries or an image for one CPU architecture, its jobs run only on that.
 func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse, error) {
-	spec := s.Spec
-	if len(s.Send) > 0 || s.Image != "" {
-		spec = proto.CloneOf(spec)
-		u, err := c.uploadSoftware(ctx, "", s.Send, s.Image)
-		if err != nil {
-			return nil, err
-		}
-		spec.Bundle, spec.Image = cmp.Or(u.bundle, spec.GetBundle()), cmp.Or(u.image, spec.GetImage())
-		spec.Needs = withArch(spec.GetNeeds(), u.arch)
+	u, err := c.uploadSoftware(ctx, "", s.Send, s.Image)
+	if err != nil {
+		return nil, err
 	}
-	return keyed(s.Key, func(key string) (*api.SubmitResponse, error) {
+	spec := proto.CloneOf(s.Spec)
+	var warnings []string
+	if spec != nil {
+		spec.Bundle, spec.Image = cmp.Or(u.bundle, spec.GetBundle()), cmp.Or(u.image, spec.GetImage())
+		spec.Needs, warnings = withArch(spec.GetNeeds(), u.arch, u.archFile)
+	}
+	resp, err := keyed(s.Key, func(key string) (*api.SubmitResponse, error) {
 		return c.Tasks.Submit(ctx, &api.SubmitRequest{Key: key, Spec: spec})
 	})
+	if err != nil {
+		return nil, err
+	}
+	resp.Warnings = append(resp.Warnings, warnings...)
+	return resp, nil
 }
 
 // Plan says what Submit would do, and sends nothing.
@@ -90,19 +95,26 @@ func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, err
 		return nil, err
 	}
 	spec := proto.CloneOf(s.Spec)
-	spec.Needs = withArch(spec.GetNeeds(), local.arch)
-	return c.Tasks.Plan(ctx, &api.PlanRequest{Spec: spec})
+	var warnings []string
+	spec.Needs, warnings = withArch(spec.GetNeeds(), local.arch, local.archFile)
+	plan, err := c.Tasks.Plan(ctx, &api.PlanRequest{Spec: spec})
+	if err != nil {
+		return nil, err
+	}
+	plan.Warnings = append(plan.Warnings, warnings...)
+	return plan, nil
 }
 
 // Merge submits a tree of jobs that reduces a complete task's outputs to one for each dataset and
 // variation. The jobs get that task's files with send laid over them, and its image unless one is named.
 func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
 	req = proto.CloneOf(req)
-	u, err := c.uploadOver(ctx, req.GetTask(), send, image)
+	u, err := c.uploadOver(ctx, req.GetTask(), send, image, true)
 	if err != nil {
 		return nil, err
 	}
-	req.Bundle, req.Image, req.Needs = u.bundle, u.image, withArch(req.GetNeeds(), u.arch)
+	req.Bundle, req.Image = u.bundle, u.image
+	req.Needs, _ = withArch(req.GetNeeds(), u.arch, u.archFile)
 	return keyed(req.GetKey(), func(key string) (*api.SubmitResponse, error) {
 		req.Key = key
 		return c.Tasks.Merge(ctx, req)
@@ -113,7 +125,7 @@ func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, 
 // For a retry, send is laid over the files that were sent.
 func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []File) (*api.ControlResponse, error) {
 	req = proto.CloneOf(req)
-	u, err := c.uploadOver(ctx, req.GetTask(), send, "")
+	u, err := c.uploadOver(ctx, req.GetTask(), send, "", false)
 	if err != nil {
 		return nil, err
 	}

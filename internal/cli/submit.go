@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,6 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/textfile"
 )
@@ -94,8 +96,29 @@ func gatherTask(cmd *cobra.Command, given *taskOptions, taskFile, condorFile str
 	for _, doubt := range misspeltPlaceholders(s.Spec) {
 		note(cmd, "warning: %s", doubt)
 	}
-	return s, err
+	return s, cmp.Or(err, checkValues(s.Spec))
 }
+
+// checkValues refuses a label's value that the command's script has no way to take as text.
+func checkValues(spec *api.TaskSpec) error {
+	for _, sweep := range spec.GetEach() {
+		for _, value := range sweep.GetValues() {
+			// The other labels get a plain value, since braces might keep the script from being read.
+			known := []cmdline.Value{cmdline.Text("{"+sweep.GetName()+"}", value)}
+			for _, m := range anyBraced.FindAllString(strings.Join(slices.Concat(spec.GetProgram().GetCommand(), spec.GetProgram().GetMerge()), " "), -1) {
+				known = append(known, cmdline.Text(m, "0"))
+			}
+			_, commandErr := cmdline.Fill(spec.GetProgram().GetCommand(), known)
+			_, mergeErr := cmdline.Fill(spec.GetProgram().GetMerge(), known)
+			if err := cmp.Or(commandErr, mergeErr); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+var anyBraced = regexp.MustCompile(`\{\w+\}`)
 
 var bracedWord = regexp.MustCompile(`\$?\{(\w{4,})\}`)
 
@@ -110,6 +133,13 @@ func misspeltPlaceholders(spec *api.TaskSpec) (doubts []string) {
 	}
 	if jobs := spec.GetJobs(); len(jobs) > 0 {
 		known = slices.AppendSeq(known, maps.Keys(jobs[0].GetLabels()))
+	}
+	for _, name := range slices.Sorted(maps.Keys(spec.GetProgram().GetEnv())) {
+		for _, placeholder := range known {
+			if cmdline.Uses([]string{spec.GetProgram().GetEnv()[name]}, "{"+placeholder+"}") {
+				doubts = append(doubts, fmt.Sprintf("{%s} is not filled in --env %s: start the command with env %[2]s={%[1]s}", placeholder, name))
+			}
+		}
 	}
 	command := strings.Join(slices.Concat(spec.GetProgram().GetCommand(), spec.GetProgram().GetMerge()), " ")
 	for _, m := range bracedWord.FindAllStringSubmatch(command, -1) {

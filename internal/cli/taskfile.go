@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -65,7 +66,7 @@ func (o *taskOptions) overlay(from *taskOptions, flags *pflag.FlagSet) {
 			continue
 		}
 		value := source.FieldByIndex(field.Index)
-		if _, repeats := flag.Value.(*list); repeats {
+		if flag.Value.Type() == "stringArray" {
 			value = reflect.AppendSlice(to.FieldByIndex(field.Index), value)
 		}
 		to.FieldByIndex(field.Index).Set(value)
@@ -85,6 +86,8 @@ func (l *list) UnmarshalYAML(node *yaml.Node) error {
 			item = item.Alias
 		}
 		switch {
+		case item.Style&yaml.TaggedStyle != 0 && !strings.HasPrefix(item.Tag, "!!"), item.Anchor != "" && item.Tag == "!!null":
+			return fmt.Errorf("line %d: YAML allows a value that starts with ! or & only in quotes", item.Line)
 		case item.Kind == yaml.ScalarNode:
 			*l = append(*l, item.Value) // as typed: 1.10 stays 1.10, and "no" stays "no"
 		case item.Style == yaml.FlowStyle && len(item.Content) == 2 && item.Kind == yaml.MappingNode && item.Content[1].Value == "":
@@ -100,8 +103,35 @@ func (w *words) UnmarshalYAML(node *yaml.Node) error {
 	if node.Kind != yaml.ScalarNode {
 		return (*list)(w).UnmarshalYAML(node)
 	}
+	if node.Style&yaml.TaggedStyle != 0 && !strings.HasPrefix(node.Tag, "!!") {
+		return fmt.Errorf("line %d: YAML allows a value that starts with ! only in quotes", node.Line)
+	}
 	if err := w.Set(node.Value); err != nil {
 		return fmt.Errorf("line %d: %w", node.Line, err)
+	}
+	return nil
+}
+
+func (s *sweeps) UnmarshalYAML(node *yaml.Node) error {
+	var texts list
+	if node.Kind != yaml.MappingNode {
+		err := texts.UnmarshalYAML(node)
+		for _, text := range texts {
+			err = cmp.Or(err, s.Set(text))
+		}
+		return err
+	}
+	for pair := range slices.Chunk(node.Content, 2) {
+		var values list
+		if err := pair[1].Decode(&values); err != nil {
+			return err
+		}
+		if pair[1].Kind == yaml.ScalarNode { // in a list, a comma is part of its value
+			values = strings.Split(pair[1].Value, ",")
+		}
+		if err := s.add(pair[0].Value, values); err != nil {
+			return fmt.Errorf("line %d: %w", pair[0].Line, err)
+		}
 	}
 	return nil
 }
@@ -110,7 +140,12 @@ func (s *settings) UnmarshalYAML(node *yaml.Node) error {
 	if node.Kind != yaml.MappingNode {
 		return (*list)(s).UnmarshalYAML(node)
 	}
+	seen := map[string]bool{}
 	for pair := range slices.Chunk(node.Content, 2) {
+		if seen[pair[0].Value] {
+			return fmt.Errorf("line %d: %s is given twice", pair[0].Line, pair[0].Value)
+		}
+		seen[pair[0].Value] = true
 		var values list
 		if err := values.UnmarshalYAML(pair[1]); err != nil {
 			return err

@@ -41,7 +41,7 @@ type taskOptions struct {
 	SizePerJob   units.Size     `yaml:"size-per-job"`
 	Count        uint32         `yaml:"count"`
 	Jobs         []jobOptions   `yaml:"jobs"`
-	Each         settings       `yaml:"each"`
+	Each         sweeps         `yaml:"each"`
 	MaxJobs      uint32         `yaml:"max-jobs"`
 	Send         list           `yaml:"send"`
 	Image        string         `yaml:"image"`
@@ -89,7 +89,7 @@ func (o *needOptions) addFlags(f *pflag.FlagSet, defaults bool) {
 	f.Var(&o.Estimate, "estimate", say("your guess of one job's run `TIME`; it helps long jobs start early, and is no limit", "learned"))
 	f.Var(&o.Require, "require", "run only on machines with this `TAG`; may repeat")
 	f.Var(&o.CVMFS, "cvmfs", "run only where /cvmfs/`REPO` is, and mount it; may repeat")
-	f.StringVar(&o.Arch, "arch", "", say("run only on this `CPU`: amd64, arm64 or ppc64le", "that of the binaries or image sent, else any"))
+	f.StringVar(&o.Arch, "arch", "", say("run only on this `CPU`: amd64, arm64, ppc64le, or any", "that of the binaries or image sent, else any"))
 }
 
 func (o *taskOptions) addSoftwareFlags(f *pflag.FlagSet) {
@@ -107,7 +107,7 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.Uint32Var(&o.FilesPerJob, "files-per-job", 0, "give each job `N` files, in name order (default 1)")
 	f.Var(&o.SizePerJob, "size-per-job", "give each job files of about this `SIZE` in all")
 	f.Uint32Var(&o.Count, "count", 0, "run `N` jobs with no input (default 1)")
-	f.Var((*list)(&o.Each), "each", "run every job once for each value in `NAME=A,B,C`, which fills {NAME}; may repeat")
+	f.Var(&o.Each, "each", "run every job once for each value in `NAME=A,B,C`, which fills {NAME}; may repeat")
 	f.Uint32Var(&o.MaxJobs, "max-jobs", 0, "run only the first `N` jobs (default all)")
 	f.Var(&o.Output, "output", "keep the files that match this `GLOB`, and fail if there are none; ** is any depth; may repeat (default: every new file)")
 	f.BoolVar(&o.DiscardFiles, "discard-files", false, "without --output, keep only stdout and stderr")
@@ -138,8 +138,8 @@ func (o *needOptions) needs() (*api.Needs, error) {
 	}
 	if o.Arch != "" {
 		arch := strings.NewReplacer("x86_64", "amd64", "aarch64", "arm64").Replace(strings.ToLower(o.Arch))
-		if !slices.Contains([]string{"amd64", "arm64", "ppc64le", "riscv64"}, arch) {
-			return nil, fmt.Errorf("unknown architecture %q: it may be amd64, arm64, ppc64le or riscv64", o.Arch)
+		if !slices.Contains([]string{"amd64", "arm64", "ppc64le", "riscv64", "any"}, arch) {
+			return nil, fmt.Errorf("unknown architecture %q: it may be amd64, arm64, ppc64le, riscv64 or any", o.Arch)
 		}
 		tags = append(tags, client.ArchTag+arch)
 	}
@@ -163,10 +163,9 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	}
 	needs, needsErr := o.needs()
 	env, envErr := o.Env.byName("env")
-	sweeps, sweepErr := o.sweeps()
 	spec := &api.TaskSpec{
 		Name: o.Name, Needs: needs, Datasets: o.Dataset, FilesPerJob: o.FilesPerJob, SizePerJob: int64(o.SizePerJob),
-		Count: o.Count, Each: sweeps, MaxJobs: o.MaxJobs, NoHold: o.NoHold, Private: o.Private,
+		Count: o.Count, Each: o.Each, MaxJobs: o.MaxJobs, NoHold: o.NoHold, Private: o.Private,
 		Program: &api.Program{
 			Command: o.Command, Env: env, Outputs: o.Output, DiscardFiles: o.DiscardFiles, Stream: o.Stream, Slices: o.Slices, Merge: o.Merge,
 			KeepSteps: o.KeepSteps, Checkpoint: o.Checkpoint, SaveEveryS: o.SaveEvery.Std().Seconds(),
@@ -190,7 +189,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	if strings.HasPrefix(o.Image, "/cvmfs/") { // the machines have it, so it is not sent
 		spec.Program.ImagePath, s.Image = o.Image, ""
 	}
-	err := errors.Join(needsErr, envErr, sweepErr, s.Check())
+	err := errors.Join(needsErr, envErr, s.Check())
 	if len(o.Command) == 0 {
 		err = errors.New("there is no command: put it after --, as in tess submit --count 3 -- echo hello")
 	}
@@ -204,20 +203,27 @@ func (o *taskOptions) submission() (client.Submission, error) {
 
 func (o *taskOptions) mentions() []string { return slices.Concat(o.Command, o.Merge) }
 
-func (o *taskOptions) sweeps() ([]*api.Sweep, error) {
-	var sweeps []*api.Sweep
-	for _, each := range o.Each {
-		name, values, _ := strings.Cut(each, "=")
-		sweep := &api.Sweep{Name: strings.TrimSpace(name)}
-		for value := range strings.SplitSeq(values, ",") {
-			sweep.Values = append(sweep.Values, strings.TrimSpace(value))
-		}
-		if sweep.Name == "" || slices.Contains(sweep.Values, "") {
-			return nil, fmt.Errorf("each %q: write it like syst=nominal,up,down", each)
-		}
-		sweeps = append(sweeps, sweep)
+// sweeps is the flag --each.
+type sweeps []*api.Sweep
+
+func (*sweeps) String() string { return "" }
+func (*sweeps) Type() string   { return "stringArray" }
+
+func (s *sweeps) Set(text string) error {
+	name, values, _ := strings.Cut(text, "=")
+	return s.add(name, strings.Split(values, ","))
+}
+
+func (s *sweeps) add(name string, values []string) error {
+	sweep := &api.Sweep{Name: strings.TrimSpace(name)}
+	for _, value := range values {
+		sweep.Values = append(sweep.Values, strings.TrimSpace(value))
 	}
-	return sweeps, nil
+	if sweep.Name == "" || slices.Contains(sweep.Values, "") {
+		return fmt.Errorf("each %q: write it like syst=nominal,up,down", name+"="+strings.Join(values, ","))
+	}
+	*s = append(*s, sweep)
+	return nil
 }
 
 // sendFiles sends each path under its last element. A relative path that the command spells out

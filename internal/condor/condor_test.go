@@ -45,8 +45,11 @@ func TestQueueFormsAndMacros(t *testing.T) {
 		"arguments = $(v)\nqueue v in [1::2] a b c d":                                                        "b|d",
 		"arguments = $(v)\nqueue v in [-1:] (\n a\n b\n)":                                                    "b",
 		"arguments = $(f) $Fn(f)\nqueue f matching files d/*.dat":                                            "d/a.dat,a|d/b.dat,b",
-		"arguments = $(f)\nqueue f matching dirs d/*":                                                        "d/c.dat",
-		"arguments = $(rest) $(n)\nqueue n,rest from rows":                                                   "x,y,1|z,2",
+		"arguments = $(f)\nqueue f matching dirs d/*":                                                        "d/c.dat/",
+		"arguments = $(f)\nqueue f matching ./d/[!a].dat */none d/../d/a* d/{a,b}.dat":                       "./d/b.dat|./d/c.dat/|d/../d/a.dat",
+		"arguments = a \\\n\nrequest_cpus = 2\nqueue":                                                        "a",
+		"e =\nb = $(b:7) 3\np = a/.rc\nargs = $(e:d) $(b) $Fn(p) $INT(-3) $INT(08)\nqueue":                   "d,7,3,.rc,-3,8",
+		"arguments = $(rest) $(n)\nqueue n,rest from rows":                                                   "x,y,1|no,#|z,2",
 		"queue arguments from (\n -a 1\n -b\n)":                                                              "-a,1|-b",
 		"arguments = a\nqueue\narguments = $(arguments) \\\n b$(ProcId)\nqueue":                              "a|a,b1",
 		"n = $(Process) * 10 + 1\narguments = $INT(n,%03d)\nqueue 2":                                         "001|011",
@@ -128,20 +131,65 @@ queue 2`, map[string]string{
 	if err != nil {
 		t.Fatal(err)
 	}
+	want := map[string]string{"logs/out.1": "one", "err": "{job} 17 a b\n", "changed": "more\n", "results/made.1": "added changed extra in.1 work\n"}
+	if got, out := runLast(t, f, dir); out != "one" || !maps.Equal(got, want) {
+		t.Errorf("printed %q and kept %q; want %q", out, got, want)
+	}
+}
+
+func TestNothingThatHTCondorBringsBackIsLost(t *testing.T) {
+	for text, want := range map[string]map[string]string{
+		"transfer_input_files = a, b, c\noutput = log\nshell = cp -p a copy; mv b c; touch -t 199901010000 old; mkdir d; echo 1 >d/f; ln -s d/f link; " +
+			"cd /; echo 2 >$_CONDOR_SCRATCH_DIR/s; echo 3 >$TMPDIR/.t; echo 4 >$TMPDIR/log; echo 5; sleep 2 >&- 2>&- &": {
+			"copy": "A", "c": "B", "old": "", "link": "1\n", "s": "2\n", ".t": "3\n", "log": "5\n", "log.1": "4\n",
+		},
+		"shell = echo 1 >h; echo 2 >t; echo 3; echo 4 >&2\noutput = /o/log\nerror = /e/log\ntransfer_output_remaps = \"h = /h/$(Process); t = /t/$(Process)\"": {
+			"h/0": "1\n", "t/0": "2\n", "o/log": "3\n", "e/log": "4\n",
+		},
+		"shell = echo 1 >a; echo 2 >b\ntransfer_output_remaps = \"a = b; b = a\"":                                             {"a": "2\n", "b": "1\n"},
+		"shell = mkdir x y; echo 1 >x/h; echo 2 >y/h\ntransfer_output_files = x/h, y/h":                                       {"h": "1\n", "h.1": "2\n"},
+		"shell = cp sub/e sub/f\ntransfer_input_files = sub/e\ntransfer_output_files = sub/f\npreserve_relative_paths = true": {"sub/f": "E"},
+	} {
+		f, dir, err := read(t, text+"\nqueue", map[string]string{"a": "A", "b": "B", "c": "C", "sub/e": "E"})
+		if err != nil {
+			t.Fatal(err)
+		}
+		if got, _ := runLast(t, f, dir); !maps.Equal(got, want) {
+			t.Errorf("%s\nkept %q, want %q", text, got, want)
+		}
+	}
+}
+
+func TestAResentFileReplacesItsNamesake(t *testing.T) {
+	sent := []string{RunnerPath, sentDir + "here/job.sh", sentDir + "here/a/in", sentDir + "here/b/in"}
+	for local, want := range map[string]string{"job.sh": sent[1], "/fixed/job.sh": sent[1], "./b/in": sent[3], "run.sh": "", "in": "2 files named in"} {
+		if got, err := Resent(sent, "/me", local); err == nil && got != want || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%s is resent as %q, %v; want %q", local, got, err, want)
+		}
+	}
+}
+
+// runLast runs a file's last job, and returns what it kept and printed.
+func runLast(t *testing.T, f *File, dir string) (map[string]string, string) {
+	t.Helper()
 	plan, err := f.Plan(dir)
 	if err != nil {
 		t.Fatal(err)
 	}
 	job := t.TempDir()
-	write(t, job, map[string]string{RunnerPath: Runner, ".condor/sent/.keep": ""})
+	write(t, job, map[string]string{RunnerPath: Runner, "added": ""})
 	for name, local := range plan.Send {
-		if out, err := exec.CommandContext(t.Context(), "cp", "-R", local, filepath.Join(job, name)).CombinedOutput(); err != nil {
+		if err := os.MkdirAll(filepath.Dir(filepath.Join(job, name)), 0o755); err != nil {
+			t.Fatal(err)
+		}
+		if out, err := exec.CommandContext(t.Context(), "cp", "-Rp", local, filepath.Join(job, name)).CombinedOutput(); err != nil {
 			t.Fatalf("%v: %s", err, out)
 		}
 	}
-	cmd := exec.CommandContext(t.Context(), "sh", RunnerPath, plan.Scripts[1])
-	cmd.Dir, cmd.Env = job, append(os.Environ(), "TESS_TASK=17")
-	if out, err := cmd.Output(); err != nil || string(out) != "one" {
+	cmd := exec.CommandContext(t.Context(), "sh", RunnerPath, plan.Scripts[len(plan.Scripts)-1])
+	cmd.Dir, cmd.Env = job, append(os.Environ(), "TESS_TASK=17", "TESS_JOB=1", "TESS_CORES=1")
+	out, err := cmd.Output()
+	if err != nil {
 		t.Fatalf("stdout %q, %v", out, err)
 	}
 	got, kept := map[string]string{}, os.DirFS(filepath.Join(job, Output))
@@ -153,8 +201,8 @@ queue 2`, map[string]string{
 		got[name] = string(text)
 		return err
 	})
-	want := map[string]string{"logs/out.1": "one", "err": "{job} 17 a b\n", "changed": "more\n", "results/made.1": "changed extra in.1 work\n"}
-	if err != nil || !maps.Equal(got, want) {
-		t.Errorf("kept %q, %v; want %q", got, err, want)
+	if err != nil {
+		t.Fatal(err)
 	}
+	return got, string(out)
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"path"
 	"regexp"
 	"slices"
 	"strconv"
@@ -31,6 +32,7 @@ type Job struct {
 	stdout, stderr string
 	inputs         []string
 	outputs        []string
+	keepPaths      bool // preserve_relative_paths
 	listsOutputs   bool // otherwise every new file is kept
 	remaps         map[string]string
 	batch          string
@@ -46,12 +48,40 @@ func canonical(name string) string {
 		return "+" + attribute
 	}
 	switch name {
-	case "initial_dir":
+	case "initial_dir", "job_iwd", "iwd":
 		return "initialdir"
 	case "jobbatchname", "+jobbatchname":
 		return "batch_name"
-	case "requestcpus", "requestmemory", "requestdisk":
+	case "requestcpus", "requestmemory", "requestdisk", "requestgpus":
 		return "request_" + strings.TrimPrefix(name, "request")
+	case "+requestcpus", "+requestmemory", "+requestdisk":
+		return "request_" + strings.TrimPrefix(name, "+request")
+	case "args":
+		return "arguments"
+	case "env":
+		return "environment"
+	case "stdin":
+		return "input"
+	case "stdout":
+		return "output"
+	case "stderr":
+		return "error"
+	case "userlog":
+		return "log"
+	case "transferinputfiles", "transferoutputfiles":
+		return "transfer_" + strings.TrimSuffix(strings.TrimPrefix(name, "transfer"), "files") + "_files"
+	case "transferoutputremaps":
+		return "transfer_output_remaps"
+	case "transferexecutable":
+		return "transfer_executable"
+	case "shouldtransferfiles":
+		return "should_transfer_files"
+	case "whentotransferoutput":
+		return "when_to_transfer_output"
+	case "preserverelativepaths":
+		return "preserve_relative_paths"
+	case "containerimage":
+		return "container_image"
 	}
 	return name
 }
@@ -67,6 +97,8 @@ func keywords() map[string]setter {
 		"batch_name":  func(j *Job, v string) error { j.batch = strings.Trim(v, `"`); return nil },
 		"log":         noted("log: no event log is written; tess show lists each attempt"),
 		"max_retries": noted("max_retries: a job that fails always gets 3 tries; tess retry gives it more"),
+		"priority":    noted("priority: jobs start in the order that the grid finds best"),
+		"notify_user": noted("notify_user: tess sends no mail; see tess wait"),
 		"arguments":   setArguments,
 		"environment": setEnvironment,
 
@@ -74,10 +106,17 @@ func keywords() map[string]setter {
 		"transfer_output_files":   func(j *Job, v string) error { j.outputs, j.listsOutputs = splitFiles(v), true; return nil },
 		"transfer_output_remaps":  setRemaps,
 		"transfer_executable":     func(j *Job, v string) error { sent, err := parseBool(v); j.installed = !sent; return err },
+		"preserve_relative_paths": func(j *Job, v string) (err error) { j.keepPaths, err = parseBool(v); return err },
+		"stream_output":           noted(streamNote),
+		"stream_error":            noted(streamNote),
+		"accounting_group":        noted(accountNote),
+		"accounting_group_user":   noted(accountNote),
+		"+accountinggroup":        noted(accountNote),
+		"+projectname":            noted(accountNote),
 		"should_transfer_files":   oneOf("jobs share no file system with you", "yes", "if_needed"),
 		"when_to_transfer_output": oneOf("see --checkpoint for saving state", "on_exit", "on_success"),
 		"universe":                oneOf("jobs are plain programs", "vanilla", "container"),
-		"notification":            oneOf("tess sends no mail; see tess wait", "never"),
+		"notification":            setNotification,
 		"getenv":                  oneOf("name the variables under environment, with $ENV(NAME)", "false", "no"),
 		"request_gpus":            oneOf("ask for such machines with --require TAG", "0"),
 
@@ -93,10 +132,26 @@ func keywords() map[string]setter {
 		"allowed_execute_duration": setSeconds,
 		"+maxruntime":              setSeconds,
 		"+jobdurationcategory":     namedTime(map[string]time.Duration{"medium": 20 * time.Hour, "long": 40 * time.Hour}),
-		"container_image":          setImage,
-		"+singularityimage":        setImage,
-		"requirements":             setRequirements,
+		"+jobflavour": namedTime(map[string]time.Duration{
+			"espresso": 20 * time.Minute, "microcentury": time.Hour, "longlunch": 2 * time.Hour, "workday": 8 * time.Hour,
+			"tomorrow": units.Day, "testmatch": 3 * units.Day, "nextweek": 7 * units.Day,
+		}),
+		"container_image":   setImage,
+		"+singularityimage": setImage,
+		"requirements":      setRequirements,
 	}
+}
+
+const (
+	streamNote  = "stream_output, stream_error: tess logs --follow shows both as they come"
+	accountNote = "accounting: usage counts under your own name and groups"
+)
+
+func setNotification(j *Job, v string) error {
+	if strings.EqualFold(v, "never") {
+		return nil
+	}
+	return noted("notification: tess sends no mail; see tess wait")(j, v)
 }
 
 // noted accepts a keyword whose purpose tess serves in another way, and says so.
@@ -129,9 +184,7 @@ func (p *parser) addJob(known map[string]setter) error {
 		return errors.New("set either executable or shell before queue")
 	}
 	for _, note := range job.notes {
-		if !slices.Contains(p.file.Notes, note) {
-			p.file.Notes = append(p.file.Notes, note)
-		}
+		p.note(note)
 	}
 	p.file.Name = strings.ReplaceAll(job.batch, cluster, "")
 	p.file.Jobs = append(p.file.Jobs, job)
@@ -241,10 +294,13 @@ func setRemaps(j *Job, v string) error {
 		if strings.TrimSpace(pair) == "" {
 			continue
 		}
-		if !ok || strings.Contains(to, "://") {
+		if !ok || strings.Contains(to, "://") || strings.Contains(pair, `\`) || strings.TrimSpace(to) == "" {
 			return fmt.Errorf("%q is not supported: expected NAME = PATH", strings.TrimSpace(pair))
 		}
-		j.remaps[strings.TrimSpace(from)] = strings.TrimSpace(to)
+		if from, to = strings.TrimSpace(from), strings.TrimSpace(to); strings.HasSuffix(to, "/") {
+			to += path.Base(from)
+		}
+		j.remaps[from] = to
 	}
 	return nil
 }
@@ -263,7 +319,7 @@ func setEnvironment(j *Job, v string) (err error) {
 		j.env, err = splitQuoted(v)
 	} else {
 		for entry := range strings.SplitSeq(strings.TrimSuffix(v, ";"), ";") {
-			j.env = append(j.env, strings.TrimSpace(entry))
+			j.env = append(j.env, strings.TrimLeft(entry, " \t"))
 		}
 	}
 	for _, entry := range j.env {

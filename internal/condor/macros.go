@@ -33,14 +33,17 @@ type macros struct {
 
 func (m *macros) define(name, value, place string) *macro {
 	key := canonical(name)
-	if old := m.defined[key]; old != nil {
-		value = reference.ReplaceAllStringFunc(value, func(ref string) string {
-			if strings.EqualFold(ref, "$("+name+")") && len(old.value) < maxExpansion {
-				return old.value
-			}
-			return ref
-		})
-	}
+	value = reference.ReplaceAllStringFunc(value, func(ref string) string { // a macro may add to its earlier self
+		own, fallback, hasFallback := strings.Cut(strings.TrimSuffix(strings.TrimPrefix(ref, "$("), ")"), ":")
+		switch old := m.defined[key]; {
+		case !strings.EqualFold(own, name):
+		case old != nil && len(old.value) < maxExpansion:
+			return old.value
+		case old == nil && hasFallback:
+			return fallback
+		}
+		return ref
+	})
 	m.defined[key] = &macro{name, value, place}
 	return m.defined[key]
 }
@@ -94,7 +97,7 @@ func (m *macros) call(function, argument, ref string) (string, error) {
 	switch function {
 	case "":
 		name, fallback, hasFallback := strings.Cut(argument, ":")
-		if value, ok := m.lookup(name); ok {
+		if value, ok := m.lookup(name); ok && (value != "" || !hasFallback) {
 			return value, nil
 		}
 		if !hasFallback {
@@ -126,7 +129,9 @@ func (m *macros) call(function, argument, ref string) (string, error) {
 		}
 		subject = value
 	}
-	if function != "INT" {
+	if function != "INT" && hasFormat {
+		return "", fmt.Errorf("a second argument is not supported")
+	} else if function != "INT" {
 		return pathParts(subject, function), nil
 	}
 	if format = strings.TrimSpace(format); !hasFormat {
@@ -141,6 +146,12 @@ func (m *macros) call(function, argument, ref string) (string, error) {
 func pathParts(path, letters string) string {
 	dir, base := filepath.Split(path)
 	ext := filepath.Ext(base)
+	if ext == base { // as in .bashrc
+		ext = ""
+	}
+	if strings.Contains(letters, "p") && strings.Contains(letters, "x") {
+		return path
+	}
 	var out string
 	for i, part := range []string{dir, strings.TrimSuffix(base, ext), ext} {
 		if strings.Contains(letters, "pnx"[i:i+1]) {
@@ -152,6 +163,9 @@ func pathParts(path, letters string) string {
 
 // arithmetic works out an expression of whole numbers, which HTCondor writes as Go does.
 func arithmetic(text string) (int64, bool) {
+	if n, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64); err == nil { // 08 is no Go
+		return n, true
+	}
 	expr, err := goparser.ParseExpr(text)
 	n, ok := evaluate(expr)
 	return n, ok && err == nil
@@ -162,6 +176,9 @@ func evaluate(expr ast.Expr) (int64, bool) {
 	case *ast.BasicLit:
 		n, err := strconv.ParseInt(e.Value, 10, 64)
 		return n, err == nil
+	case *ast.UnaryExpr:
+		n, ok := evaluate(e.X)
+		return -n, ok && e.Op == token.SUB
 	case *ast.ParenExpr:
 		return evaluate(e.X)
 	case *ast.BinaryExpr:

@@ -64,6 +64,12 @@ func (p *parser) refuse(m *macro, err error) {
 	}
 }
 
+func (p *parser) note(text string) {
+	if !slices.Contains(p.file.Notes, text) {
+		p.file.Notes = append(p.file.Notes, text)
+	}
+}
+
 func unsupported(name string) error {
 	if near := textfile.Nearest(name, slices.Sorted(maps.Keys(keywords()))); near != "" {
 		return fmt.Errorf("not supported; did you mean %s?", near)
@@ -76,14 +82,17 @@ type source struct {
 	path  string
 	lines []string
 	read  int
-	start int // the line on which the last statement began
+	start int  // the line on which the last statement began
+	rows  bool // it is a file of items, which has no comments
 }
 
 func (s *source) next() (statement string, ok bool) {
 	for s.read < len(s.lines) {
 		line := strings.TrimSpace(s.lines[s.read])
 		s.read++
-		if strings.HasPrefix(line, "#") || line == "" {
+		if line == "" && ok {
+			break
+		} else if line == "" || strings.HasPrefix(line, "#") && !s.rows {
 			continue
 		}
 		if !ok {
@@ -101,6 +110,7 @@ func (s *source) place() string { return fmt.Sprintf("%s:%d", s.path, s.start) }
 
 var (
 	assignment = regexp.MustCompile(`^(\+?[\w.]+)[\s\p{Zs}]*=[\s\p{Zs}]*(.*)$`)
+	macroName  = regexp.MustCompile(`^[A-Za-z_][\w.]*$`)
 	directive  = regexp.MustCompile(`(?i)^(queue|include|if|elif|else|endif)\b[\s\p{Zs}]*(.*)$`)
 )
 
@@ -206,9 +216,14 @@ func (p *parser) condition(text string) (bool, error) {
 	if err != nil {
 		return false, err
 	}
+	if text == "defined" {
+		return negate, nil
+	}
 	if name, ok := strings.CutPrefix(text, "defined "); ok {
 		value, _ := p.macros.lookup(strings.TrimSpace(name))
-		return (value != "") != negate, nil
+		// What a macro has expanded to counts as defined, unless it is itself a name.
+		isName := macroName.MatchString(strings.TrimSpace(name))
+		return (value != "" || !isName) != negate, nil
 	}
 	if text == "" {
 		return negate, nil

@@ -4,11 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"unicode"
+
+	"mvdan.cc/sh/v3/expand"
+	"mvdan.cc/sh/v3/syntax"
 
 	"example.org/tess/internal/textfile"
 )
@@ -77,12 +80,12 @@ func splitList(text string) []string { return strings.FieldsFunc(text, isSeparat
 // bind gives each variable one field of the item, and the last one the rest.
 func bind(variables map[string]string, names []string, item string) {
 	for _, name := range names[:len(names)-1] {
-		end := strings.IndexFunc(item, isSeparator)
+		end := strings.IndexAny(item, ", \t")
 		if end < 0 {
 			end = len(item)
 		}
 		variables[canonical(name)] = item[:end]
-		item = strings.TrimSpace(strings.TrimPrefix(strings.TrimSpace(item[end:]), ","))
+		item = strings.TrimSpace(item[min(end+1, len(item)):]) // one separator, so "a ,b" leaves ",b"
 	}
 	variables[canonical(names[len(names)-1])] = item
 }
@@ -120,54 +123,60 @@ func (p *parser) itemsFromFile(name string) ([]string, error) {
 	if strings.HasSuffix(name, "|") {
 		return nil, errCommand
 	}
-	f, err := os.Open(within(p.dir, name))
+	text, err := textfile.Read(within(p.dir, name))
 	if err != nil {
 		return nil, err
 	}
-	defer f.Close()
 	var items []string
-	for line, err := range textfile.Lines(f) {
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", name, err)
-		}
-		if !strings.HasPrefix(line.Text, "#") {
-			items = append(items, line.Text)
+	src := &source{lines: strings.Split(string(text), "\n"), rows: true}
+	for item, ok := src.next(); ok; item, ok = src.next() {
+		if items = append(items, item); strings.HasPrefix(item, "#") {
+			p.note(name + ": a row that starts with # is a job like any other, as it is for condor_submit")
 		}
 	}
 	return items, nil
 }
 
+// matching lists paths as glob(3) does for HTCondor: spelt as in the pattern, sorted, and folders with a last slash.
 func (p *parser) matching(patterns []string, kind string) ([]string, error) {
 	var items []string
 	seen := map[string]bool{}
 	for _, pattern := range patterns {
-		paths, err := filepath.Glob(within(p.dir, pattern))
+		paths, err := p.glob(pattern)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", pattern, err)
 		}
 		for _, path := range paths {
-			info, err := os.Stat(path)
-			if err != nil {
-				return nil, err
+			isDir := strings.HasSuffix(path, "/")
+			if !seen[path] && (kind != "files" || !isDir) && (kind != "dirs" || isDir) {
+				seen[path], items = true, append(items, path)
 			}
-			hidden := strings.HasPrefix(filepath.Base(path), ".") && !strings.HasPrefix(filepath.Base(pattern), ".")
-			wantDir := kind == "dirs" || strings.HasSuffix(pattern, "/")
-			if seen[path] || hidden || kind == "files" && info.IsDir() || wantDir && !info.IsDir() {
-				continue
-			}
-			seen[path] = true
-			if !filepath.IsAbs(pattern) {
-				if path, err = filepath.Rel(p.dir, path); err != nil {
-					return nil, err
-				}
-			}
-			items = append(items, path)
 		}
 	}
 	if len(items) == 0 {
 		return nil, fmt.Errorf("nothing matches %s", strings.Join(patterns, " "))
 	}
 	return items, nil
+}
+
+func (p *parser) glob(pattern string) ([]string, error) {
+	var paths []string
+	for field, err := range expand.FieldsSeq(&expand.Config{
+		Env: expand.ListEnviron("PWD=" + p.dir), ReadDir2: os.ReadDir, NullGlob: true,
+	}, &syntax.Word{Parts: []syntax.WordPart{&syntax.Lit{Value: strings.NewReplacer("{", `\{`, "~", `\~`).Replace(pattern)}}}) {
+		if err != nil {
+			return nil, err
+		}
+		if _, err := os.Lstat(within(p.dir, field)); err != nil {
+			continue
+		}
+		if info, err := os.Stat(within(p.dir, field)); err == nil && info.IsDir() && !strings.HasSuffix(field, "/") {
+			field += "/"
+		}
+		paths = append(paths, field)
+	}
+	slices.Sort(paths)
+	return paths, nil
 }
 
 // parseSlice reads Python's [from:to:stride] over n items.

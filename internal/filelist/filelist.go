@@ -3,6 +3,10 @@
 package filelist
 
 import (
+	"bufio"
+	"bytes"
+	"compress/bzip2"
+	"compress/gzip"
 	"crypto/md5"
 	"errors"
 	"fmt"
@@ -36,8 +40,12 @@ const (
 )
 
 // Read reads a list whose lines are all PATH, or all tab-separated: PATH SIZE [ADLER32], or the
-// columns of a replica dump. It skips lines that start with #.
+// columns of a replica dump. It skips lines that start with #. The list may be compressed with bzip2 or gzip.
 func Read(r io.Reader) (*List, error) {
+	r, err := uncompressed(r)
+	if err != nil {
+		return nil, err
+	}
 	list, seen := &List{}, map[string]*api.File{}
 	for line, err := range textfile.Lines(r) {
 		if err != nil {
@@ -56,6 +64,20 @@ func Read(r io.Reader) (*List, error) {
 	return list, nil
 }
 
+func uncompressed(r io.Reader) (io.Reader, error) {
+	buffered := bufio.NewReader(r)
+	head, _ := buffered.Peek(10) // the next read meets the same error
+	switch {
+	case bytes.HasPrefix(head, []byte("BZh")) && bytes.HasSuffix(head, []byte("1AY&SY")):
+		return bzip2.NewReader(buffered), nil
+	case bytes.HasPrefix(head, []byte("\x1f\x8b")):
+		return gzip.NewReader(buffered)
+	case bytes.HasPrefix(head, []byte("\xfd7zXZ")), bytes.HasPrefix(head, []byte("\x28\xb5\x2f\xfd")), bytes.HasPrefix(head, []byte("PK\x03\x04")):
+		return nil, errors.New("it is compressed, and only bzip2 and gzip are read: unpack it first")
+	}
+	return buffered, nil
+}
+
 func (l *List) add(text string, seen map[string]*api.File) error {
 	fields := strings.Split(text, "\t")
 	for i := range fields {
@@ -63,6 +85,8 @@ func (l *List) add(text string, seen map[string]*api.File) error {
 	}
 	var name, size, checksum string
 	switch n := len(fields); {
+	case n == rucioState || n == rucioUpdated: // with no state; and the last date may be empty
+		name, size, checksum = replicaPath(fields), fields[rucioSize], fields[rucioChecksum]
 	case n > rucioState:
 		switch strings.ToUpper(fields[rucioState]) {
 		case "A", "AVAILABLE":
@@ -77,7 +101,7 @@ func (l *List) add(text string, seen map[string]*api.File) error {
 		fields = append(fields, "", "")
 		name, size, checksum = fields[0], fields[1], fields[2]
 	default:
-		return fmt.Errorf("found %d tab-separated columns: expected PATH [SIZE [ADLER32]], or the 9 of a Rucio replica dump", n)
+		return fmt.Errorf("found %d tab-separated columns: expected PATH [SIZE [ADLER32]], or the 8 or 9 of a Rucio replica dump", n)
 	}
 	if strings.Contains(name, "://") {
 		return fmt.Errorf("%s is a URL: give the path from the archive's root", name)
@@ -110,11 +134,11 @@ func (l *List) add(text string, seen map[string]*api.File) error {
 }
 
 func parseFile(name, size, checksum string) (*api.File, error) {
-	bytes, err := strconv.ParseUint(size, 10, 63)
+	n, err := strconv.ParseUint(size, 10, 63)
 	if err != nil {
 		return nil, fmt.Errorf("the size %q is not a whole number of bytes", size)
 	}
-	file := &api.File{Path: strings.Clone(name), Size: int64(bytes)} // not a slice of the whole line
+	file := &api.File{Path: strings.Clone(name), Size: int64(n)} // not a slice of the whole line
 	if !absent(checksum) {
 		// Dumps drop leading zeros, so the text has no fixed length.
 		sum, err := strconv.ParseUint(checksum, 16, 32)

@@ -28,15 +28,22 @@ func ReadYAML(path string, v any) error {
 // DecodeYAML decodes one document into v, and refuses keys that v lacks or that repeat.
 func DecodeYAML(text []byte, v any) error {
 	decoder := yaml.NewDecoder(bytes.NewReader(text))
-	decoder.KnownFields(true)
-	var mismatch *yaml.TypeError
-	switch err := decoder.Decode(v); {
+	var document yaml.Node
+	switch err := decoder.Decode(&document); {
 	case errors.Is(err, io.EOF):
 		return errors.New("the file is empty")
-	case errors.As(err, &mismatch):
-		return errors.Join(reword(mismatch, v), invisible(text))
 	case err != nil:
 		return errors.Join(errors.New(strings.TrimPrefix(err.Error(), "yaml: ")), invisible(text))
+	}
+	problems := conform(&document, reflect.TypeOf(v), map[*yaml.Node]bool{})
+	err := document.Decode(v)
+	if mismatch, ok := errors.AsType[*yaml.TypeError](err); ok {
+		problems = append(problems, mismatch.Errors...)
+	} else if err != nil {
+		problems = append(problems, strings.TrimPrefix(err.Error(), "yaml: "))
+	}
+	if len(problems) > 0 {
+		return errors.Join(reword(problems), invisible(text))
 	}
 	for {
 		var extra any
@@ -49,9 +56,8 @@ func DecodeYAML(text []byte, v any) error {
 }
 
 var (
-	unknownKey = regexp.MustCompile(`^(line \d+): field (.*) not found in type (.*)$`)
-	reserved   = regexp.MustCompile(`^[^#"']*[:,\[-]\s+@`)
-	wrongKind  = regexp.MustCompile("^(line \\d+): cannot unmarshal !!(\\w+)(?: `(.*)`)? into (.*)$")
+	reserved  = regexp.MustCompile(`^[^#"']*[:,\[-]\s+@`)
+	wrongKind = regexp.MustCompile("^(line \\d+): cannot unmarshal !!(\\w+)(?: `(.*)`)? into (.*)$")
 )
 
 // invisible names a likely cause of a failure that the file's author is unlikely to see, if there is one.
@@ -72,20 +78,11 @@ func invisible(text []byte) error {
 }
 
 // reword replaces the decoder's talk of Go types with what the file's author can act on.
-func reword(mismatch *yaml.TypeError, v any) error {
+func reword(all []string) error {
 	const shown = 5
-	keys := map[string][]string{}
-	collectKeys(reflect.TypeOf(v), keys)
 	var problems []error
-	for _, problem := range mismatch.Errors[:min(shown, len(mismatch.Errors))] {
-		if m := unknownKey.FindStringSubmatch(problem); m != nil {
-			problem = fmt.Sprintf("%s: unknown key %q", m[1], m[2])
-			if near := Nearest(m[2], keys[m[3]]); near != "" {
-				problem += fmt.Sprintf("; did you mean %q?", near)
-			} else if len(keys[m[3]]) > 0 {
-				problem += "; the keys here are " + strings.Join(keys[m[3]], ", ")
-			}
-		} else if m := wrongKind.FindStringSubmatch(problem); m != nil {
+	for _, problem := range all[:min(shown, len(all))] {
+		if m := wrongKind.FindStringSubmatch(problem); m != nil {
 			found := fmt.Sprintf("%q", m[3])
 			switch m[2] {
 			case "seq":
@@ -97,7 +94,7 @@ func reword(mismatch *yaml.TypeError, v any) error {
 		}
 		problems = append(problems, errors.New(problem))
 	}
-	if more := len(mismatch.Errors) - shown; more > 0 {
+	if more := len(all) - shown; more > 0 {
 		problems = append(problems, fmt.Errorf("and %d more problems", more))
 	}
 	return errors.Join(problems...)
@@ -117,34 +114,6 @@ func describe(goType string) string {
 		return "text (quote it if it starts with { or [)"
 	}
 	return "keys and values"
-}
-
-// collectKeys records the YAML keys of every struct type reachable from t, by type name.
-func collectKeys(t reflect.Type, keys map[string][]string) []string {
-	for t.Kind() == reflect.Pointer || t.Kind() == reflect.Slice || t.Kind() == reflect.Map {
-		t = t.Elem()
-	}
-	name := t.String()
-	if _, seen := keys[name]; seen || t.Kind() != reflect.Struct {
-		return keys[name]
-	}
-	keys[name] = nil
-	for field := range t.Fields() {
-		key, options, _ := strings.Cut(field.Tag.Get("yaml"), ",")
-		if key == "-" || !field.IsExported() && !field.Anonymous {
-			continue
-		}
-		inner := collectKeys(field.Type, keys)
-		switch {
-		case strings.Contains(options, "inline"):
-			keys[name] = append(keys[name], inner...)
-		case key == "":
-			keys[name] = append(keys[name], strings.ToLower(field.Name))
-		default:
-			keys[name] = append(keys[name], key)
-		}
-	}
-	return keys[name]
 }
 
 // Nearest returns the choice that word is probably a misspelling of, or "".
