@@ -48,6 +48,11 @@ type Attempt struct {
 	saver  *saver
 	progress
 
+	counted  counted
+	shows    sandbox.Tenant // what its cell must
+	resident *resident      // the program, if it stays up and has been started
+	aside    sentFiles      // those in the resident's cell, once a merge has another
+
 	foothold      foothold
 	nextDiskCheck time.Time
 }
@@ -221,7 +226,7 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	if a.gathers() && !a.merges() {
 		return nil // it runs no program
 	}
-	if a.cell, err = a.runner.cfg.Cells.Acquire(tenant); err != nil {
+	if err := a.acquire(tenant); err != nil {
 		return err
 	}
 	a.inputs, err = a.openInputs(ctx)
@@ -246,12 +251,11 @@ func (a *Attempt) vacate() {
 	if a.inputs != nil {
 		a.inputs.close()
 	}
+	a.park()
 	if a.cell != nil {
 		a.runner.cfg.Cells.Release(a.cell)
 	}
-	for _, it := range a.held {
-		it.release()
-	}
+	release(a.held)
 }
 
 // waitFor runs a wait for data. Nothing is lost by leaving then, so a notice ends it at once.

@@ -165,12 +165,13 @@ func (g *gathering) add(name, at string, links int) error {
 	if err := g.checkSize(g.bytes); err != nil {
 		return err
 	}
-	f, err := g.work.Open(at)
+	// A program that stays up may have put a pipe there by now, and may write again to what a link leads to.
+	f, err := g.work.OpenFile(at, os.O_RDONLY|syscall.O_NONBLOCK, 0)
 	if err != nil {
 		return g.unreadable(name, err)
 	}
 	defer f.Close()
-	g.found[name], err = g.spool.take(name, f, info)
+	g.found[name], err = g.spool.keep(name, f, info, links == 0)
 	return err
 }
 

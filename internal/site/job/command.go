@@ -57,11 +57,12 @@ func (p plan) during(step int, err error) error {
 	if paths := p.paths(step); len(paths) == 1 {
 		given = paths
 	}
-	if slice, of := p.listed.Slice(step - p.base); of > 1 {
+	fine := p.b.GetProgram().GetEntries() != "" // the number of such a step would tell a user nothing
+	if slice, of := p.listed.Slice(step - p.base); of > 1 && !fine {
 		given = append(given, fmt.Sprint("slice ", slice))
 	}
 	switch {
-	case p.steps() > 1:
+	case p.steps() > 1 && !fine:
 		return fmt.Errorf("step %d of %d (%s): %w", step+1, p.steps(), strings.Join(given, ", "), err)
 	case len(given) > 0:
 		return fmt.Errorf("%s: %w", given[0], err)
@@ -83,8 +84,8 @@ func (p plan) slice(step int) cmdline.Value {
 	return cmdline.Text("{slice}", strconv.Itoa(slice))
 }
 
-// command returns a step's arguments, given the name by which the program knows each input.
-func (p plan) command(step int, input func(int) string) ([]string, error) {
+// files is a step's {input} or {inputs}, given the name by which the program knows each input.
+func (p plan) files(step int, input func(int) string) cmdline.Value {
 	files := cmdline.Value{Name: "{inputs}", List: true, File: true}
 	if p.listed.PerInput {
 		files = cmdline.Value{Name: "{input}", File: true}
@@ -92,7 +93,12 @@ func (p plan) command(step int, input func(int) string) ([]string, error) {
 	for i, to := p.inputs(step); i < to; i++ {
 		files.Items = append(files.Items, input(i))
 	}
-	known := []cmdline.Value{files, p.slice(step)}
+	return files
+}
+
+// command returns a step's arguments.
+func (p plan) command(step int, input func(int) string, known ...cmdline.Value) ([]string, error) {
+	known = append(known, p.files(step, input), p.slice(step))
 	if name := p.b.GetProgram().GetResult(); name != "" {
 		known = append(known, output(name))
 	}

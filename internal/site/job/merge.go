@@ -14,6 +14,9 @@ import (
 
 // merge runs the merge command once for each output name, on that name's parts in step order.
 func (a *Attempt) merge(ctx context.Context) ([]file, error) {
+	if err := a.setAside(); err != nil {
+		return nil, err
+	}
 	parts, stamps := map[string][]string{}, map[string][]stamp{}
 	for step, done := range a.done {
 		for _, f := range done.outputs {

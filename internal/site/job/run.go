@@ -64,6 +64,15 @@ func (e ending) failure() error {
 // program is asked to save within that much work, and gets SIGTERM on notice. It returns an error
 // whenever nothing that the run wrote can be trusted, whatever its exit code.
 func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duration) (ending, error) {
+	return a.runWith(ctx, args, saveAfter, func(ctx context.Context, cmd sandbox.Command) (sandbox.Result, error) {
+		return a.cell.Run(ctx, a.inImage(cmd))
+	})
+}
+
+// runWith is run, with another way to have the command carried out.
+func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Duration,
+	carryOut func(context.Context, sandbox.Command) (sandbox.Result, error),
+) (ending, error) {
 	// The time that a new cell takes is not the program's.
 	if err := cmp.Or(a.cell.Ready(), context.Cause(ctx)); err != nil {
 		return ending{}, err
@@ -90,10 +99,10 @@ func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duratio
 		}
 	})
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()
-	result, err := a.cell.Run(ctx, a.inImage(sandbox.Command{
+	result, err := carryOut(ctx, sandbox.Command{
 		Args: args, Env: a.env, Memory: memory, Until: until,
 		Stdout: a.stdout, Stderr: a.stderr, Steering: w.steering,
-	}))
+	})
 	close(w.done)
 	watching.Wait()
 	endReads()

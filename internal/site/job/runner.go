@@ -15,6 +15,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/entries"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
 )
@@ -54,6 +55,9 @@ type Runner struct {
 	cfg      Config
 	streams  stream.Server
 	software *software
+	counter  entries.Counter
+	sizers   sizers
+	parking  parking
 }
 
 // NewRunner prepares cfg.Dir.
@@ -63,8 +67,12 @@ func NewRunner(cfg Config) (*Runner, error) {
 	}
 	cfg.StartTime = cmp.Or(cfg.StartTime, answerTime)
 	r := &Runner{cfg: cfg, software: newSoftware(filepath.Join(cfg.Dir, "software"), cfg.SoftwareBytes)}
+	r.parking.cells = cfg.Cells
 	return r, os.MkdirAll(r.software.dir, 0o700)
 }
 
 // Close is called once every attempt has been closed.
-func (r *Runner) Close() { r.streams.Close() }
+func (r *Runner) Close() {
+	r.parking.close()
+	r.streams.Close()
+}

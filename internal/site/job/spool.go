@@ -143,16 +143,12 @@ func (s *spool) hold(size int64) bool {
 	return true
 }
 
-// take keeps the open file f, which nothing writes to any more, without copying a large one.
-func (s *spool) take(name string, f *os.File, info fs.FileInfo) (file, error) {
-	return s.keep(name, f, info, true)
-}
-
 // copy keeps the open file f as it is now.
 func (s *spool) copy(name string, f *os.File, info fs.FileInfo) (file, error) {
 	return s.keep(name, f, info, false)
 }
 
+// keep is copy, or with link set, for a file that nothing writes to any more, does not copy a large one.
 func (s *spool) keep(name string, f *os.File, info fs.FileInfo, link bool) (kept file, err error) {
 	kept = file{name: name, executable: info.Mode()&0o100 != 0, stamp: stamp{size: info.Size(), modified: info.ModTime()}}
 	if s.hold(kept.size) {

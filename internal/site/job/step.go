@@ -23,10 +23,13 @@ const (
 )
 
 // runStep runs the program for the steps from step up to end, through all its saves and restarts, and returns its outputs.
-func (a *Attempt) runStep(ctx context.Context, step, _ int) ([]file, error) {
+func (a *Attempt) runStep(ctx context.Context, step, end int) ([]file, error) {
 	a.saver.warm()
 	a.shown = a.inputs.stamps(step)
-	args, err := a.plan.command(step, a.inputs.name)
+	if a.staysUp() {
+		return a.runResident(ctx, step, end)
+	}
+	args, err := a.plan.command(step, a.inputs.name, a.counted.placeholders(step, end)...)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package job
 
 import (
 	"context"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -38,13 +39,10 @@ func (a *Attempt) runFrom(ctx context.Context, step int) (done finished, err err
 	end, err := a.reach(ctx, step, limit)
 	done.End = a.span.claim(max(end, step+1))
 	if err == nil {
-		done.outputs, err = a.runStep(ctx, step, done.End)
+		done.outputs, err = a.runEntries(ctx, step, done.End)
 	}
 	return done, err
 }
-
-// reach returns the end of the steps that one run of the program covers if it starts at step. That is at most limit.
-func (a *Attempt) reach(_ context.Context, step, _ int) (int, error) { return step + 1, nil }
 
 func (a *Attempt) merges() bool {
 	return len(a.b.GetProgram().GetMerge()) > 0 && len(a.b.GetProgram().GetOutputs()) > 0
@@ -59,7 +57,11 @@ func (a *Attempt) joinSteps(ctx context.Context) ([]file, error) {
 		return a.done[0].outputs, nil
 	}
 	var kept []file
-	for i, done := range a.done {
+	runs := a.done
+	if a.b.GetProgram().GetEntries() != "" { // where a job was cut, some steps may have had no entries
+		runs = slices.DeleteFunc(slices.Clone(runs), func(f finished) bool { return len(f.outputs) == 0 && f.Skipped == nil })
+	}
+	for i, done := range runs {
 		for _, f := range done.outputs {
 			f.name = "step-" + strconv.Itoa(i) + "/" + f.name
 			kept = append(kept, f)

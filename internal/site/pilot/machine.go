@@ -37,7 +37,7 @@ func (p *Pilot) inspect() error {
 	// The rest is for the system and the pilot.
 	total.MemoryBytes = cmp.Or(cfg.Lend.GetMemoryBytes(), memoryAllowed()/20*19)
 
-	tags := append(slices.Clone(cfg.Tags), "arch="+runtime.GOARCH)
+	tags := append(slices.Clone(cfg.Tags), "arch="+runtime.GOARCH, api.EntriesTag)
 	if p.cvmfs, err = findRepositories(cfg.CVMFS, p.cells.Isolation() == nil); err != nil {
 		return err
 	}

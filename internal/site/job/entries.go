@@ -1,0 +1,123 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/cmdline"
+	"example.org/tess/internal/site/entries"
+)
+
+// counted is the input whose entries the attempt is working through.
+type counted struct {
+	entries.Division
+	base int // the job's number for its first step
+}
+
+// covers reports whether the step is one of the input's.
+func (c counted) covers(step int) bool { return c.base <= step && step < c.base+c.Steps }
+
+// between returns the range of entries of the steps from step up to end. Without --entries it is 0 to 0.
+func (c counted) between(step, end int) (first, last int64) {
+	if !c.covers(step) {
+		return 0, 0
+	}
+	return c.First(step - c.base), c.First(end - c.base)
+}
+
+// idle reports whether the steps from step up to end leave the program nothing to do.
+func (c counted) idle(step, end int) bool { return c.covers(step) && !c.Runs(step-c.base, end-c.base) }
+
+func (c counted) placeholders(step, end int) []cmdline.Value {
+	if !c.covers(step) {
+		return nil
+	}
+	first, last := c.between(step, end)
+	return []cmdline.Value{cmdline.Text("{first}", fmt.Sprint(first)), cmdline.Text("{last}", fmt.Sprint(last))}
+}
+
+// reach returns the end of the steps that one run of the program covers if it starts at step. That is at most limit.
+// If the entries cannot be counted, it is the end of all the input's steps, which fail alike.
+func (a *Attempt) reach(ctx context.Context, step, limit int) (int, error) {
+	if a.b.GetProgram().GetEntries() == "" {
+		return step + 1, nil
+	}
+	slice, steps := a.plan.listed.Slice(step - a.plan.base)
+	base := step - slice
+	limit = min(limit, base+steps)
+	if !a.counted.covers(step) {
+		input, _ := a.plan.inputs(step)
+		division, err := a.divide(ctx, a.b.GetInputs()[input], steps)
+		if err != nil {
+			return limit, err
+		}
+		a.counted = counted{division, base}
+	}
+	var want int64
+	a.runner.sizers.use(a.b, func(s *entries.Sizer) { want = s.Want(a.saveEvery(), a.counted.Entries) })
+	return base + a.counted.Reach(slice, limit-base, want), nil
+}
+
+func (a *Attempt) divide(ctx context.Context, in *api.Input, steps int) (d entries.Division, err error) {
+	tree := a.b.GetProgram().GetEntries()
+	d.Steps, d.PerRun = steps, int64(min(a.b.GetProgram().GetEntriesPerStep(), 1<<62))
+	d.Entries, err = a.runner.counter.Count(ctx, in.GetFile().GetSize(), tree, func(w io.Writer, offset, length int64) error {
+		return a.meter.Copy(ctx, w, in, offset, length)
+	})
+	if bad, ok := errors.AsType[entries.BadFileError](err); ok {
+		return d, blame("cannot count the entries of %s (--entries): %v", tree, bad)
+	}
+	if err == nil && d.PerRun > 0 && d.Ranges() > int64(steps) {
+		return d, blame("its %d entries would make more than %d steps: --entries-per-step must be at least %d", d.Entries, steps, (d.Entries-1)/int64(steps)+1)
+	}
+	return d, err
+}
+
+// runEntries is runStep, for steps that may have no entries, and learns how long those take that they have.
+func (a *Attempt) runEntries(ctx context.Context, step, end int) ([]file, error) {
+	if !a.counted.covers(step) {
+		return a.runStep(ctx, step, end)
+	}
+	if a.counted.idle(step, end) {
+		return nil, nil
+	}
+	first, last := a.counted.between(step, end)
+	run, start := entries.Run{Entries: last - first, Warming: a.staysUp() && !a.resident.up()}, time.Now()
+	outputs, err := a.runStep(ctx, step, end)
+	if err != nil {
+		return nil, fmt.Errorf("entries %d to %d: %w", first, last, err)
+	}
+	run.Took = time.Since(start)
+	a.runner.sizers.use(a.b, func(s *entries.Sizer) { s.Observe(run) })
+	return outputs, nil
+}
+
+// sizers keeps what a machine has learned of its latest tasks, so that only their first jobs here start with a trial range.
+type sizers struct {
+	mu       sync.Mutex
+	new, old map[string]*entries.Sizer
+}
+
+// use calls f with the sizer of the jobs that do the same as b to each entry.
+func (s *sizers) use(b *api.Binding, f func(*entries.Sizer)) {
+	const kept = 256
+	key := fmt.Sprintf("%d %q %q %q", b.GetId().GetTask(), b.GetDataset(), b.GetLabels(), b.GetArgs())
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.new[key] == nil {
+		sizer := s.old[key]
+		if sizer == nil {
+			sizer = &entries.Sizer{}
+		}
+		if s.new == nil || len(s.new) == kept {
+			s.new, s.old = map[string]*entries.Sizer{}, s.new
+		}
+		s.new[key] = sizer
+	}
+	f(s.new[key])
+}

@@ -1,0 +1,155 @@
+package job
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"example.org/tess/internal/site/sandbox"
+)
+
+// parkedLife is how long a program that stays up waits for another piece or job of its task.
+const parkedLife = 5 * time.Second
+
+// parked is a resident between attempts, with what it needs to go on.
+type parked struct {
+	*resident
+	key    string
+	task   uint64
+	sent   sentFiles
+	held   []*item
+	expiry *time.Timer
+}
+
+// parking keeps residents between attempts. It is safe for concurrent use.
+type parking struct {
+	cells *sandbox.Host
+
+	mu      sync.Mutex
+	waiting []*parked // the oldest first
+	ending  sync.WaitGroup
+}
+
+// residentKey is the same for two attempts only if they would start the same program in the same way.
+func (a *Attempt) residentKey() string {
+	key := fmt.Sprintf("%q %q %q %q %v %q %d", a.plan.words, a.b.GetDataset(), a.b.GetLabels(), a.residentEnv(),
+		a.shows, a.bundle.path, a.b.GetNeeds().GetResources().GetMemoryBytes())
+	if len(a.b.GetInputs()) > 0 && !a.plan.listed.PerInput {
+		return key + a.spool.dir // its arguments name this attempt's inputs
+	}
+	if slices.ContainsFunc(a.plan.words, func(word string) bool { return strings.Contains(word, "{job}") }) {
+		return key + fmt.Sprint(" job ", a.b.GetId().GetJob())
+	}
+	return key
+}
+
+// acquire gets the attempt a cell: that of a waiting resident of its own kind, or else an empty one.
+func (a *Attempt) acquire(tenant sandbox.Tenant) (err error) {
+	a.shows = tenant
+	if a.staysUp() {
+		key := a.residentKey()
+		if p := a.runner.parking.take(func(p *parked) bool { return p.key == key }); p != nil {
+			a.resident, a.cell, a.sent = p.resident, p.cell, p.sent
+			release(p.held)
+			return nil
+		}
+	}
+	// The attempt may have been given the memory that a resident holds. A merge is brief, and its task may go on.
+	if p := a.runner.parking.take(func(p *parked) bool { return !a.gathers() || p.task != a.b.GetId().GetTask() }); p != nil {
+		a.runner.parking.end(p)
+	}
+	a.cell, err = a.runner.cfg.Cells.Acquire(tenant)
+	return err
+}
+
+// setAside leaves the attempt's resident, if it has one, in its cell, and gets another cell for a merge.
+func (a *Attempt) setAside() (err error) {
+	if !a.resident.up() {
+		return nil
+	}
+	a.aside = a.sent
+	a.cell, err = a.runner.cfg.Cells.Acquire(a.shows)
+	return err
+}
+
+// park keeps the attempt's resident for the next attempt, with its cell and its software, or else ends it.
+// The inputs must have been closed.
+func (a *Attempt) park() {
+	r := a.resident
+	if r == nil {
+		return
+	}
+	p := &parked{resident: r, key: a.residentKey(), task: a.b.GetId().GetTask(), sent: a.aside, held: a.held}
+	if a.held = nil; a.cell == r.cell {
+		a.cell, p.sent = nil, a.sent
+	}
+	if r.up() && r.waiting && !a.opts.Notice.given() && removeInputs(r.cell) == nil {
+		a.runner.parking.add(p)
+	} else {
+		a.runner.parking.end(p)
+	}
+}
+
+func removeInputs(cell *sandbox.Cell) error {
+	inputs, err := os.ReadDir(cell.Inputs())
+	for _, input := range inputs {
+		if input.Name() != pipesDir && err == nil {
+			err = os.RemoveAll(filepath.Join(cell.Inputs(), input.Name()))
+		}
+	}
+	return err
+}
+
+func release(items []*item) {
+	for _, it := range items {
+		it.release()
+	}
+}
+
+func (k *parking) add(p *parked) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	k.waiting = append(k.waiting, p)
+	k.ending.Add(1)
+	p.expiry = time.AfterFunc(parkedLife, func() {
+		defer k.ending.Done()
+		if k.take(func(other *parked) bool { return other == p }) != nil {
+			k.end(p)
+		}
+	})
+}
+
+// take removes and returns the oldest resident that is wanted, if any.
+func (k *parking) take(wanted func(*parked) bool) *parked {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	i := slices.IndexFunc(k.waiting, wanted)
+	if i < 0 {
+		return nil
+	}
+	p := k.waiting[i]
+	k.waiting = slices.Delete(k.waiting, i, i+1)
+	if p.expiry.Stop() {
+		k.ending.Done()
+	}
+	return p
+}
+
+func (k *parking) end(p *parked) {
+	p.stop()
+	k.cells.Release(p.cell)
+	release(p.held)
+}
+
+// close ends every resident.
+func (k *parking) close() {
+	all := func(*parked) bool { return true }
+	for p := k.take(all); p != nil; p = k.take(all) {
+		k.end(p)
+	}
+	k.ending.Wait()
+}

@@ -1,0 +1,193 @@
+package job
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/site/sandbox"
+)
+
+// pipesDir is the folder, among a cell's inputs, of the two named pipes.
+const pipesDir = "steps"
+
+// A resident is a program that stays up from step to step. It writes a line to one named pipe to ask
+// for a step, which also says that it has finished the one before, and reads the step from another.
+type resident struct {
+	cell           *sandbox.Cell
+	asks, steps    *os.File
+	stdout, stderr outlet
+	kill           context.CancelFunc
+
+	asked   chan struct{}
+	ended   chan struct{} // closed once result and err are set, and all its processes are gone
+	result  sandbox.Result
+	err     error
+	waiting bool          // it has asked, and has had no answer
+	cpu     time.Duration // that earlier steps were charged
+}
+
+// startResident runs cmd in the cell until it ends or is stopped.
+func startResident(cell *sandbox.Cell, cmd sandbox.Command, inImage func(sandbox.Command) sandbox.Command) (*resident, error) {
+	r := &resident{cell: cell, asked: make(chan struct{}), ended: make(chan struct{})}
+	dir := filepath.Join(cell.Inputs(), pipesDir)
+	if err := cmp.Or(os.RemoveAll(dir), sandbox.MkdirAll(dir)); err != nil {
+		return nil, err
+	}
+	var askErr, stepErr error
+	r.asks, askErr = makePipe(cell, dir+"/ask")
+	r.steps, stepErr = makePipe(cell, dir+"/step")
+	if err := cmp.Or(askErr, stepErr); err != nil {
+		r.closePipes()
+		return nil, err
+	}
+	r.stdout.set(cmd.Stdout)
+	r.stderr.set(cmd.Stderr)
+	cmd = inImage(sandbox.Command{
+		Args: cmd.Args, Memory: cmd.Memory, Stdout: &r.stdout, Stderr: &r.stderr,
+		Env: append(slices.Clip(cmd.Env), "TESS_ASK="+cell.Inside(r.asks.Name()), "TESS_STEP="+cell.Inside(r.steps.Name())),
+	})
+	ctx, kill := context.WithCancel(context.Background())
+	r.kill = kill
+	go func() {
+		defer close(r.ended)
+		r.result, r.err = cell.Run(ctx, cmd)
+	}()
+	go r.listen(ctx)
+	return r, nil
+}
+
+// makePipe holds a new named pipe open at both ends, so the program may open and close it as often as it likes.
+func makePipe(cell *sandbox.Cell, path string) (*os.File, error) {
+	if err := cmp.Or(unix.Mkfifo(path, 0o600), os.Chmod(path, 0o600), cell.Give(path)); err != nil {
+		return nil, fmt.Errorf("make a named pipe for --stay-up: %w", err)
+	}
+	return os.OpenFile(path, os.O_RDWR, 0)
+}
+
+func (r *resident) listen(ctx context.Context) {
+	for in := bufio.NewReaderSize(r.asks, 16); ; {
+		c, err := in.ReadByte()
+		if err != nil {
+			return
+		}
+		if c != '\n' {
+			continue
+		}
+		select {
+		case r.asked <- struct{}{}:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+// up reports whether there is a program, and it has not ended.
+func (r *resident) up() bool {
+	if r == nil {
+		return false
+	}
+	select {
+	case <-r.ended:
+		return false
+	default:
+		return true
+	}
+}
+
+// await reports whether the program has asked for a step. Otherwise it has ended, as it does with ctx.
+func (r *resident) await(ctx context.Context) bool {
+	defer context.AfterFunc(ctx, r.kill)()
+	select {
+	case <-r.asked:
+		return true
+	case <-r.ended:
+		return false
+	}
+}
+
+// errLeft says that a program ended cleanly between two steps.
+var errLeft = errors.New("the program left without taking its step")
+
+// serve gives the program a step, and returns when it has asked for the next or has ended, as if it had run for this one alone.
+func (r *resident) serve(ctx context.Context, step string, stdout, stderr io.Writer) (result sandbox.Result, err error) {
+	r.stdout.set(stdout)
+	r.stderr.set(stderr)
+	defer r.stdout.set(nil)
+	defer r.stderr.set(nil)
+	given := r.waiting || r.await(ctx)
+	if given {
+		if _, err := r.steps.WriteString(step + "\n"); err != nil {
+			return result, err
+		}
+		r.waiting = r.await(ctx)
+	}
+	if r.waiting {
+		r.cell.Flush()
+		result.CPU, result.PeakMemory = r.cell.Usage()
+	} else {
+		result, err = r.result, r.err
+	}
+	result.CPU, r.cpu = max(result.CPU-r.cpu, 0), max(result.CPU, r.cpu)
+	switch {
+	case err != nil || result.ExitCode != 0 || given && r.taken():
+		return result, err
+	case r.waiting:
+		return result, blame("the program asked for another step before it had read the last (--stay-up)")
+	}
+	return result, errLeft
+}
+
+// taken reports whether the program has read all that it was told.
+func (r *resident) taken() bool {
+	unread := -1
+	if raw, err := r.steps.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) { unread, _ = unix.IoctlGetInt(int(fd), unix.TIOCINQ) }) // Linux's FIONREAD
+	}
+	return unread == 0
+}
+
+// stop returns when nothing of the program is left in its cell. There need be no program.
+func (r *resident) stop() {
+	if r != nil {
+		r.kill()
+		<-r.ended
+		r.closePipes()
+	}
+}
+
+func (r *resident) closePipes() {
+	r.asks.Close()
+	r.steps.Close()
+}
+
+// outlet passes on what a resident prints to the attempt that it is working for, if any.
+type outlet struct {
+	mu sync.Mutex
+	w  io.Writer
+}
+
+func (o *outlet) set(w io.Writer) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.w = w
+}
+
+func (o *outlet) Write(p []byte) (int, error) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if o.w == nil {
+		return len(p), nil
+	}
+	return o.w.Write(p)
+}
