@@ -80,6 +80,26 @@ type jobLine struct {
 	Reason   string            `json:"reason"`
 	Dataset  string            `json:"dataset,omitempty"`
 	Labels   map[string]string `json:"labels,omitempty"`
+	*used                      // of a running job
+}
+
+// used is what a job's last attempt has used, so far if it runs. Of a job in pieces it adds up their times, and has the largest's memory.
+type used struct {
+	WallS       float64 `json:"wall_s"`
+	CPUS        float64 `json:"cpu_s"`
+	MemoryBytes int64   `json:"memory_bytes"`
+}
+
+func usedBy(job client.Job) (u used) {
+	last := telling(job)
+	for _, a := range job.GetAttempts() {
+		outcome := a.GetOutcome()
+		if a == last || a.GetId().GetTask() == last.GetId().GetTask() && (outcome == api.Outcome_OUTCOME_UNSPECIFIED || outcome == api.Outcome_OUTCOME_PIECE_DONE) {
+			u.WallS, u.CPUS = u.WallS+a.GetUsage().GetWallS(), u.CPUS+a.GetUsage().GetCpuS()
+			u.MemoryBytes = max(u.MemoryBytes, a.GetUsage().GetPeakMemoryBytes())
+		}
+	}
+	return u
 }
 
 // telling is the attempt that says most about a job: the one that committed, or else the last.
@@ -106,7 +126,7 @@ func newJobsCommand() *cobra.Command {
 		w := bufio.NewWriterSize(cmd.OutOrStdout(), 64<<10)
 		out := newTable(w)
 		if !*asJSON {
-			out.row("JOB", "STATE", "ATTEMPTS", "REGION", "INPUTS", "LABELS", "REASON")
+			out.row("JOB", "STATE", "ATTEMPTS", "REGION", "WALL", "CPU", "MEMORY", "INPUTS", "LABELS", "REASON")
 		}
 		for job, err := range c.Jobs(cmd.Context(), t.task, *state) {
 			if err != nil {
@@ -114,10 +134,15 @@ func newJobsCommand() *cobra.Command {
 			}
 			line := jobLine{
 				job.GetJob(), job.GetState(), job.AttemptCount(), telling(job).GetRegion(),
-				append([]string{}, job.GetInputs()...), job.GetReason(), job.GetDataset(), job.GetLabels(),
+				append([]string{}, job.GetInputs()...), job.GetReason(), job.GetDataset(), job.GetLabels(), nil,
+			}
+			used := usedBy(job)
+			if line.State == client.Running {
+				line.used = &used
 			}
 			if !*asJSON {
-				out.row(target{t.task, line.Job, true}, line.State, line.Attempts, line.Region, firstOf(line.Inputs), pairs(line.Labels), line.Reason)
+				out.row(target{t.task, line.Job, true}, line.State, line.Attempts, line.Region,
+					humanSeconds(used.WallS), humanSeconds(used.CPUS), humanBytes(used.MemoryBytes), firstOf(line.Inputs), pairs(line.Labels), line.Reason)
 			} else if err := printJSON(w, line); err != nil {
 				return err
 			}

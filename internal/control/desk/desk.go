@@ -29,6 +29,8 @@ import (
 type Live interface {
 	// WhyWaiting explains, in a user's words, what a queued or running job waits for.
 	WhyWaiting(ctx context.Context, task uint64, job uint32) []string
+	// AddUsage fills in what running attempts have used so far.
+	AddUsage(ctx context.Context, running []*api.Attempt)
 	// WarmBytes says how much of the files each region holds.
 	WarmBytes(ctx context.Context, files []uint64, sizes []int64) map[string]int64
 }

@@ -100,6 +100,25 @@ func (d *Desk) Jobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRespons
 	if !slices.Contains([]string{"", queue.Queued, queue.Running, queue.Held, queue.Committed, queue.Failed, queue.Cancelled}, req.GetState()) {
 		return nil, invalid("%.40q is not a job's state: use queued, running, held, committed, failed or cancelled", req.GetState())
 	}
+	resp, err := d.listJobs(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	var running []*api.Attempt
+	for _, job := range resp.GetJobs() {
+		for _, a := range job.GetAttempts() {
+			if a.GetOutcome() == api.Outcome_OUTCOME_UNSPECIFIED {
+				running = append(running, a)
+			}
+		}
+	}
+	if len(running) > 0 {
+		d.Live.AddUsage(ctx, running)
+	}
+	return resp, nil
+}
+
+func (d *Desk) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsResponse, error) {
 	return browse(ctx, d, func(r pebble.Reader) (*api.JobsResponse, error) {
 		chain, err := readChain(ctx, r, req.GetTask())
 		if err != nil {

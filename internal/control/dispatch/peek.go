@@ -33,17 +33,22 @@ func (s *Service) Peek(ctx context.Context, req *api.PeekRequest) (*api.Peeked, 
 	if err != nil || claims.GetReadPrefix() == "" || !strings.HasPrefix(api.AttemptObject(id), claims.GetReadPrefix()) || id == nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("that capability does not read this task's logs"))
 	}
+	ctx, cancel := context.WithTimeout(ctx, peekWait)
+	defer cancel()
+	return s.peek(ctx, req.GetPeek())
+}
+
+// peek puts a question to the pilot of a running attempt.
+func (s *Service) peek(ctx context.Context, question *api.Peek) (*api.Peeked, error) {
 	r, err := s.leading()
 	if err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, peekWait)
-	defer cancel()
-	k := &peek{question: req.GetPeek(), answer: make(chan *api.Peeked, 1)}
+	k := &peek{question: question, answer: make(chan *api.Peeked, 1)}
 	k.question.Serial = rand.Uint64()
 	var p *pilot
 	r.post(func() {
-		a := r.attempts[attemptID(id)]
+		a := r.attempts[attemptID(question.GetId())]
 		if a == nil || a.ending || !a.logged {
 			k.answer <- nil
 			return

@@ -21,8 +21,9 @@ type meter struct {
 	waiters    int
 	waitingAt  time.Time
 	waited     time.Duration
-	stirred    time.Time // when a wait last began or ended
-	cpu        time.Duration
+	stirred    time.Time     // when a wait last began or ended
+	cpu        time.Duration // of the runs that have ended
+	running    time.Duration // and of the one under way
 	peakMemory int64
 	read       int64
 	missed     int64
@@ -44,7 +45,7 @@ func (m *meter) usage() *api.Usage {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	return &api.Usage{
-		WallS: time.Since(m.start).Seconds(), CpuS: m.cpu.Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
+		WallS: time.Since(m.start).Seconds(), CpuS: (m.cpu + m.running).Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
 		ReadBytes: m.read, MissedBytes: m.missed, Saves: m.saves, SavedS: m.saved.Seconds(), SaveBytes: m.saveBytes,
 		Unsaved: m.unsaved, SaveSerial: m.serial,
 	}
@@ -86,10 +87,17 @@ func (m *meter) stalled() time.Duration {
 	return m.waited
 }
 
+// runs takes what the program that is running has used so far.
+func (m *meter) runs(cpu time.Duration, memory int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.running, m.peakMemory = cpu, max(m.peakMemory, memory)
+}
+
 func (m *meter) ran(result sandbox.Result) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.cpu += result.CPU
+	m.cpu, m.running = m.cpu+result.CPU, 0
 	m.peakMemory = max(m.peakMemory, result.PeakMemory)
 }
 

@@ -22,6 +22,9 @@ type watch struct {
 	steering chan sandbox.Steer
 	done     chan struct{} // closed when the run has ended
 
+	nextMeasure time.Time
+	cpuBefore   time.Duration // used for earlier steps, by a program that stays up
+
 	// Times count only while the program is neither stalled on a read, stopped nor frozen.
 	worked      time.Duration // since the run began
 	afterSignal time.Duration // since SIGTERM
@@ -34,6 +37,9 @@ type watch struct {
 func (a *Attempt) newWatch(interval time.Duration) (w *watch, err error) {
 	w = &watch{a: a, steering: make(chan sandbox.Steer), done: make(chan struct{})}
 	w.pace = pace{interval: interval, at: a.position, asked: a.position, advanced: time.Now(), stalled: a.meter.stalled()}
+	if a.b.GetProgram().GetStayUp() {
+		w.cpuBefore, _ = a.cell.Usage()
+	}
 	if interval > 0 {
 		w.until, w.margin = w.advanced, a.runner.late.margin(0, interval, w.advanced)
 		w.grant(a.saver.stored(), false)
@@ -55,12 +61,22 @@ func (w *watch) loop(ctx context.Context) error {
 		if err := w.steer(ctx); err != nil {
 			return err
 		}
+		w.measure()
 		if limit > 0 && w.a.spent() >= limit {
 			return failf(api.Outcome_OUTCOME_OUT_OF_TIME, "the job ran for longer than its %s (--time)", units.Duration(limit).Human())
 		}
 		if err := w.a.checkDisk(); err != nil {
 			return err
 		}
+	}
+}
+
+// measure shows what the program has used so far. It looks every 1 to 10 s, the longer the more a look costs.
+func (w *watch) measure() {
+	if start := time.Now(); start.After(w.nextMeasure) {
+		cpu, memory := w.a.cell.Usage()
+		w.a.meter.runs(max(cpu-w.cpuBefore, 0), memory)
+		w.nextMeasure = start.Add(min(max(time.Second, 1000*time.Since(start)), 10*time.Second))
 	}
 }
 
