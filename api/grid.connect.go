@@ -50,6 +50,12 @@ const (
 	AdminApplyProcedure = "/tess.v1.Admin/Apply"
 	// AdminIssueTokenProcedure is the fully-qualified name of the Admin's IssueToken RPC.
 	AdminIssueTokenProcedure = "/tess.v1.Admin/IssueToken"
+	// AdminListTokensProcedure is the fully-qualified name of the Admin's ListTokens RPC.
+	AdminListTokensProcedure = "/tess.v1.Admin/ListTokens"
+	// AdminLinkProcedure is the fully-qualified name of the Admin's Link RPC.
+	AdminLinkProcedure = "/tess.v1.Admin/Link"
+	// AdminDrainSiteProcedure is the fully-qualified name of the Admin's DrainSite RPC.
+	AdminDrainSiteProcedure = "/tess.v1.Admin/DrainSite"
 	// AdminRevokeProcedure is the fully-qualified name of the Admin's Revoke RPC.
 	AdminRevokeProcedure = "/tess.v1.Admin/Revoke"
 	// AdminSetNodeStateProcedure is the fully-qualified name of the Admin's SetNodeState RPC.
@@ -207,6 +213,11 @@ type AdminClient interface {
 	GetDirectory(context.Context, *GetDirectoryRequest) (*Directory, error)
 	Apply(context.Context, *ApplyRequest) (*ApplyResponse, error)
 	IssueToken(context.Context, *IssueTokenRequest) (*IssueTokenResponse, error)
+	// ListTokens lists those that admins have issued, and the names that logins have taken.
+	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
+	// Link gives a name to the person whom the login provider knows by a subject.
+	Link(context.Context, *Person) (*Person, error)
+	DrainSite(context.Context, *DrainSiteRequest) (*DrainSiteResponse, error)
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
 	SetNodeState(context.Context, *SetNodeStateRequest) (*SetNodeStateResponse, error)
 	RotateKey(context.Context, *RotateKeyRequest) (*RotateKeyResponse, error)
@@ -241,6 +252,24 @@ func NewAdminClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			connect.WithSchema(adminMethods.ByName("IssueToken")),
 			connect.WithClientOptions(opts...),
 		),
+		listTokens: connect.NewClient[ListTokensRequest, ListTokensResponse](
+			httpClient,
+			baseURL+AdminListTokensProcedure,
+			connect.WithSchema(adminMethods.ByName("ListTokens")),
+			connect.WithClientOptions(opts...),
+		),
+		link: connect.NewClient[Person, Person](
+			httpClient,
+			baseURL+AdminLinkProcedure,
+			connect.WithSchema(adminMethods.ByName("Link")),
+			connect.WithClientOptions(opts...),
+		),
+		drainSite: connect.NewClient[DrainSiteRequest, DrainSiteResponse](
+			httpClient,
+			baseURL+AdminDrainSiteProcedure,
+			connect.WithSchema(adminMethods.ByName("DrainSite")),
+			connect.WithClientOptions(opts...),
+		),
 		revoke: connect.NewClient[RevokeRequest, RevokeResponse](
 			httpClient,
 			baseURL+AdminRevokeProcedure,
@@ -267,6 +296,9 @@ type adminClient struct {
 	getDirectory *connect.Client[GetDirectoryRequest, Directory]
 	apply        *connect.Client[ApplyRequest, ApplyResponse]
 	issueToken   *connect.Client[IssueTokenRequest, IssueTokenResponse]
+	listTokens   *connect.Client[ListTokensRequest, ListTokensResponse]
+	link         *connect.Client[Person, Person]
+	drainSite    *connect.Client[DrainSiteRequest, DrainSiteResponse]
 	revoke       *connect.Client[RevokeRequest, RevokeResponse]
 	setNodeState *connect.Client[SetNodeStateRequest, SetNodeStateResponse]
 	rotateKey    *connect.Client[RotateKeyRequest, RotateKeyResponse]
@@ -293,6 +325,33 @@ func (c *adminClient) Apply(ctx context.Context, req *ApplyRequest) (*ApplyRespo
 // IssueToken calls tess.v1.Admin.IssueToken.
 func (c *adminClient) IssueToken(ctx context.Context, req *IssueTokenRequest) (*IssueTokenResponse, error) {
 	response, err := c.issueToken.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListTokens calls tess.v1.Admin.ListTokens.
+func (c *adminClient) ListTokens(ctx context.Context, req *ListTokensRequest) (*ListTokensResponse, error) {
+	response, err := c.listTokens.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Link calls tess.v1.Admin.Link.
+func (c *adminClient) Link(ctx context.Context, req *Person) (*Person, error) {
+	response, err := c.link.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// DrainSite calls tess.v1.Admin.DrainSite.
+func (c *adminClient) DrainSite(ctx context.Context, req *DrainSiteRequest) (*DrainSiteResponse, error) {
+	response, err := c.drainSite.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -331,6 +390,11 @@ type AdminHandler interface {
 	GetDirectory(context.Context, *GetDirectoryRequest) (*Directory, error)
 	Apply(context.Context, *ApplyRequest) (*ApplyResponse, error)
 	IssueToken(context.Context, *IssueTokenRequest) (*IssueTokenResponse, error)
+	// ListTokens lists those that admins have issued, and the names that logins have taken.
+	ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error)
+	// Link gives a name to the person whom the login provider knows by a subject.
+	Link(context.Context, *Person) (*Person, error)
+	DrainSite(context.Context, *DrainSiteRequest) (*DrainSiteResponse, error)
 	Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error)
 	SetNodeState(context.Context, *SetNodeStateRequest) (*SetNodeStateResponse, error)
 	RotateKey(context.Context, *RotateKeyRequest) (*RotateKeyResponse, error)
@@ -361,6 +425,24 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 		connect.WithSchema(adminMethods.ByName("IssueToken")),
 		connect.WithHandlerOptions(opts...),
 	)
+	adminListTokensHandler := connect.NewUnaryHandlerSimple(
+		AdminListTokensProcedure,
+		svc.ListTokens,
+		connect.WithSchema(adminMethods.ByName("ListTokens")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminLinkHandler := connect.NewUnaryHandlerSimple(
+		AdminLinkProcedure,
+		svc.Link,
+		connect.WithSchema(adminMethods.ByName("Link")),
+		connect.WithHandlerOptions(opts...),
+	)
+	adminDrainSiteHandler := connect.NewUnaryHandlerSimple(
+		AdminDrainSiteProcedure,
+		svc.DrainSite,
+		connect.WithSchema(adminMethods.ByName("DrainSite")),
+		connect.WithHandlerOptions(opts...),
+	)
 	adminRevokeHandler := connect.NewUnaryHandlerSimple(
 		AdminRevokeProcedure,
 		svc.Revoke,
@@ -387,6 +469,12 @@ func NewAdminHandler(svc AdminHandler, opts ...connect.HandlerOption) (string, h
 			adminApplyHandler.ServeHTTP(w, r)
 		case AdminIssueTokenProcedure:
 			adminIssueTokenHandler.ServeHTTP(w, r)
+		case AdminListTokensProcedure:
+			adminListTokensHandler.ServeHTTP(w, r)
+		case AdminLinkProcedure:
+			adminLinkHandler.ServeHTTP(w, r)
+		case AdminDrainSiteProcedure:
+			adminDrainSiteHandler.ServeHTTP(w, r)
 		case AdminRevokeProcedure:
 			adminRevokeHandler.ServeHTTP(w, r)
 		case AdminSetNodeStateProcedure:
@@ -412,6 +500,18 @@ func (UnimplementedAdminHandler) Apply(context.Context, *ApplyRequest) (*ApplyRe
 
 func (UnimplementedAdminHandler) IssueToken(context.Context, *IssueTokenRequest) (*IssueTokenResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.IssueToken is not implemented"))
+}
+
+func (UnimplementedAdminHandler) ListTokens(context.Context, *ListTokensRequest) (*ListTokensResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.ListTokens is not implemented"))
+}
+
+func (UnimplementedAdminHandler) Link(context.Context, *Person) (*Person, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.Link is not implemented"))
+}
+
+func (UnimplementedAdminHandler) DrainSite(context.Context, *DrainSiteRequest) (*DrainSiteResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Admin.DrainSite is not implemented"))
 }
 
 func (UnimplementedAdminHandler) Revoke(context.Context, *RevokeRequest) (*RevokeResponse, error) {

@@ -72,19 +72,20 @@ func (x SetNodeStateRequest_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SetNodeStateRequest_State.Descriptor instead.
 func (SetNodeStateRequest_State) EnumDescriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{28, 0}
+	return file_api_grid_proto_rawDescGZIP(), []int{34, 0}
 }
 
 // Directory is the logged description of the grid. Of two, the one with the higher epoch wins.
 type Directory struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Epoch         uint64                 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	Nodes         []*Node                `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`                         // in name order
-	Layout        *Layout                `protobuf:"bytes,3,opt,name=layout,proto3" json:"layout,omitempty"`                       // with every default filled in
-	Revoked       []string               `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`                     // token ids
-	Banned        []string               `protobuf:"bytes,5,rep,name=banned,proto3" json:"banned,omitempty"`                       // user names
-	KeyIds        []uint32               `protobuf:"varint,6,rep,packed,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"` // the signing keys in use, newest first
-	Robots        []string               `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`                       // user names that no person may have, sorted
+	Nodes         []*Node                `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`                                      // in name order
+	Layout        *Layout                `protobuf:"bytes,3,opt,name=layout,proto3" json:"layout,omitempty"`                                    // with every default filled in
+	Revoked       []string               `protobuf:"bytes,4,rep,name=revoked,proto3" json:"revoked,omitempty"`                                  // token ids
+	Banned        []string               `protobuf:"bytes,5,rep,name=banned,proto3" json:"banned,omitempty"`                                    // user names
+	KeyIds        []uint32               `protobuf:"varint,6,rep,packed,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`              // the signing keys in use, newest first
+	Robots        []string               `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`                                    // user names that no person may have, sorted
+	DrainingSites []string               `protobuf:"bytes,8,rep,name=draining_sites,json=drainingSites,proto3" json:"draining_sites,omitempty"` // whose pilots get no new work, sorted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +165,13 @@ func (x *Directory) GetKeyIds() []uint32 {
 func (x *Directory) GetRobots() []string {
 	if x != nil {
 		return x.Robots
+	}
+	return nil
+}
+
+func (x *Directory) GetDrainingSites() []string {
+	if x != nil {
+		return x.DrainingSites
 	}
 	return nil
 }
@@ -793,6 +801,7 @@ func (*GetProviderRequest) Descriptor() ([]byte, []int) {
 type ExchangeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	IdToken       string                 `protobuf:"bytes,1,opt,name=id_token,json=idToken,proto3" json:"id_token,omitempty"`
+	EarlierToken  string                 `protobuf:"bytes,2,opt,name=earlier_token,json=earlierToken,proto3" json:"earlier_token,omitempty"` // the caller's last token of this grid, even if it has expired; it shows that a name in use is theirs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +839,13 @@ func (*ExchangeRequest) Descriptor() ([]byte, []int) {
 func (x *ExchangeRequest) GetIdToken() string {
 	if x != nil {
 		return x.IdToken
+	}
+	return ""
+}
+
+func (x *ExchangeRequest) GetEarlierToken() string {
+	if x != nil {
+		return x.EarlierToken
 	}
 	return ""
 }
@@ -1196,6 +1212,7 @@ type NodeStatus struct {
 	CertificateExpiresMs int64                  `protobuf:"varint,6,opt,name=certificate_expires_ms,json=certificateExpiresMs,proto3" json:"certificate_expires_ms,omitempty"`
 	KeyId                uint32                 `protobuf:"varint,7,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"` // the newest key it holds
 	Vocabulary           uint32                 `protobuf:"varint,8,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"`    // of a matchmaker: rises with each release that adds commands to the log
+	Version              string                 `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`          // as `tess version` prints it
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1284,6 +1301,13 @@ func (x *NodeStatus) GetVocabulary() uint32 {
 		return x.Vocabulary
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
 }
 
 type WatchRequest struct {
@@ -1786,6 +1810,320 @@ func (x *IssueTokenResponse) GetToken() string {
 	return ""
 }
 
+type ListTokensRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensRequest) Reset() {
+	*x = ListTokensRequest{}
+	mi := &file_api_grid_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensRequest) ProtoMessage() {}
+
+func (x *ListTokensRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensRequest.ProtoReflect.Descriptor instead.
+func (*ListTokensRequest) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{26}
+}
+
+type ListTokensResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tokens        []*IssuedToken         `protobuf:"bytes,1,rep,name=tokens,proto3" json:"tokens,omitempty"` // oldest first
+	People        []*Person              `protobuf:"bytes,2,rep,name=people,proto3" json:"people,omitempty"` // in name order
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTokensResponse) Reset() {
+	*x = ListTokensResponse{}
+	mi := &file_api_grid_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTokensResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTokensResponse) ProtoMessage() {}
+
+func (x *ListTokensResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTokensResponse.ProtoReflect.Descriptor instead.
+func (*ListTokensResponse) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *ListTokensResponse) GetTokens() []*IssuedToken {
+	if x != nil {
+		return x.Tokens
+	}
+	return nil
+}
+
+func (x *ListTokensResponse) GetPeople() []*Person {
+	if x != nil {
+		return x.People
+	}
+	return nil
+}
+
+// IssuedToken is what a token says, which is not enough to make it.
+type IssuedToken struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Claims        *Claims                `protobuf:"bytes,1,opt,name=claims,proto3" json:"claims,omitempty"`
+	IssuedMs      int64                  `protobuf:"varint,2,opt,name=issued_ms,json=issuedMs,proto3" json:"issued_ms,omitempty"`
+	IssuedBy      string                 `protobuf:"bytes,3,opt,name=issued_by,json=issuedBy,proto3" json:"issued_by,omitempty"`
+	KeyId         uint32                 `protobuf:"varint,4,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`
+	State         string                 `protobuf:"bytes,5,opt,name=state,proto3" json:"state,omitempty"` // valid, expired, revoked, or retired with its key
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IssuedToken) Reset() {
+	*x = IssuedToken{}
+	mi := &file_api_grid_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IssuedToken) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IssuedToken) ProtoMessage() {}
+
+func (x *IssuedToken) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IssuedToken.ProtoReflect.Descriptor instead.
+func (*IssuedToken) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{28}
+}
+
+func (x *IssuedToken) GetClaims() *Claims {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *IssuedToken) GetIssuedMs() int64 {
+	if x != nil {
+		return x.IssuedMs
+	}
+	return 0
+}
+
+func (x *IssuedToken) GetIssuedBy() string {
+	if x != nil {
+		return x.IssuedBy
+	}
+	return ""
+}
+
+func (x *IssuedToken) GetKeyId() uint32 {
+	if x != nil {
+		return x.KeyId
+	}
+	return 0
+}
+
+func (x *IssuedToken) GetState() string {
+	if x != nil {
+		return x.State
+	}
+	return ""
+}
+
+// Person ties a user's name to one account at one login provider.
+type Person struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Issuer        string                 `protobuf:"bytes,2,opt,name=issuer,proto3" json:"issuer,omitempty"`
+	Subject       string                 `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Person) Reset() {
+	*x = Person{}
+	mi := &file_api_grid_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Person) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Person) ProtoMessage() {}
+
+func (x *Person) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Person.ProtoReflect.Descriptor instead.
+func (*Person) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *Person) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *Person) GetIssuer() string {
+	if x != nil {
+		return x.Issuer
+	}
+	return ""
+}
+
+func (x *Person) GetSubject() string {
+	if x != nil {
+		return x.Subject
+	}
+	return ""
+}
+
+type DrainSiteRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Resume        bool                   `protobuf:"varint,2,opt,name=resume,proto3" json:"resume,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainSiteRequest) Reset() {
+	*x = DrainSiteRequest{}
+	mi := &file_api_grid_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainSiteRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainSiteRequest) ProtoMessage() {}
+
+func (x *DrainSiteRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainSiteRequest.ProtoReflect.Descriptor instead.
+func (*DrainSiteRequest) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *DrainSiteRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DrainSiteRequest) GetResume() bool {
+	if x != nil {
+		return x.Resume
+	}
+	return false
+}
+
+type DrainSiteResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DrainSiteResponse) Reset() {
+	*x = DrainSiteResponse{}
+	mi := &file_api_grid_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DrainSiteResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DrainSiteResponse) ProtoMessage() {}
+
+func (x *DrainSiteResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_grid_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DrainSiteResponse.ProtoReflect.Descriptor instead.
+func (*DrainSiteResponse) Descriptor() ([]byte, []int) {
+	return file_api_grid_proto_rawDescGZIP(), []int{31}
+}
+
 type RevokeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to What:
@@ -1800,7 +2138,7 @@ type RevokeRequest struct {
 
 func (x *RevokeRequest) Reset() {
 	*x = RevokeRequest{}
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +2150,7 @@ func (x *RevokeRequest) String() string {
 func (*RevokeRequest) ProtoMessage() {}
 
 func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[26]
+	mi := &file_api_grid_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +2163,7 @@ func (x *RevokeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeRequest.ProtoReflect.Descriptor instead.
 func (*RevokeRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{26}
+	return file_api_grid_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *RevokeRequest) GetWhat() isRevokeRequest_What {
@@ -1892,7 +2230,7 @@ type RevokeResponse struct {
 
 func (x *RevokeResponse) Reset() {
 	*x = RevokeResponse{}
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +2242,7 @@ func (x *RevokeResponse) String() string {
 func (*RevokeResponse) ProtoMessage() {}
 
 func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[27]
+	mi := &file_api_grid_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +2255,7 @@ func (x *RevokeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RevokeResponse.ProtoReflect.Descriptor instead.
 func (*RevokeResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{27}
+	return file_api_grid_proto_rawDescGZIP(), []int{33}
 }
 
 type SetNodeStateRequest struct {
@@ -1930,7 +2268,7 @@ type SetNodeStateRequest struct {
 
 func (x *SetNodeStateRequest) Reset() {
 	*x = SetNodeStateRequest{}
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1942,7 +2280,7 @@ func (x *SetNodeStateRequest) String() string {
 func (*SetNodeStateRequest) ProtoMessage() {}
 
 func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[28]
+	mi := &file_api_grid_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1955,7 +2293,7 @@ func (x *SetNodeStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateRequest.ProtoReflect.Descriptor instead.
 func (*SetNodeStateRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{28}
+	return file_api_grid_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *SetNodeStateRequest) GetName() string {
@@ -1980,7 +2318,7 @@ type SetNodeStateResponse struct {
 
 func (x *SetNodeStateResponse) Reset() {
 	*x = SetNodeStateResponse{}
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1992,7 +2330,7 @@ func (x *SetNodeStateResponse) String() string {
 func (*SetNodeStateResponse) ProtoMessage() {}
 
 func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[29]
+	mi := &file_api_grid_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2005,7 +2343,7 @@ func (x *SetNodeStateResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetNodeStateResponse.ProtoReflect.Descriptor instead.
 func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{29}
+	return file_api_grid_proto_rawDescGZIP(), []int{35}
 }
 
 type RotateKeyRequest struct {
@@ -2017,7 +2355,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2029,7 +2367,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[30]
+	mi := &file_api_grid_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2042,7 +2380,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{30}
+	return file_api_grid_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -2061,7 +2399,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2073,7 +2411,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_grid_proto_msgTypes[31]
+	mi := &file_api_grid_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2086,7 +2424,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_api_grid_proto_rawDescGZIP(), []int{31}
+	return file_api_grid_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *RotateKeyResponse) GetKeyIds() []uint32 {
@@ -2100,7 +2438,7 @@ var File_api_grid_proto protoreflect.FileDescriptor
 
 const file_api_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\"\xd2\x01\n" +
+	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\"\xf9\x01\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +
@@ -2108,7 +2446,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\arevoked\x18\x04 \x03(\tR\arevoked\x12\x16\n" +
 	"\x06banned\x18\x05 \x03(\tR\x06banned\x12\x17\n" +
 	"\akey_ids\x18\x06 \x03(\rR\x06keyIds\x12\x16\n" +
-	"\x06robots\x18\a \x03(\tR\x06robots\"\xc6\x01\n" +
+	"\x06robots\x18\a \x03(\tR\x06robots\x12%\n" +
+	"\x0edraining_sites\x18\b \x03(\tR\rdrainingSites\"\xc6\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x16\n" +
@@ -2158,9 +2497,10 @@ const file_api_grid_proto_rawDesc = "" +
 	"\fgroups_claim\x18\x04 \x01(\tR\vgroupsClaim\x12!\n" +
 	"\fallow_groups\x18\x05 \x03(\tR\vallowGroups\x12\x16\n" +
 	"\x06scopes\x18\x06 \x03(\tR\x06scopes\"\x14\n" +
-	"\x12GetProviderRequest\",\n" +
+	"\x12GetProviderRequest\"Q\n" +
 	"\x0fExchangeRequest\x12\x19\n" +
-	"\bid_token\x18\x01 \x01(\tR\aidToken\"T\n" +
+	"\bid_token\x18\x01 \x01(\tR\aidToken\x12#\n" +
+	"\rearlier_token\x18\x02 \x01(\tR\fearlierToken\"T\n" +
 	"\n" +
 	"Invitation\x12 \n" +
 	"\vmatchmakers\x18\x01 \x03(\tR\vmatchmakers\x12\x0e\n" +
@@ -2189,7 +2529,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
 	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\x8c\x02\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xa6\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2203,7 +2543,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x06key_id\x18\a \x01(\rR\x05keyId\x12\x1e\n" +
 	"\n" +
 	"vocabulary\x18\b \x01(\rR\n" +
-	"vocabulary\"h\n" +
+	"vocabulary\x12\x18\n" +
+	"\aversion\x18\x1e \x01(\tR\aversion\"h\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.tess.v1.NodeStatusR\x06status\x12\x15\n" +
@@ -2236,7 +2577,25 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x05robot\x18\a \x01(\bR\x05robot\":\n" +
 	"\x12IssueTokenResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
-	"\x05token\x18\x02 \x01(\tR\x05token\"`\n" +
+	"\x05token\x18\x02 \x01(\tR\x05token\"\x13\n" +
+	"\x11ListTokensRequest\"k\n" +
+	"\x12ListTokensResponse\x12,\n" +
+	"\x06tokens\x18\x01 \x03(\v2\x14.tess.v1.IssuedTokenR\x06tokens\x12'\n" +
+	"\x06people\x18\x02 \x03(\v2\x0f.tess.v1.PersonR\x06people\"\x9d\x01\n" +
+	"\vIssuedToken\x12'\n" +
+	"\x06claims\x18\x01 \x01(\v2\x0f.tess.v1.ClaimsR\x06claims\x12\x1b\n" +
+	"\tissued_ms\x18\x02 \x01(\x03R\bissuedMs\x12\x1b\n" +
+	"\tissued_by\x18\x03 \x01(\tR\bissuedBy\x12\x15\n" +
+	"\x06key_id\x18\x04 \x01(\rR\x05keyId\x12\x14\n" +
+	"\x05state\x18\x05 \x01(\tR\x05state\"N\n" +
+	"\x06Person\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06issuer\x18\x02 \x01(\tR\x06issuer\x12\x18\n" +
+	"\asubject\x18\x03 \x01(\tR\asubject\">\n" +
+	"\x10DrainSiteRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06resume\x18\x02 \x01(\bR\x06resume\"\x13\n" +
+	"\x11DrainSiteResponse\"`\n" +
 	"\rRevokeRequest\x12\x1b\n" +
 	"\btoken_id\x18\x01 \x01(\tH\x00R\atokenId\x12\x12\n" +
 	"\x03ban\x18\x02 \x01(\tH\x00R\x03ban\x12\x16\n" +
@@ -2259,12 +2618,16 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x04Grid\x12,\n" +
 	"\x04Join\x12\x14.tess.v1.JoinRequest\x1a\x0e.tess.v1.Grant\x126\n" +
 	"\x05Watch\x12\x15.tess.v1.WatchRequest\x1a\x16.tess.v1.WatchResponse\x126\n" +
-	"\x05Enter\x12\x15.tess.v1.EnterRequest\x1a\x16.tess.v1.EnterResponse2\x94\x03\n" +
+	"\x05Enter\x12\x15.tess.v1.EnterRequest\x1a\x16.tess.v1.EnterResponse2\xc9\x04\n" +
 	"\x05Admin\x12@\n" +
 	"\fGetDirectory\x12\x1c.tess.v1.GetDirectoryRequest\x1a\x12.tess.v1.Directory\x126\n" +
 	"\x05Apply\x12\x15.tess.v1.ApplyRequest\x1a\x16.tess.v1.ApplyResponse\x12E\n" +
 	"\n" +
-	"IssueToken\x12\x1a.tess.v1.IssueTokenRequest\x1a\x1b.tess.v1.IssueTokenResponse\x129\n" +
+	"IssueToken\x12\x1a.tess.v1.IssueTokenRequest\x1a\x1b.tess.v1.IssueTokenResponse\x12E\n" +
+	"\n" +
+	"ListTokens\x12\x1a.tess.v1.ListTokensRequest\x1a\x1b.tess.v1.ListTokensResponse\x12(\n" +
+	"\x04Link\x12\x0f.tess.v1.Person\x1a\x0f.tess.v1.Person\x12B\n" +
+	"\tDrainSite\x12\x19.tess.v1.DrainSiteRequest\x1a\x1a.tess.v1.DrainSiteResponse\x129\n" +
 	"\x06Revoke\x12\x16.tess.v1.RevokeRequest\x1a\x17.tess.v1.RevokeResponse\x12K\n" +
 	"\fSetNodeState\x12\x1c.tess.v1.SetNodeStateRequest\x1a\x1d.tess.v1.SetNodeStateResponse\x12B\n" +
 	"\tRotateKey\x12\x19.tess.v1.RotateKeyRequest\x1a\x1a.tess.v1.RotateKeyResponse2\x89\x01\n" +
@@ -2285,7 +2648,7 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
 	(*Directory)(nil),              // 1: tess.v1.Directory
@@ -2314,26 +2677,33 @@ var file_api_grid_proto_goTypes = []any{
 	(*ApplyResponse)(nil),          // 24: tess.v1.ApplyResponse
 	(*IssueTokenRequest)(nil),      // 25: tess.v1.IssueTokenRequest
 	(*IssueTokenResponse)(nil),     // 26: tess.v1.IssueTokenResponse
-	(*RevokeRequest)(nil),          // 27: tess.v1.RevokeRequest
-	(*RevokeResponse)(nil),         // 28: tess.v1.RevokeResponse
-	(*SetNodeStateRequest)(nil),    // 29: tess.v1.SetNodeStateRequest
-	(*SetNodeStateResponse)(nil),   // 30: tess.v1.SetNodeStateResponse
-	(*RotateKeyRequest)(nil),       // 31: tess.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),      // 32: tess.v1.RotateKeyResponse
-	(Role)(0),                      // 33: tess.v1.Role
+	(*ListTokensRequest)(nil),      // 27: tess.v1.ListTokensRequest
+	(*ListTokensResponse)(nil),     // 28: tess.v1.ListTokensResponse
+	(*IssuedToken)(nil),            // 29: tess.v1.IssuedToken
+	(*Person)(nil),                 // 30: tess.v1.Person
+	(*DrainSiteRequest)(nil),       // 31: tess.v1.DrainSiteRequest
+	(*DrainSiteResponse)(nil),      // 32: tess.v1.DrainSiteResponse
+	(*RevokeRequest)(nil),          // 33: tess.v1.RevokeRequest
+	(*RevokeResponse)(nil),         // 34: tess.v1.RevokeResponse
+	(*SetNodeStateRequest)(nil),    // 35: tess.v1.SetNodeStateRequest
+	(*SetNodeStateResponse)(nil),   // 36: tess.v1.SetNodeStateResponse
+	(*RotateKeyRequest)(nil),       // 37: tess.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),      // 38: tess.v1.RotateKeyResponse
+	(Role)(0),                      // 39: tess.v1.Role
+	(*Claims)(nil),                 // 40: tess.v1.Claims
 }
 var file_api_grid_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
 	3,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	33, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
+	39, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
 	4,  // 3: tess.v1.Layout.regions:type_name -> tess.v1.Region
 	5,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
 	6,  // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
 	7,  // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
 	8,  // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
 	9,  // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
-	33, // 9: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	33, // 10: tess.v1.Grant.role:type_name -> tess.v1.Role
+	39, // 9: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	39, // 10: tess.v1.Grant.role:type_name -> tess.v1.Role
 	13, // 11: tess.v1.Grant.keys:type_name -> tess.v1.Key
 	1,  // 12: tess.v1.Grant.directory:type_name -> tess.v1.Directory
 	15, // 13: tess.v1.Identity.grant:type_name -> tess.v1.Grant
@@ -2341,35 +2711,44 @@ var file_api_grid_proto_depIdxs = []int32{
 	1,  // 15: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
 	1,  // 16: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
 	3,  // 17: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	33, // 18: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	0,  // 19: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	14, // 20: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	18, // 21: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	20, // 22: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	22, // 23: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	23, // 24: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	25, // 25: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	27, // 26: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	29, // 27: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	31, // 28: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	10, // 29: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	11, // 30: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	15, // 31: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	19, // 32: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	21, // 33: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	1,  // 34: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	24, // 35: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	26, // 36: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	28, // 37: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	30, // 38: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	32, // 39: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	9,  // 40: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	26, // 41: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	31, // [31:42] is the sub-list for method output_type
-	20, // [20:31] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	39, // 18: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	29, // 19: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	30, // 20: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	40, // 21: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	0,  // 22: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	14, // 23: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	18, // 24: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	20, // 25: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	22, // 26: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	23, // 27: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	25, // 28: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	27, // 29: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	30, // 30: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	31, // 31: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	33, // 32: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	35, // 33: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	37, // 34: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	10, // 35: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	11, // 36: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	15, // 37: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	19, // 38: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	21, // 39: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	1,  // 40: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	24, // 41: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	26, // 42: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	28, // 43: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	30, // 44: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	32, // 45: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	34, // 46: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	36, // 47: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	38, // 48: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	9,  // 49: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	26, // 50: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	37, // [37:51] is the sub-list for method output_type
+	23, // [23:37] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }
@@ -2378,7 +2757,7 @@ func file_api_grid_proto_init() {
 		return
 	}
 	file_api_common_proto_init()
-	file_api_grid_proto_msgTypes[26].OneofWrappers = []any{
+	file_api_grid_proto_msgTypes[32].OneofWrappers = []any{
 		(*RevokeRequest_TokenId)(nil),
 		(*RevokeRequest_Ban)(nil),
 		(*RevokeRequest_Unban)(nil),
@@ -2389,7 +2768,7 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   32,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -275,6 +275,9 @@ type SiteState struct {
 	Cores         uint32                 `protobuf:"varint,4,opt,name=cores,proto3" json:"cores,omitempty"`
 	CoresBusy     uint32                 `protobuf:"varint,5,opt,name=cores_busy,json=coresBusy,proto3" json:"cores_busy,omitempty"`
 	Problem       string                 `protobuf:"bytes,6,opt,name=problem,proto3" json:"problem,omitempty"`
+	Draining      bool                   `protobuf:"varint,20,opt,name=draining,proto3" json:"draining,omitempty"`
+	Unisolated    uint32                 `protobuf:"varint,21,opt,name=unisolated,proto3" json:"unisolated,omitempty"`                                                                       // of its pilots, those that cannot isolate jobs
+	Versions      map[string]uint32      `protobuf:"bytes,22,rep,name=versions,proto3" json:"versions,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"` // how many of its pilots run each
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -349,6 +352,27 @@ func (x *SiteState) GetProblem() string {
 		return x.Problem
 	}
 	return ""
+}
+
+func (x *SiteState) GetDraining() bool {
+	if x != nil {
+		return x.Draining
+	}
+	return false
+}
+
+func (x *SiteState) GetUnisolated() uint32 {
+	if x != nil {
+		return x.Unisolated
+	}
+	return 0
+}
+
+func (x *SiteState) GetVersions() map[string]uint32 {
+	if x != nil {
+		return x.Versions
+	}
+	return nil
 }
 
 type NodeState struct {
@@ -437,7 +461,7 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x05cores\x18\t \x01(\rR\x05cores\x12'\n" +
 	"\x0fcores_computing\x18\n" +
 	" \x01(\rR\x0ecoresComputing\x12#\n" +
-	"\rcores_stalled\x18\v \x01(\rR\fcoresStalled\"\x9e\x01\n" +
+	"\rcores_stalled\x18\v \x01(\rR\fcoresStalled\"\xd5\x02\n" +
 	"\tSiteState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -445,7 +469,15 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x05cores\x18\x04 \x01(\rR\x05cores\x12\x1d\n" +
 	"\n" +
 	"cores_busy\x18\x05 \x01(\rR\tcoresBusy\x12\x18\n" +
-	"\aproblem\x18\x06 \x01(\tR\aproblem\"k\n" +
+	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x1a\n" +
+	"\bdraining\x18\x14 \x01(\bR\bdraining\x12\x1e\n" +
+	"\n" +
+	"unisolated\x18\x15 \x01(\rR\n" +
+	"unisolated\x12<\n" +
+	"\bversions\x18\x16 \x03(\v2 .tess.v1.SiteState.VersionsEntryR\bversions\x1a;\n" +
+	"\rVersionsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"k\n" +
 	"\tNodeState\x12!\n" +
 	"\x04node\x18\x01 \x01(\v2\r.tess.v1.NodeR\x04node\x12\x0e\n" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12+\n" +
@@ -465,29 +497,31 @@ func file_api_overview_proto_rawDescGZIP() []byte {
 	return file_api_overview_proto_rawDescData
 }
 
-var file_api_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_api_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_api_overview_proto_goTypes = []any{
 	(*GridRequest)(nil), // 0: tess.v1.GridRequest
 	(*GridState)(nil),   // 1: tess.v1.GridState
 	(*RegionState)(nil), // 2: tess.v1.RegionState
 	(*SiteState)(nil),   // 3: tess.v1.SiteState
 	(*NodeState)(nil),   // 4: tess.v1.NodeState
-	(*Node)(nil),        // 5: tess.v1.Node
-	(*NodeStatus)(nil),  // 6: tess.v1.NodeStatus
+	nil,                 // 5: tess.v1.SiteState.VersionsEntry
+	(*Node)(nil),        // 6: tess.v1.Node
+	(*NodeStatus)(nil),  // 7: tess.v1.NodeStatus
 }
 var file_api_overview_proto_depIdxs = []int32{
 	2, // 0: tess.v1.GridState.regions:type_name -> tess.v1.RegionState
 	3, // 1: tess.v1.GridState.sites:type_name -> tess.v1.SiteState
 	4, // 2: tess.v1.GridState.nodes:type_name -> tess.v1.NodeState
-	5, // 3: tess.v1.NodeState.node:type_name -> tess.v1.Node
-	6, // 4: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
-	0, // 5: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
-	1, // 6: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
-	6, // [6:7] is the sub-list for method output_type
-	5, // [5:6] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	5, // 3: tess.v1.SiteState.versions:type_name -> tess.v1.SiteState.VersionsEntry
+	6, // 4: tess.v1.NodeState.node:type_name -> tess.v1.Node
+	7, // 5: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
+	0, // 6: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
+	1, // 7: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
+	7, // [7:8] is the sub-list for method output_type
+	6, // [6:7] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_overview_proto_init() }
@@ -502,7 +536,7 @@ func file_api_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_overview_proto_rawDesc), len(file_api_overview_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -209,6 +209,8 @@ type Machine struct {
 	Reclaimable   bool                   `protobuf:"varint,4,opt,name=reclaimable,proto3" json:"reclaimable,omitempty"`
 	OneUser       bool                   `protobuf:"varint,5,opt,name=one_user,json=oneUser,proto3" json:"one_user,omitempty"` // no isolation: serves only the user of its first job
 	Pieces        bool                   `protobuf:"varint,10,opt,name=pieces,proto3" json:"pieces,omitempty"`                 // it runs pieces of jobs
+	Version       string                 `protobuf:"bytes,11,opt,name=version,proto3" json:"version,omitempty"`                // the pilot's, as `tess version` prints it
+	Unisolated    bool                   `protobuf:"varint,12,opt,name=unisolated,proto3" json:"unisolated,omitempty"`         // its jobs share the pilot's view of the machine
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -281,6 +283,20 @@ func (x *Machine) GetOneUser() bool {
 func (x *Machine) GetPieces() bool {
 	if x != nil {
 		return x.Pieces
+	}
+	return false
+}
+
+func (x *Machine) GetVersion() string {
+	if x != nil {
+		return x.Version
+	}
+	return ""
+}
+
+func (x *Machine) GetUnisolated() bool {
+	if x != nil {
+		return x.Unisolated
 	}
 	return false
 }
@@ -1985,7 +2001,7 @@ var File_api_pilot_proto protoreflect.FileDescriptor
 
 const file_api_pilot_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/pilot.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0eapi/peek.proto\"\xb0\x01\n" +
+	"\x0fapi/pilot.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0eapi/peek.proto\"\xea\x01\n" +
 	"\aMachine\x12\x12\n" +
 	"\x04host\x18\x01 \x01(\tR\x04host\x12(\n" +
 	"\x05total\x18\x02 \x01(\v2\x12.tess.v1.ResourcesR\x05total\x12\x12\n" +
@@ -1993,7 +2009,11 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\vreclaimable\x18\x04 \x01(\bR\vreclaimable\x12\x19\n" +
 	"\bone_user\x18\x05 \x01(\bR\aoneUser\x12\x16\n" +
 	"\x06pieces\x18\n" +
-	" \x01(\bR\x06pieces\"\xac\x03\n" +
+	" \x01(\bR\x06pieces\x12\x18\n" +
+	"\aversion\x18\v \x01(\tR\aversion\x12\x1e\n" +
+	"\n" +
+	"unisolated\x18\f \x01(\bR\n" +
+	"unisolated\"\xac\x03\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12*\n" +

@@ -13,9 +13,6 @@ const MaxPieces = 256
 // how long they take, so the steps are fine, and it joins adjacent ones into one run of the program.
 const EntrySteps = 10_000
 
-// EntriesTag is on the machines whose pilots know Program.entries and Program.stay_up.
-const EntriesTag = "tess=entries"
-
 // CannotSave is in the warning that a task gets when a reclaim would cost its jobs their whole run.
 const CannotSave = "cannot save"
 

@@ -20,7 +20,7 @@ import (
 )
 
 // ArchTag starts the tag that names a machine's CPU architecture as Go does: "arch=amd64".
-const ArchTag = "arch="
+const ArchTag = api.ArchTag
 
 // AnyArch among a submission's tags lets its jobs run on every architecture, whatever it sends.
 const AnyArch = ArchTag + "any"

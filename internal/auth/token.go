@@ -139,6 +139,15 @@ func sign(key *key, claims *api.Claims) string {
 
 // Verify returns the claims of a good, unexpired token of the audience.
 func (k *Keyring) Verify(a Audience, token string) (*api.Claims, error) {
+	claims, err := k.Signed(a, token)
+	if claims.GetExpiresMs() != 0 && claims.GetExpiresMs() < time.Now().UnixMilli() {
+		return nil, ErrExpired
+	}
+	return claims, err
+}
+
+// Signed is Verify for a token that may have expired. Such a one permits nothing, and only shows who once had it.
+func (k *Keyring) Signed(a Audience, token string) (*api.Claims, error) {
 	signed, sum, claims, err := split(token)
 	if err != nil {
 		return nil, err
@@ -150,9 +159,6 @@ func (k *Keyring) Verify(a Audience, token string) (*api.Claims, error) {
 		}
 		newest = max(newest, key.Id)
 		if key.Id == id && hmac.Equal(sum, key.appendMAC(nil, signed)) {
-			if claims.ExpiresMs != 0 && claims.ExpiresMs < time.Now().UnixMilli() {
-				return nil, ErrExpired
-			}
 			return claims, nil
 		}
 	}

@@ -18,6 +18,7 @@ import (
 func newAdminCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "admin", Short: "Make a grid, and change its layout, servers and credentials"}
 	cmd.AddCommand(newInitCommand(), newApplyCommand(), newLayoutCommand(), newTokenCommand(), newConfigCommand(), newNodeCommand(), newKeyCommand())
+	cmd.AddCommand(newSiteCommand(), newLinkCommand())
 	cmd.AddCommand(newBanCommands()...)
 	cmd.AddCommand(newRecoveryCommands()...)
 	return cmd
@@ -121,6 +122,19 @@ func newNodeCommand() *cobra.Command {
 	add("drain NAME", "Give a server nothing new, and let others take over what it holds", api.SetNodeStateRequest_STATE_DRAINING)
 	add("resume NAME", "Undo a drain", api.SetNodeStateRequest_STATE_ACTIVE)
 	add("remove NAME", "Take a server out of the grid and revoke its token", api.SetNodeStateRequest_STATE_REMOVED)
+	return cmd
+}
+
+func newSiteCommand() *cobra.Command {
+	cmd := &cobra.Command{Use: "site", Short: "Drain or resume a site"}
+	add := func(use, short string, resume bool) {
+		cmd.AddCommand(adminCommand(use, short, 1, func(cmd *cobra.Command, c *client.Client, args []string) error {
+			_, err := c.Admin.DrainSite(cmd.Context(), &api.DrainSiteRequest{Name: args[0], Resume: resume})
+			return err
+		}))
+	}
+	add("drain NAME", "Let a site's jobs finish, give its pilots no new ones, and have its factories start no more", false)
+	add("resume NAME", "Undo a drain", true)
 	return cmd
 }
 

@@ -1,8 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/google/renameio/v2"
@@ -19,8 +21,8 @@ import (
 const personLife = 365 * units.Day
 
 func newTokenCommand() *cobra.Command {
-	cmd := &cobra.Command{Use: "token", Short: "Issue and revoke tokens"}
-	cmd.AddCommand(newIssueCommand(), adminCommand("revoke ID|TOKEN", "Refuse a token from now on, and the sessions made from it", 1,
+	cmd := &cobra.Command{Use: "token", Short: "Issue, list and revoke tokens"}
+	cmd.AddCommand(newIssueCommand(), newTokenListCommand(), adminCommand("revoke ID|TOKEN", "Refuse a token from now on, and the sessions made from it", 1,
 		func(cmd *cobra.Command, c *client.Client, args []string) error {
 			id := args[0]
 			if invitation, err := auth.ReadInvitation(id); err == nil {
@@ -33,6 +35,48 @@ func newTokenCommand() *cobra.Command {
 			return err
 		}))
 	return cmd
+}
+
+func newTokenListCommand() *cobra.Command {
+	var asJSON *bool
+	cmd := adminCommand("list", "List the tokens that admins have issued, and the accounts that have logged in", 0,
+		func(cmd *cobra.Command, c *client.Client, _ []string) error {
+			list, err := c.Admin.ListTokens(cmd.Context(), new(api.ListTokensRequest))
+			if err != nil {
+				return err
+			}
+			if *asJSON {
+				return printJSON(cmd.OutOrStdout(), list)
+			}
+			out := newTable(cmd.OutOrStdout())
+			out.row("ID", "ROLE", "NAME", "GROUPS", "ISSUED", "BY", "EXPIRES", "STATE")
+			for _, t := range list.GetTokens() {
+				claims, role := t.GetClaims(), t.GetClaims().GetRole().Word()
+				if claims.GetHolder() == api.Claims_HOLDER_ROBOT {
+					role = "robot"
+				}
+				out.row(claims.GetId(), role, claims.GetName(), strings.Join(claims.GetGroups(), " "),
+					humanTime(t.GetIssuedMs()), t.GetIssuedBy(), cmp.Or(humanTime(claims.GetExpiresMs()), "never"), t.GetState())
+			}
+			for i, p := range list.GetPeople() {
+				if i == 0 {
+					out.row()
+					out.row("LOGIN", "SUBJECT", "PROVIDER")
+				}
+				out.row(p.GetName(), p.GetSubject(), p.GetIssuer())
+			}
+			return out.flush()
+		})
+	asJSON = jsonFlag(cmd)
+	return cmd
+}
+
+func newLinkCommand() *cobra.Command {
+	return adminCommand("link USER SUBJECT", "Give a user's name, and all that it owns, to the login provider's account with that subject", 2,
+		func(cmd *cobra.Command, c *client.Client, args []string) error {
+			_, err := c.Admin.Link(cmd.Context(), &api.Person{Name: args[0], Subject: args[1]})
+			return err
+		})
 }
 
 func newIssueCommand() *cobra.Command {

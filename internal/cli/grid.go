@@ -3,6 +3,8 @@ package cli
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 	"strings"
 
 	"connectrpc.com/connect"
@@ -60,12 +62,17 @@ func printGrid(out *table, grid *api.GridState) error {
 			humanBytes(r.GetOriginBytes()), humanBytes(r.GetServedBytes()), hitRate(r.GetOriginBytes(), r.GetServedBytes()))
 	}
 	out.row()
-	out.row("SITE", "REGION", "PILOTS", "CORES", "BUSY", "PROBLEM")
+	out.row("SITE", "REGION", "PILOTS", "CORES", "BUSY", "UNISOLATED", "VERSIONS", "PROBLEM")
 	for _, s := range grid.GetSites() {
-		out.row(s.GetName(), s.GetRegion(), s.GetPilots(), s.GetCores(), s.GetCoresBusy(), s.GetProblem())
+		problem := s.GetProblem()
+		if s.GetDraining() {
+			problem = strings.TrimSuffix("draining; "+problem, "; ")
+		}
+		versions := strings.Join(slices.Sorted(maps.Keys(s.GetVersions())), ", ")
+		out.row(s.GetName(), s.GetRegion(), s.GetPilots(), s.GetCores(), s.GetCoresBusy(), s.GetUnisolated(), versions, problem)
 	}
 	out.row()
-	out.row("SERVER", "ROLE", "REGION", "ADDRESS", "STATE", "USED")
+	out.row("SERVER", "ROLE", "REGION", "ADDRESS", "STATE", "USED", "VERSION")
 	for _, n := range grid.GetNodes() {
 		node, state, used := n.GetNode(), "up", ""
 		switch {
@@ -79,7 +86,7 @@ func printGrid(out *table, grid *api.GridState) error {
 		if bytes := n.GetStatus().GetUsedBytes(); bytes > 0 {
 			used = humanBytes(bytes)
 		}
-		out.row(node.GetName(), node.GetRole().Word(), node.GetRegion(), node.GetAddress(), state, used)
+		out.row(node.GetName(), node.GetRole().Word(), node.GetRegion(), node.GetAddress(), state, used, n.GetStatus().GetVersion())
 	}
 	for i, problem := range grid.GetProblems() {
 		if i == 0 {

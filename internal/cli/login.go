@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/coreos/go-oidc/v3/oidc"
@@ -42,7 +43,7 @@ func newLoginCommand() *cobra.Command {
 		if err != nil {
 			return fmt.Errorf("log in at %s: %w", provider.Issuer, err)
 		}
-		issued, err := login.Exchange(ctx, &api.ExchangeRequest{IdToken: idToken})
+		issued, err := login.Exchange(ctx, &api.ExchangeRequest{IdToken: idToken, EarlierToken: cfg.Token})
 		if err != nil {
 			return err
 		}
@@ -66,6 +67,9 @@ func deviceFlow(ctx context.Context, p *api.Provider, prompt io.Writer) (string,
 		return "", err
 	}
 	config := oauth2.Config{ClientID: p.ClientId, Endpoint: provider.Endpoint(), Scopes: append([]string{oidc.ScopeOpenID}, p.Scopes...)}
+	if p.GroupsClaim == api.WLCGGroups && !slices.Contains(p.Scopes, api.WLCGGroups) {
+		config.Scopes = append(config.Scopes, api.WLCGGroups)
+	}
 	config.Endpoint.AuthStyle = oauth2.AuthStyleInParams // a public client has no secret
 	device, err := config.DeviceAuth(ctx)
 	if err != nil {

@@ -9,6 +9,8 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"example.org/tess/api"
 )
 
 // Groups of commands in the help.
@@ -25,6 +27,7 @@ func newRootCommand() *cobra.Command {
 		Long: `tess runs batch jobs on borrowed machines, next to their data.
 
 Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or unreachable for now.`,
+		Version:       api.Version(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -43,7 +46,7 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 	add(groupWork, newDatasetCommand(), newSubmitCommand(), newMergeCommand(), newStatusCommand(), newJobsCommand(), newWaitCommand(),
 		newGetCommand(), newShowCommand(), newLogsCommand(), newWhyCommand(), newGridCommand(), newCatCommand(), newLoginCommand(),
 		newRunLocalCommand(), newWebCommand(), newDemoCommand(), newDemoJobCommand())
-	add(groupOperate, newUpCommand(), newDownCommand(), newAdminCommand(), newUsageCommand())
+	add(groupOperate, newUpCommand(), newDownCommand(), newAdminCommand(), newUsageCommand(), newVersionCommand())
 	add(groupRoles, newMatchmakerCommand(), newRelayCommand(), newCacheCommand(), newOriginCommand(), newStoreCommand(),
 		newPilotCommand(), newFactoryCommand(), newGatewayCommand())
 	return root

@@ -13,7 +13,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/cmdline"
-	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/units"
 )
 
@@ -27,6 +26,7 @@ type needOptions struct {
 	Require  list           `yaml:"require"`
 	CVMFS    list           `yaml:"cvmfs"`
 	Arch     string         `yaml:"arch"`
+	Site     list           `yaml:"site"`
 }
 
 // taskOptions is a task as the user gives it, by flags or in a file.
@@ -88,6 +88,7 @@ func (o *needOptions) addFlags(f *pflag.FlagSet, defaults bool) {
 	f.Var(&o.Time, "time", say("the longest `TIME` that one job may run, such as 90m", "no limit"))
 	f.Var(&o.Estimate, "estimate", say("your guess of one job's run `TIME`; it helps long jobs start early, and is no limit", "learned"))
 	f.Var(&o.Require, "require", "run only on machines with this `TAG`; may repeat")
+	f.Var(&o.Site, "site", "run only on pilots that have the token of site `NAME`; may repeat, for any of several")
 	f.Var(&o.CVMFS, "cvmfs", "run only where /cvmfs/`REPO` is, and mount it; may repeat")
 	f.StringVar(&o.Arch, "arch", "", say("run only on this `CPU`: amd64, arm64, ppc64le, or any", "that of the binaries or image sent, else any"))
 }
@@ -133,15 +134,18 @@ func (o *needOptions) needs() (*api.Needs, error) {
 		}
 	}
 	tags := slices.Clone(o.Require)
+	if len(o.Site) > 0 {
+		tags = append(tags, api.SitesTag(strings.Split(strings.Join(o.Site, ","), ",")))
+	}
 	for _, repo := range o.CVMFS {
-		tags = append(tags, job.CVMFSTag+strings.Trim(strings.TrimPrefix(repo, "/cvmfs/"), "/"))
+		tags = append(tags, api.CVMFSTag+strings.Trim(strings.TrimPrefix(repo, "/cvmfs/"), "/"))
 	}
 	if o.Arch != "" {
 		arch := strings.NewReplacer("x86_64", "amd64", "aarch64", "arm64").Replace(strings.ToLower(o.Arch))
 		if !slices.Contains([]string{"amd64", "arm64", "ppc64le", "riscv64", "any"}, arch) {
 			return nil, fmt.Errorf("unknown architecture %q: it may be amd64, arm64, ppc64le, riscv64 or any", o.Arch)
 		}
-		tags = append(tags, client.ArchTag+arch)
+		tags = append(tags, api.ArchTag+arch)
 	}
 	slices.Sort(tags)
 	if tags = slices.Compact(tags); len(tags) == 0 && o.Cores == 0 && o.Memory == 0 && o.Disk == 0 && o.Time == 0 && o.Estimate == 0 {

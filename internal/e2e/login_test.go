@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
@@ -106,4 +107,51 @@ func TestLogin(t *testing.T) {
 	claims.Store(&map[string]any{"sub": "bob", "groups": member})
 	g.Run("login", "--config", "mine.yaml")
 	g.Run("cancel", "--config", "mine.yaml", task)
+}
+
+func TestANameBelongsToOneAccount(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	var claims atomic.Pointer[map[string]any]
+	plain, issuer := g.Run("admin", "layout"), startProvider(t, &claims)
+	configure := func(login string) {
+		g.Write(g.Work, "grid.yaml", fmt.Appendf(nil, "%s\nlogin: {issuer: %q, client_id: tess, %s}\n", plain, issuer, login))
+		g.Run("admin", "apply", "grid.yaml")
+	}
+	login := func(file string, c map[string]any) string {
+		if _, err := os.Stat(filepath.Join(g.Work, file)); err != nil {
+			g.Write(g.Work, file, []byte(g.Run("admin", "config")))
+		}
+		claims.Store(&c)
+		_, stderr, _ := g.Try("login", "--config", file)
+		return stderr
+	}
+	expect := func(said, want string) {
+		t.Helper()
+		if !strings.Contains(said, want) {
+			t.Errorf("want %q in %q", want, said)
+		}
+	}
+	account := func(subject, name string) map[string]any {
+		return map[string]any{"sub": subject, "preferred_username": name, "wlcg.groups": []string{"/cms"}}
+	}
+	configure("user_claim: preferred_username, allow_groups: [/cms]")
+	expect(login("alice.yaml", account("1", "alice")), "Logged in as alice")
+	expect(login("eve.yaml", account("2", "alice")), "the name alice is in use")
+	expect(login("laptop.yaml", account("1", "alice")), "Logged in as alice")
+
+	// A name that has only had issued tokens goes to whoever has one, or is linked by an admin.
+	g.Run("admin", "token", "issue", "user", "bob", "--save", "bob.yaml")
+	expect(login("eve.yaml", account("2", "bob")), "tess admin link bob")
+	expect(login("bob.yaml", account("3", "bob")), "Logged in as bob")
+	g.Run("admin", "link", "alice", "4")
+	expect(login("alice.yaml", account("1", "alice")), "the name alice is in use")
+	expect(login("new.yaml", account("4", "alice")), "Logged in as alice")
+
+	configure(`allow_groups: ["CO:COU:eic:members:active"]`)
+	cilogon := map[string]any{"sub": "http://cilogon.org/serverA/users/12", "isMemberOf": []string{"CO:COU:eic:members:active"}}
+	expect(login("ci.yaml", cilogon), "Logged in as cilogon.org.serverA.users.12")
+	cilogon["sub"] = "http://cilogon.org/serverA.users/12"
+	expect(login("eve.yaml", cilogon), "is in use")
+	expect(g.Run("admin", "token", "list"), "http://cilogon.org/serverA/users/12")
 }

@@ -13,28 +13,27 @@ import (
 	"syscall"
 	"testing"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
-// firstRelease is the commit whose stored state and running servers every later build must get along with.
-const firstRelease = "0fdb869"
+// lastRelease is the commit whose stored state and running servers every later build must get along with.
+const lastRelease = "5283ddd"
 
-// buildFirstRelease builds it from the repository's history, since a stored grid's certificates would expire.
-func buildFirstRelease(t *testing.T) string {
-	if err := exec.Command("git", "cat-file", "-e", firstRelease).Run(); err != nil {
-		t.Skipf("needs git, and a clone that goes back to %s", firstRelease)
+// buildLastRelease builds it from the repository's history, since a stored grid's certificates would expire.
+func buildLastRelease(t *testing.T) string {
+	if err := exec.Command("git", "cat-file", "-e", lastRelease).Run(); err != nil {
+		t.Skipf("needs git, and a clone that goes back to %s", lastRelease)
 	}
 	dir := t.TempDir()
-	build := exec.Command("sh", "-c", `git -C ../.. archive "$0" | tar -xC "$1" && go build -C "$1" -o tess ./cmd/tess`, firstRelease, dir)
+	build := exec.Command("sh", "-c", `git -C ../.. archive "$0" | tar -xC "$1" && go build -C "$1" -o tess ./cmd/tess`, lastRelease, dir)
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build the first release: %v\n%s", err, out)
+		t.Fatalf("build the last release: %v\n%s", err, out)
 	}
 	return filepath.Join(dir, "tess")
 }
 
-// A legacy is a running grid that the first release has founded and used.
+// A legacy is a running grid that the last release has founded and used.
 type legacy struct {
 	*gridtest.Grid
 	shape localgrid.Shape
@@ -89,9 +88,9 @@ func (g *legacy) checkRecords(t *testing.T, now *gridtest.Grid) {
 	now.Run("wait", g.failed)
 }
 
-func TestUpgradeFromTheFirstRelease(t *testing.T) {
+func TestUpgradeFromTheLastRelease(t *testing.T) {
 	t.Parallel()
-	old := buildFirstRelease(t)
+	old := buildLastRelease(t)
 
 	t.Run("after a crash of the whole grid", func(t *testing.T) {
 		t.Parallel()
@@ -126,7 +125,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 			t.Errorf("the job did not resume from its saved step: it printed %q", now.Run("logs", "--stdout", halfway+".0"))
 		}
 
-		// With the caches emptied, the origin proves a file against what the first release hashed.
+		// With the caches emptied, the origin proves a file against what the last release hashed.
 		wipe(t, now, named(now, "cache")...)
 		startNodes(t, now, named(now, "cache")...)
 		if got := now.Run("cat", "run", "run/f0001", "--region", "r0"); fmt.Sprintf("%x", sha256.Sum256([]byte(got))) != g.sums[1] {
@@ -134,16 +133,7 @@ func TestUpgradeFromTheFirstRelease(t *testing.T) {
 		}
 
 		now.Run("status", "--config", filepath.Join(g.Work, "robot.yaml"))
-		robots := func() []string {
-			return must(now.Admin.Admin.GetDirectory(t.Context(), &api.GetDirectoryRequest{})).GetRobots()
-		}
-		if !slices.Equal(robots(), []string{"nightly"}) {
-			t.Errorf("the robots are %v", robots())
-		}
-		now.Run("admin", "token", "issue", "user", "nightly")
-		if now.Run("status", "--config", filepath.Join(g.Work, "robot.yaml")); len(robots()) > 0 {
-			t.Error("an admin could not correct the guess")
-		}
+		refuses(t, now, "nightly is a robot", "admin", "token", "issue", "user", "nightly")
 	})
 
 	t.Run("a server at a time, under load, with old clients", func(t *testing.T) {

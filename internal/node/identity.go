@@ -237,6 +237,7 @@ func (n *Node) poll(ctx context.Context) error {
 		status = (*report)()
 	}
 	status.CertificateExpiresMs, status.KeyId = c.certificate.Leaf.NotAfter.UnixMilli(), c.identity.Grant.Keys[0].Id
+	status.Version = api.Version()
 	hold := StatusInterval(n.Directory())
 	ctx, cancel := context.WithTimeout(ctx, hold+callTimeout)
 	defer cancel()

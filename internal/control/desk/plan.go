@@ -31,7 +31,7 @@ type risk struct {
 }
 
 func (r *risk) add(plan *queue.Plan) {
-	steps := queue.Steps(r.spec.GetProgram(), plan.GetArgs(), len(plan.GetFiles()))
+	steps := api.StepsOf(r.spec.GetProgram(), plan.GetArgs(), plan.GetSizes()).Count()
 	r.jobs++
 	r.steps += uint64(steps)
 	if steps == 1 && r.spec.GetProgram().GetCheckpoint() == "" {

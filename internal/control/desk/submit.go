@@ -145,7 +145,7 @@ func (d *Desk) submit(ctx context.Context, key string, digest []byte, plan func(
 			return earlier, err
 		}
 		t.r = r
-		if err := plan(r, t); err != nil {
+		if err := cmp.Or(plan(r, t), d.checkSites(t.info.GetSpec().GetNeeds())); err != nil {
 			return earlier, err
 		}
 		if !d.Known(queue.Chains) {

@@ -50,8 +50,12 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		if req.GetTimeS() > 0 {
 			m.Deadline = r.now + req.GetTimeS()
 		}
+		m.Tags = at.vouch(m.Tags)
+		if at.draining {
+			req.Lendable = 0
+		}
 		r.sched.SetLoan(key, m, int(req.GetLendable()))
-		if !r.storesFull {
+		if !r.storesFull && !at.draining {
 			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown)))
 			r.repack(site.GetRegion())
 		}

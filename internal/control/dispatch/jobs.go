@@ -52,11 +52,13 @@ func (r *reign) follow(changes []queue.Change) {
 				r.lastProgress = r.now // nothing was due until now
 			}
 			r.tasks[id.Task] = c.Task
+			r.admitSites(c.Task)
 			r.sched.CloseTask(id.Task)
 			r.sched.OpenTask(r.taskSpec(c.Task))
 			r.recallRuns(id.Task)
 		case queue.TaskStopped, queue.TaskEnded:
 			delete(r.tasks, id.Task)
+			r.forgetSites(c.Task)
 			r.sched.CloseTask(id.Task)
 		case queue.JobWaiting:
 			r.offer(id, allSteps)

@@ -1,8 +1,10 @@
 package dispatch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"maps"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/units"
@@ -38,7 +40,9 @@ func (r *reign) live() *api.GridState {
 		}
 	}
 	for _, site := range state.Sites {
-		t := r.site(site.GetName()).tally
+		at := r.site(site.GetName())
+		t := at.tally
+		site.Draining, site.Unisolated, site.Versions = at.draining, t.unisolated, maps.Clone(at.versions)
 		site.Pilots, site.Cores, site.CoresBusy = t.pilots, t.cores, t.computing+t.stalled
 		if region := regions[site.GetRegion()]; region != nil {
 			region.Pilots, region.Cores = region.Pilots+t.pilots, region.Cores+t.cores
@@ -54,13 +58,16 @@ func (r *reign) live() *api.GridState {
 }
 
 // A tally counts pilots and their cores. Sites keep a running one, so that a look at the grid scans nothing.
-type tally struct{ pilots, cores, computing, stalled uint32 }
+type tally struct{ pilots, unisolated, cores, computing, stalled uint32 }
 
 // recount brings p's part of its site's tally up to date.
 func (r *reign) recount(p *pilot) {
 	var now tally
-	if !p.expired && p.request != nil && (p.enrolled || len(p.attempts) > 0 || r.now < p.restUntil) {
+	if !p.expired && p.request != nil && (p.enrolled || len(p.attempts) > 0 || r.now < p.restUntil || p.site.draining && !p.request.GetLeaving() && p.hungUp == 0) {
 		now.pilots, now.cores = 1, p.request.GetMachine().GetTotal().GetCores()
+		if m := p.request.GetMachine(); m.GetUnisolated() || m.GetOneUser() {
+			now.unisolated = 1
+		}
 		for _, a := range p.attempts {
 			switch {
 			case a.ending || a.phase == api.Held_PHASE_UPLOADING:
@@ -74,7 +81,16 @@ func (r *reign) recount(p *pilot) {
 	sum, was := &p.site.tally, p.tally
 	sum.pilots, sum.cores = sum.pilots+now.pilots-was.pilots, sum.cores+now.cores-was.cores
 	sum.computing, sum.stalled = sum.computing+now.computing-was.computing, sum.stalled+now.stalled-was.stalled
-	p.tally = now
+	sum.unisolated, p.tally = sum.unisolated+now.unisolated-was.unisolated, now
+	if now.pilots != was.pilots {
+		if was.pilots == 0 {
+			p.version = fmt.Sprintf("%.40s", cmp.Or(p.request.GetMachine().GetVersion(), "unknown"))
+		}
+		p.site.versions[p.version] += now.pilots - was.pilots
+		if p.site.versions[p.version] == 0 {
+			delete(p.site.versions, p.version)
+		}
+	}
 }
 
 // stuck says what holds up the jobs that are due, or nothing if none is.

@@ -20,6 +20,7 @@ type pilot struct {
 	due          urgency          // how soon it is to be reconciled
 	checked      float64          // when its lease was last looked at
 	tally        tally            // what it adds to its site's
+	version      string           // as which it is in that
 	heard        float64
 	hungUp       float64 // when its connection broke; 0 if it has not
 	expired      bool
@@ -252,7 +253,7 @@ func (r *reign) takeRequest(p *pilot) {
 // enrol tells the scheduler whether p takes work, and of any attempts on it that the scheduler does not know.
 func (r *reign) enrol(p *pilot) {
 	req := p.request
-	takesWork := !req.GetLeaving() && !p.dismissed && p.hungUp == 0 && r.now >= p.restUntil
+	takesWork := !req.GetLeaving() && !p.dismissed && !p.site.draining && p.hungUp == 0 && r.now >= p.restUntil
 	// While a pilot stays enrolled, the scheduler itself has made every attempt that is new on it.
 	known := takesWork && p.enrolled
 	if known && req.TimeLeftS == nil && !req.GetMachine().GetOneUser() {
@@ -260,7 +261,7 @@ func (r *reign) enrol(p *pilot) {
 	}
 	if takesWork {
 		m := machine(req.GetMachine(), p.region)
-		m.Site = p.site.name
+		m.Site, m.Tags = p.site.name, p.site.vouch(m.Tags)
 		m.Place, m.User = place(p.site.name, req.GetMachine().GetHost(), p.name), req.GetUser()
 		if req.TimeLeftS != nil {
 			m.Deadline = p.heard + req.GetTimeLeftS()

@@ -228,11 +228,13 @@ func (r *reign) deliver() {
 
 func (r *reign) redirect(dir *api.Directory) {
 	r.dir, r.settings = dir, dir.GetLayout().GetSettings()
+	r.drainSites()
 	r.check(r.sched.Configure(r.scheduleConfig()))
 }
 
 func (r *reign) sweep() {
 	r.sweepLeases()
+	r.drainSites()
 	r.sweepSites()
 	r.sweepRelays()
 	r.sweepCaches()

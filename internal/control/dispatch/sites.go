@@ -17,11 +17,17 @@ type site struct {
 	tally      tally
 	factories  map[string]*factory
 	pilots     map[string]*pilot // the newest incarnation of each name
+	versions   map[string]uint32 // of the pilots in its tally
+	draining   bool
+	tags       map[string]map[uint64]bool // that it has for the tasks that are limited to it
 }
 
 func (r *reign) site(name string) *site {
 	if r.sites[name] == nil {
-		r.sites[name] = &site{name: name, factories: map[string]*factory{}, pilots: map[string]*pilot{}}
+		r.sites[name] = &site{
+			name: name, factories: map[string]*factory{}, pilots: map[string]*pilot{},
+			versions: map[string]uint32{}, tags: map[string]map[uint64]bool{},
+		}
 	}
 	return r.sites[name]
 }

@@ -79,7 +79,7 @@ func (r *reign) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		pilots     int
 		what, help string
 	}{
-		{w.LackTags, "lack a tag (it requires " + strings.Join(n.Tags, ", ") + ")", "check --require"},
+		{w.LackTags, "lack a tag (it requires " + strings.Join(n.Tags, ", ") + ")", "check --require and --site"},
 		{w.LackCores, fmt.Sprintf("have too few cores (it needs %d)", n.Cores), "ask for fewer --cores"},
 		{w.LackMemory, "lack memory (it needs " + units.Size(n.Memory).Human() + ")", "ask for less --memory"},
 		{w.LackDisk, "lack disk (it needs " + units.Size(n.Disk).Human() + " with its inputs)", "use less --disk, fewer files per job, or --stream"},

@@ -35,7 +35,9 @@ func newMachines() machines {
 func (m machines) config(dir, name, address string) replica.Config {
 	return replica.Config{
 		Dir: filepath.Join(dir, "replica"), Name: name, Address: address,
-		Machines: map[byte]replica.Machine{registry.Tag: m.registry, catalog.Tag: catalog.New(), queue.Tag: m.queue},
+		Machines: map[byte]replica.Machine{
+			registry.Tag: m.registry, registry.CredentialsTag: registry.Credentials{}, catalog.Tag: catalog.New(), queue.Tag: m.queue,
+		},
 	}
 }
 
@@ -69,7 +71,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer front.transport.CloseIdleConnections()
 	members := registry.NewService(m.registry, log)
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {
-		n.Mux.Handle(pattern, front.leaderOnly(n.Guard(members.ListRobots(h), auth.Control, roles...)))
+		n.Mux.Handle(pattern, front.leaderOnly(n.Guard(h, auth.Control, roles...)))
 	}
 	members.Mount(handle)
 	quorum{n, log, m.registry}.mount(front, members)

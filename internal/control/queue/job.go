@@ -161,26 +161,6 @@ func NewJob(info *Info, plan *Plan, h *History) *Job {
 	return j
 }
 
-// Steps is how many times a job runs the program.
-func Steps(program *api.Program, args []string, inputs int) int {
-	steps := int(max(program.GetSlices(), 1))
-	perInput := func(word string) bool { return strings.Contains(word, "{input}") }
-	if inputs > 1 && (slices.ContainsFunc(program.GetCommand(), perInput) || slices.ContainsFunc(args, perInput)) {
-		steps *= inputs
-	}
-	return steps
-}
-
-// ImageTag is on the machines that can run a job in an image.
-const ImageTag = "apptainer"
-
-// outlasts reports whether a tag stays when others replace it, as those do without which the task's software cannot run.
-func outlasts(tag string, others []string) bool {
-	isArch := func(tag string) bool { return strings.HasPrefix(tag, "arch=") }
-	return !slices.Contains(others, tag) &&
-		(tag == ImageTag || strings.HasPrefix(tag, "cvmfs=") || isArch(tag) && !slices.ContainsFunc(others, isArch))
-}
-
 // Override returns base with the non-zero fields of own, or base itself if own is nil.
 func Override(base, own *api.Needs) *api.Needs {
 	if own == nil {
@@ -189,7 +169,7 @@ func Override(base, own *api.Needs) *api.Needs {
 	needs := &api.Needs{}
 	proto.Merge(needs, base)
 	if len(own.GetTags()) > 0 {
-		needs.Tags = slices.DeleteFunc(needs.Tags, func(tag string) bool { return !outlasts(tag, own.GetTags()) })
+		needs.Tags = slices.DeleteFunc(needs.Tags, func(tag string) bool { return !api.TagOutlasts(tag, own.GetTags()) })
 	}
 	proto.Merge(needs, own)
 	return needs

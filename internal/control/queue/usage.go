@@ -136,3 +136,15 @@ func Usage(r pebble.Reader, by By, fromMs, toMs int64) ([]*api.UsageRow, error) 
 	}
 	return rows, err
 }
+
+// HasUser reports whether anything has been submitted or stored under a name.
+func HasUser(r pebble.Reader, name string) (found bool, err error) {
+	if found, err = record.Get(r, accountKeys(ByUser).Text(name), &Account{}); found || err != nil {
+		return found, err
+	}
+	err = List(r, name, 0, func(uint64, *Progress) (bool, error) {
+		found = true
+		return false, nil
+	})
+	return found, err
+}

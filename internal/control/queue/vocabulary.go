@@ -11,7 +11,7 @@ import (
 const (
 	Abandoning = 1 + iota // Command.abandon, and the catalogue's commands of that release
 	KeepUntold            // Batch.keep_untold
-	Pieces                // Command.piece_batch and archive_visits
+	Pieces                // Command.piece_batch and archive_visits, and the registry's Credentials
 	Chains                // Command.start and register, the other fields numbered from 40, and the catalogue's Seal.version_floor
 
 	// Vocabulary is this build's.

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/replica"
 )
 
@@ -49,7 +50,29 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 			return nil, err
 		}
 	}
-	return resp, nil
+	claims, err := auth.Peek(resp.Token)
+	if err == nil && s.keepsCredentials() {
+		issued := &api.IssuedToken{Claims: claims, IssuedBy: auth.Caller(ctx).GetName(), KeyId: auth.KeyID(resp.Token)}
+		err = s.logCredential(ctx, &Credential{Token: issued})
+	}
+	return resp, err
+}
+
+// DrainSite implements api.AdminHandler.
+func (s *Service) DrainSite(ctx context.Context, req *api.DrainSiteRequest) (*api.DrainSiteResponse, error) {
+	_, err := s.change(ctx, func(s *State) error {
+		d := s.Directory
+		switch {
+		case req.Resume && slices.Contains(d.DrainingSites, req.Name):
+			d.DrainingSites = slices.DeleteFunc(d.DrainingSites, func(name string) bool { return name == req.Name })
+		case d.Site(req.Name) == nil:
+			return fmt.Errorf("there is no site %q: see `tess grid`", req.Name)
+		case !req.Resume:
+			d.DrainingSites = with(d.DrainingSites, req.Name)
+		}
+		return nil
+	})
+	return new(api.DrainSiteResponse), err
 }
 
 // Revoke implements api.AdminHandler.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"time"
 	"unicode"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/reflect/protoreflect"
@@ -44,14 +45,23 @@ func checkName(name string) error {
 	return nil
 }
 
+// checkGroup allows more than checkName, since login providers name groups as in CO:COU:eic:members:active, or with URNs.
+func checkGroup(name string) error {
+	const longest = 256
+	if name == "" || len(name) > longest || !utf8.ValidString(name) || strings.ContainsFunc(name, func(r rune) bool { return !unicode.IsPrint(r) }) {
+		return fmt.Errorf("%q is not a group's name: use up to %d bytes of printable text", name, longest)
+	}
+	return nil
+}
+
 // setLayout checks a layout against itself and the servers, and fills in its defaults.
 func (s *State) setLayout(given *api.Layout) error {
 	layout := &api.Layout{Settings: DefaultSettings()}
 	proto.Merge(layout, given)
 	d := s.Directory
 	d.Layout = layout
-	if err := errors.Join(checkNames("region", layout.Regions), checkNames("site", layout.Sites),
-		checkNames("origin", layout.Origins), checkNames("group", layout.Groups)); err != nil {
+	if err := errors.Join(checkNames("region", layout.Regions, checkName), checkNames("site", layout.Sites, checkName),
+		checkNames("origin", layout.Origins, checkName), checkNames("group", layout.Groups, checkGroup)); err != nil {
 		return err
 	}
 	if len(layout.Regions) > MaxRegions {
@@ -86,10 +96,10 @@ type named interface {
 	GetName() string
 }
 
-func checkNames[T named](kind string, items []T) error {
+func checkNames[T named](kind string, items []T, check func(string) error) error {
 	seen := map[string]bool{}
 	for _, item := range items {
-		if err := checkName(item.GetName()); err != nil {
+		if err := check(item.GetName()); err != nil {
 			return fmt.Errorf("%s: %w", kind, err)
 		}
 		if seen[item.GetName()] {

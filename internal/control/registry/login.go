@@ -17,6 +17,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/auth"
 )
 
 const (
@@ -49,7 +50,7 @@ func checkProvider(p *api.Provider) error {
 
 // login answers the Login service.
 type login struct {
-	machine *Machine
+	*Service
 
 	mu       sync.Mutex
 	issuer   string
@@ -58,7 +59,7 @@ type login struct {
 
 // Login returns the handler of the Login service, which needs no guard.
 func (s *Service) Login() (string, http.Handler) {
-	return api.NewLoginHandler(&login{machine: s.machine}, connect.WithReadMaxBytes(maxLoginRequest))
+	return api.NewLoginHandler(&login{Service: s}, connect.WithReadMaxBytes(maxLoginRequest))
 }
 
 // GetProvider implements api.LoginHandler.
@@ -87,8 +88,8 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
-	name, _ := claims[config.UserClaim].(string)
-	groups := groupNames(claims[config.GroupsClaim])
+	given, _ := claims[config.UserClaim].(string)
+	name, groups := userName(given), groupNames(claims, config.GroupsClaim)
 	allowed := func(group string) bool { return group == "*" || slices.Contains(groups, groupName(group)) }
 	state := l.machine.State()
 	switch {
@@ -96,6 +97,8 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 		err = fmt.Errorf("only members of %s may use this grid", strings.Join(config.AllowGroups, " or "))
 	case config.UserClaim == "email" && claims["email_verified"] != true:
 		err = errors.New("the provider has not verified your email address")
+	case token.Subject == "":
+		err = errors.New("the provider's token names no subject")
 	case slices.Contains(state.Directory.Banned, name):
 		err = fmt.Errorf("an admin has banned %s", name)
 	case name == FirstAdmin || state.isRobot(name):
@@ -107,6 +110,18 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 	issued, err := state.issue(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: name, Groups: groups, LifetimeS: LoginLife.Seconds()}, api.Claims_HOLDER_LOGIN)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the provider's claim %q: %w", config.UserClaim, err))
+	}
+	// Nobody chooses their own subject, or an address that they cannot read.
+	shown := name == given && (config.UserClaim == "sub" || config.UserClaim == "email")
+	if earlier, _ := state.Keyring().Signed(auth.Control, req.EarlierToken); earlier.GetRole() == api.Role_ROLE_USER && earlier.GetName() == name {
+		shown = shown || !state.Directory.Refuses(earlier)
+	}
+	err = l.claimName(ctx, &api.Person{Name: name, Issuer: config.Issuer, Subject: token.Subject}, shown)
+	if errors.Is(err, errNameTaken) {
+		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the name %s is in use on this grid, and not by your account %q; "+
+			"if it is yours, an admin can say so with `tess admin link %[1]s SUBJECT`, where SUBJECT is that account", name, token.Subject))
+	} else if err != nil {
+		return nil, err
 	}
 	return issued, nil
 }
@@ -127,11 +142,32 @@ func (l *login) discover(ctx context.Context, issuer string) (*oidc.Provider, er
 // groupName turns a provider's path, such as /cms/higgs, into the name cms.higgs.
 func groupName(path string) string { return strings.ReplaceAll(strings.Trim(path, "/"), "/", ".") }
 
-// groupNames reads a claim's list of groups, leaving out any that cannot be a name here.
-func groupNames(claim any) (names []string) {
-	list, _ := claim.([]any)
+// userName makes a name of a claim that cannot be one as it is: http://cilogon.org/serverA/users/12 becomes cilogon.org.serverA.users.12.
+// Should two claims give one name, the second to log in is refused.
+func userName(claim string) string {
+	if checkName(claim) == nil {
+		return claim
+	}
+	if _, rest, ok := strings.Cut(claim, "://"); ok {
+		claim = rest
+	}
+	return strings.Join(strings.FieldsFunc(claim, func(r rune) bool { return checkName("a"+string(r)) != nil }), ".")
+}
+
+// groupNames reads the groups in a claim, leaving out any that cannot be a name here. The default claim stands for WLCG's and CILogon's too.
+func groupNames(claims map[string]any, claim string) (names []string) {
+	value := claims[claim]
+	for _, other := range []string{api.WLCGGroups, "isMemberOf"} {
+		if value == nil && claim == "groups" {
+			value = claims[other]
+		}
+	}
+	list, ok := value.([]any)
+	if !ok {
+		list = []any{value}
+	}
 	for _, item := range list {
-		if path, _ := item.(string); checkName(groupName(path)) == nil {
+		if path, _ := item.(string); checkGroup(groupName(path)) == nil {
 			names = append(names, groupName(path))
 		}
 	}

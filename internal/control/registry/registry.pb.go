@@ -33,7 +33,6 @@ type State struct {
 	CaKey         []byte                 `protobuf:"bytes,4,opt,name=ca_key,json=caKey,proto3" json:"ca_key,omitempty"`
 	Masters       map[uint32][]byte      `protobuf:"bytes,5,rep,name=masters,proto3" json:"masters,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // by key id
 	NodeTokens    map[string]string      `protobuf:"bytes,6,rep,name=node_tokens,json=nodeTokens,proto3" json:"node_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the id of the token with which each server last joined
-	Guesses       map[string]bool        `protobuf:"bytes,7,rep,name=guesses,proto3" json:"guesses,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`                        // names once taken for robots' by their tokens: true until an admin says either way
 	Removed       []string               `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`                                                                                                   // names of servers that have ever been removed, sorted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -111,16 +110,70 @@ func (x *State) GetNodeTokens() map[string]string {
 	return nil
 }
 
-func (x *State) GetGuesses() map[string]bool {
+func (x *State) GetRemoved() []string {
 	if x != nil {
-		return x.Guesses
+		return x.Removed
 	}
 	return nil
 }
 
-func (x *State) GetRemoved() []string {
+// Credential is a command of the Credentials machine. It has one field.
+type Credential struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Token         *api.IssuedToken       `protobuf:"bytes,1,opt,name=token,proto3" json:"token,omitempty"`
+	Claim         *api.Person            `protobuf:"bytes,2,opt,name=claim,proto3" json:"claim,omitempty"` // takes a name unless somebody else has it
+	Link          *api.Person            `protobuf:"bytes,3,opt,name=link,proto3" json:"link,omitempty"`   // takes it in any case
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Credential) Reset() {
+	*x = Credential{}
+	mi := &file_internal_control_registry_registry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Credential) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Credential) ProtoMessage() {}
+
+func (x *Credential) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_registry_registry_proto_msgTypes[1]
 	if x != nil {
-		return x.Removed
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Credential.ProtoReflect.Descriptor instead.
+func (*Credential) Descriptor() ([]byte, []int) {
+	return file_internal_control_registry_registry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Credential) GetToken() *api.IssuedToken {
+	if x != nil {
+		return x.Token
+	}
+	return nil
+}
+
+func (x *Credential) GetClaim() *api.Person {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
+}
+
+func (x *Credential) GetLink() *api.Person {
+	if x != nil {
+		return x.Link
 	}
 	return nil
 }
@@ -129,7 +182,7 @@ var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\xac\x04\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\xb6\x03\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -137,18 +190,19 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\x06ca_key\x18\x04 \x01(\fR\x05caKey\x12>\n" +
 	"\amasters\x18\x05 \x03(\v2$.tess.registry.v1.State.MastersEntryR\amasters\x12H\n" +
 	"\vnode_tokens\x18\x06 \x03(\v2'.tess.registry.v1.State.NodeTokensEntryR\n" +
-	"nodeTokens\x12>\n" +
-	"\aguesses\x18\a \x03(\v2$.tess.registry.v1.State.GuessesEntryR\aguesses\x12\x18\n" +
+	"nodeTokens\x12\x18\n" +
 	"\aremoved\x18\b \x03(\tR\aremoved\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a=\n" +
 	"\x0fNodeTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a:\n" +
-	"\fGuessesEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\bR\x05value:\x028\x01B,Z*example.org/tess/internal/control/registryb\x06proto3"
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\b\"\x84\x01\n" +
+	"\n" +
+	"Credential\x12*\n" +
+	"\x05token\x18\x01 \x01(\v2\x14.tess.v1.IssuedTokenR\x05token\x12%\n" +
+	"\x05claim\x18\x02 \x01(\v2\x0f.tess.v1.PersonR\x05claim\x12#\n" +
+	"\x04link\x18\x03 \x01(\v2\x0f.tess.v1.PersonR\x04linkB,Z*example.org/tess/internal/control/registryb\x06proto3"
 
 var (
 	file_internal_control_registry_registry_proto_rawDescOnce sync.Once
@@ -164,22 +218,26 @@ func file_internal_control_registry_registry_proto_rawDescGZIP() []byte {
 
 var file_internal_control_registry_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_control_registry_registry_proto_goTypes = []any{
-	(*State)(nil),         // 0: tess.registry.v1.State
-	nil,                   // 1: tess.registry.v1.State.MastersEntry
-	nil,                   // 2: tess.registry.v1.State.NodeTokensEntry
-	nil,                   // 3: tess.registry.v1.State.GuessesEntry
-	(*api.Directory)(nil), // 4: tess.v1.Directory
+	(*State)(nil),           // 0: tess.registry.v1.State
+	(*Credential)(nil),      // 1: tess.registry.v1.Credential
+	nil,                     // 2: tess.registry.v1.State.MastersEntry
+	nil,                     // 3: tess.registry.v1.State.NodeTokensEntry
+	(*api.Directory)(nil),   // 4: tess.v1.Directory
+	(*api.IssuedToken)(nil), // 5: tess.v1.IssuedToken
+	(*api.Person)(nil),      // 6: tess.v1.Person
 }
 var file_internal_control_registry_registry_proto_depIdxs = []int32{
 	4, // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
-	1, // 1: tess.registry.v1.State.masters:type_name -> tess.registry.v1.State.MastersEntry
-	2, // 2: tess.registry.v1.State.node_tokens:type_name -> tess.registry.v1.State.NodeTokensEntry
-	3, // 3: tess.registry.v1.State.guesses:type_name -> tess.registry.v1.State.GuessesEntry
-	4, // [4:4] is the sub-list for method output_type
-	4, // [4:4] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	2, // 1: tess.registry.v1.State.masters:type_name -> tess.registry.v1.State.MastersEntry
+	3, // 2: tess.registry.v1.State.node_tokens:type_name -> tess.registry.v1.State.NodeTokensEntry
+	5, // 3: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
+	6, // 4: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
+	6, // 5: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
+	6, // [6:6] is the sub-list for method output_type
+	6, // [6:6] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_registry_registry_proto_init() }

@@ -86,8 +86,11 @@ func (s *State) issue(req *api.IssueTokenRequest, holder api.Claims_Holder) (*ap
 }
 
 func (s *State) checkClaims(c *api.Claims) error {
-	for _, name := range append([]string{c.Name}, c.Groups...) {
-		if err := checkName(name); err != nil {
+	if err := checkName(c.Name); err != nil {
+		return err
+	}
+	for _, name := range c.Groups {
+		if err := checkGroup(name); err != nil {
 			return err
 		}
 	}

@@ -63,8 +63,8 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 	}
 	err := cmp.Or(checkSource(spec), checkProgram(spec.GetProgram()), checkEntries(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec))
 	frozen.Needs = withDefaults(frozen.GetNeeds())
-	if (spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "") && !slices.Contains(frozen.GetNeeds().GetTags(), queue.ImageTag) {
-		frozen.Needs.Tags = append(frozen.Needs.Tags, queue.ImageTag)
+	if (spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "") && !slices.Contains(frozen.GetNeeds().GetTags(), api.ApptainerTag) {
+		frozen.Needs.Tags = append(frozen.Needs.Tags, api.ApptainerTag)
 	}
 	if p := spec.GetProgram(); (p.GetEntries() != "" || p.GetStayUp()) && !slices.Contains(frozen.GetNeeds().GetTags(), api.EntriesTag) {
 		frozen.Needs.Tags = append(frozen.Needs.Tags, api.EntriesTag)
@@ -256,7 +256,7 @@ func checkJob(p *api.Program, args []string, inputs int) error {
 	case p.GetSlices() == 0 && has("{slice}"):
 		return invalid("the command has {slice}, and the task has no --slices")
 	}
-	if steps := queue.Steps(p, args, inputs); steps > 1 && len(p.GetOutputs()) > 0 && len(p.GetMerge()) == 0 && !p.GetKeepSteps() {
+	if steps := api.StepsOf(p, args, make([]int64, inputs)).Count(); steps > 1 && len(p.GetOutputs()) > 0 && len(p.GetMerge()) == 0 && !p.GetKeepSteps() {
 		return invalid("a job runs the command %d times, and each run writes its outputs: add --merge CMD to combine them, or --keep-steps", steps)
 	}
 	return nil

@@ -176,7 +176,7 @@ func (l *loader) pilot() {
 	if p.Program != "" {
 		return // it may be another version, or for other processors
 	}
-	l.tags = append(l.tags, "arch="+runtime.GOARCH)
+	l.tags = append(l.tags, api.ArchTag+runtime.GOARCH)
 	var err error
 	p.Program, err = os.Executable()
 	l.need(err == nil, "pilot.program", "is needed: %v", err)

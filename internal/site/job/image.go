@@ -11,14 +11,12 @@ import (
 	"slices"
 	"strings"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/site/sandbox"
 )
 
 // Tags by which a machine offers software and a job asks for it.
-const (
-	CVMFSTag     = "cvmfs=" // followed by a repository's name
-	ApptainerTag = "apptainer"
-)
+const ()
 
 // CVMFSRoot is where jobs find repositories.
 const CVMFSRoot = "/cvmfs/"
@@ -35,7 +33,7 @@ func CheckRepository(dir string) error {
 func (a *Attempt) tenant() (sandbox.Tenant, error) {
 	t := sandbox.Tenant{User: a.b.GetUser(), Mounts: map[string]string{}}
 	for _, tag := range a.b.GetNeeds().GetTags() {
-		repo, wanted := strings.CutPrefix(tag, CVMFSTag)
+		repo, wanted := strings.CutPrefix(tag, api.CVMFSTag)
 		if !wanted {
 			continue
 		}

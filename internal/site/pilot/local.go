@@ -39,7 +39,7 @@ func RunLocal(ctx context.Context, r Rehearsal) (*api.Report, error) {
 	cfg := Config{Dir: scratch, Name: "local", Mounts: r.Mounts, AnyUser: true}
 	for _, tag := range r.Job.GetBinding().GetNeeds().GetTags() {
 		// The job's author names the repository, never a folder of this machine.
-		if repo, ok := strings.CutPrefix(tag, job.CVMFSTag); ok && !strings.Contains(repo, "=") {
+		if repo, ok := strings.CutPrefix(tag, api.CVMFSTag); ok && !strings.Contains(repo, "=") {
 			cfg.CVMFS = append(cfg.CVMFS, repo)
 		}
 	}

@@ -37,12 +37,12 @@ func (p *Pilot) inspect() error {
 	// The rest is for the system and the pilot.
 	total.MemoryBytes = cmp.Or(cfg.Lend.GetMemoryBytes(), memoryAllowed()/20*19)
 
-	tags := append(slices.Clone(cfg.Tags), "arch="+runtime.GOARCH, api.EntriesTag)
+	tags := append(slices.Clone(cfg.Tags), api.ArchTag+runtime.GOARCH, api.EntriesTag)
 	if p.cvmfs, err = findRepositories(cfg.CVMFS, p.cells.Isolation() == nil); err != nil {
 		return err
 	}
 	for repo := range p.cvmfs {
-		tags = append(tags, job.CVMFSTag+repo)
+		tags = append(tags, api.CVMFSTag+repo)
 	}
 	if cfg.Apptainer, err = findApptainer(cfg.Apptainer, cfg.Mounts); err != nil {
 		return err
@@ -51,16 +51,16 @@ func (p *Pilot) inspect() error {
 		cfg.Apptainer = "" // it needs user namespaces too
 	}
 	if cfg.Apptainer != "" {
-		tags = append(tags, job.ApptainerTag)
+		tags = append(tags, api.ApptainerTag)
 	}
 	slices.Sort(tags)
 	host, err := os.Hostname()
 	if err != nil {
 		return err
 	}
-	p.machine = &api.Machine{Host: host, Total: total, Tags: slices.Compact(tags), Reclaimable: cfg.Reclaimable, Pieces: true}
+	p.machine = &api.Machine{Host: host, Total: total, Tags: slices.Compact(tags), Reclaimable: cfg.Reclaimable, Pieces: true, Version: api.Version()}
 	if why := p.cells.Isolation(); why != nil {
-		p.machine.OneUser = !cfg.AnyUser
+		p.machine.Unisolated, p.machine.OneUser = true, !cfg.AnyUser
 		p.log.Warn("jobs are not isolated on this machine", "why", why, "one_user", p.machine.OneUser)
 	}
 	return nil

@@ -1,0 +1,42 @@
+package api
+
+import (
+	"slices"
+	"strings"
+)
+
+// A job runs only on a machine that has all its tags. Sites may make up their own; these mean something to tess.
+const (
+	ArchTag      = "arch="     // followed by a CPU architecture as Go names it
+	CVMFSTag     = "cvmfs="    // followed by the name of a repository that the machine has
+	ApptainerTag = "apptainer" // it can run a job in an image
+	// EntriesTag is on the machines whose pilots know Program.entries and Program.stay_up.
+	EntriesTag = ownTag + "entries"
+
+	ownTag = "tess="
+	// The matchmaker gives a sitesTag to the pilots that have one of its sites' tokens, and takes no pilot's word for it.
+	sitesTag = ownTag + "site:"
+)
+
+// SitesTag limits a task to any of the named sites.
+func SitesTag(sites []string) string {
+	return sitesTag + strings.Join(slices.Compact(slices.Sorted(slices.Values(sites))), ",")
+}
+
+// TagSites undoes SitesTag. It returns nil for any other tag.
+func TagSites(tag string) []string {
+	if list, ok := strings.CutPrefix(tag, sitesTag); ok {
+		return strings.Split(list, ",")
+	}
+	return nil
+}
+
+// TagOutlasts reports whether a task's tag stays when others replace its tags, as do those that its software or its sites need.
+func TagOutlasts(tag string, others []string) bool {
+	for _, oneOf := range []string{ArchTag, sitesTag} {
+		if strings.HasPrefix(tag, oneOf) {
+			return !slices.ContainsFunc(others, func(other string) bool { return strings.HasPrefix(other, oneOf) })
+		}
+	}
+	return !slices.Contains(others, tag) && (tag == ApptainerTag || tag == EntriesTag || strings.HasPrefix(tag, CVMFSTag))
+}

@@ -1,0 +1,26 @@
+package api
+
+import (
+	"runtime/debug"
+	"slices"
+)
+
+// Release is the number of the release that this build is, or leads up to.
+const Release = "0.5.0"
+
+// Version is the release and, if the build recorded it, the commit.
+func Version() string {
+	info, _ := debug.ReadBuildInfo()
+	if info == nil {
+		return Release
+	}
+	i := slices.IndexFunc(info.Settings, func(s debug.BuildSetting) bool { return s.Key == "vcs.revision" })
+	if i < 0 {
+		return Release
+	}
+	commit := info.Settings[i].Value[:min(len(info.Settings[i].Value), 7)]
+	if slices.Contains(info.Settings, debug.BuildSetting{Key: "vcs.modified", Value: "true"}) {
+		commit += ", modified"
+	}
+	return Release + " (" + commit + ")"
+}

@@ -1,0 +1,73 @@
+package dispatch
+
+import (
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+)
+
+// A task that is limited to some sites needs a tag that names them. A pilot has that tag if its token is one of those sites'.
+
+// admitSites gives a runnable task's tag to its sites.
+func (r *reign) admitSites(t *queue.Task) {
+	for _, tag := range t.Needs.GetTags() {
+		for _, name := range api.TagSites(tag) {
+			s := r.site(name)
+			if s.tags[tag] == nil {
+				s.tags[tag] = map[uint64]bool{}
+				r.reenrol(s)
+			}
+			s.tags[tag][t.ID] = true
+		}
+	}
+}
+
+// forgetSites is for a task that has ended. Pilots keep its tag until they next enrol, which does no harm.
+func (r *reign) forgetSites(t *queue.Task) {
+	for _, tag := range t.Needs.GetTags() {
+		for _, name := range api.TagSites(tag) {
+			s := r.site(name)
+			delete(s.tags[tag], t.ID)
+			if len(s.tags[tag]) == 0 {
+				delete(s.tags, tag)
+			}
+		}
+	}
+}
+
+// vouch returns the tags of one of the site's machines, given those that it claims.
+func (s *site) vouch(claimed []string) []string {
+	ofSites := func(tag string) bool { return api.TagSites(tag) != nil }
+	if len(s.tags) == 0 && !slices.ContainsFunc(claimed, ofSites) {
+		return claimed
+	}
+	tags := slices.DeleteFunc(slices.Clone(claimed), ofSites)
+	for tag := range s.tags {
+		tags = append(tags, tag)
+	}
+	slices.Sort(tags)
+	return tags
+}
+
+// reenrol has the scheduler hear of a site's pilots afresh.
+func (r *reign) reenrol(s *site) {
+	for _, p := range s.pilots {
+		if p.request != nil && !p.expired {
+			r.disenrol(p)
+			p.fresh = true
+			r.enqueue(p, urgent)
+		}
+	}
+}
+
+// drainSites stops, or starts again, giving work to the sites that an admin has drained or resumed.
+func (r *reign) drainSites() {
+	for _, listed := range r.dir.GetLayout().GetSites() {
+		s := r.site(listed.GetName())
+		if draining := slices.Contains(r.dir.GetDrainingSites(), s.name); draining != s.draining {
+			s.draining = draining
+			r.reenrol(s)
+		}
+	}
+}

@@ -1,0 +1,155 @@
+package registry
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+)
+
+// CredentialsTag is the tag of Credentials in the log, and the prefix of its keys.
+const CredentialsTag = 'k'
+
+// Credentials is the machine that lists the issued tokens, and ties names to logins. There are thousands of both,
+// so they are kept apart from the State, which is logged whole and sent to every server at each change.
+type Credentials struct{}
+
+func tokenKeys() record.Key  { return record.Key{CredentialsTag, 't'} } // + name + id: IssuedToken
+func personKeys() record.Key { return record.Key{CredentialsTag, 'p'} } // + name: Person
+
+var errNameTaken = errors.New("another account has the name")
+
+// Restore implements replica.Machine.
+func (Credentials) Restore(pebble.Reader) error { return nil }
+
+// Apply implements replica.Machine. The result is nil or errNameTaken.
+func (Credentials) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
+	var c Credential
+	if err := proto.Unmarshal(cmd, &c); err != nil {
+		return nil, fmt.Errorf("decode a credential: %w", err)
+	}
+	tx := record.Txn{Batch: b}
+	if t := c.GetToken(); t != nil {
+		t.IssuedMs = now.UnixMilli()
+		tx.Put(tokenKeys().Text(t.GetClaims().GetName()).Text(t.GetClaims().GetId()), t)
+		return nil, tx.Err()
+	}
+	p, holder := cmp.Or(c.GetClaim(), c.GetLink()), &api.Person{}
+	if c.GetLink() == nil && tx.Get(personKeys().Text(p.GetName()), holder) && !proto.Equal(p, holder) {
+		return errNameTaken, tx.Err()
+	}
+	tx.Put(personKeys().Text(p.GetName()), p)
+	return nil, tx.Err()
+}
+
+// keepsCredentials is false while an older matchmaker, which has no such machine, is a member.
+func (s *Service) keepsCredentials() bool { return queue.Known(s.Nodes(), queue.Pieces) }
+
+func (s *Service) logCredential(ctx context.Context, c *Credential) error {
+	cmd, err := proto.Marshal(c)
+	if err != nil {
+		return err
+	}
+	result, err := s.log.Propose(ctx, CredentialsTag, cmd)
+	if err != nil {
+		return unavailable(err)
+	}
+	refusal, _ := result.(error)
+	return refusal
+}
+
+// ListTokens implements api.AdminHandler.
+func (s *Service) ListTokens(ctx context.Context, _ *api.ListTokensRequest) (*api.ListTokensResponse, error) {
+	state, err := s.latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	resp := &api.ListTokensResponse{}
+	err = s.log.View(func(r pebble.Reader) error {
+		return cmp.Or(
+			record.Each(r, tokenKeys(), tokenKeys().End(), func(_ record.Key, t *api.IssuedToken) (bool, error) {
+				t.State, resp.Tokens = state.judge(t), append(resp.Tokens, t)
+				return true, nil
+			}),
+			record.Each(r, personKeys(), personKeys().End(), func(_ record.Key, p *api.Person) (bool, error) {
+				resp.People = append(resp.People, p)
+				return true, nil
+			}))
+	})
+	slices.SortStableFunc(resp.Tokens, func(a, b *api.IssuedToken) int { return cmp.Compare(a.GetIssuedMs(), b.GetIssuedMs()) })
+	return resp, err
+}
+
+func (s *State) judge(t *api.IssuedToken) string {
+	switch c := t.GetClaims(); {
+	case s.Directory.Refuses(c):
+		return "revoked"
+	case s.NodeTokens[c.GetName()] == c.GetId(): // its server renews it
+	case !slices.Contains(s.Directory.KeyIds, t.GetKeyId()):
+		return "retired"
+	case c.GetExpiresMs() != 0 && c.GetExpiresMs() < time.Now().UnixMilli():
+		return "expired"
+	}
+	return "valid"
+}
+
+// Link implements api.AdminHandler.
+func (s *Service) Link(ctx context.Context, req *api.Person) (*api.Person, error) {
+	state, err := s.latest(ctx)
+	if err != nil {
+		return nil, err
+	}
+	req.Issuer = state.Directory.Layout.Login.GetIssuer()
+	switch err = checkName(req.Name); {
+	case req.Issuer == "":
+		err = errors.New("this grid has no login provider")
+	case req.Subject == "":
+		err = errors.New("the subject is missing")
+	case !s.keepsCredentials():
+		err = errors.New("this must wait until every matchmaker has been upgraded")
+	}
+	if err != nil {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
+	}
+	return req, s.logCredential(ctx, &Credential{Link: req})
+}
+
+// claimName lets a person have a name that is theirs already, or that nobody has used. Tasks, outputs and
+// datasets belong to a name, and at many providers people choose their own. So one that is in use
+// but tied to nobody goes only to someone who has shown that it is theirs.
+func (s *Service) claimName(ctx context.Context, p *api.Person, shown bool) error {
+	if err := s.log.Barrier(ctx); err != nil {
+		return unavailable(err)
+	}
+	holder, tied, used := &api.Person{}, false, false
+	err := s.log.View(func(r pebble.Reader) (err error) {
+		if tied, err = record.Get(r, personKeys().Text(p.Name), holder); tied || err != nil {
+			return err
+		}
+		used, err = queue.HasUser(r, p.Name)
+		tokens := tokenKeys().Text(p.Name)
+		return cmp.Or(err, record.Scan(r, tokens, tokens.End(), func(record.Key, []byte) (bool, error) {
+			used = true
+			return false, nil
+		}))
+	})
+	switch {
+	case err != nil || tied && proto.Equal(holder, p):
+		return err
+	case tied || used && !shown:
+		return errNameTaken
+	case !s.keepsCredentials():
+		return nil
+	}
+	return s.logCredential(ctx, &Credential{Claim: p})
+}
