@@ -1,0 +1,50 @@
+"""The tests run against a grid of their own, and need the tess command on PATH."""
+
+import os
+import subprocess
+import sys
+
+import awkward as ak
+import numpy as np
+import pytest
+import uproot
+
+SIZES = [1000, 0, 2500, 300]  # entries in each file, which are numbered on through the dataset
+
+
+def write(path, start, entries, rntuple):
+    number = np.arange(start, start + entries)
+    columns = {"number": number, "Jet_pt": ak.unflatten(np.repeat(number / 2, number % 3), number % 3)}
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with uproot.recreate(path) as file:
+        if rntuple:
+            file.mkrntuple("Events", columns)
+        else:
+            tree = file.mktree("Events", {"number": "int64", "Jet_pt": "var * float64"})
+            for at in range(0, entries, 400):
+                tree.extend({name: values[at : at + 400] for name, values in columns.items()})
+
+
+@pytest.fixture(scope="session")
+def grid(tmp_path_factory):
+    root = tmp_path_factory.mktemp("tess")
+    archive = root / "archive"
+    for name in ("tree", "rntuple"):
+        for i, entries in enumerate(SIZES):
+            write(archive / name / f"part {i}.root", sum(SIZES[:i]), entries, name == "rntuple" and entries > 0)
+    write(archive / "broken/a.root", 0, 100, False)
+    (archive / "broken/b.root").write_text("not ROOT")
+    (archive / "wide").mkdir()
+    with uproot.recreate(archive / "wide/a.root") as file:
+        columns = {f"x{i}": np.random.default_rng(i).random(100_000) for i in range(20)}
+        file.mktree("Events", dict.fromkeys(columns, "float64")).extend(columns)
+    mounts = [f"--mount={path}" for path in {sys.prefix, sys.base_prefix}]
+    shape = ["--regions=1", "--pilots=2", "--slots=2"]
+    subprocess.run(["tess", "up", f"--dir={root}/grid", f"--archive={archive}", *mounts, *shape, "--detach"], check=True)
+    os.environ["TESS_CONFIG"] = f"{root}/grid/client.yaml"
+    try:
+        for folder in archive.iterdir():
+            subprocess.run(["tess", "dataset", "add", folder.name, folder.name + "/"], check=True)
+        yield archive
+    finally:
+        subprocess.run(["tess", "down", f"--dir={root}/grid"], check=True)

@@ -1,0 +1,116 @@
+import json
+import subprocess
+import sys
+import threading
+from collections import defaultdict
+from dataclasses import dataclass
+
+import awkward as ak
+import pytest
+from conftest import SIZES
+
+import tess
+
+pytestmark = pytest.mark.usefixtures("grid")
+EVERY = list(range(sum(SIZES)))
+
+
+def numbers(events):
+    return events.number.tolist()
+
+
+@pytest.mark.parametrize("dataset", ["tree", "rntuple"])
+@pytest.mark.parametrize("options", [{}, {"files_per_job": 1, "chunk_size": 170}])
+def test_every_entry_comes_once_and_in_order(dataset, options):
+    assert tess.map(numbers, dataset=dataset, tree="Events", columns=["number"], **options).result() == EVERY
+
+
+def test_fixed_ranges():
+    task = tess.map(lambda events: [len(events)], "tree", entries_per_step=900)
+    assert task.result() == [900, 100, 900, 900, 700, 300]
+    assert tess.MapTask(task.id, task.reduce_id).result() == task.result()
+
+
+@dataclass
+class Tally:
+    fields: set
+    jets: defaultdict
+
+
+def test_own_classes_and_reduce():
+    def tally(events):
+        return Tally(set(events.fields), defaultdict(lambda: 0, all=int(ak.count(events.Jet_pt))))
+
+    def join(a, b):
+        a.jets["all"] += b.jets["all"]
+        return Tally(a.fields | b.fields, a.jets)
+
+    results = tess.map(tally, ["tree", "rntuple"], columns="Jet_*", reduce=join, files_per_job=2).results()
+    expected = Tally({"Jet_pt"}, {"all": sum(n % 3 for n in EVERY)})
+    assert results == {"tree": expected, "rntuple": expected}
+
+
+def test_only_the_columns_named_are_fetched(grid):
+    def served():
+        regions = json.loads(subprocess.check_output(["tess", "show", "--json", f"{task.id}.0"]))
+        return sum(attempt["usage"]["read_bytes"] for attempt in regions["job"]["attempts"])
+
+    task = tess.map(len, "wide", columns=["x3"], entries_per_step=100_000)
+    assert task.result() == 100_000
+    assert 0 < served() < (grid / "wide/a.root").stat().st_size / 10
+
+
+def test_an_exception_comes_back_with_its_traceback_and_file():
+    def picky(events):
+        if ak.any(events.number == 2000):
+            raise ValueError("too\nround")
+        return 0
+
+    with pytest.raises(tess.TaskFailed, match="ValueError: too") as failure:
+        tess.map(picky, "tree").result()
+    assert failure.value.file == "tree/part 2.root"
+    assert 'in picky\n    raise ValueError("too\\nround")' in failure.value.traceback
+    assert "tree/part 2.root" in str(failure.value)
+
+
+@pytest.mark.parametrize(
+    ("arguments", "message"),
+    [
+        ({"dataset": "tree", "tree": "events"}, "it has no events, only Events"),
+        ({"dataset": "tree", "columns": ["number", "Muon_*"]}, r"has no column Muon_\*"),
+        ({"dataset": "broken"}, "broken/b.root.*not a ROOT file"),
+        ({"dataset": "tree", "reduce": lambda a, b: 1 / 0, "entries_per_step": 900}, "ZeroDivisionError"),
+    ],
+)
+def test_failures_name_their_cause(arguments, message):
+    with pytest.raises(tess.TaskFailed, match=message):
+        tess.map(len, **arguments).result()
+
+
+def test_refusals():
+    lock = threading.Lock()
+    with pytest.raises(tess.UsageError, match="cannot be sent"):
+        tess.map(lambda events: lock, "tree")
+    with pytest.raises(tess.Error, match="nowhere"):
+        tess.map(len, "nowhere")
+
+
+def test_a_bad_file_is_left_out_only_when_asked():
+    with pytest.warns(UserWarning, match="leaves out"):
+        assert tess.map(len, "broken", skip_failed=1).result() == 100
+
+
+def test_the_same_key_gives_the_same_task():
+    first, second = (tess.map(numbers, "tree", key="again", files_per_job=1) for _ in range(2))
+    assert first == second
+
+
+def test_a_script_sends_its_own_modules(tmp_path):
+    (tmp_path / "cuts.py").write_text("def odd(events): return events[events.number % 2 == 1]\n")
+    (tmp_path / "main.py").write_text("import cuts, tess\nprint(tess.map(lambda e: len(cuts.odd(e)), 'tree').result())\n")
+    assert subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path, text=True) == f"{len(EVERY) // 2}\n"
+
+
+def test_over_another_tasks_outputs():
+    copies = tess.submit("cp {input} copy.root", dataset="tree", output="copy.root", estimate="1s")
+    assert tess.map(numbers, input_task=copies, glob="*.root", columns="number").result() == EVERY

@@ -1,0 +1,88 @@
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from conftest import SIZES
+
+import tess
+
+pytestmark = [pytest.mark.usefixtures("grid"), pytest.mark.filterwarnings("ignore:.*cannot save")]
+PACKAGE = Path(tess.__file__).parent
+
+
+def test_submit_wait_and_get(tmp_path):
+    command = ["sh", "-c", 'echo "$GREETING" {who} >out']
+    task = tess.submit(command, each={"who": ["a", 2]}, env={"GREETING": "-x, y"}, output="out", name="--odd")
+    tess.wait(task.id)
+    assert tess.get(task, tmp_path)["complete"]
+    assert [(tmp_path / job / "out").read_text() for job in "01"] == ["-x, y a\n", "-x, y 2\n"]
+    assert task.status()["committed"] == 2
+
+
+def test_a_chain_is_submitted_at_once(tmp_path):
+    first = tess.submit(["sh", "-c", "echo {job} >n"], count=3, output="n")
+    gathered = tess.submit(["cat", "{inputs}"], input_task=first, glob="n", gather=True)
+    merged = tess.merge(first, ["sh", "-c", "cat {parts} >{output}"], output="n")
+    tess.submit("true", after=[gathered, merged]).wait()
+    gathered.get(tmp_path / "gathered")
+    merged.get(tmp_path / "merged")
+    assert (tmp_path / "gathered/0/stdout").read_text() == (tmp_path / "merged/0/n").read_text() == "0\n1\n2\n"
+
+
+def test_failures():
+    with pytest.raises(tess.TaskFailed) as failure:
+        tess.submit(["sh", "-c", "echo oops >&2; exit 3"]).wait()
+    assert failure.value.traceback == "oops"
+    with pytest.raises(tess.UsageError, match="--slices"):
+        tess.submit("echo {input} {first} {last} {slice}", dataset="tree", entries="Events", slices=2)
+    slow = tess.submit("sleep 600")
+    with pytest.raises(TimeoutError):
+        slow.wait(0.2)
+    slow.cancel()
+    with pytest.raises(tess.TaskFailed, match="cancelled"):
+        slow.wait()
+
+
+def test_the_warning_gives_a_command_that_saves():
+    with pytest.warns(UserWarning, match="cannot save") as caught:
+        tess.submit(["sh", "-c", "echo '{inputs}'"], dataset="tree", files_per_job=4, env={"A": "b c"})
+    commands = [line for line in str(caught[0].message).splitlines() if line.strip().startswith("tess submit")]
+    assert len(commands) == 2
+    for command in commands:
+        done = subprocess.run(command, shell=True, capture_output=True, text=True, check=True)
+        assert done.stderr == ""
+        tess.wait(int(done.stdout))
+
+
+SCRIPT = """\
+import os, sys
+out = open("out", "w")  # never closed
+print(os.getpid(), os.path.basename(sys.argv[1]), int(sys.argv[3]) - int(sys.argv[2]), file=out)
+sys.exit(0)
+"""
+
+
+def test_an_unchanged_script_stays_up(tmp_path):
+    (tmp_path / "script.py").write_text(SCRIPT)
+    task = tess.submit(
+        [sys.executable, "-m", "tess.stay", "script.py", "{input}", "{first}", "{last}"],
+        dataset="tree",
+        files_per_job=4,
+        entries="Events",
+        entries_per_step=100,
+        stay_up=True,
+        send=[tmp_path / "script.py", PACKAGE],
+        output="out",
+        merge="sh -c 'cat {parts} >{output}'",
+    )
+    task.wait()
+    task.get(tmp_path / "results")
+    lines = [line.split() for line in (tmp_path / "results/0/out").read_text().splitlines()]
+    assert sum(int(line[-1]) for line in lines) == sum(SIZES)
+    assert len({line[0] for line in lines}) <= 4
+
+
+def test_outside_tess_there_is_one_step(monkeypatch):
+    monkeypatch.setattr(sys, "argv", ["script.py", "a.root", "{first}"])
+    assert list(tess.steps()) == [["a.root", "{first}"]]
