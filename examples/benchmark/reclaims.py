@@ -111,10 +111,18 @@ def main() -> None:
     # A lost attempt's slot is gone from the moment of the reclaim, and its last report is older.
     slots = sum(attempt["usage"]["wall_s"] for attempt in tried if attempt["outcome"] in ("SUCCEEDED", "PIECE_DONE"))
     cpu = sum(attempt["usage"]["cpu_s"] for attempt in tried if attempt["outcome"] in ("SUCCEEDED", "PIECE_DONE"))
-    print(f"{wall:.1f} s, {len(others)} of {len(pilots)} pilots reclaimed: {dict(Counter(a['outcome'] for a in tried))}")
-    print(f"{len(kept)} steps: median {statistics.median(lengths):.1f} s, {by_time:.1f} s by time, most {lengths[-1]:.1f} s")
-    print(f"steps lost by each interrupted piece: {sorted(lost.values())}, {sum(spans.values()) - sum(lengths):.1f} s in all")
-    print(f"programs computed for {cpu / slots:.1%} of their slots' time, and {sum(lengths) / (wall * len(pilots)):.1%} of the grid's")
+    print(
+        f"{wall:.1f} s, {len(others)} of {len(pilots)} pilots reclaimed: {dict(Counter(a['outcome'] for a in tried))}"
+    )
+    print(
+        f"{len(kept)} steps: median {statistics.median(lengths):.1f} s, {by_time:.1f} s by time, most {lengths[-1]:.1f} s"
+    )
+    print(
+        f"steps lost by each interrupted piece: {sorted(lost.values())}, {sum(spans.values()) - sum(lengths):.1f} s in all"
+    )
+    print(
+        f"programs computed for {cpu / slots:.1%} of their slots' time, and {sum(lengths) / (wall * len(pilots)):.1%} of the grid's"
+    )
     if max(lost.values(), default=0) > 1:
         sys.exit("a piece lost more than one step")
 

@@ -13,10 +13,7 @@ EVENTS = 20_000
 
 def write(path: Path, resonant: bool, seed: int) -> None:
     rng = np.random.default_rng(seed)
-    if resonant:
-        mass = np.abs(91.19 + 1.25 * rng.standard_cauchy(EVENTS))
-    else:
-        mass = 40 + rng.exponential(30, EVENTS)
+    mass = np.abs(91.19 + 1.25 * rng.standard_cauchy(EVENTS)) if resonant else 40 + rng.exponential(30, EVENTS)
     eta = rng.normal(0, 0.9, EVENTS)
     phi = rng.uniform(0, np.pi, EVENTS)
     pairs = {

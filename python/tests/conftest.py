@@ -1,6 +1,6 @@
 """The tests run against a grid of their own, and need the tess command on PATH."""
 
-import os
+import contextlib
 import subprocess
 import sys
 
@@ -26,9 +26,8 @@ def write(path, start, entries, rntuple):
 
 
 @pytest.fixture(scope="session")
-def grid(tmp_path_factory):
-    root = tmp_path_factory.mktemp("tess")
-    archive = root / "archive"
+def archive(tmp_path_factory):
+    archive = tmp_path_factory.mktemp("archive")
     for name in ("tree", "rntuple"):
         for i, entries in enumerate(SIZES):
             write(archive / name / f"part {i}.root", sum(SIZES[:i]), entries, name == "rntuple" and entries > 0)
@@ -38,13 +37,31 @@ def grid(tmp_path_factory):
     with uproot.recreate(archive / "wide/a.root") as file:
         columns = {f"x{i}": np.random.default_rng(i).random(100_000) for i in range(20)}
         file.mktree("Events", dict.fromkeys(columns, "float64")).extend(columns)
+    return archive
+
+
+@contextlib.contextmanager
+def running(folder, archive):
     mounts = [f"--mount={path}" for path in {sys.prefix, sys.base_prefix}]
-    shape = ["--regions=1", "--pilots=2", "--slots=2"]
-    subprocess.run(["tess", "up", f"--dir={root}/grid", f"--archive={archive}", *mounts, *shape, "--detach"], check=True)
-    os.environ["TESS_CONFIG"] = f"{root}/grid/client.yaml"
+    shape = ["--regions=1", "--pilots=2", "--slots=2", "--lease=6s"]
+    subprocess.run(["tess", "up", f"--dir={folder}", f"--archive={archive}", *mounts, *shape, "--detach"], check=True)
     try:
-        for folder in archive.iterdir():
-            subprocess.run(["tess", "dataset", "add", folder.name, folder.name + "/"], check=True)
-        yield archive
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setenv("TESS_CONFIG", f"{folder}/client.yaml")
+            for dataset in archive.iterdir():
+                subprocess.run(["tess", "dataset", "add", dataset.name, dataset.name + "/"], check=True)
+            yield folder
     finally:
-        subprocess.run(["tess", "down", f"--dir={root}/grid"], check=True)
+        subprocess.run(["tess", "down", f"--dir={folder}"], check=True)
+
+
+@pytest.fixture(scope="session")
+def grid(tmp_path_factory, archive):
+    with running(tmp_path_factory.mktemp("grid"), archive) as folder:
+        yield folder
+
+
+@pytest.fixture
+def own_grid(tmp_path, archive):
+    with running(tmp_path / "grid", archive) as folder:
+        yield folder

@@ -1,4 +1,8 @@
+import contextlib
 import json
+import os
+import signal
+import socket
 import subprocess
 import sys
 import threading
@@ -50,14 +54,14 @@ def test_own_classes_and_reduce():
     assert results == {"tree": expected, "rntuple": expected}
 
 
-def test_only_the_columns_named_are_fetched(grid):
+def test_only_the_columns_named_are_fetched(archive):
     def served():
         regions = json.loads(subprocess.check_output(["tess", "show", "--json", f"{task.id}.0"]))
         return sum(attempt["usage"]["read_bytes"] for attempt in regions["job"]["attempts"])
 
     task = tess.map(len, "wide", columns=["x3"], entries_per_step=100_000)
     assert task.result() == 100_000
-    assert 0 < served() < (grid / "wide/a.root").stat().st_size / 10
+    assert 0 < served() < (archive / "wide/a.root").stat().st_size / 10
 
 
 def test_an_exception_comes_back_with_its_traceback_and_file():
@@ -107,10 +111,40 @@ def test_the_same_key_gives_the_same_task():
 
 def test_a_script_sends_its_own_modules(tmp_path):
     (tmp_path / "cuts.py").write_text("def odd(events): return events[events.number % 2 == 1]\n")
-    (tmp_path / "main.py").write_text("import cuts, tess\nprint(tess.map(lambda e: len(cuts.odd(e)), 'tree').result())\n")
+    (tmp_path / "main.py").write_text(
+        "import cuts, tess\nprint(tess.map(lambda e: len(cuts.odd(e)), 'tree').result())\n"
+    )
     assert subprocess.check_output([sys.executable, "main.py"], cwd=tmp_path, text=True) == f"{len(EVERY) // 2}\n"
 
 
 def test_over_another_tasks_outputs():
     copies = tess.submit("cp {input} copy.root", dataset="tree", output="copy.root", estimate="1s")
     assert tess.map(numbers, input_task=copies, glob="*.root", columns="number").result() == EVERY
+
+
+def test_a_reclaim_changes_nothing(own_grid):
+    """The function stops at one range until the pilot that runs it has been killed."""
+    pilots = [p for p in json.loads((own_grid / "processes.json").read_text()) if p["role"] == "pilot"]
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        address = server.getsockname()
+
+        def halting(events):
+            if events.number[0] == 2000:
+                with contextlib.suppress(ConnectionError), socket.create_connection(address) as connection:
+                    connection.recv(1)
+            return numbers(events)
+
+        task = tess.map(halting, "tree", entries_per_step=100)
+        halted = server.accept()[0]
+    with halted:
+        for pilot in pilots:
+            os.kill(pilot["pid"], signal.SIGKILL)
+        assert halted.recv(1) == b""
+    others = [subprocess.Popen(pilot["argv"]) for pilot in pilots]
+    try:
+        assert task.result() == EVERY
+        assert "lost" in subprocess.check_output(["tess", "show", f"{task.id}.0"], text=True)
+    finally:
+        for pilot in others:
+            pilot.terminate()
+            pilot.wait()

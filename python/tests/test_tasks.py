@@ -1,3 +1,5 @@
+import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -86,3 +88,39 @@ def test_an_unchanged_script_stays_up(tmp_path):
 def test_outside_tess_there_is_one_step(monkeypatch):
     monkeypatch.setattr(sys, "argv", ["script.py", "a.root", "{first}"])
     assert list(tess.steps()) == [["a.root", "{first}"]]
+
+
+CXX = """\
+#include <ROOT/RDataFrame.hxx>
+#include "tess_steps.h"
+
+int main(int argc, char **argv) {
+   for (tess::Steps steps(argc, argv); steps.Next();) {
+      ROOT::RDataFrame file("Events", steps.args[0].substr(5));
+      auto range = file.Range(std::stol(steps.args[1]), std::stol(steps.args[2]));
+      std::cout << *range.Sum<Long64_t>("number") << "\\n";
+   }
+}
+"""
+
+
+def test_rdataframe_in_cxx_stays_up(tmp_path):
+    if not shutil.which("root-config"):
+        pytest.skip("needs ROOT")
+    compiler, *flags = subprocess.check_output(["root-config", "--cxx", "--cflags", "--libs"], text=True).split()
+    (tmp_path / "sum.cxx").write_text(CXX)
+    header = Path(__file__).parents[2] / "examples/rdataframe"
+    subprocess.run([compiler, "sum.cxx", "-o", "sum", f"-I{header}", *flags], cwd=tmp_path, check=True)
+    task = tess.submit(
+        "./sum --in={input} {first} {last}",
+        dataset="tree",
+        files_per_job=4,
+        entries="Events",
+        entries_per_step=700,
+        stay_up=True,
+        send=tmp_path / "sum",
+        env={"PATH": os.environ["PATH"]},
+    )
+    task.wait()
+    task.get(tmp_path / "results")
+    assert sum(map(int, (tmp_path / "results/0/stdout").read_text().split())) == sum(range(sum(SIZES)))
