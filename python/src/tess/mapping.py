@@ -19,6 +19,8 @@ from tess.task import Inputs, Needs, Options, Task, merge, submit
 T = TypeVar("T")
 
 RESULT = "result.pickle"
+# Jobs are large, since the grid cuts them to fit its slots and each costs a merge.
+JOB_SIZE = {"files_per_job": 128, "size_per_job": "32GB"}
 
 
 @dataclass(frozen=True)
@@ -105,26 +107,18 @@ def map(
     python = python or ("python3" if software or "image" in options else sys.executable)
     join = [python, parcel.NAME, "reduce", "{output}", "{parts}"]
     sent = options.get("send", [])
+    given: dict[str, object] = {"name": f"map {getattr(fn, '__name__', type(fn).__name__)}"}
+    if not options.keys() & {"files_per_job", "size_per_job", "gather"}:
+        given |= JOB_SIZE
+    given |= {**options, "dataset": dataset, "software": software}
+    given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
     with tempfile.TemporaryDirectory() as folder:
-        own = {
-            "dataset": dataset,
-            "software": software,
-            "name": options.get("name", f"map {getattr(fn, '__name__', type(fn).__name__)}"),
-            "send": [
-                parcel.write(Path(folder), fn, reduce, reading),
-                *([sent] if isinstance(sent, str | os.PathLike) else sent),
-            ],
-        }
-        task = submit(
-            [python, parcel.NAME, "map", RESULT, "{input}", "{first}", "{last}"],
-            **cast(
-                Options,
-                {**options, **own, "entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join},
-            ),
-        )
-    if task.status()["total"] == 1 and "input_task" not in options:
+        application = parcel.write(Path(folder), fn, reduce, reading)
+        given["send"] = [application, *([sent] if isinstance(sent, str | os.PathLike) else sent)]
+        task = submit([python, parcel.NAME, "map", RESULT, "{input}", "{first}", "{last}"], **cast(Options, given))
+    if "input_task" not in options and task.status()["total"] == 1:
         return MapTask(task.id)
-    needs = {name: options.get(name) for name in ("memory", "disk")} | {
-        "key": "key" in options and options["key"] + " reduce"
-    }
+    needs = {name: options.get(name) for name in ("memory", "disk")}
+    if "key" in options:
+        needs["key"] = options["key"] + " reduce"
     return MapTask(task.id, merge(task, join, output=RESULT, **cast(Needs, needs)).id)

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shlex
+import time
 from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from dataclasses import dataclass
@@ -51,11 +52,12 @@ class Task:
     def wait(self, timeout: float | None = None) -> None:
         """Return once the task is done. Raise TaskFailed if it cannot be, and TimeoutError after so many seconds."""
         limit = [] if timeout is None else [f"--timeout={max(timeout, 0.1):.3f}s"]
+        start = time.monotonic()
         try:
             run("wait", *limit, str(self.id))
         except Unavailable as error:
-            if str(error).startswith("timed out"):
-                raise TimeoutError(str(error)) from None
+            if timeout is not None and time.monotonic() - start >= timeout - 0.1:  # the grid may notice it first
+                raise TimeoutError(f"task {self.id} carries on: {error}") from None
             raise
         except Error as error:
             if self.status()["state"] in ("failed", "cancelled", "held"):
