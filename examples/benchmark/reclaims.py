@@ -9,7 +9,6 @@ import os
 import random
 import signal
 import socket
-import statistics
 import subprocess
 import sys
 import threading
@@ -28,8 +27,7 @@ import tess
 
 def traced(address: tuple[str, int], passes: int, events: Any) -> tuple[np.ndarray, set[str]]:
     """Analyse some events, and tell the benchmark, since a lost step leaves no other trace."""
-    pilot = Path("/proc/self/ns/pid").stat().st_ino  # a cell of its own for each start of the program
-    step = " ".join([str(pilot), *sys.argv[-3:]])
+    step = " ".join(sys.argv[-3:])  # a URL that only this attempt has, and a range
     with socket.socket(type=socket.SOCK_DGRAM) as report:
         start = time.monotonic()
         report.sendto(json.dumps([step, start, start]).encode(), address)
@@ -62,8 +60,23 @@ def reclaim(pilots: list[dict[str, Any]], notice: float) -> list[subprocess.Pope
 
 
 def attempts(task: tess.Task) -> list[dict[str, Any]]:
-    jobs = (json.loads(run("tess", "show", "--json", f"{task.id}.{job['job']}")) for job in task.jobs())
-    return [attempt for job in jobs for attempt in job["job"]["attempts"]]
+    jobs = json.loads(run("tess", "show", "--json", "--limit=0", task.id))["jobs"]
+    return [attempt for job in jobs for attempt in job["attempts"]]
+
+
+def report(calls: dict[str, list[tuple[float, float]]], kept: set[str], tried: list[dict[str, Any]]) -> None:
+    spans = {step: max(end for _, end in times) - times[0][0] for step, times in calls.items()}
+    lengths = sorted(spans[step] for step in kept)
+    typical = lengths[int(np.searchsorted(np.cumsum(lengths), sum(lengths) / 2))]
+    print(f"{len(kept)} steps; half the work in those over {typical:.1f} s; the longest {lengths[-1]:.1f} s")
+    # Of an attempt that was lost, the last report may be seconds old, but it holds both times.
+    cpu, slots = (sum((attempt.get("usage") or {}).get(name, 0) for attempt in tried) for name in ("cpu_s", "wall_s"))
+    print(f"programs computed for {cpu / slots:.1%} of {slots:.0f} slot-seconds")
+    print("attempts:", dict(Counter(attempt["outcome"] for attempt in tried)))
+    lost = Counter(step.rsplit("/", 2)[0] for step in spans if step not in kept)
+    print(f"steps lost by each interrupted piece: {sorted(lost.values())}, {sum(spans.values()) - sum(lengths):.1f} s")
+    if max(lost.values(), default=0) > 1:
+        sys.exit("a piece lost more than one step")
 
 
 def main() -> None:
@@ -103,28 +116,8 @@ def main() -> None:
                 pilot.wait()
     if not np.array_equal(counts, expected) or counts[0].sum() != dataset.files * dataset.events:
         sys.exit("the histograms differ from those of a run with no reclaim")
-
-    spans = {step: max(end for _, end in times) - times[0][0] for step, times in calls.items()}
-    lost = Counter(step.split()[0] for step in spans if step not in kept)
-    lengths = sorted(spans[step] for step in kept)
-    by_time = lengths[int(np.searchsorted(np.cumsum(lengths), sum(lengths) / 2))]
-    # A lost attempt's slot is gone from the moment of the reclaim, and its last report is older.
-    slots = sum(attempt["usage"]["wall_s"] for attempt in tried if attempt["outcome"] in ("SUCCEEDED", "PIECE_DONE"))
-    cpu = sum(attempt["usage"]["cpu_s"] for attempt in tried if attempt["outcome"] in ("SUCCEEDED", "PIECE_DONE"))
-    print(
-        f"{wall:.1f} s, {len(others)} of {len(pilots)} pilots reclaimed: {dict(Counter(a['outcome'] for a in tried))}"
-    )
-    print(
-        f"{len(kept)} steps: median {statistics.median(lengths):.1f} s, {by_time:.1f} s by time, most {lengths[-1]:.1f} s"
-    )
-    print(
-        f"steps lost by each interrupted piece: {sorted(lost.values())}, {sum(spans.values()) - sum(lengths):.1f} s in all"
-    )
-    print(
-        f"programs computed for {cpu / slots:.1%} of their slots' time, and {sum(lengths) / (wall * len(pilots)):.1%} of the grid's"
-    )
-    if max(lost.values(), default=0) > 1:
-        sys.exit("a piece lost more than one step")
+    print(f"{wall:.1f} s on {len(pilots)} slots, of which {len(others)} were reclaimed")
+    report(calls, kept, tried)
 
 
 if __name__ == "__main__":

@@ -55,13 +55,12 @@ def test_own_classes_and_reduce():
 
 
 def test_only_the_columns_named_are_fetched(archive):
-    def served():
-        regions = json.loads(subprocess.check_output(["tess", "show", "--json", f"{task.id}.0"]))
-        return sum(attempt["usage"]["read_bytes"] for attempt in regions["job"]["attempts"])
-
     task = tess.map(len, "wide", columns=["x3"], entries_per_step=100_000)
     assert task.result() == 100_000
-    assert 0 < served() < (archive / "wide/a.root").stat().st_size / 10
+    attempts = json.loads(subprocess.check_output(["tess", "show", "--json", str(task.id)]))["jobs"][0]["attempts"]
+    assert (
+        0 < sum(attempt["usage"]["read_bytes"] for attempt in attempts) < (archive / "wide/a.root").stat().st_size / 10
+    )
 
 
 def test_an_exception_comes_back_with_its_traceback_and_file():
