@@ -13,6 +13,7 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 import dimuon
 import distributed
@@ -81,7 +82,7 @@ def count_entries(path: str) -> int:
         return int(tree.num_entries)
 
 
-def on_dask(client: distributed.Client, dataset: Dataset) -> np.ndarray:
+def on_dask(client: Any, dataset: Dataset) -> np.ndarray:
     """Count the entries, run a task for each range and add the results as a tree, as coffea does."""
     paths = [str(path.resolve()) for path in dataset.paths()]
     counts = client.gather(client.map(count_entries, paths, pure=False))
@@ -93,8 +94,9 @@ def on_dask(client: distributed.Client, dataset: Dataset) -> np.ndarray:
     return np.asarray(parts[0].result())
 
 
-def dask_client(cores: int) -> distributed.Client:
-    return distributed.Client(n_workers=cores, threads_per_worker=1, host="127.0.0.1", dashboard_address=None)
+def dask_client(cores: int) -> Any:
+    start: Any = distributed.Client  # which has no annotations
+    return start(n_workers=cores, threads_per_worker=1, host="127.0.0.1", dashboard_address=None)
 
 
 def busy_seconds() -> float:

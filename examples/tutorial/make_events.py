@@ -7,8 +7,8 @@ import awkward as ak
 import numpy as np
 import uproot
 
-FILES = 12
-EVENTS = 20_000
+FILES = 4
+EVENTS = 60_000
 
 
 def write(path: Path, resonant: bool, seed: int) -> None:

@@ -14,8 +14,8 @@ import (
 
 // TestTutorial runs the tutorial's commands exactly as its page prints them.
 func TestTutorial(t *testing.T) {
-	if err := exec.Command("python3", "-c", "import uproot").Run(); err != nil {
-		t.Skip("needs a python3 with uproot on PATH")
+	if err := exec.Command("python3", "-c", "import uproot, cloudpickle").Run(); err != nil {
+		t.Skip("needs a python3 with uproot and cloudpickle on PATH")
 	}
 	dir, bin := t.TempDir(), t.TempDir()
 	if err := os.CopyFS(dir, os.DirFS("../../examples/tutorial")); err != nil {
@@ -26,14 +26,14 @@ func TestTutorial(t *testing.T) {
 	}
 	t.Cleanup(func() { _ = localgrid.Down(filepath.Join(dir, "grid")) }) // in case the script stops early
 	cmd := exec.CommandContext(t.Context(), "bash", "-eu", "-c", shellBlocks("tutorial.md"))
-	cmd.Dir, cmd.Env = dir, append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"))
+	cmd.Dir, cmd.Env = dir, append(os.Environ(), "PATH="+bin+":"+os.Getenv("PATH"), "PYTHONPATH="+must(filepath.Abs("../../python/src")))
 	out, err := cmd.CombinedOutput()
 	t.Logf("%s", out)
 	if err != nil {
 		t.Fatal(err)
 	}
-	if n := strings.Count(string(out), ": identical"); n != 6 {
-		t.Errorf("%d histograms are identical, want 6", n)
+	if n := strings.Count(string(out), ": identical"); n != 8 {
+		t.Errorf("%d histograms are identical, want 8", n)
 	}
 	if !regexp.MustCompile(`(?m)^\d+\.\d+ +1 +(reclaimed|lost) `).Match(out) {
 		t.Error("no attempt was cut short")

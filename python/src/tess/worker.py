@@ -65,7 +65,9 @@ class _Reader:
     def __init__(self, reading: parcel.Reading) -> None:
         import uproot  # here, since a job that only reduces can do without
 
-        self._open = functools.partial(uproot.open, handler=uproot.HTTPSource, timeout=None, array_cache=None)
+        from tess.source import StreamSource
+
+        self._open = functools.partial(uproot.open, handler=StreamSource, array_cache=None)
         self._reading = reading
         self._chosen = {"filter_name": reading.columns} if reading.columns else {}
         self._url = ""
