@@ -3,6 +3,7 @@ package matchmaker
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -35,14 +36,19 @@ const (
 )
 
 type problem struct {
-	check check
-	text  string
+	check    check
+	text     string
+	counting bool // nothing is known to be wrong yet
+}
+
+func onlyCounting(problems []problem) bool {
+	return len(problems) > 0 && !slices.ContainsFunc(problems, func(p problem) bool { return !p.counting })
 }
 
 // findProblems judges the grid. state.Problems holds what the dispatcher has noticed.
 func findProblems(state *api.GridState, found evidence, now time.Time) (problems []problem) {
 	add := func(c check, format string, args ...any) {
-		problems = append(problems, problem{c, fmt.Sprintf(format, args...)})
+		problems = append(problems, problem{check: c, text: fmt.Sprintf(format, args...)})
 	}
 	group := found.group
 	if group.Margin() < 1 {
@@ -101,18 +107,19 @@ func findProblems(state *api.GridState, found evidence, now time.Time) (problems
 // copyProblems says what keeps the stores' own counts of single copies from being the whole truth.
 func (e evidence) copyProblems() (problems []problem) {
 	add := func(c check, format string, args ...any) {
-		problems = append(problems, problem{c, fmt.Sprintf(format, args...)})
+		problems = append(problems, problem{check: c, text: fmt.Sprintf(format, args...)})
 	}
+	counting := func(text string) { problems = append(problems, problem{checkSingleCopy, text, true}) }
 	switch {
 	case !e.stores.complete(): // each that is down is named as such
 	case !e.stores.surveyed():
 		for _, store := range e.stores.stores {
 			if name := store.GetName(); !e.stores.current(name, e.stores.answers[name].Standing) {
-				add(checkSingleCopy, "store %s is still counting and restoring the copies of its outputs, since a store started or changed", name)
+				counting("store " + name + " is still counting and restoring the copies of its outputs, since a store started or changed")
 			}
 		}
 	case e.audit == nil:
-		add(checkSingleCopy, "the leader is still comparing the committed outputs with what the stores hold")
+		counting("the leader is still comparing the committed outputs with what the stores hold")
 	default:
 		for _, line := range describeLost(e.audit.lost) {
 			add(checkLost, "%s", line)

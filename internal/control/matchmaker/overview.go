@@ -15,6 +15,9 @@ import (
 	"example.org/tess/internal/node"
 )
 
+// countWait is how long a check waits for copies to be counted. Stores notice a change within a second, and small ones are then done at once.
+const countWait = 4 * time.Second
+
 // overview answers `tess grid` and exports its checks as metrics.
 type overview struct {
 	node    *node.Node
@@ -34,6 +37,10 @@ func (o *overview) lead() { o.leadingSince.Store(time.Now().UnixNano()) }
 func (o *overview) Grid(ctx context.Context, req *api.GridRequest) (*api.GridState, error) {
 	asked := time.Now()
 	state, problems, err := o.inspect(ctx)
+	for req.GetCheck() && err == nil && onlyCounting(problems) && time.Since(asked) < countWait {
+		time.Sleep(100 * time.Millisecond)
+		state, problems, err = o.inspect(ctx)
+	}
 	// Relays and caches cannot be called from here, and the last report of one may be from before it was killed.
 	if req.GetCheck() && err == nil && len(problems) == 0 {
 		if err = o.members.AwaitFresh(ctx, asked); err == nil {
