@@ -64,7 +64,7 @@ func (o *overview) gather(ctx context.Context, nodes []*api.NodeState) evidence 
 			n.Up = answered
 			if answer.Standing != nil && answer.Standing.Status != nil {
 				fresh := answer.Standing.Status
-				fresh.CertificateExpiresMs, fresh.KeyId = n.Status.GetCertificateExpiresMs(), n.Status.GetKeyId()
+				fresh.CertificateExpiresMs, fresh.KeyId, fresh.Version = n.Status.GetCertificateExpiresMs(), n.Status.GetKeyId(), n.Status.GetVersion()
 				n.Status = fresh
 			}
 		default:
