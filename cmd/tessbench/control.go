@@ -64,6 +64,8 @@ func newControlCommand() *cobra.Command {
 	f.IntVar(&o.Regions, "regions", 12, "regions, each with one site")
 	f.IntVar(&o.Relays, "relays", 2, "relays in each region")
 	f.IntVar(&o.Matchmakers, "matchmakers", 3, "matchmakers")
+	f.IntVar(&o.Slices, "slices", 0, "make jobs divisible, with so many steps for each of their one or two files")
+	f.IntVar(&o.PieceSteps, "piece-steps", 0, "have pilots give up all but so many steps of each attempt, so that every job runs in pieces whatever the scheduler would do")
 	f.IntVar(&o.Catalogue, "catalogue", 0, "files to register beyond those that jobs read")
 	f.Float64Var(&o.Rate, "rate", 10_000, "jobs a second at peak; latency is measured at half of it")
 	f.Var((*units.Duration)(&o.Duration), "duration", "length of each measurement")

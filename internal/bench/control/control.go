@@ -26,6 +26,9 @@ type Options struct {
 	Pilots, Queued, Users, Shapes, Regions, Relays, Matchmakers int
 	Catalogue                                                   int // files registered beyond those that jobs read
 
+	Slices     int // if not 0, each of a job's one or two files is so many steps
+	PieceSteps int // if not 0, pilots give up all but so many of an attempt's steps, whether or not they are asked to
+
 	Connections int // that the pilots share; with as many as pilots, each has its own
 
 	Nights, NightJobs int // run so many nights of so many jobs, removing each night's tasks a week later
@@ -54,6 +57,7 @@ type Result struct {
 	StatusP99S       float64 `json:"status_p99_s"`         // the calls of `tess status`, under load
 	CommitsPerS      float64 `json:"commits_per_s"`        // with jobs ending as fast as slots are refilled
 	StartsPerS       float64 `json:"starts_per_s"`
+	EndsPerS         float64 `json:"ends_per_s"` // commits, and pieces that left a part; the other rates and the outages count both
 	SlowestPerS      float64 `json:"slowest_second_commits"`
 	LeaderCores      float64 `json:"leader_cores"` // busy meanwhile
 	RelayCores       float64 `json:"relay_cores"`  // all relays together
@@ -138,6 +142,9 @@ func Run(ctx context.Context, o Options) (_ *Result, err error) {
 	if (o.Failover || o.Replace || o.Nights > 0 || len(o.Outages) > 0) && o.Matchmakers < 3 {
 		return nil, errors.New("losing a matchmaker needs three matchmakers or more")
 	}
+	if o.Slices < 0 || o.PieceSteps < 0 {
+		return nil, errors.New("slices and steps cannot be negative")
+	}
 	for _, fault := range o.Outages {
 		if !slices.Contains([]string{kill, pause, cut}, fault) {
 			return nil, fmt.Errorf("an outage is one of kill, pause and cut, not %q", fault)
@@ -180,7 +187,7 @@ func (r *run) measure(ctx context.Context, background *errgroup.Group) (err erro
 	if err := r.fill(ctx); err != nil {
 		return err
 	}
-	background.Go(func() error { return r.users.refill(ctx, r.fleet.started.Load) })
+	background.Go(func() error { return r.users.refill(ctx, r.fleet.begun.Load) })
 	for _, phase := range []struct {
 		name string
 		on   bool

@@ -102,12 +102,12 @@ func (r *run) failover(ctx context.Context) error {
 	}
 	result := &FailoverResult{OutageResult: outage}
 	// A leader that cannot keep up with the peak never clears its backlog.
-	resumed, commits := time.Now(), f.committed.Load()
+	resumed, commits := time.Now(), f.ended.Load()
 	recovered := func() bool { return float64(f.idle.Load()) < r.Rate/10 }
 	if err := r.await(ctx, "the backlog is gone", func() bool { return recovered() || time.Since(killed) > r.Lease/2 }); err != nil {
 		return err
 	}
-	result.BacklogPerS = float64(f.committed.Load()-commits) / time.Since(resumed).Seconds()
+	result.BacklogPerS = float64(f.ended.Load()-commits) / time.Since(resumed).Seconds()
 	if recovered() {
 		result.RecoverS = new(time.Since(killed).Seconds())
 	}
@@ -158,7 +158,7 @@ func (r *run) reclaim(ctx context.Context) error {
 		mu.Lock()
 		defer mu.Unlock()
 		for _, a := range page.Jobs[0].Attempts {
-			if sameAttempt(a.Id, stale[i]) && a.Outcome == api.Outcome_OUTCOME_SUCCEEDED {
+			if sameAttempt(a.Id, stale[i]) && (a.Outcome == api.Outcome_OUTCOME_SUCCEEDED || a.Outcome == api.Outcome_OUTCOME_PIECE_DONE) {
 				result.StaleCommits++
 			}
 		}

@@ -36,6 +36,7 @@ type fleet struct {
 	window  atomic.Int64 // jobs end only while fewer slots than this stand empty
 
 	idle, started, committed, stopped atomic.Int64
+	begun, ended                      atomic.Int64 // jobs whose first step has started; attempts that committed or left a part
 	retried, rebound, staleSettled    atomic.Int64 // later attempts of jobs that were not, and were, interrupted
 	interrupted                       sync.Map     // of *pilot, by jobKey
 	waits                             atomic.Pointer[samples]
@@ -48,8 +49,8 @@ type (
 		connection int
 	}
 	jobKey struct {
-		task uint64
-		job  uint32
+		task       uint64
+		job, piece uint32
 	}
 )
 
@@ -81,7 +82,7 @@ func newFleet(ctx context.Context, o Options, g *grid, background *errgroup.Grou
 		name := fmt.Sprint("pilot-", i)
 		f.pilots = append(f.pilots, &pilot{
 			fleet: f, site: i % o.Regions, name: name, incarnation: rand.Uint64() | 1,
-			machine: &api.Machine{Host: name, Total: &api.Resources{Cores: 1, MemoryBytes: 8 << 30, DiskBytes: int64(40+o.Shapes/25) << 30}},
+			machine: &api.Machine{Host: name, Pieces: true, Total: &api.Resources{Cores: 1, MemoryBytes: 8 << 30, DiskBytes: int64(40+o.Shapes/25) << 30}},
 		})
 	}
 	f.idle.Store(int64(o.Pilots))
@@ -164,13 +165,16 @@ func (f *fleet) pace() {
 func (f *fleet) noteStart(p *pilot, id *api.AttemptID) {
 	f.idle.Add(-1)
 	f.started.Add(1)
+	if id.Piece == 0 {
+		f.begun.Add(1)
+	}
 	if waits := f.waits.Load(); waits != nil && p.last != nil {
 		waits.add(time.Since(p.since))
 	}
 	if o := f.outage.Load(); o != nil && p.since.After(o.began) {
 		o.binding.CompareAndSwap(0, int64(time.Since(o.began)))
 	}
-	if victim, ok := f.interrupted.LoadAndDelete(jobKey{id.Task, id.Job}); ok {
+	if victim, ok := f.interrupted.LoadAndDelete(jobKey{id.Task, id.Job, id.Piece}); ok {
 		f.rebound.Add(1)
 		go victim.(*pilot).returnStale()
 	} else if id.Attempt > 1 {
@@ -187,6 +191,9 @@ func (f *fleet) noteSettled(p *pilot) {
 		f.staleSettled.Add(1)
 	case p.report.Outcome == api.Outcome_OUTCOME_SUCCEEDED:
 		f.committed.Add(1)
+		fallthrough
+	case p.report.Outcome == api.Outcome_OUTCOME_PIECE_DONE:
+		f.ended.Add(1)
 		if o := f.outage.Load(); o != nil && p.reported.After(o.began) {
 			o.commits[p.site].CompareAndSwap(0, int64(time.Since(o.began)))
 		}

@@ -114,12 +114,12 @@ func (r *run) fullSpeed(ctx context.Context) error {
 		return err
 	}
 	before := r.grid.cpuSeconds(leader)
-	began, commits, starts := time.Now(), f.committed.Load(), f.started.Load()
+	began, commits, ends, starts := time.Now(), f.committed.Load(), f.ended.Load(), f.started.Load()
 	r.result.SlowestPerS = math.Inf(1)
 	for err == nil && time.Since(began) < r.Duration {
-		from, before := time.Now(), f.committed.Load()
+		from, before := time.Now(), f.ended.Load()
 		err = flow.Sleep(ctx, min(time.Second, r.Duration))
-		r.result.SlowestPerS = min(r.result.SlowestPerS, float64(f.committed.Load()-before)/time.Since(from).Seconds())
+		r.result.SlowestPerS = min(r.result.SlowestPerS, float64(f.ended.Load()-before)/time.Since(from).Seconds())
 		if tenths := &r.result.RSSAtFullSpeed; err == nil && len(*tenths) < int(10*time.Since(began)/r.Duration) {
 			rss, _ := proc.Memory(leader.PID)
 			*tenths = append(*tenths, rss)
@@ -127,10 +127,11 @@ func (r *run) fullSpeed(ctx context.Context) error {
 	}
 	took := time.Since(began).Seconds()
 	r.result.CommitsPerS, r.result.StartsPerS = float64(f.committed.Load()-commits)/took, float64(f.started.Load()-starts)/took
+	r.result.EndsPerS = float64(f.ended.Load()-ends) / took
 	after := r.grid.cpuSeconds(leader)
 	r.result.LeaderCores, r.result.FollowerCores = (after.leader-before.leader)/took, (after.followers-before.followers)/took
 	r.result.RelayCores, r.result.BenchCores = (after.relays-before.relays)/took, (after.bench-before.bench)/took
-	r.Progress("%.0f commits a second", r.result.CommitsPerS)
+	r.Progress("%.0f attempts end and %.0f jobs commit a second", r.result.EndsPerS, r.result.CommitsPerS)
 	return errors.Join(err, r.quiesce(ctx))
 }
 
@@ -144,13 +145,13 @@ func (r *run) timeMatches(ctx context.Context, work func() error) (*samples, err
 }
 
 func (r *run) halfPeak(ctx context.Context) error {
-	statuses, commits, stolen := new(samples), r.fleet.committed.Load(), stolenSeconds()
+	statuses, commits, stolen := new(samples), r.fleet.ended.Load(), stolenSeconds()
 	waits, err := r.timeMatches(ctx, func() error {
 		ctx, cancel := context.WithTimeout(ctx, r.Duration)
 		defer cancel()
 		return r.users.timeStatus(ctx, statuses)
 	})
-	r.result.MatchRate = float64(r.fleet.committed.Load()-commits) / r.Duration.Seconds()
+	r.result.MatchRate = float64(r.fleet.ended.Load()-commits) / r.Duration.Seconds()
 	r.result.MatchP50S, r.result.MatchP99S, r.result.StatusP99S = waits.quantile(0.5), waits.quantile(0.99), statuses.quantile(0.99)
 	r.result.MatchMaxS, r.result.MatchStolenCores = waits.quantile(1), (stolenSeconds()-stolen)/r.Duration.Seconds()
 	return err

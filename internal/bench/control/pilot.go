@@ -31,6 +31,7 @@ type pilot struct {
 	seq      uint64
 	acted    uint64 // the highest seq of a response that was acted on
 	job      *api.AttemptID
+	steps    span      // of the job
 	since    time.Time // when the job started, or the slot became free
 	report   *api.Report
 	reported time.Time
@@ -41,7 +42,7 @@ type pilot struct {
 }
 
 func sameAttempt(a, b *api.AttemptID) bool {
-	return a != nil && b != nil && a.Task == b.Task && a.Job == b.Job && a.Attempt == b.Attempt
+	return a != nil && b != nil && a.Task == b.Task && a.Job == b.Job && a.Piece == b.Piece && a.Attempt == b.Attempt
 }
 
 func (p *pilot) arrive(ctx context.Context, grid api.GridClient) error {
@@ -67,7 +68,7 @@ func (p *pilot) sync() {
 		DirectoryEpoch: p.epoch, HoldS: p.Lease.Seconds() / 3 * (1 - rand.Float64()/4),
 	}
 	if p.job != nil {
-		req.Held = []*api.Held{{Id: p.job, Phase: api.Held_PHASE_RUNNING, Usage: &api.Usage{WallS: time.Since(p.since).Seconds()}}}
+		req.Held = []*api.Held{{Id: p.job, Phase: api.Held_PHASE_RUNNING, TrimmedTo: p.steps.trimmedTo, Usage: p.steps.tell(&api.Usage{WallS: time.Since(p.since).Seconds()})}}
 	}
 	if p.report != nil {
 		req.Reports = []*api.Report{p.report}
@@ -111,10 +112,16 @@ func (p *pilot) obey(resp *api.SyncResponse) (changed bool) {
 		p.free()
 		changed = true
 	}
+	for _, t := range resp.Trims {
+		if sameAttempt(t.Id, p.job) && t.EndStep != p.steps.trimmedTo {
+			p.steps.trim(t.EndStep)
+			p.steps.trimmedTo, changed = t.EndStep, true
+		}
+	}
 	for _, b := range resp.Bindings {
 		if p.job == nil && !p.leaving && !sameAttempt(b.Id, p.last) {
 			p.noteStart(p, b.Id)
-			p.job, p.since, changed = b.Id, time.Now(), true
+			p.job, p.steps, p.since, changed = b.Id, spanOf(b, regionName(p.site)), time.Now(), true
 		}
 	}
 	return changed
@@ -127,8 +134,13 @@ func (p *pilot) free() {
 
 // end ends the running job with an outcome. The caller holds mu.
 func (p *pilot) end(outcome api.Outcome) {
-	p.report = &api.Report{Id: p.job, Outcome: outcome, Usage: &api.Usage{WallS: time.Since(p.since).Seconds(), ReadBytes: fileBytes}}
-	if outcome == api.Outcome_OUTCOME_SUCCEEDED {
+	usage := p.steps.tell(&api.Usage{WallS: time.Since(p.since).Seconds(), ReadBytes: fileBytes})
+	p.report = &api.Report{Id: p.job, Outcome: outcome, Usage: usage}
+	switch {
+	case outcome != api.Outcome_OUTCOME_SUCCEEDED:
+	case p.steps.cut:
+		p.report.Outcome, p.report.Part, usage.NextStep = api.Outcome_OUTCOME_PIECE_DONE, p.steps.part(p.job, usage.WallS), p.steps.end
+	default:
 		p.report.Stored = p.store(p.job)
 	}
 	p.free()
@@ -142,6 +154,9 @@ func (p *pilot) finish() bool {
 	defer p.mu.Unlock()
 	ready := p.job != nil && p.report == nil && !p.silent && !p.leaving
 	if ready {
+		if p.PieceSteps > 0 {
+			p.steps.trim(p.steps.first + uint32(p.PieceSteps))
+		}
 		p.end(api.Outcome_OUTCOME_SUCCEEDED)
 	}
 	return ready
@@ -155,7 +170,7 @@ func (p *pilot) reclaim(notice bool) *api.AttemptID {
 	if job == nil || p.report != nil {
 		return nil
 	}
-	p.interrupted.Store(jobKey{job.Task, job.Job}, p)
+	p.interrupted.Store(jobKey{job.Task, job.Job, job.Piece}, p)
 	if p.leaving = true; notice {
 		p.end(api.Outcome_OUTCOME_RECLAIMED)
 		p.idle.Add(-1)

@@ -103,10 +103,14 @@ func (u *users) files(ctx context.Context, d dataset) (ids []uint64, err error) 
 	return ids, nil
 }
 
-func spec(dataset string, filesPerJob, shape int) *api.TaskSpec {
+func (u *users) spec(dataset string, filesPerJob, shape int) *api.TaskSpec {
+	program := &api.Program{Command: []string{"analyse", "{inputs}"}, Outputs: []string{"hist.root"}}
+	if u.Slices > 0 {
+		program.Command, program.Slices, program.Merge = []string{"analyse", "{input}", "{slice}"}, uint32(u.Slices), []string{"hadd", "{output}", "{parts}"}
+	}
 	return &api.TaskSpec{
 		Datasets: []string{dataset}, FilesPerJob: uint32(filesPerJob),
-		Program: &api.Program{Command: []string{"analyse", "{inputs}"}, Outputs: []string{"hist.root"}},
+		Program: program,
 		Needs:   &api.Needs{Resources: &api.Resources{Cores: 1, MemoryBytes: int64(1+shape%25) << 28, DiskBytes: int64(1+shape/25) << 30}},
 	}
 }
@@ -125,7 +129,7 @@ func (u *users) next(limit int64) (*client.Client, *api.TaskSpec) {
 	}
 	d, filesPerJob := u.datasets[u.rand.IntN(len(u.datasets))], 1+u.rand.IntN(2)
 	u.submitted += int64((d.files + filesPerJob - 1) / filesPerJob)
-	return u.clients[user], spec(d.name, filesPerJob, u.rand.IntN(u.Shapes))
+	return u.clients[user], u.spec(d.name, filesPerJob, u.rand.IntN(u.Shapes))
 }
 
 // submitUpTo submits tasks until limit jobs have been submitted in all.
@@ -160,7 +164,7 @@ func (u *users) refill(ctx context.Context, started func() int64) error {
 // timeBigTask submits one large task, and cancels it.
 func (u *users) timeBigTask(ctx context.Context) (time.Duration, error) {
 	began := time.Now()
-	resp, err := u.clients[0].Tasks.Submit(ctx, &api.SubmitRequest{Key: client.NewKey(), Spec: spec(bigDataset, 1, 0)})
+	resp, err := u.clients[0].Tasks.Submit(ctx, &api.SubmitRequest{Key: client.NewKey(), Spec: u.spec(bigDataset, 1, 0)})
 	if err != nil {
 		return 0, err
 	}
