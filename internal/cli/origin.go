@@ -9,12 +9,14 @@ import (
 	"example.org/tess/internal/data/origin"
 	"example.org/tess/internal/data/origin/archive"
 	"example.org/tess/internal/node"
+	"example.org/tess/internal/units"
 )
 
 func newOriginCommand() *cobra.Command {
 	var options node.Options
 	var where archive.Config
 	var cfg origin.Config
+	var spool units.Size
 	cmd := newRoleCommand(api.Role_ROLE_ORIGIN, "Serve an archive to the caches", &options, func(ctx context.Context, n *node.Node) (err error) {
 		where.Dial = n.Dialer.DialContext
 		if cfg.Archive, err = archive.Open(where); err != nil {
@@ -23,7 +25,11 @@ func newOriginCommand() *cobra.Command {
 		return origin.Run(ctx, n, cfg)
 	})
 	cmd.Use += " --archive LOCATION"
-	cmd.PreRunE = func(*cobra.Command, []string) error {
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		cfg.SpoolSize = int64(spool)
+		if where.Remote() && !cmd.Flags().Changed("spool-size") {
+			cfg.SpoolSize = origin.DefaultSpool
+		}
 		if where.Location == "" {
 			return usagef("say where the files are with --archive")
 		}
@@ -34,6 +40,7 @@ func newOriginCommand() *cobra.Command {
 	f.StringVar(&where.Location, "archive", "", "the archive's `location`: a folder, http(s)://HOST/PATH, or s3+https://HOST/BUCKET/PREFIX?region=us-east-1")
 	f.StringVar(&where.Credentials, "archive-credentials", "", "a `file` with the server's bearer token, or with an S3 access key and secret key; read again for each request")
 	f.StringVar(&where.CA, "archive-ca", "", "a `file` of PEM certificates to trust for the archive's server (default: the system's)")
+	f.Var(&spool, "spool-size", "disk in --dir for copies of the files just hashed, so that the archive sends them once (default: a quarter of what is free, at most 200GB; none for a folder)")
 	f.StringVar(&cfg.AccessLog, "access-log", "", "a `file` that gets a JSON line for each run of blocks sent")
 	return cmd
 }

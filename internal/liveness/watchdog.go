@@ -101,16 +101,21 @@ func (w *Watchdog) look() {
 // Heard notes a sign of life.
 func (w *Watchdog) Heard() { w.heard.Store(true) }
 
-// Pause notes a sign of life, after which nothing is expected until the next Read.
+// Pause notes a sign of life, after which nothing is expected until the next Read or Resume.
 func (w *Watchdog) Pause() {
 	w.Heard()
 	w.paused.Store(true)
 }
 
-// Read reads from r. The time until the next Read does not count, so a slow consumer is never taken for a silent peer.
-func (w *Watchdog) Read(r io.Reader, p []byte) (int, error) {
+// Resume ends a pause.
+func (w *Watchdog) Resume() {
 	w.Heard()
 	w.paused.Store(false)
+}
+
+// Read reads from r. The time until the next Read does not count, so a slow consumer is never taken for a silent peer.
+func (w *Watchdog) Read(r io.Reader, p []byte) (int, error) {
+	w.Resume()
 	defer w.Pause()
 	return r.Read(p)
 }

@@ -42,7 +42,7 @@ func (d *Desk) needWary(ctx context.Context, files []*api.File) (bool, error) {
 }
 
 // unproven may miss a file whose hash is logged after it has looked. If that hash is of bytes replaced before
-// this request, no block of them can have left: an origin reads the archive again to serve what it has hashed.
+// this request, no block of them can have left: an origin looks at the archive again before it serves what it has hashed.
 func (d *Desk) unproven(ctx context.Context, files []*api.File) ([]*api.File, error) {
 	return browse(ctx, d, func(r pebble.Reader) (found []*api.File, err error) {
 		for _, f := range files {

@@ -288,3 +288,9 @@ func (l *link) load() (busy time.Duration, backlog int64, rate float64) {
 	}
 	return busy, l.urgent.queued + l.urgent.inFlight, l.rate
 }
+
+func (l *link) longestRoundTrip() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.roundTrip
+}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"example.org/tess/api"
@@ -15,8 +16,9 @@ import (
 
 // planner is the leader's side of Warmth, for the one cache of r0. It ignores the other regions.
 type planner struct {
-	t      *testing.T
-	orders chan *api.OrdersResponse
+	delayed atomic.Int64 // files, in the last message
+	t       *testing.T
+	orders  chan *api.OrdersResponse
 	// calling is held through each call of Orders, and guards sent.
 	calling sync.Mutex
 	sent    *api.OrdersResponse
@@ -37,6 +39,7 @@ func (r *region) startPlanner() *planner {
 }
 
 func (p *planner) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResponse, error) {
+	p.delayed.Store(int64(len(req.GetDelayed())))
 	if auth.Caller(ctx).GetRegion() != "r0" {
 		return &api.TellResponse{}, nil
 	}

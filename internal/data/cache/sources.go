@@ -114,7 +114,7 @@ func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) erro
 	var reasons []string
 	refused, corrupt := 0, false
 	for i, server := range servers {
-		err := c.cross(u, server, f, i == len(servers)-1, r, deliver)
+		err := c.crossWhenReady(u, server, f, i == len(servers)-1, r, deliver)
 		switch {
 		case err == nil || local(err):
 			return err
@@ -134,6 +134,30 @@ func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) erro
 	default:
 		return content.FromStatus(content.Status(content.ErrUnavailable), why)
 	}
+}
+
+// crossWhenReady is cross, except that the run leaves the link while an origin gets its file ready.
+func (c *Cache) crossWhenReady(u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error {
+	f.MayDelay = true
+	if err := c.cross(u, server, f, last, r, deliver); !errors.Is(err, content.ErrDelayed) {
+		return err
+	}
+	r.stalled.Store(true)
+	_, err, _ := u.awaiting.Do(fmt.Sprint(server.GetName(), " ", f.ID), func() (any, error) {
+		f := f
+		f.Address, f.First, f.Count = server.GetAddress(), 0, 0
+		f.Heard = func(state content.State) { c.stager.setDelayed(f.ID, state == content.Stalled) }
+		err := u.fetch(c.life, f, last, nil)
+		if !errors.Is(err, errStuck) { // one slow file says nothing of a server that sends others
+			u.note(server, err, f.Patience)
+		}
+		return nil, err
+	})
+	if err != nil {
+		return err
+	}
+	f.MayDelay = false
+	return c.cross(u, server, f, last, r, deliver)
 }
 
 // cross requests what remains of a run over the link, in its turn, and avoids a server that fails.
@@ -158,9 +182,9 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 	paced, asked, parked := time.Since(admitted), time.Now(), false
 	// A new connection's handshakes are no part of the round trip.
 	ctx := httptrace.WithClientTrace(c.life, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { asked = time.Now() }})
-	f.Heard = func(ready bool) {
+	f.Heard = func(state content.State) {
 		switch {
-		case !ready: // the server is hashing the file, or waiting for its own disk
+		case state != content.Ready: // the server is waiting for its archive, or its own disk
 			parked = true
 			r.stalled.Store(true)
 			c.link.park(&r.ticket, true)
@@ -176,12 +200,6 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 		c.counters.fetched(u.role, int64(len(b.Data)), urgent)
 		return deliver(file, b)
 	})
-	switch {
-	case err == nil, local(err), errors.Is(err, content.ErrUnavailable):
-	case errors.Is(err, content.ErrCorrupt), errors.Is(err, errStalled): // it would pass a probe
-		u.failed.Avoid(server.GetAddress(), 8*f.Patience)
-	default:
-		u.failed.Avoid(server.GetAddress(), 0)
-	}
+	u.note(server, err, f.Patience)
 	return err
 }

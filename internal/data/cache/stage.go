@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -13,8 +14,9 @@ import (
 )
 
 // maxStaging bounds the files being staged at once. More than one or two are only when
-// files are small beside the link's window, or their origin is hashing them.
-const maxStaging = 128
+// files are small beside the link's window, or their origin is hashing them. Those whose archive
+// has stalled cost nothing but memory, and count only toward maxStarted.
+const maxStaging, maxStarted = 128, 4096
 
 // stager fetches what the planner orders, in order, one file after another.
 type stager struct {
@@ -24,6 +26,7 @@ type stager struct {
 	mu          sync.Mutex
 	queue       []*order
 	active      int
+	delayed     map[uint64]bool // files of the queue whose archive has stalled
 	unavailable []*api.Unavailable
 	filled      []filled // by origins; the last tellPage
 }
@@ -44,7 +47,9 @@ type order struct {
 	lacking sync.Map
 }
 
-func newStager(c *Cache) *stager { return &stager{cache: c, wake: make(chan struct{}, 1)} }
+func newStager(c *Cache) *stager {
+	return &stager{cache: c, wake: make(chan struct{}, 1), delayed: map[uint64]bool{}}
+}
 
 func (s *stager) obey(orders *api.OrdersResponse) {
 	unstage := make(map[uint64]bool, len(orders.GetUnstage()))
@@ -57,6 +62,9 @@ func (s *stager) obey(orders *api.OrdersResponse) {
 		dropped := orders.GetReset_() || unstage[o.GetFile().GetId()]
 		if dropped && o.cancel != nil {
 			o.cancel()
+		}
+		if dropped {
+			delete(s.delayed, o.GetFile().GetId())
 		}
 		return dropped
 	})
@@ -95,7 +103,7 @@ func (s *stager) next(ctx context.Context) (*order, context.Context) {
 	defer s.mu.Unlock()
 	now := time.Now()
 	at := slices.IndexFunc(s.queue, func(o *order) bool { return o.cancel == nil && !now.Before(o.notBefore) })
-	if at < 0 || s.active == maxStaging {
+	if at < 0 || s.active >= min(maxStaging+len(s.delayed), maxStarted) {
 		return nil, nil
 	}
 	o := s.queue[at]
@@ -172,6 +180,25 @@ func (s *stager) finish(o *order, err error) {
 		s.filled = append(s.filled[max(0, len(s.filled)+1-tellPage):], filled{o.GetFile().GetId(), o.GetParts(), o.GetFile().GetSize(), time.Now()})
 	}
 	s.queue = slices.DeleteFunc(s.queue, func(other *order) bool { return other == o })
+	delete(s.delayed, o.GetFile().GetId())
+}
+
+// setDelayed records whether a file's archive has stalled, if the file is on order.
+func (s *stager) setDelayed(file uint64, delayed bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !delayed {
+		delete(s.delayed, file)
+	} else if !s.delayed[file] && slices.ContainsFunc(s.queue, func(o *order) bool { return o.GetFile().GetId() == file }) {
+		s.delayed[file] = true
+		signal(s.wake)
+	}
+}
+
+func (s *stager) delayedFiles() []uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Sorted(maps.Keys(s.delayed))
 }
 
 // loanFor returns the first order that names another region to copy a file from, or nil.

@@ -51,7 +51,7 @@ func (c *Cache) stats() *api.CacheStats {
 		CapacityBytes: c.capacity, UsedBytes: used, RoomBytes: c.Blocks.Room(), PinnableBytes: Pinnable(c.capacity),
 		OriginBytes: c.counters.origin.Load(), StagedBytes: c.counters.staged.Load(), ServedBytes: c.counters.served.Load(),
 		RegionBytes: c.counters.region.Load(), LentBytes: c.counters.lent.Load(),
-		FetchingS: c.counters.fetchingBefore + busy.Seconds(), DemandBacklogBytes: backlog,
+		FetchingS: c.counters.fetchingBefore + busy.Seconds(), DemandBacklogBytes: backlog, RoundTripS: c.link.longestRoundTrip().Seconds(),
 	}
 }
 

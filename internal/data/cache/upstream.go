@@ -3,11 +3,14 @@ package cache
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/singleflight"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
@@ -29,7 +32,10 @@ const (
 	stuckAfter = 40
 )
 
-var errStalled = errors.New("server is alive but sends no blocks")
+var (
+	errStalled = errors.New("server is alive but sends no blocks")
+	errStuck   = fmt.Errorf("%w of this file", errStalled)
+)
 
 // upstream reaches the servers of one role outside the region.
 type upstream struct {
@@ -38,6 +44,8 @@ type upstream struct {
 	link    *link
 	failed  *liveness.Client
 	servers sync.Map // *source, by address
+	// awaiting has one request for each file that a server is getting ready.
+	awaiting singleflight.Group
 }
 
 // source is one server, and a count of what it has sent.
@@ -69,6 +77,17 @@ func (u *upstream) close() {
 	u.failed.CloseIdleConnections()
 	for _, s := range u.servers.Range {
 		s.(*source).close()
+	}
+}
+
+// note avoids a server if the outcome of a request calls for it.
+func (u *upstream) note(server *api.Node, err error, patience time.Duration) {
+	switch {
+	case err == nil, local(err), errors.Is(err, content.ErrUnavailable), errors.Is(err, content.ErrDelayed):
+	case errors.Is(err, content.ErrCorrupt), errors.Is(err, errStalled): // it would pass a probe
+		u.failed.Avoid(server.GetAddress(), 8*patience)
+	default:
+		u.failed.Avoid(server.GetAddress(), 0)
 	}
 }
 
@@ -125,7 +144,7 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, last bool, delive
 		liveness.Limit{After: patience, Others: &server.reads, Err: liveness.ErrSilent},
 		liveness.Limit{After: cutAfter * patience, Others: &pipe.reads, Err: liveness.ErrSilent},
 		liveness.Limit{After: stalled, Others: &server.blocks, Err: errStalled},
-		liveness.Limit{After: stuckAfter * patience, Err: errStalled})
+		liveness.Limit{After: stuckAfter * patience, Err: errStuck})
 	defer watchdog.Stop()
 	f.Beat, f.Patience = patience/4, 2*stuckAfter*patience
 	err := f.Do(ctx, pipe.client, func(file content.File, b content.Block) error {

@@ -2,6 +2,7 @@ package cache
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"example.org/tess/api"
@@ -30,7 +31,7 @@ func (c *Cache) tell(ctx context.Context) error {
 		for c.diskFailed() && ctx.Err() == nil {
 			<-tick.C
 		}
-		req := &api.TellRequest{Incarnation: c.incarnation, Seq: last.GetSeq() + 1, Reset_: reset, Unavailable: c.stager.takeUnavailable()}
+		req := &api.TellRequest{Incarnation: c.incarnation, Seq: last.GetSeq() + 1, Reset_: reset, Unavailable: c.stager.takeUnavailable(), Delayed: c.stager.delayedFiles()}
 		if reset {
 			c.Blocks.Retell()
 			req.Staged = c.stager.history()
@@ -38,7 +39,7 @@ func (c *Cache) tell(ctx context.Context) error {
 		var more bool
 		req.Files, req.Parts, req.Evicting, more = c.Blocks.Changes(tellPage)
 		req.Partial, req.Stats = more && (reset || last.GetPartial()), c.stats()
-		news := reset || last.GetPartial() || len(req.GetFiles()) > 0 || len(req.GetUnavailable()) > 0
+		news := reset || last.GetPartial() || len(req.GetFiles()) > 0 || len(req.GetUnavailable()) > 0 || !slices.Equal(req.GetDelayed(), last.GetDelayed())
 		quiet := time.Since(told)
 		if news || quiet > c.node.Directory().Lease()/6 || quiet > statsEvery/2 && differ(req.GetStats(), last.GetStats()) {
 			resp := persist(ctx, c, 0, leader.Tell, req)

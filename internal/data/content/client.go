@@ -25,9 +25,21 @@ type Fetch struct {
 	Patience time.Duration
 	// Beat is the gap between heartbeats; by default a quarter of Patience.
 	Beat time.Duration
-	// Heard, if set, is told of each heartbeat (false) and then that blocks are about to come (true).
-	Heard func(ready bool)
+	// MayDelay is that of the Request.
+	MayDelay bool
+	// Heard, if set, is told of each heartbeat, and then that the server is Ready.
+	Heard func(State)
 }
+
+// State is how a server stands with a request.
+type State byte
+
+// The states, which are the tags of their frames.
+const (
+	Working State = frameBeat
+	Stalled State = frameStall // its archive is sending nothing
+	Ready   State = frameFile  // blocks are about to come
+)
 
 // Do calls deliver with each block in order, once it has been verified against the File
 // passed with it. The block's memory is reused after deliver returns.
@@ -38,7 +50,7 @@ func (f Fetch) Do(ctx context.Context, client *http.Client, deliver func(File, B
 	defer watchdog.Stop()
 
 	beat := cmp.Or(f.Beat, f.Patience/4)
-	url := fmt.Sprintf("https://%s%s%d?first=%d&count=%d&beat=%d", f.Address, pathPrefix, f.ID, f.First, f.Count, beat.Milliseconds())
+	url := fmt.Sprintf("https://%s%s%d?first=%d&count=%d&beat=%d&delay=%t", f.Address, pathPrefix, f.ID, f.First, f.Count, beat.Milliseconds(), f.MayDelay)
 	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return err
@@ -86,14 +98,14 @@ func (f Fetch) receive(r io.Reader, deliver func(File, Block) error) error {
 }
 
 // readFrame skips heartbeats and reads a frame of the wanted kind into parts.
-func readFrame(r io.Reader, want byte, heard func(bool), parts ...[]byte) error {
+func readFrame(r io.Reader, want byte, heard func(State), parts ...[]byte) error {
 	tag := [1]byte{frameBeat}
-	for tag[0] == frameBeat {
+	for tag[0] == frameBeat || tag[0] == frameStall {
 		if _, err := io.ReadFull(r, tag[:]); err != nil {
 			return unexpectedEOF(err)
 		}
 		if heard != nil && tag[0] != frameError {
-			heard(tag[0] == want)
+			heard(State(tag[0]))
 		}
 	}
 	if tag[0] == frameError {

@@ -17,22 +17,27 @@ var (
 	ErrDenied = errors.New("read is not allowed")
 	// ErrBadRequest says that the request can never be served as it stands.
 	ErrBadRequest = errors.New("bad request")
+	// ErrDelayed answers a Request with MayDelay: the file is not ready, and a request for no blocks will say when it is.
+	ErrDelayed = errors.New("file is not ready")
 )
 
 // Permanent reports whether err belongs to a class that asking the same server again will not cure.
-func Permanent(err error) bool { return Status(err) != http.StatusServiceUnavailable }
+func Permanent(err error) bool {
+	return Status(err) != http.StatusServiceUnavailable && !errors.Is(err, ErrDelayed)
+}
 
 type class struct {
 	status int
 	err    error
 }
 
-func classes() [4]class {
+func classes() [5]class {
 	return [...]class{
 		{http.StatusGone, ErrUnavailable},
 		{http.StatusUnprocessableEntity, ErrCorrupt},
 		{http.StatusForbidden, ErrDenied},
 		{http.StatusBadRequest, ErrBadRequest},
+		{http.StatusTooEarly, ErrDelayed},
 	}
 }
 

@@ -13,7 +13,7 @@ import (
 
 // The block protocol is one request,
 //
-//	GET /v1/blocks/{file}?first=F&count=N&beat=MILLISECONDS
+//	GET /v1/blocks/{file}?first=F&count=N&beat=MILLISECONDS&delay=BOOL
 //
 // answered by frames that each start with a tag byte. An error that comes before any
 // frame is sent as its HTTP status instead.
@@ -25,6 +25,7 @@ const (
 	frameFile  = 'F' // size (8 bytes) and hash; once, before the blocks
 	frameBlock = 'B' // the proof (whole for the first block, then its fresh part) and the data
 	frameBeat  = '.' // the server is alive and has nothing yet
+	frameStall = ',' // the same, and its archive is sending nothing; only to a request with delay and no blocks
 	frameError = 'E' // status (2 bytes), length (2 bytes), message; ends the reply
 
 	maxMessage = 2048
@@ -37,6 +38,8 @@ const (
 type Request struct {
 	File         uint64
 	First, Count int64
+	// MayDelay says that the client would rather have ErrDelayed than wait, if it asks for blocks.
+	MayDelay bool
 	// HTTP carries the bearer token and any other headers.
 	HTTP *http.Request
 }
@@ -61,7 +64,7 @@ func Handler(serve func(context.Context, Request, *Sender) error) http.Handler {
 			http.Error(w, "want "+pathPrefix+"FILE?first=BLOCK&count=BLOCKS&beat=MILLISECONDS, all whole numbers", http.StatusBadRequest)
 			return
 		}
-		s := &Sender{w: w, req: Request{file, int64(first), int64(count), r}}
+		s := &Sender{w: w, beat: frameBeat, req: Request{file, int64(first), int64(count), query.Get("delay") == "true", r}}
 		w.Header().Set("Content-Type", "application/octet-stream")
 		s.startBeats(max(time.Duration(beat)*time.Millisecond, minBeat))
 		defer s.stopBeats()
@@ -79,6 +82,7 @@ type Sender struct {
 	mu      sync.Mutex // orders heartbeats and frames
 	w       http.ResponseWriter
 	beats   *time.Timer // nil once the reply has ended
+	beat    byte
 	started bool
 	sent    int64
 }
@@ -132,6 +136,20 @@ func (s *Sender) Block(b Block) error {
 	return err
 }
 
+// Stalled says whether the server is waiting for an archive that sends nothing.
+func (s *Sender) Stalled(stalled bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	beat := byte(frameBeat)
+	if stalled && s.req.MayDelay && s.req.Count == 0 {
+		beat = frameStall
+	}
+	if beat != s.beat {
+		s.beat = beat
+		s.beats.Reset(0)
+	}
+}
+
 // Sent is the number of the file's bytes written so far.
 func (s *Sender) Sent() int64 { return s.sent }
 
@@ -158,7 +176,7 @@ func (s *Sender) startBeats(every time.Duration) {
 	s.beats = time.AfterFunc(min(every, firstBeat), func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if s.beats != nil && s.write([]byte{frameBeat}) == nil && http.NewResponseController(s.w).Flush() == nil {
+		if s.beats != nil && s.write([]byte{s.beat}) == nil && http.NewResponseController(s.w).Flush() == nil {
 			s.beats.Reset(every)
 		}
 	})

@@ -1,8 +1,8 @@
 // Package origin is the server in front of an archive.
 //
 // The first time that a file is needed, the origin reads it through, checks the
-// catalogue's size and adler32, has its hash logged, and keeps its tree. After
-// that it proves every block against the tree before the block leaves, so an
+// catalogue's size and adler32, has its hash logged, and keeps its tree and for a
+// while a copy. After that it proves every block against the tree before the block leaves, so an
 // archive that changes or lies can fail a read but cannot falsify one.
 package origin
 
@@ -28,6 +28,7 @@ import (
 type Config struct {
 	Archive   archive.Archive
 	AccessLog string // a file to which a JSON line is appended for each run of blocks sent; empty for none
+	SpoolSize int64  // bytes of disk for copies of files that were read whole; 0 for none, or DefaultSpool
 }
 
 type server struct {
@@ -48,7 +49,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	defer s.accessLog.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if s.trees, err = openTrees(ctx, n, cfg.Archive); err != nil {
+	if s.trees, err = openTrees(ctx, n, cfg); err != nil {
 		return err
 	}
 	s.sentBytes = promauto.With(n.Metrics).NewCounterVec(
@@ -92,24 +93,30 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 		len(file.GetOrigins()) > 0 && !slices.Contains(file.GetOrigins(), s.Name) {
 		return fmt.Errorf("%q is not a file of origin %s: %w", file.GetPath(), s.Name, content.ErrUnavailable)
 	}
-	tree, closer, err := s.trees.open(file)
+	tree, closer, err := s.trees.open(ctx, file, req, out)
 	if err != nil {
 		return err
 	}
 	defer closer.Close()
-	offset, length := req.Range(file.GetSize())
-	data, err := s.trees.read(ctx, file, offset, length)
+	if req.Count == 0 {
+		return out.Begin(tree.File)
+	}
+	data, err := s.trees.openRange(ctx, file, req)
 	if err != nil {
 		return err
 	}
 	defer data.Close()
 	err = out.Send(tree, readerFunc(func(p []byte) (int, error) {
 		n, err := data.Read(p[:min(len(p), content.BlockSize)])
+		if err != nil && n == 0 {
+			s.trees.spool.drop(key(file)) // in case that is what failed
+		}
 		if waitErr := s.egress.WaitN(ctx, n); waitErr != nil {
 			return 0, waitErr
 		}
 		return n, err
 	}))
+	offset, _ := req.Range(file.GetSize())
 	region := auth.Caller(ctx).GetRegion()
 	s.sentBytes.WithLabelValues(region).Add(float64(out.Sent()))
 	s.accessLog.Record(region, file.GetPath(), offset, out.Sent())

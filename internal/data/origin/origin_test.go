@@ -40,6 +40,7 @@ type site struct {
 	origin    *node.Node
 	stop      func()
 	location  string
+	spoolSize int64
 	client    *http.Client
 	hashes    sync.Map
 	setHashes atomic.Int64
@@ -49,7 +50,11 @@ type site struct {
 
 // newSite serves the archive through front, if there is one.
 func newSite(t *testing.T, front func(files http.Handler, w http.ResponseWriter, r *http.Request)) *site {
-	s := &site{Grid: nodetest.New(t, &api.Settings{LeaseS: 0.4}), t: t, dir: t.TempDir(), log: t.TempDir() + "/access",
+	return newSpoolingSite(t, 0, front)
+}
+
+func newSpoolingSite(t *testing.T, spoolSize int64, front func(files http.Handler, w http.ResponseWriter, r *http.Request)) *site {
+	s := &site{spoolSize: spoolSize, Grid: nodetest.New(t, &api.Settings{LeaseS: 0.4}), t: t, dir: t.TempDir(), log: t.TempDir() + "/access",
 		data: parceltest.Noise("file", 9*content.BlockSize+5), origin: &node.Node{}}
 	s.entry, s.location = &api.File{Id: 1, Path: "file", Size: int64(len(s.data))}, s.dir
 	s.write(s.data)
@@ -70,7 +75,7 @@ func (s *site) start() {
 	a, err := archive.Open(archive.Config{Location: s.location})
 	s.check(err)
 	n := s.Join(&api.Node{Name: "origin", Role: api.Role_ROLE_ORIGIN, Address: s.origin.Address}, s.origin.Dir)
-	s.origin, s.stop = n, s.Run(n, func(ctx context.Context) error { return Run(ctx, n, Config{a, s.log}) })
+	s.origin, s.stop = n, s.Run(n, func(ctx context.Context) error { return Run(ctx, n, Config{a, s.log, s.spoolSize}) })
 }
 
 func (s *site) check(err error) {

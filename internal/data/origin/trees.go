@@ -1,13 +1,11 @@
 package origin
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
-	"hash/adler32"
 	"io"
 	"os"
 	"path/filepath"
@@ -16,7 +14,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/singleflight"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
@@ -25,10 +22,8 @@ import (
 	"example.org/tess/internal/node"
 )
 
-const (
-	hashers      = 64
-	mostReadings = 3
-)
+// mostHashings is how often a file is hashed before an archive that keeps giving other bytes is left for later.
+const mostHashings = 2
 
 // trees keeps a file's tree only once the log has confirmed its hash. Trees are
 // not synced: a torn one fails its proofs, and is made again.
@@ -40,90 +35,141 @@ type trees struct {
 	dir     string
 	trouble trouble
 
-	making      singleflight.Group
-	turns       chan struct{}
-	hashedBytes prometheus.Counter
+	spool      *spool
+	preparing  preparations
+	wholeBytes prometheus.Counter
 }
 
-func openTrees(life context.Context, n *node.Node, a archive.Archive) (*trees, error) {
-	t := &trees{life: life, node: n, archive: a, dir: filepath.Join(n.Dir, "trees"), turns: make(chan struct{}, hashers),
-		custody: api.NewCustodyClient(n.Control, dial.MatchmakerURL)}
+func openTrees(life context.Context, n *node.Node, cfg Config) (_ *trees, err error) {
+	t := &trees{life: life, node: n, archive: cfg.Archive, dir: filepath.Join(n.Dir, "trees"), custody: api.NewCustodyClient(n.Control, dial.MatchmakerURL)}
 	t.trouble = trouble{node: n, aside: map[string]verdict{}}
+	t.preparing = preparations{turns: make(chan struct{}, readers), byFile: map[string]*preparation{}}
+	if t.spool, err = openSpool(filepath.Join(n.Dir, "spool"), cfg.SpoolSize); err != nil {
+		return nil, err
+	}
 	metrics := promauto.With(n.Metrics)
-	t.hashedBytes = metrics.NewCounter(prometheus.CounterOpts{Name: "tess_origin_hashed_bytes_total", Help: "Bytes read to hash files."})
+	t.wholeBytes = metrics.NewCounter(prometheus.CounterOpts{Name: "tess_origin_hashed_bytes_total", Help: "Bytes read to hash files, or to spool slow ones."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tess_origin_bad_replicas", Help: "Files that are not what the catalogue says."},
 		func() float64 { return float64(t.trouble.count()) })
 	unfinished := filepath.Join(t.dir, "new")
 	return t, errors.Join(os.RemoveAll(unfinished), os.MkdirAll(unfinished, 0o700))
 }
 
-// path depends on the whole entry, so that no tree can be taken for another file's.
-func (t *trees) path(file *api.File) string {
-	name := hex.EncodeToString(file.Digest())
+// key depends on all of an entry that never changes, so that no tree can be taken for another file's.
+func key(file *api.File) string {
+	return string((&api.File{Id: file.GetId(), Path: file.GetPath(), Size: file.GetSize(), Adler32: file.Adler32}).Digest())
+}
+
+func (t *trees) path(file *api.File) string { return t.pathOf(key(file)) }
+
+func (t *trees) pathOf(key string) string {
+	name := hex.EncodeToString([]byte(key))
 	return filepath.Join(t.dir, name[:3], name[3:])
 }
 
-func (t *trees) forget(file *api.File) { _ = os.Remove(t.path(file)) }
-
-// open returns the file's tree, which it makes if need be.
-func (t *trees) open(file *api.File) (*content.Tree, io.Closer, error) {
+// openStored also finds a tree that is stored under the digest of its whole entry, and moves it.
+func (t *trees) openStored(file *api.File) (*os.File, error) {
 	path := t.path(file)
-	if f, err := os.Open(path); err == nil {
-		tree, err := content.OpenTree(f)
-		// With no hash in the entry, nothing would notice a damaged one here but the proofs.
-		if hash := content.HashFrom(file.GetHash()); err == nil && tree.Size == file.GetSize() && (hash.IsZero() || hash == tree.Hash) {
-			return tree, f, nil
-		}
-		_ = f.Close()
+	f, err := os.Open(path)
+	if err != nil && os.MkdirAll(filepath.Dir(path), 0o700) == nil && os.Rename(t.pathOf(string(file.Digest())), path) == nil {
+		return os.Open(path)
 	}
-	if err := t.trouble.standing(file); err != nil {
-		return nil, nil, err
-	}
-	tree, err, _ := t.making.Do(path, func() (any, error) { return t.make(file) })
-	if err != nil {
-		return nil, nil, err
-	}
-	return tree.(*content.Tree), io.NopCloser(nil), nil
+	return f, err
 }
 
-// make believes a reading that has the catalogue's adler32 or the logged hash, and any other only once a second one agrees.
+func (t *trees) forget(file *api.File) {
+	_ = os.Remove(t.path(file))
+	t.spool.drop(key(file))
+}
+
+// open returns the file's tree, once the file is prepared.
+func (t *trees) open(ctx context.Context, file *api.File, req content.Request, out *content.Sender) (*content.Tree, io.Closer, error) {
+	for p := t.preparing.find(key(file)); ; {
+		if p != nil {
+			if err := t.preparing.await(ctx, p, req, out); err != nil {
+				return nil, nil, err
+			} else if p.tree != nil {
+				return p.tree, io.NopCloser(nil), nil
+			}
+		}
+		if f, err := t.openStored(file); err == nil {
+			tree, err := content.OpenTree(f)
+			// With no hash in the entry, nothing would notice a damaged one here but the proofs.
+			if hash := content.HashFrom(file.GetHash()); err == nil && tree.Size == file.GetSize() && (hash.IsZero() || hash == tree.Hash) {
+				return tree, f, nil
+			}
+			_ = f.Close()
+		}
+		if err := t.trouble.standing(file); err != nil {
+			return nil, nil, err
+		}
+		p = t.preparing.start(key(file), func(p *preparation) (*content.Tree, error) { return t.make(p, file) })
+	}
+}
+
+// make believes a reading that has the logged hash, or the catalogue's or the archive's adler32, and any other only once a second one agrees.
 // So one bad transfer neither condemns a replica nor gives a file its hash.
-func (t *trees) make(file *api.File) (*content.Tree, error) {
+func (t *trees) make(p *preparation, file *api.File) (*content.Tree, error) {
 	// Taken first: if the file is replaced meanwhile, the next listing must not pass for these bytes.
 	listed, err := t.list(file)
 	if err != nil {
 		return nil, err
 	}
-	var earlier []content.Hash
-	for range mostReadings {
-		tree, sum, err := t.hash(file)
+	adler32 := file.Adler32
+	if adler32 == nil && len(file.GetHash()) == 0 {
+		adler32 = t.archive.Adler32(t.life, file.GetPath())
+	}
+	var earlier []uint32
+	for range mostHashings {
+		r, err := t.hash(p, file, adler32 != nil)
 		if err != nil {
 			return nil, err
 		}
-		repeated := slices.Contains(earlier, tree.Hash)
-		earlier = append(earlier, tree.Hash)
-		if !repeated && file.Adler32 == nil && content.HashFrom(file.GetHash()) != tree.Hash {
-			continue
+		repeated := slices.Contains(earlier, r.crc)
+		believed := repeated || adler32 != nil && *adler32 == r.adler32 || content.HashFrom(file.GetHash()) == r.tree.Hash
+		earlier = append(earlier, r.crc)
+		if !believed {
+			var again uint32
+			again, err = t.checksum(p, file)
+			repeated, earlier = again == r.crc, append(earlier, again)
 		}
-		fault, err := t.judge(file, listed, tree, sum, repeated)
+		var fault string
+		if err == nil && (believed || repeated) {
+			p.watchdog.Pause()
+			fault, err = t.judge(file, listed, r.tree, r.adler32, repeated)
+			p.watchdog.Resume()
+		}
+		good := err == nil && fault == "" && (believed || repeated)
+		r.copy.finish(good && r.copy != nil && t.current(file, listed))
 		switch {
 		case err != nil:
 			return nil, err
-		case fault == "":
+		case good:
 			t.trouble.acquit(file)
-			if err := t.save(file, tree); err != nil {
+			if err := t.save(file, r.tree); err != nil {
 				_ = t.trouble.note(fmt.Errorf("cannot keep trees, so it hashes a file for every read: %w", err))
 			}
-			return tree, nil
+			return r.tree, nil
 		case repeated:
 			return nil, t.trouble.setAside(file, fault)
 		}
 	}
-	return nil, t.trouble.note(fmt.Errorf("the archive gave different bytes in %d readings of %q", mostReadings, file.GetPath()))
+	return nil, t.trouble.note(fmt.Errorf("the archive gave different bytes in %d readings of %q", len(earlier), file.GetPath()))
+}
+
+// current reports, once a hash is logged, whether the bytes that it was made from may be sent without another look at the archive.
+// Until then, a list of files with no adler32 could not be told from this entry, though the file had been replaced.
+func (t *trees) current(file *api.File, listed archive.Entry) bool {
+	if file.Adler32 != nil || len(file.GetHash()) > 0 {
+		return true
+	}
+	now, err := t.list(file)
+	return err == nil && now == listed && now.Stamp != 0
 }
 
 // list leaves it to the reading to report a file that is missing or cannot be served.
 func (t *trees) list(file *api.File) (listed archive.Entry, err error) {
+	defer t.trouble.asking()(true)
 	err = t.archive.List(t.life, file.GetPath(), func(e archive.Entry) error {
 		if e.Path != file.GetPath() {
 			return archive.ErrInvalid // a folder
@@ -135,32 +181,6 @@ func (t *trees) list(file *api.File) (listed archive.Entry, err error) {
 		return listed, t.trouble.note(fmt.Errorf("cannot list the archive: %w", err))
 	}
 	return listed, nil
-}
-
-func (t *trees) hash(file *api.File) (*content.Tree, uint32, error) {
-	t.turns <- struct{}{}
-	defer func() { <-t.turns }()
-	data, err := t.read(t.life, file, 0, file.GetSize())
-	if err != nil {
-		return nil, 0, err
-	}
-	defer data.Close()
-	sum := adler32.New()
-	tree, err := content.BuildTree(bufio.NewReaderSize(readerFunc(func(p []byte) (int, error) {
-		if err := t.life.Err(); err != nil {
-			return 0, err
-		}
-		n, err := data.Read(p)
-		t.hashedBytes.Add(float64(n))
-		if file.Adler32 != nil {
-			_, _ = sum.Write(p[:n])
-		}
-		return n, err
-	}), int(min(file.GetSize(), 1<<20))), file.GetSize())
-	if err != nil {
-		return nil, 0, t.trouble.note(fmt.Errorf("hash %q: %w", file.GetPath(), err))
-	}
-	return tree, sum.Sum32(), nil
 }
 
 // judge says what is wrong with a replica, if anything. Only the log's hash counts:
@@ -200,22 +220,4 @@ func (t *trees) save(file *api.File, tree *content.Tree) error {
 		return err
 	}
 	return os.Rename(f.Name(), t.path(file))
-}
-
-// read opens a range of a file that has the catalogue's size.
-func (t *trees) read(ctx context.Context, file *api.File, offset, length int64) (io.ReadCloser, error) {
-	data, size, err := t.archive.Read(ctx, file.GetPath(), offset, length)
-	switch {
-	case errors.Is(err, archive.ErrMissing), errors.Is(err, archive.ErrInvalid):
-		return nil, fmt.Errorf("origin %s: %w: %w", t.node.Name, err, content.ErrUnavailable)
-	case err != nil && ctx.Err() != nil:
-		return nil, err
-	case err != nil:
-		return nil, t.trouble.note(fmt.Errorf("cannot read the archive: %w", err))
-	case size != file.GetSize():
-		_ = data.Close()
-		t.forget(file)
-		return nil, t.trouble.setAside(file, fmt.Sprintf("has %d bytes, and the catalogue says %d", size, file.GetSize()))
-	}
-	return data, nil
 }

@@ -16,6 +16,8 @@ const (
 	// It is reported until it is found good, or has not been asked for in this many.
 	reportLeases = 1440
 	mostAside    = 100_000
+	// An archive is reported once it has answered nothing for reportSilence, though it is waited for much longer.
+	reportSilence = 30 * time.Second
 )
 
 type verdict struct {
@@ -27,9 +29,29 @@ type verdict struct {
 type trouble struct {
 	node *node.Node
 
-	mu     sync.Mutex
-	aside  map[string]verdict // by the entry's digest
-	latest verdict            // of the failures that may pass
+	mu         sync.Mutex
+	aside      map[string]verdict // by key
+	latest     verdict            // of the failures that may pass
+	asked      int                // calls that wait for the archive
+	quietSince time.Time
+}
+
+// asking notes a call that waits for the archive. Call ended when it does, and say whether the archive answered.
+func (t *trouble) asking() (ended func(answered bool)) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.asked++
+	if t.asked == 1 {
+		t.quietSince = time.Now()
+	}
+	return func(answered bool) {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		t.asked--
+		if answered {
+			t.quietSince = time.Now()
+		}
+	}
 }
 
 // setAside returns the error that sends a cache to another origin.
@@ -39,7 +61,7 @@ func (t *trouble) setAside(file *api.File, fault string) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.aside) < mostAside {
-		t.aside[string(file.Digest())] = verdict{err, time.Now()}
+		t.aside[key(file)] = verdict{err, time.Now()}
 	}
 	return err
 }
@@ -47,7 +69,7 @@ func (t *trouble) setAside(file *api.File, fault string) error {
 func (t *trouble) standing(file *api.File) error {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if v, ok := t.aside[string(file.Digest())]; ok && time.Since(v.at) < asideLeases*t.node.Directory().Lease() {
+	if v, ok := t.aside[key(file)]; ok && time.Since(v.at) < asideLeases*t.node.Directory().Lease() {
 		return v.err
 	}
 	return nil
@@ -56,7 +78,7 @@ func (t *trouble) standing(file *api.File) error {
 func (t *trouble) acquit(file *api.File) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	delete(t.aside, string(file.Digest()))
+	delete(t.aside, key(file))
 }
 
 // note reports err for a lease, and returns it.
@@ -82,6 +104,9 @@ func (t *trouble) problems() (problems []string) {
 	defer t.mu.Unlock()
 	if time.Since(t.latest.at) < lease {
 		problems = append(problems, t.latest.err.Error())
+	}
+	if quiet := time.Since(t.quietSince); t.asked > 0 && quiet > reportSilence {
+		problems = append(problems, fmt.Sprintf("the archive has sent nothing for %v; requests that wait for it: %d", quiet.Round(reportSilence), t.asked))
 	}
 	var newest verdict
 	for key, v := range t.aside {

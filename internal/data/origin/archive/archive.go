@@ -30,6 +30,8 @@ type Archive interface {
 	Read(ctx context.Context, path string, offset, length int64) (r io.ReadCloser, size int64, err error)
 	// List calls found for the file at path, or for each one under it.
 	List(ctx context.Context, path string, found func(Entry) error) error
+	// Adler32 returns the archive's own checksum of a file, or nil if it gives none.
+	Adler32(ctx context.Context, path string) *uint32
 }
 
 // Entry is a file in a listing.
@@ -63,9 +65,12 @@ type Config struct {
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
+// Remote reports whether the archive is reached by a URL.
+func (c Config) Remote() bool { return strings.Contains(c.Location, "://") }
+
 // Open checks the configuration. It does not need a server to be up.
 func Open(cfg Config) (Archive, error) {
-	if !strings.Contains(cfg.Location, "://") {
+	if !cfg.Remote() {
 		return openDirectory(cfg.Location)
 	}
 	base, err := url.Parse(cfg.Location)

@@ -61,6 +61,8 @@ func (d directory) Read(_ context.Context, name string, offset, length int64) (i
 	return readCloser{io.NewSectionReader(f, offset, length), f}, info.Size(), nil
 }
 
+func (directory) Adler32(context.Context, string) *uint32 { return nil }
+
 func notRegular(name string) error {
 	return fmt.Errorf("%q %w: it is not a regular file", name, ErrInvalid)
 }

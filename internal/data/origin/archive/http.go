@@ -20,15 +20,15 @@ import (
 	"example.org/tess/internal/liveness"
 )
 
-// A server may take this long to find a file, or between two bytes of it.
-const serverPatience = 30 * time.Second
+// A server may take this long to find a file, or between two bytes of it. dCache gives itself 300 s to find a pool.
+const serverPatience = 6 * time.Minute
 
 // server reads files by HTTP. It asks only for HEAD and one range at a time,
 // which every storage system gets right, and follows redirects afresh each time.
 type server struct {
 	base      url.URL
 	transport *http.Transport
-	client    *liveness.Client
+	client    *http.Client
 	redirects *atomic.Bool // an XRootD manager has sent a request on
 	authorize func(*http.Request) error
 }
@@ -55,7 +55,7 @@ func newServer(base *url.URL, cfg Config) (*server, error) {
 		}
 		return nil
 	}}
-	return &server{base: *base, transport: transport, redirects: new(atomic.Bool), client: liveness.NewClient(client), authorize: func(*http.Request) error { return nil }}, nil
+	return &server{base: *base, transport: transport, redirects: new(atomic.Bool), client: client, authorize: func(*http.Request) error { return nil }}, nil
 }
 
 // url escapes all but unreserved characters: S3 signs that form, and some servers read "+" as a space.
@@ -69,8 +69,8 @@ func (s *server) url(name string) *url.URL {
 	return &u
 }
 
-func (s *server) do(ctx context.Context, method string, u *url.URL, header http.Header, body io.Reader) (*http.Response, error) {
-	req, err := http.NewRequestWithContext(ctx, method, u.String(), body)
+func (s *server) do(ctx context.Context, method string, u *url.URL, header http.Header, content io.Reader) (*http.Response, error) {
+	req, err := http.NewRequestWithContext(ctx, method, u.String(), content)
 	if err != nil {
 		return nil, err
 	}
@@ -80,14 +80,21 @@ func (s *server) do(ctx context.Context, method string, u *url.URL, header http.
 	if err := s.authorize(req); err != nil {
 		return nil, fmt.Errorf("read the archive's credentials: %w", err)
 	}
-	resp, err := s.client.Do(req, serverPatience)
+	ctx, cancel := context.WithCancelCause(ctx)
+	watchdog := liveness.Watch(cancel, liveness.Limit{After: serverPatience, Err: liveness.ErrSilent})
+	context.AfterFunc(ctx, func() { _ = watchdog.Stop() })
+	resp, err := s.client.Do(req.WithContext(ctx))
 	// Its URL may be a redirect's, with a secret in it.
 	if urlErr := new(url.Error); errors.As(err, &urlErr) {
 		err = urlErr.Err
 	}
 	if err != nil {
+		cancel(nil)
 		return nil, fmt.Errorf("%s: %w", s.base.Host, err)
 	}
+	watchdog.Pause()
+	body := resp.Body
+	resp.Body = readCloser{watchdog.Reader(body), closerFunc(func() error { defer cancel(nil); return body.Close() })}
 	if isXRootD(resp) && resp.Request.URL.Host != u.Host {
 		s.redirects.Store(true)
 	}
@@ -112,6 +119,10 @@ func (k keepPercent) RoundTrip(req *http.Request) (*http.Response, error) {
 	}
 	return resp, nil
 }
+
+type closerFunc func() error
+
+func (f closerFunc) Close() error { return f() }
 
 func isXRootD(resp *http.Response) bool {
 	return strings.HasPrefix(strings.ToLower(resp.Header.Get("Server")), "xrootd")

@@ -117,6 +117,8 @@ func (s s3) List(ctx context.Context, name string, found func(Entry) error) erro
 	return found(file)
 }
 
+func (s3) Adler32(context.Context, string) *uint32 { return nil }
+
 func (s s3) page(ctx context.Context, name string, query url.Values) (page s3Page, err error) {
 	u := s.base
 	u.Path, u.RawPath, u.RawQuery = "/"+s.bucket, "", strings.ReplaceAll(query.Encode(), "+", "%20")

@@ -95,6 +95,22 @@ func (d webDAV) List(ctx context.Context, name string, found func(Entry) error) 
 	return d.walk(ctx, name, members, true, found)
 }
 
+// Adler32 asks as RFC 3230 says.
+func (d webDAV) Adler32(ctx context.Context, name string) *uint32 {
+	resp, err := d.do(ctx, http.MethodHead, d.url(name), http.Header{"Want-Digest": {"adler32"}}, nil)
+	if err != nil {
+		return nil
+	}
+	defer resp.Body.Close()
+	for digest := range strings.SplitSeq(strings.ToLower(resp.Header.Get("Digest")), ",") {
+		digits, named := strings.CutPrefix(strings.TrimSpace(digest), "adler32=")
+		if sum, err := strconv.ParseUint(digits, 16, 32); named && err == nil && resp.StatusCode == http.StatusOK {
+			return new(uint32(sum))
+		}
+	}
+	return nil
+}
+
 // plainFile asks about a file by HEAD. Some servers answer that for a folder too, but none gives a part of one.
 func (d webDAV) plainFile(ctx context.Context, name string, refused unlisted) (Entry, error) {
 	file, kind, err := d.head(ctx, name)

@@ -1,0 +1,162 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"hash/adler32"
+	"hash/crc32"
+	"io"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/origin/archive"
+)
+
+// read opens a range of a file that has the catalogue's size.
+func (t *trees) read(ctx context.Context, file *api.File, offset, length int64) (io.ReadCloser, error) {
+	began, answered := time.Now(), t.trouble.asking()
+	data, size, err := t.archive.Read(ctx, file.GetPath(), offset, length)
+	answered(ctx.Err() == nil)
+	switch {
+	case errors.Is(err, archive.ErrMissing), errors.Is(err, archive.ErrInvalid):
+		return nil, fmt.Errorf("origin %s: %w: %w", t.node.Name, err, content.ErrUnavailable)
+	case err != nil && ctx.Err() != nil:
+		return nil, err
+	case err != nil:
+		return nil, t.trouble.note(fmt.Errorf("cannot read the archive: %w", err))
+	case size != file.GetSize():
+		_ = data.Close()
+		t.forget(file)
+		return nil, t.trouble.setAside(file, fmt.Sprintf("has %d bytes, and the catalogue says %d", size, file.GetSize()))
+	}
+	// Some servers send their headers at once, and then look for the file.
+	first := make([]byte, min(length, 1))
+	answered = t.trouble.asking()
+	_, err = io.ReadFull(data, first)
+	answered(ctx.Err() == nil)
+	if err != nil {
+		return nil, errors.Join(fmt.Errorf("read %q: %w", file.GetPath(), err), data.Close())
+	}
+	t.preparing.answered(time.Since(began))
+	return readCloser{io.MultiReader(bytes.NewReader(first), data), data}, nil
+}
+
+// readWhole passes a whole file to use.
+func (t *trees) readWhole(p *preparation, file *api.File, use func(io.Reader) error) error {
+	data, err := t.read(t.life, file, 0, file.GetSize())
+	if err != nil {
+		return err
+	}
+	defer data.Close()
+	err = use(readerFunc(func(b []byte) (int, error) {
+		if err := t.life.Err(); err != nil {
+			return 0, err
+		}
+		answered := t.trouble.asking()
+		n, err := data.Read(b)
+		answered(true)
+		p.heard()
+		t.wholeBytes.Add(float64(n))
+		return n, err
+	}))
+	if err != nil {
+		return t.trouble.note(fmt.Errorf("read %q: %w", file.GetPath(), err))
+	}
+	return nil
+}
+
+// reading is what one pass over a file found.
+type reading struct {
+	tree         *content.Tree
+	adler32, crc uint32
+	copy         *spooled // nil if the spool had no room
+}
+
+// hash leaves out the adler32, which takes longer than all else, if there is none to compare it with.
+func (t *trees) hash(p *preparation, file *api.File, withAdler32 bool) (r reading, err error) {
+	p.takeTurn(file.GetSize())
+	defer p.endTurn()
+	adler, crc := adler32.New(), crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	err = t.readWhole(p, file, func(data io.Reader) (err error) {
+		also := []io.Writer{crc}
+		if withAdler32 {
+			also = append(also, adler)
+		}
+		if r.copy = t.spool.create(key(file), file.GetSize()); r.copy != nil {
+			also = append(also, r.copy)
+		}
+		r.tree, err = content.BuildTree(io.TeeReader(data, io.MultiWriter(also...)), file.GetSize())
+		return err
+	})
+	if err != nil {
+		r.copy.finish(false)
+	}
+	r.adler32, r.crc = adler.Sum32(), crc.Sum32()
+	return r, err
+}
+
+// checksum is a reading that serves only to confirm another.
+func (t *trees) checksum(p *preparation, file *api.File) (uint32, error) {
+	p.takeTurn(file.GetSize())
+	defer p.endTurn()
+	crc := crc32.New(crc32.MakeTable(crc32.Castagnoli))
+	err := t.readWhole(p, file, func(data io.Reader) error {
+		_, err := io.CopyN(crc, data, file.GetSize())
+		return err
+	})
+	return crc.Sum32(), err
+}
+
+// recall waits for the first byte of a file that was slow to answer. If it is slow again, every range might be, so it is spooled whole.
+func (t *trees) recall(p *preparation, file *api.File) error {
+	began := time.Now()
+	return t.readWhole(p, file, func(data io.Reader) error {
+		if time.Since(began) < stallAfter {
+			return nil
+		}
+		spooled := t.spool.create(key(file), file.GetSize())
+		if spooled == nil {
+			return nil
+		}
+		_, err := io.CopyN(spooled, data, file.GetSize())
+		spooled.finish(err == nil)
+		return err
+	})
+}
+
+// openRange returns the bytes that a request asks for, of a file whose tree is made.
+func (t *trees) openRange(ctx context.Context, file *api.File, req content.Request) (io.ReadCloser, error) {
+	offset, length := req.Range(file.GetSize())
+	if data := t.spool.open(key(file), offset, length); data != nil {
+		return data, nil
+	}
+	if !req.MayDelay {
+		return t.read(ctx, file, offset, length)
+	}
+	type result struct {
+		data io.ReadCloser
+		err  error
+	}
+	// A file system cannot be interrupted, so the read is left to end by itself.
+	opened := make(chan result)
+	go func() {
+		data, err := t.read(ctx, file, offset, length)
+		select {
+		case opened <- result{data, err}:
+		case <-ctx.Done():
+			if err == nil {
+				_ = data.Close()
+			}
+		}
+	}()
+	select {
+	case r := <-opened:
+		return r.data, r.err
+	case <-time.After(t.preparing.rangePatience()):
+		t.preparing.start(key(file), func(p *preparation) (*content.Tree, error) { return nil, t.recall(p, file) })
+		return nil, content.ErrDelayed
+	}
+}
