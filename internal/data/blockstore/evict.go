@@ -227,7 +227,7 @@ func (g *segment) list(yield func(*segment) bool) {
 func (s *Store) drop(seg *segment) {
 	s.forget(seg)
 	s.trash = append(s.trash, seg.name())
-	s.index.note(seg, seg.first, 0)
+	s.index.note(seg)
 	s.markDirty(seg.file)
 }
 
@@ -237,7 +237,7 @@ func (s *Store) forget(seg *segment) {
 	seg.unlink()
 	s.uncondemn(seg)
 	s.used -= seg.size()
-	f.segments[seg.first/s.segmentBlocks] = nil
+	f.segments[seg.first()/s.segmentBlocks] = nil
 	f.stored--
 	s.forgetIfEmpty(f)
 }

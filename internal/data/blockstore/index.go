@@ -14,20 +14,20 @@ import (
 	"example.org/tess/internal/data/content"
 )
 
-// The index is a log of entries, each giving some slots of one segment:
+// The index is a log of entries, each giving the layout of one segment:
 //
-//	version (2 bytes), blocks in a segment (2), slots (2), first block (4), file (8), size (8),
-//	nonce (8), hash (32), the slots (2 each), CRC-32 (4)
+//	version (2 bytes), blocks in a segment (2), extents (2), first block (4), file (8), size (8),
+//	nonce (8), hash (32), the extents (2 each), CRC-32 (4)
 //
-// An entry without slots drops the segment. Every entry stands alone, so damage loses only
+// An entry without extents drops the segment. Every entry stands alone, so damage loses only
 // the entries that it touches.
 const (
-	indexVersion = 0x7e01
+	indexVersion = 0x7e02
 	entryHeader  = 66
 	minLogBytes  = 64 << 10
 )
 
-func entryLen(slots int) int { return entryHeader + 2*slots + 4 }
+func entryLen(extents int) int { return entryHeader + 2*extents + 4 }
 
 type index struct {
 	store *Store
@@ -41,24 +41,27 @@ type index struct {
 	rewriteAt int64
 }
 
-// note logs count slots of seg, or that it was dropped if count is 0. Store.mu must be held.
-func (x *index) note(seg *segment, first, count int64) {
-	x.pending = x.appendEntry(x.pending, seg, first, count)
+// note logs seg's layout, or that it was dropped. Store.mu must be held.
+func (x *index) note(seg *segment) {
+	x.pending = x.appendEntry(x.pending, seg)
 	signal(x.wake)
 }
 
-func (x *index) appendEntry(b []byte, seg *segment, first, count int64) []byte {
-	le, start := binary.LittleEndian, len(b)
+func (x *index) appendEntry(b []byte, seg *segment) []byte {
+	le, start, extents := binary.LittleEndian, len(b), seg.layout
+	if seg.dropped {
+		extents = nil
+	}
 	b = le.AppendUint16(b, indexVersion)
 	b = le.AppendUint16(b, uint16(x.store.segmentBlocks))
-	b = le.AppendUint16(b, uint16(count))
-	b = le.AppendUint32(b, uint32(first))
+	b = le.AppendUint16(b, uint16(len(extents)))
+	b = le.AppendUint32(b, uint32(seg.start))
 	b = le.AppendUint64(b, seg.file.id)
 	b = le.AppendUint64(b, uint64(seg.file.Size))
 	b = le.AppendUint64(b, seg.nonce)
 	b = append(b, seg.file.Hash[:]...)
-	for i := range count {
-		b = le.AppendUint16(b, uint16(seg.slot(first+i)))
+	for _, e := range extents {
+		b = le.AppendUint16(b, uint16(e))
 	}
 	return le.AppendUint32(b, crc32.ChecksumIEEE(b[start:]))
 }
@@ -79,7 +82,7 @@ func (x *index) load() error {
 			break
 		}
 		n := entryLen(int(le.Uint16(b[4:])))
-		if le.Uint16(b) != indexVersion || n > len(b) || le.Uint32(b[n-4:]) != crc32.ChecksumIEEE(b[:n-4]) || !x.apply(b[:n-4]) {
+		if version := le.Uint16(b); version != indexVersion && version != firstIndexVersion || n > len(b) || le.Uint32(b[n-4:]) != crc32.ChecksumIEEE(b[:n-4]) || !x.apply(b[:n-4]) {
 			n = 1
 			skipped++
 		}
@@ -95,7 +98,7 @@ func (x *index) load() error {
 func (x *index) apply(b []byte) bool {
 	s, le := x.store, binary.LittleEndian
 	segmentBlocks, first := int64(le.Uint16(b[2:])), int64(le.Uint32(b[6:]))
-	id, nonce, slots := le.Uint64(b[10:]), le.Uint64(b[26:]), b[entryHeader:]
+	id, nonce, body := le.Uint64(b[10:]), le.Uint64(b[26:]), b[entryHeader:]
 	// A store that has been resized keeps the segments that it began with, while they are small enough.
 	if len(s.files) == 0 && segmentBlocks > 0 && segmentBlocks <= min(2*s.segmentBlocks, maxSegmentBlocks) {
 		s.segmentBlocks = segmentBlocks
@@ -104,23 +107,37 @@ func (x *index) apply(b []byte) bool {
 		return false
 	}
 	seg := s.segmentAt(id, uint64(first))
-	if seg != nil && (seg.nonce == nonce) == (len(slots) == 0) {
+	if seg != nil && (seg.nonce == nonce) == (len(body) == 0) {
 		s.forget(seg) // dropped, or succeeded by another
 		seg = nil
 	}
-	if len(slots) == 0 {
+	if len(body) == 0 {
 		return true
 	}
-	f := s.fileFor(id, content.File{Size: int64(le.Uint64(b[18:])), Hash: content.Hash(b[34:])})
-	if seg == nil || seg.dropped {
-		seg = s.newSegment(f, first/segmentBlocks*segmentBlocks, nonce)
-		seg.unseen = true
-	}
-	for i := range len(slots) / 2 {
-		if to := slot(le.Uint16(slots[2*i:])); to != 0 {
-			s.setSlot(seg, first+int64(i), to)
+	known := content.File{Size: int64(le.Uint64(b[18:])), Hash: content.Hash(b[34:])}
+	start := first / segmentBlocks * segmentBlocks
+	blocks := min(segmentBlocks, content.Blocks(known.Size)-start)
+	var l layout
+	if le.Uint16(b) == firstIndexVersion {
+		if seg != nil {
+			l = seg.layout
+		}
+		l = l.withSlots(blocks, first-start, body)
+	} else {
+		l = make(layout, len(body)/2)
+		for i := range l {
+			l[i] = extent(le.Uint16(body[2*i:]))
 		}
 	}
+	if l == nil || !l.fits(blocks) {
+		return false
+	}
+	f := s.fileFor(id, known)
+	if seg == nil || seg.dropped {
+		seg = s.newSegment(f, start, nonce)
+		seg.unseen = true
+	}
+	s.setLayout(seg, l)
 	return true
 }
 
@@ -189,7 +206,7 @@ func (x *index) rewrite() error {
 	x.store.eachFile(func(f *file) {
 		for _, seg := range f.segments {
 			if seg != nil {
-				buf.Write(x.appendEntry(buf.AvailableBuffer(), seg, seg.first, int64(len(seg.slots))))
+				buf.Write(x.appendEntry(buf.AvailableBuffer(), seg))
 			}
 		}
 	}, write)

@@ -22,7 +22,11 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 		s.mu.Unlock()
 		return nil, 0, ErrReplaced
 	}
-	if seg == nil || !seg.slot(first).held() {
+	var place, count int64
+	if seg != nil {
+		place, count = seg.place(first)
+	}
+	if count == 0 {
 		records, blocks = s.passage.read(f, first, end, buf)
 		known := f.File
 		s.mu.Unlock()
@@ -31,13 +35,9 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 		}
 		return records, blocks, nil
 	}
-	end = min(end, s.segmentEnd(first), first+int64(len(buf))/stride(f.Size))
-	count := int64(1)
-	for first+count < end && seg.slot(first+count) == seg.slot(first)+slot(count) {
-		count++
-	}
-	offset, known, writes := seg.offset(first), f.File, seg.writes
-	seg.served = seg.served || first+count == seg.first+int64(len(seg.slots))
+	count = min(count, end-first, int64(len(buf))/stride(f.Size))
+	offset, known, writes := place*stride(f.Size), f.File, seg.writes
+	seg.served = seg.served || first+count == seg.end()
 	s.enqueue(seg)
 	s.mu.Unlock()
 
@@ -101,7 +101,7 @@ func (h *Handle) Discard(block int64) {
 	s := h.store
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if seg := h.file.segments[block/s.segmentBlocks]; seg != nil && seg.writers == 0 && !seg.slot(block).held() {
+	if seg := h.file.segments[block/s.segmentBlocks]; seg != nil && seg.writers == 0 && !seg.holds(block) {
 		s.drop(seg)
 	}
 }
@@ -120,12 +120,11 @@ func (s *Store) discard(seg *segment) {
 func (s *Store) dropBlock(seg *segment, block int64, writes uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if seg.dropped || seg.writes != writes || !seg.slot(block).held() {
+	if seg.dropped || seg.writes != writes || !seg.holds(block) {
 		return
 	}
-	seg.slots[block-seg.first] &^= slotHeld
-	seg.held--
+	s.setLayout(seg, seg.layout.mark(block-seg.first(), false))
 	s.damaged++
-	s.index.note(seg, block, 1)
+	s.index.note(seg)
 	s.markDirty(seg.file)
 }

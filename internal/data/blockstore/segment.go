@@ -3,27 +3,20 @@ package blockstore
 import (
 	"fmt"
 
+	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
 )
 
-// slot says where in its segment a block lies, and whether it has been written there.
-// A block keeps its place until the segment is evicted. Zero means that it has none.
-type slot uint16
-
-const slotHeld slot = 1 << 15
-
-func (s slot) held() bool   { return s&slotHeld != 0 }
-func (s slot) place() int64 { return int64(s&^slotHeld) - 1 }
-
-// segment is guarded by Store.mu, except for the fields above slots, which never change.
+// segment is guarded by Store.mu, except for the fields above placed, which never change.
 type segment struct {
-	file  *file
-	first int64 // its first block
+	file *file
 	// nonce makes the name on disk unique, so removing an evicted segment cannot hit its successor.
-	nonce uint64
+	nonce  uint64
+	start  int32 // its first block
+	blocks int16 // that belong in it
 
-	slots      []slot
 	placed     int16 // places given out
+	layout     layout
 	held       int16
 	writers    int16
 	dropped    bool
@@ -35,15 +28,37 @@ type segment struct {
 	prev, next *segment
 }
 
-func (g *segment) slot(block int64) slot { return g.slots[block-g.first] }
-func (g *segment) full() bool            { return int(g.held) == len(g.slots) }
+func (g *segment) first() int64 { return int64(g.start) }
+func (g *segment) end() int64   { return g.first() + int64(g.blocks) }
+func (g *segment) full() bool   { return g.held == g.blocks }
+
+// place returns where in the segment's file a block lies, counted in blocks, or -1. It also returns how many are held together from there.
+func (g *segment) place(block int64) (place, held int64) {
+	i, place := g.layout.find(block - g.first())
+	if i >= 0 && g.layout[i].held() {
+		held = g.first() + g.layout[i].end() - block
+	}
+	return place, held
+}
+
+func (g *segment) holds(block int64) bool {
+	_, held := g.place(block)
+	return held > 0
+}
+
+// lacks returns the first run of blocks in [from, end) that are not held, or (end, 0).
+func (g *segment) lacks(from, end int64) (first, count int64) {
+	if g.full() {
+		return end, 0
+	}
+	held := g.layout.heldSet()
+	offset := held.next(from-g.first(), end-g.first(), false)
+	return g.first() + offset, held.next(offset, end-g.first(), true) - offset
+}
 
 const nameFormat = "%x-%x-%x"
 
-func (g *segment) name() string { return fmt.Sprintf(nameFormat, g.file.id, g.first, g.nonce) }
-
-// offset is where a placed block's record starts.
-func (g *segment) offset(block int64) int64 { return g.slot(block).place() * stride(g.file.Size) }
+func (g *segment) name() string { return fmt.Sprintf(nameFormat, g.file.id, g.start, g.nonce) }
 
 // size is what g costs on disk now.
 func (g *segment) size() int64 { return g.charge(int64(g.length)) }
@@ -51,7 +66,7 @@ func (g *segment) size() int64 { return g.charge(int64(g.length)) }
 // charge bounds what a segment of the given length costs on disk: its pages, its directory
 // entry, and its index entry three times (twice in the log, once in the log's replacement).
 func (g *segment) charge(length int64) int64 {
-	return (length+diskPage-1)/diskPage*diskPage + 128 + 3*int64(entryLen(len(g.slots)))
+	return (length+diskPage-1)/diskPage*diskPage + 128 + 3*int64(entryLen(int(content.Blocks(length))))
 }
 
 // stride is the distance between places. Only a file's last block can be shorter.

@@ -93,6 +93,18 @@ type file struct {
 
 // Open loads the store in dir, or makes an empty one. It reads the index and no segment.
 func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
+	s, err := load(dir, capacity, log)
+	if err != nil {
+		return nil, err
+	}
+	s.openPassage()
+	_ = s.makeRoom(0, desperate) // the limit may have been lowered; nothing is being written, so all can go
+	s.running.Go(s.index.run)
+	s.running.Go(s.sweep)
+	return s, nil
+}
+
+func load(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 	if capacity < MinCapacity {
 		return nil, fmt.Errorf("a cache of %d bytes is too small: give it at least 4MiB", capacity)
 	}
@@ -122,14 +134,7 @@ func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 	if s.secret, err = loadSecret(dir, s.index.path); err != nil {
 		return nil, err
 	}
-	if err := s.index.load(); err != nil {
-		return nil, err
-	}
-	s.openPassage()
-	_ = s.makeRoom(0, desperate) // the limit may have been lowered; nothing is being written, so all can go
-	s.running.Go(s.index.run)
-	s.running.Go(s.sweep)
-	return s, nil
+	return s, s.index.load()
 }
 
 // Close writes what remains of the index. Every Handle must have been closed.
@@ -217,11 +222,21 @@ func (s *Store) eachFile(visit func(*file), pause func()) {
 	visited := 0
 	for _, f := range s.files {
 		visit(f)
-		if visited++; visited%512 == 0 {
-			s.mu.Unlock()
-			pause()
-			s.mu.Lock()
-		}
+		s.yield(&visited, f, pause)
+	}
+}
+
+// yield counts the work of visiting f, which may be nil, and calls pause without the lock once that has come to about a millisecond.
+func (s *Store) yield(work *int, f *file, pause func()) {
+	*work += 4
+	if f != nil {
+		*work += len(f.segments)
+	}
+	if *work >= 2048 {
+		*work = 0
+		s.mu.Unlock()
+		pause()
+		s.mu.Lock()
 	}
 }
 
@@ -279,16 +294,8 @@ func (s *Store) unstored(f *file, from, end int64) (first, count int64) {
 		if seg.fate != kept {
 			s.enqueue(seg)
 		}
-		if !seg.full() {
-			for from < segmentEnd && seg.slot(from).held() {
-				from++
-			}
-			for from+count < segmentEnd && !seg.slot(from+count).held() {
-				count++
-			}
-			if count > 0 {
-				return from, count
-			}
+		if first, count := seg.lacks(from, segmentEnd); count > 0 {
+			return first, count
 		}
 		from = segmentEnd
 	}

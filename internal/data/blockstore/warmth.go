@@ -1,6 +1,10 @@
 package blockstore
 
-import "example.org/tess/internal/data/content"
+import (
+	"runtime"
+
+	"example.org/tess/internal/data/content"
+)
 
 // Changed receives a value when Changes may have something to say.
 func (s *Store) Changed() <-chan struct{} { return s.changed }
@@ -11,10 +15,19 @@ func (s *Store) Changed() <-chan struct{} { return s.changed }
 func (s *Store) Changes(limit int) (ids, parts, evicting []uint64, more bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	batch := make([]uint64, 0, min(limit, len(s.dirty)))
 	for id := range s.dirty {
-		if len(ids) == limit {
-			return ids, parts, evicting, true
+		if len(batch) == limit {
+			break
 		}
+		batch = append(batch, id)
+	}
+	if more = len(batch) < len(s.dirty); !more {
+		s.dirty = map[uint64]struct{}{} // a map keeps the room of its largest size
+	}
+	work := 0
+	for _, id := range batch {
+		s.yield(&work, s.files[id], runtime.Gosched)
 		delete(s.dirty, id)
 		var now uint64
 		if f := s.files[id]; f != nil {
@@ -28,8 +41,7 @@ func (s *Store) Changes(limit int) (ids, parts, evicting []uint64, more bool) {
 		}
 		ids, parts = append(ids, id), append(parts, now)
 	}
-	s.dirty = map[uint64]struct{}{} // a map keeps the room of its largest size
-	return ids, parts, evicting, false
+	return ids, parts, evicting, more
 }
 
 // Retell makes Changes report every stored file again, and ask again for every eviction.
@@ -37,7 +49,7 @@ func (s *Store) Retell() {
 	s.eachFile(func(f *file) {
 		f.unask()
 		s.retell(f)
-	}, func() {})
+	}, runtime.Gosched)
 }
 
 func (s *Store) retell(f *file) {
@@ -57,25 +69,35 @@ func signal(c chan struct{}) {
 	}
 }
 
-func (s *Store) heldParts(f *file) uint64 {
-	if f.stored == 0 {
+func (s *Store) heldParts(f *file) (parts uint64) {
+	switch {
+	case f.stored == 0:
+		return 0
+	case s.holdsAll(f, 0, content.Blocks(f.Size)):
+		return content.AllParts
+	case f.Size <= content.BlockSize:
 		return 0
 	}
-	parts := content.AllParts
-	lack := func(first, count int64) {
-		offset := first * content.BlockSize
-		parts &^= content.Parts(f.Size, offset, min(count*content.BlockSize, f.Size-offset))
-	}
-	for n, seg := range f.segments {
-		if seg == nil || seg.fate == asked {
-			lack(int64(n)*s.segmentBlocks, s.segmentBlocks)
-		} else if !seg.full() {
-			for i, slot := range seg.slots {
-				if !slot.held() {
-					lack(seg.first+int64(i), 1)
-				}
-			}
+	for part := range 64 {
+		if first, count, _ := content.FirstParts(f.Size, 1<<part); s.holdsAll(f, first, first+count) {
+			parts |= 1 << part
 		}
 	}
 	return parts
+}
+
+// holdsAll reports whether blocks [from, end) are held, and not asked for. Counts settle most cases, without a look at any layout.
+func (s *Store) holdsAll(f *file, from, end int64) bool {
+	segments := f.segments[from/s.segmentBlocks : (end-1)/s.segmentBlocks+1]
+	for _, seg := range segments {
+		if seg == nil || seg.fate == asked || int64(seg.held) < min(end, seg.end())-max(from, seg.first()) {
+			return false
+		}
+	}
+	for _, seg := range segments {
+		if _, count := seg.lacks(max(from, seg.first()), min(end, seg.end())); count > 0 {
+			return false
+		}
+	}
+	return true
 }

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"golang.org/x/sys/unix"
 
@@ -15,14 +16,14 @@ import (
 
 // Writer stores one run of blocks. Its segment is not evicted until it is closed.
 type Writer struct {
-	store        *Store
-	file         *file
-	seg          *segment // nil if the run passes through memory
-	first, count int64    // of a run that does, what has yet to come
-	from, to     int64    // the range of the segment's file that holds the run
-	out          *os.File
-	buf          []byte
-	cipher       sealed.Cipher // made with buf
+	store    *Store
+	file     *file
+	seg      *segment // nil if the run passes through memory
+	count    int64    // of a run that does, what has yet to come
+	from, to int64    // the range of the segment's file that holds the run
+	out      *os.File
+	buf      []byte
+	cipher   sealed.Cipher // made with buf
 }
 
 // Place finds room for a run that Missing returned, without touching the disk. No other
@@ -39,7 +40,7 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 			return nil, ErrNoRoom
 		}
 		f.passing++
-		return &Writer{store: s, file: f, first: first, count: count}, nil
+		return &Writer{store: s, file: f, count: count}, nil
 	}
 	seg := f.segments[first/s.segmentBlocks]
 	if seg == nil {
@@ -49,12 +50,12 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 	seg.writers++
 	seg.served = false
 	seg.unseen = false // Prepare makes its file if it is missing, perhaps behind the sweep
-	w := &Writer{store: s, file: f, seg: seg, first: first, count: count, from: int64(seg.length)}
-	placed := int64(seg.placed)
+	w := &Writer{store: s, file: f, seg: seg, from: int64(seg.length)}
+	placed, grown := int64(seg.placed), slices.Clone(seg.layout)
 	for i := first; i < first+count; i++ {
-		place := seg.slot(i).place()
+		place, _ := seg.place(i)
 		if place < 0 {
-			place = placed
+			place, grown = placed, grown.add(newExtent(i-seg.first(), 1, false))
 			placed++
 		}
 		w.from, w.to = min(w.from, place*stride(f.Size)), max(w.to, place*stride(f.Size)+recordLen(f.Size, i))
@@ -63,16 +64,12 @@ func (h *Handle) Place(first, count int64, need Need) (*Writer, error) {
 		w.release()
 		return nil, err
 	}
-	for i := first; i < first+count; i++ {
-		if seg.slot(i) == 0 {
-			s.setSlot(seg, i, slot(seg.placed+1))
-		}
-	}
+	s.setLayout(seg, grown)
 	return w, nil
 }
 
 func (s *Store) newSegment(f *file, first int64, nonce uint64) *segment {
-	seg := &segment{file: f, first: first, nonce: nonce, slots: make([]slot, min(s.segmentBlocks, content.Blocks(f.Size)-first))}
+	seg := &segment{file: f, start: int32(first), nonce: nonce, blocks: int16(min(s.segmentBlocks, content.Blocks(f.Size)-first))}
 	f.segments[first/s.segmentBlocks] = seg
 	f.stored++
 	s.used += seg.charge(0)
@@ -80,19 +77,20 @@ func (s *Store) newSegment(f *file, first int64, nonce uint64) *segment {
 	return seg
 }
 
-// setSlot changes a block's slot and everything that is derived from the slots.
-func (s *Store) setSlot(seg *segment, block int64, to slot) {
-	if seg.slot(block).held() {
-		seg.held--
+// setLayout changes a segment's layout and everything that is derived from it.
+func (s *Store) setLayout(seg *segment, l layout) {
+	seg.layout, seg.placed, seg.held = l, 0, 0
+	for _, e := range l {
+		seg.placed += int16(e.count())
+		if e.held() {
+			seg.held += int16(e.count())
+		}
 	}
-	if to.held() {
-		seg.held++
-	}
-	seg.slots[block-seg.first] = to
-	seg.placed = max(seg.placed, int16(to.place()+1))
-	if end := seg.offset(block) + recordLen(seg.file.Size, block); end > int64(seg.length) {
-		s.used += seg.charge(end) - seg.size()
-		seg.length = int32(end)
+	if len(l) > 0 {
+		size := seg.file.Size
+		length := int64(seg.placed-1)*stride(size) + recordLen(size, seg.first()+l[len(l)-1].end()-1)
+		s.used += seg.charge(length) - seg.size()
+		seg.length = int32(length)
 	}
 }
 
@@ -123,9 +121,9 @@ func (w *Writer) Put(file content.File, b content.Block) error {
 	if w.file.Hash.IsZero() {
 		w.file.Hash = file.Hash
 	}
-	var offset int64
+	var place int64
 	if seg != nil {
-		offset = seg.offset(b.Index)
+		place, _ = seg.place(b.Index)
 	}
 	known := w.file.Hash
 	s.mu.Unlock()
@@ -143,7 +141,7 @@ func (w *Writer) Put(file content.File, b content.Block) error {
 		s.passage.add(w.file, b.Index, record)
 		return nil
 	}
-	if _, err := w.out.WriteAt(record, offset); err != nil {
+	if _, err := w.out.WriteAt(record, place*stride(file.Size)); err != nil {
 		return s.checkFull(err)
 	}
 	s.mu.Lock()
@@ -151,7 +149,7 @@ func (w *Writer) Put(file content.File, b content.Block) error {
 	if seg.dropped {
 		return ErrReplaced
 	}
-	s.setSlot(seg, b.Index, seg.slot(b.Index)|slotHeld)
+	s.setLayout(seg, seg.layout.mark(b.Index-seg.first(), true))
 	seg.writes++
 	return nil
 }
@@ -181,7 +179,8 @@ func (w *Writer) release() {
 	case seg.held == 0 && seg.writers == 0:
 		s.drop(seg)
 	case w.out != nil:
-		s.index.note(seg, w.first, w.count)
+		seg.layout = slices.Clone(seg.layout) // without the room that it grew into
+		s.index.note(seg)
 		s.markDirty(seg.file)
 	}
 }
