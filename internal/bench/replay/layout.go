@@ -105,5 +105,6 @@ func (n node) spec() localgrid.Node {
 	if n.Kind == scenario.KindControl {
 		role = api.Role_ROLE_MATCHMAKER.Word()
 	}
-	return localgrid.Node{Name: n.Name, Role: role, Region: n.Region, Site: n.Site, Args: n.args}
+	// A scenario's files are so small that a pilot could keep them all, which no real one can.
+	return localgrid.Node{Name: n.Name, Role: role, Region: n.Region, Site: n.Site, Args: n.args, Env: []string{"TESS_KEEP_INPUTS=0"}}
 }

@@ -21,6 +21,8 @@ type Options struct {
 	Notice Notice
 	// Fetching, if set, is told when the attempt starts and stops waiting for its data.
 	Fetching func(bool)
+	// Admit, if set, is called before any program runs, and waits until its cores and memory are free. Inputs arrive meanwhile.
+	Admit func()
 	// Stdout and Stderr, if set, get the program's output as it comes.
 	Stdout, Stderr io.Writer
 }
@@ -39,13 +41,14 @@ type Attempt struct {
 	stdout *log
 	stderr *log
 
-	cell   *sandbox.Cell
-	inputs *inputs
-	bundle stamp   // of the tar file, if there is one
-	shown  []stamp // of the files that the program is given
-	held   []*item // software to release at the end
-	sent   sentFiles
-	saver  *saver
+	cell     *sandbox.Cell
+	inputs   *inputs
+	promised int64   // of the disk, for what it writes
+	bundle   stamp   // of the tar file, if there is one
+	shown    []stamp // of the files that the program is given
+	held     []*item // software to release at the end
+	sent     sentFiles
+	saver    *saver
 	progress
 
 	counted  counted
@@ -226,11 +229,15 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	if a.gathers() && !a.merges() {
 		return nil // it runs no program
 	}
-	if err := a.acquire(tenant); err != nil {
+	if a.inputs, err = a.openInputs(ctx); err != nil {
 		return err
 	}
-	a.inputs, err = a.openInputs(ctx)
-	return err
+	if a.opts.Admit != nil {
+		a.meter.admit(a.opts.Admit)
+	}
+	a.promised = max(a.b.GetNeeds().GetResources().GetDiskBytes()-a.inputs.bytes, 0)
+	a.runner.files.promise(a.promised)
+	return a.acquire(tenant)
 }
 
 // bring returns where a bundle or image is on this machine, or nothing if in is nil.
@@ -251,6 +258,7 @@ func (a *Attempt) vacate() {
 	if a.inputs != nil {
 		a.inputs.close()
 	}
+	a.runner.files.promise(-a.promised)
 	a.park()
 	if a.cell != nil {
 		a.runner.cfg.Cells.Release(a.cell)

@@ -8,14 +8,18 @@ import (
 	"path/filepath"
 	"strconv"
 	"sync"
-	"sync/atomic"
 
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
 )
 
-// stagers is how many inputs of a job are fetched at once.
-const stagers = 4
+const (
+	// stagers is how many inputs of a job are fetched at once.
+	stagers = 4
+	// Once a step has its inputs the next one is fetched, and another if both are small. More would be wasted when steps are given up.
+	aheadFiles = 2
+	aheadBytes = 256 << 20
+)
 
 // inputs gives a program its data, as URLs or as files. Files are fetched in
 // order, behind the steps that run meanwhile, and removed after their last step.
@@ -25,17 +29,21 @@ type inputs struct {
 	bytes   int64           // of local disk set aside for them
 
 	staged   []staged
-	needed   int // inputs below it are gone
+	needed   int      // inputs below it are gone
+	ordered  int      // and those below this have been sent to orders
+	orders   chan int // has room for all
 	cancel   context.CancelFunc
 	fetching sync.WaitGroup
 }
 
 type staged struct {
-	done  chan struct{}
-	stamp stamp
+	done  chan struct{} // closed when file and err are set
+	file  *sharedFile
 	err   error
+	stamp stamp // of its link in the cell, once that is made
 }
 
+// openInputs starts fetching what the next step reads. It needs no cell.
 func (a *Attempt) openInputs(ctx context.Context) (*inputs, error) {
 	in, all := &inputs{a: a}, a.b.GetInputs()
 	if len(all) == 0 {
@@ -46,30 +54,24 @@ func (a *Attempt) openInputs(ctx context.Context) (*inputs, error) {
 		in.session, err = a.runner.streams.Open(all, int(a.b.GetPiece().GetFirstInput()), a.meter)
 		return in, err
 	}
-	in.staged = make([]staged, len(all))
+	in.staged, in.orders = make([]staged, len(all)), make(chan int, len(all))
 	for i := range all {
-		in.bytes += all[i].GetFile().GetSize()
+		in.bytes += in.size(i)
 		in.staged[i].done = make(chan struct{})
 	}
-	in.needed = len(all)
-	if end, _ := a.span.limit(); a.next() < end {
-		in.needed, _ = a.plan.inputs(a.next())
-	}
 	ctx, in.cancel = context.WithCancel(ctx)
-	var next atomic.Int64
-	next.Store(int64(in.needed))
-	for range min(stagers, len(all)-in.needed) {
-		in.fetching.Go(func() {
-			for i := int(next.Add(1) - 1); i < len(all); i = int(next.Add(1) - 1) {
-				if in.staged[i].err = ctx.Err(); in.staged[i].err == nil {
-					in.staged[i].stamp, in.staged[i].err = in.fetch(ctx, i)
-				}
-				close(in.staged[i].done)
-			}
-		})
+	for range min(stagers, len(all)) {
+		in.fetching.Go(func() { in.fetchInOrder(ctx) })
+	}
+	if end, _ := a.span.limit(); a.next() < end {
+		from, to := a.plan.inputs(a.next())
+		in.needed, in.ordered = from, from
+		in.order(to)
 	}
 	return in, nil
 }
+
+func (in *inputs) size(i int) int64 { return in.a.b.GetInputs()[i].GetFile().GetSize() }
 
 // path gives each input a folder of its own, since two may have one name. It is numbered as in the whole job.
 func (in *inputs) path(i int) string {
@@ -84,12 +86,35 @@ func (in *inputs) name(i int) string {
 	return in.a.cell.Inside(in.path(i))
 }
 
-func (in *inputs) fetch(ctx context.Context, i int) (stamp, error) {
-	if err := sandbox.MkdirAll(filepath.Dir(in.path(i))); err != nil {
-		return stamp{}, err
+func (in *inputs) fetchInOrder(ctx context.Context) {
+	for i := range in.orders {
+		s := &in.staged[i]
+		if s.err = ctx.Err(); s.err == nil {
+			s.file, s.err = in.fetch(ctx, i)
+		}
+		close(s.done)
 	}
-	input := in.a.b.GetInputs()[i]
-	return download(in.path(i), func(w io.Writer) error { return in.a.meter.copy(ctx, w, input, 0, input.GetFile().GetSize()) })
+}
+
+// fetch returns a file to release, even with an error.
+func (in *inputs) fetch(ctx context.Context, i int) (*sharedFile, error) {
+	a, input := in.a, in.a.b.GetInputs()[i]
+	var owner *Attempt
+	if a.runner.cfg.Cells.Isolation() != nil { // its program could write to the copy
+		owner = a
+	}
+	f, fetches := a.runner.files.hold(input.GetFile(), owner, func(ctx context.Context, w io.Writer) error {
+		return a.meter.copy(ctx, w, input, 0, in.size(i))
+	})
+	select {
+	case <-f.done:
+	case <-ctx.Done():
+		return f, ctx.Err()
+	}
+	if f.err == nil && !fetches {
+		a.meter.noteRead(in.size(i))
+	}
+	return f, f.err
 }
 
 // stamps are those of a step's files, once await has returned.
@@ -103,28 +128,69 @@ func (in *inputs) stamps(step int) (stamps []stamp) {
 	return stamps
 }
 
-// await returns when a step's inputs are there.
+// await returns when a step's inputs are there. Steps only go forward.
 func (in *inputs) await(ctx context.Context, step int) error {
 	if in.staged == nil {
 		return nil
 	}
 	from, to := in.a.plan.inputs(step)
+	in.order(to)
 	for ; in.needed < from; in.needed++ {
+		<-in.staged[in.needed].done
+		in.release(in.needed)
 		if err := os.RemoveAll(filepath.Dir(in.path(in.needed))); err != nil {
 			return err
 		}
 	}
 	for i := from; i < to; i++ {
+		s := &in.staged[i]
 		select {
-		case <-in.staged[i].done:
-			if in.staged[i].err == nil {
-				continue
-			}
+		case <-s.done:
 		default:
+			if err := in.a.waitFor(ctx, func(ctx context.Context) error { return in.awaitRange(ctx, i, to) }); err != nil {
+				return err
+			}
 		}
-		return in.a.waitFor(ctx, func(ctx context.Context) error { return in.awaitRange(ctx, i, to) })
+		if err := in.show(i); err != nil {
+			return err
+		}
 	}
+	in.order(in.ahead(to))
 	return nil
+}
+
+// show puts an input whose fetch has ended in the cell, unless it is there.
+func (in *inputs) show(i int) error {
+	s := &in.staged[i]
+	if s.err != nil || s.stamp.path != "" {
+		return s.err
+	}
+	if err := sandbox.MkdirAll(filepath.Dir(in.path(i))); err != nil {
+		return err
+	}
+	s.stamp, s.err = s.file.link(in.path(i))
+	return s.err
+}
+
+// order has the inputs below to fetched.
+func (in *inputs) order(to int) {
+	for ; in.ordered < to; in.ordered++ {
+		in.orders <- in.ordered
+	}
+}
+
+// ahead returns the end of the inputs, from next on, that are worth fetching before their steps.
+func (in *inputs) ahead(next int) int {
+	end, _ := in.a.span.limit()
+	_, last := in.a.plan.inputs(end - 1)
+	to := next
+	for bytes := int64(0); to < min(last, next+aheadFiles); to++ {
+		bytes += in.size(to)
+		if to > next && bytes > aheadBytes {
+			break
+		}
+	}
+	return to
 }
 
 func (in *inputs) awaitRange(ctx context.Context, from, to int) error {
@@ -141,6 +207,13 @@ func (in *inputs) awaitRange(ctx context.Context, from, to int) error {
 	return nil
 }
 
+func (in *inputs) release(i int) {
+	if s := &in.staged[i]; s.file != nil {
+		in.a.runner.files.release(s.file)
+		s.file = nil
+	}
+}
+
 // begin lets one run of the program read. See stream.Session.Begin.
 func (in *inputs) begin(failed func(error)) (end func()) {
 	if in.session == nil {
@@ -155,6 +228,10 @@ func (in *inputs) close() {
 	}
 	if in.cancel != nil {
 		in.cancel()
+		close(in.orders)
 		in.fetching.Wait()
+		for i := in.needed; i < in.ordered; i++ {
+			in.release(i)
+		}
 	}
 }

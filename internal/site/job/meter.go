@@ -178,6 +178,22 @@ func (m *meter) copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 	return nil
 }
 
+// noteRead counts an input that was on the machine for another job.
+func (m *meter) noteRead(size int64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.read += size
+}
+
+// admit runs a wait for the machine's cores, which is not part of the attempt's time.
+func (m *meter) admit(wait func()) {
+	began := time.Now()
+	wait()
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.start = m.start.Add(time.Since(began))
+}
+
 // tally counts one read as it passes.
 type tally struct {
 	m *meter

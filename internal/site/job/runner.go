@@ -40,6 +40,9 @@ type Config struct {
 	Settings func() *api.Settings
 	// SoftwareBytes bounds the bundles and images kept for later jobs.
 	SoftwareBytes int64
+	// KeepInputs is how long an input that no job uses stays for a later one, as far as attempts leave room in DiskBytes.
+	KeepInputs time.Duration
+	DiskBytes  int64
 	// StartTime is how long a program may take to catch its signals; 0 is 30 s.
 	// On an overloaded machine even a small one has been seen to need several seconds.
 	StartTime time.Duration
@@ -55,6 +58,7 @@ type Runner struct {
 	cfg      Config
 	streams  stream.Server
 	software *software
+	files    *sharedFiles
 	counter  entries.Counter
 	sizers   sizers
 	parking  parking
@@ -68,11 +72,16 @@ func NewRunner(cfg Config) (*Runner, error) {
 	cfg.StartTime = cmp.Or(cfg.StartTime, answerTime)
 	r := &Runner{cfg: cfg, software: newSoftware(filepath.Join(cfg.Dir, "software"), cfg.SoftwareBytes)}
 	r.parking.cells = cfg.Cells
-	return r, os.MkdirAll(r.software.dir, 0o700)
+	r.files = newSharedFiles(filepath.Join(cfg.Dir, "inputs"), cfg.DiskBytes, cfg.KeepInputs)
+	return r, cmp.Or(os.MkdirAll(r.software.dir, 0o700), os.MkdirAll(r.files.dir, 0o700))
 }
+
+// Backlog is how many bytes have yet to come of the inputs that are being fetched.
+func (r *Runner) Backlog() int64 { return r.files.backlog.Load() }
 
 // Close is called once every attempt has been closed.
 func (r *Runner) Close() {
 	r.parking.close()
+	r.files.close()
 	r.streams.Close()
 }

@@ -112,7 +112,7 @@ func (l *loop) ask(ctx context.Context) {
 	l.seq++
 	lease := l.uplink.lease()
 	req := &api.SyncRequest{
-		Incarnation: l.incarnation, Seq: l.seq, Machine: l.machine, User: l.user,
+		Incarnation: l.incarnation, Seq: l.seq, Machine: l.machine, User: l.user, BacklogBytes: l.runner.Backlog(),
 		TimeLeftS: l.timeLeft(), Leaving: l.notice.came(), DirectoryEpoch: l.uplink.directory().GetEpoch(),
 	}
 	for _, s := range l.slots {

@@ -41,6 +41,8 @@ type Config struct {
 	CVMFS       []string // repositories to offer, as REPO or REPO=FOLDER
 	Apptainer   string   // the program that runs images; empty looks for one
 	Reclaimable bool
+	// KeepInputs is how long an input stays on the machine after its last job.
+	KeepInputs time.Duration
 	// AnyUser serves every user even if the machine cannot isolate their jobs.
 	AnyUser bool
 	// NoNamespaces behaves as if the machine forbade namespaces.
@@ -165,7 +167,8 @@ func (p *Pilot) lend(ctx context.Context, source stream.Source) (err error) {
 func (p *Pilot) newRunner(source stream.Source, checkpoints job.Checkpoints, directory func() *api.Directory) (*job.Runner, error) {
 	return job.NewRunner(job.Config{
 		Dir: filepath.Join(p.dir, "jobs"), Cells: p.cells, Source: source, Checkpoints: checkpoints, LoadPart: p.loadPart,
-		Settings:      func() *api.Settings { return directory().GetLayout().GetSettings() },
+		Settings:   func() *api.Settings { return directory().GetLayout().GetSettings() },
+		KeepInputs: p.cfg.KeepInputs, DiskBytes: p.machine.GetTotal().GetDiskBytes(),
 		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer, CVMFS: p.cvmfs,
 	})
 }

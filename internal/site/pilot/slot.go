@@ -43,7 +43,9 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 	s := &slot{binding: b, changed: l.changed, began: time.Now(), brief: l.uplink.lease() / 100, phase: api.Held_PHASE_RUNNING}
 	ctx, s.stop = context.WithCancel(ctx)
 	s.eviction = newEviction(ctx, l.notice)
-	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: s.eviction.forJob(), Fetching: s.setFetching})
+	vacate := func() {}
+	admit := func() { vacate = l.room.occupy(s.eviction.given, b.GetNeeds().GetResources()) }
+	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: s.eviction.forJob(), Fetching: s.setFetching, Admit: admit})
 	if l.machine.GetOneUser() && l.user == "" {
 		l.user = b.GetUser()
 	}
@@ -53,7 +55,6 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 	}
 	l.working.Go(func() {
 		defer s.attempt.Close()
-		vacate := l.room.occupy(s.eviction.given, b.GetNeeds().GetResources())
 		report, result := s.attempt.Run(ctx)
 		vacate()
 		s.eviction.explain(report)
