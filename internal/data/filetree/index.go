@@ -1,0 +1,119 @@
+// Package filetree stores folders by content: software, images and sent files.
+//
+// Files are cut into chunks at places that their bytes choose, so an edit changes few of them. Chunks lie compressed
+// in packs, which are store objects, and which later trees of the same user point into. An index lists a tree's
+// files, and where each chunk is. A machine unpacks a tree once, and shares the files that an earlier one has.
+package filetree
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"path"
+	"path/filepath"
+
+	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/proto"
+)
+
+const (
+	version  = 1
+	maxChunk = 4 << 20
+	maxIndex = 256 << 20
+	hashSize = 32
+
+	// Suffix ends the name of an index in its upload.
+	Suffix = ".index"
+	// DataName and TableName are the members of a pack.
+	DataName, TableName = "data", "table"
+)
+
+// ErrInvalid marks a tree that no machine could unpack.
+var ErrInvalid = errors.New("not a valid tree of files")
+
+// Limits bound one tree.
+type Limits struct {
+	Bytes int64
+	Files int
+}
+
+// Path is the entry's name.
+func (e *Entry) Path() string { return string(e.GetName()) }
+
+// IsFile reports whether the entry is neither a folder nor a link.
+func (e *Entry) IsFile() bool { return e.GetKind() <= Entry_KIND_EXECUTABLE }
+
+// Size is that of the file.
+func (e *Entry) Size() (size int64) {
+	for _, c := range e.GetChunks() {
+		size += int64(c.GetSize())
+	}
+	return size
+}
+
+// Decode reads an index that has so many packs, and checks that unpacking it stays inside a folder and the limits.
+func Decode(stored []byte, packs int, limits Limits) (*Index, error) {
+	index := &Index{}
+	if err := decode(stored, index); err != nil {
+		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if index.GetVersion() != version {
+		return nil, fmt.Errorf("a tree of files has format %d, and this tess reads %d: upgrade tess", index.GetVersion(), version)
+	}
+	folders, total := map[string]bool{".": true}, int64(0)
+	var last []byte
+	for _, e := range index.GetEntries() {
+		name := e.Path()
+		if !filepath.IsLocal(name) || path.Clean(name) != name || name == "." || !folders[path.Dir(name)] || bytes.Compare(e.GetName(), last) <= 0 ||
+			e.GetKind() < 0 || e.GetKind() > Entry_KIND_LINK || !e.IsFile() && len(e.GetChunks()) > 0 {
+			return nil, fmt.Errorf("%w: %.200q is out of place", ErrInvalid, name)
+		}
+		if last, total = e.GetName(), total+e.Size(); e.GetKind() == Entry_KIND_FOLDER {
+			folders[name] = true
+		}
+		for _, c := range e.GetChunks() {
+			if !c.valid(packs) {
+				return nil, fmt.Errorf("%w: %.200q has a chunk that cannot be", ErrInvalid, name)
+			}
+		}
+	}
+	if total > limits.Bytes || len(index.GetEntries()) > limits.Files {
+		return nil, fmt.Errorf("%w: %d bytes in %d files are more than the limit", ErrInvalid, total, len(index.GetEntries()))
+	}
+	return index, nil
+}
+
+func (c *Chunk) valid(packs int) bool {
+	if len(c.GetHash()) != hashSize || c.GetSize() == 0 || c.GetSize() > maxChunk {
+		return false
+	}
+	if len(c.GetInline()) > 0 {
+		return len(c.GetInline()) == int(c.GetSize())
+	}
+	return int(c.GetPack()) < packs && c.GetOffset() >= 0 && c.GetOffset() < 1<<50 && c.GetLength() > 0 && c.GetLength() <= 2*maxChunk
+}
+
+func encode(m proto.Message) ([]byte, error) {
+	plain, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
+	if err != nil {
+		return nil, err
+	}
+	if len(plain) > maxIndex {
+		return nil, fmt.Errorf("the list of files takes more than %d MiB", maxIndex>>20)
+	}
+	return zstd.EncodeTo(nil, plain), nil
+}
+
+func decode(stored []byte, m proto.Message) error {
+	r, err := zstd.NewReader(bytes.NewReader(stored), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxIndex))
+	if err != nil {
+		return err
+	}
+	defer r.Close()
+	plain, err := io.ReadAll(io.LimitReader(r, maxIndex))
+	if err != nil {
+		return err
+	}
+	return proto.Unmarshal(plain, m)
+}

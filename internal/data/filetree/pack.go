@@ -1,0 +1,168 @@
+package filetree
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/klauspost/compress/zstd"
+	"github.com/zeebo/blake3"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"example.org/tess/internal/data/parcel"
+)
+
+const (
+	// MaxInline is the most new bytes that travel in the index. An edit then costs one upload, and no pack is tiny.
+	MaxInline = 256 << 10
+
+	// A pack takes minPack of new bytes, or more if there would be over mostNewPacks: every binding lists them all.
+	minPack      = 16 << 20
+	mostNewPacks = 24
+	spoolBytes   = 1 << 30 // of packs on the local disk at once, before compression
+	packSample   = 8
+)
+
+// missing is a chunk that has no place yet, and where to read it.
+type missing struct {
+	*Chunk
+	source Source
+	at     int64
+}
+
+func (d *Draft) missing() (all []missing) {
+	seen := map[hash]bool{}
+	for _, s := range d.sources {
+		var at int64
+		for _, c := range s.GetChunks() {
+			if _, placed := d.places[hash(c.GetHash())]; !placed && !seen[hash(c.GetHash())] {
+				seen[hash(c.GetHash())], all = true, append(all, missing{c, s, at})
+			}
+			at += int64(c.GetSize())
+		}
+	}
+	return all
+}
+
+// Missing is how many bytes Store would send, before compression.
+func (d *Draft) Missing() (size int64) {
+	for _, m := range d.missing() {
+		size += int64(m.GetSize())
+	}
+	return size
+}
+
+func (m missing) load(buffer []byte) ([]byte, error) {
+	data := buffer[:m.GetSize()]
+	err := m.source.read(func(r contents) error {
+		n, err := r.ReadAt(data, m.at)
+		if n == len(data) && blake3.Sum256(data) == hash(m.GetHash()) {
+			return nil
+		}
+		if err == nil || err == io.EOF { //nolint:errorlint // as ReadAt returns it
+			err = fmt.Errorf("%s changed while it was being sent", m.source.Local)
+		}
+		return err
+	})
+	return data, err
+}
+
+// A Pack is ready to be stored as one object.
+type Pack struct {
+	Members []parcel.Source
+	Sample  []uint64 // a few of its chunks, as Draft.Sample would pick them
+	Bytes   int64    // of its chunks, before compression
+}
+
+// Store gives a place to every chunk that has none. It calls put, several at once, to store a pack and name its object.
+func (d *Draft) Store(ctx context.Context, put func(context.Context, Pack) (object string, err error)) error {
+	all, total := d.missing(), d.Missing()
+	if total <= MaxInline {
+		for _, m := range all {
+			data, err := m.load(make([]byte, m.GetSize()))
+			if err != nil {
+				return err
+			}
+			d.places[hash(m.GetHash())] = place{chunk: &Chunk{Inline: data}}
+		}
+		return nil
+	}
+	encoder, err := zstd.NewWriter(nil, zstd.WithEncoderCRC(false))
+	if err != nil {
+		return err
+	}
+	type stored struct {
+		object string
+		table  Table
+	}
+	var packs []*stored
+	g, ctx := errgroup.WithContext(ctx)
+	room := semaphore.NewWeighted(spoolBytes)
+	for count := min((total+minPack-1)/minPack, mostNewPacks); len(all) > 0; count-- {
+		n, size := 0, int64(0)
+		for ; n < len(all) && size*count < total; n++ {
+			size += int64(all[n].GetSize())
+		}
+		chunks, pack, weight := all[:n], &stored{}, min(size, spoolBytes/2)
+		all, total, packs = all[n:], total-size, append(packs, pack)
+		g.Go(func() error {
+			if err := room.Acquire(ctx, weight); err != nil {
+				return err
+			}
+			defer room.Release(weight)
+			return spool(ctx, encoder, chunks, &pack.table, func(members []parcel.Source) (err error) {
+				pack.object, err = put(ctx, Pack{members, sample(pack.table.GetChunks(), packSample), size})
+				return err
+			})
+		})
+	}
+	err = g.Wait()
+	for _, pack := range packs {
+		for _, c := range pack.table.GetChunks() {
+			d.places[hash(c.GetHash())] = place{pack.object, c}
+		}
+	}
+	return err
+}
+
+// spool compresses chunks into a temporary file, fills in their table, and calls use with the two.
+func spool(ctx context.Context, encoder *zstd.Encoder, chunks []missing, table *Table, use func([]parcel.Source) error) error {
+	f, err := os.CreateTemp("", "tess-pack-")
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if err := os.Remove(f.Name()); err != nil {
+		return err
+	}
+	w, plain := bufio.NewWriterSize(f, 1<<20), make([]byte, maxChunk)
+	var packed []byte
+	var size int64
+	for _, m := range chunks {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		data, err := m.load(plain)
+		if err != nil {
+			return err
+		}
+		packed = encoder.EncodeAll(data, packed[:0])
+		if _, err := w.Write(packed); err != nil {
+			return err
+		}
+		table.Chunks = append(table.Chunks, &Chunk{Hash: m.GetHash(), Size: m.GetSize(), Offset: size, Length: uint32(len(packed))})
+		size += int64(len(packed))
+	}
+	listed, err := encode(table)
+	if err != nil {
+		return err
+	}
+	if err := w.Flush(); err != nil {
+		return err
+	}
+	data := parcel.Source{Name: DataName, Open: func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(f, 0, size)), nil }}
+	return use([]parcel.Source{data, parcel.Bytes(TableName, listed)})
+}

@@ -1,0 +1,207 @@
+package filetree
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime"
+	"slices"
+	"sync/atomic"
+
+	"github.com/restic/chunker"
+	"github.com/zeebo/blake3"
+	"golang.org/x/sync/errgroup"
+)
+
+// Chunks of large files have half a MiB or so. A change to any of these would have every file stored anew.
+const (
+	minChunk    = 256 << 10
+	averageBits = 18
+	polynomial  = chunker.Pol(0x3DA3358B4DC173)
+)
+
+// Source is a local file, folder or link. Its entry has no chunks.
+type Source struct {
+	*Entry
+	Local string // the file's path, or "" if Data is its contents
+	Data  []byte
+}
+
+type contents interface {
+	io.Reader
+	io.ReaderAt
+}
+
+// read calls use with the file's bytes.
+func (s Source) read(use func(contents) error) error {
+	if s.Local == "" {
+		return use(bytes.NewReader(s.Data))
+	}
+	f, err := os.Open(s.Local)
+	if err != nil {
+		return err
+	}
+	return errors.Join(use(f), f.Close())
+}
+
+type hash = [hashSize]byte
+
+// A Draft is a tree on its way to the stores. It is not safe for concurrent use.
+type Draft struct {
+	sources []Source
+	kept    []*Entry
+	places  map[hash]place
+}
+
+// place is where a chunk is stored. With no pack, it is inline.
+type place struct {
+	pack  string
+	chunk *Chunk
+}
+
+// Scan reads and hashes the sources.
+func Scan(ctx context.Context, sources []Source) (*Draft, error) {
+	d := &Draft{sources: slices.Clone(sources), places: map[hash]place{}}
+	slices.SortFunc(d.sources, func(a, b Source) int { return bytes.Compare(a.GetName(), b.GetName()) })
+	return d, Spread(ctx, len(sources), runtime.GOMAXPROCS(0), func() func(int) error {
+		buffer := make([]byte, maxChunk)
+		return func(i int) error {
+			if s := d.sources[i]; s.IsFile() {
+				return s.read(func(r contents) error { return s.cut(ctx, r, buffer) })
+			}
+			return nil
+		}
+	})
+}
+
+// Spread does n things with so many workers, each of which start makes. It stops at the first error.
+func Spread(ctx context.Context, n, workers int, start func() func(i int) error) error {
+	g, ctx := errgroup.WithContext(ctx)
+	var next atomic.Int64
+	for range min(workers, n) {
+		g.Go(func() (err error) {
+			do := start()
+			for i := int(next.Add(1) - 1); i < n && err == nil; i = int(next.Add(1) - 1) {
+				if err = ctx.Err(); err == nil {
+					err = do(i)
+				}
+			}
+			return err
+		})
+	}
+	return g.Wait()
+}
+
+func (s Source) cut(ctx context.Context, r contents, buffer []byte) error {
+	add := func(data []byte) {
+		sum := blake3.Sum256(data)
+		s.Chunks = append(s.Chunks, &Chunk{Hash: sum[:], Size: uint32(len(data))})
+	}
+	switch n, err := r.ReadAt(buffer[:2*minChunk], 0); {
+	case errors.Is(err, io.EOF) && n > 0: // most files, which are not worth a chunker
+		add(buffer[:n])
+		return nil
+	case errors.Is(err, io.EOF):
+		return nil
+	}
+	cutter := chunker.NewWithBoundaries(r, polynomial, minChunk, maxChunk)
+	cutter.SetAverageBits(averageBits)
+	for ctx.Err() == nil {
+		chunk, err := cutter.Next(buffer)
+		if errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		add(chunk.Data)
+	}
+	return ctx.Err()
+}
+
+// Keep adds the entries of a stored tree that wanted picks, and notes where all its chunks are.
+func (d *Draft) Keep(earlier *Index, packs []string, wanted func(name string) bool) {
+	for _, e := range earlier.GetEntries() {
+		keep := wanted(e.Path())
+		if keep {
+			d.kept = append(d.kept, e)
+		}
+		for _, c := range e.GetChunks() {
+			if len(c.GetInline()) == 0 {
+				d.places[hash(c.GetHash())] = place{packs[c.GetPack()], c}
+			} else if keep {
+				d.places[hash(c.GetHash())] = place{chunk: c}
+			}
+		}
+	}
+}
+
+// Reuse notes where the chunks of a stored pack are, given its table.
+func (d *Draft) Reuse(pack string, table []byte) error {
+	t := &Table{}
+	if err := decode(table, t); err != nil {
+		return fmt.Errorf("read the table of %s: %w", pack, err)
+	}
+	for _, c := range t.GetChunks() {
+		if !c.valid(1) {
+			return fmt.Errorf("the table of %s is %w", pack, ErrInvalid)
+		}
+		if _, known := d.places[hash(c.GetHash())]; !known {
+			d.places[hash(c.GetHash())] = place{pack, c}
+		}
+	}
+	return nil
+}
+
+// Sample picks up to n of the chunks that have no place yet, by which the packs that hold them can be found.
+func (d *Draft) Sample(n int) []uint64 {
+	var chunks []*Chunk
+	for _, m := range d.missing() {
+		chunks = append(chunks, m.Chunk)
+	}
+	return sample(chunks, n)
+}
+
+// sample ranks chunks by their size over a number that their hash gives. So a chunk's chance goes with its size, and
+// the few that stand for a pack are among the many that stand for a tree which has much of that pack.
+func sample(chunks []*Chunk, n int) []uint64 {
+	ranks := map[uint64]float64{}
+	for _, c := range chunks {
+		ranks[binary.BigEndian.Uint64(c.GetHash())] = float64(c.GetSize()) / (float64(binary.BigEndian.Uint32(c.GetHash()[8:])) + 1)
+	}
+	picked := slices.SortedFunc(maps.Keys(ranks), func(a, b uint64) int { return cmp.Or(cmp.Compare(ranks[b], ranks[a]), cmp.Compare(a, b)) })
+	return picked[:min(n, len(picked))]
+}
+
+// Encode returns the index, once Store has returned, and the packs that it names.
+// Its identity covers the files' names, kinds and bytes, but neither their dates nor where they are stored.
+func (d *Draft) Encode() (stored []byte, packs []string, identity []byte, err error) {
+	entries := slices.Clone(d.kept)
+	for _, s := range d.sources {
+		entries = append(entries, s.Entry)
+	}
+	slices.SortFunc(entries, func(a, b *Entry) int { return bytes.Compare(a.GetName(), b.GetName()) })
+	index, numbers, hasher := &Index{Version: version}, map[string]uint32{}, blake3.New()
+	for _, e := range entries {
+		placed := &Entry{Name: e.GetName(), Kind: e.GetKind(), Target: e.GetTarget(), ModifiedNs: e.GetModifiedNs()}
+		fmt.Fprintf(hasher, "%q %d %q %d\n", e.GetName(), e.GetKind(), e.GetTarget(), len(e.GetChunks()))
+		for _, c := range e.GetChunks() {
+			_, _ = hasher.Write(c.GetHash())
+			at := d.places[hash(c.GetHash())]
+			if _, listed := numbers[at.pack]; !listed && at.pack != "" {
+				numbers[at.pack], packs = uint32(len(packs)), append(packs, at.pack)
+			}
+			placed.Chunks = append(placed.Chunks, &Chunk{
+				Hash: c.GetHash(), Size: c.GetSize(), Pack: numbers[at.pack], Offset: at.chunk.GetOffset(), Length: at.chunk.GetLength(), Inline: at.chunk.GetInline(),
+			})
+		}
+		index.Entries = append(index.Entries, placed)
+	}
+	stored, err = encode(index)
+	return stored, packs, hasher.Sum(nil), err
+}
