@@ -27,10 +27,7 @@ func (s *server) opener(id shelf.ID, wrap func(io.Reader) io.Reader) opener {
 		if err != nil {
 			return nil, 0, err
 		}
-		return struct {
-			io.Reader
-			io.Closer
-		}{wrap(object), object}, object.Size(), nil
+		return readCloser{wrap(object), object}, object.Size(), nil
 	}
 }
 

@@ -32,6 +32,8 @@ type grid struct {
 	client *storeclient.Client
 	raw    *pulse.Client
 
+	connections *http.Client
+
 	mu         sync.Mutex
 	tombstones []string
 }
@@ -43,17 +45,22 @@ type testStore struct {
 }
 
 func newGrid(t testing.TB, cfg Config, sites ...string) *grid {
-	g := &grid{Grid: nodetest.New(t, &api.Settings{LeaseS: 0.4}), t: t, cfg: cfg}
+	return newGridOn(t, &api.Settings{LeaseS: 0.4}, func(testing.TB) string { return "" }, cfg, sites...)
+}
+
+func newGridOn(t testing.TB, settings *api.Settings, address func(testing.TB) string, cfg Config, sites ...string) *grid {
+	g := &grid{Grid: nodetest.New(t, settings), t: t, cfg: cfg}
 	path, custody := api.NewCustodyHandler(g)
 	g.Matchmaker.Handle(path, custody, auth.Control, api.Role_ROLE_STORE)
 	var nodes []*node.Node
 	for i, site := range sites {
-		s := &testStore{Node: &node.Node{Name: fmt.Sprint("store-", i), Site: site}}
+		s := &testStore{Node: &node.Node{Name: fmt.Sprint("store-", i), Site: site, Address: address(t)}}
 		g.start(s)
 		g.stores, nodes = append(g.stores, s), append(nodes, s.Node)
 	}
 	g.Settle(nodes...)
 	client := &http.Client{Transport: g.Matchmaker.Dialer.Bulk(api.Role_ROLE_STORE)}
+	g.connections = client
 	t.Cleanup(client.CloseIdleConnections)
 	g.client, g.raw = storeclient.New(client, g.Directory), pulse.NewClient(client)
 	g.client.GiveUpAfter = 20 * time.Second

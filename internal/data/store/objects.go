@@ -2,6 +2,8 @@ package store
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"io"
 	"net/http"
@@ -48,6 +50,7 @@ func (s *server) keep(id shelf.ID, m *parcel.Manifest, files io.Reader, mode she
 	return err
 }
 
+// upload sends an object on to the second store while this one is still receiving or syncing it.
 func (s *server) upload(r *http.Request, heart *pulse.Heart) ([]byte, error) {
 	id, m, body, err := arriving(r, heart)
 	if err != nil {
@@ -55,30 +58,84 @@ func (s *server) upload(r *http.Request, heart *pulse.Heart) ([]byte, error) {
 	}
 	surveys := s.surveys.Load()
 	defer s.recheck(id, surveys)
+	keep := s.keepSmall
 	if m.Size > shelf.SmallObject {
-		if err := s.keep(id, m, body, shelf.Once); err != nil {
-			return nil, err
-		}
+		keep = s.keepLarge
+	}
+	receipt, err := keep(r.Context(), id, m, body)
+	if err != nil {
+		return nil, err
+	}
+	// If a survey has begun, the receipt may be from a disk since lost, and the survey has not seen this object.
+	if receipt == "" || s.surveys.Load() != surveys && !s.stillHeld(r.Context(), id, receipt) {
 		return s.finish(r, heart)
 	}
-	// A small object goes to the second store while this one syncs it.
+	return s.stored(id, m, receipt)
+}
+
+// stillHeld reports whether the store that gave a receipt has the object now.
+func (s *server) stillHeld(ctx context.Context, id shelf.ID, receipt string) bool {
+	claims, _ := auth.Peek(receipt) // send has read it
+	answer, ok := s.ask(ctx, []*api.Node{s.Directory().Node(claims.GetName())}, []shelf.ID{id})[claims.GetName()]
+	return ok && answer.Has[0]
+}
+
+// keepSmall returns another store's receipt.
+func (s *server) keepSmall(ctx context.Context, id shelf.ID, m *parcel.Manifest, body io.Reader) (string, error) {
 	data := append(make([]byte, 0, m.Size), m.Head()...)[:m.Size]
 	files := data[len(m.Head()):]
 	if _, err := io.ReadFull(body, files); err != nil {
-		return nil, err
+		return "", err
 	}
 	kept := make(chan error, 1)
 	go func() { kept <- s.keep(id, m, bytes.NewReader(files), shelf.Once) }()
-	receipt, copyErr := s.secondCopy(r.Context(), id, func() (io.ReadCloser, int64, error) {
+	receipt, copyErr := s.secondCopy(ctx, id, func() (io.ReadCloser, int64, error) {
 		return io.NopCloser(bytes.NewReader(data)), m.Size, nil
 	})
-	if err := <-kept; err != nil {
-		return nil, err
+	return receipt, cmp.Or(<-kept, copyErr)
+}
+
+// keepLarge returns the receipt of the store of first choice, or "" if that one did not take the bytes as they came.
+func (s *server) keepLarge(ctx context.Context, id shelf.ID, m *parcel.Manifest, body io.Reader) (string, error) {
+	partners := s.partners(id.Key)
+	if len(partners) == 0 || s.peers.Shunned(partners[0].GetAddress()) {
+		return "", s.keep(id, m, body, shelf.Once)
 	}
-	if s.surveys.Load() != surveys { // the receipt may be from a disk since lost, and the survey has not seen this object
-		return s.finish(r, heart)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	passed, pass := io.Pipe()
+	receipt := make(chan string, 1)
+	go func() {
+		defer passed.Close()
+		text, _ := s.send(ctx, partners[0], id, shelf.Once, func() (io.ReadCloser, int64, error) { // finish tries again
+			return readCloser{io.MultiReader(bytes.NewReader(m.Head()), passed), passed}, m.Size, nil
+		})
+		receipt <- text
+	}()
+	tee := &optionalWriter{w: pass}
+	err := s.keep(id, m, io.TeeReader(body, tee), shelf.Once)
+	if tee.written < m.FileBytes() {
+		cancel() // first, so that the other store is not blamed
 	}
-	return s.stored(id, m, receipt, copyErr)
+	_ = pass.Close() // cannot fail
+	return <-receipt, err
+}
+
+// An optionalWriter hides the failure of w.
+type optionalWriter struct {
+	w       io.Writer
+	written int64
+}
+
+func (o *optionalWriter) Write(p []byte) (int, error) {
+	n, _ := o.w.Write(p)
+	o.written += int64(n)
+	return len(p), nil
+}
+
+type readCloser struct {
+	io.Reader
+	io.Closer
 }
 
 // finish makes the second copy of an object that is already here.
@@ -91,8 +148,11 @@ func (s *server) finish(r *http.Request, heart *pulse.Heart) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt, copyErr := s.secondCopy(r.Context(), id, s.opener(id, heart.Watch))
-	return s.stored(id, m, receipt, copyErr)
+	receipt, err := s.secondCopy(r.Context(), id, s.opener(id, heart.Watch))
+	if err != nil {
+		return nil, err
+	}
+	return s.stored(id, m, receipt)
 }
 
 func (s *server) manifest(id shelf.ID) (*parcel.Manifest, error) {
@@ -123,10 +183,7 @@ func describe(id shelf.ID, m *parcel.Manifest) *api.Stored {
 }
 
 // stored answers an upload that this store has synced.
-func (s *server) stored(id shelf.ID, m *parcel.Manifest, otherReceipt string, copyErr error) ([]byte, error) {
-	if copyErr != nil {
-		return nil, copyErr
-	}
+func (s *server) stored(id shelf.ID, m *parcel.Manifest, otherReceipt string) ([]byte, error) {
 	stored := describe(id, m)
 	stored.Receipts = []string{s.Keys.Receipt(s.Name, stored), otherReceipt}
 	return proto.Marshal(stored)

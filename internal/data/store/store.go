@@ -27,6 +27,7 @@ import (
 	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/data/store/shelf"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/data/stripe"
 	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/pebbleio"
@@ -73,7 +74,7 @@ type refusal struct {
 func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	transport := n.Dialer.Bulk(api.Role_ROLE_STORE)
 	defer transport.CloseIdleConnections()
-	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: pulse.NewClient(&http.Client{Transport: transport})}
+	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: pulse.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
 	s.trees.members = map[string]member{}
 	if err := s.open(ctx); pebbleio.Passing(err) {
 		return n.StartAgain(ctx, err)
@@ -86,13 +87,15 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	s.client.GiveUpAfter = 30 * time.Second
 
 	const capability, store = api.Role_ROLE_CAPABILITY, api.Role_ROLE_STORE
-	n.Handle("PUT "+storeclient.ObjectPath, s.answer(s.upload), auth.Store, capability)
+	stripes := new(stripe.Server)
+	n.Handle(stripe.LanePath, stripes, auth.Store, capability, store)
+	n.Handle("PUT "+storeclient.ObjectPath, stripes.Wrap(s.answer(s.upload)), auth.Store, capability)
 	n.Handle("POST "+storeclient.ObjectPath, s.answer(s.finish), auth.Store, capability)
-	n.Handle("GET "+storeclient.ObjectPath, http.HandlerFunc(s.download), auth.Store, capability)
+	n.Handle("GET "+storeclient.ObjectPath, stripes.Wrap(http.HandlerFunc(s.download)), auth.Store, capability)
 	n.Handle("POST "+storeclient.SuspectPath, s.answer(s.suspect), auth.Store, capability)
 	n.Handle("GET "+filePath, http.HandlerFunc(s.getFile), auth.Store, capability)
 	n.Handle("PUT "+filePath, http.HandlerFunc(s.putFile), auth.Store, capability)
-	n.Handle("PUT "+copyPath, s.answer(s.acceptCopy), auth.Store, store)
+	n.Handle("PUT "+copyPath, stripes.Wrap(s.answer(s.acceptCopy)), auth.Store, store)
 	n.Handle("POST "+storeclient.HoldsPath, s.answer(s.holds), auth.Store, store)
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
 	n.SetStatus(s.status)

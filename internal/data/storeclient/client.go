@@ -20,6 +20,7 @@ import (
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/data/stripe"
 )
 
 // The stores' routes. Each takes the query that Query makes.
@@ -59,7 +60,7 @@ type Client struct {
 
 // New returns a client of the directory's stores. client must trust stores and have no timeout.
 func New(client *http.Client, directory func() *api.Directory) *Client {
-	return &Client{pulse: pulse.NewClient(client), directory: directory}
+	return &Client{pulse: pulse.NewClient(&http.Client{Transport: stripe.NewTransport(client.Transport)}), directory: directory}
 }
 
 // Fixed is a directory of just these stores.

@@ -14,6 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/data/stripe"
 )
 
 // An object up to this size is verified in memory.
@@ -21,7 +22,7 @@ const inMemory = 16 << 20
 
 // Manifest lists an object's files.
 func (c *Client) Manifest(ctx context.Context, capability string, stored *api.Stored) (*parcel.Manifest, error) {
-	return c.fetch(ctx, capability, stored, func(*parcel.Manifest, *parcel.Stream) error { return nil })
+	return c.fetch(ctx, capability, stored, 0, func(*parcel.Manifest, *stream) error { return nil })
 }
 
 // Extract writes an object's files under dir, which it creates: all of them, or just the named ones.
@@ -36,12 +37,16 @@ func (c *Client) Extract(ctx context.Context, capability string, stored *api.Sto
 		return nil, err
 	}
 	defer root.Close()
-	m, err := c.fetch(ctx, capability, stored, func(m *parcel.Manifest, s *parcel.Stream) error {
+	first := int64(0)
+	if len(names) == 0 && isEmpty(root) {
+		first = stored.GetSize()
+	}
+	m, err := c.fetch(ctx, capability, stored, first, func(m *parcel.Manifest, s *stream) error {
 		files := m.Files
 		if len(names) > 0 {
 			files = slices.DeleteFunc(slices.Clone(files), func(f parcel.File) bool { return !slices.Contains(names, f.Name) })
 		}
-		return m.Unpack(root, files, s.From)
+		return m.Unpack(root, files, s.reader(files...))
 	})
 	for _, name := range names {
 		if err == nil {
@@ -58,10 +63,10 @@ func (c *Client) Read(ctx context.Context, capability string, stored *api.Stored
 		return c.spool(ctx, capability, stored, name, w)
 	}
 	var data bytes.Buffer
-	m, err := c.fetch(ctx, capability, stored, func(m *parcel.Manifest, s *parcel.Stream) error {
+	m, err := c.fetch(ctx, capability, stored, 0, func(m *parcel.Manifest, s *stream) error {
 		data.Reset()
 		if f, ok := m.File(name); ok {
-			return f.Copy(&data, s.From(f.Offset))
+			return f.Copy(&data, s.reader(f)(f.Offset))
 		}
 		return nil
 	})
@@ -81,12 +86,12 @@ func (c *Client) Stream(ctx context.Context, capability string, stored *api.Stor
 		return c.Read(ctx, capability, stored, name, w)
 	}
 	out := &holdback{w: w}
-	m, err := c.fetch(ctx, capability, stored, func(m *parcel.Manifest, s *parcel.Stream) error {
+	m, err := c.fetch(ctx, capability, stored, 0, func(m *parcel.Manifest, s *stream) error {
 		if out.last != nil {
 			return fmt.Errorf("%w the rest of a file whose transfer failed", parcel.ErrLocal)
 		}
 		if f, ok := m.File(name); ok {
-			return f.Copy(out, s.From(f.Offset))
+			return f.Copy(out, s.reader(f)(f.Offset))
 		}
 		return nil
 	})
@@ -141,18 +146,46 @@ func mustHave(m *parcel.Manifest, stored *api.Stored, name string) error {
 	return nil
 }
 
-// fetch calls use with each store's copy until it succeeds.
-func (c *Client) fetch(ctx context.Context, capability string, stored *api.Stored, use func(*parcel.Manifest, *parcel.Stream) error) (*parcel.Manifest, error) {
+func isEmpty(root *os.Root) bool {
+	entries, err := fs.ReadDir(root.FS(), ".")
+	return err == nil && len(entries) == 0
+}
+
+// A stream is one store's copy of a parcel. A request that is known to be long is striped.
+type stream struct {
+	parcel.Stream
+	asked, ahead int64 // the bytes that were expected of the present request, and are of the next
+}
+
+// reader returns what reads some files, from any offset on. It gives up a request made for little, such as the manifest, if much is left.
+func (s *stream) reader(files ...parcel.File) func(offset int64) io.Reader {
+	var total int64
+	for _, f := range files {
+		total += f.Size
+	}
+	return func(offset int64) io.Reader {
+		last := files[len(files)-1]
+		s.ahead = min(total, last.Offset+last.Size-offset)
+		if s.asked < stripe.Least && s.ahead >= stripe.Least {
+			_ = s.Close() // the next read asks again
+		}
+		return s.From(offset)
+	}
+}
+
+// fetch calls use with each store's copy until it succeeds. first is how many bytes it will read straight after the manifest, if known.
+func (c *Client) fetch(ctx context.Context, capability string, stored *api.Stored, first int64, use func(*parcel.Manifest, *stream) error) (*parcel.Manifest, error) {
 	hash := parcel.HashFrom(stored.GetManifestHash())
 	query := Query(stored.GetObject(), hash)
 	var m *parcel.Manifest
 	var furthest int64
 	err := c.try(ctx, stored.GetObject(), func(t *try) (err error) {
 		req := pulse.Request{Method: http.MethodGet, Address: t.address, Path: ObjectPath + query, Token: capability}
-		stream := &parcel.Stream{Open: func(offset int64) (io.ReadCloser, error) {
-			req.From = offset
-			return c.pulse.Call(ctx, req, t.patience)
-		}}
+		stream := &stream{ahead: first}
+		stream.Open = func(offset int64) (io.ReadCloser, error) {
+			req.From, stream.asked = offset, stream.ahead
+			return c.pulse.Call(stripe.Expect(ctx, stream.asked), req, t.patience)
+		}
 		defer stream.Close()
 		if m == nil {
 			m, err = parcel.ReadManifest(stream, hash)

@@ -13,7 +13,7 @@ import (
 // Of a small object it makes one request, however many files are named.
 func (c *Client) Contents(ctx context.Context, capability string, stored *api.Stored, names ...string) (map[string][]byte, error) {
 	contents := map[string][]byte{}
-	_, err := c.fetch(ctx, capability, stored, func(m *parcel.Manifest, s *parcel.Stream) error {
+	_, err := c.fetch(ctx, capability, stored, 0, func(m *parcel.Manifest, s *stream) error {
 		for _, f := range m.Files {
 			if _, done := contents[f.Name]; done || !slices.Contains(names, f.Name) {
 				continue

@@ -86,7 +86,7 @@ func (s *Shelf) receive(w *write, m *parcel.Manifest, r io.Reader) error {
 	}
 	defer f.Close()
 	w.file = f.Name()
-	out := bufio.NewWriterSize(f, 256<<10)
+	out := bufio.NewWriterSize(&flushingFile{file: f}, 256<<10)
 	_, _ = out.Write(appendHeader(nil, w.Object, 0)) // a bufio.Writer repeats its first error
 	if err := m.Copy(out, r); err != nil {
 		return err
@@ -95,6 +95,21 @@ func (s *Shelf) receive(w *write, m *parcel.Manifest, r io.Reader) error {
 		return err
 	}
 	return s.cfg.Sync(f)
+}
+
+// A flushingFile keeps the disk at work while the bytes arrive.
+type flushingFile struct {
+	file  *os.File
+	dirty int
+}
+
+func (f *flushingFile) Write(p []byte) (int, error) {
+	const every = 8 << 20
+	if f.dirty += len(p); f.dirty >= every {
+		f.dirty = 0
+		startWriteback(f.file)
+	}
+	return f.file.Write(p)
 }
 
 // commit is a group commit with no timer: the first in the queue commits all

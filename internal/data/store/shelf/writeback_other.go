@@ -1,0 +1,7 @@
+//go:build !linux
+
+package shelf
+
+import "os"
+
+func startWriteback(*os.File) {}

@@ -1,0 +1,223 @@
+// Package stripe spreads one large HTTP body over several connections.
+//
+// The kernel's default buffers let a TCP connection have about 2 MB in flight, which is 13 MB/s across 150 ms.
+// So a [Transport] opens lanes beside a large request: further requests, which a [Server] joins to it. The body
+// is cut into frames, each taken by whichever lane has room, and put in order again at the other end.
+// Callers and handlers see one ordinary request. If either end knows nothing of stripes, it is one.
+package stripe
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// LanePath takes lanes. Guard it as the routes that they serve.
+	LanePath = "/v1/lane"
+
+	idHeader   = "Tess-Stripe"      // a random name that a request shares with its lanes
+	sizeHeader = "Tess-Stripe-Size" // on an answer whose body is in frames
+
+	// A frame is its number, the length of its data, and the data. An empty one ends the body.
+	frameHeader = 8 + 4
+	frameData   = 64 << 10
+
+	// window is how many frames may wait in memory for an earlier one. More wait in the sockets.
+	window = 256
+
+	// signOfLife is how often a reader that waits for one lane is told that the others are moving.
+	signOfLife = 300 * time.Millisecond
+)
+
+var errFrame = errors.New("a lane's frames are malformed")
+
+// A splitter deals a body out in frames.
+type splitter struct {
+	mu     sync.Mutex
+	source io.Reader
+	next   uint64
+	err    error // io.EOF once the last frame has been dealt
+
+	failure atomic.Pointer[error] // of the source
+}
+
+// deal fills buf with the next frame.
+func (s *splitter) deal(buf []byte) ([]byte, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err != nil {
+		return nil, s.err
+	}
+	n := 0
+	for n < frameData && s.err == nil {
+		var more int
+		more, s.err = s.source.Read(buf[frameHeader+n:])
+		n += more
+	}
+	switch {
+	case s.err != nil && !errors.Is(s.err, io.EOF):
+		s.failure.Store(new(s.err))
+		return nil, s.err
+	case n > 0:
+		s.err = nil // the source will repeat its end, for the empty frame
+	}
+	binary.BigEndian.PutUint64(buf, s.next)
+	binary.BigEndian.PutUint32(buf[8:], uint32(n))
+	s.next++
+	return buf[:frameHeader+n], nil
+}
+
+// A lane reads its share of the frames.
+type lane struct {
+	from      *splitter
+	buf, rest []byte
+}
+
+func (s *splitter) lane() *lane { return &lane{from: s, buf: make([]byte, frameHeader+frameData)} }
+
+func (l *lane) Read(p []byte) (n int, err error) {
+	if len(l.rest) == 0 {
+		l.rest, err = l.from.deal(l.buf)
+	}
+	n = copy(p, l.rest)
+	l.rest = l.rest[n:]
+	return n, err
+}
+
+// A joiner reads, in order, the frames that lanes feed it.
+type joiner struct {
+	ctx   context.Context
+	fail  context.CancelCauseFunc
+	moved atomic.Bool
+
+	mu     sync.Mutex
+	room   sync.Cond // next has advanced, or ctx has ended
+	next   uint64
+	frames map[uint64][]byte
+	spare  [][]byte
+	ready  chan struct{} // frame next may be there
+
+	frame, rest []byte // the reader's own
+	ended       bool
+}
+
+func newJoiner(ctx context.Context) *joiner {
+	j := &joiner{frames: map[uint64][]byte{}, ready: make(chan struct{}, 1)}
+	j.ctx, j.fail = context.WithCancelCause(ctx)
+	j.room.L = &j.mu
+	context.AfterFunc(j.ctx, func() {
+		j.mu.Lock()
+		defer j.mu.Unlock()
+		j.room.Broadcast()
+	})
+	return j
+}
+
+// feed takes a lane's frames until it ends. A lane that breaks fails the body, since frames may be lost with it.
+func (j *joiner) feed(r io.Reader) (err error) {
+	for r = (moving{r, &j.moved}); err == nil; {
+		var header [frameHeader]byte
+		if _, err = io.ReadFull(r, header[:]); errors.Is(err, io.EOF) {
+			return nil
+		} else if err == nil {
+			err = j.take(binary.BigEndian.Uint64(header[:]), binary.BigEndian.Uint32(header[8:]), r)
+		}
+	}
+	j.fail(broken(err))
+	return err
+}
+
+// broken keeps a lane that was cut from being taken for the body's own end, which would blame the sender's disk.
+func broken(err error) error { return errors.New("a lane broke: " + err.Error()) }
+
+func (j *joiner) take(number uint64, size uint32, r io.Reader) error {
+	j.mu.Lock()
+	for number >= j.next+window && j.ctx.Err() == nil {
+		j.room.Wait()
+	}
+	var buf []byte
+	if last := len(j.spare) - 1; last >= 0 {
+		buf, j.spare = j.spare[last], j.spare[:last]
+	}
+	stale := number < j.next
+	j.mu.Unlock()
+	switch {
+	case j.ctx.Err() != nil:
+		return context.Cause(j.ctx)
+	case size > frameData || stale:
+		return errFrame
+	case buf == nil:
+		buf = make([]byte, frameData)
+	}
+	if _, err := io.ReadFull(r, buf[:size]); err != nil {
+		return err
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.frames[number] = buf[:size]
+	if number == j.next {
+		select {
+		case j.ready <- struct{}{}:
+		default:
+		}
+	}
+	return nil
+}
+
+// Read returns no bytes and no error now and then while only later frames arrive, so that a slow link is not taken for a dead one.
+func (j *joiner) Read(p []byte) (int, error) {
+	for len(j.rest) == 0 {
+		if j.ended {
+			return 0, io.EOF
+		}
+		if j.advance() {
+			continue
+		}
+		select {
+		case <-j.ready:
+		case <-j.ctx.Done():
+			return 0, context.Cause(j.ctx)
+		case <-time.After(signOfLife):
+			if j.moved.Swap(false) {
+				return 0, nil
+			}
+		}
+	}
+	n := copy(p, j.rest)
+	j.rest = j.rest[n:]
+	return n, nil
+}
+
+func (j *joiner) advance() bool {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	frame, ok := j.frames[j.next]
+	if !ok {
+		return false
+	}
+	if j.frame != nil {
+		j.spare = append(j.spare, j.frame)
+	}
+	delete(j.frames, j.next)
+	j.frame, j.rest, j.ended = frame, frame, len(frame) == 0
+	j.next++
+	if j.next%(window/8) == 0 { // waking every lane for each frame would cost more than the frame
+		j.room.Broadcast()
+	}
+	return true
+}
+
+type moving struct {
+	r     io.Reader
+	moved *atomic.Bool
+}
+
+func (m moving) Read(p []byte) (int, error) {
+	defer m.moved.Store(true)
+	return m.r.Read(p)
+}
