@@ -42,7 +42,7 @@ func newShareCommand() *cobra.Command {
 		Long: `Run this machine's share of a scenario. tessbench must lie at the same path on all machines.
 
 The users' machine exits when it has the results. Then send the others SIGTERM, and give all their histories
-to 'tessbench check'. Links and partitions are left to the real network.`,
+to 'tessbench check'. Links are left to the real network, and so are partitions, except those of pilots and sites.`,
 		Args: cobra.ExactArgs(2),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			s, err := scenario.Load(args[0])

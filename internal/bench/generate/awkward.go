@@ -122,7 +122,7 @@ func (b *builder) equalUsers() {
 	}
 }
 
-// ordeal puts the worst of each scenario into one night: the stampede, a wave of
+// ordeal puts the worst of each scenario into one night: the stampede, two waves of
 // reclaims, the leader killed at peak, a cache's disk lost and a region cut off.
 func (b *builder) ordeal() {
 	b.stampede()
@@ -134,4 +134,18 @@ func (b *builder) ordeal() {
 	b.event(0.55*b.nightS, scenario.Wipe, scenario.KindCache, cache)
 	b.event(0.57*b.nightS, scenario.Join, scenario.KindCache, cache)
 	b.event(0.7*b.nightS, scenario.Partition, scenario.KindRegion, b.region(b.regions-1).Name).DurationS = ms(0.05 * b.nightS)
+	b.wave(b.largeSite(), 0.43*b.nightS)
+}
+
+// largeSite gives region 0's cloud site a fifth of all pilots, from the region's other sites, and returns them.
+// The backfill site's go first, since they are reclaimable already.
+func (b *builder) largeSite() (site []int) {
+	for _, from := range []scenario.Site{b.Sites[0], b.Sites[2], b.Sites[3], b.Sites[1]} {
+		for i := range b.Pilots {
+			if p := &b.Pilots[i]; p.Site == from.Name && (from == b.Sites[0] || 5*len(site) < len(b.Pilots)) {
+				p.Site, site = b.Sites[0].Name, append(site, i)
+			}
+		}
+	}
+	return site
 }

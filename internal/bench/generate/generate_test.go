@@ -3,6 +3,7 @@ package generate
 import (
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"example.org/tess/internal/bench/scenario"
@@ -112,6 +113,17 @@ func TestDivisibleTakesSaversFirstAndChangesNothingElse(t *testing.T) {
 		}
 		if !reflect.DeepEqual(s, whole) {
 			t.Errorf("at %g, more than the slices changed", share)
+		}
+	}
+}
+
+func TestOrdealReclaimsAndCutsOffPilotsOfALargeSite(t *testing.T) {
+	for seed := range uint64(5) {
+		s, _ := Generate("ordeal", seed, Options{Scale: 0.5, Regions: 7})
+		site := s.Members(scenario.KindSite, s.Sites[0].Name)
+		cut := slices.ContainsFunc(s.Events, func(e scenario.Event) bool { return e.Action == scenario.Partition && slices.Contains(site, e.Target) })
+		if 5*len(site) < len(s.Pilots) || !cut {
+			t.Errorf("the site has %d of %d pilots; is one cut off? %v", len(site), len(s.Pilots), cut)
 		}
 	}
 }

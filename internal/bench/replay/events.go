@@ -86,6 +86,8 @@ func (m *machine) carryOut(ctx context.Context, move scenario.Move, fault *histo
 			}
 		}
 	case move.Action != scenario.Partition && move.Action != scenario.Throttle:
+	case m.gate != nil && cutsPilots(move):
+		undo = m.gate.Cut(move.Nodes, move.OneWay)
 	case m.network == nil:
 		fault.Error = "left to whoever shapes the network"
 	case move.Action == scenario.Partition:

@@ -42,9 +42,10 @@ type machine struct {
 	witness *witness.Witness
 	crashed func(error) // told of a process that ended by itself
 
-	// These are nil when the network is a real one.
-	network *shaper.Network
-	proxy   *shaper.Proxy
+	network *shaper.Network // nil when the network is a real one
+	// gate then stands in for it, for the pilots that will be cut off one by one. It neither delays nor limits.
+	gate  *shaper.Network
+	proxy *shaper.Proxy // of either
 	// lookAhead is how early an event's target is resolved, so that all machines see the same leader.
 	lookAhead time.Duration
 

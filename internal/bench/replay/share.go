@@ -14,7 +14,9 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/bench/scenario"
+	"example.org/tess/internal/bench/shaper"
 	"example.org/tess/internal/bench/users"
+	"example.org/tess/internal/localgrid"
 )
 
 const (
@@ -77,7 +79,11 @@ func RunShare(ctx context.Context, s *scenario.Scenario, share Share, o Options)
 		}
 		syscall.Sync() // so that the copy is there after a power cut
 	}
-	if err := m.open(ctx, p.spec(s, m.nodes, program), p.Socket); err != nil {
+	spec := p.spec(s, m.nodes, program)
+	if err := m.gatePilots(ctx, spec.Nodes); err != nil {
+		return err
+	}
+	if err := m.open(ctx, spec, p.Socket); err != nil {
 		return err
 	}
 	if p.Users == share.Machine {
@@ -95,6 +101,31 @@ func RunShare(ctx context.Context, s *scenario.Scenario, share Share, o Options)
 		m.night(ctx, share.Zero, func() { _ = flow.Sleep(ctx, time.Until(share.Zero)+scenario.Seconds(s.LimitS)+lingering) })
 	}
 	return err
+}
+
+func cutsPilots(move scenario.Move) bool {
+	return move.Action == scenario.Partition && (move.Kind == scenario.KindPilot || move.Kind == scenario.KindSite)
+}
+
+// gatePilots has the pilots that will be cut off call through a proxy on their machine. Nobody calls a pilot, so that is all their traffic.
+func (m *machine) gatePilots(ctx context.Context, nodes []localgrid.Node) (err error) {
+	m.gate = shaper.New(new(scenario.Topology))
+	if m.proxy, err = shaper.Listen(context.WithoutCancel(ctx), m.gate); err != nil {
+		return err
+	}
+	cut := map[string]bool{}
+	for _, move := range m.moves {
+		for _, name := range move.Nodes {
+			cut[name] = cut[name] || cutsPilots(move)
+		}
+	}
+	for i, n := range nodes {
+		m.gate.Attach(shaper.Host{Name: n.Name}, n.Address)
+		if cut[n.Name] {
+			nodes[i].Proxy = m.proxy.URL(n.Name)
+		}
+	}
+	return nil
 }
 
 // setUpShare does what must be done before the jobs are loaded. register runs once the grid is up.
