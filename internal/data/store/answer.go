@@ -9,25 +9,25 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
-	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/liveness"
 )
 
 func refuse(status int, format string, args ...any) error {
-	return &pulse.Refusal{Status: status, Message: fmt.Sprintf(format, args...)}
+	return &liveness.Refusal{Status: status, Message: fmt.Sprintf(format, args...)}
 }
 
 func fail(w http.ResponseWriter, err error) {
-	status := pulse.Status(err)
+	status := liveness.Status(err)
 	switch {
 	case status != 0:
-	case errors.Is(err, shelf.ErrBuried):
+	case errors.Is(err, packs.ErrDeleted):
 		status = http.StatusGone
-	case errors.Is(err, shelf.ErrNotFound):
+	case errors.Is(err, packs.ErrNotFound):
 		status = http.StatusNotFound
-	case errors.Is(err, shelf.ErrExists):
+	case errors.Is(err, packs.ErrExists):
 		status = http.StatusConflict
-	case errors.Is(err, shelf.ErrFull):
+	case errors.Is(err, packs.ErrFull):
 		status = http.StatusInsufficientStorage
 	case errors.Is(err, parcel.ErrCorrupt):
 		status = http.StatusUnprocessableEntity
@@ -38,12 +38,12 @@ func fail(w http.ResponseWriter, err error) {
 }
 
 // answer sends heartbeats while h works, and then its result.
-func (s *server) answer(h func(*http.Request, *pulse.Heart) ([]byte, error)) http.Handler {
+func (s *server) answer(h func(*http.Request, *liveness.Heartbeat) ([]byte, error)) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		heart := pulse.Beat(w, s.patience())
-		defer heart.Stop()
-		body, err := h(r, heart)
-		heart.Stop()
+		beat := liveness.Beat(w, s.patience())
+		defer beat.Stop()
+		body, err := h(r, beat)
+		beat.Stop()
 		if err != nil {
 			fail(w, err)
 			return
@@ -54,9 +54,9 @@ func (s *server) answer(h func(*http.Request, *pulse.Heart) ([]byte, error)) htt
 }
 
 // requested returns the object that a request names, if its caller may read or write it.
-func requested(r *http.Request, write bool) (shelf.ID, error) {
+func requested(r *http.Request, write bool) (packs.ID, error) {
 	query := r.URL.Query()
-	id := shelf.ID{Key: query.Get("name")}
+	id := packs.ID{Key: query.Get("name")}
 	if err := id.Hash.UnmarshalText([]byte(query.Get("hash"))); err != nil || id.Key == "" {
 		return id, refuse(http.StatusBadRequest, "want ?name=OBJECT&hash=MANIFEST_HASH")
 	}

@@ -12,7 +12,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/store/packs"
 )
 
 // Trees take a thousandth of their files, so this covers 250 GB of members in use at once.
@@ -20,7 +20,7 @@ const treeMemory = 256 << 20
 
 // member is a file of an object, ready to be served in blocks.
 type member struct {
-	object shelf.ID
+	object packs.ID
 	offset int64
 	tree   *content.Tree
 }
@@ -72,14 +72,14 @@ func (s *server) blocks(_ context.Context, req content.Request, out *content.Sen
 	if err == nil {
 		err = s.sendMember(m, req, out)
 	}
-	if errors.Is(err, shelf.ErrNotFound) {
+	if errors.Is(err, packs.ErrNotFound) {
 		return fmt.Errorf("%s has no good copy of %s in %s: %w", s.Name, file.GetPath(), file.GetObject(), content.ErrUnavailable)
 	}
 	return err
 }
 
 func (s *server) sendMember(m member, req content.Request, out *content.Sender) error {
-	object, err := s.shelf.Open(m.object)
+	object, err := s.disk.Open(m.object)
 	if err != nil {
 		return err
 	}
@@ -87,13 +87,13 @@ func (s *server) sendMember(m member, req content.Request, out *content.Sender) 
 	offset, length := req.Range(m.tree.Size)
 	err = out.Send(m.tree, io.NewSectionReader(object, m.offset+offset, length))
 	if errors.Is(err, content.ErrCorrupt) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return s.doubt(m.object, err)
+		return s.verifyAfter(m.object, err)
 	}
 	return err
 }
 
 func (s *server) findMember(file *api.File) (member, error) {
-	objects, err := s.shelf.Named(file.GetObject())
+	objects, err := s.disk.Named(file.GetObject())
 	if err != nil {
 		return member{}, err
 	}
@@ -103,16 +103,16 @@ func (s *server) findMember(file *api.File) (member, error) {
 			return member{}, err
 		}
 		f, ok := manifest.File(file.GetPath())
-		// An entry may lack the hash only while there is no doubt which object it means.
+		// An entry may lack the hash only while there is no verifyAfter which object it means.
 		if ok && f.Size == file.GetSize() && (f.Hash == parcel.HashFrom(file.GetHash()) || len(file.GetHash()) == 0 && len(objects) == 1) {
 			return s.buildMember(o.ID, f)
 		}
 	}
-	return member{}, shelf.ErrNotFound
+	return member{}, packs.ErrNotFound
 }
 
-func (s *server) buildMember(id shelf.ID, f parcel.File) (member, error) {
-	object, err := s.shelf.Open(id)
+func (s *server) buildMember(id packs.ID, f parcel.File) (member, error) {
+	object, err := s.disk.Open(id)
 	if err != nil {
 		return member{}, err
 	}
@@ -122,7 +122,7 @@ func (s *server) buildMember(id shelf.ID, f parcel.File) (member, error) {
 		err = parcel.ErrCorrupt
 	}
 	if err != nil {
-		return member{}, s.doubt(id, err)
+		return member{}, s.verifyAfter(id, err)
 	}
 	return member{id, f.Offset, tree}, nil
 }

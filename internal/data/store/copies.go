@@ -10,9 +10,9 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
-	"example.org/tess/internal/data/pulse"
-	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/liveness"
 )
 
 // copyPath takes a parcel from another store, and answers with a receipt.
@@ -21,9 +21,9 @@ const copyPath = "/v1/copy"
 // opener gives a parcel and its size, once for each store that it is sent to.
 type opener func() (io.ReadCloser, int64, error)
 
-func (s *server) opener(id shelf.ID, wrap func(io.Reader) io.Reader) opener {
+func (s *server) opener(id packs.ID, wrap func(io.Reader) io.Reader) opener {
 	return func() (io.ReadCloser, int64, error) {
-		object, err := s.shelf.Open(id)
+		object, err := s.disk.Open(id)
 		if err != nil {
 			return nil, 0, err
 		}
@@ -51,19 +51,19 @@ func (s *server) partners(key string) []*api.Node {
 func (s *server) sameSite(n *api.Node) bool { return s.Site != "" && n.GetSite() == s.Site }
 
 // secondCopy returns another store's receipt.
-func (s *server) secondCopy(ctx context.Context, id shelf.ID, open opener) (string, error) {
+func (s *server) secondCopy(ctx context.Context, id packs.ID, open opener) (string, error) {
 	partners := s.partners(id.Key)
 	apart := len(partners) > 0 && !s.sameSite(partners[0])
 	failures, status := []string{"no other store took a copy"}, http.StatusServiceUnavailable
 	for _, peer := range s.peers.Prefer(partners, s.patience()) {
-		receipt, err := s.send(ctx, peer, id, shelf.Once, open)
+		receipt, err := s.send(ctx, peer, id, packs.Once, open)
 		if err == nil {
 			if apart && s.sameSite(peer) {
 				s.lonely.add(id)
 			}
 			return receipt, nil
 		}
-		if code := pulse.Status(err); code == http.StatusConflict || code == http.StatusGone {
+		if code := liveness.Status(err); code == http.StatusConflict || code == http.StatusGone {
 			return "", err
 		} else if code == http.StatusInsufficientStorage {
 			status = code
@@ -74,22 +74,22 @@ func (s *server) secondCopy(ctx context.Context, id shelf.ID, open opener) (stri
 	return "", refuse(status, "%s", strings.Join(failures, "; "))
 }
 
-func (s *server) send(ctx context.Context, peer *api.Node, id shelf.ID, mode shelf.Mode, open opener) (string, error) {
+func (s *server) send(ctx context.Context, peer *api.Node, id packs.ID, mode packs.Mode, open opener) (string, error) {
 	body, size, err := open()
 	if err != nil {
 		return "", err
 	}
 	path := copyPath + storeclient.Query(id.Key, id.Hash)
-	if mode == shelf.Beside {
+	if mode == packs.Beside {
 		path += "&repair=1"
 	}
-	receipt, err := s.peers.Fetch(ctx, pulse.Request{Method: http.MethodPut, Address: peer.GetAddress(), Path: path,
+	receipt, err := s.peers.Fetch(ctx, liveness.Request{Method: http.MethodPut, Address: peer.GetAddress(), Path: path,
 		Token: s.Token(auth.Store), Body: body, Size: size}, s.patience())
-	switch pulse.Status(err) {
+	switch liveness.Status(err) {
 	case http.StatusInsufficientStorage:
-		s.peers.Shun(peer.GetAddress(), 4*s.patience())
+		s.peers.Avoid(peer.GetAddress(), 4*s.patience())
 	case http.StatusUnprocessableEntity:
-		err = s.doubt(id, err)
+		err = s.verifyAfter(id, err)
 	}
 	if err != nil {
 		return "", err
@@ -101,15 +101,15 @@ func (s *server) send(ctx context.Context, peer *api.Node, id shelf.ID, mode she
 	return string(receipt), nil
 }
 
-func (s *server) acceptCopy(r *http.Request, heart *pulse.Heart) ([]byte, error) {
-	id, m, body, err := arriving(r, heart)
+func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
+	id, m, body, err := arriving(r, beat)
 	if err != nil {
 		return nil, err
 	}
 	defer s.recheck(id, s.surveys.Load())
-	mode := shelf.Once
+	mode := packs.Once
 	if r.URL.Query().Has("repair") {
-		mode = shelf.Beside
+		mode = packs.Beside
 	}
 	if err := s.keep(id, m, body, mode); err != nil {
 		return nil, err

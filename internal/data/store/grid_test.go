@@ -15,8 +15,8 @@ import (
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/parcel/parceltest"
-	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/liveness"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/node/nodetest"
 	"example.org/tess/internal/waittest"
@@ -30,7 +30,7 @@ type grid struct {
 	cfg    Config
 	stores []*testStore
 	client *storeclient.Client
-	raw    *pulse.Client
+	raw    *liveness.Client
 
 	connections *http.Client
 
@@ -62,7 +62,7 @@ func newGridOn(t testing.TB, settings *api.Settings, address func(testing.TB) st
 	client := &http.Client{Transport: g.Matchmaker.Dialer.Bulk(api.Role_ROLE_STORE)}
 	g.connections = client
 	t.Cleanup(client.CloseIdleConnections)
-	g.client, g.raw = storeclient.New(client, g.Directory), pulse.NewClient(client)
+	g.client, g.raw = storeclient.New(client, g.Directory), liveness.NewClient(client)
 	g.client.GiveUpAfter = 20 * time.Second
 	return g
 }
@@ -111,7 +111,7 @@ func (g *grid) Tombstones(ctx context.Context, req *api.TombstonesRequest) (*api
 	}
 }
 
-func (g *grid) bury(prefix string) {
+func (g *grid) logTombstone(prefix string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.tombstones = append(g.tombstones, prefix)
@@ -155,7 +155,7 @@ func (g *grid) putMany(task, n int) (all []*api.Stored) {
 func (g *grid) holders(stored *api.Stored) (holders []*testStore) {
 	hash := parcel.HashFrom(stored.ManifestHash)
 	for _, s := range g.stores {
-		body, err := g.raw.Call(g.t.Context(), pulse.Request{Method: http.MethodGet, Address: s.Address, Token: g.reader(),
+		body, err := g.raw.Call(g.t.Context(), liveness.Request{Method: http.MethodGet, Address: s.Address, Token: g.reader(),
 			Path: storeclient.ObjectPath + storeclient.Query(stored.Object, hash)}, 10*time.Second)
 		if err == nil {
 			if parcel.Verify(body, hash) == nil {

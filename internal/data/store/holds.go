@@ -11,28 +11,28 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
-	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/liveness"
 )
 
-func (s *server) generation() string { return fmt.Sprintf("%s.%d", s.boot, s.shelf.Losses()) }
+func (s *server) generation() string { return fmt.Sprintf("%s.%d", s.boot, s.disk.Losses()) }
 
-func (s *server) has(id shelf.ID) (bool, error) {
-	_, err := s.shelf.Find(id)
-	if !errors.Is(err, shelf.ErrNotFound) {
+func (s *server) has(id packs.ID) (bool, error) {
+	_, err := s.disk.Find(id)
+	if !errors.Is(err, packs.ErrNotFound) {
 		return err == nil, err
 	}
 	if id.Hash == (parcel.Hash{}) {
-		if named, err := s.shelf.Named(id.Key); err != nil || len(named) > 0 {
+		if named, err := s.disk.Named(id.Key); err != nil || len(named) > 0 {
 			return err == nil, err
 		}
 	}
-	return s.shelf.Dead(id.Key)
+	return s.disk.Deleted(id.Key)
 }
 
-func (s *server) holds(r *http.Request, heart *pulse.Heart) ([]byte, error) {
-	var ids []shelf.ID
+func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
+	var ids []packs.ID
 	if err := json.NewDecoder(io.LimitReader(r.Body, 4<<20)).Decode(&ids); err != nil {
 		return nil, refuse(http.StatusBadRequest, "want a list of objects: %v", err)
 	}
@@ -46,7 +46,7 @@ func (s *server) holds(r *http.Request, heart *pulse.Heart) ([]byte, error) {
 		if answer.Has[i], err = s.has(id); err != nil {
 			return nil, err
 		}
-		heart.Moved()
+		beat.Moved()
 	}
 	if len(ids) == 0 {
 		answer.Standing = s.standing()
@@ -76,6 +76,6 @@ func (s *server) standing() *storeclient.Standing {
 	return standing
 }
 
-func (s *server) ask(ctx context.Context, peers []*api.Node, ids []shelf.ID) map[string]storeclient.Holding {
+func (s *server) ask(ctx context.Context, peers []*api.Node, ids []packs.ID) map[string]storeclient.Holding {
 	return s.client.Holds(ctx, s.Token(auth.Store), peers, ids)
 }

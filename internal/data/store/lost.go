@@ -6,17 +6,17 @@ import (
 	"fmt"
 	"strings"
 
-	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/store/packs"
 )
 
 // findLost reports the objects whose copy here was bad and that no store has. Nothing else would,
 // since a survey counts only what a store holds. The bad bytes are kept until the object
 // has been replaced here or is on two other stores, since one other copy may be bad too.
 func (s *server) findLost(ctx context.Context) error {
-	if !s.informed.Load() {
+	if !s.caughtUp.Load() {
 		return nil // after a crash the index may list deleted objects, whose bytes are gone
 	}
-	dropped, err := s.shelf.Dropped(surveyBatch)
+	dropped, err := s.disk.Dropped(surveyBatch)
 	if err != nil {
 		return err
 	}
@@ -24,7 +24,7 @@ func (s *server) findLost(ctx context.Context) error {
 		s.lost.Store(nil)
 		return nil
 	}
-	ids := make([]shelf.ID, len(dropped))
+	ids := make([]packs.ID, len(dropped))
 	for i, o := range dropped {
 		ids[i] = o.ID
 	}
@@ -40,7 +40,7 @@ func (s *server) findLost(ctx context.Context) error {
 			}
 		}
 		if here || elsewhere >= 2 {
-			failure = s.shelf.Forget(id)
+			failure = s.disk.Forget(id)
 		} else if elsewhere == 0 {
 			lost = append(lost, id.Key)
 		}

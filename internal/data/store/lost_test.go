@@ -11,7 +11,7 @@ import (
 	"testing"
 
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/waittest"
 )
 
@@ -25,18 +25,18 @@ func TestAnObjectThatWasDeletedBeforeACrashIsNotReportedLost(t *testing.T) {
 	for _, s := range g.stores {
 		s.stop()
 	}
-	g.bury(deleted)
+	g.logTombstone(deleted)
 
 	s := &server{Node: g.stores[0].Node, peers: g.raw, client: g.client}
 	dir := filepath.Join(s.Dir, "objects")
 	check(t, os.RemoveAll(filepath.Join(dir, "packs")))
 	var err error
-	s.shelf, err = shelf.Open(shelf.Config{Dir: dir, Log: s.Log})
+	s.disk, err = packs.Open(packs.Config{Dir: dir, Log: s.Log})
 	check(t, err)
-	defer s.shelf.Close()
+	defer s.disk.Close()
 	for _, o := range stored {
-		err := s.shelf.Check(shelf.ID{Key: o.Object, Hash: parcel.HashFrom(o.ManifestHash)}, func(r io.Reader) io.Reader { return r })
-		if !errors.Is(err, shelf.ErrNotFound) {
+		err := s.disk.Check(packs.ID{Key: o.Object, Hash: parcel.HashFrom(o.ManifestHash)}, func(r io.Reader) io.Reader { return r })
+		if !errors.Is(err, packs.ErrNotFound) {
 			t.Fatalf("scrubbing %s: %v", o.Object, err)
 		}
 	}

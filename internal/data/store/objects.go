@@ -14,17 +14,17 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
-	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/liveness"
 )
 
 // arriving reads the manifest of an upload, and returns the rest of its body.
-func arriving(r *http.Request, heart *pulse.Heart) (shelf.ID, *parcel.Manifest, io.Reader, error) {
+func arriving(r *http.Request, beat *liveness.Heartbeat) (packs.ID, *parcel.Manifest, io.Reader, error) {
 	id, err := requested(r, true)
 	if err != nil {
 		return id, nil, nil, err
 	}
-	body := heart.Watch(r.Body)
+	body := beat.Watch(r.Body)
 	m, err := parcel.ReadManifest(body, id.Hash)
 	if err != nil {
 		return id, nil, nil, err
@@ -35,9 +35,9 @@ func arriving(r *http.Request, heart *pulse.Heart) (shelf.ID, *parcel.Manifest, 
 	return id, m, body, nil
 }
 
-func (s *server) keep(id shelf.ID, m *parcel.Manifest, files io.Reader, mode shelf.Mode) error {
-	err := s.shelf.Put(id.Key, m, files, mode)
-	if errors.Is(err, shelf.ErrFull) {
+func (s *server) keep(id packs.ID, m *parcel.Manifest, files io.Reader, mode packs.Mode) error {
+	err := s.disk.Put(id.Key, m, files, mode)
+	if errors.Is(err, packs.ErrFull) {
 		s.refused.Store(&refusal{m.Size, time.Now()})
 	} else if err == nil {
 		s.refused.Store(nil)
@@ -51,15 +51,15 @@ func (s *server) keep(id shelf.ID, m *parcel.Manifest, files io.Reader, mode she
 }
 
 // upload sends an object on to the second store while this one is still receiving or syncing it.
-func (s *server) upload(r *http.Request, heart *pulse.Heart) ([]byte, error) {
-	id, m, body, err := arriving(r, heart)
+func (s *server) upload(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
+	id, m, body, err := arriving(r, beat)
 	if err != nil {
 		return nil, err
 	}
 	surveys := s.surveys.Load()
 	defer s.recheck(id, surveys)
 	keep := s.keepSmall
-	if m.Size > shelf.SmallObject {
+	if m.Size > packs.SmallObject {
 		keep = s.keepLarge
 	}
 	receipt, err := keep(r.Context(), id, m, body)
@@ -68,27 +68,27 @@ func (s *server) upload(r *http.Request, heart *pulse.Heart) ([]byte, error) {
 	}
 	// If a survey has begun, the receipt may be from a disk since lost, and the survey has not seen this object.
 	if receipt == "" || s.surveys.Load() != surveys && !s.stillHeld(r.Context(), id, receipt) {
-		return s.finish(r, heart)
+		return s.finish(r, beat)
 	}
 	return s.stored(id, m, receipt)
 }
 
 // stillHeld reports whether the store that gave a receipt has the object now.
-func (s *server) stillHeld(ctx context.Context, id shelf.ID, receipt string) bool {
+func (s *server) stillHeld(ctx context.Context, id packs.ID, receipt string) bool {
 	claims, _ := auth.Peek(receipt) // send has read it
-	answer, ok := s.ask(ctx, []*api.Node{s.Directory().Node(claims.GetName())}, []shelf.ID{id})[claims.GetName()]
+	answer, ok := s.ask(ctx, []*api.Node{s.Directory().Node(claims.GetName())}, []packs.ID{id})[claims.GetName()]
 	return ok && answer.Has[0]
 }
 
 // keepSmall returns another store's receipt.
-func (s *server) keepSmall(ctx context.Context, id shelf.ID, m *parcel.Manifest, body io.Reader) (string, error) {
+func (s *server) keepSmall(ctx context.Context, id packs.ID, m *parcel.Manifest, body io.Reader) (string, error) {
 	data := append(make([]byte, 0, m.Size), m.Head()...)[:m.Size]
 	files := data[len(m.Head()):]
 	if _, err := io.ReadFull(body, files); err != nil {
 		return "", err
 	}
 	kept := make(chan error, 1)
-	go func() { kept <- s.keep(id, m, bytes.NewReader(files), shelf.Once) }()
+	go func() { kept <- s.keep(id, m, bytes.NewReader(files), packs.Once) }()
 	receipt, copyErr := s.secondCopy(ctx, id, func() (io.ReadCloser, int64, error) {
 		return io.NopCloser(bytes.NewReader(data)), m.Size, nil
 	})
@@ -96,10 +96,10 @@ func (s *server) keepSmall(ctx context.Context, id shelf.ID, m *parcel.Manifest,
 }
 
 // keepLarge returns the receipt of the store of first choice, or "" if that one did not take the bytes as they came.
-func (s *server) keepLarge(ctx context.Context, id shelf.ID, m *parcel.Manifest, body io.Reader) (string, error) {
+func (s *server) keepLarge(ctx context.Context, id packs.ID, m *parcel.Manifest, body io.Reader) (string, error) {
 	partners := s.partners(id.Key)
-	if len(partners) == 0 || s.peers.Shunned(partners[0].GetAddress()) {
-		return "", s.keep(id, m, body, shelf.Once)
+	if len(partners) == 0 || s.peers.Avoided(partners[0].GetAddress()) {
+		return "", s.keep(id, m, body, packs.Once)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -107,13 +107,13 @@ func (s *server) keepLarge(ctx context.Context, id shelf.ID, m *parcel.Manifest,
 	receipt := make(chan string, 1)
 	go func() {
 		defer passed.Close()
-		text, _ := s.send(ctx, partners[0], id, shelf.Once, func() (io.ReadCloser, int64, error) { // finish tries again
+		text, _ := s.send(ctx, partners[0], id, packs.Once, func() (io.ReadCloser, int64, error) { // finish tries again
 			return readCloser{io.MultiReader(bytes.NewReader(m.Head()), passed), passed}, m.Size, nil
 		})
 		receipt <- text
 	}()
 	tee := &optionalWriter{w: pass}
-	err := s.keep(id, m, io.TeeReader(body, tee), shelf.Once)
+	err := s.keep(id, m, io.TeeReader(body, tee), packs.Once)
 	if tee.written < m.FileBytes() {
 		cancel() // first, so that the other store is not blamed
 	}
@@ -139,7 +139,7 @@ type readCloser struct {
 }
 
 // finish makes the second copy of an object that is already here.
-func (s *server) finish(r *http.Request, heart *pulse.Heart) ([]byte, error) {
+func (s *server) finish(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
 	id, err := requested(r, true)
 	if err != nil {
 		return nil, err
@@ -148,29 +148,29 @@ func (s *server) finish(r *http.Request, heart *pulse.Heart) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := s.secondCopy(r.Context(), id, s.opener(id, heart.Watch))
+	receipt, err := s.secondCopy(r.Context(), id, s.opener(id, beat.Watch))
 	if err != nil {
 		return nil, err
 	}
 	return s.stored(id, m, receipt)
 }
 
-func (s *server) manifest(id shelf.ID) (*parcel.Manifest, error) {
-	object, err := s.shelf.Open(id)
+func (s *server) manifest(id packs.ID) (*parcel.Manifest, error) {
+	object, err := s.disk.Open(id)
 	if err != nil {
 		return nil, err
 	}
 	defer object.Close()
 	m, err := parcel.ReadManifest(object, id.Hash)
 	if err != nil {
-		return nil, s.doubt(id, err)
+		return nil, s.verifyAfter(id, err)
 	}
 	return m, nil
 }
 
-// doubt verifies an object that has just caused err. The result never blames the caller's bytes.
-func (s *server) doubt(id shelf.ID, err error) error {
-	if checkErr := s.shelf.Check(id, unpaced); checkErr != nil {
+// verifyAfter verifies an object that has just caused err. The result never blames the caller's bytes.
+func (s *server) verifyAfter(id packs.ID, err error) error {
+	if checkErr := s.disk.Check(id, unpaced); checkErr != nil {
 		return checkErr
 	}
 	return errors.New(err.Error())
@@ -178,12 +178,12 @@ func (s *server) doubt(id shelf.ID, err error) error {
 
 func unpaced(r io.Reader) io.Reader { return r }
 
-func describe(id shelf.ID, m *parcel.Manifest) *api.Stored {
+func describe(id packs.ID, m *parcel.Manifest) *api.Stored {
 	return &api.Stored{Object: id.Key, ManifestHash: id.Hash[:], Size: m.FileBytes()}
 }
 
 // stored answers an upload that this store has synced.
-func (s *server) stored(id shelf.ID, m *parcel.Manifest, otherReceipt string) ([]byte, error) {
+func (s *server) stored(id packs.ID, m *parcel.Manifest, otherReceipt string) ([]byte, error) {
 	stored := describe(id, m)
 	stored.Receipts = []string{s.Keys.Receipt(s.Name, stored), otherReceipt}
 	return proto.Marshal(stored)
@@ -195,10 +195,10 @@ func (s *server) download(w http.ResponseWriter, r *http.Request) {
 		fail(w, err)
 		return
 	}
-	object, err := s.shelf.Open(id)
+	object, err := s.disk.Open(id)
 	if err != nil {
-		if dead, _ := s.shelf.Dead(id.Key); dead {
-			err = shelf.ErrBuried
+		if dead, _ := s.disk.Deleted(id.Key); dead {
+			err = packs.ErrDeleted
 		}
 		fail(w, err)
 		return
@@ -208,10 +208,10 @@ func (s *server) download(w http.ResponseWriter, r *http.Request) {
 	http.ServeContent(w, r, "", time.Time{}, object)
 }
 
-func (s *server) suspect(r *http.Request, heart *pulse.Heart) ([]byte, error) {
+func (s *server) suspect(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
 	id, err := requested(r, false)
 	if err != nil {
 		return nil, err
 	}
-	return nil, s.shelf.Check(id, heart.Watch)
+	return nil, s.disk.Check(id, beat.Watch)
 }

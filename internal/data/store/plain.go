@@ -16,9 +16,9 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
-	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/liveness"
 	"example.org/tess/internal/node"
 )
 
@@ -33,7 +33,7 @@ func (s *server) getFile(w http.ResponseWriter, r *http.Request) {
 	query := r.URL.Query()
 	stored, name := &api.Stored{Object: query.Get("object")}, query.Get("name")
 	stored.ManifestHash, _ = base64.StdEncoding.DecodeString(query.Get("hash"))
-	id := shelf.ID{Key: stored.Object, Hash: parcel.HashFrom(stored.ManifestHash)}
+	id := packs.ID{Key: stored.Object, Hash: parcel.HashFrom(stored.ManifestHash)}
 	if id.Key == "" || id.Hash == (parcel.Hash{}) {
 		fail(w, refuse(http.StatusBadRequest, "want ?object=OBJECT&hash=MANIFEST_HASH&name=FILE, with the hash as the API gives it, URL-encoded"))
 		return
@@ -81,7 +81,7 @@ func reply(w http.ResponseWriter, err error, result func() proto.Message) {
 
 // putFile stores the request's body as an object of one member.
 func (s *server) putFile(w http.ResponseWriter, r *http.Request) {
-	upload, err := s.storeBody(r, node.Unstalled(w, r, pulse.StuckAfter*s.patience()))
+	upload, err := s.storeBody(r, node.Unstalled(w, r, liveness.StuckAfter*s.patience()))
 	reply(w, err, func() proto.Message { return upload })
 }
 
@@ -108,13 +108,13 @@ func (s *server) storeBody(r *http.Request, body io.Reader) (*api.Upload, error)
 }
 
 func (s *server) spool(r *http.Request, body io.Reader) (string, error) {
-	usage, err := s.shelf.Usage()
+	usage, err := s.disk.Usage()
 	if err != nil {
 		return "", err
 	}
-	limit, excess := usage.Free/2, shelf.ErrFull
+	limit, excess := usage.Free/2, packs.ErrFull
 	if most := auth.Caller(r.Context()).GetMaxBytes(); most > 0 && most <= limit {
-		limit, excess = most, &pulse.Refusal{Status: http.StatusRequestEntityTooLarge, Message: "the file is past the limit of " + strconv.FormatInt(most, 10) + " bytes"}
+		limit, excess = most, &liveness.Refusal{Status: http.StatusRequestEntityTooLarge, Message: "the file is past the limit of " + strconv.FormatInt(most, 10) + " bytes"}
 	}
 	if r.ContentLength > limit {
 		return "", excess

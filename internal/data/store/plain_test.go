@@ -13,14 +13,14 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel/parceltest"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 )
 
 func TestPlainCallersSendAndFetchWholeFilesAtAnyStore(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t, Config{ScrubRate: 1}, "s0", "s1", "s2")
 	call := func(s *testStore, method, token string, query url.Values, data []byte) ([]byte, error) {
-		body, err := g.raw.Call(t.Context(), pulse.Request{Method: method, Address: s.Address, Path: filePath + "?" + query.Encode(), Token: token,
+		body, err := g.raw.Call(t.Context(), liveness.Request{Method: method, Address: s.Address, Path: filePath + "?" + query.Encode(), Token: token,
 			Body: io.NopCloser(bytes.NewReader(data)), Size: int64(len(data))}, time.Minute)
 		if err != nil {
 			return nil, err
@@ -41,8 +41,8 @@ func TestPlainCallersSendAndFetchWholeFilesAtAnyStore(t *testing.T) {
 				data   []byte
 				status int
 			}{{g.reader(), data, http.StatusForbidden}, {writer, append(data, 0), http.StatusRequestEntityTooLarge}, {writer, data[1:], http.StatusConflict}} {
-				if _, err := call(g.stores[1], http.MethodPut, c.token, query, c.data); pulse.Status(err) != c.status {
-					t.Errorf("got %d (%v), want %d", pulse.Status(err), err, c.status)
+				if _, err := call(g.stores[1], http.MethodPut, c.token, query, c.data); liveness.Status(err) != c.status {
+					t.Errorf("got %d (%v), want %d", liveness.Status(err), err, c.status)
 				}
 			}
 		}

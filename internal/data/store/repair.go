@@ -14,9 +14,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/pulse"
-	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/liveness"
 )
 
 const (
@@ -120,13 +120,13 @@ type survey struct {
 func (s *survey) all(ctx context.Context) error {
 	s.surveys.Add(1)
 	var failure error
-	for after := (shelf.ID{}); ctx.Err() == nil; {
-		objects, err := s.shelf.List(after, surveyBatch)
+	for after := (packs.ID{}); ctx.Err() == nil; {
+		objects, err := s.disk.List(after, surveyBatch)
 		if err != nil || len(objects) == 0 {
 			s.complete = err == nil
 			return errors.Join(failure, err)
 		}
-		ids := make([]shelf.ID, len(objects))
+		ids := make([]packs.ID, len(objects))
 		for i, o := range objects {
 			ids[i] = o.ID
 		}
@@ -143,7 +143,7 @@ func (s *survey) all(ctx context.Context) error {
 
 var errPeerLeft = errors.New("a store stopped answering")
 
-func (s *survey) batch(ctx context.Context, ids []shelf.ID) error {
+func (s *survey) batch(ctx context.Context, ids []packs.ID) error {
 	answers := s.ask(ctx, s.up, ids)
 	if len(answers) < len(s.up) {
 		return errPeerLeft
@@ -167,7 +167,7 @@ func (s *survey) batch(ctx context.Context, ids []shelf.ID) error {
 }
 
 // mend copies an object until it is on two stores that are staying, at two sites if that can be.
-func (s *survey) mend(ctx context.Context, id shelf.ID, holders, lacking []*api.Node) error {
+func (s *survey) mend(ctx context.Context, id packs.ID, holders, lacking []*api.Node) error {
 	if !s.draining {
 		holders = append(holders, &api.Node{Site: s.Site})
 	}
@@ -177,8 +177,8 @@ func (s *survey) mend(ctx context.Context, id shelf.ID, holders, lacking []*api.
 		if !s.mayCopy || len(holders) >= 2 && !newSite {
 			continue
 		}
-		_, err := s.send(ctx, peer, id, shelf.Beside, s.opener(id, unpaced))
-		if errors.Is(err, shelf.ErrNotFound) || pulse.Status(err) == http.StatusGone {
+		_, err := s.send(ctx, peer, id, packs.Beside, s.opener(id, unpaced))
+		if errors.Is(err, packs.ErrNotFound) || liveness.Status(err) == http.StatusGone {
 			return nil // deleted or dropped meanwhile, or never kept
 		}
 		if err != nil {
@@ -196,7 +196,7 @@ func (s *survey) mend(ctx context.Context, id shelf.ID, holders, lacking []*api.
 
 // recheck has the next round look at an object that a survey may have passed over while it arrived:
 // the store with its other copy may be the one that has lost its disk. since is s.surveys from before it arrived.
-func (s *server) recheck(id shelf.ID, since uint64) {
+func (s *server) recheck(id packs.ID, since uint64) {
 	if s.surveys.Load() != since {
 		s.lonely.add(id)
 	}
@@ -205,11 +205,11 @@ func (s *server) recheck(id shelf.ID, since uint64) {
 // lonely gathers new objects that got no second copy, or none at another site.
 type lonely struct {
 	mu         sync.Mutex
-	ids        []shelf.ID
+	ids        []packs.ID
 	overflowed bool
 }
 
-func (l *lonely) add(id shelf.ID) {
+func (l *lonely) add(id packs.ID) {
 	const most = 100_000
 	l.mu.Lock()
 	defer l.mu.Unlock()
@@ -220,7 +220,7 @@ func (l *lonely) add(id shelf.ID) {
 	}
 }
 
-func (l *lonely) take() (ids []shelf.ID, overflowed bool) {
+func (l *lonely) take() (ids []packs.ID, overflowed bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	ids, overflowed = l.ids, l.overflowed

@@ -12,7 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/store/packs"
 )
 
 const (
@@ -32,20 +32,20 @@ func (s *server) scrub(ctx context.Context) error {
 	pace := func(r io.Reader) io.Reader { return pacedReader{ctx, r, limiter} }
 	// The place is kept so that a store which restarts often still reaches the end. It is only a hint.
 	bookmark := filepath.Join(s.Dir, "scrub-v1.json")
-	var after shelf.ID
+	var after packs.ID
 	if text, err := os.ReadFile(bookmark); err == nil {
 		_ = json.Unmarshal(text, &after)
 	}
 	for ctx.Err() == nil {
-		objects, err := s.shelf.List(after, surveyBatch)
+		objects, err := s.disk.List(after, surveyBatch)
 		for _, o := range objects {
 			if limiter.WaitN(ctx, int(max(leastScrubCost-o.Size, 0))) != nil {
 				return nil //nolint:nilerr // ctx has ended
 			}
-			if err := s.shelf.Check(o.ID, pace); err != nil && !errors.Is(err, shelf.ErrNotFound) && ctx.Err() == nil {
+			if err := s.disk.Check(o.ID, pace); err != nil && !errors.Is(err, packs.ErrNotFound) && ctx.Err() == nil {
 				s.Log.Warn("cannot verify an object", "object", o.Key, "error", err)
 			}
-			if s.shelf.Losses() > lossesAtStart {
+			if s.disk.Losses() > lossesAtStart {
 				limiter.SetLimit(alarmFactor * usual)
 			}
 			s.scrubbedBytes.Add(float64(o.Size))
@@ -53,11 +53,11 @@ func (s *server) scrub(ctx context.Context) error {
 		}
 		done := err != nil || len(objects) < surveyBatch
 		if done {
-			after = shelf.ID{}
+			after = packs.ID{}
 		}
 		text, _ := json.Marshal(after)
 		_ = os.WriteFile(bookmark, text, 0o600)
-		if losses := s.shelf.Losses(); done && losses > lossesAtStart {
+		if losses := s.disk.Losses(); done && losses > lossesAtStart {
 			lossesAtStart = losses
 		} else if done {
 			limiter.SetLimit(usual)

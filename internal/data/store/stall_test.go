@@ -10,8 +10,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel/parceltest"
-	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/liveness"
 	"example.org/tess/internal/waittest"
 )
 
@@ -27,7 +27,7 @@ func TestAnUploadThatStallsGivesUpItsRoom(t *testing.T) {
 	for path := range partial {
 		rest, frozen := io.Pipe()
 		defer frozen.Close()
-		request := pulse.Request{Method: http.MethodPut, Address: s.Address, Path: path, Token: g.capability(&api.Claims{WriteObject: object}),
+		request := liveness.Request{Method: http.MethodPut, Address: s.Address, Path: path, Token: g.capability(&api.Claims{WriteObject: object}),
 			Body: io.NopCloser(io.MultiReader(io.LimitReader(p.Open(), p.Size/2), rest)), Size: p.Size}
 		go func() { _, _ = g.raw.Fetch(t.Context(), request, time.Hour) }()
 	}

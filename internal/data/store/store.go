@@ -24,11 +24,11 @@ import (
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/data/pulse"
-	"example.org/tess/internal/data/store/shelf"
+	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/data/stripe"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/liveness"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/pebbleio"
 )
@@ -40,21 +40,21 @@ const DefaultScrubRate = 50 << 20
 type Config struct {
 	Capacity  int64                // bytes of objects; 0 leaves the disk as the only limit
 	ScrubRate int64                // bytes a second; 0 is DefaultScrubRate
-	Sync      func(*os.File) error // as in shelf.Config
+	Sync      func(*os.File) error // as in packs.Config
 }
 
 type server struct {
 	*node.Node
 	cfg    Config
-	shelf  *shelf.Shelf
-	peers  *pulse.Client
+	disk   *packs.Store
+	peers  *liveness.Client
 	client *storeclient.Client // for plain callers
 	trees  memberTrees
 	boot   string // random, so that peers notice each start
 
 	lonely       lonely
 	lost         atomic.Pointer[string] // a problem that names them
-	informed     atomic.Bool            // it has had every tombstone up to some time since it started
+	caughtUp     atomic.Bool            // it has had every tombstone up to some time since it started
 	surveys      atomic.Uint64          // whole ones begun
 	singleCopies atomic.Uint64
 	surveyed     atomic.Pointer[view]                    // of the last whole survey to end
@@ -74,14 +74,14 @@ type refusal struct {
 func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	transport := n.Dialer.Bulk(api.Role_ROLE_STORE)
 	defer transport.CloseIdleConnections()
-	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: pulse.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
+	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
 	s.trees.members = map[string]member{}
 	if err := s.open(ctx); pebbleio.Passing(err) {
 		return n.StartAgain(ctx, err)
 	} else if err != nil {
 		return fmt.Errorf("open the store's objects: %w", err)
 	}
-	defer func() { err = errors.Join(err, s.shelf.Close()) }()
+	defer func() { err = errors.Join(err, s.disk.Close()) }()
 
 	s.client = storeclient.New(&http.Client{Transport: transport}, n.Directory)
 	s.client.GiveUpAfter = 30 * time.Second
@@ -101,7 +101,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.SetStatus(s.status)
 	s.addMetrics()
 	checkpoints := checkpoint.NewFarServer(n, filepath.Join(n.Dir, "checkpoints"), func() (used, free int64) {
-		usage, _ := s.shelf.Usage() // status reports a disk that cannot be measured
+		usage, _ := s.disk.Usage() // status reports a disk that cannot be measured
 		return usage.Bytes, usage.Free
 	})
 	return n.Serve(ctx, s.repair, s.scrub, s.followTombstones, checkpoints.Run)
@@ -111,7 +111,7 @@ func (s *server) open(ctx context.Context) (err error) {
 	if err := errors.Join(os.RemoveAll(s.spoolDir()), os.Mkdir(s.spoolDir(), 0o700)); err != nil {
 		return err
 	}
-	s.shelf, err = shelf.Open(shelf.Config{
+	s.disk, err = packs.Open(packs.Config{
 		Dir: filepath.Join(s.Dir, "objects"), Capacity: s.cfg.Capacity, Log: s.Log, Sync: s.cfg.Sync,
 		Fatal: func(err error) {
 			s.Log.Error("stopping", "error", s.StartAgain(ctx, err))
@@ -121,12 +121,12 @@ func (s *server) open(ctx context.Context) (err error) {
 	return err
 }
 
-func (s *server) patience() time.Duration { return pulse.Patience(s.Directory().Lease()) }
+func (s *server) patience() time.Duration { return liveness.Patience(s.Directory().Lease()) }
 
 func (s *server) draining() bool { return s.Directory().Node(s.Name).GetDraining() }
 
 func (s *server) status() *api.NodeStatus {
-	usage, err := s.shelf.Usage()
+	usage, err := s.disk.Usage()
 	status := &api.NodeStatus{UsedBytes: usage.Bytes, FreeBytes: usage.Free, SingleCopies: s.singleCopies.Load()}
 	if err != nil {
 		status.Problems = []string{"cannot measure its disk: " + err.Error()}
@@ -155,7 +155,7 @@ func (s *server) addMetrics() {
 	s.repairs = counter("repairs", "Copies sent to restore redundancy.")
 	s.scrubbedBytes = counter("scrubbed_bytes", "Bytes verified in the background.")
 	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "tess_store_losses_total", Help: "Bad copies dropped and indexes rebuilt."},
-		func() float64 { return float64(s.shelf.Losses()) })
+		func() float64 { return float64(s.disk.Losses()) })
 	gauge := func(name, help string, value func() float64) {
 		metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tess_store_" + name, Help: help}, value)
 	}
@@ -169,19 +169,19 @@ func (s *server) followTombstones(ctx context.Context) error {
 	custody := api.NewCustodyClient(s.Control, dial.MatchmakerURL)
 	for failures := 0; ctx.Err() == nil; {
 		const hold = 30 * time.Second
-		after := s.shelf.Buried()
+		after := s.disk.LastTombstone()
 		req := &api.TombstonesRequest{After: after}
-		if s.informed.Load() {
+		if s.caughtUp.Load() {
 			req.HoldS = hold.Seconds()
 		}
 		call, cancel := context.WithTimeout(ctx, 2*hold)
 		resp, err := custody.Tombstones(call, req)
 		cancel()
 		if err == nil {
-			if err = s.shelf.Bury(resp.GetPrefixes(), after, resp.GetLast()); err != nil {
+			if err = s.disk.ApplyTombstones(resp.GetPrefixes(), after, resp.GetLast()); err != nil {
 				s.Log.Error("cannot apply tombstones", "error", err)
 			} else if len(resp.GetPrefixes()) == 0 {
-				s.informed.Store(true)
+				s.caughtUp.Store(true)
 			}
 		}
 		if failures++; err == nil {

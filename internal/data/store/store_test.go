@@ -21,8 +21,8 @@ import (
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/parcel/parceltest"
-	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/liveness"
 	"example.org/tess/internal/waittest"
 )
 
@@ -72,8 +72,8 @@ func TestCapabilitiesAllowOnlyWhatTheyName(t *testing.T) {
 			t.Errorf("reading with %v: %v", claims, err)
 		}
 	}
-	_, err := g.raw.Fetch(t.Context(), pulse.Request{Method: http.MethodPost, Address: g.stores[0].Address, Path: storeclient.HoldsPath, Token: g.reader()}, time.Minute)
-	if pulse.Status(err) != http.StatusForbidden {
+	_, err := g.raw.Fetch(t.Context(), liveness.Request{Method: http.MethodPost, Address: g.stores[0].Address, Path: storeclient.HoldsPath, Token: g.reader()}, time.Minute)
+	if liveness.Status(err) != http.StatusForbidden {
 		t.Errorf("a capability on the stores' own route: %v", err)
 	}
 	g.mustRead([]*api.Stored{stored})
@@ -211,7 +211,7 @@ func TestAnObjectWithNoGoodCopyIsReportedUntilItIsDeleted(t *testing.T) {
 	}
 	began := time.Now()
 	waittest.Until(t, "a report from after the restarts", func() bool { return time.Since(began) > 2*g.Directory().Lease() && reported() })
-	g.bury(victim.Object)
+	g.logTombstone(victim.Object)
 	waittest.Until(t, "the report to end", func() bool { return !reported() })
 }
 
@@ -221,7 +221,7 @@ func TestOnlyATombstoneDeletesAndNothingBringsBack(t *testing.T) {
 	doomed, kept := g.putMany(1, 20), g.putMany(12, 20)
 	away := g.stores[0]
 	away.stop()
-	g.bury(api.TaskObjects(1))
+	g.logTombstone(api.TaskObjects(1))
 	awaitGone := func() {
 		for _, stored := range doomed {
 			waittest.Until(t, "the deletion of "+stored.Object, func() bool { return len(g.holders(stored)) == 0 })
@@ -251,7 +251,7 @@ func TestFullStoresSaySoAndUploadsWaitForRoom(t *testing.T) {
 		done <- err
 	}()
 	waittest.Until(t, "both to be full", func() bool { return g.Status(g.stores[0].Name).GetFull() && g.Status(g.stores[1].Name).GetFull() })
-	g.bury(api.TaskObjects(1))
+	g.logTombstone(api.TaskObjects(1))
 	check(t, <-done)
 	waittest.Until(t, "both to have room", func() bool { return !g.Status(g.stores[0].Name).GetFull() && !g.Status(g.stores[1].Name).GetFull() })
 }

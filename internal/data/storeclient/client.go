@@ -19,8 +19,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/data/stripe"
+	"example.org/tess/internal/liveness"
 )
 
 // The stores' routes. Each takes the query that Query makes.
@@ -54,13 +54,13 @@ type Client struct {
 	// progress. With 0 it goes on until its context ends.
 	GiveUpAfter time.Duration
 
-	pulse     *pulse.Client
+	calls     *liveness.Client
 	directory func() *api.Directory
 }
 
 // New returns a client of the directory's stores. client must trust stores and have no timeout.
 func New(client *http.Client, directory func() *api.Directory) *Client {
-	return &Client{pulse: pulse.NewClient(&http.Client{Transport: stripe.NewTransport(client.Transport)}), directory: directory}
+	return &Client{calls: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(client.Transport)}), directory: directory}
 }
 
 // Fixed is a directory of just these stores.
@@ -82,18 +82,18 @@ func Order(d *api.Directory, object string) []*api.Node {
 func (c *Client) Put(ctx context.Context, capability, object string, p *parcel.Parcel) (*api.Stored, error) {
 	stored, sent := &api.Stored{}, map[string]bool{}
 	err := c.try(ctx, object, func(t *try) error {
-		req := pulse.Request{Method: http.MethodPost, Address: t.address, Path: ObjectPath + Query(object, p.Hash), Token: capability}
+		req := liveness.Request{Method: http.MethodPost, Address: t.address, Path: ObjectPath + Query(object, p.Hash), Token: capability}
 		var answer []byte
 		var err error
 		if sent[t.address] { // it may have lacked only a partner
-			answer, err = c.pulse.Fetch(ctx, req, t.patience)
+			answer, err = c.calls.Fetch(ctx, req, t.patience)
 		}
-		if !sent[t.address] || pulse.Status(err) == http.StatusNotFound {
+		if !sent[t.address] || liveness.Status(err) == http.StatusNotFound {
 			sent[t.address] = true
 			req.Method, req.Body, req.Size = http.MethodPut, p.Open(), p.Size
-			answer, err = c.pulse.Fetch(ctx, req, t.patience)
+			answer, err = c.calls.Fetch(ctx, req, t.patience)
 		}
-		if pulse.Status(err) == http.StatusUnprocessableEntity {
+		if liveness.Status(err) == http.StatusUnprocessableEntity {
 			return fmt.Errorf("%w files that changed after they were hashed: %w", parcel.ErrSource, err)
 		}
 		if err != nil {
@@ -119,15 +119,15 @@ func (c *Client) try(ctx context.Context, object string, do func(*try) error) er
 	var failing time.Time
 	for round := 0; ; round++ {
 		d := c.directory()
-		patience := pulse.Patience(d.Lease())
-		stores := c.pulse.Prefer(Order(d, object), patience)
+		patience := liveness.Patience(d.Lease())
+		stores := c.calls.Prefer(Order(d, object), patience)
 		var failures []error
 		var refused, missing int
 		for _, s := range stores {
 			// Each round waits longer, in case it is the link that is slow.
 			t := &try{address: s.GetAddress(), patience: patience << min(round, 4)}
 			err := do(t)
-			switch status := pulse.Status(err); {
+			switch status := liveness.Status(err); {
 			case err == nil, errors.Is(err, parcel.ErrSource), errors.Is(err, parcel.ErrLocal):
 				return err
 			case ctx.Err() != nil:
@@ -143,7 +143,7 @@ func (c *Client) try(ctx context.Context, object string, do func(*try) error) er
 			case status == http.StatusNotFound, errors.Is(err, parcel.ErrCorrupt) && !t.progressed:
 				missing++
 			case status == http.StatusInsufficientStorage:
-				c.pulse.Shun(t.address, 4*patience)
+				c.calls.Avoid(t.address, 4*patience)
 			}
 			failures = append(failures, fmt.Errorf("%s: %w", s.GetName(), err))
 			if t.progressed || failing.IsZero() {

@@ -13,8 +13,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/data/stripe"
+	"example.org/tess/internal/liveness"
 )
 
 // An object up to this size is verified in memory.
@@ -180,11 +180,11 @@ func (c *Client) fetch(ctx context.Context, capability string, stored *api.Store
 	var m *parcel.Manifest
 	var furthest int64
 	err := c.try(ctx, stored.GetObject(), func(t *try) (err error) {
-		req := pulse.Request{Method: http.MethodGet, Address: t.address, Path: ObjectPath + query, Token: capability}
+		req := liveness.Request{Method: http.MethodGet, Address: t.address, Path: ObjectPath + query, Token: capability}
 		stream := &stream{ahead: first}
 		stream.Open = func(offset int64) (io.ReadCloser, error) {
 			req.From, stream.asked = offset, stream.ahead
-			return c.pulse.Call(stripe.Expect(ctx, stream.asked), req, t.patience)
+			return c.calls.Call(stripe.Expect(ctx, stream.asked), req, t.patience)
 		}
 		defer stream.Close()
 		if m == nil {
@@ -196,7 +196,7 @@ func (c *Client) fetch(ctx context.Context, capability string, stored *api.Store
 		t.progressed, furthest = stream.Offset() > furthest, max(furthest, stream.Offset())
 		if errors.Is(err, parcel.ErrCorrupt) || errors.Is(err, io.ErrUnexpectedEOF) {
 			req.Method, req.Path, req.From = http.MethodPost, SuspectPath+query, 0
-			_, _ = c.pulse.Fetch(ctx, req, t.patience) // a courtesy: the store's scrub would find it too
+			_, _ = c.calls.Fetch(ctx, req, t.patience) // a courtesy: the store's scrub would find it too
 		}
 		return err
 	})

@@ -11,7 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 )
 
 const (
@@ -70,8 +70,8 @@ func (c *Client) holds(ctx context.Context, token string, stores []*api.Node, id
 	var wg sync.WaitGroup
 	for _, store := range stores {
 		wg.Go(func() {
-			text, err := c.pulse.Fetch(ctx, pulse.Request{Method: http.MethodPost, Address: store.GetAddress(), Path: HoldsPath + query,
-				Token: token, Body: io.NopCloser(bytes.NewReader(question)), Size: int64(len(question))}, pulse.Patience(c.directory().Lease()))
+			text, err := c.calls.Fetch(ctx, liveness.Request{Method: http.MethodPost, Address: store.GetAddress(), Path: HoldsPath + query,
+				Token: token, Body: io.NopCloser(bytes.NewReader(question)), Size: int64(len(question))}, liveness.Patience(c.directory().Lease()))
 			var h Holding
 			if err == nil && json.Unmarshal(text, &h) == nil && h.Name == store.GetName() && len(h.Has) == len(ids) {
 				mu.Lock()

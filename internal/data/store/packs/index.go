@@ -1,4 +1,4 @@
-package shelf
+package packs
 
 import (
 	"encoding/binary"
@@ -31,7 +31,7 @@ type state struct {
 	Version        uint64
 	Settled        uint64 // every pack before this one is wholly in the index
 	NextPack       uint64
-	Buried         uint64 // the number of the last tombstone applied
+	LastTombstone  uint64 // the number of the last tombstone applied
 	Objects, Bytes int64
 }
 
@@ -97,7 +97,7 @@ func list(index pebble.Reader, bounds *pebble.IterOptions, limit int) ([]Object,
 }
 
 // Find looks an object up.
-func (s *Shelf) Find(id ID) (Object, error) {
+func (s *Store) Find(id ID) (Object, error) {
 	if err := s.enter(); err != nil {
 		return Object{}, err
 	}
@@ -106,7 +106,7 @@ func (s *Shelf) Find(id ID) (Object, error) {
 }
 
 // Named returns the objects under a key: one or none, unless stores were given different ones.
-func (s *Shelf) Named(key string) ([]Object, error) {
+func (s *Store) Named(key string) ([]Object, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -119,17 +119,17 @@ func named(index pebble.Reader, key string) ([]Object, error) {
 	return list(index, within(keyPrefix(key)), plenty)
 }
 
-// Dead reports whether a tombstone covers the key.
-func (s *Shelf) Dead(key string) (bool, error) {
+// Deleted reports whether a tombstone covers the key.
+func (s *Store) Deleted(key string) (bool, error) {
 	if err := s.enter(); err != nil {
 		return false, err
 	}
 	defer s.life.RUnlock()
-	return buried(s.index, key)
+	return deleted(s.index, key)
 }
 
 // List returns up to limit objects that follow after, in order. The zero ID is before all.
-func (s *Shelf) List(after ID, limit int) ([]Object, error) {
+func (s *Store) List(after ID, limit int) ([]Object, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -146,7 +146,7 @@ type change struct {
 	objects, bytes int64
 }
 
-func (s *Shelf) begin() *change { return &change{Batch: s.index.NewIndexedBatch()} }
+func (s *Store) begin() *change { return &change{Batch: s.index.NewIndexedBatch()} }
 
 func (c *change) note(key []byte, o Object) {
 	value, _ := binary.Append(nil, binary.BigEndian, place{o.pack, o.offset, o.Size})
@@ -165,7 +165,7 @@ func (c *change) remove(o Object) {
 	c.objects, c.bytes = c.objects-1, c.bytes-o.Size
 }
 
-func (s *Shelf) apply(c *change) error {
+func (s *Store) apply(c *change) error {
 	s.state.Objects += c.objects
 	s.state.Bytes += c.bytes
 	s.objects.Store(s.state.Objects)
@@ -176,7 +176,7 @@ func (s *Shelf) apply(c *change) error {
 }
 
 // rebuild makes a new index from the packs alone.
-func (s *Shelf) rebuild(why error) error {
+func (s *Store) rebuild(why error) error {
 	s.cfg.Log.Warn("rebuilding the index from the packs", "because", why)
 	s.closePack()
 	if s.index != nil {
@@ -192,7 +192,7 @@ func (s *Shelf) rebuild(why error) error {
 }
 
 // load opens the index and adds what the packs have and it lacks.
-func (s *Shelf) load() error {
+func (s *Store) load() error {
 	opts := &pebble.Options{
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatValueSeparation,
@@ -221,7 +221,7 @@ func (s *Shelf) load() error {
 	return nil
 }
 
-func (s *Shelf) readState() error {
+func (s *Store) readState() error {
 	s.state = state{Version: indexVersion}
 	value, closer, err := s.index.Get([]byte{'s'})
 	if errors.Is(err, pebble.ErrNotFound) {
@@ -237,7 +237,7 @@ func (s *Shelf) readState() error {
 	return nil
 }
 
-func (s *Shelf) replay() error {
+func (s *Store) replay() error {
 	folders, err := numbered(s.path("packs"), s.state.Settled/packsPerFolder)
 	if err != nil {
 		return err
@@ -276,7 +276,7 @@ func numbered(dir string, from uint64) ([]uint64, error) {
 	return numbers, err
 }
 
-func (s *Shelf) replayPack(id uint64) error {
+func (s *Store) replayPack(id uint64) error {
 	pack, err := os.Open(s.packPath(id))
 	if err != nil {
 		return err
@@ -294,7 +294,7 @@ func (s *Shelf) replayPack(id uint64) error {
 			return err
 		}
 		known := err == nil
-		dead, err := buried(c, o.Key)
+		dead, err := deleted(c, o.Key)
 		if err != nil {
 			return err
 		}

@@ -1,11 +1,11 @@
-// Package shelf keeps one store's objects on its disk.
+// Package packs keeps one store's objects on its disk.
 //
 // Objects are appended to pack files, and the packs are the only truth. Small
 // objects that arrive together share one write and one fsync; a large one is a
 // pack of its own. The Pebble index has no log: what a crash takes from it is
 // read back from the newest packs, and an index that is damaged or missing is
-// rebuilt from all of them. So a flipped bit costs one object, never the shelf.
-package shelf
+// rebuilt from all of them. So a flipped bit costs one object, never the store.
+package packs
 
 import (
 	"errors"
@@ -34,7 +34,7 @@ const MaxKey = 255
 var (
 	ErrNotFound = errors.New("no such object here")
 	ErrExists   = errors.New("the key holds another object, and objects are written once")
-	ErrBuried   = errors.New("the object was deleted")
+	ErrDeleted  = errors.New("the object was deleted")
 	ErrFull     = errors.New("the store is full")
 	ErrClosed   = errors.New("the store is stopping")
 )
@@ -42,7 +42,7 @@ var (
 // ID names an object.
 type ID = storeclient.ID
 
-// Object is an object on this shelf.
+// Object is an object on this store.
 type Object struct {
 	ID
 	Size int64 // of its parcel
@@ -51,7 +51,7 @@ type Object struct {
 	offset int64 // of the parcel in the pack
 }
 
-// Config says where a shelf is and how large it may grow.
+// Config says where a store is and how large it may grow.
 type Config struct {
 	Dir      string
 	Capacity int64 // bytes of objects; 0 leaves the disk as the only limit
@@ -65,8 +65,8 @@ type Config struct {
 	Fatal func(error)
 }
 
-// Shelf is safe for concurrent use.
-type Shelf struct {
+// Store is safe for concurrent use.
+type Store struct {
 	cfg Config
 
 	// life is held for reading around every use of index, and for writing to
@@ -89,12 +89,12 @@ type Shelf struct {
 	queue   []*write // the first one's goroutine is committing, or about to
 }
 
-// Open opens the shelf in cfg.Dir, creating it if need be. The caller keeps other processes out.
-func Open(cfg Config) (*Shelf, error) {
+// Open opens the store in cfg.Dir, creating it if need be. The caller keeps other processes out.
+func Open(cfg Config) (*Store, error) {
 	if cfg.Sync == nil {
 		cfg.Sync = (*os.File).Sync
 	}
-	s := &Shelf{cfg: cfg}
+	s := &Store{cfg: cfg}
 	err := os.MkdirAll(s.path("packs"), 0o700)
 	if err != nil {
 		return nil, err
@@ -113,7 +113,7 @@ func Open(cfg Config) (*Shelf, error) {
 }
 
 // Close waits for the writes under way.
-func (s *Shelf) Close() error {
+func (s *Store) Close() error {
 	s.life.Lock()
 	defer s.life.Unlock()
 	s.closePack()
@@ -132,7 +132,7 @@ func (s *Shelf) Close() error {
 }
 
 // enter keeps the index open until s.life.RUnlock.
-func (s *Shelf) enter() error {
+func (s *Store) enter() error {
 	if s.damaged.Load() {
 		s.life.Lock()
 		if s.index != nil && s.damaged.Load() {
@@ -157,7 +157,7 @@ type Reader struct {
 }
 
 // Open opens an object. One whose pack has vanished is dropped.
-func (s *Shelf) Open(id ID) (*Reader, error) {
+func (s *Store) Open(id ID) (*Reader, error) {
 	o, err := s.Find(id)
 	if err != nil {
 		return nil, err
@@ -165,7 +165,7 @@ func (s *Shelf) Open(id ID) (*Reader, error) {
 	return s.read(o)
 }
 
-func (s *Shelf) read(o Object) (*Reader, error) {
+func (s *Store) read(o Object) (*Reader, error) {
 	pack, err := os.Open(s.packPath(o.pack))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, errors.Join(ErrNotFound, s.drop(o, err))
@@ -178,7 +178,7 @@ func (s *Shelf) read(o Object) (*Reader, error) {
 
 // Check verifies every byte of an object, which it reads through wrap so that
 // the caller can pace or stop it. A bad object is dropped, and is then ErrNotFound.
-func (s *Shelf) Check(id ID, wrap func(io.Reader) io.Reader) error {
+func (s *Store) Check(id ID, wrap func(io.Reader) io.Reader) error {
 	o, err := s.Find(id)
 	if err != nil {
 		return err
@@ -196,15 +196,15 @@ func (s *Shelf) Check(id ID, wrap func(io.Reader) io.Reader) error {
 	return err
 }
 
-// Losses counts the times since Open that the shelf may have lost objects
+// Losses counts the times since Open that the store may have lost objects
 // other than by a tombstone.
-func (s *Shelf) Losses() uint64 { return s.losses.Load() }
+func (s *Store) Losses() uint64 { return s.losses.Load() }
 
-// Usage is what a shelf holds, and what it can still take.
+// Usage is what a store holds, and what it can still take.
 type Usage struct{ Objects, Bytes, Free int64 }
 
 // Usage leaves a reserve of the disk out of Free, for the index.
-func (s *Shelf) Usage() (Usage, error) {
+func (s *Store) Usage() (Usage, error) {
 	disk, err := vfs.Default.GetDiskUsage(s.cfg.Dir)
 	if err != nil {
 		return Usage{}, err
@@ -218,15 +218,15 @@ func (s *Shelf) Usage() (Usage, error) {
 	return u, nil
 }
 
-func (s *Shelf) path(name string) string { return filepath.Join(s.cfg.Dir, name) }
+func (s *Store) path(name string) string { return filepath.Join(s.cfg.Dir, name) }
 
 const packsPerFolder = 4096
 
-func (s *Shelf) packPath(id uint64) string {
+func (s *Store) packPath(id uint64) string {
 	return filepath.Join(s.cfg.Dir, "packs", fmt.Sprintf("%08x", id/packsPerFolder), fmt.Sprintf("%011x", id))
 }
 
-func (s *Shelf) syncPath(path string) error {
+func (s *Store) syncPath(path string) error {
 	f, err := os.Open(path)
 	if err != nil {
 		return err

@@ -1,4 +1,4 @@
-package shelf
+package packs
 
 import (
 	"bytes"
@@ -25,7 +25,7 @@ func check(t testing.TB, err error) {
 	}
 }
 
-func open(t testing.TB, cfg Config) *Shelf {
+func open(t testing.TB, cfg Config) *Store {
 	t.Helper()
 	cfg.Log = slog.New(slog.DiscardHandler)
 	s, err := Open(cfg)
@@ -38,7 +38,7 @@ func object(t testing.TB, seed string, size int) *parcel.Parcel {
 	return parceltest.Files{"f": parceltest.Noise(seed, size)}.Parcel(t)
 }
 
-func put(s *Shelf, key string, p *parcel.Parcel) (ID, error) {
+func put(s *Store, key string, p *parcel.Parcel) (ID, error) {
 	r := p.Open()
 	m, err := parcel.ReadManifest(r, p.Hash)
 	if err != nil {
@@ -48,7 +48,7 @@ func put(s *Shelf, key string, p *parcel.Parcel) (ID, error) {
 }
 
 // fill stores n objects, of which every tenth is large.
-func fill(t *testing.T, s *Shelf, prefix string, n int) (ids []ID) {
+func fill(t *testing.T, s *Store, prefix string, n int) (ids []ID) {
 	for i := range n {
 		key := fmt.Sprintf("%s%d/", prefix, i)
 		id, err := put(s, key, object(t, key, size(i)))
@@ -65,9 +65,9 @@ func size(i int) int {
 	return 20_000 + i
 }
 
-func whole(s *Shelf, id ID) bool { return s.Check(id, func(r io.Reader) io.Reader { return r }) == nil }
+func whole(s *Store, id ID) bool { return s.Check(id, func(r io.Reader) io.Reader { return r }) == nil }
 
-func countWhole(s *Shelf, ids []ID) (n int) {
+func countWhole(s *Store, ids []ID) (n int) {
 	for _, id := range ids {
 		if whole(s, id) {
 			n++
@@ -76,8 +76,8 @@ func countWhole(s *Shelf, ids []ID) (n int) {
 	return n
 }
 
-// platter remembers what has been synced: each folder's names, and each file's bytes.
-type platter struct {
+// syncedDisk remembers what has been synced: each folder's names, and each file's bytes.
+type syncedDisk struct {
 	mu      sync.Mutex
 	names   map[string]map[string]uint64
 	content map[uint64][]byte
@@ -87,7 +87,7 @@ type platter struct {
 
 func inode(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
 
-func (p *platter) sync(f *os.File) error {
+func (p *syncedDisk) sync(f *os.File) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.syncs++; p.syncs == p.failAt {
@@ -112,7 +112,7 @@ func (p *platter) sync(f *os.File) error {
 }
 
 // cutPower returns a new folder with the packs that would have survived.
-func (p *platter) cutPower(t *testing.T, dir string) string {
+func (p *syncedDisk) cutPower(t *testing.T, dir string) string {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	after := t.TempDir()
@@ -127,7 +127,7 @@ func (p *platter) cutPower(t *testing.T, dir string) string {
 
 func TestWhatWasAcknowledgedSurvivesAFailedSyncAndAPowerCut(t *testing.T) {
 	for failAt := range 14 {
-		dir, disk := t.TempDir(), &platter{names: map[string]map[string]uint64{}, content: map[uint64][]byte{}}
+		dir, disk := t.TempDir(), &syncedDisk{names: map[string]map[string]uint64{}, content: map[uint64][]byte{}}
 		s := open(t, Config{Dir: dir, Sync: disk.sync})
 		disk.syncs, disk.failAt = 0, failAt
 		var mu sync.Mutex
@@ -237,16 +237,16 @@ func TestTombstonesDeleteWhatTheyCoverAndFreeItsRoom(t *testing.T) {
 	if _, err := put(s, "task/2/0/", large); !errors.Is(err, ErrFull) {
 		t.Fatalf("past the capacity: got %v", err)
 	}
-	check(t, s.Bury([]string{"task/1/"}, 0, 7))
-	if countWhole(s, doomed) != 0 || countWhole(s, kept) != 20 || s.Buried() != 7 {
-		t.Fatalf("%d doomed and %d kept objects remain, at tombstone %d", countWhole(s, doomed), countWhole(s, kept), s.Buried())
+	check(t, s.ApplyTombstones([]string{"task/1/"}, 0, 7))
+	if countWhole(s, doomed) != 0 || countWhole(s, kept) != 20 || s.LastTombstone() != 7 {
+		t.Fatalf("%d doomed and %d kept objects remain, at tombstone %d", countWhole(s, doomed), countWhole(s, kept), s.LastTombstone())
 	}
-	if _, err := put(s, "task/1/99/", object(t, "late", 10)); !errors.Is(err, ErrBuried) {
+	if _, err := put(s, "task/1/99/", object(t, "late", 10)); !errors.Is(err, ErrDeleted) {
 		t.Fatalf("a late upload gave %v", err)
 	}
 	_, err := put(s, "task/2/0/", large)
 	check(t, err)
-	check(t, s.Bury([]string{"task/"}, 7, 8))
+	check(t, s.ApplyTombstones([]string{"task/"}, 7, 8))
 	if left := packBytes(t, dir); left != 0 {
 		t.Fatalf("%d bytes of packs are left", left)
 	}
@@ -294,7 +294,7 @@ func TestABadCopyKeepsItsBytesUntilItIsForgotten(t *testing.T) {
 		}
 		check(t, s.Close())
 		s = open(t, Config{Dir: dir})
-		check(t, s.Bury([]string{"task/2/"}, 0, 1))
+		check(t, s.ApplyTombstones([]string{"task/2/"}, 0, 1))
 		kept, err := os.ReadFile(path)
 		if err != nil || string(kept[:o.offset+o.Size]) != string(data[:o.offset+o.Size]) {
 			t.Errorf("%d bytes: the bad copy went with its neighbours: %v", bytes, err)

@@ -1,4 +1,4 @@
-package shelf
+package packs
 
 import (
 	"errors"
@@ -12,8 +12,8 @@ import (
 	"example.org/tess/api"
 )
 
-// buried reports whether a tombstone covers key: its own, or that of a prefix ending in "/".
-func buried(index pebble.Reader, key string) (bool, error) {
+// deleted reports whether a tombstone covers key: its own, or that of a prefix ending in "/".
+func deleted(index pebble.Reader, key string) (bool, error) {
 	name := []byte("t" + key)
 	for end := 2; end <= len(name); end++ {
 		if end < len(name) && name[end-1] != '/' {
@@ -30,19 +30,19 @@ func buried(index pebble.Reader, key string) (bool, error) {
 	return false, nil
 }
 
-// Buried returns the number of the last tombstone applied. It goes back
+// LastTombstone returns the number of the last tombstone applied. It goes back
 // together with the index, so tombstones are never skipped.
-func (s *Shelf) Buried() uint64 {
+func (s *Store) LastTombstone() uint64 {
 	s.life.RLock()
 	defer s.life.RUnlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.state.Buried
+	return s.state.LastTombstone
 }
 
-// Bury applies the tombstones that follow number after, up to number last. Each
+// ApplyTombstones applies the tombstones that follow number after, up to number last. Each
 // is a key, or a prefix ending in "/". Their objects are deleted and refused from now on.
-func (s *Shelf) Bury(tombstones []string, after, last uint64) error {
+func (s *Store) ApplyTombstones(tombstones []string, after, last uint64) error {
 	for _, t := range tombstones {
 		if prefix, ok := strings.CutPrefix(t, api.Revival); ok {
 			if err := s.revive(prefix); err != nil {
@@ -71,15 +71,15 @@ func (s *Shelf) Bury(tombstones []string, after, last uint64) error {
 		}
 	}
 	return s.update(func(*change) ([]Object, error) {
-		if s.state.Buried == after { // or else the index was rebuilt meanwhile
-			s.state.Buried = last
+		if s.state.LastTombstone == after { // or else the index was rebuilt meanwhile
+			s.state.LastTombstone = last
 		}
 		return nil, nil
 	})
 }
 
 // revive lifts the tombstones under a prefix, so that new objects may have such names.
-func (s *Shelf) revive(prefix string) error {
+func (s *Store) revive(prefix string) error {
 	return s.update(func(c *change) ([]Object, error) {
 		it, err := s.index.NewIter(within([]byte("t" + prefix)))
 		if err != nil {
@@ -94,7 +94,7 @@ func (s *Shelf) revive(prefix string) error {
 
 // drop forgets a bad copy, so that another store's can replace it. Its bytes
 // stay, since they may be all that is left of the object.
-func (s *Shelf) drop(o Object, why error) error {
+func (s *Store) drop(o Object, why error) error {
 	return s.update(func(c *change) ([]Object, error) {
 		now, err := find(c, o.ID)
 		if errors.Is(err, ErrNotFound) {
@@ -114,7 +114,7 @@ func (s *Shelf) drop(o Object, why error) error {
 }
 
 // Dropped returns up to limit objects of which a bad copy was found, and that have not been forgotten.
-func (s *Shelf) Dropped(limit int) ([]Object, error) {
+func (s *Store) Dropped(limit int) ([]Object, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -123,7 +123,7 @@ func (s *Shelf) Dropped(limit int) ([]Object, error) {
 }
 
 // Forget takes an object out of Dropped, and frees the bad copy's bytes.
-func (s *Shelf) Forget(id ID) error {
+func (s *Store) Forget(id ID) error {
 	return s.update(func(c *change) ([]Object, error) { return c.forget(id) })
 }
 
@@ -153,7 +153,7 @@ func (c *change) forget(id ID) ([]Object, error) {
 }
 
 // update applies a change, and frees the bytes of the objects that it returns.
-func (s *Shelf) update(edit func(*change) ([]Object, error)) error {
+func (s *Store) update(edit func(*change) ([]Object, error)) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
@@ -182,7 +182,7 @@ func (s *Shelf) update(edit func(*change) ([]Object, error)) error {
 
 // reclaim removes a pack with no object or bad copy in it, and otherwise frees the
 // blocks under the objects that are gone. No live byte ever moves.
-func (s *Shelf) reclaim(id uint64, gone []Object) error {
+func (s *Store) reclaim(id uint64, gone []Object) error {
 	it, err := s.index.NewIter(within(packPrefix(id)))
 	if err != nil {
 		return err

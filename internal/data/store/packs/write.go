@@ -1,4 +1,4 @@
-package shelf
+package packs
 
 import (
 	"bufio"
@@ -46,7 +46,7 @@ type write struct {
 
 // Put verifies a parcel, whose files' bytes are in r, and returns once it would
 // survive a power cut. Putting an object again succeeds.
-func (s *Shelf) Put(key string, m *parcel.Manifest, r io.Reader, mode Mode) error {
+func (s *Store) Put(key string, m *parcel.Manifest, r io.Reader, mode Mode) error {
 	if key == "" || len(key) > MaxKey || bytes.IndexByte([]byte(key), 0) >= 0 {
 		return fmt.Errorf("key %q must have 1 to %d bytes and no NUL", key, MaxKey)
 	}
@@ -79,7 +79,7 @@ func (s *Shelf) Put(key string, m *parcel.Manifest, r io.Reader, mode Mode) erro
 	return err
 }
 
-func (s *Shelf) receive(w *write, m *parcel.Manifest, r io.Reader) error {
+func (s *Store) receive(w *write, m *parcel.Manifest, r io.Reader) error {
 	f, err := os.CreateTemp(s.path("incoming"), "")
 	if err != nil {
 		return err
@@ -114,7 +114,7 @@ func (f *flushingFile) Write(p []byte) (int, error) {
 
 // commit is a group commit with no timer: the first in the queue commits all
 // who gathered during the last fsync, then hands the turn to the next.
-func (s *Shelf) commit(w *write) error {
+func (s *Store) commit(w *write) error {
 	s.queueMu.Lock()
 	s.queue = append(s.queue, w)
 	first := len(s.queue) == 1
@@ -149,7 +149,7 @@ func (s *Shelf) commit(w *write) error {
 	return w.err
 }
 
-func (s *Shelf) commitGroup(group []*write) error {
+func (s *Store) commitGroup(group []*write) error {
 	if err := s.enter(); err != nil {
 		return err
 	}
@@ -197,10 +197,10 @@ func (s *Shelf) commitGroup(group []*write) error {
 
 // wants reports whether w is both allowed and new.
 func (c *change) wants(w *write) (bool, error) {
-	if dead, err := buried(c, w.Key); err != nil {
+	if dead, err := deleted(c, w.Key); err != nil {
 		return false, err
 	} else if dead {
-		return false, ErrBuried
+		return false, ErrDeleted
 	}
 	held, err := named(c, w.Key)
 	if err != nil {
@@ -218,7 +218,7 @@ func (c *change) wants(w *write) (bool, error) {
 }
 
 // readyPack leaves s.open as a pack with room, whose id is s.state.Settled.
-func (s *Shelf) readyPack() error {
+func (s *Store) readyPack() error {
 	if s.open != nil && s.openSize < packSize && s.state.NextPack-s.state.Settled < packLifetime {
 		return nil
 	}
@@ -236,7 +236,7 @@ func (s *Shelf) readyPack() error {
 	return err
 }
 
-func (s *Shelf) closePack() {
+func (s *Store) closePack() {
 	if s.open != nil {
 		_ = s.open.Close() // everything that was acknowledged is synced
 	}
@@ -244,7 +244,7 @@ func (s *Shelf) closePack() {
 }
 
 // newPack has place put a file at the next pack's path, and makes its name durable.
-func (s *Shelf) newPack(place func(path string) error) (uint64, error) {
+func (s *Store) newPack(place func(path string) error) (uint64, error) {
 	id := s.state.NextPack
 	s.state.NextPack++
 	path := s.packPath(id)
