@@ -53,8 +53,8 @@ func (c *Cache) stride(entry *api.File, windows int64) (s stride, owned bool) {
 }
 
 // claim returns the run that fetches the first block of [from, end) that is not held,
-// starting one if there is none. It returns nil if all are held.
-func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64, need blockstore.Need, failures int) (*run, error) {
+// starting one if there is none. It returns nil if all are held. The caller will want no block from until on.
+func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end, until int64, need blockstore.Need, failures int) (*run, error) {
 	urgent := need >= blockstore.Urgent
 	stride, owned := c.stride(entry, aheadWindows)
 	c.mu.Lock()
@@ -83,7 +83,7 @@ func (c *Cache) claim(file *blockstore.Handle, entry *api.File, from, end int64,
 		}
 	}
 	if owned {
-		c.Blocks.Expect(stride.soon * content.BlockSize)
+		c.Blocks.Expect(min(stride.soon, until-end) * content.BlockSize)
 	}
 	w, err := file.Place(first, end-first, need)
 	if err != nil {

@@ -24,7 +24,7 @@ const (
 // claim is Cache.claim for a reader.
 func (r *reading) claim(from, end int64, failures int) (*run, error) {
 	c := r.cache
-	run, err := c.claim(r.file, r.entry, from, end, blockstore.Urgent, failures)
+	run, err := c.claim(r.file, r.entry, from, end, r.end, blockstore.Urgent, failures)
 	if !errors.Is(err, blockstore.ErrNoRoom) || !r.hasWaited(err) {
 		return run, err
 	}
@@ -32,7 +32,7 @@ func (r *reading) claim(from, end int64, failures int) (*run, error) {
 		c.node.Log.Warn("passing blocks through memory, without keeping them", "reason", err)
 	}
 	c.passed.Store(new(time.Now()))
-	return c.claim(r.file, r.entry, from, end, blockstore.Passing, failures)
+	return c.claim(r.file, r.entry, from, end, r.end, blockstore.Passing, failures)
 }
 
 // hasWaited reports whether a refusal of room has lasted long enough. One reader's wait counts for

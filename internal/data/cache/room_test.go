@@ -51,6 +51,20 @@ func TestAReaderOutwaitsPinsThatNeverGo(t *testing.T) {
 	waittest.Until(t, "a file that has passed through to be staged", p.knows(shared, content.AllParts))
 }
 
+func TestAFastLongLinkEvictsNothingForReadsThatFit(t *testing.T) {
+	r := newRegion(t, longLease, 1, 1, 8<<20)
+	r.startPlanner()
+	l := r.caches["c0"].link
+	l.noteReply("far", 0, maxRoundTrip)
+	l.mu.Lock()
+	l.rate = 1e9
+	l.mu.Unlock()
+	held := r.fillWith(16 * block)
+	waittest.Until(t, "the leader to owe no answer", func() bool { return r.caches["c0"].Blocks.Silence() == 0 })
+	r.read(held...)
+	r.wantSent(0, held...)
+}
+
 func TestWithoutALeaderReadersGoOnAndEvictNothing(t *testing.T) {
 	r := newRegion(t, briefLease, 1, 1, 8<<20)
 	held := r.fillWith(16 * block)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -134,7 +135,7 @@ func (s *stager) stage(ctx context.Context, o *order, pass func()) error {
 		var from, count int64
 		from, count, parts = content.FirstParts(entry.GetSize(), parts)
 		for end := from + count; from < end; {
-			r, err := s.cache.claim(file, entry, from, end, blockstore.Patient, o.tries.failures)
+			r, err := s.cache.claim(file, entry, from, end, math.MaxInt64, blockstore.Patient, o.tries.failures) // more orders will follow
 			if errors.Is(err, blockstore.ErrEvicting) && ctx.Err() == nil {
 				s.cache.Blocks.AwaitAnswer(ctx)
 				continue
