@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/parcel/parceltest"
+	"example.org/tess/internal/liveness"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/node/nodetest"
 	"example.org/tess/internal/waittest"
@@ -61,7 +62,7 @@ func newRegion(t testing.TB, caches int) *region {
 func (r *region) newClient(toCaches http.RoundTripper) *Client {
 	toStores := &http.Client{Transport: r.Matchmaker.Dialer.Bulk(api.Role_ROLE_STORE)}
 	r.t.Cleanup(toStores.CloseIdleConnections)
-	return NewClient(&http.Client{Transport: toCaches}, toStores, "r0", r.Directory)
+	return NewClient(liveness.NewClient(&http.Client{Transport: toCaches}), liveness.NewClient(toStores), "r0", r.Directory)
 }
 
 func (r *region) start(c *testCache) {
@@ -165,7 +166,7 @@ func TestACacheThatNeverAnswersDelaysOnlyOneSave(t *testing.T) {
 	r.Join(&api.Node{Name: "frozen", Role: api.Role_ROLE_CACHE, Region: "r0", CapacityBytes: 400 * limit}, "") // listens, and no more
 	pilot, network := r.troubled()
 	pilot.save(attempt(0, 1), 1)
-	frozen := &delivery{suspect: pilot.client.pulse.Shunned(r.Directory().Node("frozen").Address)}
+	frozen := &delivery{suspect: pilot.client.caches.Avoided(r.Directory().Node("frozen").Address)}
 	if grace := pilot.client.grace(frozen); grace >= pilot.client.patience()/10 {
 		t.Errorf("the next save would wait %v for it", grace)
 	}

@@ -19,7 +19,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 )
 
 const (
@@ -56,18 +56,18 @@ func (v Version) path(id *api.AttemptID) string {
 
 // Client is safe for concurrent use. Share one, since it remembers which caches are down.
 type Client struct {
-	pulse     *pulse.Client // to the caches
-	stores    *pulse.Client
+	caches *liveness.Client
+	stores    *liveness.Client
 	region    string
 	directory func() *api.Directory
 }
 
-// NewClient returns a client for a pilot in region. The HTTP clients must trust their roles and have no timeout.
-func NewClient(caches, stores *http.Client, region string, directory func() *api.Directory) *Client {
-	return &Client{pulse.NewClient(caches), pulse.NewClient(stores), region, directory}
+// NewClient returns a client for a pilot in region.
+func NewClient(caches, stores *liveness.Client, region string, directory func() *api.Directory) *Client {
+	return &Client{caches, stores, region, directory}
 }
 
-func (c *Client) patience() time.Duration { return pulse.Patience(c.directory().Lease()) }
+func (c *Client) patience() time.Duration { return liveness.Patience(c.directory().Lease()) }
 
 // rank orders caches for what is filed under a path.
 func rank(path string, caches []*api.Node) []*api.Node {
@@ -88,20 +88,20 @@ func (c *Client) willing(caches []*api.Node) []*api.Node {
 	if staying := slices.DeleteFunc(slices.Clone(caches), (*api.Node).GetDraining); len(staying) > 0 {
 		caches = staying
 	}
-	return c.pulse.Prefer(caches, c.patience())
+	return c.caches.Prefer(caches, c.patience())
 }
 
 // Warm connects to the job's caches, so that a first save under a short notice needs no handshake.
 func (c *Client) Warm(ctx context.Context, id *api.AttemptID) {
 	caches := c.targets(id)
 	for _, n := range caches[:min(len(caches), copies)] {
-		c.pulse.Probe(ctx, n.GetAddress(), c.patience())
+		c.caches.Probe(ctx, n.GetAddress(), c.patience())
 	}
 }
 
 // Discard frees the checkpoints of a job that has committed or a piece that is done, as far as the caches answer.
 func (c *Client) Discard(ctx context.Context, capability string, id *api.AttemptID) {
 	for _, n := range c.targets(id) {
-		_, _ = c.pulse.Fetch(ctx, pulse.Request{Method: http.MethodDelete, Address: n.GetAddress(), Path: jobPath(id), Token: capability}, c.patience())
+		_, _ = c.caches.Fetch(ctx, liveness.Request{Method: http.MethodDelete, Address: n.GetAddress(), Path: jobPath(id), Token: capability}, c.patience())
 	}
 }

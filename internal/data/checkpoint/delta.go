@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 )
 
 // Each checkpoint holds all of a job's progress, so most of a large one is in the last already.
@@ -29,25 +29,25 @@ type overlap struct {
 }
 
 // send puts p where req says. Its path ends in a query, which may be empty.
-func (c *Client) send(ctx context.Context, req pulse.Request, p *parcel.Parcel) error {
+func (c *Client) send(ctx context.Context, req liveness.Request, p *parcel.Parcel) error {
 	patience := c.patience()
 	if p.Size >= leastDelta && len(p.Files) > 1 {
-		if err := c.sendDelta(ctx, req, p, patience); pulse.Status(err) == 0 {
+		if err := c.sendDelta(ctx, req, p, patience); liveness.Status(err) == 0 {
 			return err
 		} // a refusal: the cache has no earlier save, or has just lost it
 	}
 	return c.sendWhole(ctx, req, p)
 }
 
-func (c *Client) sendWhole(ctx context.Context, req pulse.Request, p *parcel.Parcel) error {
+func (c *Client) sendWhole(ctx context.Context, req liveness.Request, p *parcel.Parcel) error {
 	req.Method, req.Body, req.Size = http.MethodPut, p.Open(), p.Size
-	_, err := c.pulse.Fetch(ctx, req, c.patience())
+	_, err := c.caches.Fetch(ctx, req, c.patience())
 	return err
 }
 
-func (c *Client) sendDelta(ctx context.Context, req pulse.Request, p *parcel.Parcel, patience time.Duration) error {
+func (c *Client) sendDelta(ctx context.Context, req liveness.Request, p *parcel.Parcel, patience time.Duration) error {
 	req.Method, req.Body, req.Size = http.MethodPost, io.NopCloser(bytes.NewReader(p.Head())), int64(len(p.Head()))
-	text, err := c.pulse.Fetch(ctx, req, patience)
+	text, err := c.caches.Fetch(ctx, req, patience)
 	var o overlap
 	if err == nil {
 		err = json.Unmarshal(text, &o)
@@ -58,7 +58,7 @@ func (c *Client) sendDelta(ctx context.Context, req pulse.Request, p *parcel.Par
 	base, _ := json.Marshal(o.Base) // cannot fail
 	req.Method, req.Path = http.MethodPut, req.Path+"&base="+url.QueryEscape(string(base))
 	req.Body, req.Size = p.OpenWithout(o.Has)
-	_, err = c.pulse.Fetch(ctx, req, patience)
+	_, err = c.caches.Fetch(ctx, req, patience)
 	return err
 }
 
@@ -122,7 +122,7 @@ func (s *Server) compare(w http.ResponseWriter, r *http.Request, j job, _ uint32
 }
 
 // receive keeps a save whose body may leave out the files of the base that its request names.
-func (s *Server) receive(r *http.Request, heart *pulse.Heart, j job, v Version) error {
+func (s *Server) receive(r *http.Request, heart *liveness.Heartbeat, j job, v Version) error {
 	var files io.Reader = r.Body
 	m, err := parcel.ReadManifest(files, v.Hash)
 	if err != nil {

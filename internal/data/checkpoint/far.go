@@ -14,7 +14,7 @@ import (
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 	"example.org/tess/internal/node"
 )
 
@@ -66,7 +66,7 @@ func (c *courier) note(j job) {
 func (c *courier) run(ctx context.Context) {
 	transport := c.node.Dialer.Bulk(api.Role_ROLE_STORE)
 	defer transport.CloseIdleConnections()
-	client := pulse.NewClient(&http.Client{Transport: transport})
+	client := liveness.NewClient(&http.Client{Transport: transport})
 	for {
 		turn := c.node.Directory().Lease() / turnsPerLease
 		select {
@@ -78,7 +78,7 @@ func (c *courier) run(ctx context.Context) {
 	}
 }
 
-func (c *courier) takeTurn(ctx context.Context, client *pulse.Client, turn time.Duration) {
+func (c *courier) takeTurn(ctx context.Context, client *liveness.Client, turn time.Duration) {
 	d, region := c.node.Directory(), c.node.Region
 	stores := content.Rendezvous(content.Key(c.node.Name), d.Servers(api.Role_ROLE_STORE, ""),
 		func(n *api.Node) (string, int64) { return n.GetName(), 1 })
@@ -90,10 +90,10 @@ func (c *courier) takeTurn(ctx context.Context, client *pulse.Client, turn time.
 	if len(due) == 0 {
 		return
 	}
-	patience := pulse.Patience(d.Lease())
+	patience := liveness.Patience(d.Lease())
 	to := client.Prefer(stores, patience)[0].GetAddress()
 	if err := c.send(ctx, client, to, due, patience); err != nil {
-		client.Shun(to, d.Lease())
+		client.Avoid(to, d.Lease())
 		for _, s := range due {
 			c.note(s.job)
 		}
@@ -122,7 +122,7 @@ func (c *courier) due(allowance float64) (due []saved) {
 	return due
 }
 
-func (c *courier) send(ctx context.Context, client *pulse.Client, address string, saves []saved, patience time.Duration) error {
+func (c *courier) send(ctx context.Context, client *liveness.Client, address string, saves []saved, patience time.Duration) error {
 	var parts []io.Reader
 	var size int64
 	for _, s := range saves {
@@ -137,7 +137,7 @@ func (c *courier) send(ctx context.Context, client *pulse.Client, address string
 		head, _ := binary.Append(nil, binary.BigEndian, label{s.task, s.job.job, s.piece, s.Attempt, s.Serial, s.Hash, s.size}) // cannot fail
 		parts, size = append(parts, bytes.NewReader(head), f), size+int64(len(head))+s.size
 	}
-	_, err := client.Fetch(ctx, pulse.Request{Method: http.MethodPost, Address: address, Path: batchPath,
+	_, err := client.Fetch(ctx, liveness.Request{Method: http.MethodPost, Address: address, Path: batchPath,
 		Token: c.node.Token(auth.Data), Body: io.NopCloser(io.MultiReader(parts...)), Size: size}, patience)
 	return err
 }

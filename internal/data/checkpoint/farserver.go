@@ -12,7 +12,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 	"example.org/tess/internal/node"
 )
 
@@ -53,7 +53,7 @@ func (s *FarServer) Run(ctx context.Context) error {
 
 func (s *FarServer) receive(w http.ResponseWriter, r *http.Request) {
 	<-s.opened
-	heart := pulse.Beat(w, pulse.Patience(s.node.Directory().Lease()))
+	heart := liveness.Beat(w, liveness.Patience(s.node.Directory().Lease()))
 	err := s.keepBatch(bufio.NewReader(heart.Watch(r.Body)))
 	heart.Stop()
 	if err != nil {

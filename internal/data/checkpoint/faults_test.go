@@ -112,7 +112,7 @@ func TestACacheThatIsBackIsWaitedForAgain(t *testing.T) {
 	pilot.save(id, 1)
 	network.troubles.Store(away.Address, slow)
 	pilot.save(id, 2, away)
-	waittest.Until(t, "the cache to be readmitted", func() bool { return !pilot.client.pulse.Shunned(away.Address) })
+	waittest.Until(t, "the cache to be readmitted", func() bool { return !pilot.client.caches.Avoided(away.Address) })
 	if pilot.save(id, 3); !away.has(id, 3, state(id, 3).Parcel(t)) {
 		t.Error("Save returned before its second copy was stored")
 	}

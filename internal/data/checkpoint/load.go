@@ -13,8 +13,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/liveness"
 )
 
 // ErrNone says that no whole checkpoint could be had, so the job starts from the beginning.
@@ -103,7 +103,7 @@ func (l *loader) search(ctx context.Context) survey {
 func (l *loader) fetchLatest(ctx context.Context, o offer, dir string) (offer, *parcel.Manifest, error) {
 	for replaced := 0; ; replaced++ {
 		m, err := l.fetch(ctx, o, dir)
-		if pulse.Status(err) != http.StatusNotFound || replaced == mostFailures {
+		if liveness.Status(err) != http.StatusNotFound || replaced == mostFailures {
 			return o, m, err
 		}
 		now, _ := l.list(ctx, o.server, l.patience()) // if it fails, so does the fetch
@@ -117,11 +117,11 @@ func (l *loader) fetchLatest(ctx context.Context, o offer, dir string) (offer, *
 
 func (l *loader) fetch(ctx context.Context, o offer, dir string) (*parcel.Manifest, error) {
 	// Later tries wait longer, in case the checkpoint is behind a slow link.
-	return unpack(ctx, o.via, pulse.Request{Address: o.address, Path: o.path(l.id), Token: l.capability}, o.Hash, dir, l.patience()<<(2*l.tried[o]))
+	return unpack(ctx, o.via, liveness.Request{Address: o.address, Path: o.path(l.id), Token: l.capability}, o.Hash, dir, l.patience()<<(2*l.tried[o]))
 }
 
 // unpack fetches the parcel that req names into dir, which it empties first.
-func unpack(ctx context.Context, via *pulse.Client, req pulse.Request, hash parcel.Hash, dir string, patience time.Duration) (*parcel.Manifest, error) {
+func unpack(ctx context.Context, via *liveness.Client, req liveness.Request, hash parcel.Hash, dir string, patience time.Duration) (*parcel.Manifest, error) {
 	if err := empty(dir); err != nil {
 		return nil, err
 	}

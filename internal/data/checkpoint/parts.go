@@ -12,8 +12,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/liveness"
 )
 
 // A part is filed by task, job, piece and attempt. All of a job's go to the same caches, in whichever region
@@ -41,14 +41,14 @@ func partPath(id *api.AttemptID, piece, attempt uint32, hash parcel.Hash) string
 func (c *Client) PutPart(ctx context.Context, capability string, id *api.AttemptID, region string, caches []*api.Node, p *parcel.Parcel) error {
 	caches, n := c.willing(rank(partsPath(id), caches)[:min(len(caches), reach)]), copies
 	if region != c.region {
-		caches = slices.DeleteFunc(caches, func(n *api.Node) bool { return c.pulse.Shunned(n.GetAddress()) })
+		caches = slices.DeleteFunc(caches, func(n *api.Node) bool { return c.caches.Avoided(n.GetAddress()) })
 		if p.Size > mostSentTwice {
 			n = 1
 		}
 	}
 	path := partPath(id, id.GetPiece(), id.GetAttempt(), p.Hash)
 	return c.replicate(ctx, caches, n, func(ctx context.Context, address string, _ bool) error {
-		return c.sendWhole(ctx, pulse.Request{Address: address, Path: path, Token: capability}, p)
+		return c.sendWhole(ctx, liveness.Request{Address: address, Path: path, Token: capability}, p)
 	})
 }
 
@@ -56,18 +56,18 @@ func (c *Client) PutPart(ctx context.Context, capability string, id *api.Attempt
 // For caches that do not answer it waits until a lease after began, as one that is restarting would need.
 func (c *Client) LoadPart(ctx context.Context, capability string, id *api.AttemptID, part *api.Part, caches []*api.Node, dir string, began time.Time) (*parcel.Manifest, error) {
 	hash := parcel.HashFrom(part.GetHash())
-	req := pulse.Request{Path: partPath(id, part.GetPiece(), part.GetAttempt(), hash), Token: capability}
-	caches = c.pulse.Prefer(rank(partsPath(id), caches), c.patience())
+	req := liveness.Request{Path: partPath(id, part.GetPiece(), part.GetAttempt(), hash), Token: capability}
+	caches = c.caches.Prefer(rank(partsPath(id), caches), c.patience())
 	giveUp := began.Add(max(c.directory().Lease(), waitForOne*c.patience()))
 	for round := 0; ; round++ {
 		var unheard []*api.Node
 		for _, n := range caches {
 			req.Address = n.GetAddress()
-			m, err := unpack(ctx, c.pulse, req, hash, dir, c.patience()<<min(round, 2))
+			m, err := unpack(ctx, c.caches, req, hash, dir, c.patience()<<min(round, 2))
 			if err == nil || errors.Is(err, parcel.ErrLocal) {
 				return m, err
 			}
-			if pulse.Status(err) != http.StatusNotFound && !errors.Is(err, parcel.ErrCorrupt) {
+			if liveness.Status(err) != http.StatusNotFound && !errors.Is(err, parcel.ErrCorrupt) {
 				unheard = append(unheard, n)
 			}
 		}
@@ -93,8 +93,8 @@ func (c *Client) DiscardParts(ctx context.Context, capability string, id *api.At
 	for region, query := range byRegion {
 		caches := merge.GetCaches()[region].GetNodes()
 		for _, n := range rank(partsPath(id), caches)[:min(len(caches), reach)] {
-			req := pulse.Request{Method: http.MethodDelete, Address: n.GetAddress(), Path: partsPath(id) + "?" + query.Encode(), Token: capability}
-			asking.Go(func() { _, _ = c.pulse.Fetch(ctx, req, c.patience()) })
+			req := liveness.Request{Method: http.MethodDelete, Address: n.GetAddress(), Path: partsPath(id) + "?" + query.Encode(), Token: capability}
+			asking.Go(func() { _, _ = c.caches.Fetch(ctx, req, c.patience()) })
 		}
 	}
 	asking.Wait()

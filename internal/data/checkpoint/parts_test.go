@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 )
 
 func piece(first, n uint32) *api.AttemptID { return &api.AttemptID{Task: 1, Piece: first, Attempt: n} }
@@ -50,7 +50,7 @@ func TestAnAttemptWritesOnlyItsOwnPart(t *testing.T) {
 	r, own := newRegion(t, 1), piece(4, 2)
 	for _, other := range []*api.AttemptID{piece(0, 2), piece(4, 1), {Task: 1, Job: 1, Piece: 4, Attempt: 2}} {
 		err := r.client.PutPart(t.Context(), r.capability(own), other, "r0", r.Directory().Servers(api.Role_ROLE_CACHE, "r0"), state(other, 1).Parcel(t))
-		if pulse.Status(err) != http.StatusForbidden {
+		if liveness.Status(err) != http.StatusForbidden {
 			t.Errorf("writing the part of %v: %v", other, err)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 )
 
 const (
@@ -63,7 +63,7 @@ func (s *Server) putPart(w http.ResponseWriter, r *http.Request, id *api.Attempt
 		return
 	}
 	lease := s.node.Directory().Lease()
-	heart := pulse.Beat(w, pulse.Patience(lease))
+	heart := liveness.Beat(w, liveness.Patience(lease))
 	m, err := parcel.ReadManifest(r.Body, v.Hash)
 	if err == nil {
 		err = s.parts.put(j, v, m, heart.Watch(r.Body), time.Now().Add(-partKeptLeases*lease))

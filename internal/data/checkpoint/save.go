@@ -10,7 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 )
 
 // ErrTooLarge says that no cache would ever take a save of that size.
@@ -31,7 +31,7 @@ type delivery struct {
 // is late goes on in the background, where it fails harmlessly if the files change.
 func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel) error {
 	return c.replicate(ctx, c.targets(id), copies, func(ctx context.Context, address string, first bool) error {
-		req := pulse.Request{Address: address, Path: Version{id.GetAttempt(), serial, p.Hash}.path(id) + "?", Token: capability}
+		req := liveness.Request{Address: address, Path: Version{id.GetAttempt(), serial, p.Hash}.path(id) + "?", Token: capability}
 		if first { // that cache is to send it out of the region too
 			req.Path += farParameter
 		}
@@ -48,7 +48,7 @@ func (c *Client) replicate(ctx context.Context, caches []*api.Node, copies int, 
 	defer context.AfterFunc(ctx, cancel)()
 	var untried, awaited, failed []*delivery
 	for i, n := range caches {
-		untried = append(untried, &delivery{cache: n, suspect: c.pulse.Shunned(n.GetAddress()), first: i == 0})
+		untried = append(untried, &delivery{cache: n, suspect: c.caches.Avoided(n.GetAddress()), first: i == 0})
 	}
 	ended, began := make(chan *delivery, 2*reach), time.Now()
 	var stored int
@@ -64,7 +64,7 @@ func (c *Client) replicate(ctx context.Context, caches []*api.Node, copies int, 
 		}
 		select {
 		case <-late:
-			c.pulse.Shun(awaited[0].cache.GetAddress(), c.patience())
+			c.caches.Avoid(awaited[0].cache.GetAddress(), c.patience())
 			awaited = nil
 		case d := <-ended:
 			awaited = slices.DeleteFunc(awaited, func(o *delivery) bool { return o == d })
@@ -86,7 +86,7 @@ func (c *Client) replicate(ctx context.Context, caches []*api.Node, copies int, 
 
 func (c *Client) deliver(ctx context.Context, d *delivery, send sender, ended chan<- *delivery) {
 	if d.err = send(ctx, d.cache.GetAddress(), d.first); d.err == nil {
-		c.pulse.Readmit(d.cache.GetAddress())
+		c.caches.Readmit(d.cache.GetAddress())
 	}
 	ended <- d
 }
@@ -102,14 +102,14 @@ func (c *Client) grace(d *delivery) time.Duration {
 
 // mayBeAnOldConnection reports whether the failure may only mean that the cache has restarted since the last save.
 func (d *delivery) mayBeAnOldConnection() bool {
-	return !d.suspect && !d.repeat && pulse.Status(d.err) == 0 && !errors.Is(d.err, pulse.ErrSilent)
+	return !d.suspect && !d.repeat && liveness.Status(d.err) == 0 && !errors.Is(d.err, liveness.ErrSilent)
 }
 
 func explain(failed []*delivery) error {
 	all, tooLarge := []error{errors.New("no cache took the checkpoint")}, len(failed) > 0
 	for _, d := range failed {
 		all = append(all, fmt.Errorf("%s: %w", d.cache.GetName(), d.err))
-		tooLarge = tooLarge && pulse.Status(d.err) == http.StatusRequestEntityTooLarge
+		tooLarge = tooLarge && liveness.Status(d.err) == http.StatusRequestEntityTooLarge
 	}
 	if tooLarge {
 		all[0] = ErrTooLarge

@@ -15,7 +15,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 	"example.org/tess/internal/node"
 )
 
@@ -157,7 +157,7 @@ func (s *Server) save(w http.ResponseWriter, r *http.Request, j job, attempt uin
 		http.Error(w, "the capability is for an earlier attempt", http.StatusForbidden)
 		return
 	}
-	heart := pulse.Beat(w, pulse.Patience(s.node.Directory().Lease()))
+	heart := liveness.Beat(w, liveness.Patience(s.node.Directory().Lease()))
 	err := s.receive(r, heart, j, v)
 	heart.Stop()
 	if err != nil {

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 )
 
 // server is a cache or a store.
 type server struct {
-	via     *pulse.Client
+	via     *liveness.Client
 	address string
 }
 
@@ -56,7 +56,7 @@ func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) 
 	answers := make(chan listing, len(awaited))
 	for _, a := range awaited {
 		go func() {
-			a.offers, a.err = l.list(ctx, server{l.pulse, a.address}, patience)
+			a.offers, a.err = l.list(ctx, server{l.caches, a.address}, patience)
 			answers <- a
 		}()
 	}
@@ -105,8 +105,8 @@ func (l *loader) farCopies(ctx context.Context) (offers []offer) {
 
 // list returns one server's copies of the saves that may be resumed.
 func (l *loader) list(ctx context.Context, s server, patience time.Duration) (offers []offer, err error) {
-	text, err := s.via.Fetch(ctx, pulse.Request{Method: http.MethodGet, Address: s.address, Path: jobPath(l.id), Token: l.capability}, patience)
-	if status := pulse.Status(err); status >= http.StatusBadRequest && status < http.StatusInternalServerError {
+	text, err := s.via.Fetch(ctx, liveness.Request{Method: http.MethodGet, Address: s.address, Path: jobPath(l.id), Token: l.capability}, patience)
+	if status := liveness.Status(err); status >= http.StatusBadRequest && status < http.StatusInternalServerError {
 		return nil, nil // waiting would not change that answer
 	} else if err != nil {
 		return nil, err

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/pulse"
+	"example.org/tess/internal/liveness"
 	"example.org/tess/internal/waittest"
 )
 
@@ -88,7 +88,7 @@ func TestAProgramWaitsForASlowSave(t *testing.T) {
 }
 
 func TestAProgramGoesOnWhenItsCachesAreGone(t *testing.T) {
-	for _, failure := range []error{errors.New("refused"), pulse.ErrSilent} {
+	for _, failure := range []error{errors.New("refused"), liveness.ErrSilent} {
 		for name, b := range tickers() {
 			t.Run(name+" "+failure.Error(), func(t *testing.T) {
 				m := newMachine(t)

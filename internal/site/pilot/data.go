@@ -8,6 +8,7 @@ import (
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/dial"
+	"example.org/tess/internal/liveness"
 )
 
 // dataClients reach the data plane for all of a pilot's jobs.
@@ -19,16 +20,14 @@ type dataClients struct {
 }
 
 func newDataClients(dialer *dial.Dialer, region string, directory func() *api.Directory) dataClients {
-	toCaches := &http.Client{Transport: dialer.Bulk(api.Role_ROLE_CACHE)}
 	toStores := &http.Client{Transport: dialer.Bulk(api.Role_ROLE_STORE)}
 	caches := cacheclient.New(dialer, region, directory)
 	return dataClients{
 		caches:      caches,
-		checkpoints: checkpoint.NewClient(toCaches, toStores, region, directory),
+		checkpoints: checkpoint.NewClient(caches.HTTP(), liveness.NewClient(toStores), region, directory),
 		stores:      storeclient.New(toStores, directory),
 		close: func() {
 			caches.Close()
-			toCaches.CloseIdleConnections()
 			toStores.CloseIdleConnections()
 		},
 	}
