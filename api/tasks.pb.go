@@ -24,7 +24,7 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-// TaskSpec has exactly one of datasets, input_tasks, count and jobs. Beside jobs, datasets only say where their inputs are.
+// TaskSpec has exactly one of datasets, input_tasks, count and jobs. Beside jobs, datasets only say where to look for their inputs.
 type TaskSpec struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Name              string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -283,7 +283,7 @@ func (x *Sweep) GetValues() []string {
 
 type JobSpec struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Inputs        []string               `protobuf:"bytes,1,rep,name=inputs,proto3" json:"inputs,omitempty"` // paths in the archive, each in some dataset
+	Inputs        []string               `protobuf:"bytes,1,rep,name=inputs,proto3" json:"inputs,omitempty"` // each as some dataset lists it, or as NAME@VERSION:PATH
 	Args          []string               `protobuf:"bytes,2,rep,name=args,proto3" json:"args,omitempty"`
 	Needs         *Needs                 `protobuf:"bytes,3,opt,name=needs,proto3" json:"needs,omitempty"`                                                                             // non-zero fields replace the task's
 	Labels        map[string]string      `protobuf:"bytes,4,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // each fills {NAME} in the command
@@ -884,19 +884,21 @@ func (x *PlanResponse) GetWarnings() []string {
 
 // Each job of a merge gets its parts, in job order, as inputs, and must write `output`.
 type MergeRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
-	Task          uint64                 `protobuf:"varint,2,opt,name=task,proto3" json:"task,omitempty"`
-	Output        string                 `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`             // the name of an output of every job of `task`
-	Command       []string               `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`           // with {output} and {parts}
-	FanIn         uint32                 `protobuf:"varint,5,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"` // parts per job; 0 is 16
-	Needs         *Needs                 `protobuf:"bytes,6,opt,name=needs,proto3" json:"needs,omitempty"`
-	Bundle        *Upload                `protobuf:"bytes,7,opt,name=bundle,proto3" json:"bundle,omitempty"` // this and the image default to those of `task`
-	Image         *Upload                `protobuf:"bytes,8,opt,name=image,proto3" json:"image,omitempty"`
-	Name          string                 `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
-	Env           map[string]string      `protobuf:"bytes,10,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // added to that of `task`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state             protoimpl.MessageState `protogen:"open.v1"`
+	Key               string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Task              uint64                 `protobuf:"varint,2,opt,name=task,proto3" json:"task,omitempty"`
+	Output            string                 `protobuf:"bytes,3,opt,name=output,proto3" json:"output,omitempty"`             // the name of an output of every job of `task`
+	Command           []string               `protobuf:"bytes,4,rep,name=command,proto3" json:"command,omitempty"`           // with {output} and {parts}
+	FanIn             uint32                 `protobuf:"varint,5,opt,name=fan_in,json=fanIn,proto3" json:"fan_in,omitempty"` // parts per job; 0 is 16
+	Needs             *Needs                 `protobuf:"bytes,6,opt,name=needs,proto3" json:"needs,omitempty"`
+	Bundle            *Upload                `protobuf:"bytes,7,opt,name=bundle,proto3" json:"bundle,omitempty"` // this and the image default to those of `task`
+	Image             *Upload                `protobuf:"bytes,8,opt,name=image,proto3" json:"image,omitempty"`
+	Name              string                 `protobuf:"bytes,9,opt,name=name,proto3" json:"name,omitempty"`
+	Env               map[string]string      `protobuf:"bytes,10,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // added to that of `task`
+	SkipFailed        uint32                 `protobuf:"varint,40,opt,name=skip_failed,json=skipFailed,proto3" json:"skip_failed,omitempty"`                                          // `task` may have failed, if no more of its steps are left out than this
+	SkipFailedPercent float64                `protobuf:"fixed64,41,opt,name=skip_failed_percent,json=skipFailedPercent,proto3" json:"skip_failed_percent,omitempty"`                  // or than this share of them
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MergeRequest) Reset() {
@@ -997,6 +999,20 @@ func (x *MergeRequest) GetEnv() map[string]string {
 		return x.Env
 	}
 	return nil
+}
+
+func (x *MergeRequest) GetSkipFailed() uint32 {
+	if x != nil {
+		return x.SkipFailed
+	}
+	return 0
+}
+
+func (x *MergeRequest) GetSkipFailedPercent() float64 {
+	if x != nil {
+		return x.SkipFailedPercent
+	}
+	return 0
 }
 
 type RehearseRequest struct {
@@ -2908,7 +2924,7 @@ func (x *Visit) GetEndedMs() int64 {
 type AddDatasetRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"` // files or folders, which every origin is asked to list
+	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"` // files, folders or patterns, which every origin is asked to list
 	Files         []*File                `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"` // or path, size and optionally adler32 and origins, taken on trust
 	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	Offset        uint64                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`                     // how many files earlier requests carried
@@ -3861,7 +3877,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x1a<\n" +
 	"\x0eWarmBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xf1\x02\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc2\x03\n" +
 	"\fMergeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x16\n" +
@@ -3873,7 +3889,10 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05image\x18\b \x01(\v2\x0f.tess.v1.UploadR\x05image\x12\x12\n" +
 	"\x04name\x18\t \x01(\tR\x04name\x120\n" +
 	"\x03env\x18\n" +
-	" \x03(\v2\x1e.tess.v1.MergeRequest.EnvEntryR\x03env\x1a6\n" +
+	" \x03(\v2\x1e.tess.v1.MergeRequest.EnvEntryR\x03env\x12\x1f\n" +
+	"\vskip_failed\x18( \x01(\rR\n" +
+	"skipFailed\x12.\n" +
+	"\x13skip_failed_percent\x18) \x01(\x01R\x11skipFailedPercent\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"O\n" +

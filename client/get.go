@@ -96,7 +96,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 	if result.Lineage, err = c.Lineage(ctx, task); err != nil {
 		return result, err
 	}
-	sent := map[uint64]string{}
+	sent, lost := map[uint64]string{}, 0
 	for _, code := range result.Lineage.GetCode() {
 		sent[code.GetTask()] = code.GetSent()
 	}
@@ -105,6 +105,9 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		manifest.add(job)
 		if job.Files == nil {
 			result.Missing++
+			if job.State != Failed { // which the task is done without
+				lost++
+			}
 			return
 		}
 		result.Jobs++
@@ -115,11 +118,14 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 			opts.Progress(job)
 		}
 	})
+	if err == nil && status.GetState() != Done { // jobs may have committed meanwhile
+		result.Lineage, err = c.Lineage(ctx, task)
+	}
 	if err == nil {
 		err = manifest.finish(result.Lineage)
 	}
-	if err == nil && result.Missing > 0 && !opts.Partial {
-		err = fmt.Errorf("task %d is %w: the outputs of %d jobs have been removed or lost; see %s", task, ErrIncomplete, result.Missing, filepath.Join(dir, ManifestName))
+	if err == nil && lost > 0 && !opts.Partial {
+		err = fmt.Errorf("task %d is %w: the outputs of %d jobs have been removed or lost; see %s", task, ErrIncomplete, lost, filepath.Join(dir, ManifestName))
 	}
 	return result, err
 }

@@ -17,7 +17,7 @@ import (
 	"example.org/tess/internal/dial"
 )
 
-// States of tasks and jobs. A task whose jobs have all committed is Done.
+// States of tasks and jobs. A task whose jobs have all committed, but for those that it may skip, is Done.
 const (
 	Queued    = "queued"
 	Running   = "running"
@@ -105,7 +105,7 @@ func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, err
 	return plan, nil
 }
 
-// Merge submits a tree of jobs that reduces a complete task's outputs to one for each dataset and
+// Merge submits a tree of jobs that reduces a task's outputs, once it is done, to one for each dataset and
 // variation. The jobs get that task's files with send laid over them, and its image unless one is named.
 func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
 	req = proto.CloneOf(req)
@@ -145,7 +145,7 @@ func (c *Client) Lineage(ctx context.Context, task uint64) (*api.Lineage, error)
 }
 
 // Wait returns when a task has ended or is held, with an error that wraps [ErrIncomplete] unless
-// every job committed. It calls progress, if not nil, twice a second. Whatever the error, it
+// it is Done. It calls progress, if not nil, twice a second. Whatever the error, it
 // returns the last status that it saw, if any.
 func (c *Client) Wait(ctx context.Context, task uint64, progress func(*api.TaskStatus)) (*api.TaskStatus, error) {
 	poll := 20 * time.Second
@@ -186,6 +186,11 @@ func Summary(s *api.TaskStatus) string {
 		if counts[i] > 0 {
 			text += fmt.Sprintf(", %d %s", counts[i], state)
 		}
+	}
+	if n := s.GetSkippedSteps(); n == 1 {
+		text += ", 1 step left out"
+	} else if n > 1 {
+		text += fmt.Sprintf(", %d steps left out", n)
 	}
 	return text
 }

@@ -39,16 +39,22 @@ Single jobs may be removed from under a dataset of your own, over which no task 
 func newRetryCommand() *cobra.Command {
 	var o struct {
 		needOptions
-		send []string
+		send      []string
+		cancelled bool
 	}
 	cmd := newControlCommand("retry", "Retrying", "Run failed jobs again, as a linked task", func(ctx context.Context, c *client.Client, req *api.ControlRequest) (_ []client.File, err error) {
 		if req.Needs, err = o.needs(); err != nil {
 			return nil, usageError{err}
 		}
+		req.Cancelled = o.cancelled
 		return sendAgain(ctx, c, req.GetTask(), o.send)
 	})
 	cmd.Long = `Run failed jobs again as a linked task, under the same job numbers, and print its id.
-tess status, wait and get on the first task follow it. Needs that are not given stay as they were.`
+tess status, wait and get on the first task follow it. Needs that are not given stay as they were.
+
+New files and needs reach the task's held jobs too, which move to the retry. They run at once if the task was
+held for failing; what a person has held stays held until it is released.`
+	cmd.Flags().BoolVar(&o.cancelled, "cancelled", false, "run cancelled jobs too")
 	o.addFlags(cmd.Flags(), false)
 	cmd.Flags().StringArrayVar(&o.send, "send", nil, "send this `PATH` too, in place of the one of its name that was sent before; may repeat")
 	return cmd

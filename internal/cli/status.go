@@ -19,7 +19,8 @@ func newStatusCommand() *cobra.Command {
 		Short: "Count a task's jobs by state, or list your tasks",
 		Long: `Count a task's jobs by state, following its retries. Without a task, list your tasks, newest first.
 
-A task is queued, running, held, done (every job committed), failed or cancelled.`,
+A task is queued, running, held, done (every job committed, or was left out by --skip-failed), failed or cancelled.
+A task over another's outputs counts as one job until it starts.`,
 		Args: wantArgs(0, 1),
 	}
 	asJSON := jsonFlag(cmd)
@@ -65,6 +66,10 @@ func printTasks(cmd *cobra.Command, tasks []*api.TaskStatus) error {
 			s.GetFailed(), s.GetCancelled(), humanTime(s.GetSubmittedMs()), s.GetUser(), name)
 		if s.GetState() == client.Held && s.GetReason() != "" {
 			defer note(cmd, "Task %d is held: %s", s.GetTask(), s.GetReason())
+		} else if s.GetReason() != "" {
+			defer note(cmd, "Task %d has not started: %s", s.GetTask(), s.GetReason())
+		} else if s.GetSkippedSteps() > 0 {
+			defer note(cmd, "Task %d leaves out %s.", s.GetTask(), counted(s.GetSkippedSteps(), "failed step"))
 		}
 	}
 	return out.flush()

@@ -223,7 +223,8 @@ func newMergeCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "merge TASK --output NAME -- COMMAND...",
 		Short: "Merge a task's outputs on the grid, and print the new task's id",
-		Long: `Merge the output NAME of every job of a complete task, as a tree of jobs, and print the new task's id.
+		Long: `Merge the output NAME of every job of a task, as a tree of jobs, and print the new task's id.
+If that task is not done, the merge waits for it on the grid, and is held while it has failed.
 
 The command gets {output} and {parts}, in job order, and must accept its own output as a part. There is one result
 for each dataset and variation, and tess get fetches only those. The jobs have the task's files, which --send adds to, and its image.`,
@@ -234,6 +235,7 @@ for each dataset and variation, and tess get fetches only those. The jobs have t
 	f.SortFlags = false
 	f.StringVar(&req.Output, "output", "", "the `NAME` of the output to merge")
 	f.Uint32Var(&req.FanIn, "fan-in", 16, "merge at most `N` parts in one job, from 2 to 1000")
+	f.StringVar(&o.SkipFailed, "skip-failed", "", "merge even a task that has failed, if it lacks at most `N` steps, or a share such as 1%; manifests list them (default 0)")
 	o.addSoftwareFlags(f)
 	wait := f.Bool("wait", false, "also wait, with a progress bar, and exit as tess wait does")
 	_ = cmd.MarkFlagRequired("output")
@@ -248,6 +250,7 @@ for each dataset and variation, and tess get fetches only those. The jobs have t
 		}
 		req.Task, req.Command, req.Key, req.Name = t.task, command, o.Key, o.Name
 		req.Needs, req.Env = s.Spec.GetNeeds(), s.Spec.GetProgram().GetEnv()
+		req.SkipFailed, req.SkipFailedPercent = s.Spec.GetSkipFailed(), s.Spec.GetSkipFailedPercent()
 		task, err := c.Merge(cmd.Context(), req, s.Send, s.Image)
 		return announce(cmd, c, task, err, *wait)
 	})

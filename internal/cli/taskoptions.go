@@ -31,7 +31,8 @@ type needOptions struct {
 
 // taskOptions is a task as the user gives it, by flags or in a file.
 type taskOptions struct {
-	needOptions `yaml:",inline"`
+	needOptions  `yaml:",inline"`
+	chainOptions `yaml:",inline"`
 
 	Name         string         `yaml:"name"`
 	Key          string         `yaml:"key"`
@@ -85,7 +86,7 @@ func (o *needOptions) addFlags(f *pflag.FlagSet, defaults bool) {
 	f.Uint32Var(&o.Cores, "cores", 0, say("`N` cores for one job", "1"))
 	f.Var(&o.Memory, "memory", say("memory for one job, a `SIZE` such as 4GB or 4GiB", "1GiB a core"))
 	f.Var(&o.Disk, "disk", say("scratch `SIZE` for one job; room for its inputs is added", "1GiB"))
-	f.Var(&o.Time, "time", say("the longest `TIME` that one job may run, such as 90m", "no limit"))
+	f.Var(&o.Time, "time", say("the longest `TIME` of a job's first try, such as 90m; it doubles for each try after one that ran out of it", "no limit"))
 	f.Var(&o.Estimate, "estimate", say("your guess of one job's run `TIME`; it helps long jobs start early, and is no limit", "learned"))
 	f.Var(&o.Require, "require", "run only on machines with this `TAG`; may repeat")
 	f.Var(&o.Site, "site", "run only on pilots that have the token of site `NAME`; may repeat, for any of several")
@@ -105,6 +106,7 @@ func (o *taskOptions) addSoftwareFlags(f *pflag.FlagSet) {
 
 func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	f.Var(&o.Dataset, "dataset", "run over the files of dataset `NAME` or NAME@VERSION; may repeat, and a job never mixes datasets")
+	o.chainOptions.addFlags(f)
 	f.Uint32Var(&o.FilesPerJob, "files-per-job", 0, "give each job `N` files, in name order (default 1)")
 	f.Var(&o.SizePerJob, "size-per-job", "give each job files of about this `SIZE` in all")
 	f.Uint32Var(&o.Count, "count", 0, "run `N` jobs with no input (default 1)")
@@ -186,14 +188,14 @@ func (o *taskOptions) submission() (client.Submission, error) {
 		}
 		spec.Jobs = append(spec.Jobs, &api.JobSpec{Inputs: job.Inputs, Args: job.Args, Needs: needs, Env: env, Labels: labels})
 	}
-	if len(o.Dataset) == 0 && len(o.Jobs) == 0 {
+	if len(o.Dataset)+len(o.Jobs)+len(o.InputTask) == 0 {
 		spec.Count = max(o.Count, 1)
 	}
 	s := client.Submission{Spec: spec, Key: o.Key, Image: o.Image, Send: append(sendFiles(o.Send, o.mentions()), o.files...)}
 	if strings.HasPrefix(o.Image, "/cvmfs/") { // the machines have it, so it is not sent
 		spec.Program.ImagePath, s.Image = o.Image, ""
 	}
-	err := errors.Join(needsErr, envErr, s.Check())
+	err := errors.Join(o.chainOptions.apply(spec), needsErr, envErr, s.Check())
 	if len(o.Command) == 0 {
 		err = errors.New("there is no command: put it after --, as in tess submit --count 3 -- echo hello")
 	}

@@ -23,7 +23,8 @@ func newWaitCommand() *cobra.Command {
 		Short: "Wait until a task has ended",
 		Long: `Wait until a task has ended, following its retries.
 
-Exits 0 only if every job committed; 1 if any failed or was cancelled, or the task is held; and 75 at the timeout.`,
+Exits 0 only if every job committed, or --skip-failed covers those that did not; 1 if any other failed or was
+cancelled, or the task is held; and 75 at the timeout. It says what the result leaves out.`,
 	}
 	var timeout units.Duration
 	cmd.Flags().Var(&timeout, "timeout", "give up after this `TIME`, such as 90m (default: never)")
@@ -41,7 +42,7 @@ func waitFor(cmd *cobra.Command, c *client.Client, task uint64, timeout units.Du
 	}
 	bar := newProgress(cmd.ErrOrStderr())
 	status, err := c.Wait(ctx, task, func(s *api.TaskStatus) {
-		bar.show(int(s.GetCommitted()+s.GetFailed()+s.GetCancelled()), int(s.GetTotal()), client.Summary(s))
+		bar.show(int(s.GetCommitted()+s.GetFailed()+s.GetCancelled()), int(s.GetTotal()), cmp.Or(s.GetReason(), client.Summary(s)))
 	})
 	bar.clear()
 	deadline, limited := ctx.Deadline()

@@ -4,6 +4,7 @@ package glob
 import (
 	"errors"
 	"io/fs"
+	"path"
 	"strings"
 
 	"github.com/bmatcuk/doublestar/v4"
@@ -24,6 +25,9 @@ func Check(pattern string) error {
 
 // Match reports whether a name fits a pattern that has passed Check.
 func Match(pattern, name string) bool { return doublestar.MatchUnvalidated(pattern, name) }
+
+// Picks is Match for choosing among a job's outputs, where the last element of a name will do.
+func Picks(pattern, name string) bool { return Match(pattern, name) || Match(pattern, path.Base(name)) }
 
 // Find returns the names that fit a pattern. As in a shell, ** does not lead through symbolic links.
 func Find(files fs.FS, pattern string) ([]string, error) {

@@ -55,7 +55,7 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 	if err != nil {
 		return nil, err
 	}
-	binding.Id, binding.Tries = id, piece.Tries
+	binding.Id, binding.Tries, binding.MaySkip = id, piece.Tries, job.MaySkip()
 	if !piece.Whole() {
 		binding.Piece = b.piece(piece)
 	}

@@ -248,7 +248,8 @@ type Seal struct {
 	Variants      []*Variant             `protobuf:"bytes,5,rep,name=variants,proto3" json:"variants,omitempty"`
 	Upload        string                 `protobuf:"bytes,6,opt,name=upload,proto3" json:"upload,omitempty"` // the object that holds its files, which is kept under the name `keeper`
 	Keeper        string                 `protobuf:"bytes,7,opt,name=keeper,proto3" json:"keeper,omitempty"`
-	VersionFloor  uint32                 `protobuf:"varint,8,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"` // the dataset's version is above this
+	VersionFloor  uint32                 `protobuf:"varint,8,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`  // the dataset's version is above this
+	FailedJobs    []uint32               `protobuf:"varint,9,rep,packed,name=failed_jobs,json=failedJobs,proto3" json:"failed_jobs,omitempty"` // of source_task, which it was made without
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -337,6 +338,13 @@ func (x *Seal) GetVersionFloor() uint32 {
 		return x.VersionFloor
 	}
 	return 0
+}
+
+func (x *Seal) GetFailedJobs() []uint32 {
+	if x != nil {
+		return x.FailedJobs
+	}
+	return nil
 }
 
 // Variant is what must never be mixed in one job or one merged result.
@@ -740,7 +748,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x05names\x18\x06 \x03(\tR\x05names\x12\x1a\n" +
 	"\bvariants\x18\a \x03(\rR\bvariants\x12)\n" +
 	"\x04seal\x18\b \x01(\v2\x15.tess.catalog.v1.SealR\x04seal\x12\x18\n" +
-	"\ahearsay\x18\t \x01(\bR\ahearsay\"\x80\x02\n" +
+	"\ahearsay\x18\t \x01(\bR\ahearsay\"\xa1\x02\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x1e\n" +
 	"\n" +
@@ -752,7 +760,9 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\bvariants\x18\x05 \x03(\v2\x18.tess.catalog.v1.VariantR\bvariants\x12\x16\n" +
 	"\x06upload\x18\x06 \x01(\tR\x06upload\x12\x16\n" +
 	"\x06keeper\x18\a \x01(\tR\x06keeper\x12#\n" +
-	"\rversion_floor\x18\b \x01(\rR\fversionFloor\"\x9c\x01\n" +
+	"\rversion_floor\x18\b \x01(\rR\fversionFloor\x12\x1f\n" +
+	"\vfailed_jobs\x18\t \x03(\rR\n" +
+	"failedJobs\"\x9c\x01\n" +
 	"\aVariant\x12\x18\n" +
 	"\adataset\x18\x01 \x01(\tR\adataset\x12<\n" +
 	"\x06labels\x18\x02 \x03(\v2$.tess.catalog.v1.Variant.LabelsEntryR\x06labels\x1a9\n" +

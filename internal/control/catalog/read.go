@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"sort"
 	"strconv"
@@ -154,6 +155,33 @@ func (h *Header) Search(r pebble.Reader, name string) (*api.File, error) {
 		return nil, record.Refuse(record.ErrNotFound, "the dataset %s has no file %q", h.Ref(), name)
 	}
 	return found, failure
+}
+
+// SearchAll calls fn with each file that has one of the names.
+func (h *Header) SearchAll(r pebble.Reader, names map[string]bool, fn func(name string, f *api.File) error) error {
+	const searchCost = 100 // in members read in order
+	if uint64(len(names))*searchCost > h.GetDataset().GetFiles() {
+		return h.Members(r, 0, func(m Member) (bool, error) {
+			if m.Name != "" && !names[m.Name] {
+				return true, nil
+			}
+			f, err := File(r, m.File)
+			if name := cmp.Or(m.Name, f.GetPath()); err == nil && names[name] {
+				err = fn(name, f)
+			}
+			return true, err
+		})
+	}
+	for name := range names {
+		f, err := h.Search(r, name)
+		if err == nil {
+			err = fn(name, f)
+		}
+		if err != nil && !errors.Is(err, record.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
 }
 
 // CompareNames orders a dataset's files. Paths go in byte order. A task's outputs are numbered, as JOB/NAME,

@@ -56,7 +56,8 @@ type Desk struct {
 	gate    *gate
 	settled wakeups // by task
 	buried  wakeups
-	trees   *treeWork
+	trees   *taskSet
+	starts  *taskSet
 	outputs taskLocks
 }
 
@@ -69,12 +70,13 @@ func New(cfg Config) *Desk {
 		Config:  cfg,
 		origins: dial.WithToken(origins, func() string { return n.Token(auth.Data) }),
 		stores:  storeclient.New(&http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}, cfg.Directory),
-		gate:    newGate(), trees: newTreeWork(), outputs: newTaskLocks(),
+		gate:    newGate(), trees: newTaskSet(), starts: newTaskSet(), outputs: newTaskLocks(),
 	}
 	d.stores.GiveUpAfter = storePatience
 	cfg.Queue.Listen(func(news queue.News) {
 		d.settled.wake(news.Settled...)
 		d.trees.add(news.Trees)
+		d.starts.add(news.Starts)
 		if news.Buried {
 			d.buried.wake(0)
 		}

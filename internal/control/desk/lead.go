@@ -19,8 +19,8 @@ import (
 	"example.org/tess/internal/control/record"
 )
 
-// Lead does the leader's chores until ctx, that of one leadership, ends: it runs the queue's timers, and gives
-// the jobs of merges their inputs. Both are worked out from the queue's state, so a new leader just carries on.
+// Lead does the leader's chores until ctx, that of one leadership, ends: it runs the queue's timers, starts tasks
+// that await others, and gives the jobs of merges their inputs. All are worked out from the queue's state, so a new leader just carries on.
 func (d *Desk) Lead(ctx context.Context) {
 	// Long polls learn from their next read that this member no longer leads.
 	defer d.settled.wakeAll()
@@ -28,6 +28,7 @@ func (d *Desk) Lead(ctx context.Context) {
 	var chores sync.WaitGroup
 	defer chores.Wait()
 	chores.Go(func() { d.growTrees(ctx) })
+	chores.Go(func() { d.startTasks(ctx) })
 	chores.Go(func() { d.abandonStrays(ctx) })
 	for swept := time.Now(); ; {
 		// Commits bring a merge up at once. This finds those that a store's absence, or another leader, left waiting.
@@ -63,18 +64,18 @@ func (d *Desk) sweep(ctx context.Context, maxWait, elapsed time.Duration) error 
 	}
 }
 
-// treeWork is the set of merges to look at.
-type treeWork struct {
+// taskSet is the tasks that a chore must look at.
+type taskSet struct {
 	mu    sync.Mutex
 	tasks map[uint64]bool
 	ready chan struct{}
 }
 
-func newTreeWork() *treeWork {
-	return &treeWork{tasks: map[uint64]bool{}, ready: make(chan struct{}, 1)}
+func newTaskSet() *taskSet {
+	return &taskSet{tasks: map[uint64]bool{}, ready: make(chan struct{}, 1)}
 }
 
-func (w *treeWork) add(tasks []uint64) {
+func (w *taskSet) add(tasks []uint64) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, id := range tasks {
@@ -83,7 +84,7 @@ func (w *treeWork) add(tasks []uint64) {
 	}
 }
 
-func (w *treeWork) take() []uint64 {
+func (w *taskSet) take() []uint64 {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	defer clear(w.tasks)

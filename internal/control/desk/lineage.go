@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 )
@@ -24,19 +25,50 @@ const (
 
 // lineageReader gathers the lineage of some tasks, with each task in it once.
 type lineageReader struct {
-	r       pebble.Reader
-	lineage *api.Lineage
-	tasks   map[uint64]bool
-	left    map[string]bool
-	bytes   int // of what is left out
+	r          pebble.Reader
+	lineage    *api.Lineage
+	tasks      map[uint64]bool
+	left       map[string]bool
+	bytes      int    // of what is left out
+	unfinished uint64 // a task whose failed jobs are yet to be retried, and not left out
 }
 
-// readLineage says what the outputs of some tasks come from, and what they leave out. It is nil for no tasks.
+func newLineageReader(r pebble.Reader) *lineageReader {
+	return &lineageReader{r: r, lineage: &api.Lineage{}, tasks: map[uint64]bool{}, left: map[string]bool{}}
+}
+
+// readLineage says what the outputs of some tasks come from, and what they leave out.
 func readLineage(r pebble.Reader, tasks ...uint64) (*api.Lineage, error) {
+	return newLineageReader(r).readAll(tasks)
+}
+
+// datasetLineage is readLineage for the tasks whose outputs some datasets hold. It is nil if there are none.
+func datasetLineage(r pebble.Reader, datasets ...*catalog.Header) (*api.Lineage, error) {
+	l := newLineageReader(r)
+	var tasks []uint64
+	for _, h := range datasets {
+		task := h.GetSeal().GetSourceTask()
+		if task == 0 {
+			continue
+		}
+		tasks = append(tasks, task)
+		chain, err := queue.ReadChain(r, task)
+		for _, job := range h.GetSeal().GetFailedJobs() { // a retry may have made them good since, but not for the dataset
+			if err == nil {
+				err = l.leaveOutJob(chain, job)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
 	if len(tasks) == 0 {
 		return nil, nil
 	}
-	l := &lineageReader{r: r, lineage: &api.Lineage{}, tasks: map[uint64]bool{}, left: map[string]bool{}}
+	return l.readAll(tasks)
+}
+
+func (l *lineageReader) readAll(tasks []uint64) (*api.Lineage, error) {
 	for _, task := range tasks {
 		if err := l.read(task); err != nil {
 			return nil, err
@@ -78,12 +110,45 @@ func (l *lineageReader) read(task uint64) error {
 			l.lineage.Code = append(l.lineage.Code, codeOf(v))
 		}
 		// The first releases kept max_jobs even if it left nothing out, and then it is not known whether it did.
-		if info := v.Info; info.GetTrial() != "" || info.GetRetryOf() == 0 && info.GetSpec().GetMaxJobs() == info.GetTotal() {
+		if info := v.Info; info.GetTrial() != "" || info.GetRetryOf() == 0 && !info.GetUnplanned() && info.GetSpec().GetMaxJobs() == info.GetTotal() {
 			kept := cmp.Or(info.GetTrial(), fmt.Sprintf("its first %d jobs", info.GetTotal()))
 			l.leaveOut(&api.Omission{Task: task, Reason: "it was a trial: --max-jobs ran only " + kept})
 		}
+		if v.Progress.GetSkipped() == 0 {
+			continue
+		}
+		err := v.Histories(func(job uint32, h *queue.History) error {
+			for _, o := range h.GetSkipped() {
+				o.Task, o.Job = task, &job
+				l.leaveOut(o)
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
 	}
+	if task == l.unfinished {
+		return nil
+	}
+	return chain.Each(0, queue.Failed, func(_ *queue.View, job uint32) (bool, error) { return true, l.leaveOutJob(chain, job) })
+}
+
+func (l *lineageReader) leaveOutJob(chain queue.Chain, number uint32) error {
+	o := &api.Omission{Task: chain[0].ID, Job: &number}
+	if !l.full() {
+		job, err := describeJob(l.r, chain, number, true)
+		if err != nil {
+			return err
+		}
+		o.Inputs, o.Reason = job.GetInputs(), cmp.Or(job.GetReason(), "it had failed when the dataset was made")
+	}
+	l.leaveOut(o)
 	return nil
+}
+
+func (l *lineageReader) full() bool {
+	return len(l.lineage.GetLeftOut()) == maxLeftOut || l.bytes > maxLeftOutBytes
 }
 
 // readEarlier adds the lineage of the tasks before one. Those of the first releases kept no copy of it.
@@ -94,6 +159,7 @@ func (l *lineageReader) readEarlier(chain queue.Chain) error {
 			return err
 		}
 	}
+	logged := len(chain[0].Info.GetAwaits()) > 0 // or it will be, when the task starts
 	for _, v := range chain {
 		inherited, err := v.Inherited()
 		if err != nil {
@@ -103,10 +169,12 @@ func (l *lineageReader) readEarlier(chain queue.Chain) error {
 			continue
 		}
 		l.lineage.Code = append(l.lineage.Code, inherited.GetCode()...)
-		l.lineage.MoreLeftOut += inherited.GetMoreLeftOut()
+		l.lineage.MoreLeftOut, logged = max(l.lineage.GetMoreLeftOut(), inherited.GetMoreLeftOut()), true
 		for _, o := range inherited.GetLeftOut() {
 			l.leaveOut(o)
 		}
+	}
+	if logged {
 		return nil
 	}
 	for _, source := range chain[0].Info.GetSources() {
@@ -123,7 +191,7 @@ func (l *lineageReader) leaveOut(o *api.Omission) {
 		return
 	}
 	l.left[name] = true
-	if len(l.lineage.GetLeftOut()) == maxLeftOut || l.bytes > maxLeftOutBytes {
+	if l.full() {
 		l.lineage.MoreLeftOut++
 		return
 	}

@@ -30,10 +30,11 @@ const (
 
 // An output is what a committed job stored. The log has only its manifest's hash, so the files come from a store.
 type output struct {
-	name   string // of its job, as the user knows it
-	job    uint32
-	stored *api.Stored
-	files  []*api.File
+	name    string // of its job, as the user knows it
+	job     uint32
+	variant uint32
+	stored  *api.Stored
+	files   []*api.File
 }
 
 func readOutput(chain queue.Chain, number uint32) (*output, error) {
@@ -75,73 +76,90 @@ func (d *Desk) fetchFiles(ctx context.Context, outputs []*output, wanted string,
 	return group.Wait()
 }
 
-// readComplete opens a task that the caller may see, and whose jobs have all committed.
-func readComplete(ctx context.Context, r pebble.Reader, task uint64) (queue.Chain, error) {
-	chain, err := readChain(ctx, r, task)
-	if err != nil {
-		return nil, err
-	}
-	s, err := queue.Status(r, task, chain[0].Progress)
-	switch {
-	case err != nil:
-		return nil, err
-	case s.GetRetryOf() != 0:
+// readOriginal returns the status of a task that the caller may see and build on.
+func readOriginal(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskStatus, error) {
+	s, err := readStatus(ctx, r, task)
+	if s.GetRetryOf() != 0 {
 		return nil, record.Refuse(record.ErrTooEarly, "task %d is a retry, and so only a part of task %d: name that one", task, s.GetRetryOf())
-	case s.GetState() != queue.Done:
-		return nil, record.Refuse(record.ErrTooEarly, "task %d is incomplete: %d of %d jobs have committed; see `tess why %d`", task, s.GetCommitted(), s.GetTotal(), task)
 	}
-	return chain, nil
+	return s, err
 }
 
-// listOutputs makes a listing of a task's outputs. Each keeps its job's dataset and labels, so that later tasks never mix them.
-func (d *Desk) listOutputs(ctx context.Context, req *api.AddDatasetRequest, l *listing) error {
-	pattern := req.GetGlob()
-	if err := glob.Check(pattern); err != nil {
-		return invalid("--glob %q: %v", pattern, err)
+// results is the outputs of a task's committed jobs. Each keeps its job's dataset and labels, so that later tasks never mix them.
+type results struct {
+	task     uint64
+	outputs  []*output
+	variants split.Variants
+	failed   []uint32
+}
+
+func readResults(chain queue.Chain) (*results, error) {
+	all := &results{task: chain[0].ID}
+	return all, chain.Each(0, "", func(v *queue.View, job uint32) (bool, error) {
+		plan, err := v.Plan(job)
+		if err != nil || plan.GetIntermediate() {
+			return true, err
+		}
+		if state, err := v.State(job); state != queue.Committed {
+			all.failed = append(all.failed, job)
+			return true, err
+		}
+		o, err := readOutput(chain, job)
+		if err != nil {
+			return false, err
+		}
+		o.variant, all.outputs = uint32(all.variants.Of(plan)), append(all.outputs, o)
+		if len(all.outputs) > maxListed || len(all.variants.List) > maxVariants {
+			return false, invalid("inputs may come from at most %d jobs, with %d combinations of dataset and labels", maxListed, maxVariants)
+		}
+		return true, nil
+	})
+}
+
+// fetchMatches finds the files that a pattern picks. A job may rightly have none, as when a skim keeps nothing.
+func (d *Desk) fetchMatches(ctx context.Context, all *results, pattern string) error {
+	err := d.fetchFiles(ctx, all.outputs, "", func(name string) bool {
+		if pattern == "" {
+			return name != "stdout" && name != "stderr"
+		}
+		return glob.Picks(pattern, name)
+	})
+	if err == nil && !slices.ContainsFunc(all.outputs, func(o *output) bool { return len(o.files) > 0 }) {
+		return invalid("no output of task %d matches %q", all.task, cmp.Or(pattern, "*"))
 	}
-	var outputs []*output
-	var variantOf []uint32
-	var variants split.Variants
-	_, err := read(ctx, d, func(r pebble.Reader) (queue.Chain, error) {
-		chain, err := readComplete(ctx, r, req.GetFromTask())
+	return err
+}
+
+// listOutputs makes a listing of a task's outputs.
+func (d *Desk) listOutputs(ctx context.Context, req *api.AddDatasetRequest, l *listing) error {
+	task := req.GetFromTask()
+	if err := glob.Check(req.GetGlob()); err != nil {
+		return invalid("--glob %q: %v", req.GetGlob(), err)
+	}
+	all, err := read(ctx, d, func(r pebble.Reader) (*results, error) {
+		if s, err := readOriginal(ctx, r, task); err != nil {
+			return nil, err
+		} else if s.GetState() != queue.Done {
+			return nil, record.Refuse(record.ErrTooEarly, "task %d is incomplete: %d of %d jobs have committed; see `tess why %[1]d`", task, s.GetCommitted(), s.GetTotal())
+		}
+		chain, err := queue.ReadChain(r, task)
 		if err != nil {
 			return nil, err
 		}
-		l.seal.Restricted, l.seal.SourceTask = true, req.GetFromTask()
 		if !req.GetPrivate() {
 			l.seal.Groups = chain[0].Progress.GetReaders()
 		}
-		return chain, chain.Each(0, "", func(v *queue.View, job uint32) (bool, error) {
-			plan, err := v.Plan(job)
-			if err != nil || plan.GetIntermediate() {
-				return true, err
-			}
-			o, err := readOutput(chain, job)
-			outputs, variantOf = append(outputs, o), append(variantOf, uint32(variants.Of(plan)))
-			if len(outputs) > maxListed || len(variants.List) > maxVariants {
-				return false, invalid("a dataset may come from at most %d jobs, with %d combinations of dataset and labels", maxListed, maxVariants)
-			}
-			return true, err
-		})
+		return readResults(chain)
 	})
 	if err != nil {
 		return err
 	}
-	// A job may rightly have no such output, as when a skim keeps nothing.
-	err = d.fetchFiles(ctx, outputs, "", func(name string) bool {
-		if pattern == "" {
-			return name != "stdout" && name != "stderr"
-		}
-		return glob.Match(pattern, name) || glob.Match(pattern, path.Base(name))
-	})
-	l.seal.Variants = variants.List
-	for i, o := range outputs {
+	l.seal.Restricted, l.seal.SourceTask, l.seal.Variants, l.seal.FailedJobs = true, task, all.variants.List, all.failed
+	err = d.fetchMatches(ctx, all, req.GetGlob())
+	for _, o := range all.outputs {
 		for _, f := range o.files {
-			l.files, l.names, l.variants = append(l.files, f), append(l.names, fmt.Sprintf("%d/%s", o.job, f.GetPath())), append(l.variants, variantOf[i])
+			l.files, l.names, l.variants = append(l.files, f), append(l.names, fmt.Sprintf("%d/%s", o.job, f.GetPath())), append(l.variants, o.variant)
 		}
-	}
-	if err == nil && len(l.files) == 0 {
-		return invalid("no output of task %d matches %q", req.GetFromTask(), cmp.Or(pattern, "*"))
 	}
 	return err
 }
@@ -154,37 +172,58 @@ func (d *Desk) Merge(ctx context.Context, req *api.MergeRequest) (*api.SubmitRes
 	}
 	var warnings []string
 	result, err := d.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
-		source, err := readComplete(ctx, r, req.GetTask())
+		status, err := readOriginal(ctx, r, req.GetTask())
+		if err != nil {
+			return err
+		}
+		source, err := queue.ReadChain(r, req.GetTask())
 		if err != nil {
 			return err
 		}
 		if t.info.Spec, err = split.MergeSpec(req, source[len(source)-1].Info.GetSpec()); err != nil {
 			return err
 		}
-		t.info.Merges = path.Clean(req.GetOutput())
+		t.info.Merges, t.info.FanIn = path.Clean(req.GetOutput()), req.GetFanIn()
 		if err := t.readFrom(req.GetTask()); err != nil {
 			return err
+		}
+		if status.GetState() != queue.Done {
+			t.info.Awaits, t.info.Unplanned = t.info.GetSources(), true
+			t.info.Warnings = doubtOutput(source[0], t.info.GetMerges())
+			warnings = t.info.GetWarnings()
+			return t.add(&queue.Plan{})
 		}
 		if t.inherited, err = readLineage(r, req.GetTask()); err != nil {
 			return err
 		}
 		t.info.Warnings = leftOutWarnings(t.inherited)
 		warnings = t.info.GetWarnings()
-		// A misspelt name is told now. The other jobs' outputs are looked at as the merge reaches them.
-		first, err := readOutput(source, 0)
-		if err != nil {
-			return err
-		}
-		if _, err := d.fetchParts(ctx, []*output{first}, t.info.GetMerges()); err != nil {
-			return err
-		}
-		plans, err := split.Tree(source, req.GetFanIn())
-		for i := 0; i < len(plans) && err == nil; i++ {
-			err = t.add(plans[i])
-		}
-		return err
+		return d.planTree(ctx, t)
 	})
 	return &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}, err
+}
+
+func (d *Desk) planTree(ctx context.Context, t *draft) error {
+	source, err := queue.ReadChain(t.r, t.info.GetSources()[0])
+	if err != nil {
+		return err
+	}
+	// A misspelt name is told now. The other jobs' outputs are looked at as the merge reaches them.
+	err = source.Each(0, queue.Committed, func(_ *queue.View, job uint32) (bool, error) {
+		first, err := readOutput(source, job)
+		if err == nil {
+			_, err = d.fetchParts(ctx, []*output{first}, t.info.GetMerges())
+		}
+		return false, err
+	})
+	if err != nil {
+		return err
+	}
+	plans, err := split.Tree(source, t.info.GetFanIn())
+	for i := 0; i < len(plans) && err == nil; i++ {
+		err = t.add(plans[i])
+	}
+	return err
 }
 
 // fetchParts returns each output's file of that name, or those of its kept steps in step order.

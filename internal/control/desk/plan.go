@@ -94,7 +94,7 @@ func (w *warmth) add(ctx context.Context, file uint64, size int64) {
 }
 
 func (w *warmth) total(ctx context.Context) map[string]int64 {
-	if len(w.files) > 0 {
+	if len(w.files) > 0 && w.live != nil {
 		for region, bytes := range w.live.WarmBytes(ctx, w.files, w.sizes) {
 			w.bytes[region] += bytes
 		}
@@ -118,8 +118,8 @@ func (d *Desk) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRespons
 		info := &queue.Info{User: auth.Caller(ctx).GetName(), Spec: frozen}
 		resp, risk, warmth, seen := &api.PlanResponse{}, &risk{spec: frozen}, d.newWarmth(), map[uint64]uint64{}
 		var first *queue.Plan
-		t := &draft{info: info, r: r}
-		err := splitTask(ctx, req.GetSpec(), t, func(plan *queue.Plan) error {
+		t := &draft{info: info, r: r, leave: leave}
+		emit := func(plan *queue.Plan) error {
 			if err := t.checkInputs(plan); err != nil {
 				return err
 			}
@@ -138,7 +138,15 @@ func (d *Desk) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRespons
 			}
 			resp.MostFiles, resp.MostBytes = max(resp.GetMostFiles(), uint32(len(plan.GetFiles()))), max(resp.GetMostBytes(), bytes)
 			return nil
-		})
+		}
+		var outputs []*api.File // which have no ids yet, and are cold
+		var err error
+		if len(frozen.GetInputTasks()) > 0 {
+			warmth.live = nil
+			outputs, err = d.rehearseSplit(ctx, t, emit)
+		} else {
+			err = splitTask(ctx, req.GetSpec(), t, emit)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -148,7 +156,21 @@ func (d *Desk) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRespons
 		if err := d.Queue.CheckRoom(info.GetUser(), resp.GetJobs(), d.settings()); err != nil {
 			resp.Warnings = append(resp.Warnings, "it would be refused now: "+err.Error())
 		}
-		resp.First, err = binding.NewBuilder(r, nil, nil).Describe(info, queue.NewJob(info, first, nil))
+		resp.First, err = describeFirst(r, info, first, outputs)
 		return resp, err
 	})
+}
+
+// describeFirst describes a job. If there are outputs, its files are places among them.
+func describeFirst(r pebble.Reader, info *queue.Info, plan *queue.Plan, outputs []*api.File) (*api.Binding, error) {
+	job := queue.NewJob(info, plan, nil)
+	if outputs == nil {
+		return binding.NewBuilder(r, nil, nil).Describe(info, job)
+	}
+	job.Files = nil
+	b, err := binding.NewBuilder(r, nil, nil).Describe(info, job)
+	for i := 0; i < len(plan.GetFiles()) && err == nil; i++ {
+		b.Inputs = append(b.Inputs, &api.Input{File: outputs[plan.GetFiles()[i]]})
+	}
+	return b, err
 }

@@ -150,7 +150,7 @@ func datasetWarnings(r pebble.Reader, h *catalog.Header) ([]string, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	lineage, err := readLineage(r, source)
+	lineage, err := datasetLineage(r, h)
 	if err != nil {
 		return nil, err
 	}

@@ -56,13 +56,13 @@ func (d *Desk) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*api.L
 		}
 	}
 	return browse(ctx, d, func(r pebble.Reader) (*api.ListTasksResponse, error) {
-		resp := &api.ListTasksResponse{}
+		resp, statuses := &api.ListTasksResponse{}, queue.NewStatuses(r)
 		return resp, queue.List(r, user, req.GetBefore(), func(id uint64, p *queue.Progress) (bool, error) {
 			if len(resp.GetTasks()) == pageSize(req.GetLimit()) {
 				resp.NextBefore = id + 1
 				return false, nil
 			}
-			s, err := queue.Status(r, id, p)
+			s, err := statuses.Of(id, p)
 			resp.Tasks = append(resp.Tasks, s)
 			return true, err
 		})
@@ -84,7 +84,11 @@ func (d *Desk) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRespons
 		if b := resp.GetBundle(); b != nil {
 			resp.BundleCapability, resp.Stores = d.readCapability(b.GetStored().GetObject()), d.Directory().Servers(api.Role_ROLE_STORE, "")
 		}
-		resp.Lineage, err = readLineage(r, req.GetTask())
+		lineage := newLineageReader(r)
+		if status.GetState() != queue.Done {
+			lineage.unfinished = req.GetTask()
+		}
+		resp.Lineage, err = lineage.readAll([]uint64{req.GetTask()})
 		return resp, err
 	})
 }
@@ -125,17 +129,31 @@ func (d *Desk) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRes
 			return nil, err
 		}
 		resp := &api.JobsResponse{Stores: d.Directory().Servers(api.Role_ROLE_STORE, ""), Capabilities: map[uint64]string{}}
+		waits, state := map[uint64]queue.Wait{}, req.GetState()
 		for _, v := range chain {
 			resp.Capabilities[v.ID] = d.readCapability(api.TaskObjects(v.ID))
+			if waits[v.ID], err = queue.NewStatuses(r).Wait(v.ID, v.Progress); err != nil {
+				return nil, err
+			}
+			if waits[v.ID].Held && state == queue.Held { // the log has them as queued
+				state = ""
+			}
 		}
 		inputs := 0
-		return resp, chain.Each(req.GetFrom(), req.GetState(), func(_ *queue.View, number uint32) (bool, error) {
+		return resp, chain.Each(req.GetFrom(), state, func(v *queue.View, number uint32) (bool, error) {
 			if len(resp.GetJobs()) == pageSize(req.GetLimit()) || inputs > inputsPerPage {
 				resp.Next = &number
 				return false, nil
 			}
 			job, err := describeJob(r, chain, number, !req.GetWithoutInputs())
-			resp.Jobs, inputs = append(resp.Jobs, job), inputs+len(job.GetInputs())+len(job.GetArgs())
+			if w := waits[v.ID]; job.GetState() == queue.Queued && w.Held {
+				job.State, job.Reason = queue.Held, w.Reason
+			} else if job.GetState() == queue.Queued {
+				job.Reason = w.Reason
+			}
+			if req.GetState() == "" || req.GetState() == job.GetState() {
+				resp.Jobs, inputs = append(resp.Jobs, job), inputs+len(job.GetInputs())+len(job.GetArgs())
+			}
 			return true, err
 		})
 	})
@@ -166,6 +184,10 @@ func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs b
 	out := &api.Job{
 		Job: number, State: job.State, Reason: job.Reason, Attempts: attempts, Removed: job.History.GetRemoved(),
 		Dataset: plan.GetDataset(), Labels: plan.GetLabels(), Args: plan.GetArgs(), Intermediate: plan.GetIntermediate(),
+		Skipped: job.History.GetSkipped(),
+	}
+	for _, o := range out.GetSkipped() {
+		o.Task, o.Job = chain[0].ID, &number
 	}
 	for i := 0; withInputs && i < len(job.Files); i++ {
 		f, err := catalog.File(r, job.Files[i])
@@ -196,13 +218,18 @@ func (d *Desk) Rehearse(ctx context.Context, req *api.RehearseRequest) (*api.Reh
 		if err != nil {
 			return nil, err
 		}
-		if len(job.Plan.GetParts()) > 0 && len(job.Files) == 0 {
+		if job.Task.Info.GetUnplanned() || len(job.Plan.GetParts()) > 0 && len(job.Files) == 0 {
 			return nil, record.Refuse(record.ErrTooEarly, "job %d.%d has no inputs yet: they are the outputs of other jobs", req.GetTask(), req.GetJob())
 		}
 		// A group that may see the task need not be one that may read the dataset.
 		for _, ref := range job.Task.Info.GetSpec().GetDatasets() {
 			h, err := catalog.Recall(r, ref)
 			if err = cmp.Or(err, checkSeer(ctx, h)); err != nil {
+				return nil, err
+			}
+		}
+		for _, source := range job.Task.Info.GetSpec().GetInputTasks() {
+			if _, err := readChain(ctx, r, source); err != nil {
 				return nil, err
 			}
 		}

@@ -33,7 +33,7 @@ func (d *Desk) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reser
 		return nil, invalid("an upload may have at most %s", units.Size(maxUpload).Human())
 	}
 	result, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Reserve{Reserve: &queue.Reserve{
-		User: auth.Caller(ctx).GetName(), Size: req.GetSize(), OutputQuotaBytes: d.settings().GetOutputQuotaBytes(),
+		User: auth.Caller(ctx).GetName(), Size: req.GetSize(), OutputQuotaBytes: d.settings().GetOutputQuotaBytes(), Strict: d.Known(queue.Chains),
 	}}})
 	if err != nil {
 		return nil, err
@@ -87,11 +87,26 @@ type draft struct {
 
 	r         pebble.Reader // the snapshot that it is planned from
 	inherited *api.Lineage
+	steps     uint64
 	thinned   bool // some outputs of its sources have been removed
 }
 
+func (t *draft) close() {
+	if t.leave != nil {
+		t.leave()
+	}
+}
+
+// enlarge waits for a turn to use much memory, unless the draft has one.
+func (t *draft) enlarge() (err error) {
+	if t.leave == nil {
+		t.leave, err = t.enter()
+	}
+	return err
+}
+
 // add appends a job. Jobs come in order, and a retry skips some.
-func (t *draft) add(plan *queue.Plan) (err error) {
+func (t *draft) add(plan *queue.Plan) error {
 	if err := t.checkInputs(plan); err != nil {
 		return err
 	}
@@ -103,6 +118,7 @@ func (t *draft) add(plan *queue.Plan) (err error) {
 	}
 	t.info.Span++
 	t.info.Total++
+	t.steps += uint64(queue.Steps(t.info.GetSpec().GetProgram(), plan.GetArgs(), len(plan.GetFiles())))
 	if own := plan.GetNeeds(); own != nil && !t.info.GetMixed() {
 		task := t.info.GetSpec().GetNeeds()
 		job := queue.Override(task, own).GetResources()
@@ -111,8 +127,8 @@ func (t *draft) add(plan *queue.Plan) (err error) {
 	if t.pager.Size() > split.MaxPlanBytes {
 		return invalid("the jobs' inputs and arguments take more than %s: split the task", units.Size(split.MaxPlanBytes).Human())
 	}
-	if t.pager.Size() > chunkSize && t.leave == nil {
-		if t.leave, err = t.enter(); err != nil {
+	if t.pager.Size() > chunkSize {
+		if err := t.enlarge(); err != nil {
 			return err
 		}
 	}
@@ -129,11 +145,7 @@ func (d *Desk) submit(ctx context.Context, key string, digest []byte, plan func(
 		info:  &queue.Info{User: caller.GetName(), Groups: caller.GetGroups(), Key: key, Digest: digest},
 		enter: func() (func(), error) { return d.gate.enterLarge(ctx) },
 	}
-	defer func() {
-		if t.leave != nil {
-			t.leave()
-		}
-	}()
+	defer t.close()
 	settings := d.settings()
 	earlier, err := read(ctx, d, func(r pebble.Reader) (queue.Result, error) {
 		earlier, err := queue.Earlier(r, caller.GetName(), key, digest)
@@ -149,9 +161,12 @@ func (d *Desk) submit(ctx context.Context, key string, digest []byte, plan func(
 			return earlier, err
 		}
 		if !d.Known(queue.Chains) {
+			if i := t.info; len(i.GetAwaits()) > 0 || i.GetMaySkip()+i.GetRerunsCancelled() > 0 || i.GetSpec().GetHardTime() {
+				return earlier, errUpgrading
+			}
 			t.inherited, t.info.SourceRemovals = nil, nil
 		}
-		return earlier, d.Queue.CheckRoom(t.info.GetUser(), t.info.GetTotal(), settings)
+		return earlier, d.Queue.CheckRoom(t.info.GetUser(), t.info.GetTotal()-t.info.GetTakesOver(), settings)
 	})
 	if err != nil || earlier.Repeat {
 		return earlier, err
@@ -168,9 +183,7 @@ func (d *Desk) logDraft(ctx context.Context, t *draft, settings *api.Settings) (
 		if id == 0 {
 			c.Info = t.info
 		}
-		for size := 0; len(pages) > 0 && size < chunkSize; pages = pages[1:] {
-			c.Pages, size = append(c.Pages, pages[0]), size+len(pages[0].GetPlans())
-		}
+		c.Pages, pages = nextChunk(pages)
 		if sealed = len(pages) == 0; sealed {
 			c.Seal, c.Inherited = &t.seal, t.inherited
 		}
@@ -183,6 +196,14 @@ func (d *Desk) logDraft(ctx context.Context, t *draft, settings *api.Settings) (
 		_, _ = d.propose(ctx, &queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{Draft: id, Abandon: true}}})
 	}
 	return result, err
+}
+
+func nextChunk(pages []*queue.Page) (chunk, rest []*queue.Page) {
+	n := 0
+	for size := 0; n < len(pages) && size < chunkSize; n++ {
+		size += len(pages[n].GetPlans())
+	}
+	return pages[:n], pages[n:]
 }
 
 // Submit implements api.TasksHandler.
@@ -200,11 +221,17 @@ func (d *Desk) Submit(ctx context.Context, req *api.SubmitRequest) (*api.SubmitR
 	var warnings []string
 	result, err := d.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
 		t.info.Spec = frozen
-		err := splitTask(ctx, spec, t, func(plan *queue.Plan) error {
-			risk.add(plan)
-			return t.add(plan)
-		})
-		warnings = append(risk.warnings(), leftOutWarnings(t.inherited)...)
+		var err error
+		if len(spec.GetInputTasks()) > 0 {
+			warnings, err = d.deferSplit(ctx, t, risk)
+		} else {
+			err = splitTask(ctx, spec, t, func(plan *queue.Plan) error {
+				risk.add(plan)
+				return t.add(plan)
+			})
+			t.info.MaySkip = queue.Allowance(spec, t.steps)
+		}
+		warnings = slices.Concat(warnings, risk.warnings(), leftOutWarnings(t.inherited))
 		t.info.Warnings = warnings
 		return err
 	})
@@ -224,16 +251,19 @@ func (d *Desk) Submit(ctx context.Context, req *api.SubmitRequest) (*api.SubmitR
 }
 
 // splitTask freezes a spec's datasets into the draft, and calls emit with each job.
-func splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*queue.Plan) error) (err error) {
+func splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*queue.Plan) error) error {
+	if _, err := t.await(ctx, split.Awaited(spec)); err != nil {
+		return err
+	}
+	in, datasets, err := findInputs(ctx, t.r, spec)
+	if err != nil {
+		return err
+	}
 	info := t.info
-	datasets := make([]*catalog.Header, len(spec.GetDatasets()))
+	info.Spec.Datasets = nil
 	var sources []uint64
-	for i, ref := range spec.GetDatasets() {
-		h, err := findDataset(ctx, t.r, ref)
-		if err != nil {
-			return err
-		}
-		datasets[i], info.Spec.Datasets[i] = h, h.Ref()
+	for _, h := range datasets {
+		info.Spec.Datasets = append(info.Spec.Datasets, h.Ref())
 		if source := h.GetSeal().GetSourceTask(); source != 0 && !slices.Contains(sources, source) {
 			sources = append(sources, source)
 		}
@@ -244,11 +274,38 @@ func splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*que
 	if err := t.readFrom(sources...); err != nil {
 		return err
 	}
-	if t.inherited, err = readLineage(t.r, sources...); err != nil {
+	if t.inherited, err = datasetLineage(t.r, datasets...); err != nil {
 		return err
 	}
-	if info.Trial, err = split.Jobs(t.r, info.GetUser(), spec, datasets, emit); info.GetTrial() == "" {
-		info.Spec.MaxJobs = 0
+	return t.split(spec, in, emit)
+}
+
+func (t *draft) split(spec *api.TaskSpec, in split.Inputs, emit func(*queue.Plan) error) (err error) {
+	t.info.Trial, err = split.Jobs(spec, in, emit)
+	if t.info.GetTrial() == "" {
+		t.info.Spec.MaxJobs = 0
 	}
 	return err
+}
+
+// findInputs returns a task's files, and the datasets that they are in.
+func findInputs(ctx context.Context, r pebble.Reader, spec *api.TaskSpec) (in split.Inputs, datasets []*catalog.Header, err error) {
+	for _, ref := range spec.GetDatasets() {
+		h, err := findDataset(ctx, r, ref)
+		if err != nil {
+			return in, nil, err
+		}
+		datasets = append(datasets, h)
+	}
+	if len(spec.GetJobs()) == 0 {
+		in, err = split.Datasets(r, datasets)
+		return in, datasets, err
+	}
+	finder := &split.Finder{Reader: r, User: auth.Caller(ctx).GetName(), Named: datasets, MaySee: func(h *catalog.Header) bool { return maySee(ctx, h) }}
+	in, err = finder.Find(spec.GetJobs())
+	if len(datasets) > 0 && len(finder.Sources) == 0 && err == nil {
+		err = invalid("the jobs are listed, so --dataset only says where their inputs are, and none is there")
+	}
+	slices.SortFunc(finder.Sources, func(a, b *catalog.Header) int { return cmp.Compare(a.Ref(), b.Ref()) })
+	return in, finder.Sources, err
 }

@@ -18,6 +18,8 @@ import (
 const (
 	maxFailuresRead = 20_000
 	maxCausesShown  = 10
+
+	aboutToStart = "the tasks before it are done, and it starts as soon as their outputs are listed and the queue has room for its jobs"
 )
 
 type account []string
@@ -33,7 +35,7 @@ func (d *Desk) Why(ctx context.Context, req *api.WhyRequest) (*api.WhyResponse, 
 		}
 		var lines account
 		if req.Job != nil {
-			err = d.whyJob(ctx, chain, req.GetJob(), &lines)
+			err = d.whyJob(ctx, r, chain, req.GetJob(), &lines)
 		} else {
 			err = d.whyTask(ctx, r, chain, &lines)
 		}
@@ -43,13 +45,19 @@ func (d *Desk) Why(ctx context.Context, req *api.WhyRequest) (*api.WhyResponse, 
 
 func since(t time.Time) string { return units.Duration(max(time.Since(t), 0)).Human() }
 
-func (d *Desk) whyJob(ctx context.Context, chain queue.Chain, number uint32, lines *account) error {
+func (d *Desk) whyJob(ctx context.Context, r pebble.Reader, chain queue.Chain, number uint32, lines *account) error {
 	job, err := chain.Job(number)
 	if err != nil {
 		return err
 	}
 	name := fmt.Sprintf("%d.%d", chain[0].ID, number)
+	wait, err := queue.NewStatuses(r).Wait(job.Task.ID, job.Task.Progress)
+	if err != nil {
+		return err
+	}
 	switch {
+	case job.Blocked && len(job.Task.Progress.GetAwaits()) > 0:
+		lines.say("job %s has not started: %s", name, cmp.Or(wait.Reason, aboutToStart))
 	case job.Blocked:
 		lines.say("job %s waits for the %d jobs whose outputs it merges", name, len(job.Plan.GetParts()))
 	case job.Waiting:
@@ -64,6 +72,9 @@ func (d *Desk) whyJob(ctx context.Context, chain queue.Chain, number uint32, lin
 		lines.say("job %s will not run: %s", name, job.Reason)
 	case job.State == queue.Committed:
 		lines.say("job %s has committed", name)
+		for _, o := range job.History.GetSkipped() {
+			lines.say("it left out a step: %s", o.GetReason())
+		}
 	default:
 		lines.say("job %s is running", name)
 	}
@@ -122,6 +133,9 @@ func (d *Desk) whyTask(ctx context.Context, r pebble.Reader, chain queue.Chain, 
 		return err
 	}
 	lines.say("task %d is %s: %d of %d jobs have committed", s.GetTask(), s.GetState(), s.GetCommitted(), s.GetTotal())
+	if s.GetSkippedSteps() > 0 {
+		lines.say("--skip-failed has left out %d of its steps: `tess get` lists them in the manifest", s.GetSkippedSteps())
+	}
 	if s.GetFailed() > 0 {
 		if err := groupFailures(chain, s.GetFailed(), lines); err != nil {
 			return err
@@ -129,10 +143,12 @@ func (d *Desk) whyTask(ctx context.Context, r pebble.Reader, chain queue.Chain, 
 	}
 	if s.GetHeld() > 0 {
 		lines.say("%s held: %s", jobsAre(s.GetHeld()), cmp.Or(s.GetReason(), fmt.Sprintf("see `tess jobs %d --state held`", s.GetTask())))
-		lines.say("  `tess release %d` lets them run", s.GetTask())
+		if slices.ContainsFunc(chain, func(v *queue.View) bool { return v.Progress.GetHeld() > 0 || v.Progress.GetHold() != "" }) {
+			lines.say("  `tess release %d` lets them run, and `tess retry %[1]d --send ...` gives them new files", s.GetTask())
+		}
 	}
 	if s.GetCancelled() > 0 {
-		lines.say("%s cancelled", jobsAre(s.GetCancelled()))
+		lines.say("%s cancelled; `tess retry --cancelled %d` runs them", jobsAre(s.GetCancelled()), s.GetTask())
 	}
 	if s.GetRunning() > 0 {
 		lines.say("%s running", jobsAre(s.GetRunning()))
@@ -153,6 +169,10 @@ func (d *Desk) whyTask(ctx context.Context, r pebble.Reader, chain queue.Chain, 
 			}
 			return nil
 		}
+	}
+	if slices.ContainsFunc(chain, func(v *queue.View) bool { return len(v.Progress.GetAwaits()) > 0 && v.Progress.GetBlocked() > 0 }) {
+		lines.say("  %s", cmp.Or(s.GetReason(), aboutToStart))
+		return nil
 	}
 	lines.say("  they merge the outputs of jobs that have yet to commit")
 	return nil

@@ -183,13 +183,14 @@ func (s *step) report(r *api.Report, started bool) Verdict {
 	if reason := flaw(r, h.GetRuns()[i].GetAttempt()); reason != "" {
 		r.Outcome, r.Reason = api.Outcome_OUTCOME_SYSTEM_FAULT, reason
 	}
+	final := s.finalFailure(t, h, r)
 	lostParts := len(r.GetLostParts()) > 0 && r.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT && len(h.GetPieces()) > 0 && id.GetPiece() == h.steps()
 	if lostParts {
 		r.Outcome = api.Outcome_OUTCOME_LOST // its machine is not to blame
 	}
 	progressed := r.GetUsage().GetSavedS() > counts.GetSavedS()
 	a := s.end(t, h, i, r)
-	reason := ""
+	reason := final
 	switch {
 	case a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED:
 		t.progress.CommittedWallS += wallSeconds(a) + h.partsRan()
@@ -203,7 +204,7 @@ func (s *step) report(r *api.Report, started bool) Verdict {
 	case progressed && !lostParts:
 		counts.Losses, counts.LostPilots = 0, 0
 	}
-	if started {
+	if started && final == "" {
 		reason = counts.count(h.runsOf(id.GetPiece()), progressed && !lostParts)
 	}
 	if len(h.GetPieces()) > 0 {

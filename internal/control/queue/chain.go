@@ -6,12 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
 )
-
-// Done is the state of a task whose jobs have all committed.
-const Done = "done"
 
 // A Chain is a task followed by its retries. Each job counts as it is in the last of them that has it.
 type Chain []*View
@@ -91,55 +87,4 @@ func (c Chain) Each(from uint32, state string, fn func(v *View, job uint32) (boo
 			return err
 		}
 	}
-}
-
-// Status sums up a task and its retries, given its progress.
-func Status(r pebble.Reader, task uint64, first *Progress) (*api.TaskStatus, error) {
-	s := &api.TaskStatus{
-		Task: task, Name: first.GetName(), User: first.GetUser(), Total: first.total(), SubmittedMs: first.GetSubmittedMs(),
-		FirstStartMs: first.GetFirstStartMs(), Retries: first.GetRetries(), RetryOf: first.GetRetryOf(),
-	}
-	stalled := false
-	add := func(p *Progress) {
-		s.Queued += p.GetWaiting() + p.GetBlocked()
-		s.Running += p.GetRunning()
-		s.Held += p.GetHeld()
-		s.Committed += p.GetCommitted()
-		s.Failed += p.GetFailed()
-		s.Cancelled += p.GetCancelled()
-		s.StoredBytes += p.GetStoredBytes()
-		s.CommittedWallS += p.GetCommittedWallS()
-		s.EndedMs = max(s.GetEndedMs(), p.GetEndedMs())
-		if p.Stalled() {
-			stalled, s.Reason = true, p.GetHold()
-		}
-	}
-	add(first)
-	for _, id := range first.GetRetries() {
-		p, err := ReadProgress(r, id)
-		if err != nil {
-			return nil, err
-		}
-		s.Failed -= p.total()
-		add(p)
-	}
-	switch {
-	case stalled:
-		s.State, s.EndedMs = Held, 0
-	case s.GetRunning() > 0:
-		s.State, s.EndedMs = Running, 0
-	case s.GetQueued() > 0:
-		s.State, s.EndedMs = Queued, 0
-	case s.GetCancelled() > 0:
-		s.State = Cancelled
-	case s.GetFailed() > 0:
-		s.State = Failed
-	default:
-		s.State = Done
-	}
-	return s, nil
-}
-
-func (p *Progress) total() uint32 {
-	return p.unended() + p.GetCommitted() + p.GetFailed() + p.GetCancelled()
 }

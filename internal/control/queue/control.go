@@ -12,6 +12,9 @@ import (
 	"example.org/tess/internal/control/record"
 )
 
+// HeldBy starts the reason for a hold that a person has asked for.
+const HeldBy = "held by "
+
 func (c *Control) keyed() record.Key {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %v %q %q", c.GetAction(), c.GetJobs(), c.GetBy(), c.GetKey()))
 	return append(controlKeys(c.GetTask()), digest[:16]...)
@@ -69,7 +72,7 @@ func (s *step) controlJob(t *task, job uint32, at phase, c *Control) bool {
 	case c.GetAction() == Control_ACTION_CANCEL && !at.ended():
 		to, reason = cancelled, "cancelled by "+c.GetBy()
 	case c.GetAction() == Control_ACTION_HOLD && (at == waiting || at == running):
-		to, reason = held, "held by "+c.GetBy()
+		to, reason = held, HeldBy+c.GetBy()
 	case c.GetAction() == Control_ACTION_RELEASE && at == held:
 		// One job may be let out of a held task, to try it.
 		defer func(hold string) { t.progress.Hold = hold }(t.progress.GetHold())
@@ -89,6 +92,7 @@ func (s *step) controlTask(t *task, c *Control) (changed uint32) {
 	if c.GetAction() == Control_ACTION_RELEASE {
 		changed = s.moveAll(t, waiting, held)
 		if changed > 0 || t.progress.GetHold() != "" {
+			changed += t.progress.awaiting()
 			t.progress.Hold, t.progress.Trusted = "", true
 			s.restartWait(t)
 			s.feed.add(Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
@@ -100,7 +104,10 @@ func (s *step) controlTask(t *task, c *Control) (changed uint32) {
 		changed++
 	}
 	if c.GetAction() == Control_ACTION_HOLD {
-		return changed + s.holdAll(t, "held by "+c.GetBy())
+		if t.progress.GetHold() == "" {
+			changed += t.progress.awaiting()
+		}
+		return changed + s.holdAll(t, HeldBy+c.GetBy())
 	}
 	s.feed.add(Change{Kind: TaskStopped, Task: t.Task})
 	return changed + s.moveAll(t, cancelled, waiting, blocked, held)
@@ -131,7 +138,9 @@ func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
 	if p.GetRetryOf() != 0 {
 		return 0, record.Refuse(record.ErrTooEarly, "task %d is a retry, and goes when task %d is removed", c.GetTask(), p.GetRetryOf())
 	}
-	if err := s.checkUnread(fmt.Sprint("the outputs of task ", c.GetTask()), func(t *task) bool { return slices.Contains(t.sources, c.GetTask()) }); err != nil {
+	if err := s.checkUnread(fmt.Sprint("the outputs of task ", c.GetTask()), func(t *task) bool {
+		return slices.Contains(t.sources, c.GetTask()) || slices.Contains(t.progress.GetAwaits(), c.GetTask())
+	}); err != nil {
 		return 0, err
 	}
 	for _, id := range chain {

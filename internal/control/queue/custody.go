@@ -31,7 +31,7 @@ func Tombstones(r pebble.Reader, after uint64, limit int) (*api.TombstonesRespon
 
 func (s *step) reserve(c *Reserve) (uint64, error) {
 	stored, quota := s.user(c.GetUser()).account.GetStoredBytes(), c.GetOutputQuotaBytes()
-	if quota > 0 && c.GetSize() > smallUpload && stored+c.GetSize() > quota && (stored > quota || !s.supersede(c)) {
+	if quota > 0 && (c.GetStrict() || c.GetSize() > smallUpload) && stored+c.GetSize() > quota && (stored > quota || !s.supersede(c)) {
 		return 0, record.Refuse(record.ErrTooEarly, "%s stores %s, and %s more would pass the quota of %s: free some with `tess rm` or `tess dataset rm`",
 			c.GetUser(), units.Size(stored).Human(), units.Size(c.GetSize()).Human(), units.Size(quota).Human())
 	}
@@ -56,7 +56,7 @@ func (s *step) supersede(c *Reserve) bool {
 	return false
 }
 
-// smallUpload passes any quota, so that a user who is over it can still submit, and is told by a hold.
+// smallUpload passes any quota in the commands of the first releases.
 const smallUpload = 1 << 20
 
 func uploadID(object string) (id uint64) {

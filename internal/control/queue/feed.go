@@ -58,6 +58,7 @@ type Change struct {
 type News struct {
 	Settled []uint64 // tasks that have ended, or will not without a release, and those that they retry
 	Trees   []uint64 // tasks whose blocked jobs may now be able to run
+	Starts  []uint64 // tasks that await others, and may now be able to start
 	Buried  bool     // there are new tombstones
 }
 
@@ -154,7 +155,7 @@ func (q *Queue) Committed() {
 			f.fn(pending)
 		}
 	}
-	if q.feed.listener != nil && (news.Buried || len(news.Settled)+len(news.Trees) > 0) {
+	if q.feed.listener != nil && (news.Buried || len(news.Settled)+len(news.Trees)+len(news.Starts) > 0) {
 		q.feed.listener(news)
 	}
 }

@@ -33,8 +33,9 @@ type Queue struct {
 	counters *Counters
 	open     map[uint64]*task
 	spenders map[spenderID]*spender
-	trees    map[uint64]*task // the open ones that are merges
-	unended  uint64           // jobs of all users
+	trees    map[uint64]*task           // the open ones that are merges
+	waiters  map[uint64]map[uint64]bool // by task: those that await it
+	unended  uint64                     // jobs of all users
 	feed     feed
 }
 
@@ -50,6 +51,7 @@ type Result struct {
 	More     bool         // a Sweep may have left timers that are due
 	Repeat   bool         // ID is an earlier task with the same key
 	Dataset  *api.Dataset // that was removed
+	Files    []uint64     // that were registered
 }
 
 // Encode marshals a command for the log.
@@ -98,6 +100,10 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		result.Verdicts = s.batch(kind.PieceBatch)
 	case *Command_Submit:
 		result = s.submit(kind.Submit)
+	case *Command_Start:
+		result.Err = s.start(kind.Start)
+	case *Command_Register:
+		result.Files = s.register(kind.Register.GetFiles()...)
 	case *Command_Control:
 		result.Count, result.Err = s.controlOnce(kind.Control)
 	case *Command_Reserve:
@@ -141,7 +147,7 @@ func (q *Queue) Restore(r pebble.Reader) error {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.counters, q.open, q.spenders, q.unended = &Counters{Version: version}, map[uint64]*task{}, map[spenderID]*spender{}, 0
-	q.trees = map[uint64]*task{}
+	q.trees, q.waiters = map[uint64]*task{}, map[uint64]map[uint64]bool{}
 	if _, err := record.Get(r, countersKey(), q.counters); err != nil {
 		return err
 	}

@@ -1531,6 +1531,7 @@ type Progress struct {
 	MaySkip         uint32                 `protobuf:"varint,42,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`
 	RerunsCancelled uint32                 `protobuf:"varint,43,opt,name=reruns_cancelled,json=rerunsCancelled,proto3" json:"reruns_cancelled,omitempty"`
 	Skipped         uint32                 `protobuf:"varint,44,opt,name=skipped,proto3" json:"skipped,omitempty"` // steps that its committed jobs left out
+	Added           uint32                 `protobuf:"varint,45,opt,name=added,proto3" json:"added,omitempty"`     // jobs that it gained when it started
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1771,6 +1772,13 @@ func (x *Progress) GetRerunsCancelled() uint32 {
 func (x *Progress) GetSkipped() uint32 {
 	if x != nil {
 		return x.Skipped
+	}
+	return 0
+}
+
+func (x *Progress) GetAdded() uint32 {
+	if x != nil {
+		return x.Added
 	}
 	return 0
 }
@@ -3155,7 +3163,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"takes_over\x18/ \x01(\rR\ttakesOver\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xf1\x06\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x87\a\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -3188,7 +3196,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06awaits\x18) \x03(\x04R\x06awaits\x12\x19\n" +
 	"\bmay_skip\x18* \x01(\rR\amaySkip\x12)\n" +
 	"\x10reruns_cancelled\x18+ \x01(\rR\x0frerunsCancelled\x12\x18\n" +
-	"\askipped\x18, \x01(\rR\askipped\"P\n" +
+	"\askipped\x18, \x01(\rR\askipped\x12\x14\n" +
+	"\x05added\x18- \x01(\rR\x05added\"P\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xd9\x04\n" +

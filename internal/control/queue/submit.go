@@ -3,6 +3,7 @@ package queue
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
@@ -33,6 +34,9 @@ func (s *step) submit(c *Submit) Result {
 		if err := cmp.Or(s.checkNamed(info), s.checkRoom(info, c.GetMaxQueued(), c.GetMaxQueuedPerUser())); err != nil {
 			return Result{Err: err}
 		}
+	}
+	if c.GetSeal() != nil && len(s.overtaken(info, c.GetSeal())) != int(info.GetTakesOver()) {
+		return Result{Err: record.Refuse(record.ErrFull, "some jobs of task %d have just ended", info.GetRetryOf())}
 	}
 	if id == 0 {
 		s.counters.Tasks++
@@ -95,6 +99,11 @@ func (s *step) checkNamed(info *Info) error {
 			return record.Refuse(record.ErrFull, "some outputs of task %d have just been removed", source)
 		}
 	}
+	for _, awaited := range info.GetAwaits() {
+		if s.progressOf(awaited) == nil {
+			return notFound(awaited)
+		}
+	}
 	for _, object := range info.GetReadUploads() {
 		if !s.Get(uploadKey(uploadID(object)), &Reservation{}) {
 			return record.Refuse(record.ErrTooEarly, "its inputs were an uploaded dataset, which has been removed")
@@ -132,7 +141,7 @@ func (q *Queue) Unended() uint64 {
 }
 
 func (q *Queue) checkRoom(info *Info, all, perUser uint64) error {
-	jobs, mine := uint64(info.GetTotal()), q.user(info.GetUser()).unended
+	jobs, mine := uint64(info.GetTotal()-info.GetTakesOver()), q.user(info.GetUser()).unended
 	switch {
 	case perUser > 0 && jobs > perUser || all > 0 && jobs > all:
 		return record.Refuse(record.ErrInvalid, "the task has %d jobs, and a user may have at most %d unfinished: split it",
@@ -184,17 +193,26 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 	if info.GetKey() != "" {
 		s.Put(info.keyed(), &Keyed{Task: id, Digest: info.GetDigest(), Total: info.GetTotal()})
 	}
+	overtaken := s.overtaken(info, seal)
 	if info.GetRetryOf() != 0 {
 		s.change(info.GetRetryOf(), func(p *Progress) { p.Retries = append(p.Retries, id) })
 	}
 	t := s.admit(id, info, &Progress{
 		Waiting: info.GetTotal(), SinceMs: s.now, SinceAge: s.age, TimerAge: s.age, Trusted: spec.GetNoHold(),
 		Name: spec.GetName(), User: info.GetUser(), RetryOf: info.GetRetryOf(), SubmittedMs: s.now,
+		Awaits: info.GetAwaits(), MaySkip: info.GetMaySkip(), RerunsCancelled: info.GetRerunsCancelled(),
 	})
 	if !spec.GetPrivate() {
 		t.progress.Readers = info.GetGroups()
 	}
-	for job := range min(uint32(len(seal.GetAbsent()))*8, info.GetSpan()) {
+	s.arrange(t, seal)
+	s.takeOver(t, seal, overtaken)
+	s.feed.add(Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
+}
+
+// arrange puts the jobs of a task that has just been admitted in their first phases.
+func (s *step) arrange(t *task, seal *Seal) {
+	for job := range min(uint32(len(seal.GetAbsent()))*8, t.Jobs) {
 		if Bits(seal.GetAbsent()).has(job) {
 			t.states[job] = state(absent)
 			t.markDirty(job)
@@ -205,8 +223,53 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 			s.move(t, job, blocked)
 		}
 	}
+	if len(t.progress.GetAwaits()) > 0 {
+		s.moveAll(t, blocked, waiting)
+	}
 	s.touch(t)
-	s.feed.add(Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
+}
+
+type openJob struct {
+	task *task
+	job  uint32
+}
+
+// overtaken lists the jobs that a retry would take from the tasks before it, where they have not ended.
+func (s *step) overtaken(info *Info, seal *Seal) (jobs []openJob) {
+	if info.GetTakesOver() == 0 {
+		return nil
+	}
+	for _, id := range append([]uint64{info.GetRetryOf()}, s.progressOf(info.GetRetryOf()).GetRetries()...) {
+		for job := range info.GetSpan() {
+			if t, at := s.find(id, job); !at.ended() && !Bits(seal.GetAbsent()).has(job) {
+				jobs = append(jobs, openJob{t, job})
+			}
+		}
+	}
+	return jobs
+}
+
+// takeOver cancels jobs where they were, so that each can commit only in the retry t.
+func (s *step) takeOver(t *task, seal *Seal, jobs []openJob) {
+	cancel := &Control{Action: Control_ACTION_CANCEL, By: fmt.Sprint("retry ", t.ID)}
+	for _, old := range jobs {
+		hold := old.task.progress.GetHold()
+		if Bits(seal.GetHeld()).has(old.job) {
+			t.progress.Hold = cmp.Or(t.progress.GetHold(), hold)
+			switch {
+			case t.states[old.job].phase() != waiting:
+			case hold != "":
+				s.move(t, old.job, held)
+			default:
+				s.store(t, old.job, &History{Reason: s.history(old.task, old.job).GetReason()}, held)
+			}
+		}
+		if at := old.task.states[old.job].phase(); at == waiting || at == running {
+			s.controlJob(old.task, old.job, at, cancel)
+		} else { // a task of millions is cancelled without a record for each job
+			s.move(old.task, old.job, cancelled)
+		}
+	}
 }
 
 // Bits is a set of job numbers.
@@ -220,4 +283,4 @@ func (b *Bits) Add(job uint32) {
 	(*b)[job/8] |= 1 << (job % 8)
 }
 
-func (b Bits) has(job uint32) bool { return b[job/8]&(1<<(job%8)) != 0 }
+func (b Bits) has(job uint32) bool { return int(job/8) < len(b) && b[job/8]&(1<<(job%8)) != 0 }

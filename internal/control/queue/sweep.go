@@ -58,6 +58,9 @@ func (s *step) timers(t timer, end record.Key, limit int) (ids []uint64) {
 func (s *step) expire(t *task, maxWaitMs int64) {
 	p := t.progress
 	oldest, failedBefore := s.age, p.GetFailed()
+	if len(p.GetAwaits()) > 0 && s.age-p.GetSinceAge() >= maxWaitMs && s.stranded(t) {
+		s.moveAll(t, failed, blocked)
+	}
 	for job, st := range t.states {
 		if st.phase() != waiting && st.phase() != held {
 			continue

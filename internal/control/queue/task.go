@@ -14,7 +14,7 @@ type phase byte
 
 const (
 	waiting phase = iota
-	blocked       // on other jobs of its task
+	blocked       // on other jobs of its task, or on the tasks that that awaits
 	running
 	held
 	committed // this and the later phases never change
@@ -45,6 +45,7 @@ type task struct {
 	sources  []uint64
 	uploads  []string // that it reads as datasets
 	tree     bool
+	hardTime bool
 	dirty    []uint32 // pages of states that the current command has changed
 	touched  bool
 }
@@ -58,7 +59,7 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 			Stream: spec.GetProgram().GetStream(), Submitted: time.UnixMilli(info.GetSubmittedMs()),
 		},
 		owner: q.user(info.GetUser()), progress: p, states: make([]state, info.GetSpan()),
-		sources: info.GetSources(), uploads: info.GetReadUploads(), tree: info.GetMerges() != "",
+		sources: info.GetSources(), uploads: info.GetReadUploads(), tree: info.GetMerges() != "" && !info.GetUnplanned(), hardTime: spec.GetHardTime(),
 	}
 	if groups := info.GetGroups(); len(groups) > 0 {
 		t.Group = groups[0]
@@ -66,6 +67,7 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 	if q.open[id] = t; t.tree {
 		q.trees[id] = t
 	}
+	q.addWaiter(t)
 	t.owner.unended += uint64(p.unended())
 	q.unended += uint64(p.unended())
 	return t
@@ -201,11 +203,12 @@ func (s *step) save(t *task) {
 		s.Delete(waitTimer.key(p.GetTimerAge(), t.ID))
 		delete(s.open, t.ID)
 		delete(s.trees, t.ID)
+		s.dropWaiter(t)
 		s.feed.add(Change{Kind: TaskEnded, Task: t.Task})
 	}
 	s.Put(progressKey(t.ID), p)
-	if p.unended() == 0 || p.Stalled() {
-		s.feed.news.Settled = append(s.feed.news.Settled, t.ID, p.GetRetryOf())
+	if p.unended() == 0 || p.Stalled() || len(p.GetAwaits()) > 0 {
+		s.announce(t)
 	}
 	if t.tree && p.GetBlocked() > 0 {
 		s.feed.news.Trees = append(s.feed.news.Trees, t.ID)

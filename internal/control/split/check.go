@@ -61,7 +61,7 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 		return nil, invalid("the command, environment and sweeps take %s, and the limit is %s: send them as a file",
 			units.Size(size).Human(), units.Size(maxSpecBytes).Human())
 	}
-	err := cmp.Or(checkSource(spec), checkProgram(spec.GetProgram()), checkEntries(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec))
+	err := cmp.Or(checkSource(spec), checkChain(spec), checkProgram(spec.GetProgram()), checkEntries(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec))
 	frozen.Needs = withDefaults(frozen.GetNeeds())
 	if (spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "") && !slices.Contains(frozen.GetNeeds().GetTags(), api.ApptainerTag) {
 		frozen.Needs.Tags = append(frozen.Needs.Tags, api.ApptainerTag)
@@ -81,7 +81,7 @@ func withDefaults(needs *api.Needs) *api.Needs {
 
 func checkSource(spec *api.TaskSpec) error {
 	sources := 0
-	for _, given := range []bool{len(spec.GetDatasets()) > 0, spec.GetCount() > 0, len(spec.GetJobs()) > 0} {
+	for _, given := range []bool{len(spec.GetDatasets())+len(spec.GetJobs()) > 0, len(spec.GetInputTasks()) > 0, spec.GetCount() > 0} {
 		if given {
 			sources++
 		}
@@ -90,11 +90,11 @@ func checkSource(spec *api.TaskSpec) error {
 	case len(spec.GetName()) > maxName || strings.ContainsFunc(spec.GetName(), isControl):
 		return invalid("a task's name must be one line of at most %d bytes", maxName)
 	case sources != 1:
-		return invalid("a task needs exactly one of --dataset, --count and a list of jobs")
+		return invalid("a task needs exactly one of --dataset, --input-task, --count and a list of jobs")
 	case spec.GetSizePerJob() < 0:
 		return invalid("--size-per-job is negative")
-	case len(spec.GetDatasets()) == 0 && (spec.GetFilesPerJob() > 0 || spec.GetSizePerJob() > 0):
-		return invalid("--files-per-job and --size-per-job split a dataset, and the task has no --dataset")
+	case (spec.GetCount() > 0 || len(spec.GetJobs()) > 0) && (spec.GetFilesPerJob() > 0 || spec.GetSizePerJob() > 0):
+		return invalid("--files-per-job and --size-per-job split a dataset, and the task has no --dataset or --input-task to split")
 	}
 	return nil
 }

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
@@ -19,8 +17,6 @@ import (
 var errEnough = errors.New("enough jobs")
 
 type splitter struct {
-	r      pebble.Reader
-	user   string
 	spec   *api.TaskSpec
 	emit   func(*queue.Plan) error
 	jobs   uint32
@@ -28,10 +24,10 @@ type splitter struct {
 	widest int    // the most inputs that checkJob has passed for a job without arguments; -1 at first
 }
 
-// Jobs calls emit with the plan of each job of a checked spec, in order. datasets are those that it names.
+// Jobs calls emit with the plan of each job of a checked spec, in order.
 // A plan lasts only for the call. If max_jobs leaves some out, trial says in words how much is kept.
-func Jobs(r pebble.Reader, user string, spec *api.TaskSpec, datasets []*catalog.Header, emit func(*queue.Plan) error) (trial string, err error) {
-	s := &splitter{r: r, user: user, spec: spec, emit: emit, widest: -1}
+func Jobs(spec *api.TaskSpec, in Inputs, emit func(*queue.Plan) error) (trial string, err error) {
+	s := &splitter{spec: spec, emit: emit, widest: -1}
 	jobs := float64(max(int(spec.GetCount()), len(spec.GetJobs()), 1))
 	for _, sweep := range spec.GetEach() {
 		jobs *= float64(len(sweep.GetValues()))
@@ -39,31 +35,23 @@ func Jobs(r pebble.Reader, user string, spec *api.TaskSpec, datasets []*catalog.
 	if jobs > MaxJobs && (spec.GetMaxJobs() == 0 || spec.GetMaxJobs() > MaxJobs) {
 		return "", tooMany()
 	}
-	err = s.listed()
+	err = s.listed(in.Listed)
 	empty := &queue.Plan{}
 	for i := uint32(0); i < spec.GetCount() && err == nil; i++ {
 		err = s.job(empty)
 	}
-	for i := 0; i < len(datasets) && err == nil; i++ {
-		name := datasets[i].GetDataset().GetName()
-		for j, other := range datasets {
-			if j != i && other.GetId() == datasets[i].GetId() {
-				return "", invalid("the dataset %s is given twice", other.Ref())
-			} else if j != i && other.GetDataset().GetName() == name {
-				name = datasets[i].Ref()
-			}
-		}
-		err = s.dataset(datasets[i], name)
+	for i := 0; i < len(in.Sets) && err == nil; i++ {
+		err = s.divide(in.Sets[i])
 	}
 	if !errors.Is(err, errEnough) {
 		return "", err
 	}
-	if len(datasets) == 0 {
+	if len(in.Sets) == 0 {
 		return fmt.Sprintf("the first %d of its %.0f jobs", s.jobs, jobs), nil
 	}
 	var files uint64
-	for _, h := range datasets {
-		files += h.GetDataset().GetFiles()
+	for _, set := range in.Sets {
+		files += set.Files
 	}
 	return fmt.Sprintf("its first %d jobs, over %d of %d files", s.jobs, s.files, files), nil
 }
@@ -122,8 +110,7 @@ func (s *splitter) vary(plan *queue.Plan, sweeps []*api.Sweep) error {
 
 func (s *splitter) enough() bool { return s.jobs > 0 && s.jobs == s.spec.GetMaxJobs() }
 
-func (s *splitter) listed() error {
-	known := map[string]catalog.Member{}
+func (s *splitter) listed(known map[string]catalog.Member) error {
 	for i, job := range s.spec.GetJobs() {
 		plan, err := s.listedJob(job, known)
 		if err == nil {
@@ -149,28 +136,10 @@ func (s *splitter) listedJob(job *api.JobSpec, known map[string]catalog.Member) 
 		return nil, err
 	}
 	for _, input := range job.GetInputs() {
-		m, ok := known[input]
-		if !ok {
-			if m, err = s.lookup(input); err != nil {
-				return nil, err
-			}
-			known[input] = m
-		}
+		m := known[input]
 		plan.Files, plan.Sizes = append(plan.Files, m.File), append(plan.Sizes, m.Size)
 	}
 	return plan, nil
-}
-
-func (s *splitter) lookup(input string) (catalog.Member, error) {
-	path, err := CleanPath(input)
-	if err != nil {
-		return catalog.Member{}, err
-	}
-	f, err := catalog.Lookup(s.r, path, s.user)
-	if f == nil && err == nil {
-		err = invalid("its input %q is in no dataset: add it with `tess dataset add`", input)
-	}
-	return catalog.Member{File: f.GetId(), Size: f.GetSize()}, err
 }
 
 // filling is a job that may take more files.
@@ -179,28 +148,20 @@ type filling struct {
 	bytes int64
 }
 
-// dataset fills jobs with files in order. A dataset made of outputs may hold several variants, and a job takes only one.
-func (s *splitter) dataset(h *catalog.Header, name string) error {
+// divide fills jobs with files in order.
+func (s *splitter) divide(set Set) error {
 	files, size := int(s.spec.GetFilesPerJob()), s.spec.GetSizePerJob()
-	if files == 0 && size == 0 {
+	if s.spec.GetGather() && set.Files > MaxJobInputs {
+		return invalid("--gather would give one job %d inputs, and the limit is %d: use `tess merge` first", set.Files, MaxJobInputs)
+	}
+	if files == 0 && size == 0 && !s.spec.GetGather() {
 		files = 1
 	}
-	variants := h.GetSeal().GetVariants()
-	mixed := slices.ContainsFunc(variants, func(v *catalog.Variant) bool { return v.GetDataset() != variants[0].GetDataset() })
-	open := make([]filling, max(len(variants), 1))
-	for i := range open {
-		open[i].plan.Dataset = name
-		if len(variants) > 0 {
-			open[i].plan.Labels = variants[i].GetLabels()
-		}
-		// A merge goes by this name, so beside other datasets it must say which of them it is a part of.
-		if mixed && len(s.spec.GetDatasets()) > 1 {
-			open[i].plan.Dataset = h.Ref() + ":" + variants[i].GetDataset()
-		} else if mixed {
-			open[i].plan.Dataset = variants[i].GetDataset()
-		}
+	open := make([]filling, len(set.Variants))
+	for i, v := range set.Variants {
+		open[i].plan.Dataset, open[i].plan.Labels, open[i].plan.Env = v.GetDataset(), v.GetLabels(), set.Env
 	}
-	err := h.Members(s.r, 0, func(m catalog.Member) (bool, error) {
+	err := set.Members(func(m catalog.Member) (bool, error) {
 		f := &open[m.Variant]
 		if size > 0 && f.bytes+m.Size > size {
 			if err := s.finish(f); err != nil {

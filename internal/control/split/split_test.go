@@ -73,7 +73,13 @@ func plan(t *testing.T, db *pebble.DB, text string, emit func(*queue.Plan) error
 		check(t, err)
 		datasets = append(datasets, h)
 	}
-	_, err := Jobs(db, "ada", spec, datasets, emit)
+	in, err := Datasets(db, datasets)
+	if len(spec.GetJobs()) > 0 {
+		in, err = (&Finder{Reader: db, User: "ada", Named: datasets, MaySee: func(*catalog.Header) bool { return true }}).Find(spec.GetJobs())
+	}
+	if err == nil {
+		_, err = Jobs(spec, in, emit)
+	}
 	return err
 }
 

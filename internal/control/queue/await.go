@@ -1,0 +1,132 @@
+package queue
+
+import (
+	"maps"
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
+
+// A task that awaits others is logged like any other, with every job blocked. The leader starts it once they are done.
+
+// awaiting counts the jobs that wait for other tasks.
+func (p *Progress) awaiting() uint32 {
+	if len(p.GetAwaits()) == 0 {
+		return 0
+	}
+	return p.GetBlocked()
+}
+
+func (q *Queue) addWaiter(t *task) {
+	for _, id := range t.progress.GetAwaits() {
+		if q.waiters[id] == nil {
+			q.waiters[id] = map[uint64]bool{}
+		}
+		q.waiters[id][t.ID] = true
+	}
+}
+
+func (q *Queue) dropWaiter(t *task) {
+	for _, id := range t.progress.GetAwaits() {
+		if delete(q.waiters[id], t.ID); len(q.waiters[id]) == 0 {
+			delete(q.waiters, id)
+		}
+	}
+}
+
+// Awaiting lists the tasks that await others.
+func (q *Queue) Awaiting() []uint64 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	all := map[uint64]bool{}
+	for _, waiters := range q.waiters {
+		maps.Copy(all, waiters)
+	}
+	return slices.Collect(maps.Keys(all))
+}
+
+// announce tells that a task may have settled or be able to start, and with it those that follow it.
+func (s *step) announce(t *task) {
+	news := &s.feed.news
+	if t.progress.awaiting() > 0 {
+		news.Starts = append(news.Starts, t.ID)
+	}
+	settled, seen := []uint64{t.ID, t.progress.GetRetryOf()}, map[uint64]bool{}
+	for i := 0; i < len(settled); i++ {
+		for id := range s.waiters[settled[i]] {
+			if i < 2 {
+				news.Starts = append(news.Starts, id)
+			}
+			if !seen[id] {
+				seen[id], settled = true, append(settled, id, s.open[id].progress.GetRetryOf())
+			}
+		}
+	}
+	news.Settled = append(news.Settled, settled...)
+}
+
+// stranded reports whether a task that awaits others is held.
+func (s *step) stranded(t *task) bool {
+	w, err := NewStatuses(s.Batch).Wait(t.ID, t.progress)
+	s.Check(err)
+	return w.Held
+}
+
+// start changes nothing in a task that has started or ended.
+func (s *step) start(c *Start) error {
+	t := s.open[c.GetTask()]
+	if t == nil || t.progress.awaiting() == 0 {
+		return nil
+	}
+	info := &Info{}
+	s.Get(infoKey(t.ID), info)
+	if c.GetInfo() != nil {
+		gain := &Info{User: t.User, Total: c.GetInfo().GetTotal() - 1}
+		if err := s.checkRoom(gain, c.GetMaxQueued(), c.GetMaxQueuedPerUser()); err != nil && gain.GetTotal() > 0 {
+			return record.Refuse(record.ErrFull, "%v", err)
+		}
+	}
+	if info.GetUnplanned() && (c.GetFirst() || c.GetFailure() != "") {
+		s.DeleteAll(plansKey(t.ID))
+	}
+	if c.GetFailure() != "" {
+		s.failJob(t, 0, &History{}, &Cause{Outcome: api.Outcome_OUTCOME_INPUT_UNAVAILABLE}, clip(c.GetFailure()))
+		return nil
+	}
+	for _, page := range c.GetPages() {
+		s.Set(plansKey(t.ID).U32(page.GetLast()), page.GetPlans())
+	}
+	if c.GetSeal() == nil {
+		return nil
+	}
+	s.dropWaiter(t)
+	t.progress.Awaits = nil
+	if info.GetUnplanned() {
+		info = c.GetInfo()
+		t = s.readmit(t, info)
+		s.arrange(t, c.GetSeal())
+	} else {
+		s.moveAll(t, waiting, blocked)
+	}
+	info.Awaits = nil
+	s.Put(infoKey(t.ID), info)
+	s.inherit(t.ID, c.GetInherited())
+	s.restartWait(t)
+	if t.progress.GetHold() != "" {
+		s.moveAll(t, held, waiting)
+	}
+	s.feed.add(Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
+	return nil
+}
+
+// readmit replaces the job that stood for those of an unplanned task.
+func (s *step) readmit(t *task, info *Info) *task {
+	t.owner.unended--
+	s.unended--
+	p := t.progress
+	p.Blocked, p.Waiting, p.Added, p.MaySkip = 0, info.GetTotal(), info.GetTotal()-1, info.GetMaySkip()
+	t = s.admit(t.ID, info, p)
+	t.markDirty(0)
+	return t
+}

@@ -1,0 +1,132 @@
+package queue
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+)
+
+// A task with --skip-failed has one allowance, which its retries share. The steps that committed jobs left out count
+// against it, and so do all the steps of a job that failed. With --entries a file counts as one step, as in Steps.
+
+// Allowance is how many of so many steps a spec lets fail.
+func Allowance(spec *api.TaskSpec, steps uint64) uint32 {
+	const slack = 1e-9 // or 29% of 100 would round down to 28
+	share := min(spec.GetSkipFailedPercent()*float64(steps)/100+slack, math.MaxUint32)
+	return max(spec.GetSkipFailed(), uint32(share))
+}
+
+// MaySkip is how many of its steps an attempt may leave out. It is a hint, since other jobs use the allowance too.
+func (j *Job) MaySkip() uint32 {
+	if j.Steps.Count() == 1 { // it fails instead, and a retry can run it
+		return 0
+	}
+	left := uint64(j.Task.Progress.GetMaySkip() - j.Task.Progress.GetSkipped())
+	if j.Task.Info.GetSpec().GetProgram().GetEntries() != "" {
+		left *= api.EntrySteps
+	}
+	return uint32(min(left, math.MaxUint32))
+}
+
+func (v *View) steps(job uint32) (uint32, error) {
+	plan, err := v.Plan(job)
+	return uint32(Steps(v.Info.GetSpec().GetProgram(), plan.GetArgs(), len(plan.GetFiles()))), err
+}
+
+// lostSteps counts what a failed task leaves out, and reports whether that is within an allowance and leaves any result.
+func lostSteps(r pebble.Reader, s *api.TaskStatus, allowance uint32) (lost uint32, within bool, err error) {
+	sum := uint64(s.GetSkippedSteps())
+	if sum+uint64(s.GetFailed()) > uint64(allowance) || s.GetCommitted() == 0 {
+		return 0, false, nil
+	}
+	chain, err := ReadChain(r, s.GetTask())
+	if err != nil {
+		return 0, false, err
+	}
+	err = chain.Each(0, Failed, func(v *View, job uint32) (bool, error) {
+		steps, err := v.steps(job)
+		sum += uint64(steps)
+		return sum <= uint64(allowance), err
+	})
+	return uint32(sum), sum <= uint64(allowance) && err == nil, err
+}
+
+// Tolerates reports whether a merge with that spec may take what a failed task has made.
+func Tolerates(r pebble.Reader, merge *api.TaskSpec, source *api.TaskStatus) (bool, error) {
+	chain, err := ReadChain(r, source.GetTask())
+	if err != nil || chain[0].Info.GetMerges() != "" { // whose jobs are not steps of any analysis
+		return false, err
+	}
+	var all uint64
+	if merge.GetSkipFailedPercent() > 0 {
+		err = chain.Each(0, "", func(v *View, job uint32) (bool, error) {
+			steps, err := v.steps(job)
+			all += uint64(steps)
+			return true, err
+		})
+	}
+	_, within, lostErr := lostSteps(r, source, Allowance(merge, all))
+	return within, cmp.Or(err, lostErr)
+}
+
+// finalFailure says why a report fails its job whatever tries are left, if it does. It makes a failure of a success
+// that leaves out too much, and records what any other leaves out.
+func (s *step) finalFailure(t *task, h *History, r *api.Report) (reason string) {
+	switch {
+	case r.GetOutcome() == api.Outcome_OUTCOME_OUT_OF_TIME && t.hardTime:
+		return clip(cmp.Or(r.GetReason(), "out of time")) + " (with --hard-time)"
+	case r.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED || len(r.GetSkipped()) == 0 || t.progress.GetMaySkip() == 0:
+		return ""
+	}
+	v, err := Read(s.Batch, t.ID)
+	if s.Check(err); err != nil {
+		return ""
+	}
+	steps, err := v.steps(r.GetId().GetJob())
+	s.Check(err)
+	count, whole := countSkipped(v.Info.GetSpec().GetProgram(), r.GetSkipped())
+	first := r.GetSkipped()[0].GetReason()
+	switch used := s.skippedSoFar(t); {
+	case whole >= steps:
+		reason = "every step failed; the first: " + first
+	case used+uint64(count) > uint64(t.progress.GetMaySkip()):
+		reason = fmt.Sprintf("%d steps of the task have failed, and --skip-failed allows %d: %s", used+uint64(count), t.progress.GetMaySkip(), first)
+	default:
+		t.progress.Skipped += count
+		for _, skipped := range r.GetSkipped() {
+			h.Skipped = append(h.Skipped, &api.Omission{Step: new(skipped.GetStep()), Inputs: skipped.GetInputs(), Reason: clip(skipped.GetReason())})
+		}
+		return ""
+	}
+	r.Outcome, r.Reason = api.Outcome_OUTCOME_FAILED, reason
+	return clip(reason)
+}
+
+// countSkipped counts the steps that some runs, given in order, touch, and how many steps they add up to.
+func countSkipped(program *api.Program, runs []*api.Skipped) (touched, whole uint32) {
+	unit := uint32(1)
+	if program.GetEntries() != "" {
+		unit = api.EntrySteps
+	}
+	var next, sum uint32
+	for _, run := range runs {
+		last := max(run.GetEndStep(), run.GetStep()+1) - 1
+		if from, to := max(run.GetStep()/unit, next), last/unit+1; to > from {
+			touched, next = touched+to-from, to
+		}
+		sum += last + 1 - run.GetStep()
+	}
+	return touched, sum / unit
+}
+
+func (s *step) skippedSoFar(t *task) (steps uint64) {
+	original := cmp.Or(t.progress.GetRetryOf(), t.ID)
+	for _, id := range append([]uint64{original}, s.progressOf(original).GetRetries()...) {
+		steps += uint64(s.progressOf(id).GetSkipped())
+	}
+	return steps
+}

@@ -1,0 +1,189 @@
+package split
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+)
+
+// Inputs is the files that a task runs over.
+type Inputs struct {
+	Sets   []Set                     // to divide into jobs
+	Listed map[string]catalog.Member // by the names that listed jobs give them
+}
+
+// A Set is a dataset, or the outputs of a task. A job takes files of only one of its variants.
+type Set struct {
+	Files    uint64
+	Variants []*catalog.Variant // at least one
+	Env      map[string]string  // for its jobs
+	Members  func(fn func(catalog.Member) (more bool, err error)) error
+}
+
+// Datasets makes a set of each dataset.
+func Datasets(r pebble.Reader, datasets []*catalog.Header) (in Inputs, _ error) {
+	for i, h := range datasets {
+		name := h.GetDataset().GetName()
+		for j, other := range datasets {
+			if j != i && other.GetId() == h.GetId() {
+				return in, invalid("the dataset %s is given twice", other.Ref())
+			} else if j != i && other.GetDataset().GetName() == h.GetDataset().GetName() {
+				name = h.Ref()
+			}
+		}
+		set := Set{Files: h.GetDataset().GetFiles(), Members: func(fn func(catalog.Member) (bool, error)) error { return h.Members(r, 0, fn) }}
+		variants := h.GetSeal().GetVariants()
+		if len(variants) == 0 {
+			variants = []*catalog.Variant{{}}
+		}
+		mixed := slices.ContainsFunc(variants, func(v *catalog.Variant) bool { return v.GetDataset() != variants[0].GetDataset() })
+		for _, v := range variants {
+			// A merge goes by this name, so beside other datasets it must say which of them it is a part of.
+			if mixed && len(datasets) > 1 {
+				name = h.Ref() + ":" + v.GetDataset()
+			} else if mixed {
+				name = v.GetDataset()
+			}
+			set.Variants = append(set.Variants, &catalog.Variant{Dataset: name, Labels: v.GetLabels()})
+		}
+		in.Sets = append(in.Sets, set)
+	}
+	return in, nil
+}
+
+// A Finder finds the files that listed jobs name. A name is looked for in the datasets that the task names, then in
+// the archive, and then among the uploads and outputs that the user may see. NAME@VERSION:PATH leaves no doubt.
+type Finder struct {
+	Reader  pebble.Reader
+	User    string
+	Named   []*catalog.Header
+	MaySee  func(*catalog.Header) bool
+	Sources []*catalog.Header // those that Find has taken files from
+
+	found   map[string]catalog.Member
+	missing map[string][]string // by clean path: how the jobs spell it
+}
+
+// Find locates the inputs of all the jobs.
+func (f *Finder) Find(jobs []*api.JobSpec) (Inputs, error) {
+	f.found, f.missing = map[string]catalog.Member{}, map[string][]string{}
+	for i, job := range jobs {
+		for _, input := range job.GetInputs() {
+			if err := f.want(input); err != nil {
+				return Inputs{}, fmt.Errorf("job %d: %w", i, err)
+			}
+		}
+	}
+	for _, look := range []func() error{func() error { return f.search(f.Named) }, f.searchArchive, f.searchQualified, f.searchStored} {
+		if len(f.missing) == 0 {
+			break
+		}
+		if err := look(); err != nil {
+			return Inputs{}, err
+		}
+	}
+	for i := 0; i < len(jobs) && len(f.missing) > 0; i++ {
+		for _, input := range jobs[i].GetInputs() {
+			if f.found[input].File == 0 {
+				return Inputs{}, invalid("job %d: its input %q is in no dataset: add it with `tess dataset add`", i, input)
+			}
+		}
+	}
+	return Inputs{Listed: f.found}, nil
+}
+
+func (f *Finder) want(input string) error {
+	if _, seen := f.found[input]; seen {
+		return nil
+	}
+	path, err := CleanPath(input)
+	f.found[input], f.missing[path] = catalog.Member{}, append(f.missing[path], input)
+	return err
+}
+
+func (f *Finder) take(path string, file *api.File, from *catalog.Header) {
+	for _, input := range f.missing[path] {
+		f.found[input] = catalog.Member{File: file.GetId(), Size: file.GetSize()}
+	}
+	delete(f.missing, path)
+	if from != nil && !slices.ContainsFunc(f.Sources, func(h *catalog.Header) bool { return h.GetId() == from.GetId() }) {
+		f.Sources = append(f.Sources, from)
+	}
+}
+
+func (f *Finder) searchArchive() error {
+	for path := range f.missing {
+		if file, err := catalog.Lookup(f.Reader, path, f.User); err != nil {
+			return err
+		} else if file != nil {
+			f.take(path, file, nil)
+		}
+	}
+	return nil
+}
+
+func (f *Finder) searchQualified() error {
+	for path := range f.missing {
+		name, rest, _ := strings.Cut(path, "@")
+		version, member, qualified := strings.Cut(rest, ":")
+		if !qualified {
+			continue
+		}
+		h, err := catalog.Find(f.Reader, name+"@"+version)
+		if err != nil || !f.MaySee(h) {
+			continue // it is some other path, or is reported as missing
+		}
+		file, err := h.Search(f.Reader, member)
+		if err != nil {
+			return err
+		}
+		f.take(path, file, h)
+	}
+	return nil
+}
+
+func (f *Finder) searchStored() error {
+	var stored []*catalog.Header
+	err := catalog.List(f.Reader, func(h *catalog.Header) {
+		if (h.GetSeal().GetSourceTask() != 0 || h.GetSeal().GetUpload() != "") && f.MaySee(h) {
+			stored = append(stored, h)
+		}
+	})
+	return cmp.Or(err, f.search(stored))
+}
+
+// search takes each file from the first version of a dataset that has it, and refuses one that two datasets differ on.
+func (f *Finder) search(datasets []*catalog.Header) error {
+	type hit struct {
+		file *api.File
+		in   *catalog.Header
+	}
+	hits, names := map[string]hit{}, map[string]bool{}
+	for path := range f.missing {
+		names[path] = true
+	}
+	for _, h := range datasets {
+		err := h.SearchAll(f.Reader, names, func(path string, file *api.File) error {
+			first, found := hits[path]
+			if !found {
+				hits[path] = hit{file, h}
+			} else if first.file.GetId() != file.GetId() && first.in.GetDataset().GetName() != h.GetDataset().GetName() {
+				return invalid("the input %q is in both %s and %s: write it as %[2]s:%[1]s, or name one with --dataset", path, first.in.Ref(), h.Ref())
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	for path, hit := range hits {
+		f.take(path, hit.file, hit.in)
+	}
+	return nil
+}
