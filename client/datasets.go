@@ -78,6 +78,7 @@ func (c *Client) UploadDataset(ctx context.Context, name string, files []File, p
 	if err != nil {
 		return nil, fmt.Errorf("upload %s: %w", name, err)
 	}
+	defer c.unreserve(ctx, upload)
 	return c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, Upload: upload, Private: private, Key: NewKey()})
 }
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -47,9 +48,21 @@ func (c *Client) upload(ctx context.Context, files []parcel.Source) (*api.Upload
 	}
 	stored, err := c.storesAt(place.GetStores()).Put(ctx, place.GetCapability(), place.GetObject(), p)
 	if err != nil {
+		c.unreserve(ctx, &api.Upload{Stored: &api.Stored{Object: place.GetObject()}})
 		return nil, storeError(err)
 	}
 	return &api.Upload{Stored: stored, Manifest: p.Proto()}, nil
+}
+
+// unreserve gives back the room of those uploads that nothing has come to use. If it fails, the grid does so after a day.
+func (c *Client) unreserve(ctx context.Context, uploads ...*api.Upload) {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*time.Second)
+	defer cancel()
+	for _, u := range uploads {
+		if u != nil {
+			_, _ = c.Tasks.Unreserve(ctx, &api.UnreserveRequest{Object: u.GetStored().GetObject()})
+		}
+	}
 }
 
 // uploaded is software in the stores. What was not given is nil.
@@ -102,6 +115,9 @@ func (c *Client) uploadSoftware(ctx context.Context, base string, send []File, i
 	}
 	if err == nil {
 		u.image, err = c.upload(ctx, s.image)
+	}
+	if err != nil {
+		c.unreserve(ctx, u.bundle)
 	}
 	return u, err
 }

@@ -68,6 +68,11 @@ func keyed[R any](key string, call func(key string) (R, error)) (R, error) {
 // Submit uploads the submission's files and submits it. Once it returns nil, the task is durable.
 // If it sends binaries or an image for one CPU architecture, its jobs run only on that.
 func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse, error) {
+	if after := s.Spec.GetAfter(); len(after) > 0 { // the first releases would ignore it, and start the task at once
+		if lineage, err := c.Lineage(ctx, after[0]); lineage == nil {
+			return nil, cmp.Or(err, errors.New("this grid cannot wait for a task until its matchmakers are upgraded"))
+		}
+	}
 	u, err := c.uploadSoftware(ctx, "", s.Send, s.Image)
 	if err != nil {
 		return nil, err
@@ -81,6 +86,9 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	resp, err := keyed(s.Key, func(key string) (*api.SubmitResponse, error) {
 		return c.Tasks.Submit(ctx, &api.SubmitRequest{Key: key, Spec: spec})
 	})
+	if err != nil || resp.GetRepeated() {
+		c.unreserve(ctx, u.bundle, u.image)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -115,10 +123,14 @@ func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, 
 	}
 	req.Bundle, req.Image = u.bundle, u.image
 	req.Needs, _ = withArch(req.GetNeeds(), u.arch, u.archFile)
-	return keyed(req.GetKey(), func(key string) (*api.SubmitResponse, error) {
+	resp, err := keyed(req.GetKey(), func(key string) (*api.SubmitResponse, error) {
 		req.Key = key
 		return c.Tasks.Merge(ctx, req)
 	})
+	if err != nil || resp.GetRepeated() {
+		c.unreserve(ctx, u.bundle, u.image)
+	}
+	return resp, err
 }
 
 // Control cancels, holds, releases, retries or removes a task or some of its jobs.
@@ -130,6 +142,7 @@ func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []Fi
 		return nil, err
 	}
 	req.Bundle, req.Key = u.bundle, cmp.Or(req.GetKey(), NewKey())
+	defer c.unreserve(ctx, u.bundle)
 	return c.Tasks.Control(ctx, req)
 }
 

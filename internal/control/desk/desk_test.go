@@ -1,6 +1,7 @@
 package desk_test
 
 import (
+	"crypto/rand"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -225,6 +226,29 @@ func TestJSONIsStrictAndKeepsZeros(t *testing.T) {
 			t.Errorf("%s gave %s, want %s", step[1], got, step[2])
 		}
 	}
+}
+
+func TestUploadsAreChargedWhileTheyAreUsed(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(s *api.Settings) { s.OutputQuotaBytes = 250_000 })
+	ada := grid{g.As("ada"), t}
+	noise := make([]byte, 100_000)
+	must(rand.Read(noise))(t)
+	g.Write(g.Work, "f", noise)
+	submit := []string{"submit", "--send", "f", "--key", "k", "--require", "nowhere", "--", "true"}
+	task := ada.Run(submit...)
+	for range 3 {
+		ada.Run(submit...)
+		ada.refuses("no dataset", "submit", "--send", "f", "--dataset", "typo", "--", "true")
+		ada.refuses("nothing to retry", "retry", task, "--send", "f")
+		ada.refuses("cannot name", "dataset", "upload", "no good", "f")
+	}
+	usage := must(g.Admin.Accounts.Usage(t.Context(), &api.UsageRequest{By: "user"}))(t)
+	if stored := usage.GetRows()[0].GetStoredBytes(); stored/100_000 != 1 {
+		t.Errorf("one task's files are charged as %d bytes", stored)
+	}
+	ada.Run("dataset", "upload", "second", "f")
+	ada.refuses("quota", "dataset", "upload", "third", "f")
 }
 
 func TestQuotasWaitsAndBooks(t *testing.T) {

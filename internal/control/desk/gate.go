@@ -2,11 +2,14 @@ package desk
 
 import (
 	"bytes"
+	"cmp"
+	"compress/gzip"
 	"context"
 	"io"
 	"math/rand/v2"
 	"net/http"
 	"runtime"
+	"slices"
 	"strconv"
 	"sync"
 	"syscall"
@@ -26,91 +29,114 @@ import (
 //
 // A request's body is read at once or refused at once. It must never wait unread: it would use up the flow-control
 // window of its HTTP/2 connection, and stall every other call that a follower forwards over the same one.
-// Once read, the request waits a moment for a turn to be decoded and planned.
+// Once read, the request waits a moment for a turn to be decoded and planned. No caller's slowness, in sending or in
+// taking the answer, keeps anything that another user needs.
 const (
 	bodyBudget        = 4 * api.MaxRequest
 	bodyBudgetPerUser = api.MaxRequest + 8<<20
 	leastBody         = 32 << 10    // stands for the rest of what a waiting request holds
 	bodyStall         = time.Minute // after which a caller that sends nothing loses its room
+	slowBody          = time.Second // after which one that is still sending may lose it to another
+	answerTime        = 10 * time.Minute
 
-	workBudget   = 2 * api.MaxRequest // in decompressed bytes
+	workBudget   = 2 * api.MaxRequest // in bytes of decoded messages
+	hugeWork     = workBudget / 8     // requests of more take turns one at a time, beside that budget
+	maxWork      = 512 << 20
 	leastWork    = workBudget / 256
 	turnsPerUser = 16
 	gatePatience = 2 * time.Second
 
-	largeAtOnce = 2 // requests that need more memory than their size shows
-	maxQuery    = 8 << 20
+	largeAtOnce = 2        // requests that need more memory than their size shows
+	maxQuery    = 16 << 10 // of a request that need not pass the gate
 )
 
 type gate struct {
 	work     *semaphore.Weighted
+	huge     *semaphore.Weighted
 	large    *semaphore.Weighted
 	browsing *semaphore.Weighted
 
-	mu     sync.Mutex
-	bodies int64
-	users  map[string]*visitor // those with a request at the gate or past it
+	mu      sync.Mutex
+	bodies  int64
+	reading map[*body]bool
+	users   map[string]*visitor // those with a request at the gate or past it
 }
 
 type visitor struct {
-	bodies int64
-	turns  *semaphore.Weighted
-	next   *semaphore.Weighted // held by its one request that waits for gate.work, so that users take turns there
+	name     string
+	requests int
+	large    *semaphore.Weighted // so that no user has every turn at gate.large
+	bodies   int64
+	turns    *semaphore.Weighted
+	next     *semaphore.Weighted // held by its one request that waits for gate.work, so that users take turns there
+}
+
+func newVisitor(name string) *visitor {
+	return &visitor{name: name, large: semaphore.NewWeighted(largeAtOnce - 1), turns: semaphore.NewWeighted(turnsPerUser), next: semaphore.NewWeighted(1)}
 }
 
 func newGate() *gate {
 	return &gate{
-		work: semaphore.NewWeighted(workBudget), large: semaphore.NewWeighted(largeAtOnce),
-		browsing: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 2))), users: map[string]*visitor{},
+		work: semaphore.NewWeighted(workBudget), huge: semaphore.NewWeighted(1), large: semaphore.NewWeighted(largeAtOnce),
+		browsing: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 2))), reading: map[*body]bool{}, users: map[string]*visitor{},
 	}
 }
 
 func busy() error { return record.Refuse(record.ErrFull, "the matchmaker is busy with other requests") }
 
-// hold makes room for a body, without waiting. It returns nil if there is none.
-func (g *gate) hold(user string, size int64) (v *visitor, leave func()) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if v = g.users[user]; v == nil {
-		v = &visitor{turns: semaphore.NewWeighted(turnsPerUser), next: semaphore.NewWeighted(1)}
-	}
-	if g.bodies+size > bodyBudget || v.bodies+size > bodyBudgetPerUser {
-		return nil, nil
-	}
-	g.users[user], g.bodies, v.bodies = v, g.bodies+size, v.bodies+size
-	return v, func() {
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		if g.bodies, v.bodies = g.bodies-size, v.bodies-size; v.bodies == 0 {
-			delete(g.users, user)
+// serve answers a request, unless it must be refused. One that is no submission, and small, passes whatever the load:
+// status and cancel must work when submissions do not.
+func (g *gate) serve(h http.Handler, w http.ResponseWriter, r *http.Request) (err error) {
+	from := node.Unstalled(w, r, bodyStall)
+	switch {
+	case r.ContentLength > api.MaxRequest:
+		return tooLarge()
+	case !slices.Contains([]string{"", "identity"}, r.Header.Get("Grpc-Encoding")):
+		return invalid("gRPC requests must not be compressed")
+	case r.Header.Get("Content-Encoding") == "gzip":
+		if from, err = gzip.NewReader(from); err != nil {
+			return invalid("the request is not in gzip's format: %v", err)
 		}
+		r.Header.Del("Content-Encoding")
+		r.ContentLength = -1
 	}
-}
-
-// pass serves a request, unless it must be refused for now.
-func (g *gate) pass(h http.Handler, w http.ResponseWriter, r *http.Request) error {
-	size := r.ContentLength
-	if size > api.MaxRequest {
-		return invalid("the request has %s, and the limit is %s", units.Size(size).Human(), units.Size(api.MaxRequest).Human())
-	} else if size < 0 {
-		size = api.MaxRequest
+	switch r.URL.Path {
+	case api.TasksSubmitProcedure, api.TasksPlanProcedure, api.TasksMergeProcedure, api.TasksReserveProcedure,
+		api.DatasetsAddDatasetProcedure, api.DatasetsListArchiveProcedure:
+		return g.pass(h, w, r, from)
 	}
-	v, leave := g.hold(auth.Caller(r.Context()).GetName(), max(size, leastBody))
-	if v == nil {
-		return busy()
-	}
-	defer leave()
-	body := bytes.NewBuffer(make([]byte, 0, max(r.ContentLength, 0)+bytes.MinRead))
-	if _, err := body.ReadFrom(io.LimitReader(node.Unstalled(w, r, bodyStall), api.MaxRequest+1)); err != nil {
+	start, err := io.ReadAll(io.LimitReader(from, maxQuery))
+	if err != nil {
 		return err
 	}
-	if r.Body, size = io.NopCloser(body), int64(body.Len()); r.Header.Get("Content-Encoding") != "" {
-		size *= 8
+	if len(start) == maxQuery {
+		return g.pass(h, w, r, io.MultiReader(bytes.NewReader(start), from))
 	}
-	size = min(max(size, leastWork), api.MaxRequest)
+	r.Body = io.NopCloser(bytes.NewReader(start))
+	h.ServeHTTP(w, r)
+	return nil
+}
 
-	ctx, cancel := context.WithTimeout(r.Context(), gatePatience)
+// pass serves a request whose body comes from a reader, unless it must be refused for now.
+func (g *gate) pass(h http.Handler, w http.ResponseWriter, r *http.Request, from io.Reader) error {
+	b := g.enter(auth.Caller(r.Context()).GetName(), w)
+	defer g.leave(b)
+	data, err := g.read(b, from, r.ContentLength)
+	if err != nil {
+		return err
+	}
+	size := decodedSize(r, data)
+	if size > maxWork {
+		return invalid("the request lists so many jobs, files or words that they would take %s of memory, and the limit is %s: split it",
+			units.Size(size).Human(), units.Size(maxWork).Human())
+	}
+	work, weight, patience := g.work, max(size, leastWork), gatePatience
+	if size > hugeWork {
+		work, weight, patience = g.huge, 1, 5*gatePatience
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), patience)
 	defer cancel()
+	v := b.user
 	if v.turns.Acquire(ctx, 1) != nil {
 		return busy()
 	}
@@ -118,36 +144,59 @@ func (g *gate) pass(h http.Handler, w http.ResponseWriter, r *http.Request) erro
 	if v.next.Acquire(ctx, 1) != nil {
 		return busy()
 	}
-	err := g.work.Acquire(ctx, size)
-	if v.next.Release(1); err != nil {
+	err = work.Acquire(ctx, weight)
+	v.next.Release(1)
+	if err != nil {
 		return busy()
 	}
-	defer g.work.Release(size)
-	h.ServeHTTP(w, r)
+	answer := answerWriter{w, sync.OnceFunc(func() {
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(answerTime)) // without deadlines, the write ends with its connection
+		work.Release(weight)
+		g.mu.Lock()
+		defer g.mu.Unlock()
+		g.free(b)
+	})}
+	defer answer.begin()
+	r.Body = io.NopCloser(bytes.NewReader(data))
+	h.ServeHTTP(answer, r)
 	return nil
 }
+
+// answerWriter calls begin before anything is sent, which the caller may take slowly.
+type answerWriter struct {
+	http.ResponseWriter
+	begin func()
+}
+
+func (w answerWriter) Write(p []byte) (int, error) {
+	w.begin()
+	return w.ResponseWriter.Write(p)
+}
+
+func (w answerWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter).Flush() } // the next write fails too
 
 // enterLarge waits for a turn to use much memory.
 func (g *gate) enterLarge(ctx context.Context) (leave func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*gatePatience)
 	defer cancel()
-	if g.large.Acquire(ctx, 1) != nil {
+	g.mu.Lock()
+	v := cmp.Or(g.users[auth.Caller(ctx).GetName()], newVisitor(""))
+	g.mu.Unlock()
+	if v.large.Acquire(ctx, 1) != nil {
 		return nil, busy()
 	}
-	return func() { g.large.Release(1) }, nil
+	if g.large.Acquire(ctx, 1) != nil {
+		v.large.Release(1)
+		return nil, busy()
+	}
+	return func() { g.large.Release(1); v.large.Release(1) }, nil
 }
 
 func (d *Desk) admit(h http.Handler) http.Handler {
 	refusals := connect.NewErrorWriter()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		switch r.URL.Path {
-		case api.TasksSubmitProcedure, api.TasksPlanProcedure, api.TasksMergeProcedure, api.TasksReserveProcedure,
-			api.DatasetsAddDatasetProcedure, api.DatasetsListArchiveProcedure:
-			if err := d.gate.pass(h, w, r); err != nil {
-				_ = refusals.Write(w, r, d.wire(err)) // fails only if the caller has gone
-			}
-		default: // status and cancel must work when submissions do not
-			http.MaxBytesHandler(h, maxQuery).ServeHTTP(w, r)
+		if err := d.gate.serve(h, w, r); err != nil {
+			_ = refusals.Write(w, r, d.wire(err)) // fails only if the caller has gone
 		}
 	})
 }

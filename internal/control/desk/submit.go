@@ -87,8 +87,8 @@ type draft struct {
 
 	r         pebble.Reader // the snapshot that it is planned from
 	inherited *api.Lineage
-	steps     uint64
-	thinned   bool // some outputs of its sources have been removed
+	steps     uint64 // counted only if a share of them may fail
+	thinned   bool   // some outputs of its sources have been removed
 }
 
 func (t *draft) close() {
@@ -118,7 +118,9 @@ func (t *draft) add(plan *queue.Plan) error {
 	}
 	t.info.Span++
 	t.info.Total++
-	t.steps += uint64(queue.Steps(t.info.GetSpec().GetProgram(), plan.GetArgs(), len(plan.GetFiles())))
+	if spec := t.info.GetSpec(); spec.GetSkipFailedPercent() > 0 {
+		t.steps += uint64(queue.CountSteps(spec.GetProgram(), plan))
+	}
 	if own := plan.GetNeeds(); own != nil && !t.info.GetMixed() {
 		task := t.info.GetSpec().GetNeeds()
 		job := queue.Override(task, own).GetResources()

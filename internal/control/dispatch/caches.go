@@ -10,7 +10,6 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/catalog"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/data/content"
 )
@@ -124,8 +123,7 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 	c.spared = r.judgeEvictions(c, req.GetEvicting(), remains) // after its size, which decides what can be pinned
 	for _, u := range req.GetUnavailable() {
 		for _, id := range r.sched.Unavailable(u.GetFile()) {
-			r.sched.WithdrawJob(id.Task, id.Job)
-			r.log(&queue.Op{Fail: &queue.Fail{Task: id.Task, Job: id.Job, Reason: u.GetReason()}}, func(bool) { r.offer(schedule.JobID{Task: id.Task, Job: id.Job}, allSteps) })
+			r.lacksInput(id, u.GetFile(), u.GetReason())
 		}
 	}
 	c.deliver(r.id)

@@ -58,6 +58,7 @@ func (r *reign) follow(changes []queue.Change) {
 			r.recallRuns(id.Task)
 		case queue.TaskStopped, queue.TaskEnded:
 			delete(r.tasks, id.Task)
+			delete(r.skipped, id.Task)
 			r.forgetSites(c.Task)
 			r.sched.CloseTask(id.Task)
 		case queue.JobWaiting:

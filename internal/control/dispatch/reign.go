@@ -36,7 +36,8 @@ type reign struct {
 	views    map[uint64]*queue.View
 	broken   error // what ends the reign: a failure to read the database, or another policy
 
-	tasks    map[uint64]*queue.Task // those whose jobs may be bound
+	tasks    map[uint64]*queue.Task     // those whose jobs may be bound
+	skipped  map[uint64]map[uint64]bool // by task: files that no origin has, and that its jobs go on without
 	attempts map[schedule.AttemptID]*attempt
 	orphans  map[schedule.JobID]*attempt // live in the log, but their pilots' leases have run out
 	pilots   map[uint64]*pilot           // by incarnation
@@ -71,7 +72,7 @@ func newReign(ctx context.Context, cfg Config, m *metrics) (*reign, error) {
 	r := &reign{
 		Config: cfg, ctx: ctx, metrics: m, id: rand.Uint64() | 1, began: time.Now(),
 		wake: make(chan struct{}, 1), heavy: make(chan struct{}, 1), dir: cfg.Node.Directory(), inFlight: make(chan batch, maxInFlight),
-		views: map[uint64]*queue.View{}, tasks: map[uint64]*queue.Task{},
+		views: map[uint64]*queue.View{}, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
 		attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
 		contact: map[string]*contact{}, inherited: map[string][]schedule.AttemptID{},
 		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, caches: map[string]*cache{}, sites: map[string]*site{},

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"math"
+	"slices"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
@@ -21,7 +22,7 @@ func (r *reign) Waiting(task uint64, from, to uint32) (units []schedule.Job) {
 		if may, err := v.MayWait(n); r.check(err) && may {
 			if j, err := v.Job(n); r.check(err) {
 				for _, p := range j.WaitingPieces(0, allSteps) {
-					units = append(units, unit(task, p))
+					units = append(units, r.waitingUnit(task, p))
 				}
 			}
 		}
@@ -33,9 +34,34 @@ func (r *reign) Waiting(task uint64, from, to uint32) (units []schedule.Job) {
 func (r *reign) offer(id schedule.JobID, end uint32) {
 	if j := r.job(id); j != nil {
 		for _, p := range j.WaitingPieces(id.Piece, end) {
-			r.sched.Offer(unit(id.Task, p))
+			r.sched.Offer(r.waitingUnit(id.Task, p))
 		}
 	}
+}
+
+// waitingUnit leaves out the inputs that the job will skip, or it would wait for them for ever.
+func (r *reign) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
+	u := unit(task, p)
+	if skipped := r.skipped[task]; skipped != nil {
+		u.Inputs = slices.DeleteFunc(u.Inputs, func(in schedule.Input) bool { return skipped[in.File] })
+	}
+	return u
+}
+
+// lacksInput fails a waiting job that reads a file which no origin can supply, unless it may go on without it.
+// Its pilot then finds the same, and reports the steps that it leaves out.
+func (r *reign) lacksInput(id schedule.JobID, file uint64, reason string) {
+	id.Piece = 0
+	r.sched.WithdrawJob(id.Task, id.Job)
+	if j := r.job(id); j == nil || j.MaySkip() == 0 || !j.Steps.PerInput {
+		r.log(&queue.Op{Fail: &queue.Fail{Task: id.Task, Job: id.Job, Reason: reason}}, func(bool) { r.offer(id, allSteps) })
+		return
+	}
+	if r.skipped[id.Task] == nil {
+		r.skipped[id.Task] = map[uint64]bool{}
+	}
+	r.skipped[id.Task][file] = true
+	r.offer(id, allSteps)
 }
 
 func unit(task uint64, p *queue.Piece) schedule.Job {

@@ -68,6 +68,10 @@ func (r *reign) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	spec := unit(task, p)
 	w, n := r.sched.Explain(spec), spec.Needs
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }
+	streams, lessDisk := p.Job.Task.Info.GetSpec().GetProgram().GetStream(), "use less --disk"
+	if !streams && len(spec.Inputs) > 0 {
+		lessDisk += ", fewer files per job, or --stream"
+	}
 	if r.storesFull {
 		say("the stores are full, so no job starts until an admin frees space")
 	}
@@ -82,7 +86,7 @@ func (r *reign) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		{w.LackTags, "lack a tag (it requires " + strings.Join(n.Tags, ", ") + ")", "check --require and --site"},
 		{w.LackCores, fmt.Sprintf("have too few cores (it needs %d)", n.Cores), "ask for fewer --cores"},
 		{w.LackMemory, "lack memory (it needs " + units.Size(n.Memory).Human() + ")", "ask for less --memory"},
-		{w.LackDisk, "lack disk (it needs " + units.Size(n.Disk).Human() + " with its inputs)", "use less --disk, fewer files per job, or --stream"},
+		{w.LackDisk, "lack disk (it needs " + units.Size(n.Disk).Human() + " with its inputs)", lessDisk},
 		{w.LackTime, "have too little time left (it needs " + human(w.Time) + ")", "ask for less --time, or let it save with --checkpoint"},
 		{w.OtherUser, "serve another user", "they leave when that user has no more work"},
 		{w.Reclaimable, "may be reclaimed, and it cannot save its progress", "use --checkpoint or {input}"},
@@ -109,6 +113,9 @@ func (r *reign) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	if line := whyData(w); line != "" {
 		say("%s", line)
 	}
+	if w.Data == schedule.DataQueued && w.Missing > 0 && !streams {
+		say("a job that reads a small part of each file starts sooner with --stream")
+	}
 	if w.Start > 0 && w.FitFree == 0 {
 		say("it should start within about %s, and sooner if your share is low", human(w.Start))
 	}
@@ -129,8 +136,7 @@ func whyData(w schedule.Wait) string {
 	case w.Data == schedule.DataStuck:
 		return fmt.Sprintf("it waits for data: %s, and has asked for them, but nothing arrives; `tess grid` shows whether their origin is up", lacks)
 	case w.Data == schedule.DataQueued:
-		return fmt.Sprintf("it waits for data: %s; %s and is busy with files that more jobs need, so expect them in about %s; "+
-			"a job that reads a small part of each file starts sooner with --stream", lacks, link, human(w.Arrival))
+		return fmt.Sprintf("it waits for data: %s; %s and is busy with files that more jobs need, so expect them in about %s", lacks, link, human(w.Arrival))
 	case w.Data == schedule.DataHeld:
 		return fmt.Sprintf("it waits for data: %s; the caches there are too small, so the link waits for more tasks to share each fetch; "+
 			"if no more come, expect them in about %s", lacks, human(w.Arrival))

@@ -11,7 +11,7 @@ import (
 )
 
 // A task with --skip-failed has one allowance, which its retries share. The steps that committed jobs left out count
-// against it, and so do all the steps of a job that failed. With --entries a file counts as one step, as in Steps.
+// against it, and so do all the steps of a job that failed. With --entries a file counts as one step.
 
 // Allowance is how many of so many steps a spec lets fail.
 func Allowance(spec *api.TaskSpec, steps uint64) uint32 {
@@ -26,15 +26,24 @@ func (j *Job) MaySkip() uint32 {
 		return 0
 	}
 	left := uint64(j.Task.Progress.GetMaySkip() - j.Task.Progress.GetSkipped())
-	if j.Task.Info.GetSpec().GetProgram().GetEntries() != "" {
-		left *= api.EntrySteps
+	return uint32(min(left*uint64(stepUnit(j.Task.Info.GetSpec().GetProgram())), math.MaxUint32))
+}
+
+// CountSteps is how much of an allowance all of a job would take.
+func CountSteps(program *api.Program, plan *Plan) uint32 {
+	return uint32(api.StepsOf(program, plan.GetArgs(), plan.GetSizes()).Count()) / stepUnit(program)
+}
+
+func stepUnit(program *api.Program) uint32 {
+	if program.GetEntries() != "" {
+		return api.EntrySteps
 	}
-	return uint32(min(left, math.MaxUint32))
+	return 1
 }
 
 func (v *View) steps(job uint32) (uint32, error) {
 	plan, err := v.Plan(job)
-	return uint32(Steps(v.Info.GetSpec().GetProgram(), plan.GetArgs(), len(plan.GetFiles()))), err
+	return CountSteps(v.Info.GetSpec().GetProgram(), plan), err
 }
 
 // lostSteps counts what a failed task leaves out, and reports whether that is within an allowance and leaves any result.
@@ -108,10 +117,7 @@ func (s *step) finalFailure(t *task, h *History, r *api.Report) (reason string) 
 
 // countSkipped counts the steps that some runs, given in order, touch, and how many steps they add up to.
 func countSkipped(program *api.Program, runs []*api.Skipped) (touched, whole uint32) {
-	unit := uint32(1)
-	if program.GetEntries() != "" {
-		unit = api.EntrySteps
-	}
+	unit := stepUnit(program)
 	var next, sum uint32
 	for _, run := range runs {
 		last := max(run.GetEndStep(), run.GetStep()+1) - 1

@@ -72,12 +72,15 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 	return spec, err
 }
 
-// Tree plans the merge of a task's committed jobs, with one result for each variant. The jobs that make the results
+// Tree plans the merge of a task's jobs that have not failed, with one result for each variant. The jobs that make the results
 // are numbered first. Parts keep their order at every level, so a merge need not be commutative.
 func Tree(source queue.Chain, fanIn uint32) ([]*queue.Plan, error) {
 	var variants Variants
 	var groups [][]uint32
-	err := source.Each(0, queue.Committed, func(v *queue.View, job uint32) (bool, error) {
+	err := source.Each(0, "", func(v *queue.View, job uint32) (bool, error) {
+		if state, err := v.State(job); state == queue.Failed || err != nil {
+			return true, err
+		}
 		plan, err := v.Plan(job)
 		if err != nil || plan.GetIntermediate() {
 			return true, err
