@@ -24,6 +24,9 @@ import (
 	"example.org/tess/internal/site/factory/backend"
 )
 
+// throttledCycles is for how many cycles in a row a back end may refuse to list pilots for being asked too often, before that is a problem.
+const throttledCycles = 10
+
 // Factory runs one site's file.
 type Factory struct {
 	policy
@@ -32,9 +35,9 @@ type Factory struct {
 	backend backend.Backend
 	demand  api.DemandClient
 
-	saved       []byte // the ledger as it is on disk
-	listFailure string // why the last two or more lists failed
-	listFailed  bool
+	saved       []byte       // the ledger as it is on disk
+	listFailure string       // why the last two or more lists failed
+	listsFailed int          // in a row
 	largest     *api.Machine // of the pilots that have joined since the factory started
 }
 
@@ -101,16 +104,16 @@ func (f *Factory) cycle(ctx context.Context) error {
 	listed, err := f.list(ctx)
 	if err != nil {
 		// Nothing is started while it is unknown what exists.
-		if f.listFailed {
+		f.listsFailed++
+		if f.listsFailed > throttledCycles || f.listsFailed > 1 && !errors.Is(err, backend.ErrThrottled) {
 			f.listFailure = "its pilots cannot be listed: " + err.Error()
 		}
-		f.listFailed = true
 		if answer, err := f.offer(ctx, 0, f.listFailure); err == nil {
 			f.hear(answer.GetConnected(), answer.GetLeft(), nil)
 		}
 		return err
 	}
-	f.listFailed, f.listFailure = false, ""
+	f.listsFailed, f.listFailure = 0, ""
 	ended := f.observe(now, listed)
 	if l, ok := f.backend.(Lender); ok {
 		f.withheld = f.cfg.limit() - l.OnOffer()

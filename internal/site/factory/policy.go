@@ -165,6 +165,11 @@ func (p policy) problem() string {
 	case p.affordable() == 0 && len(p.Pilots) == 0:
 		return fmt.Sprintf("its budget is used up: %.2f of %.2f", p.Spent, p.cfg.Budget.Limit)
 	}
+	for _, e := range p.coming() {
+		if len(e.listed) > 0 && e.listed[0].Stuck != "" {
+			return fmt.Sprintf("pilot %s cannot start: %s", e.listed[0].Name, e.listed[0].Stuck)
+		}
+	}
 	return ""
 }
 

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,10 +22,21 @@ const ()
 // CVMFSRoot is where jobs find repositories.
 const CVMFSRoot = "/cvmfs/"
 
+var errNoRepository = errors.New("this machine cannot read a CVMFS repository")
+
 // CheckRepository says whether the CVMFS repository in dir can be read. Looking inside has an automounter bring it.
+// An empty folder is only the mount point.
 func CheckRepository(dir string) error {
-	if _, err := os.Stat(dir + "/."); err != nil {
-		return fmt.Errorf("this machine cannot read a CVMFS repository: %w", err)
+	f, err := os.Open(dir + "/.")
+	if err == nil {
+		defer f.Close()
+		_, err = f.Readdirnames(1)
+	}
+	if errors.Is(err, io.EOF) {
+		err = fmt.Errorf("%s is empty, so nothing is mounted there", dir)
+	}
+	if err != nil {
+		return fmt.Errorf("%w: %w", errNoRepository, err)
 	}
 	return nil
 }

@@ -31,11 +31,9 @@ func (p *Pilot) inspect() error {
 	if err != nil {
 		return err
 	}
-	if total.DiskBytes, err = p.diskToLend(); err != nil {
+	if total.MemoryBytes, total.DiskBytes, err = p.toLend(); err != nil {
 		return err
 	}
-	// The rest is for the system and the pilot.
-	total.MemoryBytes = cmp.Or(cfg.Lend.GetMemoryBytes(), memoryAllowed()/20*19)
 
 	tags := append(slices.Clone(cfg.Tags), api.ArchTag+runtime.GOARCH, api.EntriesTag)
 	if p.cvmfs, err = findRepositories(cfg.CVMFS, p.cells.Isolation() == nil); err != nil {
@@ -66,24 +64,40 @@ func (p *Pilot) inspect() error {
 	return nil
 }
 
-// diskToLend leaves some of what is free to the software that the pilot keeps, and to others.
-func (p *Pilot) diskToLend() (int64, error) {
-	var disk unix.Statfs_t
-	if err := unix.Statfs(p.dir, &disk); err != nil {
-		return 0, fmt.Errorf("measure %s: %w", p.dir, err)
+// toLend leaves some memory to the system and the pilot, and some of the free disk to the software that it keeps, and to others.
+func (p *Pilot) toLend() (memory, disk int64, err error) {
+	var fs unix.Statfs_t
+	if err := unix.Statfs(p.dir, &fs); err != nil {
+		return 0, 0, fmt.Errorf("measure %s: %w", p.dir, err)
 	}
-	return cmp.Or(p.cfg.Lend.GetDiskBytes(), int64(disk.Bavail)*disk.Bsize/10*8), nil
+	inMemory := fs.Type == unix.TMPFS_MAGIC || fs.Type == unix.RAMFS_MAGIC
+	memory, disk = divide(p.cfg.Lend, memoryAllowed()/20*19, int64(fs.Bavail)*fs.Bsize/10*8, inMemory)
+	if memory <= 0 {
+		return 0, 0, fmt.Errorf("%s is kept in memory, and --disk leaves jobs none: lend less, or give --dir a folder on a disk", p.dir)
+	}
+	return memory, disk, nil
+}
+
+// divide decides what to lend of what the machine can spare. Scratch that is kept in memory is
+// lent once: by default it gets half at most, and jobs' memory is the rest.
+func divide(asked *api.Resources, memory, disk int64, inMemory bool) (int64, int64) {
+	if !inMemory {
+		return cmp.Or(asked.GetMemoryBytes(), memory), cmp.Or(asked.GetDiskBytes(), disk)
+	}
+	jobs := cmp.Or(asked.GetMemoryBytes(), memory)
+	disk = cmp.Or(asked.GetDiskBytes(), min(disk, max(memory-jobs, min(memory, jobs)/2)))
+	return min(jobs, max(memory, jobs)-disk), disk
 }
 
 // grow reports whether an empty pilot has more than twice the disk that it lends, as when
 // that was full at its start. If so, the machine is changed, and must be offered anew.
 func (p *Pilot) grow() bool {
-	disk, _ := p.diskToLend() // what cannot be measured has not grown
+	memory, disk, _ := p.toLend() // what cannot be measured has not grown
 	if disk/2 <= p.machine.GetTotal().GetDiskBytes() {
 		return false
 	}
 	p.machine = proto.CloneOf(p.machine) // requests on their way share the old one
-	p.machine.Total.DiskBytes = disk
+	p.machine.Total.MemoryBytes, p.machine.Total.DiskBytes = memory, disk
 	return true
 }
 

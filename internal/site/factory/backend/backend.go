@@ -4,6 +4,8 @@ package backend
 
 import (
 	"context"
+	"errors"
+	"strconv"
 	"time"
 )
 
@@ -22,7 +24,23 @@ type Pilot struct {
 	Name  string
 	ID    string // the back end's own
 	State State
+	Stuck string // why it is pending, if waiting will not change that
 }
+
+// ErrThrottled means that the back end works, but takes no more calls just now. The call did nothing.
+var ErrThrottled = errors.New("calls are being throttled")
+
+// A Batcher starts many pilots in one call.
+type Batcher interface {
+	// StartBatch asks for the pilots that Member names for 0 to n-1, and returns how many of the first it has started.
+	// After an error they may still appear.
+	StartBatch(ctx context.Context, batch string, n int) (started int, err error)
+}
+
+// Member names one of a batch's pilots.
+func Member(batch string, i int) string { return batch + batchMark + strconv.Itoa(i) }
+
+const batchMark = "."
 
 // Backend keeps no state in memory, so a new one finds the pilots of the last. It is safe for concurrent use.
 type Backend interface {

@@ -127,6 +127,29 @@ func TestEC2AgainstAMock(t *testing.T) {
 	if notes := awaitFile(t, mock.bin+"/shutdown.notes"); strings.Count(notes, "-h +60\n") != 3 || !strings.Contains(notes, "-h now\n") {
 		t.Errorf("instances must power off when their time is up and when their pilot ends, and ran shutdown with:\n%s", notes)
 	}
+
+	e, err := NewEC2(t.Context(), job, cfg, 0.25)
+	check(t, err, os.WriteFile(mock.bin+"/cloud-init", []byte("#!/bin/sh\necho $INDEX\n"), 0o755))
+	if started, err := e.StartBatch(t.Context(), "tess-a-3", 5); started != 2 || err != nil {
+		t.Fatalf("with room for 2 of 5, one call started %d: %v", started, err)
+	}
+	pilots, err := e.List(t.Context())
+	if check(t, err); len(pilots) != 2 {
+		t.Fatalf("the batch is listed as %v", pilots)
+	}
+	for i, p := range pilots {
+		awaitFile(t, filepath.Join(filepath.Dir(job.Program), Member("tess-a-3", i)+".began"))
+		if check(t, e.Stop(t.Context(), p)); p.Name != Member("tess-a-3", i) {
+			t.Errorf("pilot %d of the batch is listed as %s", i, p.Name)
+		}
+		waittest.Until(t, "it has ended", mock.instances[3+i].ended.Load)
+	}
+	mock.mu.Lock()
+	mock.throttles = true
+	mock.mu.Unlock()
+	if _, err := e.StartBatch(t.Context(), "tess-a-4", 5); !errors.Is(err, ErrThrottled) {
+		t.Errorf("a throttled call gave %v", err)
+	}
 }
 
 func TestRealSlurm(t *testing.T) {
@@ -162,6 +185,11 @@ func TestRealSlurm(t *testing.T) {
 	if log, _ := os.ReadFile(job.Log("tess-a-3")); strings.Contains(string(log), "*** JOB") {
 		t.Errorf("the pilot heard of its preemption only when the grace was over:\n%s", log)
 	}
+	check(t, cluster.Command("scontrol", "update", "PartitionName=main", "MaxTime=5").Run(), Slurm{job, SlurmConfig{Partition: "main"}}.Start(t.Context(), "tess-a-5"))
+	waittest.Until(t, "a pilot that is longer than its partition allows is stuck", func() bool {
+		pilots, _ := s.List(t.Context())
+		return slices.ContainsFunc(pilots, func(p Pilot) bool { return p.Name == "tess-a-5" && strings.Contains(p.Stuck, "PartitionTimeLimit") })
+	})
 	cfg.Partition = "absent"
 	if err := (Slurm{job, cfg}).Start(t.Context(), "tess-a-4"); err == nil || !strings.Contains(err.Error(), "invalid partition") {
 		t.Errorf("a bad partition gave %v", err)

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
+	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
+	"github.com/aws/aws-sdk-go-v2/aws/retry"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/ec2"
 	"github.com/aws/aws-sdk-go-v2/service/ec2/types"
@@ -61,7 +63,11 @@ func NewEC2(ctx context.Context, job Job, cfg EC2Config, maxPrice float64) (*EC2
 		return nil, err
 	}
 	job.Args = append([]string{"--cloud", "aws"}, job.Args...)
-	return &EC2{job, cfg, maxPrice, ec2.NewFromConfig(sdk, func(o *ec2.Options) { o.BaseEndpoint = optional(cfg.Endpoint) })}, nil
+	return &EC2{job, cfg, maxPrice, ec2.NewFromConfig(sdk, func(o *ec2.Options) {
+		o.BaseEndpoint = optional(cfg.Endpoint)
+		// The factory's cycle paces the calls. The SDK's own quota of retries would hide the throttle behind another error.
+		o.Retryer = retry.NewStandard(func(o *retry.StandardOptions) { o.RateLimiter = ratelimit.None })
+	})}, nil
 }
 
 func optional(s string) *string {
@@ -74,13 +80,28 @@ func optional(s string) *string {
 // userData powers off when the pilot ends or fails to start, and in any case when its time is up,
 // so an instance costs no more than was set aside for it even if the factory is gone.
 func (e *EC2) userData(name string) string {
-	return e.job.script(name, "trap 'shutdown -h now' EXIT\nshutdown -h +"+minutes(e.job.Time), "command")
+	preamble := "trap 'shutdown -h now' EXIT\nshutdown -h +" + minutes(e.job.Time)
+	if strings.HasSuffix(name, batchMark) { // cloud-init is what runs this script
+		preamble += "\nmember=$(cloud-init query ds.meta_data.ami_launch_index)"
+	}
+	return e.job.script(name, preamble, "command")
 }
 
-// Start implements Backend. The name is the request's idempotency token, so the SDK's retries start one instance.
+// Start implements Backend.
 func (e *EC2) Start(ctx context.Context, name string) error {
+	_, err := e.run(ctx, name, 1)
+	return err
+}
+
+// StartBatch implements Batcher. The instances share a tag, and differ in their launch index.
+func (e *EC2) StartBatch(ctx context.Context, batch string, n int) (int, error) {
+	return e.run(ctx, batch+batchMark, n)
+}
+
+// run starts up to n instances. The name is the request's idempotency token, so the SDK's retries start no more.
+func (e *EC2) run(ctx context.Context, name string, n int) (int, error) {
 	in := &ec2.RunInstancesInput{
-		ClientToken: &name, MinCount: aws.Int32(1), MaxCount: aws.Int32(1),
+		ClientToken: &name, MinCount: aws.Int32(1), MaxCount: aws.Int32(int32(n)),
 		ImageId: optional(e.cfg.Image), InstanceType: types.InstanceType(e.cfg.InstanceType),
 		SubnetId: optional(e.cfg.Subnet), SecurityGroupIds: e.cfg.SecurityGroups,
 		UserData:                          aws.String(base64.StdEncoding.EncodeToString([]byte(e.userData(name)))),
@@ -92,7 +113,17 @@ func (e *EC2) Start(ctx context.Context, name string) error {
 	if e.cfg.LaunchTemplate != "" {
 		in.LaunchTemplate = &types.LaunchTemplateSpecification{LaunchTemplateName: &e.cfg.LaunchTemplate}
 	}
-	_, err := e.client.RunInstances(ctx, in)
+	out, err := e.client.RunInstances(ctx, in)
+	if err != nil {
+		return 0, markThrottle(err)
+	}
+	return max(len(out.Instances), 1), nil
+}
+
+func markThrottle(err error) error {
+	if retry.IsErrorThrottles(retry.DefaultThrottles).IsErrorThrottle(err).Bool() {
+		return fmt.Errorf("%w: %w", ErrThrottled, err)
+	}
 	return err
 }
 
@@ -103,7 +134,7 @@ func (e *EC2) List(ctx context.Context) (pilots []Pilot, err error) {
 	for pages.HasMorePages() {
 		page, err := pages.NextPage(ctx)
 		if err != nil {
-			return nil, err
+			return nil, markThrottle(err)
 		}
 		for _, reservation := range page.Reservations {
 			for _, instance := range reservation.Instances {
@@ -122,6 +153,9 @@ func (e *EC2) pilot(instance types.Instance) (p Pilot, ended bool) {
 		if aws.ToString(tag.Key) == pilotTag {
 			p.Name = aws.ToString(tag.Value)
 		}
+	}
+	if batch, ok := strings.CutSuffix(p.Name, batchMark); ok {
+		p.Name = Member(batch, int(aws.ToInt32(instance.AmiLaunchIndex)))
 	}
 	if instance.State == nil {
 		return p, false

@@ -22,11 +22,13 @@ type mockEC2 struct {
 
 	mu        sync.Mutex
 	instances []*instance
+	throttles bool
 	lost      bool // the first reply to RunInstances
 }
 
 type instance struct {
 	token, tag string
+	index      int
 	cmd        *exec.Cmd
 	ended      atomic.Bool
 }
@@ -38,6 +40,11 @@ func (m *mockEC2) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		m.t.Errorf("a request signed as %q", r.Header.Get("Authorization"))
 	}
 	action := r.FormValue("Action")
+	if m.throttles {
+		w.WriteHeader(http.StatusServiceUnavailable)
+		fmt.Fprint(w, "<Response><Errors><Error><Code>RequestLimitExceeded</Code><Message>Request limit exceeded.</Message></Error></Errors></Response>")
+		return
+	}
 	var body string
 	switch action {
 	case "RunInstances":
@@ -46,14 +53,20 @@ func (m *mockEC2) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
 		}
+		for _, in := range m.instances {
+			if in.token == r.FormValue("ClientToken") {
+				body += "<item></item>"
+			}
+		}
+		body = "<instancesSet>" + body + "</instancesSet>"
 	case "DescribeInstances": // one a page
 		i, _ := strconv.Atoi(r.FormValue("NextToken"))
 		if i < len(m.instances) {
 			body = fmt.Sprintf("<nextToken>%d</nextToken>", i+1)
 			if in := m.instances[i]; r.FormValue("Filter.1.Name") == "tag:tess-pilot" && strings.HasPrefix(in.tag, strings.TrimSuffix(r.FormValue("Filter.1.Value.1"), "*")) {
-				body += fmt.Sprintf(`<reservationSet><item><instancesSet><item><instanceId>i-%d</instanceId><instanceState><name>%s</name></instanceState>
+				body += fmt.Sprintf(`<reservationSet><item><instancesSet><item><instanceId>i-%d</instanceId><amiLaunchIndex>%d</amiLaunchIndex><instanceState><name>%s</name></instanceState>
 					<tagSet><item><key>tess-pilot</key><value>%s</value></item></tagSet></item></instancesSet></item></reservationSet>`,
-					i, map[bool]string{false: "running", true: "terminated"}[in.ended.Load()], in.tag)
+					i, in.index, map[bool]string{false: "running", true: "terminated"}[in.ended.Load()], in.tag)
 			}
 		}
 	case "TerminateInstances":
@@ -68,7 +81,7 @@ func (m *mockEC2) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 
 func (m *mockEC2) run(r *http.Request) {
 	for key, want := range map[string]string{"InstanceMarketOptions.MarketType": "spot", "InstanceMarketOptions.SpotOptions.MaxPrice": "0.25",
-		"InstanceMarketOptions.SpotOptions.SpotInstanceType": "one-time", "InstanceInitiatedShutdownBehavior": "terminate", "MaxCount": "1", "ImageId": "ami-1"} {
+		"InstanceMarketOptions.SpotOptions.SpotInstanceType": "one-time", "InstanceInitiatedShutdownBehavior": "terminate", "MinCount": "1", "ImageId": "ami-1"} {
 		if got := r.FormValue(key); got != want {
 			m.t.Errorf("RunInstances has %s=%q, want %q", key, got, want)
 		}
@@ -82,13 +95,17 @@ func (m *mockEC2) run(r *http.Request) {
 	if strings.Contains(string(script), token) {
 		m.t.Error("the site's token is in the user data, which jobs can read")
 	}
-	in := &instance{token: r.FormValue("ClientToken"), tag: r.FormValue("TagSpecification.1.Tag.1.Value"), cmd: exec.Command("/bin/sh", "-c", string(script))}
-	// Only the stand-in is on PATH, so the real shutdown cannot be reached.
-	in.cmd.Env, in.cmd.Stderr, in.cmd.SysProcAttr = []string{"PATH=" + m.bin}, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
-	if err := in.cmd.Start(); err != nil {
-		m.t.Error(err)
-		return
+	const capacity = 2
+	wanted, _ := strconv.Atoi(r.FormValue("MaxCount"))
+	for index := range min(wanted, capacity) {
+		in := &instance{token: r.FormValue("ClientToken"), tag: r.FormValue("TagSpecification.1.Tag.1.Value"), index: index, cmd: exec.Command("/bin/sh", "-c", string(script))}
+		// Only the stand-ins are on PATH, so the real shutdown and cloud-init cannot be reached.
+		in.cmd.Env, in.cmd.Stderr, in.cmd.SysProcAttr = []string{"PATH=" + m.bin, fmt.Sprint("INDEX=", index)}, os.Stderr, &syscall.SysProcAttr{Setpgid: true}
+		if err := in.cmd.Start(); err != nil {
+			m.t.Error(err)
+			return
+		}
+		m.instances = append(m.instances, in)
+		go func() { _ = in.cmd.Wait(); in.ended.Store(true) }()
 	}
-	m.instances = append(m.instances, in)
-	go func() { _ = in.cmd.Wait(); in.ended.Store(true) }()
 }

@@ -30,13 +30,17 @@ type Job struct {
 func (j Job) Log(name string) string { return filepath.Join(j.Logs, name+".log") }
 
 // script is a shell script that ends by running the pilot after the words of launcher.
-// The token goes to its standard input, so it is in no process list and no file on the worker.
+// For a name that ends in batchMark, the preamble must set $member. The token goes to its standard input, so it is in no process list and no file on the worker.
 func (j Job) script(name, preamble, launcher string) string {
 	join, input := "@"+j.TokenFile, ""
 	if j.TokenFile == "" {
 		join, input = "@/dev/stdin", " <<'TOKEN'\n"+j.Token+"\nTOKEN"
 	}
-	words := []string{j.Program, "pilot", "--join", join, "--name", name, "--slots", strconv.Itoa(j.Cores)}
+	start := cmdline.Join([]string{j.Program, "pilot", "--join", join, "--name", name})
+	if strings.HasSuffix(name, batchMark) {
+		start += `"$member"`
+	}
+	words := []string{"--slots", strconv.Itoa(j.Cores)}
 	if j.Memory > 0 {
 		words = append(words, "--memory", strconv.FormatInt(j.Memory, 10)+"B")
 	}
@@ -52,7 +56,7 @@ func (j Job) script(name, preamble, launcher string) string {
 			lines = append(lines, part)
 		}
 	}
-	return fmt.Sprintf("%s\n%s %s%s\n", strings.Join(lines, "\n"), launcher, cmdline.Join(append(words, j.Args...)), input)
+	return fmt.Sprintf("%s\n%s %s %s%s\n", strings.Join(lines, "\n"), launcher, start, cmdline.Join(append(words, j.Args...)), input)
 }
 
 // redacted is the job as it may be shown.

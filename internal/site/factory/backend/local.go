@@ -89,7 +89,7 @@ func (l Local) List(context.Context) (pilots []Pilot, err error) {
 		if err != nil {
 			return nil, err
 		}
-		pilots = append(pilots, Pilot{name, string(pid), Running})
+		pilots = append(pilots, Pilot{Name: name, ID: string(pid), State: Running})
 	}
 	return pilots, nil
 }

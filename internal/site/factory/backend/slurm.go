@@ -71,23 +71,32 @@ func (s Slurm) List(ctx context.Context) (pilots []Pilot, err error) {
 			argv = append(argv, "-u", name)
 		}
 	}
-	out, err := run(ctx, "", nil, append(argv, "squeue", "--noheader", "--me", "--all", "--states=all", "--format=%i %T %j")...)
+	out, err := run(ctx, "", nil, append(argv, "squeue", "--noheader", "--me", "--all", "--states=all", "--format=%i %T %j %r")...)
 	if err != nil {
 		return nil, fmt.Errorf("squeue: %w", err)
 	}
 	ended := []string{"BOOT_FAIL", "CANCELLED", "COMPLETED", "DEADLINE", "FAILED", "NODE_FAIL", "OUT_OF_MEMORY", "PREEMPTED", "TIMEOUT"}
 	for line := range strings.Lines(out) {
 		f := strings.Fields(line)
-		if len(f) != 3 || !strings.HasPrefix(f[2], s.Prefix) || slices.Contains(ended, f[1]) {
+		if len(f) < 3 || !strings.HasPrefix(f[2], s.Prefix) || slices.Contains(ended, f[1]) {
 			continue
 		}
 		p := Pilot{Name: f[2], ID: f[0], State: Pending}
 		if f[1] == "RUNNING" || f[1] == "COMPLETING" {
 			p.State = Running
+		} else if reason := strings.Join(f[3:], " "); lasting(reason) {
+			p.Stuck = "Slurm holds it for the reason " + reason
 		}
 		pilots = append(pilots, p)
 	}
 	return pilots, nil
+}
+
+// lasting reports whether one of Slurm's reasons for a pending job is about the job or a hold, and not about what else runs.
+func lasting(reason string) bool {
+	return slices.ContainsFunc([]string{
+		"Partition", "PerJob", "PerNode", "MaxMemPerLimit", "QOSMin", "BadConstraints", "Invalid", "NotAllowed", "NeverSatisfied", "Held", "held",
+	}, func(word string) bool { return strings.Contains(reason, word) })
 }
 
 // Stop implements Backend. It goes by the name, since a controller that has lost its state reuses ids.
