@@ -11,12 +11,14 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/glob"
 )
 
 const (
@@ -31,8 +33,9 @@ const (
 type Manifest struct {
 	Version int           `json:"version"`
 	Task    uint64        `json:"task"`
-	Jobs    []ManifestJob `json:"jobs"`    // those that were fetched, each into the folder of its number
-	Missing []ManifestJob `json:"missing"` // those that have no result
+	Globs   []string      `json:"globs,omitempty"` // if only the files that fit these were fetched
+	Jobs    []ManifestJob `json:"jobs"`            // those that were fetched, each into the folder of its number
+	Missing []ManifestJob `json:"missing"`         // those that have no result
 	ManifestLineage
 	Complete bool `json:"complete"` // nothing is missing or left out, here or earlier in the task's chain
 }
@@ -60,6 +63,7 @@ type ManifestJob struct {
 // GetOptions adjusts Get.
 type GetOptions struct {
 	Partial  bool              // fetch what there is of an incomplete task
+	Globs    []string          // fetch only the files that fit one of these
 	Progress func(ManifestJob) // called for each job fetched, in job order
 }
 
@@ -75,6 +79,12 @@ type GetResult struct {
 // A second call resumes. A folder that holds another task's outputs is refused.
 func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptions) (GetResult, error) {
 	var result GetResult
+	for _, pattern := range opts.Globs {
+		if err := glob.Check(pattern); err != nil {
+			return result, fmt.Errorf("%q: %w", pattern, err)
+		}
+	}
+	unmatched := slices.Clone(opts.Globs)
 	status, err := c.Status(ctx, task)
 	if err != nil {
 		return result, err
@@ -88,7 +98,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		return result, err
 	}
 	defer owner.Close()
-	manifest, err := startManifest(dir, task)
+	manifest, err := startManifest(dir, task, opts.Globs)
 	if err != nil {
 		return result, err
 	}
@@ -100,7 +110,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 	for _, code := range result.Lineage.GetCode() {
 		sent[code.GetTask()] = code.GetSent()
 	}
-	err = c.fetchJobs(ctx, task, dir, func(job ManifestJob) {
+	err = c.fetchJobs(ctx, task, dir, opts.Globs, func(job ManifestJob) {
 		job.Sent = sent[job.MadeBy]
 		manifest.add(job)
 		if job.Files == nil {
@@ -113,11 +123,15 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		result.Jobs++
 		for _, f := range job.Files {
 			result.Bytes += f.Size
+			unmatched = slices.DeleteFunc(unmatched, func(pattern string) bool { return glob.Picks(pattern, f.Name) })
 		}
 		if opts.Progress != nil {
 			opts.Progress(job)
 		}
 	})
+	if err == nil && len(unmatched) > 0 && result.Jobs > 0 {
+		err = fmt.Errorf("no output of task %d matches %q", task, unmatched[0])
+	}
 	if err == nil && status.GetState() != Done { // jobs may have committed meanwhile
 		result.Lineage, err = c.Lineage(ctx, task)
 	}
@@ -131,17 +145,17 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 }
 
 // fetchJobs fetches several jobs at a time, and calls done for each in job order.
-func (c *Client) fetchJobs(ctx context.Context, task uint64, dir string, done func(ManifestJob)) error {
+func (c *Client) fetchJobs(ctx context.Context, task uint64, dir string, globs []string, done func(ManifestJob)) error {
 	return inOrder(ctx, c.Jobs(ctx, task, ""), func(ctx context.Context, job Job) (func() error, error) {
 		if job.GetIntermediate() {
 			return nil, nil
 		}
-		entry, err := c.fetchJob(ctx, job, dir)
+		entry, err := c.fetchJob(ctx, job, dir, globs)
 		return func() error { done(entry); return nil }, err
 	})
 }
 
-func (c *Client) fetchJob(ctx context.Context, job Job, dir string) (entry ManifestJob, err error) {
+func (c *Client) fetchJob(ctx context.Context, job Job, dir string, globs []string) (entry ManifestJob, err error) {
 	entry = ManifestJob{
 		Job: job.GetJob(), State: job.GetState(), Reason: job.GetReason(), Dataset: job.GetDataset(),
 		Labels: job.GetLabels(), Inputs: append([]string{}, job.GetInputs()...),
@@ -151,7 +165,7 @@ func (c *Client) fetchJob(ctx context.Context, job Job, dir string) (entry Manif
 		entry.Reason = "its outputs have been removed"
 	case job.GetState() == Committed:
 		entry.MadeBy = job.Result().GetId().GetTask()
-		entry.Files, err = c.Extract(ctx, job, job.Result(), filepath.Join(dir, strconv.Itoa(int(job.GetJob()))))
+		entry.Files, err = c.Extract(ctx, job, job.Result(), filepath.Join(dir, strconv.Itoa(int(job.GetJob()))), globs...)
 		if errors.Is(err, storeclient.ErrGone) { // which must not keep the other jobs' outputs from their owner
 			entry.Reason, err = "no store has a whole copy of its outputs", nil
 		}
@@ -207,13 +221,18 @@ type manifestWriter struct {
 	missing []ManifestJob
 }
 
-func startManifest(dir string, task uint64) (*manifestWriter, error) {
+func startManifest(dir string, task uint64, globs []string) (*manifestWriter, error) {
 	file, err := os.Create(filepath.Join(dir, ".tess-part-manifest"))
 	if err != nil {
 		return nil, err
 	}
 	m := &manifestWriter{path: filepath.Join(dir, ManifestName), file: file, text: bufio.NewWriter(file)}
-	fmt.Fprintf(m.text, `{"version":%d,"task":%d,"jobs":[`, manifestVersion, task)
+	fmt.Fprintf(m.text, `{"version":%d,"task":%d,`, manifestVersion, task)
+	if len(globs) > 0 {
+		list, _ := json.Marshal(globs) // any text can be written
+		fmt.Fprintf(m.text, `"globs":%s,`, list)
+	}
+	fmt.Fprint(m.text, `"jobs":[`)
 	return m, nil
 }
 

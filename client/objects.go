@@ -17,6 +17,7 @@ import (
 	"example.org/tess/internal/condor"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/glob"
 )
 
 // storesAt returns the client of the stores, having told it where the grid says they are.
@@ -153,20 +154,40 @@ type Output struct {
 	BLAKE3 string `json:"blake3"`
 }
 
-// Extract fetches and verifies all that an attempt stored into dir. A file gets its name only when
-// it is whole, and a second call fetches only what is missing or has changed.
-func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir string) ([]Output, error) {
+// Extract fetches and verifies into dir all that an attempt stored, or the files that fit some patterns.
+// A file gets its name only when it is whole, and a second call fetches only what is missing or has changed.
+func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir string, patterns ...string) ([]Output, error) {
 	stores, capability, err := c.access(job, attempt)
 	if err != nil {
 		return nil, err
 	}
-	manifest, err := stores.Extract(ctx, capability, attempt.GetStored(), dir)
+	picked := func(name string) bool {
+		return len(patterns) == 0 || slices.ContainsFunc(patterns, func(pattern string) bool { return glob.Picks(pattern, name) })
+	}
+	outputs := []Output{}
+	var names []string
+	if len(patterns) > 0 {
+		manifest, err := stores.Manifest(ctx, capability, attempt.GetStored())
+		if err != nil {
+			return nil, storeError(err)
+		}
+		for _, f := range manifest.Files {
+			if picked(f.Name) {
+				names = append(names, f.Name)
+			}
+		}
+		if len(names) == 0 {
+			return outputs, nil
+		}
+	}
+	manifest, err := stores.Extract(ctx, capability, attempt.GetStored(), dir, names...)
 	if err != nil {
 		return nil, storeError(err)
 	}
-	outputs := make([]Output, len(manifest.Files))
-	for i, f := range manifest.Files {
-		outputs[i] = Output{f.Name, f.Size, f.Hash.String()}
+	for _, f := range manifest.Files {
+		if picked(f.Name) {
+			outputs = append(outputs, Output{f.Name, f.Size, f.Hash.String()})
+		}
 	}
 	return outputs, nil
 }

@@ -26,7 +26,8 @@ func newDatasetAddCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "add NAME [PATH...]",
 		Short: "Register files of the archive, or a task's outputs, as a dataset",
-		Long: `Register files and folders of the archive, where they lie, as a dataset. Paths start at the archive's root.
+		Long: `Register files and folders of the archive, where they lie, as a dataset. Paths start at the archive's root,
+and may be patterns such as 'run2026/*/muon*.root', in quotes, where ** is any depth. Each must match something.
 Prints NAME@VERSION: adding a name again makes NAME@2, and a bare NAME means the newest.
 
 --from reads a list with one path to a line, or with the tab-separated columns PATH SIZE [ADLER32], or a Rucio

@@ -98,14 +98,15 @@ func noteMixedCode(cmd *cobra.Command, lineage *api.Lineage) {
 
 func newGetCommand() *cobra.Command {
 	cmd := &cobra.Command{
-		Use:   "get TASK DIR",
+		Use:   "get TASK DIR [GLOB...]",
 		Short: "Fetch a task's outputs",
 		Long: `Fetch and verify each committed job's outputs, stdout and stderr into DIR/JOB/, following retries.
 DIR/manifest.json lists each job's inputs, labels and files, which code made them, and what is missing or left out.
 
 Run it again to resume. A file gets its name only when it is whole, and a folder that holds another task is refused.`,
-		Args: wantArgs(2, 2),
+		Args: wantArgs(2, -1),
 	}
+	globs := cmd.Flags().StringArray("glob", nil, "fetch only the files whose name, last element or folder fits this `GLOB`, where ** is any depth; may repeat, or follow DIR (default all)")
 	partial := cmd.Flags().Bool("partial", false, "fetch what there is of an incomplete task, instead of exiting 1")
 	return onTarget(cmd, false, func(c *client.Client, t target, rest []string) error {
 		status, err := c.Status(cmd.Context(), t.task)
@@ -115,7 +116,7 @@ Run it again to resume. A file gets its name only when it is whole, and a folder
 		const fewResults = 20
 		var labelled []string
 		bar, fetched := newProgress(cmd.ErrOrStderr()), 0
-		result, err := c.Get(cmd.Context(), t.task, rest[0], client.GetOptions{Partial: *partial, Progress: func(job client.ManifestJob) {
+		result, err := c.Get(cmd.Context(), t.task, rest[0], client.GetOptions{Partial: *partial, Globs: append(*globs, rest[1:]...), Progress: func(job client.ManifestJob) {
 			fetched++
 			bar.show(fetched, int(status.GetCommitted()), fmt.Sprintf("%d of %d jobs fetched", fetched, status.GetCommitted()))
 			if len(job.Labels) > 0 && fetched <= fewResults {

@@ -26,8 +26,29 @@ func Check(pattern string) error {
 // Match reports whether a name fits a pattern that has passed Check.
 func Match(pattern, name string) bool { return doublestar.MatchUnvalidated(pattern, name) }
 
-// Picks is Match for choosing among a job's outputs, where the last element of a name will do.
-func Picks(pattern, name string) bool { return Match(pattern, name) || Match(pattern, path.Base(name)) }
+// Picks is Covers for choosing among a job's outputs, where the last element of a name will do.
+func Picks(pattern, name string) bool {
+	return Covers(path.Clean(pattern), name) || Match(pattern, path.Base(name))
+}
+
+// Covers reports whether a name, or a folder that it lies in, fits a pattern.
+func Covers(pattern, name string) bool {
+	for ; name != "." && name != "/"; name = path.Dir(name) {
+		if Match(pattern, name) {
+			return true
+		}
+	}
+	return false
+}
+
+// IsPattern reports whether other names than text itself can fit it.
+func IsPattern(text string) bool { return strings.ContainsAny(text, "*?[{") }
+
+// Base returns the folder under which everything that fits a pattern lies.
+func Base(pattern string) string {
+	base, _ := doublestar.SplitPattern(pattern)
+	return base
+}
 
 // Find returns the names that fit a pattern. As in a shell, ** does not lead through symbolic links.
 func Find(files fs.FS, pattern string) ([]string, error) {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"connectrpc.com/connect"
@@ -12,6 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
+	"example.org/tess/internal/glob"
 )
 
 // maxListed bounds the memory of one listing. A longer list comes from the user in parts.
@@ -21,6 +23,7 @@ const maxListed = 2_000_000
 type originListing struct {
 	files   []*api.File
 	missing map[string]bool
+	keep    func(path string) bool // nil keeps every file
 }
 
 // ListArchive implements api.DatasetsHandler.
@@ -45,21 +48,29 @@ func (d *Desk) listArchive(ctx context.Context, paths []string) (files []*api.Fi
 	if len(origins) == 0 {
 		return nil, record.Refuse(record.ErrTooEarly, "the grid has no origin, and so no archive")
 	}
-	listings := make([]originListing, len(origins))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, origin := range origins {
-		group.Go(func() error { return originError(origin, d.listOrigin(ctx, origin, paths, &listings[i])) })
-	}
-	if err := group.Wait(); err != nil {
+	files, missing, err := d.askOrigins(ctx, origins, paths, nil)
+	if err != nil {
 		return nil, err
 	}
-	for _, path := range paths {
-		if !slices.ContainsFunc(listings, func(l originListing) bool { return !l.missing[path] }) {
+	// A name is a pattern only if no file has it, since files may have such characters too.
+	byBase := map[string][]string{}
+	for _, path := range missing {
+		if !glob.IsPattern(path) {
 			return nil, record.Refuse(record.ErrNotFound, "the archive has no %q; paths are relative to its root", path)
 		}
+		if err := glob.Check(path); err != nil {
+			return nil, invalid("the archive has no %q, and as a pattern %v", path, err)
+		}
+		byBase[glob.Base(path)] = append(byBase[glob.Base(path)], path)
 	}
-	for _, l := range listings {
-		files = append(files, l.files...)
+	for _, base := range slices.Sorted(maps.Keys(byBase)) {
+		matches, err := d.matchArchive(ctx, origins, base, byBase[base])
+		if err != nil {
+			return nil, err
+		}
+		if files = append(files, matches...); len(files) > maxListed*len(origins) {
+			return nil, tooManyListed()
+		}
 	}
 	files, err = distinct(files)
 	for _, f := range files {
@@ -69,6 +80,45 @@ func (d *Desk) listArchive(ctx context.Context, paths []string) (files []*api.Fi
 		}
 	}
 	return files, err
+}
+
+// matchArchive lists the files under base that fit some patterns, or lie in a folder that does. Each must find one.
+func (d *Desk) matchArchive(ctx context.Context, origins []*api.Node, base string, patterns []string) ([]*api.File, error) {
+	files, _, err := d.askOrigins(ctx, origins, []string{base}, func(path string) bool {
+		return slices.ContainsFunc(patterns, func(pattern string) bool { return glob.Covers(pattern, path) })
+	})
+	for _, pattern := range patterns {
+		if err == nil && !slices.ContainsFunc(files, func(f *api.File) bool { return glob.Covers(pattern, f.GetPath()) }) {
+			return nil, record.Refuse(record.ErrNotFound, "nothing in the archive matches %q; paths are relative to its root", pattern)
+		}
+	}
+	return files, err
+}
+
+// askOrigins returns each origin's files at or under some paths, and the paths that none has.
+func (d *Desk) askOrigins(ctx context.Context, origins []*api.Node, paths []string, keep func(string) bool) (files []*api.File, missing []string, _ error) {
+	listings := make([]originListing, len(origins))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, origin := range origins {
+		listings[i].keep = keep
+		group.Go(func() error { return originError(origin, d.listOrigin(ctx, origin, paths, &listings[i])) })
+	}
+	if err := group.Wait(); err != nil {
+		return nil, nil, err
+	}
+	for _, path := range paths {
+		if !slices.ContainsFunc(listings, func(l originListing) bool { return !l.missing[path] }) {
+			missing = append(missing, path)
+		}
+	}
+	for _, l := range listings {
+		files = append(files, l.files...)
+	}
+	return files, missing, nil
+}
+
+func tooManyListed() error {
+	return invalid("those paths hold more than %d files: add them from a list, with --from", maxListed)
 }
 
 func originError(origin *api.Node, err error) error {
@@ -96,10 +146,13 @@ func (d *Desk) listOrigin(ctx context.Context, origin *api.Node, paths []string,
 			l.missing[path] = true
 		}
 		for _, f := range stream.Msg().GetFiles() {
+			if l.keep != nil && !l.keep(f.GetPath()) {
+				continue
+			}
 			l.files = append(l.files, &api.File{Path: f.GetPath(), Size: f.GetSize(), Adler32: f.Adler32, Origins: []string{origin.GetName()}, Stamps: f.GetStamps()})
 		}
 		if len(l.files) > maxListed {
-			return invalid("those paths hold more than %d files: add them from a list, with --from", maxListed)
+			return tooManyListed()
 		}
 	}
 	return stream.Err()
