@@ -44,6 +44,7 @@ func wireID(id schedule.AttemptID) *api.AttemptID {
 
 // follow takes the queue's changes.
 func (r *reign) follow(changes []queue.Change) {
+	r.readAhead(changes)
 	for _, c := range changes {
 		id := schedule.JobID{Task: c.Task.ID, Job: c.Job, Piece: c.First}
 		switch c.Kind {
@@ -150,6 +151,9 @@ func (r *reign) view(task uint64) *queue.View {
 }
 
 func (r *reign) job(id schedule.JobID) *queue.Job {
+	if j := r.jobs[schedule.JobID{Task: id.Task, Job: id.Job}]; j != nil {
+		return j
+	}
 	if v := r.view(id.Task); v != nil {
 		if j, err := v.Job(id.Job); r.check(err) {
 			return j
