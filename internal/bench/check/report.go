@@ -261,6 +261,9 @@ func (n *Night) describeRun(r *Report) {
 			warn("P4: %d bytes of bound jobs came again to %s, first of %s at %.2f s; report.json lists the evictions", d.EvictedBound, region.Name, first.File, first.AgainS)
 		}
 	}
+	if p := r.Pieces; p != nil && p.Lost > 0 && !slices.ContainsFunc(n.faults, mayCostParts) {
+		warn("%d finished pieces ran again, though no cache, region or link had a fault", p.Lost)
+	}
 	if r.Reclaims.OverOneSave > 0 {
 		warn("P6: %d interruptions cost more than one save", r.Reclaims.OverOneSave)
 	}

@@ -178,3 +178,7 @@ func (n *Night) measurePieces(r *Report) {
 		r.Pieces = &p
 	}
 }
+
+func mayCostParts(f timed[history.Fault]) bool {
+	return f.v.Action == scenario.Partition || f.v.Action != scenario.Join && (f.v.Kind == scenario.KindCache || f.v.Kind == scenario.KindRegion)
+}
