@@ -87,3 +87,16 @@ func (d *Directory) Refuses(c *Claims) bool {
 
 // WLCGGroups is the claim in which a WLCG provider lists a person's groups, and the scope that asks for it.
 const WLCGGroups = "wlcg.groups"
+
+// Standing is a server's state in a word: down, leader, draining or up.
+func (g *GridState) Standing(n *NodeState) string {
+	switch {
+	case !n.GetUp():
+		return "down"
+	case n.GetNode().GetName() == g.GetLeader():
+		return "leader"
+	case n.GetNode().GetDraining():
+		return "draining"
+	}
+	return "up"
+}

@@ -156,6 +156,7 @@ type RegionState struct {
 	Cores                 uint32                 `protobuf:"varint,9,opt,name=cores,proto3" json:"cores,omitempty"`
 	CoresComputing        uint32                 `protobuf:"varint,10,opt,name=cores_computing,json=coresComputing,proto3" json:"cores_computing,omitempty"`
 	CoresStalled          uint32                 `protobuf:"varint,11,opt,name=cores_stalled,json=coresStalled,proto3" json:"cores_stalled,omitempty"`
+	Caches                map[string]*Traffic    `protobuf:"bytes,12,rep,name=caches,proto3" json:"caches,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // origin_bytes and served_bytes, by cache, of those that this leader has heard
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -267,6 +268,66 @@ func (x *RegionState) GetCoresStalled() uint32 {
 	return 0
 }
 
+func (x *RegionState) GetCaches() map[string]*Traffic {
+	if x != nil {
+		return x.Caches
+	}
+	return nil
+}
+
+// Traffic is counted from a cache's start.
+type Traffic struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	OriginBytes   int64                  `protobuf:"varint,1,opt,name=origin_bytes,json=originBytes,proto3" json:"origin_bytes,omitempty"`
+	ServedBytes   int64                  `protobuf:"varint,2,opt,name=served_bytes,json=servedBytes,proto3" json:"served_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Traffic) Reset() {
+	*x = Traffic{}
+	mi := &file_api_overview_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Traffic) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Traffic) ProtoMessage() {}
+
+func (x *Traffic) ProtoReflect() protoreflect.Message {
+	mi := &file_api_overview_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Traffic.ProtoReflect.Descriptor instead.
+func (*Traffic) Descriptor() ([]byte, []int) {
+	return file_api_overview_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *Traffic) GetOriginBytes() int64 {
+	if x != nil {
+		return x.OriginBytes
+	}
+	return 0
+}
+
+func (x *Traffic) GetServedBytes() int64 {
+	if x != nil {
+		return x.ServedBytes
+	}
+	return 0
+}
+
 type SiteState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -284,7 +345,7 @@ type SiteState struct {
 
 func (x *SiteState) Reset() {
 	*x = SiteState{}
-	mi := &file_api_overview_proto_msgTypes[3]
+	mi := &file_api_overview_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +357,7 @@ func (x *SiteState) String() string {
 func (*SiteState) ProtoMessage() {}
 
 func (x *SiteState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_overview_proto_msgTypes[3]
+	mi := &file_api_overview_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +370,7 @@ func (x *SiteState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SiteState.ProtoReflect.Descriptor instead.
 func (*SiteState) Descriptor() ([]byte, []int) {
-	return file_api_overview_proto_rawDescGZIP(), []int{3}
+	return file_api_overview_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SiteState) GetName() string {
@@ -386,7 +447,7 @@ type NodeState struct {
 
 func (x *NodeState) Reset() {
 	*x = NodeState{}
-	mi := &file_api_overview_proto_msgTypes[4]
+	mi := &file_api_overview_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +459,7 @@ func (x *NodeState) String() string {
 func (*NodeState) ProtoMessage() {}
 
 func (x *NodeState) ProtoReflect() protoreflect.Message {
-	mi := &file_api_overview_proto_msgTypes[4]
+	mi := &file_api_overview_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +472,7 @@ func (x *NodeState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeState.ProtoReflect.Descriptor instead.
 func (*NodeState) Descriptor() ([]byte, []int) {
-	return file_api_overview_proto_rawDescGZIP(), []int{4}
+	return file_api_overview_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *NodeState) GetNode() *Node {
@@ -447,7 +508,7 @@ const file_api_overview_proto_rawDesc = "" +
 	"\aregions\x18\x02 \x03(\v2\x14.tess.v1.RegionStateR\aregions\x12(\n" +
 	"\x05sites\x18\x03 \x03(\v2\x12.tess.v1.SiteStateR\x05sites\x12(\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x12.tess.v1.NodeStateR\x05nodes\x12\x1a\n" +
-	"\bproblems\x18\x05 \x03(\tR\bproblems\"\x91\x03\n" +
+	"\bproblems\x18\x05 \x03(\tR\bproblems\"\x98\x04\n" +
 	"\vRegionState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\forigin_bytes\x18\x02 \x01(\x03R\voriginBytes\x12!\n" +
@@ -461,7 +522,14 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x05cores\x18\t \x01(\rR\x05cores\x12'\n" +
 	"\x0fcores_computing\x18\n" +
 	" \x01(\rR\x0ecoresComputing\x12#\n" +
-	"\rcores_stalled\x18\v \x01(\rR\fcoresStalled\"\xd5\x02\n" +
+	"\rcores_stalled\x18\v \x01(\rR\fcoresStalled\x128\n" +
+	"\x06caches\x18\f \x03(\v2 .tess.v1.RegionState.CachesEntryR\x06caches\x1aK\n" +
+	"\vCachesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12&\n" +
+	"\x05value\x18\x02 \x01(\v2\x10.tess.v1.TrafficR\x05value:\x028\x01\"O\n" +
+	"\aTraffic\x12!\n" +
+	"\forigin_bytes\x18\x01 \x01(\x03R\voriginBytes\x12!\n" +
+	"\fserved_bytes\x18\x02 \x01(\x03R\vservedBytes\"\xd5\x02\n" +
 	"\tSiteState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x16\n" +
@@ -497,31 +565,35 @@ func file_api_overview_proto_rawDescGZIP() []byte {
 	return file_api_overview_proto_rawDescData
 }
 
-var file_api_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_api_overview_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_overview_proto_goTypes = []any{
 	(*GridRequest)(nil), // 0: tess.v1.GridRequest
 	(*GridState)(nil),   // 1: tess.v1.GridState
 	(*RegionState)(nil), // 2: tess.v1.RegionState
-	(*SiteState)(nil),   // 3: tess.v1.SiteState
-	(*NodeState)(nil),   // 4: tess.v1.NodeState
-	nil,                 // 5: tess.v1.SiteState.VersionsEntry
-	(*Node)(nil),        // 6: tess.v1.Node
-	(*NodeStatus)(nil),  // 7: tess.v1.NodeStatus
+	(*Traffic)(nil),     // 3: tess.v1.Traffic
+	(*SiteState)(nil),   // 4: tess.v1.SiteState
+	(*NodeState)(nil),   // 5: tess.v1.NodeState
+	nil,                 // 6: tess.v1.RegionState.CachesEntry
+	nil,                 // 7: tess.v1.SiteState.VersionsEntry
+	(*Node)(nil),        // 8: tess.v1.Node
+	(*NodeStatus)(nil),  // 9: tess.v1.NodeStatus
 }
 var file_api_overview_proto_depIdxs = []int32{
 	2, // 0: tess.v1.GridState.regions:type_name -> tess.v1.RegionState
-	3, // 1: tess.v1.GridState.sites:type_name -> tess.v1.SiteState
-	4, // 2: tess.v1.GridState.nodes:type_name -> tess.v1.NodeState
-	5, // 3: tess.v1.SiteState.versions:type_name -> tess.v1.SiteState.VersionsEntry
-	6, // 4: tess.v1.NodeState.node:type_name -> tess.v1.Node
-	7, // 5: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
-	0, // 6: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
-	1, // 7: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
-	7, // [7:8] is the sub-list for method output_type
-	6, // [6:7] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 1: tess.v1.GridState.sites:type_name -> tess.v1.SiteState
+	5, // 2: tess.v1.GridState.nodes:type_name -> tess.v1.NodeState
+	6, // 3: tess.v1.RegionState.caches:type_name -> tess.v1.RegionState.CachesEntry
+	7, // 4: tess.v1.SiteState.versions:type_name -> tess.v1.SiteState.VersionsEntry
+	8, // 5: tess.v1.NodeState.node:type_name -> tess.v1.Node
+	9, // 6: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
+	3, // 7: tess.v1.RegionState.CachesEntry.value:type_name -> tess.v1.Traffic
+	0, // 8: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
+	1, // 9: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
+	9, // [9:10] is the sub-list for method output_type
+	8, // [8:9] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_overview_proto_init() }
@@ -536,7 +608,7 @@ func file_api_overview_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_overview_proto_rawDesc), len(file_api_overview_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

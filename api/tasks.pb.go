@@ -1208,6 +1208,7 @@ type TaskStatus struct {
 	StoredBytes    int64                  `protobuf:"varint,17,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
 	FirstStartMs   int64                  `protobuf:"varint,18,opt,name=first_start_ms,json=firstStartMs,proto3" json:"first_start_ms,omitempty"`
 	CommittedWallS float64                `protobuf:"fixed64,19,opt,name=committed_wall_s,json=committedWallS,proto3" json:"committed_wall_s,omitempty"` // summed over its committed attempts
+	RunningS       float64                `protobuf:"fixed64,60,opt,name=running_s,json=runningS,proto3" json:"running_s,omitempty"`                     // for how long its running attempts have run: the mean of a sample; only in ListTasks and Show
 	SkippedSteps   uint32                 `protobuf:"varint,40,opt,name=skipped_steps,json=skippedSteps,proto3" json:"skipped_steps,omitempty"`          // left out of committed jobs, and once it is done, those of failed jobs too
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -1376,6 +1377,13 @@ func (x *TaskStatus) GetCommittedWallS() float64 {
 	return 0
 }
 
+func (x *TaskStatus) GetRunningS() float64 {
+	if x != nil {
+		return x.RunningS
+	}
+	return 0
+}
+
 func (x *TaskStatus) GetSkippedSteps() uint32 {
 	if x != nil {
 		return x.SkippedSteps
@@ -1384,10 +1392,13 @@ func (x *TaskStatus) GetSkippedSteps() uint32 {
 }
 
 type ListTasksRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	AllUsers      bool                   `protobuf:"varint,1,opt,name=all_users,json=allUsers,proto3" json:"all_users,omitempty"` // admins only
-	Before        uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`                     // tasks come newest first; 0 starts at the newest
-	Limit         uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	AllUsers bool                   `protobuf:"varint,1,opt,name=all_users,json=allUsers,proto3" json:"all_users,omitempty"` // admins only
+	Before   uint64                 `protobuf:"varint,2,opt,name=before,proto3" json:"before,omitempty"`                     // tasks come newest first; 0 starts at the newest
+	Limit    uint32                 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Words that must each be the task's number or state, or be in its name, user, datasets or sweeps, whatever their case.
+	// A search reads a bounded number of tasks, so a page may be short, or empty, before the last.
+	Search        string `protobuf:"bytes,20,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1441,6 +1452,13 @@ func (x *ListTasksRequest) GetLimit() uint32 {
 		return x.Limit
 	}
 	return 0
+}
+
+func (x *ListTasksRequest) GetSearch() string {
+	if x != nil {
+		return x.Search
+	}
+	return ""
 }
 
 type ListTasksResponse struct {
@@ -1502,6 +1520,9 @@ type JobsRequest struct {
 	From          uint32                 `protobuf:"varint,3,opt,name=from,proto3" json:"from,omitempty"`
 	Limit         uint32                 `protobuf:"varint,4,opt,name=limit,proto3" json:"limit,omitempty"` // 0 is 1,000; at most 10,000, and fewer if they have many inputs
 	WithoutInputs bool                   `protobuf:"varint,5,opt,name=without_inputs,json=withoutInputs,proto3" json:"without_inputs,omitempty"`
+	// Words that must each be the job's number or state, or be in an input's path, its dataset, an argument or a label as NAME=VALUE.
+	// A search reads a bounded number of jobs, so a page may be short, or empty, before the last.
+	Search        string `protobuf:"bytes,20,opt,name=search,proto3" json:"search,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1569,6 +1590,13 @@ func (x *JobsRequest) GetWithoutInputs() bool {
 		return x.WithoutInputs
 	}
 	return false
+}
+
+func (x *JobsRequest) GetSearch() string {
+	if x != nil {
+		return x.Search
+	}
+	return ""
 }
 
 type JobsResponse struct {
@@ -3906,7 +3934,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\tdirectory\x18\x03 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\":\n" +
 	"\rStatusRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
-	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xb1\x04\n" +
+	"\x06wait_s\x18\x02 \x01(\x01R\x05waitS\"\xce\x04\n" +
 	"\n" +
 	"TaskStatus\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
@@ -3928,22 +3956,25 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bretry_of\x18\x10 \x01(\x04R\aretryOf\x12!\n" +
 	"\fstored_bytes\x18\x11 \x01(\x03R\vstoredBytes\x12$\n" +
 	"\x0efirst_start_ms\x18\x12 \x01(\x03R\ffirstStartMs\x12(\n" +
-	"\x10committed_wall_s\x18\x13 \x01(\x01R\x0ecommittedWallS\x12#\n" +
-	"\rskipped_steps\x18( \x01(\rR\fskippedSteps\"]\n" +
+	"\x10committed_wall_s\x18\x13 \x01(\x01R\x0ecommittedWallS\x12\x1b\n" +
+	"\trunning_s\x18< \x01(\x01R\brunningS\x12#\n" +
+	"\rskipped_steps\x18( \x01(\rR\fskippedSteps\"u\n" +
 	"\x10ListTasksRequest\x12\x1b\n" +
 	"\tall_users\x18\x01 \x01(\bR\ballUsers\x12\x16\n" +
 	"\x06before\x18\x02 \x01(\x04R\x06before\x12\x14\n" +
-	"\x05limit\x18\x03 \x01(\rR\x05limit\"_\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x16\n" +
+	"\x06search\x18\x14 \x01(\tR\x06search\"_\n" +
 	"\x11ListTasksResponse\x12)\n" +
 	"\x05tasks\x18\x01 \x03(\v2\x13.tess.v1.TaskStatusR\x05tasks\x12\x1f\n" +
 	"\vnext_before\x18\x02 \x01(\x04R\n" +
-	"nextBefore\"\x88\x01\n" +
+	"nextBefore\"\xa0\x01\n" +
 	"\vJobsRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
 	"\x05state\x18\x02 \x01(\tR\x05state\x12\x12\n" +
 	"\x04from\x18\x03 \x01(\rR\x04from\x12\x14\n" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12%\n" +
-	"\x0ewithout_inputs\x18\x05 \x01(\bR\rwithoutInputs\"\x87\x02\n" +
+	"\x0ewithout_inputs\x18\x05 \x01(\bR\rwithoutInputs\x12\x16\n" +
+	"\x06search\x18\x14 \x01(\tR\x06search\"\x87\x02\n" +
 	"\fJobsResponse\x12 \n" +
 	"\x04jobs\x18\x01 \x03(\v2\f.tess.v1.JobR\x04jobs\x12\x17\n" +
 	"\x04next\x18\x02 \x01(\rH\x00R\x04next\x88\x01\x01\x12%\n" +
