@@ -74,15 +74,7 @@ func printGrid(out *table, grid *api.GridState) error {
 	out.row()
 	out.row("SERVER", "ROLE", "REGION", "ADDRESS", "STATE", "USED", "VERSION")
 	for _, n := range grid.GetNodes() {
-		node, state, used := n.GetNode(), "up", ""
-		switch {
-		case !n.GetUp():
-			state = "DOWN"
-		case node.GetName() == grid.GetLeader():
-			state = "leader"
-		case node.GetDraining():
-			state = "draining"
-		}
+		node, state, used := n.GetNode(), strings.Replace(grid.Standing(n), "down", "DOWN", 1), ""
 		if bytes := n.GetStatus().GetUsedBytes(); bytes > 0 {
 			used = humanBytes(bytes)
 		}

@@ -35,7 +35,13 @@ func (s *server) gridView(ctx context.Context, v visit) (page, error) {
 		Views []regionView
 		Spans [3]span
 		Span  string
+		Down  []*api.Node
 	}{GridState: state, Spans: all, Span: all[chosen].Name}
+	for _, n := range state.GetNodes() {
+		if !n.GetUp() {
+			view.Down = append(view.Down, n.GetNode())
+		}
+	}
 	for _, r := range state.GetRegions() {
 		view.Views = append(view.Views, newRegionView(r, s.history.series(r.GetName(), chosen, time.Now())))
 	}

@@ -1,6 +1,7 @@
 package web
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -38,8 +39,8 @@ type history struct {
 }
 
 type regionHistory struct {
-	last  *api.RegionState
-	rings [3][buckets]bucket // by span
+	last  map[string]*api.Traffic // by cache, kept while a new leader has yet to hear from it
+	rings [3][buckets]bucket      // by span
 }
 
 func (s span) bucketAt(t time.Time) int64 { return t.UnixNano() / int64(s.length/buckets) }
@@ -51,12 +52,9 @@ func (h *history) record(now time.Time, regions []*api.RegionState) {
 	for _, r := range regions {
 		past := h.regions[r.GetName()]
 		if past == nil {
-			past = &regionHistory{last: r}
+			past = &regionHistory{last: map[string]*api.Traffic{}}
 		}
-		origin, served := r.GetOriginBytes()-past.last.GetOriginBytes(), r.GetServedBytes()-past.last.GetServedBytes()
-		if origin < 0 || served < 0 { // a cache has restarted its counters
-			origin, served = 0, 0
-		}
+		origin, served := past.traffic(r.GetCaches())
 		for i, s := range spans() {
 			number := s.bucketAt(now)
 			b := &past.rings[i][number%buckets]
@@ -72,9 +70,21 @@ func (h *history) record(now time.Time, regions []*api.RegionState) {
 			b.originBytes += float64(origin)
 			b.servedBytes += float64(served)
 		}
-		past.last, current[r.GetName()] = r, past
+		current[r.GetName()] = past
 	}
 	h.regions = current
+}
+
+// traffic is what the caches have counted since each was last seen.
+func (h *regionHistory) traffic(caches map[string]*api.Traffic) (origin, served int64) {
+	for name, now := range caches {
+		last := cmp.Or(h.last[name], now)
+		if now.GetOriginBytes() >= last.GetOriginBytes() && now.GetServedBytes() >= last.GetServedBytes() { // or it has restarted
+			origin, served = origin+now.GetOriginBytes()-last.GetOriginBytes(), served+now.GetServedBytes()-last.GetServedBytes()
+		}
+		h.last[name] = now
+	}
+	return origin, served
 }
 
 // series returns a region's buckets over one span, oldest first. Those with no samples are gaps.

@@ -11,9 +11,12 @@ func TestHistory(t *testing.T) {
 	var h history
 	now := time.Unix(1_800_000_000, 0)
 	var region *api.RegionState
-	for _, counters := range [][2]int64{{500, 500}, {510, 600}, {0, 0}, {30, 100}} { // a cache restarts midway
+	for _, counters := range [][2]int64{{500, 500}, {510, 600}, {-1, -1}, {510, 600}, {0, 0}, {30, 100}} { // a new leader has yet to hear the cache, which later restarts
 		now = now.Add(time.Minute)
-		region = &api.RegionState{Name: "r", Cores: 8, CoresComputing: 4, CoresStalled: 1, OriginBytes: counters[0], ServedBytes: counters[1]}
+		region = &api.RegionState{Name: "r", Cores: 8, CoresComputing: 4, CoresStalled: 1}
+		if counters[0] >= 0 {
+			region.Caches = map[string]*api.Traffic{"c": {OriginBytes: counters[0], ServedBytes: counters[1]}}
+		}
 		h.record(now, []*api.RegionState{region})
 	}
 	if view := newRegionView(region, h.series("r", 0, now)); view.HitRate != "80%" || view.Idle != 3 || view.Slots.Top != "8" {
@@ -26,7 +29,10 @@ func TestHistory(t *testing.T) {
 }
 
 func TestExpectedFinish(t *testing.T) {
-	if got := finish(&api.TaskStatus{Committed: 10, CommittedWallS: 6000, Running: 5, Queued: 20}); got != "in about 45m" {
+	if got := finish(&api.TaskStatus{Committed: 10, CommittedWallS: 6000, Running: 5, RunningS: 300, Queued: 20}); got != "in about 45m" {
 		t.Errorf("got %s", got)
+	}
+	if got := finish(&api.TaskStatus{Committed: 1, CommittedWallS: 1, Running: 2, RunningS: 120}); got != "not known yet" {
+		t.Errorf("with one short job done and two long ones running, got %s", got)
 	}
 }

@@ -4,11 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
 	"connectrpc.com/connect"
+	"github.com/acarl005/stripansi"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
@@ -39,22 +41,22 @@ func tasksView(ctx context.Context, v visit) (page, error) {
 		return page{}, err
 	}
 	all := v.query.Has("all")
-	list, err := v.Tasks.ListTasks(ctx, &api.ListTasksRequest{AllUsers: all, Before: before, Limit: tasksShown})
+	list, err := v.Tasks.ListTasks(ctx, &api.ListTasksRequest{AllUsers: all, Before: before, Limit: tasksShown, Search: v.query.Get("q")})
 	return page{Title: "Tasks", Tab: "tasks", Refresh: 3, View: struct {
 		*api.ListTasksResponse
 		All, Admin bool
-	}{list, all, v.who.GetRole() == api.Role_ROLE_ADMIN}}, err
+		Search     string
+	}{list, all, v.who.GetRole() == api.Role_ROLE_ADMIN, v.query.Get("q")}}, err
 }
 
-// timeLeft supposes that the task keeps its slots and that its jobs take as long as those that
-// committed. It reports false while there is nothing to go by.
+// timeLeft supposes that the task keeps its slots and that its jobs take as long as those that committed. It reports
+// false while there is nothing to go by, which includes running jobs that have already outlasted those.
 func timeLeft(s *api.TaskStatus) (time.Duration, bool) {
-	if s.GetCommitted() == 0 || s.GetRunning() == 0 {
+	perJob := s.GetCommittedWallS() / float64(max(s.GetCommitted(), 1))
+	if s.GetCommitted() == 0 || s.GetRunning() == 0 || s.GetRunningS() > 1.5*perJob {
 		return 0, false
 	}
-	perJob := s.GetCommittedWallS() / float64(s.GetCommitted())
-	// The running jobs are half done on average.
-	return api.Duration(perJob * (float64(s.GetQueued())/float64(s.GetRunning()) + 0.5)), true
+	return api.Duration(perJob*float64(s.GetQueued())/float64(s.GetRunning()) + max(perJob-s.GetRunningS(), perJob/10)), true
 }
 
 func taskView(ctx context.Context, v visit) (page, error) {
@@ -65,23 +67,33 @@ func taskView(ctx context.Context, v visit) (page, error) {
 	}
 	var view struct {
 		*api.ShowResponse
-		Why   *api.WhyResponse
-		Jobs  *api.JobsResponse
-		State string
+		Why           *api.WhyResponse
+		Jobs          *api.JobsResponse
+		Named         *api.Job // by the search
+		State, Search string
 	}
+	view.Search = strings.TrimSpace(v.query.Get("q"))
 	var err error
 	if view.ShowResponse, err = v.Tasks.Show(ctx, &api.ShowRequest{Task: id}); err != nil {
 		return page{}, err
 	}
 	status := view.GetStatus()
-	if view.State = v.query.Get("state"); !v.query.Has("state") && status.GetFailed() > 0 {
+	if view.State = v.query.Get("state"); !v.query.Has("state") && view.Search == "" && status.GetFailed() > 0 {
 		view.State = client.Failed
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		view.Jobs, err = v.Tasks.Jobs(ctx, &api.JobsRequest{Task: id, State: view.State, From: uint32(from), Limit: jobsShown})
+		view.Jobs, err = v.Tasks.Jobs(ctx, &api.JobsRequest{Task: id, State: view.State, From: uint32(from), Limit: jobsShown, Search: view.Search})
 		return err
 	})
+	// A job that is asked for by its number comes first, however far down the task it is.
+	if number, err := strconv.ParseUint(strings.TrimPrefix(strings.ReplaceAll(view.Search, ",", ""), fmt.Sprint(id, ".")), 10, 32); err == nil && from == 0 {
+		group.Go(func() error {
+			job, _ := v.Job(ctx, id, uint32(number)) // if there is none, the search says what else has that number
+			view.Named = job.Job
+			return nil
+		})
+	}
 	p := page{Title: fmt.Sprint("Task ", id), Tab: "tasks", View: &view}
 	if status.GetState() != client.Done {
 		p.Refresh = 3
@@ -90,7 +102,14 @@ func taskView(ctx context.Context, v visit) (page, error) {
 			return err
 		})
 	}
-	return p, group.Wait()
+	if err := group.Wait(); err != nil {
+		return p, err
+	}
+	if named := view.Named; named != nil {
+		others := slices.DeleteFunc(view.Jobs.Jobs, func(j *api.Job) bool { return j.GetJob() == named.GetJob() })
+		view.Jobs.Jobs = slices.Insert(others, 0, named)
+	}
+	return p, nil
 }
 
 type logView struct {
@@ -115,28 +134,56 @@ func jobView(ctx context.Context, v visit) (page, error) {
 		Shown  *api.Attempt
 		Logs   []logView
 		NoLogs string
+		Why    *api.WhyResponse
+		Older  bool // the log is not the one that the page shows by itself
 	}{Task: task, Job: job}
 	if view.Shown, err = job.Logged(int(asked)); err == nil {
+		latest, _ := job.Logged(0)
+		view.Older = view.Shown != latest
 		view.Logs, err = readLogs(ctx, v, job, view.Shown)
 	}
 	if err != nil {
 		view.NoLogs = err.Error()
 	}
-	p := page{Title: fmt.Sprintf("Job %d.%d", task, number), Tab: "tasks", View: view}
-	if state := job.GetState(); state == client.Queued || state == client.Running {
+	p := page{Title: fmt.Sprintf("Job %d.%d", task, number), Tab: "tasks", View: &view}
+	// A release or a retry can bring back a job that has not committed, and the stores can come back.
+	if job.GetState() != client.Committed || errors.Is(err, errNoStore) {
 		p.Refresh = 3
+	}
+	if state := job.GetState(); state == client.Queued || state == client.Held || job.PieceProgress() != "" {
+		view.Why, err = v.Tasks.Why(ctx, &api.WhyRequest{Task: task, Job: new(job.GetJob())})
+		return p, err
 	}
 	return p, nil
 }
 
+var errNoStore = errors.New("its logs are kept in the stores, which do not answer just now; the Grid page shows which are down")
+
+// logPatience is how long a page waits for logs before it is shown without them.
+const logPatience = 3 * time.Second
+
+// plainText is a log as a terminal would leave it: without colour codes, and with only the last state of a line that was redrawn.
+func plainText(log []byte) string {
+	lines := strings.Split(stripansi.Strip(strings.ToValidUTF8(string(log), "\uFFFD")), "\n")
+	for i, line := range lines {
+		line = strings.TrimRight(line, "\r")
+		lines[i] = line[strings.LastIndex(line, "\r")+1:]
+	}
+	return strings.Join(lines, "\n")
+}
+
 func readLogs(ctx context.Context, v visit, job client.Job, attempt *api.Attempt) ([]logView, error) {
+	ctx, cancel := context.WithTimeout(ctx, logPatience)
+	defer cancel()
 	logs, err := v.Logs(ctx, job, attempt)
-	if err != nil {
+	if attempt.GetStored() != nil && err != nil && (ctx.Err() != nil || connect.CodeOf(err) == connect.CodeUnavailable) {
+		return nil, errNoStore
+	} else if err != nil {
 		return nil, err
 	}
 	end := func(name string, text []byte) logView {
 		cut := max(len(text)-logShown, 0)
-		return logView{name, strings.ToValidUTF8(string(text[cut:]), "\uFFFD"), cut > 0}
+		return logView{name, plainText(text[cut:]), cut > 0}
 	}
 	return []logView{end("stderr", logs.Stderr), end("stdout", logs.Stdout)}, nil
 }

@@ -35,12 +35,16 @@ type server struct {
 	templates *template.Template
 }
 
+func parseTemplates() *template.Template {
+	return template.Must(template.New("").Funcs(templateFuncs()).ParseFS(assets, "assets/*.html"))
+}
+
 // Mount adds the page to a matchmaker, and returns the loop that records the regions' history.
 func Mount(n *node.Node) func(context.Context) error {
 	s := &server{
 		grid:      client.Over(n.Dialer, n.MatchmakerAddresses).WithPatience(3 * time.Second),
 		history:   &history{},
-		templates: template.Must(template.New("").Funcs(templateFuncs()).ParseFS(assets, "assets/*.html")),
+		templates: parseTemplates(),
 	}
 	n.Handle(Path, s.handler(), auth.Control, api.Role_ROLE_USER, api.Role_ROLE_ADMIN)
 	return func(ctx context.Context) error {
@@ -86,7 +90,7 @@ func (s *server) handler() http.Handler {
 			v := visit{s.grid.As(auth.Bearer(r)), r.URL.Query(), auth.Caller(r.Context())}
 			p, err := view.load(r.Context(), v)
 			p.User = v.who.GetName()
-			s.render(w, view.template, p, err)
+			render(w, s.templates, view.template, p, err)
 		})
 	}
 	for _, name := range []string{"style.css", "refresh.js"} {
@@ -97,7 +101,7 @@ func (s *server) handler() http.Handler {
 	return mux
 }
 
-func (s *server) render(w http.ResponseWriter, name string, p page, failure error) {
+func render(w http.ResponseWriter, templates *template.Template, name string, p page, failure error) {
 	status := http.StatusOK
 	if failure != nil {
 		name, status, p.Title, p.View = "error", http.StatusServiceUnavailable, "Cannot show this", failure.Error()
@@ -114,7 +118,7 @@ func (s *server) render(w http.ResponseWriter, name string, p page, failure erro
 		}
 	}
 	var html bytes.Buffer
-	if err := s.templates.ExecuteTemplate(&html, name, p); err != nil {
+	if err := templates.ExecuteTemplate(&html, name, p); err != nil {
 		http.Error(w, err.Error(), http.StatusInternalServerError)
 		return
 	}

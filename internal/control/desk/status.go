@@ -57,16 +57,31 @@ func (d *Desk) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*api.L
 	}
 	return browse(ctx, d, func(r pebble.Reader) (*api.ListTasksResponse, error) {
 		resp, statuses := &api.ListTasksResponse{}, queue.NewStatuses(r)
+		wanted, seen := newSearch(req.GetSearch()), 0
 		return resp, queue.List(r, user, req.GetBefore(), func(id uint64, p *queue.Progress) (bool, error) {
-			if len(resp.GetTasks()) == pageSize(req.GetLimit()) {
+			if len(resp.GetTasks()) == pageSize(req.GetLimit()) || seen == tasksSearched {
 				resp.NextBefore = id + 1
 				return false, nil
 			}
+			seen++
 			s, err := statuses.Of(id, p)
-			resp.Tasks = append(resp.Tasks, s)
+			if err != nil {
+				return false, err
+			}
+			found, err := wanted.findsTask(r, s)
+			if found {
+				resp.Tasks = append(resp.Tasks, d.withRunTime(s))
+			}
 			return true, err
 		})
 	})
+}
+
+func (d *Desk) withRunTime(s *api.TaskStatus) *api.TaskStatus {
+	if s.GetRunning() > 0 {
+		s.RunningS = d.Queue.RunTime(append([]uint64{s.GetTask()}, s.GetRetries()...), time.Now()).Seconds()
+	}
+	return s
 }
 
 // Show implements api.TasksHandler.
@@ -80,7 +95,7 @@ func (d *Desk) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRespons
 		if err != nil {
 			return nil, err
 		}
-		resp := &api.ShowResponse{Status: status, Spec: chain[0].Info.GetSpec(), Bundle: chain[len(chain)-1].Info.GetSpec().GetBundle()}
+		resp := &api.ShowResponse{Status: d.withRunTime(status), Spec: chain[0].Info.GetSpec(), Bundle: chain[len(chain)-1].Info.GetSpec().GetBundle()}
 		if b := resp.GetBundle(); b != nil {
 			resp.BundleCapability, resp.Stores = d.readCapability(b.GetStored().GetObject()), d.Directory().Servers(api.Role_ROLE_STORE, "")
 		}
@@ -139,19 +154,20 @@ func (d *Desk) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsRes
 				state = ""
 			}
 		}
-		inputs := 0
+		inputs, wanted, seen := 0, newSearch(req.GetSearch()), 0
 		return resp, chain.Each(req.GetFrom(), state, func(v *queue.View, number uint32) (bool, error) {
-			if len(resp.GetJobs()) == pageSize(req.GetLimit()) || inputs > inputsPerPage {
+			if len(resp.GetJobs()) == pageSize(req.GetLimit()) || inputs > inputsPerPage || seen > itemsSearched {
 				resp.Next = &number
 				return false, nil
 			}
-			job, err := describeJob(r, chain, number, !req.GetWithoutInputs())
+			job, err := describeJob(r, chain, number, !req.GetWithoutInputs() || len(wanted) > 0)
+			seen += 1 + len(job.GetInputs())
 			if w := waits[v.ID]; job.GetState() == queue.Queued && w.Held {
 				job.State, job.Reason = queue.Held, w.Reason
 			} else if job.GetState() == queue.Queued {
 				job.Reason = w.Reason
 			}
-			if req.GetState() == "" || req.GetState() == job.GetState() {
+			if (req.GetState() == "" || req.GetState() == job.GetState()) && wanted.findsJob(req.GetTask(), job) {
 				resp.Jobs, inputs = append(resp.Jobs, job), inputs+len(job.GetInputs())+len(job.GetArgs())
 			}
 			return true, err

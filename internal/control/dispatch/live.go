@@ -22,7 +22,7 @@ func (r *reign) live() *api.GridState {
 	state := &api.GridState{}
 	regions := map[string]*api.RegionState{}
 	for _, region := range r.dir.GetLayout().GetRegions() {
-		regions[region.GetName()] = &api.RegionState{Name: region.GetName(), LinkCapacityBytesPerS: r.sched.LinkRate(region.GetName())}
+		regions[region.GetName()] = &api.RegionState{Name: region.GetName(), Caches: map[string]*api.Traffic{}, LinkCapacityBytesPerS: r.sched.LinkRate(region.GetName())}
 		state.Regions = append(state.Regions, regions[region.GetName()])
 	}
 	for _, site := range r.dir.GetLayout().GetSites() {
@@ -33,6 +33,9 @@ func (r *reign) live() *api.GridState {
 			region.OriginBytes += fetched(c.stats)
 			region.ServedBytes += c.stats.GetServedBytes()
 			region.LinkBytesPerS += c.rate
+			if c.stats != nil {
+				region.Caches[c.name] = &api.Traffic{OriginBytes: fetched(c.stats), ServedBytes: c.stats.GetServedBytes()}
+			}
 			if !c.down {
 				region.CacheBytes += c.stats.GetCapacityBytes()
 				region.CacheUsedBytes += c.stats.GetUsedBytes()

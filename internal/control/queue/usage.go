@@ -148,3 +148,23 @@ func HasUser(r pebble.Reader, name string) (found bool, err error) {
 	})
 	return found, err
 }
+
+// RunTime is for how long the tasks' live attempts have run, on average. It looks at only a few.
+func (q *Queue) RunTime(tasks []uint64, now time.Time) time.Duration {
+	const sample = 64
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	var sum time.Duration
+	n := 0
+	for _, id := range tasks {
+		for _, h := range cmp.Or(q.open[id], &task{}).live {
+			if i := slices.IndexFunc(h.GetRuns(), (*Run).Live); i >= 0 {
+				sum, n = sum+now.Sub(time.UnixMilli(h.Runs[i].GetAttempt().GetStartedMs())), n+1
+			}
+			if n >= sample {
+				break
+			}
+		}
+	}
+	return sum / time.Duration(max(n, 1))
+}

@@ -4,29 +4,43 @@ function schedule() {
   if (seconds > 0) setTimeout(refresh, seconds * 1000);
 }
 
+function busy() {
+  return !getSelection().isCollapsed || Boolean(document.querySelector("main input:focus"));
+}
+
+function showPause() {
+  document.getElementById("paused").hidden = !busy() || !Number(document.querySelector("main").dataset.refresh);
+}
+
 async function refresh() {
-  const main = document.querySelector("main");
-  const busy = !getSelection().isCollapsed || main.querySelector(":focus-visible");
-  if (!document.hidden && !busy) {
+  if (!document.hidden && !busy()) {
     const response = await fetch(location.href).catch(() => null);
     const text = response?.status < 500 ? await response.text().catch(() => "") : "";
     const fresh = new DOMParser().parseFromString(text, "text/html").querySelector("main");
     document.getElementById("stale").hidden = Boolean(fresh);
-    if (fresh && !fresh.isEqualNode(main)) {
-      // A log that is being read keeps its place, and any other shows its end.
-      const places = new Map([...main.querySelectorAll("pre")]
-        .filter((log) => log.scrollTop + log.clientHeight < log.scrollHeight - 4)
-        .map((log) => [log.id, log.scrollTop]));
-      main.replaceWith(fresh);
-      scrollLogs(places);
-    }
+    if (fresh && !busy()) replace(document.querySelector("main"), fresh);
   }
   schedule();
 }
 
-function scrollLogs(places) {
-  for (const log of document.querySelectorAll("pre")) log.scrollTop = places.get(log.id) ?? log.scrollHeight;
+// Keeps the focus, and every card's place. A log that shows its end goes on showing it.
+function replace(main, fresh) {
+  if (fresh.isEqualNode(main)) return;
+  const cards = (root) => [...root.querySelectorAll(".card")];
+  const key = (card, i) => card.id || i;
+  const places = new Map(cards(main).map((card, i) => [key(card, i), {
+    left: card.scrollLeft,
+    top: card.scrollTop + card.clientHeight < card.scrollHeight - 4 ? card.scrollTop : null,
+  }]));
+  const focused = main.querySelector("a:focus")?.href;
+  main.replaceWith(fresh);
+  cards(fresh).forEach((card, i) => {
+    const place = places.get(key(card, i));
+    card.scrollTo(place?.left ?? 0, place?.top ?? card.scrollHeight);
+  });
+  [...fresh.querySelectorAll("a")].find((link) => link.href === focused)?.focus({ preventScroll: true });
 }
 
-scrollLogs(new Map());
+for (const log of document.querySelectorAll("pre")) log.scrollTop = log.scrollHeight;
+for (const event of ["selectionchange", "focusin", "focusout"]) document.addEventListener(event, () => setTimeout(showPause));
 schedule();
