@@ -1,5 +1,6 @@
 // Write toy events in the layout of CMS's NanoAOD: generate OUTPUT EVENTS SEED
 #include <TFile.h>
+#include <TROOT.h>
 #include <TRandom3.h>
 #include <TTree.h>
 
@@ -46,6 +47,7 @@ struct Collection {
 
 int main(int, char **argv)
 {
+   ROOT::EnableImplicitMT(4); // compresses baskets side by side
    TFile file(argv[1], "RECREATE");
    TTree tree("Events", "");
    TRandom3 random(std::stoul(argv[3]));
