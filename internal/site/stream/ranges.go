@@ -1,6 +1,7 @@
 package stream
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"crypto/rand"
@@ -20,6 +21,7 @@ const (
 	// most groupBytes, with groupsAhead of them in flight.
 	groupBytes  = 1 << 20
 	groupsAhead = 8
+	joinBytes   = 256 << 10
 )
 
 // span is the bytes from start up to, and not including, end.
@@ -64,7 +66,7 @@ func parseRanges(header string, size int64) (spans []span, ok bool) {
 
 // respond sets w's headers and writes the body to out. It is not http.ServeContent
 // because ROOT's default reader needs Content-Range to be each part's last header.
-func respond(ctx context.Context, w http.ResponseWriter, out io.Writer, req *http.Request, in *api.Input, source Source) error {
+func (s *Server) respond(ctx context.Context, w http.ResponseWriter, out io.Writer, req *http.Request, in *api.Input, source Source) error {
 	size, h := in.GetFile().GetSize(), w.Header()
 	etag := fmt.Sprintf(`"%x"`, in.GetFile().Digest())
 	h.Set("Accept-Ranges", "bytes")
@@ -82,7 +84,7 @@ func respond(ctx context.Context, w http.ResponseWriter, out io.Writer, req *htt
 		status = http.StatusPartialContent
 	}
 	if len(spans) > 1 {
-		return respondParts(ctx, w, out, req, in, source, spans)
+		return s.respondParts(ctx, w, out, req, in, source, spans)
 	}
 	if status == http.StatusPartialContent {
 		h.Set("Content-Range", spans[0].contentRange(size))
@@ -95,7 +97,7 @@ func respond(ctx context.Context, w http.ResponseWriter, out io.Writer, req *htt
 	return source.Copy(ctx, out, in, spans[0].start, spans[0].length())
 }
 
-func respondParts(ctx context.Context, w http.ResponseWriter, out io.Writer, req *http.Request, in *api.Input, source Source, spans []span) error {
+func (s *Server) respondParts(ctx context.Context, w http.ResponseWriter, out io.Writer, req *http.Request, in *api.Input, source Source, spans []span) error {
 	boundary := rand.Text()
 	head := func(s span) string {
 		return "\r\n--" + boundary + "\r\nContent-Type: application/octet-stream\r\nContent-Range: " + s.contentRange(in.GetFile().GetSize()) + "\r\n\r\n"
@@ -117,31 +119,44 @@ func respondParts(ctx context.Context, w http.ResponseWriter, out io.Writer, req
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	groups := groupSpans(spans)
+	// Baskets are often small, and a write for each costs more than its bytes.
+	joined := bufio.NewWriterSize(out, int(min(length, joinBytes)))
 	started := 0
 	for i, g := range groups {
 		for ; started < min(i+groupsAhead, len(groups)); started++ {
 			if next := groups[started]; next.length() <= groupBytes {
-				next.fetched = make(chan error, 1)
+				next.fetched, next.data = make(chan error, 1), s.buffer()
 				fetching.Go(func() {
 					next.data.Grow(int(next.length()))
-					next.fetched <- source.Copy(ctx, &next.data, in, next.start, next.length())
+					next.fetched <- source.Copy(ctx, next.data, in, next.start, next.length())
 				})
 			}
 		}
-		if err := g.send(ctx, out, in, source, head); err != nil {
+		if err := g.send(ctx, joined, in, source, head); err != nil {
 			return err
+		}
+		if g.data != nil {
+			s.buffers.Put(g.data)
 		}
 		groups[i] = nil
 	}
-	_, err := io.WriteString(out, tail)
-	return err
+	_, _ = joined.WriteString(tail) // Flush returns its error
+	return joined.Flush()
+}
+
+func (s *Server) buffer() *bytes.Buffer {
+	if b, ok := s.buffers.Get().(*bytes.Buffer); ok {
+		b.Reset()
+		return b
+	}
+	return new(bytes.Buffer)
 }
 
 // group is ranges that are fetched together, or one that is too long to hold in memory.
 type group struct {
 	span
 	parts   []span
-	data    bytes.Buffer
+	data    *bytes.Buffer
 	fetched chan error // nil for a long range
 }
 

@@ -38,6 +38,8 @@ type Source interface {
 
 // Server serves the sessions of one pilot. The zero value is ready, and listens from the first Open on.
 type Server struct {
+	buffers sync.Pool // of groups
+
 	mu       sync.Mutex
 	http     *http.Server
 	base     string
@@ -174,7 +176,7 @@ func (s *Server) serve(w http.ResponseWriter, req *http.Request) {
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
 	out := &reader{w: w, since: time.Now()}
-	err := respond(ctx, w, out, req, input, session.source)
+	err := s.respond(ctx, w, out, req, input, session.source)
 	if err == nil {
 		return
 	}
