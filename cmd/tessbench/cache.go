@@ -21,6 +21,7 @@ func newCacheCommand() *cobra.Command {
 
   serve  whole files and ranges from memory, beside the peers (the default)
   fill   one reader of cold files, over a link with a 150 ms round trip; run it under unshare -rn
+  stage  the share of such a link that staging uses, with the matchmaker beyond it too
   disk   files that are not in memory, beside the disk's own speed
   start  the restart of a cache that holds many files
   crowd  2,000 readers of one file
@@ -38,8 +39,8 @@ The peers' scripts install what they lack; set XROOTD_PREFIX and NGINX_BIN to us
 	f.IntVar(&o.Repeats, "repeats", 3, "runs of each measurement")
 	f.Var((*units.Duration)(&o.Duration), "duration", "the length of a run, in serve and crowd")
 	f.Var((*units.Size)(&o.DataBytes), "data", "the size of the data, in serve and disk")
-	f.Float64SliceVar(&o.LinkRates, "link-rates", []float64{1e6, 125e6}, "the links of fill, in bytes a second")
-	f.StringVar(&o.Congestion, "congestion", "cubic", "TCP's congestion control `algorithm`, in fill")
+	f.Float64SliceVar(&o.LinkRates, "link-rates", []float64{1e6, 125e6}, "the links of fill and stage, in bytes a second")
+	f.StringVar(&o.Congestion, "congestion", "cubic", "TCP's congestion control `algorithm`, in fill and stage")
 	f.IntVar(&o.Files, "files", 1_000_000, "files in the cache, in start")
 	f.Var((*units.Size)(&o.LargeBytes), "large", "the size of the file, in large")
 	asJSON := f.Bool("json", false, "print each figure as a line of JSON")

@@ -57,7 +57,7 @@ type bench struct {
 }
 
 // Parts lists what can be measured.
-func Parts() []string { return []string{"serve", "fill", "disk", "start", "crowd", "large"} }
+func Parts() []string { return []string{"serve", "fill", "stage", "disk", "start", "crowd", "large"} }
 
 // Run measures the parts in turn, and reports each figure as soon as it has it.
 func Run(ctx context.Context, o Options, report func(Figure)) error {
@@ -69,7 +69,7 @@ func Run(ctx context.Context, o Options, report func(Figure)) error {
 		return fmt.Errorf("cores, readers and repeats must be positive, and the load needs one of this machine's %d cores", len(cores))
 	}
 	parts := map[string]func(*bench, context.Context) error{
-		"serve": (*bench).serve, "fill": (*bench).fill, "disk": (*bench).disk,
+		"serve": (*bench).serve, "fill": (*bench).fill, "stage": (*bench).stage, "disk": (*bench).disk,
 		"start": (*bench).start, "crowd": (*bench).crowd, "large": (*bench).large,
 	}
 	for _, name := range o.Parts {

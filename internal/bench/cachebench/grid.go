@@ -1,12 +1,15 @@
 package cachebench
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"os/exec"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
@@ -46,6 +49,27 @@ func (b *bench) spec(caches int, size int64) localgrid.Spec {
 		spec.Nodes = append(spec.Nodes, localgrid.Node{Name: cacheName(i), Role: "cache", Region: region, Args: []string{"--size", strconv.FormatInt(size, 10)}})
 	}
 	return spec
+}
+
+// withPilot adds what it takes to run jobs.
+func withPilot(spec localgrid.Spec, slots int) localgrid.Spec {
+	spec.Nodes = append(spec.Nodes,
+		localgrid.Node{Name: "store-0", Role: "store", Site: "a"}, localgrid.Node{Name: "store-1", Role: "store", Site: "b"},
+		localgrid.Node{Name: "relay", Role: "relay", Region: region},
+		localgrid.Node{Name: "pilot", Role: localgrid.Pilot, Region: region, Site: "s0", Args: []string{"--slots", strconv.Itoa(slots)}})
+	return spec
+}
+
+// tess runs a command as the grid's administrator, and returns what it printed.
+func (b *bench) tess(ctx context.Context, g *grid, args ...string) (string, error) {
+	cmd := exec.CommandContext(ctx, b.Tess, append([]string{args[0], "--config", localgrid.ConfigPath(g.Dir)}, args[1:]...)...)
+	var stderr bytes.Buffer
+	cmd.Stderr = &stderr
+	out, err := cmd.Output()
+	if err != nil {
+		return "", fmt.Errorf("tess %s: %w: %s", args[0], err, &stderr)
+	}
+	return strings.TrimSpace(string(out)), nil
 }
 
 // withGrid runs use on a new grid whose archive has so many files.

@@ -3,6 +3,7 @@ package cache
 import (
 	"context"
 	"testing"
+	"time"
 
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/waittest"
@@ -48,4 +49,25 @@ func TestFilesThatWaitForTheirArchiveAreToldOfAndHoldUpNoOthers(t *testing.T) {
 	}
 	waittest.Until(t, "no file to be delayed", delayed(0))
 	r.wantSent(0, append(slow, instant)...)
+}
+
+func TestAnOrderDoesNotWaitForThoseOfAnotherSource(t *testing.T) {
+	r := newRegion(t, longLease, 2, 1, 1<<30)
+	p := r.startPlanner()
+	byOrigin := map[string]*file{}
+	for len(byOrigin) < 2 {
+		f := r.add(200 * block)
+		_, origins := r.caches["c0"].sources(f.entry)
+		byOrigin[origins[0].GetName()] = f
+	}
+	slow, fast := byOrigin["o0"], byOrigin["o1"]
+	r.origins[0].answer(func(ctx context.Context, req content.Request, out *content.Sender) error {
+		time.Sleep(80 * time.Millisecond) // too little for a heartbeat
+		return r.honest(ctx, req, out)
+	})
+	p.stage(content.AllParts, slow, fast)
+	waittest.Until(t, "the second order to begin", func() bool { return fast.sent.Load() > 0 })
+	if sent := slow.sent.Load(); sent > 100*block {
+		t.Errorf("it waited for %d bytes of the first", sent)
+	}
 }

@@ -275,7 +275,7 @@ func TestQueuedRunsPassOverALenderThatHasFailedMeanwhile(t *testing.T) {
 	l := newLoan(t, longLease, "l0")
 	f, link := l.held(40*block, 40), l.borrower.link
 	full := &ticket{urgent: true}
-	_, err := link.enter(t.Context(), full, maxWindow)
+	_, err := link.enter(t.Context(), full, "another", maxWindow)
 	must(t, err)
 	l.order(f)
 	wait := l.crowd(1, f)

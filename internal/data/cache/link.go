@@ -65,13 +65,15 @@ type route struct {
 
 type lane struct {
 	waiting  []*ticket
-	queued   int64 // bytes of the expected and waiting tickets
-	inFlight int64 // bytes still to come for those that are admitted and not parked
-	lent     int64 // bytes of the parked ones
+	queued   int64            // bytes of the expected and waiting tickets
+	inFlight int64            // bytes still to come for those that are admitted and not parked
+	lent     int64            // bytes of the parked ones
+	bySource map[string]int64 // inFlight, divided
 }
 
 // ticket is a run's place on the link. It is guarded by link.mu.
 type ticket struct {
+	source   string // the origin, store or region that it asks
 	urgent   bool
 	state    ticketState
 	bytes    int64
@@ -89,7 +91,8 @@ const (
 )
 
 func newLink() *link {
-	return &link{gain: maxGain, leastDelay: -1, routes: map[string]route{}}
+	return &link{gain: maxGain, leastDelay: -1, routes: map[string]route{},
+		urgent: lane{bySource: map[string]int64{}}, staging: lane{bySource: map[string]int64{}}}
 }
 
 func (l *link) window() int64 {
@@ -177,15 +180,24 @@ func (n *lane) count(t *ticket, sign int64) {
 		n.queued += sign * t.bytes
 	case flying:
 		n.inFlight += sign * t.bytes
+		n.bySource[t.source] += sign * t.bytes
 	case parked:
 		n.lent += sign * t.bytes
 	case offLink:
 	}
 }
 
+// admit starts the oldest ticket of the source with least in flight. A slow source holds its share of
+// the window for longer, and in plain order it would come to hold all of it.
 func (l *link) admit(n *lane) {
-	t := n.waiting[0]
-	n.waiting = n.waiting[1:]
+	first := 0
+	for i, t := range n.waiting {
+		if t.source != n.waiting[first].source && n.bySource[t.source] < n.bySource[n.waiting[first].source] {
+			first = i
+		}
+	}
+	t := n.waiting[first]
+	n.waiting = slices.Delete(n.waiting, first, first+1)
 	n.count(t, -1)
 	t.state = flying
 	n.count(t, 1)
@@ -193,9 +205,9 @@ func (l *link) admit(n *lane) {
 }
 
 // enter waits until t may ask for bytes, and reports whether a reader waits for it. leave must follow, whatever it returns.
-func (l *link) enter(ctx context.Context, t *ticket, bytes int64) (urgent bool, err error) {
+func (l *link) enter(ctx context.Context, t *ticket, source string, bytes int64) (urgent bool, err error) {
 	admitted := make(chan struct{})
-	l.change(t, func() { t.state, t.bytes, t.admitted = waiting, bytes, admitted })
+	l.change(t, func() { t.source, t.state, t.bytes, t.admitted = source, waiting, bytes, admitted })
 	select {
 	case <-admitted:
 	case <-ctx.Done():

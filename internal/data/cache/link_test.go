@@ -11,7 +11,10 @@ import (
 
 // wire is a link in virtual time: a queue that is served at a fixed rate, a round trip away.
 type wire struct {
-	link      *link
+	link   *link
+	source string
+	// next, if set, is a wire that the blocks cross after this one.
+	next      *wire
 	rate      float64
 	roundTrip time.Duration
 	mu        sync.Mutex
@@ -22,28 +25,41 @@ type wire struct {
 // transfer takes one run across, and calls admitted when its turn has come.
 func (w *wire) transfer(t *testing.T, tk *ticket, blocks int64, admitted func()) {
 	defer w.link.leave(tk)
-	_, err := w.link.enter(t.Context(), tk, blocks*content.BlockSize)
+	_, err := w.link.enter(t.Context(), tk, w.source, blocks*content.BlockSize)
 	admitted()
 	if err != nil {
 		return
 	}
 	time.Sleep(w.roundTrip)
-	w.mu.Lock()
-	queue := max(time.Until(w.freeAt), 0)
-	w.mu.Unlock()
-	w.link.noteReply("origin", 0, w.roundTrip+queue)
+	w.link.noteReply(w.source, 0, w.roundTrip+w.queue())
 	for range blocks {
-		w.mu.Lock()
-		if time.Now().After(w.freeAt) {
-			w.freeAt = time.Now()
-		}
-		w.freeAt = w.freeAt.Add(time.Duration(content.BlockSize / w.rate * float64(time.Second)))
-		w.carried += content.BlockSize
-		arrival := w.freeAt
-		w.mu.Unlock()
-		time.Sleep(time.Until(arrival))
+		w.carry()
 		w.link.received.Add(content.BlockSize)
 		w.link.arrived(tk, content.BlockSize)
+	}
+}
+
+func (w *wire) queue() time.Duration {
+	if w == nil {
+		return 0
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return max(time.Until(w.freeAt), 0) + w.next.queue()
+}
+
+func (w *wire) carry() {
+	w.mu.Lock()
+	if time.Now().After(w.freeAt) {
+		w.freeAt = time.Now()
+	}
+	w.freeAt = w.freeAt.Add(time.Duration(content.BlockSize / w.rate * float64(time.Second)))
+	w.carried += content.BlockSize
+	arrival := w.freeAt
+	w.mu.Unlock()
+	time.Sleep(time.Until(arrival))
+	if w.next != nil {
+		w.next.carry()
 	}
 }
 
@@ -94,6 +110,34 @@ func TestWindowFillsTheLinkAndLetsReadersPass(t *testing.T) {
 	}
 }
 
+func TestASlowSourceLeavesTheRestOfTheLinkToOthers(t *testing.T) {
+	for _, share := range []float64{0.05, 0.2, 0.45} {
+		synctest.Test(t, func(t *testing.T) {
+			var runs sync.WaitGroup
+			l, shared := newLink(), &wire{rate: 125e6}
+			for source, rate := range map[string]float64{"region": share * shared.rate, "origin": 10 * shared.rate} {
+				runs.Go(func() {
+					(&wire{link: l, source: source, next: shared, rate: rate, roundTrip: 100 * time.Millisecond}).stage(t, &runs, 10*time.Second)
+				})
+			}
+			carried := func() float64 {
+				shared.mu.Lock()
+				defer shared.mu.Unlock()
+				return float64(shared.carried)
+			}
+			time.Sleep(5 * time.Second)
+			before := carried()
+			time.Sleep(5 * time.Second)
+			used := (carried() - before) / 5 / shared.rate
+			t.Log(share, used)
+			if used < 0.9 {
+				t.Errorf("beside a source with %g of the link's rate, staging used %.2f of the link", share, used)
+			}
+			runs.Wait()
+		})
+	}
+}
+
 func TestPacerGivesOneCacheTheWholeCapAndReadersTheFirstTurn(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		p := &pacer{members: &members{view: &view{}}, limit: func() float64 { return 1e6 }}
@@ -123,7 +167,7 @@ func TestBunchedArrivalsDoNotOpenTheWindow(t *testing.T) {
 				t.Fatalf("%d blocks in flight at 50 kB/s", len(bunch))
 			}
 			for i := range bunch {
-				_, err := l.enter(t.Context(), &bunch[i], content.BlockSize)
+				_, err := l.enter(t.Context(), &bunch[i], "origin", content.BlockSize)
 				must(t, err)
 			}
 			l.noteReply("origin", 0, roundTrip)

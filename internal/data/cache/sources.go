@@ -136,6 +136,14 @@ func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) erro
 	}
 }
 
+// sourceOf names the way to a server. A region's caches share theirs.
+func sourceOf(server *api.Node) string {
+	if server.GetRole() == api.Role_ROLE_CACHE {
+		return "region " + server.GetRegion()
+	}
+	return server.GetName()
+}
+
 // crossWhenReady is cross, except that the run leaves the link while an origin gets its file ready.
 func (c *Cache) crossWhenReady(u *upstream, server *api.Node, f content.Fetch, last bool, r *run, deliver deliverFunc) error {
 	f.MayDelay = true
@@ -166,7 +174,7 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 	defer c.link.leave(&r.ticket)
 	due := min(r.end*content.BlockSize, r.want.Size) - r.next*content.BlockSize
 	trusted := !u.failed.Avoided(server.GetAddress())
-	urgent, err := c.link.enter(c.life, &r.ticket, due)
+	urgent, err := c.link.enter(c.life, &r.ticket, sourceOf(server), due)
 	if err != nil {
 		return err
 	}

@@ -19,7 +19,8 @@ import (
 // has stalled cost nothing but memory, and count only toward maxStarted.
 const maxStaging, maxStarted = 128, 4096
 
-// stager fetches what the planner orders, in order, one file after another.
+// stager fetches what the planner orders, in order, one file after another from each source.
+// Sources go side by side, so that one whose path is slower than the link leaves the rest of the link to the others.
 type stager struct {
 	cache *Cache
 	wake  chan struct{}
@@ -27,6 +28,7 @@ type stager struct {
 	mu          sync.Mutex
 	queue       []*order
 	active      int
+	leading     map[string]bool // the sources of which an order has yet to put all its runs on the link
 	delayed     map[uint64]bool // files of the queue whose archive has stalled
 	unavailable []*api.Unavailable
 	filled      []filled // by origins; the last tellPage
@@ -41,6 +43,7 @@ type filled struct {
 // order is guarded by stager.mu, except that tries belongs to the goroutine that stages it, and lacking guards itself.
 type order struct {
 	*api.Stage
+	source    string
 	cancel    context.CancelFunc // set while it is being staged
 	notBefore time.Time
 	tries     tries
@@ -49,7 +52,7 @@ type order struct {
 }
 
 func newStager(c *Cache) *stager {
-	return &stager{cache: c, wake: make(chan struct{}, 1), delayed: map[uint64]bool{}}
+	return &stager{cache: c, wake: make(chan struct{}, 1), leading: map[string]bool{}, delayed: map[uint64]bool{}}
 }
 
 func (s *stager) obey(orders *api.OrdersResponse) {
@@ -70,12 +73,16 @@ func (s *stager) obey(orders *api.OrdersResponse) {
 		return dropped
 	})
 	for _, stage := range orders.GetStage() {
-		s.queue = append(s.queue, &order{Stage: stage})
+		o := &order{Stage: stage, source: "region " + stage.GetFromRegion()}
+		if _, servers := s.cache.sources(stage.GetFile()); stage.GetFromRegion() == "" && len(servers) > 0 {
+			o.source = sourceOf(servers[0])
+		}
+		s.queue = append(s.queue, o)
 	}
 	signal(s.wake)
 }
 
-// run starts each order as soon as the one before has all its runs on the link, or has stalled.
+// run starts each order as soon as the one before from its source has all its runs on the link, or has stalled.
 func (s *stager) run(ctx context.Context) error {
 	var staging sync.WaitGroup
 	defer staging.Wait()
@@ -88,13 +95,16 @@ func (s *stager) run(ctx context.Context) error {
 			}
 			continue
 		}
-		passed := make(chan struct{})
-		pass := sync.OnceFunc(func() { close(passed) })
+		pass := sync.OnceFunc(func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			delete(s.leading, o.source)
+			signal(s.wake)
+		})
 		staging.Go(func() {
 			defer pass()
 			s.finish(o, s.stage(orderCtx, o, pass))
 		})
-		<-passed
 	}
 	return nil
 }
@@ -103,13 +113,14 @@ func (s *stager) next(ctx context.Context) (*order, context.Context) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	at := slices.IndexFunc(s.queue, func(o *order) bool { return o.cancel == nil && !now.Before(o.notBefore) })
+	at := slices.IndexFunc(s.queue, func(o *order) bool { return o.cancel == nil && !s.leading[o.source] && !now.Before(o.notBefore) })
 	if at < 0 || s.active >= min(maxStaging+len(s.delayed), maxStarted) {
 		return nil, nil
 	}
 	o := s.queue[at]
 	ctx, o.cancel = context.WithCancel(ctx)
 	s.active++
+	s.leading[o.source] = true
 	return o, ctx
 }
 
