@@ -42,7 +42,7 @@ func (c *Cache) fetch(r *run, deliver deliverFunc) error {
 			c.members.doubt(former)
 		}
 	}
-	f.Patience = max(c.node.Directory().Lease()/4, minOriginPatience) << min(r.failures, 3)
+	f.Patience = c.originPatience() << min(r.failures, 3)
 	if err := c.borrow(f, r, deliver); err == nil || local(err) {
 		return err
 	}
@@ -151,9 +151,17 @@ func (c *Cache) crossWhenReady(u *upstream, server *api.Node, f content.Fetch, l
 		return err
 	}
 	r.stalled.Store(true)
+	if err := c.awaitReady(u, server, f, last); err != nil {
+		return err
+	}
+	f.MayDelay = false
+	return c.cross(u, server, f, last, r, deliver)
+}
+
+// awaitReady asks for no blocks of a file, which an origin answers once it could send them.
+func (c *Cache) awaitReady(u *upstream, server *api.Node, f content.Fetch, last bool) error {
 	_, err, _ := u.awaiting.Do(fmt.Sprint(server.GetName(), " ", f.ID), func() (any, error) {
-		f := f
-		f.Address, f.First, f.Count = server.GetAddress(), 0, 0
+		f.Address, f.First, f.Count, f.MayDelay = server.GetAddress(), 0, 0, true
 		f.Heard = func(state content.State) { c.stager.setDelayed(f.ID, state == content.Stalled) }
 		err := u.fetch(c.life, f, last, nil)
 		if !errors.Is(err, errStuck) { // one slow file says nothing of a server that sends others
@@ -161,11 +169,20 @@ func (c *Cache) crossWhenReady(u *upstream, server *api.Node, f content.Fetch, l
 		}
 		return nil, err
 	})
-	if err != nil {
-		return err
+	return err
+}
+
+// awaitHash has a file hashed before any of it is asked for. A failure is left for the runs to meet.
+func (c *Cache) awaitHash(entry *api.File) {
+	u, servers := c.sources(entry)
+	if f, err := content.NewFetch(entry, ""); err == nil && len(servers) > 0 {
+		f.Patience = c.originPatience()
+		_ = c.awaitReady(u, servers[0], f, len(servers) == 1)
 	}
-	f.MayDelay = false
-	return c.cross(u, server, f, last, r, deliver)
+}
+
+func (c *Cache) originPatience() time.Duration {
+	return max(c.node.Directory().Lease()/4, minOriginPatience)
 }
 
 // cross requests what remains of a run over the link, in its turn, and avoids a server that fails.

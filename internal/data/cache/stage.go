@@ -19,6 +19,8 @@ import (
 // has stalled cost nothing but memory, and count only toward maxStarted.
 const maxStaging, maxStarted = 128, 4096
 
+const longRoundTrip = 20 * time.Millisecond
+
 // stager fetches what the planner orders, in order, one file after another from each source.
 // Sources go side by side, so that one whose path is slower than the link leaves the rest of the link to the others.
 type stager struct {
@@ -132,6 +134,11 @@ func (s *stager) stage(ctx context.Context, o *order, pass func()) error {
 	}
 	file := s.cache.Blocks.File(entry.GetId(), content.FileOf(entry))
 	defer file.Close()
+	// On a long link, runs that are only told to come back would hold the window for a round trip.
+	if owner, _ := s.cache.members.around(entry.GetId()); owner == nil && file.Content().Hash.IsZero() && s.cache.link.longestRoundTrip() > longRoundTrip {
+		pass()
+		s.cache.awaitHash(entry)
+	}
 	var runs []*run
 	drain := func() error {
 		pass()
