@@ -31,3 +31,37 @@ Room is claimed with `fallocate` before the fetch. Otherwise a full disk would f
 and the size limit throughout.
 
 Not measured: the index at 50 TB, where its 1.6 GB must be read at each start. Recency of use is not saved, so after a restart eviction within a rank starts from the index's order.
+
+## Memory that follows what is held
+
+A segment had a 2-byte slot for each of its 1,024 blocks, held or not, and reporting warmth visited every empty slot under the one lock.
+
+| Layout of a segment | Bytes for 1,024 blocks in order | For 102 scattered ones |
+|---|---|---|
+| A slot for each block | 2,048 | 2,048 |
+| Extents of offset, length and place (on paper) | 6 | 612 |
+| Block numbers in the order of their places, and a bitmap (on paper) | 2,176 | 332 |
+| **2-byte extents of up to 32 blocks, in the order of their places** | 64 | 204 |
+
+A place is then found by adding up lengths, at most 1,024 of them. An index entry is the segment's whole layout, so the last good one wins and no entry depends on another.
+A 64th of a file is mostly found lacking from its segments' counts alone, and the lock is let go about every 64 files.
+
+`go test -run xxx -bench LargeIndex -benchtime 1x ./internal/data/blockstore`, files of 2 GiB, one run each on a machine with a load of 60 to 100. No block is on disk.
+
+| Held | Heap, MB | Index, MB | Start, s | Telling a new leader, s | A reader's longest wait, ms |
+|---|---|---|---|---|---|
+| 2 TB, every tenth block, before | 644 | 631 | 2.4 | 1.9 | 1,900 |
+| After | 91 | 81 | 0.39 | 0.04 | 0.3 |
+| 50 TB, whole files, before | 1,608 | 1,578 | 16.5 | 0.07 | 36 |
+| After | 117 | 100 | 0.45 | 0.10 | 0.6 |
+| 50 TB, a tenth of each file in runs of 8 blocks | 870 | 699 | 4.8 | 1.5 | 4 |
+| 50 TB, a tenth in single blocks | 2,240 | 2,026 | 12.8 | 2.2 | 20 |
+
+The last two were not run before: by proportion they would take 16 GB and hold the lock for 10 s a page. What is left is about 100 bytes a segment, so files of which a hundredth is held
+cost more for each byte. Such a cache also has 7 million files in one folder, which no run has tried.
+
+## Half a file fetched again
+
+A test that fills a cache with files that just fit failed now and then on two busy cores, with one segment fetched twice. A cache frees room for what its link could bring in the next few round trips. A
+busy machine makes loopback look like a long, fast link, and the last read then evicted for blocks that nobody had asked for. Several hundred runs did not fail, but logging showed the estimate at its
+limit in many, and forcing it there gave the same message every time. The fault was the cache's: a reader now frees no more than the rest of its request.

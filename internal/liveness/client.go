@@ -59,7 +59,7 @@ func (c *Client) do(req *http.Request, patience, avoidFor time.Duration) (*http.
 		}
 	}}
 	call.watchdog = Watch(cancel, Limit{patience, &call.server.heard, ErrSilent}, Limit{StuckAfter * patience, nil, ErrSilent})
-	context.AfterFunc(ctx, func() { _ = call.watchdog.Stop() })
+	context.AfterFunc(ctx, call.watchdog.Stop)
 	req = req.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { call.watchdog.Heard() },
 		Got1xxResponse: func(int, textproto.MIMEHeader) error {

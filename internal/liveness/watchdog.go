@@ -130,13 +130,19 @@ type watchedReader struct {
 
 func (w watchedReader) Read(p []byte) (int, error) { return w.watchdog.Read(w.r, p) }
 
-// Stop ends the watch, and returns the error of the last limit that was reached, if any was. It may be called more than once.
-func (w *Watchdog) Stop() error {
+// Stop ends the watch. It may be called more than once.
+func (w *Watchdog) Stop() {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.timer != nil {
 		w.timer.Stop()
 		w.timer = nil
 	}
+}
+
+// Err returns the error of the last limit that was reached, if any was.
+func (w *Watchdog) Err() error {
+	w.mu.Lock()
+	defer w.mu.Unlock()
 	return w.err
 }

@@ -56,7 +56,7 @@ func (v Version) path(id *api.AttemptID) string {
 
 // Client is safe for concurrent use. Share one, since it remembers which caches are down.
 type Client struct {
-	caches *liveness.Client
+	caches    *liveness.Client
 	stores    *liveness.Client
 	region    string
 	directory func() *api.Directory

@@ -80,7 +80,7 @@ func (ps *preparations) start(key string, work func(*preparation) (*content.Tree
 	go func() {
 		defer close(p.done)
 		p.tree, p.err = work(p)
-		_ = p.watchdog.Stop()
+		p.watchdog.Stop()
 		timer.Stop()
 		ps.mu.Lock()
 		defer ps.mu.Unlock()

@@ -118,7 +118,8 @@ func (c *Client) do(ctx context.Context, f Fetch, deliver func(content.File, con
 		stop := context.AfterFunc(ctx, func() { conn.raw.Close() })
 		conn.watchdog = liveness.Watch(func(error) { conn.raw.Close() }, liveness.Limit{After: f.Patience, Err: liveness.ErrSilent})
 		err = c.exchange(conn, f, buf[:], deliver)
-		silence := conn.watchdog.Stop()
+		conn.watchdog.Stop()
+		silence := conn.watchdog.Err()
 		if err != nil && silence != nil {
 			err = silence
 		}

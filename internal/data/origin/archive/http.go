@@ -82,7 +82,7 @@ func (s *server) do(ctx context.Context, method string, u *url.URL, header http.
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	watchdog := liveness.Watch(cancel, liveness.Limit{After: serverPatience, Err: liveness.ErrSilent})
-	context.AfterFunc(ctx, func() { _ = watchdog.Stop() })
+	context.AfterFunc(ctx, watchdog.Stop)
 	resp, err := s.client.Do(req.WithContext(ctx))
 	// Its URL may be a redirect's, with a secret in it.
 	if urlErr := new(url.Error); errors.As(err, &urlErr) {
