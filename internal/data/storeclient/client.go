@@ -63,6 +63,9 @@ func New(client *http.Client, directory func() *api.Directory) *Client {
 	return &Client{calls: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(client.Transport)}), directory: directory}
 }
 
+// HTTP returns a client for other requests to the same stores. A store that fails either is avoided by both.
+func (c *Client) HTTP() *liveness.Client { return c.calls }
+
 // Fixed is a directory of just these stores.
 func Fixed(stores []*api.Node) func() *api.Directory {
 	d := &api.Directory{Nodes: stores}

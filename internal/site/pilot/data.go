@@ -8,7 +8,6 @@ import (
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/dial"
-	"example.org/tess/internal/liveness"
 )
 
 // dataClients reach the data plane for all of a pilot's jobs.
@@ -21,11 +20,11 @@ type dataClients struct {
 
 func newDataClients(dialer *dial.Dialer, region string, directory func() *api.Directory) dataClients {
 	toStores := &http.Client{Transport: dialer.Bulk(api.Role_ROLE_STORE)}
-	caches := cacheclient.New(dialer, region, directory)
+	caches, stores := cacheclient.New(dialer, region, directory), storeclient.New(toStores, directory)
 	return dataClients{
 		caches:      caches,
-		checkpoints: checkpoint.NewClient(caches.HTTP(), liveness.NewClient(toStores), region, directory),
-		stores:      storeclient.New(toStores, directory),
+		checkpoints: checkpoint.NewClient(caches.HTTP(), stores.HTTP(), region, directory),
+		stores:      stores,
 		close: func() {
 			caches.Close()
 			toStores.CloseIdleConnections()
