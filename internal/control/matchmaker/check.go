@@ -124,6 +124,11 @@ func (e evidence) copyProblems() (problems []problem) {
 		for _, line := range describeLost(e.audit.lost) {
 			add(checkLost, "%s", line)
 		}
+		for _, store := range e.stores.stores {
+			if s := e.stores.answers[store.GetName()].Standing; s != nil && s.Lost > 0 {
+				add(checkLost, "no store has a good copy of %d objects that store %s found damaged", s.Lost, store.GetName())
+			}
+		}
 		if n := len(e.audit.single); n > 0 && e.stores.twoCopies() {
 			add(checkSingleCopy, "%d committed outputs have one copy", n)
 		}

@@ -57,7 +57,9 @@ func (p storePoll) complete() bool { return len(p.answers) == len(p.stores) }
 func (p storePoll) surveyed() bool { return p.complete() && p.every(p.current) }
 
 func (p storePoll) twoCopies() bool {
-	return p.every(func(_ string, s *storeclient.Standing) bool { return s == nil || s.Status.GetSingleCopies() == 0 })
+	return p.every(func(_ string, s *storeclient.Standing) bool {
+		return s == nil || s.Status.GetSingleCopies() == 0 && s.Lost == 0
+	})
 }
 
 // remember reports whether the stores all know that the present generations have been audited.

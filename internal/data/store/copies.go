@@ -52,15 +52,10 @@ func (s *server) sameSite(n *api.Node) bool { return s.Site != "" && n.GetSite()
 
 // secondCopy returns another store's receipt.
 func (s *server) secondCopy(ctx context.Context, id packs.ID, open opener) (string, error) {
-	partners := s.partners(id.Key)
-	apart := len(partners) > 0 && !s.sameSite(partners[0])
 	failures, status := []string{"no other store took a copy"}, http.StatusServiceUnavailable
-	for _, peer := range s.peers.Prefer(partners, s.patience()) {
+	for _, peer := range s.peers.Prefer(s.partners(id.Key), s.patience()) {
 		receipt, err := s.send(ctx, peer, id, packs.Once, open)
 		if err == nil {
-			if apart && s.sameSite(peer) {
-				s.lonely.add(id)
-			}
 			return receipt, nil
 		}
 		if code := liveness.Status(err); code == http.StatusConflict || code == http.StatusGone {
@@ -70,7 +65,6 @@ func (s *server) secondCopy(ctx context.Context, id packs.ID, open opener) (stri
 		}
 		failures = append(failures, peer.GetName()+": "+err.Error())
 	}
-	s.lonely.add(id)
 	return "", refuse(status, "%s", strings.Join(failures, "; "))
 }
 

@@ -44,7 +44,7 @@ func BenchmarkDistance(b *testing.B) {
 			}
 			for b.Loop() {
 				timed("plain", func() { plainStreams(b, 16, size) })
-				g := newGridOn(b, nil, func(testing.TB) string { return "" }, Config{ScrubRate: 1}, "s0", "s1")
+				g := newGridOn(b, nil, anyAddress, Config{ScrubRate: 1}, "s0", "s1")
 				g.connections.Transport.(*http.Transport).DialContext = (&net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 150, 0, 2)}}).DialContext
 				var stored *api.Stored
 				timed("put", func() { stored = put(g) })

@@ -45,7 +45,7 @@ type testStore struct {
 }
 
 func newGrid(t testing.TB, cfg Config, sites ...string) *grid {
-	return newGridOn(t, &api.Settings{LeaseS: 0.4}, func(testing.TB) string { return "" }, cfg, sites...)
+	return newGridOn(t, &api.Settings{LeaseS: 0.4}, anyAddress, cfg, sites...)
 }
 
 func newGridOn(t testing.TB, settings *api.Settings, address func(testing.TB) string, cfg Config, sites ...string) *grid {
@@ -198,3 +198,5 @@ func check(t testing.TB, err error) {
 		t.Fatal(err)
 	}
 }
+
+func anyAddress(testing.TB) string { return "" }

@@ -16,8 +16,6 @@ import (
 	"example.org/tess/internal/liveness"
 )
 
-func (s *server) generation() string { return fmt.Sprintf("%s.%d", s.boot, s.disk.Losses()) }
-
 func (s *server) has(id packs.ID) (bool, error) {
 	_, err := s.disk.Find(id)
 	if !errors.Is(err, packs.ErrNotFound) {
@@ -40,7 +38,11 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 	if json.Unmarshal([]byte(r.URL.Query().Get("audited")), &audited) == nil {
 		s.audited.Store(&audited)
 	}
-	answer := storeclient.Holding{Name: s.Name, Generation: s.generation(), Has: make([]bool, len(ids))}
+	answer := storeclient.Holding{Name: s.Name, Has: make([]bool, len(ids)),
+		Generation: fmt.Sprintf("%s.%d", s.boot, s.disk.Rebuilds()), OldGeneration: fmt.Sprintf("%s.%d", s.boot, s.disk.Losses())}
+	if r.URL.Query().Has("mend") {
+		s.hint(ids)
+	}
 	for i, id := range ids {
 		var err error
 		if answer.Has[i], err = s.has(id); err != nil {
@@ -54,10 +56,12 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 	return json.Marshal(answer)
 }
 
-// standing reads the survey before the status, which is then at least as new.
+// standing reads the survey and the damage before the status, which is then at least as new.
 func (s *server) standing() *storeclient.Standing {
 	standing := &storeclient.Standing{}
-	if v := s.surveyed.Load(); v != nil {
+	d := s.damage.Load()
+	if v := s.surveyed.Load(); v != nil && d != nil && d.losses == s.disk.Losses() {
+		standing.Lost = len(d.lost)
 		standing.Surveyed = storeclient.Generations{}
 		if v.draining {
 			standing.Draining = []string{s.Name}

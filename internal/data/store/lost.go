@@ -4,57 +4,89 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"time"
 
+	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/store/packs"
 )
 
-// findLost reports the objects whose copy here was bad and that no store has. Nothing else would,
-// since a survey counts only what a store holds. The bad bytes are kept until the object
-// has been replaced here or is on two other stores, since one other copy may be bad too.
+// damage is what became of the copies that this store has dropped.
+type damage struct {
+	losses uint64 // as the disk counted them beforehand
+	single int    // objects that one other store has
+	lost   []string
+	asked  int // the other stores that answered
+}
+
+// watchDamage asks after each dropped copy at once, and again while any has not been replaced.
+func (s *server) watchDamage(ctx context.Context) error {
+	var again time.Time
+	return s.every(ctx, func() bool {
+		last := s.damage.Load()
+		if last != nil && last.losses == s.disk.Losses() && time.Now().Before(again) {
+			return false
+		}
+		began := time.Now()
+		if err := s.findLost(ctx); err != nil && ctx.Err() == nil {
+			s.Log.Warn("cannot ask after the damaged objects", "error", err)
+		}
+		again = time.Now().Add(10 * time.Since(began)) // a long list is gone through less often
+		return false
+	})
+}
+
+// findLost has the other stores replace the copies that were bad here, and notes the objects that none has. The bad
+// bytes are kept until the object has been replaced here or is on two other stores, since one other copy may be bad too.
 func (s *server) findLost(ctx context.Context) error {
 	if !s.caughtUp.Load() {
 		return nil // after a crash the index may list deleted objects, whose bytes are gone
 	}
-	dropped, err := s.disk.Dropped(surveyBatch)
+	found := &damage{losses: s.disk.Losses()}
+	dropped, err := s.disk.Dropped()
 	if err != nil {
 		return err
 	}
-	if len(dropped) == 0 {
-		s.lost.Store(nil)
-		return nil
-	}
-	ids := make([]packs.ID, len(dropped))
-	for i, o := range dropped {
-		ids[i] = o.ID
-	}
-	others := s.partners("")
-	answers := s.ask(ctx, others, ids)
-	var lost []string
-	for i, id := range ids {
-		here, failure := s.has(id)
-		elsewhere := 0
-		for _, answer := range answers {
-			if answer.Has[i] {
-				elsewhere++
+	for ids := range slices.Chunk(dropped, surveyBatch) {
+		answers := s.client.Mend(ctx, s.Token(auth.Store), s.partners(""), ids)
+		found.asked = len(answers)
+		for i, id := range ids {
+			here, failure := s.has(id)
+			elsewhere := 0
+			for _, answer := range answers {
+				if answer.Has[i] {
+					elsewhere++
+				}
 			}
+			switch {
+			case here || elsewhere >= 2:
+				failure = s.disk.Forget(id)
+			case elsewhere == 1:
+				found.single++
+			default:
+				found.lost = append(found.lost, id.Key)
+			}
+			err = errors.Join(err, failure)
 		}
-		if here || elsewhere >= 2 {
-			failure = s.disk.Forget(id)
-		} else if elsewhere == 0 {
-			lost = append(lost, id.Key)
-		}
-		err = errors.Join(err, failure)
 	}
-	if len(lost) == 0 {
-		s.lost.Store(nil)
-		return err
-	}
-	const named = 5
-	problem := fmt.Sprintf("found %d objects damaged, and none of the %d other stores that answer has them: %s. If all stores are up, remove those jobs and run them again",
-		len(lost), len(answers), strings.Join(lost[:min(len(lost), named)], ", "))
-	if old := s.lost.Swap(&problem); old == nil || *old != problem {
-		s.Log.Error("objects have no good copy", "objects", lost)
+	if old := s.damage.Swap(found); len(found.lost) > 0 && (old == nil || !slices.Equal(old.lost, found.lost)) {
+		s.Log.Error("objects have no good copy", "objects", found.lost)
 	}
 	return err
+}
+
+func (d *damage) problem() string {
+	const named = 5
+	return fmt.Sprintf("found %d objects damaged, and none of the %d other stores that answer has them: %s. If all stores are up, remove those jobs and run them again",
+		len(d.lost), d.asked, strings.Join(d.lost[:min(len(d.lost), named)], ", "))
+}
+
+// hint adds to the backlog those of the objects that another store has dropped and this one has.
+func (s *server) hint(ids []packs.ID) {
+	for _, id := range ids {
+		if _, err := s.disk.Find(id); err == nil {
+			s.backlog.add(entry{id: id})
+		}
+	}
 }

@@ -2,11 +2,11 @@ package store
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"io"
 	"net/http"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -43,7 +43,7 @@ func (s *server) keep(id packs.ID, m *parcel.Manifest, files io.Reader, mode pac
 		s.refused.Store(nil)
 		s.uploads.Inc()
 		if s.draining() {
-			s.lonely.add(id)
+			s.backlog.add(entry{id: id, single: true})
 		}
 		s.uploadedBytes.Add(float64(m.Size))
 	}
@@ -92,7 +92,13 @@ func (s *server) keepSmall(ctx context.Context, id packs.ID, m *parcel.Manifest,
 	receipt, copyErr := s.secondCopy(ctx, id, func() (io.ReadCloser, int64, error) {
 		return io.NopCloser(bytes.NewReader(data)), m.Size, nil
 	})
-	return receipt, cmp.Or(<-kept, copyErr)
+	if err := <-kept; err != nil {
+		return "", err
+	}
+	if copyErr != nil {
+		s.backlog.add(entry{id: id, single: true})
+	}
+	return receipt, copyErr
 }
 
 // keepLarge returns the receipt of the store of first choice, or "" if that one did not take the bytes as they came.
@@ -150,6 +156,7 @@ func (s *server) finish(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 	}
 	receipt, err := s.secondCopy(r.Context(), id, s.opener(id, beat.Watch))
 	if err != nil {
+		s.backlog.add(entry{id: id, single: true})
 		return nil, err
 	}
 	return s.stored(id, m, receipt)
@@ -184,6 +191,11 @@ func describe(id packs.ID, m *parcel.Manifest) *api.Stored {
 
 // stored answers an upload that this store has synced.
 func (s *server) stored(id packs.ID, m *parcel.Manifest, otherReceipt string) ([]byte, error) {
+	// The store of first choice, at another site, may have been passed over.
+	other, _ := auth.Peek(otherReceipt) // send has read it
+	if s.sameSite(s.Directory().Node(other.GetName())) && slices.ContainsFunc(s.partners(id.Key), func(n *api.Node) bool { return !s.sameSite(n) }) {
+		s.backlog.add(entry{id: id})
+	}
 	stored := describe(id, m)
 	stored.Receipts = []string{s.Keys.Receipt(s.Name, stored), otherReceipt}
 	return proto.Marshal(stored)

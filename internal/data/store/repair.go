@@ -4,11 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"maps"
 	"net/http"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -20,210 +17,186 @@ import (
 )
 
 const (
-	surveyBatch = storeclient.HoldsBatch
-	copiers     = 32
-
-	// A store that has been away for less than this many leases is taken to be
-	// restarting: its objects are reported as single copies, but not copied again.
-	graceLeases = 2
-	// Objects are surveyed this often even if nothing is known to have happened.
-	surveyLeases = 60
+	surveyBatch   = storeclient.HoldsBatch
+	batchesAtOnce = 8 // so that a survey does not wait a round trip for each
+	copiers       = 32
 )
 
-// view is all that can change what a survey would do, other than objects arriving.
-type view struct {
-	peers    map[string]peerView
-	draining bool
+var errPeerChanged = errors.New("a store has stopped or started again")
+
+// survey asks about every object whenever the view has changed. A store that is away for a moment only interrupts it.
+func (s *server) survey(ctx context.Context) error {
+	var target *view
+	var after packs.ID
+	done := false
+	return s.every(ctx, func() bool {
+		now := s.view.Load()
+		if now == nil || now.inGrace {
+			return false
+		}
+		if !now.equal(target) || done && s.backlog.needsSurvey() {
+			s.surveys.Add(1)
+			s.backlog.surveyBegins()
+			target, after, done = now, packs.ID{}, false
+		}
+		if done {
+			return false
+		}
+		objects, err := s.disk.List(after, batchesAtOnce*surveyBatch)
+		if err == nil {
+			err = s.surveyObjects(ctx, now, objects)
+		}
+		switch {
+		case err != nil:
+			return false
+		case len(objects) > 0:
+			after = objects[len(objects)-1].ID
+		default:
+			done = true
+			s.backlog.surveyEnds()
+			s.surveyed.Store(now)
+		}
+		return true
+	})
 }
 
-type peerView struct {
-	generation, site string // generation is empty if it does not answer
-	draining         bool
-	overdue          bool // away for longer than the grace
-}
-
-// repair surveys every object whenever the view changes, and the lonely ones meanwhile.
-func (s *server) repair(ctx context.Context) error {
-	var surveyed view
-	var due time.Time
-	awaySince := map[string]time.Time{}
-	for {
-		lease := s.Directory().Lease()
-		now, up := s.look(ctx, awaySince)
-		round := &survey{server: s, up: up, mayCopy: true, draining: now.draining}
-		for _, p := range now.peers {
-			round.mayCopy = round.mayCopy && (p.generation != "" || p.overdue)
-		}
-		ids, overflowed := s.lonely.take()
-		var err error
-		if overflowed || time.Now().After(due) || now.draining != surveyed.draining || !maps.Equal(now.peers, surveyed.peers) {
-			err = round.all(ctx)
-			if round.complete {
-				s.singleCopies.Store(round.single.Load())
-				s.surveyed.Store(&now)
-			}
-			s.drained.Store(now.draining && err == nil)
-			surveyed, due = now, time.Now().Add(surveyLeases*lease)
-		} else {
-			for batch := range slices.Chunk(ids, surveyBatch) {
-				err = errors.Join(err, round.batch(ctx, batch))
-			}
-			if round.single.Load() > 0 && s.singleCopies.Load() == 0 {
-				due = time.Time{} // only a whole survey can count them
-			}
-		}
-		err = errors.Join(err, s.findLost(ctx))
-		if soon := time.Now().Add(lease); err != nil && ctx.Err() == nil && due.After(soon) {
-			s.Log.Warn("repair is incomplete, and will be tried again", "error", err)
-			due = soon
-		}
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(min(lease/4, time.Second)):
-		}
-	}
-}
-
-// look returns the view, and the other stores that answer.
-func (s *server) look(ctx context.Context, awaySince map[string]time.Time) (view, []*api.Node) {
-	d, others := s.Directory(), s.partners("")
-	answers := s.ask(ctx, others, nil)
-	v := view{peers: map[string]peerView{}, draining: s.draining()}
-	var up []*api.Node
-	for _, peer := range others {
-		name := peer.GetName()
-		p := peerView{generation: answers[name].Generation, site: peer.GetSite(), draining: peer.GetDraining()}
-		if p.generation != "" {
-			delete(awaySince, name)
-			up = append(up, peer)
-		} else if since, ok := awaySince[name]; ok {
-			p.overdue = time.Since(since) > graceLeases*d.Lease()
-		} else {
-			awaySince[name] = time.Now()
-		}
-		v.peers[name] = p
-	}
-	return v, up
-}
-
-// survey gives objects the copies that they lack.
-type survey struct {
-	*server
-	up       []*api.Node
-	mayCopy  bool // no store is within its grace
-	draining bool
-	single   atomic.Uint64
-	complete bool // it has counted the copies of every object
-}
-
-func (s *survey) all(ctx context.Context) error {
-	s.surveys.Add(1)
-	var failure error
-	for after := (packs.ID{}); ctx.Err() == nil; {
-		objects, err := s.disk.List(after, surveyBatch)
-		if err != nil || len(objects) == 0 {
-			s.complete = err == nil
-			return errors.Join(failure, err)
-		}
-		ids := make([]packs.ID, len(objects))
-		for i, o := range objects {
+func (s *server) surveyObjects(ctx context.Context, v *view, objects []packs.Object) error {
+	r := s.newRepair(v)
+	var batches errgroup.Group
+	for batch := range slices.Chunk(objects, surveyBatch) {
+		ids := make([]packs.ID, len(batch))
+		for i, o := range batch {
 			ids[i] = o.ID
 		}
-		if err := s.batch(ctx, ids); errors.Is(err, errPeerLeft) {
-			return err
-		} else if err != nil {
-			failure = err
-		}
-		after = ids[len(ids)-1]
-		s.singleCopies.Store(max(s.singleCopies.Load(), s.single.Load()))
+		batches.Go(func() error {
+			return r.batch(ctx, ids, func(_ int, left *entry) {
+				if left != nil {
+					s.backlog.add(*left)
+				}
+			})
+		})
 	}
-	return ctx.Err()
+	return r.wait(batches.Wait())
 }
 
-var errPeerLeft = errors.New("a store stopped answering")
+// repairBacklog runs beside the survey, which may take hours when a whole disk is to be copied.
+func (s *server) repairBacklog(ctx context.Context) error {
+	return s.every(ctx, func() bool {
+		v, entries := s.view.Load(), s.backlog.due(surveyBatch)
+		if v == nil || len(entries) == 0 {
+			return false
+		}
+		var ids []packs.ID
+		entries = slices.DeleteFunc(entries, func(e *entry) bool {
+			if _, err := s.disk.Find(e.id); errors.Is(err, packs.ErrNotFound) {
+				s.backlog.settle(e, nil)
+				return true
+			}
+			ids = append(ids, e.id)
+			return false
+		})
+		r := s.newRepair(v)
+		return r.wait(r.batch(ctx, ids, func(i int, left *entry) { s.backlog.settle(entries[i], left) })) == nil
+	})
+}
 
-func (s *survey) batch(ctx context.Context, ids []packs.ID) error {
-	answers := s.ask(ctx, s.up, ids)
-	if len(answers) < len(s.up) {
-		return errPeerLeft
+// A repair gives objects the copies that they lack.
+type repair struct {
+	*server
+	view   *view
+	copies errgroup.Group
+}
+
+func (s *server) newRepair(v *view) *repair {
+	r := &repair{server: s, view: v}
+	r.copies.SetLimit(copiers)
+	return r
+}
+
+// wait waits for the copies, and returns err. Those that fail are in the backlog.
+func (r *repair) wait(err error) error {
+	if failure := r.copies.Wait(); failure != nil && !errors.Is(failure, context.Canceled) {
+		r.Log.Warn("repair is incomplete, and will be tried again", "error", failure)
 	}
-	var g errgroup.Group
-	g.SetLimit(copiers)
+	return err
+}
+
+// batch starts the copies that some objects need. It calls done for each, with what is left to do for it or nil.
+func (r *repair) batch(ctx context.Context, ids []packs.ID, done func(i int, left *entry)) error {
+	r.asked.Add(float64(len(ids) * len(r.view.up)))
+	answers := r.ask(ctx, r.view.up, ids)
+	for _, peer := range r.view.up {
+		if answers[peer.GetName()].Generation != r.view.peers[peer.GetName()].generation {
+			return errPeerChanged
+		}
+	}
 	for i, id := range ids {
-		var holders, lacking []*api.Node
-		for _, peer := range s.partners(id.Key) {
-			if answer, ok := answers[peer.GetName()]; !ok || peer.GetDraining() {
+		var sites []string // of the copies that are staying
+		if !r.view.draining {
+			sites = append(sites, r.Site)
+		}
+		var lacking []*api.Node
+		for _, peer := range r.view.up {
+			if peer.GetDraining() {
 				continue
-			} else if answer.Has[i] {
-				holders = append(holders, peer)
+			} else if answers[peer.GetName()].Has[i] {
+				sites = append(sites, peer.GetSite())
 			} else {
 				lacking = append(lacking, peer)
 			}
 		}
-		g.Go(func() error { return s.mend(ctx, id, holders, lacking) })
+		if !slices.ContainsFunc(lacking, func(peer *api.Node) bool { return adds(sites, peer) }) {
+			done(i, r.left(id, sites, nil))
+			continue
+		}
+		r.copies.Go(func() error {
+			left, err := r.mend(ctx, id, sites, lacking)
+			done(i, left)
+			return err
+		})
 	}
-	return g.Wait()
+	return nil
+}
+
+// adds reports whether a copy on peer would be the second, or the first at a second site.
+func adds(sites []string, peer *api.Node) bool {
+	return len(sites) < 2 || !slices.ContainsFunc(sites, func(site string) bool { return site != sites[0] || site == peer.GetSite() })
 }
 
 // mend copies an object until it is on two stores that are staying, at two sites if that can be.
-func (s *survey) mend(ctx context.Context, id packs.ID, holders, lacking []*api.Node) error {
-	if !s.draining {
-		holders = append(holders, &api.Node{Site: s.Site})
-	}
+func (r *repair) mend(ctx context.Context, id packs.ID, sites []string, lacking []*api.Node) (*entry, error) {
 	var failure error
-	for _, peer := range lacking {
-		newSite := !slices.ContainsFunc(holders, func(h *api.Node) bool { return h.GetSite() != holders[0].GetSite() || h.GetSite() == peer.GetSite() })
-		if !s.mayCopy || len(holders) >= 2 && !newSite {
+	for _, peer := range r.partners(id.Key) {
+		if !slices.ContainsFunc(lacking, func(n *api.Node) bool { return n.GetName() == peer.GetName() }) || !adds(sites, peer) {
 			continue
 		}
-		_, err := s.send(ctx, peer, id, packs.Beside, s.opener(id, unpaced))
+		_, err := r.send(ctx, peer, id, packs.Beside, r.opener(id, unpaced))
 		if errors.Is(err, packs.ErrNotFound) || liveness.Status(err) == http.StatusGone {
-			return nil // deleted or dropped meanwhile, or never kept
+			return nil, nil //nolint:nilnil // deleted or dropped meanwhile
 		}
 		if err != nil {
 			failure = fmt.Errorf("copy %s to %s: %w", id.Key, peer.GetName(), err)
 			continue
 		}
-		s.repairs.Inc()
-		holders = append(holders, peer)
+		r.repairs.Inc()
+		sites = append(sites, peer.GetSite())
 	}
-	if len(holders) < 2 {
-		s.single.Add(1)
-	}
-	return failure
+	return r.left(id, sites, failure), failure
 }
 
-// recheck has the next round look at an object that a survey may have passed over while it arrived:
+// left returns an object's entry for the backlog, or nil if only a change of view could give it better copies.
+func (r *repair) left(id packs.ID, sites []string, failure error) *entry {
+	oneSite := !slices.ContainsFunc(sites, func(site string) bool { return site != sites[0] })
+	if len(sites) >= 2 && (!oneSite || failure == nil && !r.view.inGrace) {
+		return nil
+	}
+	return &entry{id: id, single: len(sites) < 2, due: time.Now().Add(r.Directory().Lease() / 2)}
+}
+
+// recheck adds to the backlog an object that a survey may have passed over while it arrived:
 // the store with its other copy may be the one that has lost its disk. since is s.surveys from before it arrived.
 func (s *server) recheck(id packs.ID, since uint64) {
 	if s.surveys.Load() != since {
-		s.lonely.add(id)
+		s.backlog.add(entry{id: id})
 	}
-}
-
-// lonely gathers new objects that got no second copy, or none at another site.
-type lonely struct {
-	mu         sync.Mutex
-	ids        []packs.ID
-	overflowed bool
-}
-
-func (l *lonely) add(id packs.ID) {
-	const most = 100_000
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.ids) < most {
-		l.ids = append(l.ids, id)
-	} else {
-		l.overflowed = true
-	}
-}
-
-func (l *lonely) take() (ids []packs.ID, overflowed bool) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	ids, overflowed = l.ids, l.overflowed
-	l.ids, l.overflowed = nil, false
-	return ids, overflowed
 }

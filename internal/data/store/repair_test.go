@@ -44,5 +44,5 @@ func TestACopyThatIsLostBeforeItsUploadEndsIsMadeAgain(t *testing.T) {
 	g.awaitSites(2, witness) // so the first has surveyed what it has
 	release()
 	check(t, <-uploaded)
-	waittest.Within(t, surveyLeases/2*g.Directory().Lease(), "it has two copies", func() bool { return len(g.holders(stored)) == 2 })
+	waittest.Within(t, 30*g.Directory().Lease(), "it has two copies", func() bool { return len(g.holders(stored)) == 2 })
 }

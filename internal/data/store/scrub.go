@@ -24,8 +24,7 @@ const (
 	alarmFactor = 8
 )
 
-// scrub reads every object over and over. Dropping a bad one changes the
-// store's generation, upon which the other holder sends it again.
+// scrub reads every object over and over. Once a bad one is dropped, the other holder is asked to send it again.
 func (s *server) scrub(ctx context.Context) error {
 	usual := rate.Limit(cmp.Or(s.cfg.ScrubRate, DefaultScrubRate))
 	limiter, lossesAtStart := rate.NewLimiter(usual, scrubBurst), uint64(0)

@@ -2,8 +2,8 @@
 //
 // A store syncs an upload, has another store sync it too, and returns both
 // receipts. It deletes only what a logged tombstone covers. Stores keep no
-// record of who holds what: each asks the others whenever one of them may have
-// lost something, and sends what has no second copy.
+// record of who holds what: when one starts or stays away, each asks the others about all its
+// objects and sends what has no second copy. Otherwise only what is known to lack a copy is looked at.
 package store
 
 import (
@@ -52,17 +52,16 @@ type server struct {
 	trees  memberTrees
 	boot   string // random, so that peers notice each start
 
-	lonely       lonely
-	lost         atomic.Pointer[string] // a problem that names them
-	caughtUp     atomic.Bool            // it has had every tombstone up to some time since it started
-	surveys      atomic.Uint64          // whole ones begun
-	singleCopies atomic.Uint64
-	surveyed     atomic.Pointer[view]                    // of the last whole survey to end
-	audited      atomic.Pointer[storeclient.Generations] // kept for the matchmakers
-	drained      atomic.Bool                             // singleCopies comes from a whole survey made while draining
-	refused      atomic.Pointer[refusal]                 // the last upload that found no room, until one does
+	view     atomic.Pointer[view]
+	surveyed atomic.Pointer[view] // of the last survey to end
+	surveys  atomic.Uint64        // begun
+	backlog  backlog
+	damage   atomic.Pointer[damage]
+	audited  atomic.Pointer[storeclient.Generations] // kept for the matchmakers
+	caughtUp atomic.Bool                             // it has had every tombstone up to some time since it started
+	refused  atomic.Pointer[refusal]                 // the last upload that found no room, until one does
 
-	uploads, uploadedBytes, repairs, scrubbedBytes prometheus.Counter
+	uploads, uploadedBytes, repairs, asked, scrubbedBytes prometheus.Counter
 }
 
 type refusal struct {
@@ -104,7 +103,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 		usage, _ := s.disk.Usage() // status reports a disk that cannot be measured
 		return usage.Bytes, usage.Free
 	})
-	return n.Serve(ctx, s.repair, s.scrub, s.followTombstones, checkpoints.Run)
+	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.watchDamage, s.scrub, s.followTombstones, checkpoints.Run)
 }
 
 func (s *server) open(ctx context.Context) (err error) {
@@ -127,14 +126,17 @@ func (s *server) draining() bool { return s.Directory().Node(s.Name).GetDraining
 
 func (s *server) status() *api.NodeStatus {
 	usage, err := s.disk.Usage()
-	status := &api.NodeStatus{UsedBytes: usage.Bytes, FreeBytes: usage.Free, SingleCopies: s.singleCopies.Load()}
+	status := &api.NodeStatus{UsedBytes: usage.Bytes, FreeBytes: usage.Free, SingleCopies: uint64(s.backlog.singleCopies())}
 	if err != nil {
 		status.Problems = []string{"cannot measure its disk: " + err.Error()}
 	}
-	if lost := s.lost.Load(); lost != nil {
-		status.Problems = append(status.Problems, *lost)
+	if d := s.damage.Load(); d != nil {
+		status.SingleCopies += uint64(d.single)
+		if len(d.lost) > 0 {
+			status.Problems = append(status.Problems, d.problem())
+		}
 	}
-	if s.draining() && !s.drained.Load() {
+	if v := s.surveyed.Load(); s.draining() && (v == nil || !v.draining) {
 		status.SingleCopies = uint64(usage.Objects)
 	}
 	// One huge upload that does not fit must not stop the grid while ordinary ones do.
@@ -153,6 +155,7 @@ func (s *server) addMetrics() {
 	s.uploads = counter("uploads", "Objects received, from clients and other stores.")
 	s.uploadedBytes = counter("uploaded_bytes", "Bytes of objects received.")
 	s.repairs = counter("repairs", "Copies sent to restore redundancy.")
+	s.asked = counter("repair_questions", "Times that another store was asked about an object.")
 	s.scrubbedBytes = counter("scrubbed_bytes", "Bytes verified in the background.")
 	metrics.NewCounterFunc(prometheus.CounterOpts{Name: "tess_store_losses_total", Help: "Bad copies dropped and indexes rebuilt."},
 		func() float64 { return float64(s.disk.Losses()) })
@@ -161,7 +164,7 @@ func (s *server) addMetrics() {
 	}
 	gauge("used_bytes", "Bytes of objects held.", func() float64 { return float64(s.status().UsedBytes) })
 	gauge("free_bytes", "Bytes that the store can still take.", func() float64 { return float64(s.status().FreeBytes) })
-	gauge("single_copies", "Objects with no known second copy.", func() float64 { return float64(s.singleCopies.Load()) })
+	gauge("single_copies", "Objects with no known second copy.", func() float64 { return float64(s.status().SingleCopies) })
 }
 
 // followTombstones is the only way in which a good object leaves the store.

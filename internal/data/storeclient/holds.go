@@ -2,6 +2,7 @@ package storeclient
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"io"
@@ -33,10 +34,12 @@ type Generations map[string]string
 // Holding is a store's answer about a list of objects.
 type Holding struct {
 	Name string `json:"name"`
-	// Generation changes whenever the store may have lost an object: at each
-	// start, since its disk may be old or empty, and when it drops a bad copy.
-	Generation string `json:"generation"`
-	Has        []bool `json:"has"` // true too for an object that it knows is deleted
+	// Generation changes whenever the store may have lost objects without knowing which: at each
+	// start, since its disk may be old or empty, and when it rebuilds its index.
+	Generation string `json:"run"`
+	// OldGeneration changes for each bad copy too. It is all that the first release gives or reads, which cannot Mend.
+	OldGeneration string `json:"generation"`
+	Has           []bool `json:"has"` // true too for an object that it knows is deleted
 	// Standing answers an empty list. The first release gives none.
 	Standing *Standing `json:"standing,omitempty"`
 }
@@ -45,9 +48,10 @@ type Holding struct {
 type Standing struct {
 	Status *api.NodeStatus `json:"status"`
 	// Surveyed is the other stores, and Draining all the draining ones, as they were
-	// when it last counted the copies of all its objects. Surveyed is nil before that.
+	// when it last counted the copies of all its objects. Surveyed is nil before that, and until it has asked after a copy that it dropped.
 	Surveyed Generations `json:"surveyed"`
 	Draining []string    `json:"draining"`
+	Lost     int         `json:"lost"` // objects whose copy it dropped and that no other store has
 	// Audited is what Remember last gave it.
 	Audited Generations `json:"audited"`
 }
@@ -55,6 +59,11 @@ type Standing struct {
 // Holds returns the answers of those of the stores that gave one, by name.
 func (c *Client) Holds(ctx context.Context, token string, stores []*api.Node, ids []ID) map[string]Holding {
 	return c.holds(ctx, token, stores, ids, "")
+}
+
+// Mend is Holds from a store that has dropped its copies of the objects. Those that have one see to a second.
+func (c *Client) Mend(ctx context.Context, token string, stores []*api.Node, ids []ID) map[string]Holding {
+	return c.holds(ctx, token, stores, ids, "?mend=1")
 }
 
 // Remember leaves with the stores, for the next leader, the generations under which every object had its copies.
@@ -74,6 +83,7 @@ func (c *Client) holds(ctx context.Context, token string, stores []*api.Node, id
 				Token: token, Body: io.NopCloser(bytes.NewReader(question)), Size: int64(len(question))}, liveness.Patience(c.directory().Lease()))
 			var h Holding
 			if err == nil && json.Unmarshal(text, &h) == nil && h.Name == store.GetName() && len(h.Has) == len(ids) {
+				h.Generation = cmp.Or(h.Generation, h.OldGeneration)
 				mu.Lock()
 				defer mu.Unlock()
 				answers[h.Name] = h

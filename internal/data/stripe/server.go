@@ -1,6 +1,7 @@
 package stripe
 
 import (
+	"bufio"
 	"context"
 	"errors"
 	"io"
@@ -168,15 +169,24 @@ func send(w http.ResponseWriter, from *splitter) error {
 
 // ServeHTTP serves a lane.
 func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// A lane that brings frames sends nothing until its request has begun, and may turn out not to be needed.
+	body := bufio.NewReader(r.Body)
+	if _, err := body.Peek(1); err != nil && r.Method != http.MethodGet {
+		return
+	}
 	t, _, leave := s.meet(r, false)
 	defer leave()
+	wait := earlyLane
+	if r.Method != http.MethodGet {
+		wait = time.Second // only for a request that is over
+	}
 	control := http.NewResponseController(w)
 	stopReading := func() { _ = control.SetReadDeadline(time.Now()) } // without deadlines, the read ends with its connection
 	select {
 	case <-t.begun:
 	case <-r.Context().Done():
 		return
-	case <-time.After(earlyLane):
+	case <-time.After(wait):
 		stopReading()
 		http.Error(w, "the lane has no request", http.StatusNotFound)
 		return
@@ -189,7 +199,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	case t.in != nil:
 		stopped := make(chan struct{})
 		unhook := context.AfterFunc(t.in.ctx, func() { stopReading(); close(stopped) })
-		err := t.in.feed(r.Body)
+		err := t.in.feed(body)
 		if !unhook() {
 			<-stopped // w must not be touched after we return
 			w.Header().Set("Connection", "close")

@@ -3,6 +3,7 @@ package packs
 import (
 	"errors"
 	"io/fs"
+	"math"
 	"os"
 	"slices"
 	"strings"
@@ -45,7 +46,7 @@ func (s *Store) LastTombstone() uint64 {
 func (s *Store) ApplyTombstones(tombstones []string, after, last uint64) error {
 	for _, t := range tombstones {
 		if prefix, ok := strings.CutPrefix(t, api.Revival); ok {
-			if err := s.revive(prefix); err != nil {
+			if err := s.update(func(c *change) ([]Object, error) { return nil, c.liftTombstones(prefix) }); err != nil {
 				return err
 			}
 			continue
@@ -57,7 +58,9 @@ func (s *Store) ApplyTombstones(tombstones []string, after, last uint64) error {
 				if strings.HasSuffix(t, "/") {
 					prefix = prefix[:len(prefix)-1]
 				}
-				_ = c.Set([]byte("t"+t), nil, nil)
+				if err := c.addTombstone(t); err != nil {
+					return nil, err
+				}
 				gone, err = list(c, within(prefix), batch)
 				more = len(gone) == batch
 				for _, o := range gone {
@@ -78,23 +81,40 @@ func (s *Store) ApplyTombstones(tombstones []string, after, last uint64) error {
 	})
 }
 
-// revive lifts the tombstones under a prefix, so that new objects may have such names.
-func (s *Store) revive(prefix string) error {
-	return s.update(func(c *change) ([]Object, error) {
-		it, err := s.index.NewIter(within([]byte("t" + prefix)))
-		if err != nil {
-			return nil, err
+// addTombstone keeps only the widest: that of a task replaces those of all its jobs and attempts.
+func (c *change) addTombstone(t string) error {
+	if covered, err := deleted(c, t); covered || err != nil {
+		return err
+	}
+	if strings.HasSuffix(t, "/") {
+		if err := c.liftTombstones(t); err != nil {
+			return err
 		}
-		for ok := it.First(); ok; ok = it.Next() {
-			_ = c.Delete(it.Key(), nil) // a batch in memory does not fail
-		}
-		return nil, it.Close()
-	})
+	}
+	return c.Set([]byte("t"+t), nil, nil)
+}
+
+// liftTombstones lets new objects have names under a prefix.
+func (c *change) liftTombstones(prefix string) error {
+	it, err := c.NewIter(within([]byte("t" + prefix)))
+	if err != nil {
+		return err
+	}
+	for ok := it.First(); ok; ok = it.Next() {
+		_ = c.Delete(it.Key(), nil)
+	}
+	return it.Close()
 }
 
 // drop forgets a bad copy, so that another store's can replace it. Its bytes
 // stay, since they may be all that is left of the object.
 func (s *Store) drop(o Object, why error) error {
+	dropped := false
+	defer func() { // only once Dropped lists it
+		if dropped {
+			s.losses.Add(1)
+		}
+	}()
 	return s.update(func(c *change) ([]Object, error) {
 		now, err := find(c, o.ID)
 		if errors.Is(err, ErrNotFound) {
@@ -106,20 +126,25 @@ func (s *Store) drop(o Object, why error) error {
 			if o.pack == s.state.Settled {
 				s.closePack() // it may have been cut short or deleted under us
 			}
-			s.losses.Add(1)
+			dropped = true
 			return c.setAside(o)
 		}
 		return nil, err
 	})
 }
 
-// Dropped returns up to limit objects of which a bad copy was found, and that have not been forgotten.
-func (s *Store) Dropped(limit int) ([]Object, error) {
+// Dropped returns the objects of which a bad copy was found, and that have not been forgotten.
+func (s *Store) Dropped() ([]ID, error) {
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
 	defer s.life.RUnlock()
-	return list(s.index, within([]byte{'d'}), limit)
+	objects, err := list(s.index, within([]byte{'d'}), math.MaxInt)
+	ids := make([]ID, len(objects))
+	for i, o := range objects {
+		ids[i] = o.ID
+	}
+	return ids, err
 }
 
 // Forget takes an object out of Dropped, and frees the bad copy's bytes.

@@ -188,6 +188,7 @@ func (s *Store) rebuild(why error) error {
 	}
 	s.damaged.Store(false)
 	defer s.losses.Add(1)
+	defer s.rebuilds.Add(1)
 	return s.load()
 }
 

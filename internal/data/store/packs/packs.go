@@ -74,7 +74,8 @@ type Store struct {
 	life    sync.RWMutex
 	index   *pebble.DB // nil once closed
 	damaged atomic.Bool
-	losses  atomic.Uint64
+
+	losses, rebuilds atomic.Uint64
 
 	// mu orders all changes to the packs and the index.
 	mu       sync.Mutex
@@ -199,6 +200,9 @@ func (s *Store) Check(id ID, wrap func(io.Reader) io.Reader) error {
 // Losses counts the times since Open that the store may have lost objects
 // other than by a tombstone.
 func (s *Store) Losses() uint64 { return s.losses.Load() }
+
+// Rebuilds counts those of the Losses in which it cannot tell what it lost.
+func (s *Store) Rebuilds() uint64 { return s.rebuilds.Load() }
 
 // Usage is what a store holds, and what it can still take.
 type Usage struct{ Objects, Bytes, Free int64 }

@@ -305,3 +305,21 @@ func TestABadCopyKeepsItsBytesUntilItIsForgotten(t *testing.T) {
 		}
 	}
 }
+
+func TestATasksTombstoneReplacesThoseUnderIt(t *testing.T) {
+	s := open(t, Config{Dir: t.TempDir()})
+	check(t, s.ApplyTombstones([]string{"task/1/1/1/", "task/1/2/", "task/10/1/", "task/1/", "task/1/3/1/"}, 0, 5))
+	it, err := s.index.NewIter(within([]byte("t")))
+	check(t, err)
+	defer it.Close()
+	var kept []string
+	for it.First(); it.Valid(); it.Next() {
+		kept = append(kept, string(it.Key()[1:]))
+	}
+	if fmt.Sprint(kept) != "[task/1/ task/10/1/]" {
+		t.Errorf("kept %q", kept)
+	}
+	if _, err := put(s, "task/1/2/1/", object(t, "late", 10)); !errors.Is(err, ErrDeleted) {
+		t.Errorf("a late upload: %v", err)
+	}
+}

@@ -1,0 +1,111 @@
+package store
+
+import (
+	"sync"
+	"time"
+
+	"example.org/tess/internal/data/store/packs"
+)
+
+const backlogLimit = 100_000
+
+// A backlog holds the objects that may lack a copy. Those that do not fit are left to the next survey.
+type backlog struct {
+	mu      sync.Mutex
+	entries map[packs.ID]*entry
+	singles int // entries that are
+	// Of what did not fit: since the last survey began, and during the one before, whose count stands until this one ends.
+	missed, missedBefore int
+}
+
+// An entry is replaced, never changed, so that the result of one repair cannot undo a later finding.
+type entry struct {
+	id     packs.ID
+	single bool      // it is not known to have a second copy
+	due    time.Time // zero for one that has not been tried
+}
+
+func (b *backlog) add(e entry) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	old := b.entries[e.id]
+	if old == nil && len(b.entries) >= backlogLimit && (!e.due.IsZero() || len(b.entries) >= 2*backlogLimit) { // new objects have room of their own
+		b.missed++
+		return
+	}
+	e.single = e.single || old != nil && old.single
+	b.put(e.id, &e)
+}
+
+// settle replaces an entry with what its repair found, which is nil if it needs no more.
+func (b *backlog) settle(tried, found *entry) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.entries[tried.id] == tried {
+		b.put(tried.id, found)
+	}
+}
+
+func (b *backlog) put(id packs.ID, e *entry) {
+	if old := b.entries[id]; old != nil && old.single {
+		b.singles--
+	}
+	if e == nil {
+		delete(b.entries, id)
+		return
+	}
+	if b.entries == nil {
+		b.entries = map[packs.ID]*entry{}
+	}
+	b.entries[id] = e
+	if e.single {
+		b.singles++
+	}
+}
+
+// due returns up to limit entries: those that have not been tried or, if there are none, those to be tried again.
+func (b *backlog) due(limit int) []*entry {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	var fresh, again []*entry
+	now := time.Now()
+	for _, e := range b.entries {
+		if e.due.IsZero() {
+			fresh = append(fresh, e)
+		} else if len(again) < limit && e.due.Before(now) {
+			again = append(again, e)
+		}
+		if len(fresh) == limit {
+			break
+		}
+	}
+	if len(fresh) > 0 {
+		return fresh
+	}
+	return again
+}
+
+func (b *backlog) surveyBegins() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.missed, b.missedBefore = 0, max(b.missed, b.missedBefore)
+}
+
+func (b *backlog) surveyEnds() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.missedBefore = 0
+}
+
+// needsSurvey reports whether objects were left out, and there is room for them now.
+func (b *backlog) needsSurvey() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.missed > 0 && len(b.entries) < backlogLimit/2
+}
+
+func (b *backlog) singleCopies() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.singles + max(b.missed, b.missedBefore)
+}

@@ -1,0 +1,71 @@
+package store
+
+import (
+	"context"
+	"maps"
+	"time"
+
+	"example.org/tess/api"
+)
+
+// A store that has been away for less than this many leases is taken to be restarting, and its objects are not copied again.
+const graceLeases = 2
+
+// view is all that can change what a survey would do, other than objects arriving or being dropped. It is immutable.
+type view struct {
+	peers    map[string]peerView
+	draining bool
+
+	up      []*api.Node
+	inGrace bool // some store is away, and not yet overdue
+}
+
+type peerView struct {
+	generation, site string // generation is empty if it does not answer
+	draining         bool
+}
+
+func (v *view) equal(other *view) bool {
+	return other != nil && v.draining == other.draining && maps.Equal(v.peers, other.peers)
+}
+
+// every calls step a few times a lease and at each change of the directory, and at once while it returns true.
+func (s *server) every(ctx context.Context, step func() (more bool)) error {
+	for ctx.Err() == nil {
+		changed := s.Changed()
+		if step() {
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-time.After(min(s.Directory().Lease()/4, time.Second)):
+		}
+	}
+	return nil
+}
+
+// watchPeers keeps s.view current.
+func (s *server) watchPeers(ctx context.Context) error {
+	awaySince := map[string]time.Time{}
+	return s.every(ctx, func() bool {
+		others := s.partners("")
+		v := &view{peers: map[string]peerView{}, draining: s.draining()}
+		answers := s.ask(ctx, others, nil)
+		for _, peer := range others {
+			name := peer.GetName()
+			v.peers[name] = peerView{generation: answers[name].Generation, site: peer.GetSite(), draining: peer.GetDraining()}
+			if answers[name].Generation != "" {
+				delete(awaySince, name)
+				v.up = append(v.up, peer)
+				continue
+			}
+			if awaySince[name].IsZero() {
+				awaySince[name] = time.Now()
+			}
+			v.inGrace = v.inGrace || time.Since(awaySince[name]) <= graceLeases*s.Directory().Lease()
+		}
+		s.view.Store(v)
+		return false
+	})
+}
