@@ -95,7 +95,8 @@ func TestCheckFindsALostQuorum(t *testing.T) {
 	for _, name := range named(g, "matchmaker")[1:] {
 		g.Kill(name)
 	}
-	if stdout, stderr, code := g.Try("grid", "--check"); code != 1 || !strings.Contains(stdout, "none leads") {
+	if stdout, stderr, code := g.Try("grid", "--check"); code != 1 || !strings.Contains(stdout, "none leads") ||
+		!strings.Contains(stderr, "no answer from matchmaker-1 at ") || !strings.Contains(stderr, " and matchmaker-2 at ") {
 		t.Errorf("exit %d: %s%s", code, stdout, stderr)
 	}
 }

@@ -228,6 +228,10 @@ func TestMatchmakersComeBackFromAFullStop(t *testing.T) {
 		s := standings(g)
 		return strings.HasSuffix(s[members[0]].Detail, "from "+members[2]) && strings.HasSuffix(s[members[1]].Detail, "from "+members[2])
 	})
+	_, err := g.Admin.WithPatience(0).Overview.Grid(t.Context(), new(api.GridRequest))
+	if !strings.Contains(fmt.Sprint(err), "`tess admin quorum lost "+members[2]+"`") {
+		t.Errorf("a client is not told what helps: %v", err)
+	}
 	if _, stderr, code := g.Try("admin", "quorum", "lost", members[1]); code != 1 || !strings.Contains(stderr, "is answering") {
 		t.Errorf("declaring a running member lost: exit code %d: %s", code, stderr)
 	}

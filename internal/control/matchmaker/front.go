@@ -2,7 +2,6 @@ package matchmaker
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httputil"
@@ -45,7 +44,7 @@ func (f *front) leaderOnly(h http.Handler) http.Handler {
 		case err == nil && self:
 			h.ServeHTTP(w, r)
 		case err != nil || r.Header.Get(forwardedHeader) != "":
-			f.refuse(w, r, errors.New("the matchmakers have no leader at the moment"))
+			f.refuse(w, r, noLeader(f.log.Status()))
 		default:
 			// A frozen leader would hold the call until its pings time out.
 			ctx, cancel := context.WithCancel(r.Context())

@@ -20,6 +20,9 @@ type MemberStatus struct {
 	Address string
 	Voter   bool
 	Healthy bool // answering, caught up and voting; known on the leader only
+	// These are known while there is no leader, when each member calls all the others.
+	Silent bool
+	Behind bool // it has started again, and does not vote freely yet
 }
 
 // Margin is how many more voters may fail before commits stop. It is
@@ -46,7 +49,16 @@ func (c *Core) Status() Status {
 	}
 	for _, m := range c.known.GetMembers() {
 		healthy := c.leader != nil && m.Voter && c.caughtUp(m.Id, c.leader.oldCommit)
-		s.Members = append(s.Members, MemberStatus{m.Id, m.Name, m.Address, m.Voter, healthy})
+		member := MemberStatus{ID: m.Id, Name: m.Name, Address: m.Address, Voter: m.Voter, Healthy: healthy, Silent: true}
+		if m.Name == c.cfg.Name {
+			member.Silent, member.Behind = false, c.gate.shut || c.gate.floor != nil
+		}
+		for _, p := range c.peers { // by address, since an emptied member has no id
+			if p.address == c.addressOf(m.Id) && c.ticks-p.contacted < ElectionTicks {
+				member.Silent, member.Behind = false, member.Behind || p.behind
+			}
+		}
+		s.Members = append(s.Members, member)
 	}
 	return s
 }
