@@ -16,7 +16,13 @@ import (
 	"example.org/tess/internal/auth"
 )
 
-const connectTimeout = 10 * time.Second
+const (
+	connectTimeout = 10 * time.Second
+
+	// Window is how much of an HTTP/2 connection may be on its way or unread. It is past what the kernel allows by default,
+	// and carries 100 MB/s across 150 ms where that has been raised. Go's own is 1 MB in a server, which carries 6.
+	Window = 16 << 20
+)
 
 // A Dialer reaches one grid.
 type Dialer struct {
@@ -94,7 +100,7 @@ func (d *Dialer) Control(role api.Role, silence time.Duration) *http.Transport {
 	t := d.Bulk(role)
 	t.Protocols = new(http.Protocols)
 	t.Protocols.SetHTTP2(true)
-	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: silence / 3, PingTimeout: silence * 2 / 3}
+	t.HTTP2 = &http.HTTP2Config{SendPingTimeout: silence / 3, PingTimeout: silence * 2 / 3, MaxReceiveBufferPerStream: Window}
 	t.TLSHandshakeTimeout = min(connectTimeout, 2*silence)
 	t.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 		ctx, cancel := context.WithTimeout(ctx, silence)

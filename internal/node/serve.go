@@ -19,6 +19,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
+	"example.org/tess/internal/dial"
 )
 
 // Handle serves a pattern to callers with a good token of the audience and one of the roles.
@@ -81,7 +82,7 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 		BaseContext:       func(net.Listener) context.Context { return running },
 		ReadHeaderTimeout: time.Minute,
 		IdleTimeout:       5 * time.Minute,
-		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 10000},
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 10000, MaxReceiveBufferPerConnection: dial.Window, MaxReceiveBufferPerStream: dial.Window},
 		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
 	}
 	g.Go(func() error { return server.ServeTLS(n.Listener, "", "") })

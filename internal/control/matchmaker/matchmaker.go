@@ -17,7 +17,6 @@ import (
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/visits"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/dial"
 	"example.org/tess/internal/node"
 	"example.org/tess/internal/web"
 )
@@ -44,10 +43,9 @@ func (m machines) config(dir, name, address string) replica.Config {
 // Run serves until ctx ends. If the member's disk fails, the process starts again.
 func Run(ctx context.Context, n *node.Node) error {
 	m := newMachines()
-	peers := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, peerSilence)
-	defer peers.CloseIdleConnections()
-	cfg := m.config(n.Dir, n.Name, n.Address)
-	cfg.Client = dial.WithToken(peers, func() string { return n.Token(auth.Control) })
+	peers := newPeers(n)
+	defer peers.close()
+	cfg := peers.configure(m.config(n.Dir, n.Name, n.Address))
 	cfg.Seeds, cfg.Logger = n.MatchmakerAddresses, n.Log
 	failed := func(err error) error {
 		if replica.Curable(err) {
@@ -65,7 +63,7 @@ func Run(ctx context.Context, n *node.Node) error {
 			return err
 		}
 	}
-	n.Handle(replica.Path, log.Handler(), auth.Control, api.Role_ROLE_MATCHMAKER)
+	peers.mount(log)
 
 	front := newFront(n, log)
 	defer front.transport.CloseIdleConnections()
@@ -101,7 +99,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer context.AfterFunc(ctx, func() { log.HandOver(serving); stop() })()
 	return n.Serve(serving, web.Mount(n),
 		func(ctx context.Context) error {
-			keepConnected(ctx, n.Address, n.MatchmakerAddresses, peers, front.transport)
+			keepConnected(ctx, n.Address, n.MatchmakerAddresses, peers.votes, peers.entries, front.transport)
 			return nil
 		},
 		func(ctx context.Context) error {

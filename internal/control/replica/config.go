@@ -61,6 +61,10 @@ type Config struct {
 	Machines map[byte]Machine // by tag
 	Client   *http.Client     // authenticated as a matchmaker, with no overall timeout
 
+	// Entries and Snapshots are like Client, which is their default. With connections of
+	// their own, heartbeats and votes do not wait in a socket behind megabytes of them.
+	Entries, Snapshots *http.Client
+
 	// Seeds lists addresses of other members, which an empty Dir asks to join.
 	// It is called often, and must neither block nor call the Replica.
 	Seeds func() []string
@@ -78,6 +82,7 @@ type Config struct {
 
 func (c Config) withDefaults() Config {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
+	c.Entries, c.Snapshots = cmp.Or(c.Entries, c.Client), cmp.Or(c.Snapshots, c.Client)
 	c.KeepLog = cmp.Or(c.KeepLog, defaultKeepLog)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	if c.Seeds == nil {

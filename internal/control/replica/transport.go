@@ -59,12 +59,16 @@ func (r *Replica) send(o core.Outgoing) {
 }
 
 func (r *Replica) serveLink(l *link) {
+	client := r.cfg.Client
+	if l.bulk {
+		client = r.cfg.Entries
+	}
 	for {
 		select {
 		case <-r.life.Done():
 			return
 		case first := <-l.queue:
-			err := r.post(l.address, messagesPath, func(ctx context.Context, w io.Writer) error { return l.stream(ctx, first, w) })
+			err := r.post(client, l.address, messagesPath, func(ctx context.Context, w io.Writer) error { return l.stream(ctx, first, w) })
 			if err == nil {
 				continue
 			}
@@ -103,7 +107,7 @@ func (l *link) stream(ctx context.Context, env *core.Envelope, w io.Writer) erro
 }
 
 // post streams what body writes to a peer, and waits for the peer to have read it all.
-func (r *Replica) post(address, path string, body func(context.Context, io.Writer) error) error {
+func (r *Replica) post(client *http.Client, address, path string, body func(context.Context, io.Writer) error) error {
 	ctx, cancel := context.WithCancel(r.life)
 	defer cancel()
 	source, sink := io.Pipe()
@@ -113,7 +117,7 @@ func (r *Replica) post(address, path string, body func(context.Context, io.Write
 	}
 	answer := make(chan error, 1)
 	go func() {
-		answer <- r.roundTrip(req)
+		answer <- roundTrip(client, req)
 		source.Close()
 		cancel()
 	}()
@@ -128,8 +132,8 @@ func (r *Replica) post(address, path string, body func(context.Context, io.Write
 	return errors.Join(<-answer, err)
 }
 
-func (r *Replica) roundTrip(req *http.Request) error {
-	resp, err := r.cfg.Client.Do(req)
+func roundTrip(client *http.Client, req *http.Request) error {
+	resp, err := client.Do(req)
 	if err != nil {
 		return err
 	}
@@ -160,7 +164,7 @@ func (w *watchedWriter) Write(p []byte) (written int, err error) {
 }
 
 func (r *Replica) sendSnapshot(o core.Outgoing) {
-	err := r.post(o.Address, snapshotPath, func(_ context.Context, w io.Writer) error {
+	err := r.post(r.cfg.Snapshots, o.Address, snapshotPath, func(_ context.Context, w io.Writer) error {
 		if _, err := protodelim.MarshalTo(w, o.Envelope); err != nil {
 			return err
 		}
