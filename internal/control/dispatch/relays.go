@@ -50,6 +50,8 @@ type answer struct {
 const (
 	maxAnswers = 500
 	maxReason  = 1024
+	// maxInputs ends a pull's bindings. Each input takes about a kilobyte on its way through the leader and the relay.
+	maxInputs = 10_000
 )
 
 func (r *reign) relay(caller *api.Claims, session string) *relay {
@@ -165,25 +167,35 @@ func (s *Service) Pull(ctx context.Context, req *api.PullRequest) (*api.PullResp
 	if resp.Answers, err = s.reveal(answers); err != nil {
 		return nil, unavailable(err)
 	}
+	if rest := answers[len(resp.GetAnswers()):]; len(rest) > 0 {
+		r.post(func() { rel.outbox = slices.Concat(rest, rel.outbox) })
+	}
 	return resp, nil
 }
 
-// reveal completes answers with their bindings.
+// reveal completes the first answers, or all, with their bindings. A pilot that gets only some of its own gets the rest when it asks again.
 func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
 	if len(answers) == 0 {
 		return nil, nil
 	}
 	err = s.cfg.Log.View(func(db pebble.Reader) error {
 		builder := binding.NewBuilder(db, s.cfg.Node.Keys, s.cfg.Node.Directory())
+		inputs := 0
 		for _, a := range answers {
+			if inputs >= maxInputs {
+				break
+			}
 			for _, id := range a.bind {
+				if inputs >= maxInputs {
+					break
+				}
 				b, err := builder.Build(wireID(id))
 				if errors.Is(err, record.ErrNotFound) { // its task has been cancelled and removed since
 					continue
 				} else if err != nil {
 					return err
 				}
-				a.response.Bindings = append(a.response.Bindings, b)
+				a.response.Bindings, inputs = append(a.response.Bindings, b), inputs+len(b.GetInputs())
 			}
 			out = append(out, &api.Answer{Incarnation: a.incarnation, Response: a.response})
 		}
