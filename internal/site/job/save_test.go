@@ -36,8 +36,8 @@ func saving(script string, every float64) *api.Binding {
 }
 
 // counter adds one to its state at each SIGTERM, and ends at 3.
-const counter = `trap 'echo $((n+1)) > ckpt/n; touch junk; exit 85' TERM
-n=$(cat ckpt/n 2>/dev/null || echo 0); ls junk 2>/dev/null; echo $n.$TESS_ATTEMPT
+const counter = `n=$(cat ckpt/n 2>/dev/null || echo 0); ls junk 2>/dev/null; echo $n.$TESS_ATTEMPT
+trap 'echo $((n+1)) > ckpt/n; touch junk; exit 85' TERM
 if [ $n -lt 3 ]; then echo cue >&2; sleep 600 & wait; fi; echo $n > out`
 
 func TestSelfCheckpointsAtIntervals(t *testing.T) {
@@ -100,6 +100,7 @@ sleep 1; echo torn > ckpt/n; sleep 0.5; rm ckpt/n; exec > ckpt/n; echo torn; sle
 
 func TestLiveSaverStillSavesOnNotice(t *testing.T) {
 	m, b := newMachine(t), savingLive("trap '' USR1; "+counter)
+	b.Program.SaveEveryS = 600 // a program is owed only a sixteenth of this in which to answer
 	for range 3 {
 		m.reclaim(b, "cue", time.Minute).ends(reclaimedOutcome, "reclaimed")
 	}
