@@ -58,8 +58,17 @@ func (r stampedReader) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// seal stamps a file that has just been written, and lets programs read it. Its mode is an
+// ordinary file's, which a copy inherits. The cell's mount is what keeps programs from writing to it.
+func seal(path string) (stamp, error) {
+	// File times are coarse. Set back, this one differs from that of any later write.
+	if err := errors.Join(os.Chmod(path, 0o644), os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute))); err != nil {
+		return stamp{}, err
+	}
+	return stampOf(path)
+}
+
 // download creates a file that programs can read, and has fill write verified bytes to it.
-// Its mode is an ordinary file's, which a copy inherits. The cell's mount is what keeps programs from writing to it.
 // It reads them back after taking the stamp, so there is no moment at which a change goes unseen.
 func download(path string, fill func(io.Writer) error) (s stamp, err error) {
 	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o644)
@@ -68,17 +77,10 @@ func download(path string, fill func(io.Writer) error) (s stamp, err error) {
 	}
 	defer func() { err = errors.Join(err, f.Close()) }()
 	written, read := crc32.NewIEEE(), crc32.NewIEEE()
-	if err := f.Chmod(0o644); err != nil {
-		return s, err
-	}
 	if err := fill(io.MultiWriter(f, written)); err != nil {
 		return s, err
 	}
-	// File times are coarse. Set back, this one differs from that of any later write.
-	if err := os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute)); err != nil {
-		return s, err
-	}
-	if s, err = stampOf(path); err != nil {
+	if s, err = seal(path); err != nil {
 		return s, err
 	}
 	if _, err := io.Copy(read, io.NewSectionReader(f, 0, s.size)); err != nil {

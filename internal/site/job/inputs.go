@@ -103,8 +103,8 @@ func (in *inputs) fetch(ctx context.Context, i int) (*sharedFile, error) {
 	if a.runner.cfg.Cells.Isolation() != nil { // its program could write to the copy
 		owner = a
 	}
-	f, fetches := a.runner.files.hold(input.GetFile(), owner, func(ctx context.Context, w io.Writer) error {
-		return a.meter.copy(ctx, w, input, 0, in.size(i))
+	f, fetches := a.runner.files.hold(input.GetFile(), owner, func(ctx context.Context, w io.Writer, offset, length int64) error {
+		return a.meter.copy(ctx, w, input, offset, length)
 	})
 	select {
 	case <-f.done:

@@ -48,9 +48,6 @@ type sharedFile struct {
 	err   error
 }
 
-// A filler writes a file's verified bytes.
-type filler func(context.Context, io.Writer) error
-
 func newSharedFiles(dir string, disk int64, keep time.Duration) *sharedFiles {
 	return &sharedFiles{dir: dir, keep: keep, spare: disk, files: map[fileKey]*sharedFile{}}
 }
@@ -82,25 +79,15 @@ func (s *sharedFiles) hold(file *api.File, owner *Attempt, fill filler) (f *shar
 
 func (s *sharedFiles) fetch(ctx context.Context, f *sharedFile, fill filler) {
 	defer close(f.done)
-	arrived := &arrival{backlog: &s.backlog, left: f.key.size}
-	f.stamp, f.err = download(f.path, func(w io.Writer) error {
-		arrived.w = w
-		return fill(ctx, arrived)
+	var arrived atomic.Int64
+	f.stamp, f.err = downloadRanges(ctx, f.path, f.key.size, func(ctx context.Context, w io.Writer, offset, length int64) error {
+		return fill(ctx, writerFunc(func(p []byte) (int, error) {
+			arrived.Add(int64(len(p)))
+			s.backlog.Add(-int64(len(p)))
+			return w.Write(p)
+		}), offset, length)
 	})
-	s.backlog.Add(-arrived.left)
-}
-
-// arrival takes what is written to it off the backlog.
-type arrival struct {
-	w       io.Writer
-	backlog *atomic.Int64
-	left    int64
-}
-
-func (a *arrival) Write(p []byte) (int, error) {
-	a.left -= int64(len(p))
-	a.backlog.Add(-int64(len(p)))
-	return a.w.Write(p)
+	s.backlog.Add(arrived.Load() - f.key.size)
 }
 
 func (f *sharedFile) arrived() bool {

@@ -94,7 +94,7 @@ func TestJobsThatAreNotIsolatedShareNoFile(t *testing.T) {
 
 func TestAFetchOutlivesTheJobThatBeganIt(t *testing.T) {
 	s, entry, rest := newSharedFiles(t.TempDir(), 0, 0), &api.File{Id: 1, Size: 4}, make(chan struct{})
-	first, _ := s.hold(entry, nil, func(ctx context.Context, w io.Writer) error {
+	first, _ := s.hold(entry, nil, func(ctx context.Context, w io.Writer, _, _ int64) error {
 		<-rest
 		_, _ = io.WriteString(w, "data")
 		return ctx.Err()
