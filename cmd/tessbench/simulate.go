@@ -6,8 +6,10 @@ import (
 	"io"
 	"maps"
 	"os"
+	"reflect"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"text/tabwriter"
 
@@ -29,6 +31,7 @@ type simulation struct {
 
 func newSimulateCommand() *cobra.Command {
 	var (
+		changed       map[string]string
 		policies      []string
 		seeds         []uint
 		size          generate.Options
@@ -41,6 +44,10 @@ func newSimulateCommand() *cobra.Command {
 			"An argument is a scenario folder, or a name to generate for each seed: " + strings.Join(generate.Names(), ", ") + ".",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			weights, err := parseWeights(changed)
+			if err != nil {
+				return err
+			}
 			atOnce := runtime.GOMAXPROCS(0)
 			if size.Full && size.Scale == 0 {
 				atOnce = 1
@@ -71,7 +78,7 @@ func newSimulateCommand() *cobra.Command {
 							if err != nil {
 								return err
 							}
-							o := virtual.Options{Policy: policy}
+							o := virtual.Options{Policy: policy, Weights: weights}
 							if trace {
 								o.Sample = func(s virtual.Sample) { printSample(cmd.ErrOrStderr(), s) }
 							}
@@ -97,9 +104,28 @@ func newSimulateCommand() *cobra.Command {
 	f.Float64Var(&size.Scale, "scale", 0, "as for generate")
 	f.BoolVar(&size.Full, "full-size", false, "generate with the real times and sizes and, unless --scale is given, 250,000 slots and 2M jobs: some 6 GB and 15 minutes a run")
 	addDivisibleFlags(cmd, &size)
+	addWeightsFlag(cmd, &changed)
 	f.BoolVar(&asJSON, "json", false, "print every run's figures as JSON")
 	f.BoolVar(&trace, "trace", false, "print slots and links over time to standard error; for one run at a time")
 	return cmd
+}
+
+func addWeightsFlag(cmd *cobra.Command, changed *map[string]string) {
+	cmd.Flags().StringToStringVar(changed, "weights", nil, "change some of the planner's weights, as in Critical=0.5,Trim=0")
+}
+
+// parseWeights returns the default weights, with some changed.
+func parseWeights(changed map[string]string) (schedule.Weights, error) {
+	weights := schedule.DefaultWeights()
+	for name, text := range changed {
+		field := reflect.ValueOf(&weights).Elem().FieldByName(name)
+		value, err := strconv.ParseFloat(text, 64)
+		if !field.IsValid() || err != nil {
+			return weights, fmt.Errorf("%s=%s is no weight; the defaults are %+v", name, text, schedule.DefaultWeights())
+		}
+		field.SetFloat(value)
+	}
+	return weights, nil
 }
 
 func printSample(w io.Writer, s virtual.Sample) {
@@ -114,7 +140,7 @@ func printSample(w io.Writer, s virtual.Sample) {
 // printSimulations prints each figure's median over the seeds, and its worst.
 func printSimulations(w io.Writer, rows [][]simulation) error {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "scenario\tpolicy\tfinished\tfinish/bound\tstalled %\tinbound/read %\trefetch\tsmall task s\tmedium/fair\tlarge/fair\tplanner CPU s")
+	fmt.Fprintln(table, "scenario\tpolicy\tfinished\tfinish/bound\tstalled %\tinbound/read %\trefetch\tsmall task s\tmedium/fair\tlarge/fair\tbindings/job\tplanner CPU s")
 	for _, row := range rows {
 		figure := func(format string, of func(*virtual.Result) float64) string {
 			var values []float64
@@ -130,7 +156,7 @@ func printSimulations(w io.Writer, rows [][]simulation) error {
 				finished++
 			}
 		}
-		fmt.Fprintf(table, "%s\t%s\t%d/%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", row[0].Scenario, row[0].Policy, finished, len(row),
+		fmt.Fprintf(table, "%s\t%s\t%d/%d\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", row[0].Scenario, row[0].Policy, finished, len(row),
 			figure("%.3f", func(r *virtual.Result) float64 { return r.OverBound }),
 			figure("%.2f", func(r *virtual.Result) float64 { return 100 * r.StalledShare }),
 			figure("%.2f", func(r *virtual.Result) float64 { return 100 * r.InboundShare }),
@@ -138,6 +164,7 @@ func printSimulations(w io.Writer, rows [][]simulation) error {
 			figure("%.1f", func(r *virtual.Result) float64 { return r.SmallExtraS }),
 			figure("%.2f", func(r *virtual.Result) float64 { return r.Turnaround.Medium.OverIdeal.P50 }),
 			figure("%.2f", func(r *virtual.Result) float64 { return r.Turnaround.Large.OverIdeal.P50 }),
+			figure("%.2f", func(r *virtual.Result) float64 { return float64(r.Bindings) / float64(max(r.Committed, 1)) }),
 			figure("%.1f", func(r *virtual.Result) float64 { return r.PlannerCPUS }))
 	}
 	for _, row := range rows {

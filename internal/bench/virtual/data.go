@@ -41,6 +41,7 @@ type region struct {
 	demand   []transfer
 	staging  []transfer
 	backlog  float64 // bytes of demand
+	parts    float64 // bytes of steps' outputs that are coming in, ahead of all else
 	credit   float64 // that the link has carried toward the next part
 	outbound float64 // when the link has sent the outputs given to it
 	spare    float64 // bytes that it can send to other regions in this step, beside those
@@ -125,7 +126,8 @@ func (w *world) flow() {
 			continue
 		}
 		before := r.fetched
-		budget := r.rate * w.step
+		budget := max(r.rate*w.step-r.parts, 0)
+		r.parts -= r.rate*w.step - budget
 		budget = w.carry(r, &r.demand, budget)
 		if len(r.demand) == 0 {
 			budget = w.carry(r, &r.staging, budget)

@@ -55,6 +55,7 @@ func (w *world) join(p *pilot) {
 func (w *world) enrol(p *pilot) {
 	w.sched.SetPilot(p.id, schedule.Machine{
 		Region: p.region.name, Place: p.place(), Cores: p.Slots, Memory: p.MemoryMB << 20, Reclaimable: p.reclaimable,
+		Site: p.Site, Pieces: true,
 	})
 }
 
@@ -94,14 +95,15 @@ func (w *world) interrupt(a *attempt, save bool) {
 	default:
 		kept += math.Floor((a.done-a.from)/w.CheckpointIntervalS) * w.CheckpointIntervalS
 	}
-	if kept > 0 {
-		j.saved, j.savedIn = min(kept, j.ComputeS*0.999), a.pilot.region.name
+	if kept > a.from {
+		j.saved, j.savedIn = min(kept, a.goal*(1-1e-9)), a.pilot.region.name
 	}
 	w.redone += (a.done - kept) * float64(j.Cores)
 }
 
 // lose is the leader's learning that a pilot is gone.
 func (w *world) lose(c corpse) {
+	w.sched.Reclaimed(c.Site)
 	w.sched.RemovePilot(c.id)
 	for _, a := range c.attempts {
 		w.sched.End(a.id, nil)

@@ -28,6 +28,9 @@ type Result struct {
 		Redone    float64 `json:"redone"`
 	} `json:"slot_s"`
 	Turnaround scenario.Turnarounds `json:"turnaround"`
+	// Bindings counts those of jobs, pieces and merges, and Trims the running attempts that gave up steps.
+	Bindings int `json:"bindings"`
+	Trims    int `json:"trims"`
 	// LeftOut counts the events whose effect the model lacks, by action and kind.
 	LeftOut map[string]int `json:"left_out,omitempty"`
 	// LinkBusy is the share of the time, from its region's joining to the lower bound, that each link was in use.
@@ -57,6 +60,8 @@ type tally struct {
 	cores                 [over + 1]int
 	seconds               [over + 1]float64
 	presentS, redone      float64
+	bindings, trims       int
+	partBytes             float64
 	committed             int
 	work, pinnedEvicted   float64
 	last, most            float64 // when the last commit came, and that of nine tenths of the work
@@ -153,7 +158,8 @@ func (w *world) result() *Result {
 		ended[i] = w.tasks[i].endedS
 	}
 	r.LeftOut, r.Turnaround = w.leftOut, w.Turnarounds(ended)
-	r.Turnaround.Tasks = nil
+	r.Turnaround.Tasks, r.Bindings, r.Trims = nil, w.bindings, w.trims
+	r.InboundShare += w.partBytes / max(w.Bounds.ReadBytes, 1)
 	if n := len(w.smallExtra); n > 0 {
 		slices.Sort(w.smallExtra)
 		r.SmallExtraS = w.smallExtra[int(math.Ceil(0.99*float64(n)))-1]

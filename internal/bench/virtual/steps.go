@@ -40,7 +40,7 @@ func (s steps) at(done float64) int {
 // readSteps is read for a divisible job, each of whose steps needs only its own input.
 func (w *world) readSteps(a *attempt, streams bool) float64 {
 	r, current := a.pilot.region, a.steps.at(a.done)
-	for at := current; at < len(a.steps); at++ {
+	for at := current; at < int(a.job.end); at++ {
 		step := a.steps[at]
 		id := a.job.inputs[step.Input]
 		parts := w.files[id].parts(0, w.files[id].size)

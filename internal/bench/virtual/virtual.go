@@ -18,7 +18,8 @@ import (
 
 // Options say how to run a scenario. Zero fields take the defaults.
 type Options struct {
-	Policy string
+	Policy  string
+	Weights schedule.Weights
 	// Latency is the time from a decision to its effect at a pilot or cache; 50 ms.
 	Latency float64
 	// Sample, if set, is called about a hundred times per lower bound.
@@ -31,24 +32,26 @@ const stepsPerJob = 900
 type world struct {
 	*scenario.Scenario
 	Options
-	sched *schedule.Scheduler
-	now   float64
-	step  float64
-	lease float64
+	sched       *schedule.Scheduler
+	now         float64
+	step        float64
+	lease       float64
+	pieceStartS float64
 
-	agenda  agenda
-	tasks   []task
-	jobs    []job
-	origins []origin
-	files   []file
-	regions []*region
-	byName  map[string]*region
-	caches  map[string]*cache
-	sizes   scenario.Sizes
-	pilots  map[string]*pilot
-	living  map[uint64]*pilot // by incarnation
-	born    uint64
-	left    int // jobs that have yet to commit or fail
+	agenda   agenda
+	tasks    []task
+	jobs     []job
+	origins  []origin
+	files    []file
+	regions  []*region
+	byName   map[string]*region
+	caches   map[string]*cache
+	sizes    scenario.Sizes
+	pilots   map[string]*pilot
+	living   map[uint64]*pilot               // by incarnation
+	attempts map[schedule.AttemptID]*attempt // that are not over
+	born     uint64
+	left     int // jobs that have yet to commit or fail
 
 	tally
 }
@@ -60,11 +63,12 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	}
 	w := &world{Scenario: s, Options: o, lease: s.LeaseS(), step: s.MeanComputeS() / stepsPerJob, living: map[uint64]*pilot{}}
 	w.userWork, w.leftOut, w.sizes = map[string]float64{}, map[string]int{}, s.Sizes()
+	w.attempts, w.pieceStartS = map[schedule.AttemptID]*attempt{}, s.PieceStartS()
 	w.loadData()
 	w.loadWork()
 
 	before := heapInUse()
-	cfg := schedule.Config{Policy: o.Policy, Lease: w.lease, HalfLife: s.HalfLifeS(), Links: map[string]float64{}, Egress: map[string]float64{}}
+	cfg := schedule.Config{Policy: o.Policy, Weights: o.Weights, Pieces: true, Lease: w.lease, HalfLife: s.HalfLifeS(), Links: map[string]float64{}, Egress: map[string]float64{}}
 	for _, r := range s.Regions {
 		cfg.Links[r.Name] = r.LinkBytesPerS
 	}
@@ -125,6 +129,9 @@ func (w *world) tick() {
 
 	for _, b := range bound {
 		w.bind(b)
+	}
+	for _, t := range w.sched.Trims() {
+		w.after(w.Latency/2, func() { w.trim(t) })
 	}
 	for _, o := range orders {
 		w.after(w.Latency/2, func() { w.obey(o) })

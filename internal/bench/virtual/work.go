@@ -19,13 +19,22 @@ type task struct {
 
 type job struct {
 	*scenario.Job
-	id        schedule.AttemptID // of the newest attempt, or of the next if it waits
 	inputs    []int32
-	waiting   bool
-	failed    []schedule.Place
-	saved     float64 // seconds of compute that its checkpoint covers
-	savedIn   string
-	displaced int // times
+	units     []*unit
+	home      *region // where its parts are kept
+	stepsDone int     // in parts
+}
+
+// A unit is a whole job, a piece of it, or its merge.
+type unit struct {
+	*job
+	id                 schedule.AttemptID // of the newest attempt, or of the next if it waits
+	end                uint32
+	waiting            bool
+	failed             []schedule.Place
+	saved              float64 // seconds of the job's compute that are behind its checkpoint
+	savedIn            string
+	earlier, displaced int // attempts
 }
 
 type pilot struct {
@@ -39,7 +48,7 @@ type pilot struct {
 }
 
 type attempt struct {
-	job      *job
+	job      *unit
 	id       schedule.AttemptID
 	pilot    *pilot
 	steps    steps // if the job is divisible
@@ -47,6 +56,7 @@ type attempt struct {
 	since    float64 // in that state
 	from     float64 // seconds of compute behind it when it started
 	done     float64 // and as of since
+	goal     float64 // and at its end
 	until    float64 // how far it can get without reading more
 	fetching int     // the next input to fetch, if it does not stream
 	wakes    int     // counts timers, so that an older one does nothing
@@ -71,10 +81,10 @@ func (w *world) loadWork() {
 			ID: uint64(i), User: string(t.User), Jobs: uint32(len(t.Jobs)), Needs: needs(first),
 			Submitted: t.SubmitS,
 		}
-		for n, at := range t.Jobs {
+		for _, at := range t.Jobs {
 			src := &w.Jobs[at]
 			j := &w.jobs[at]
-			*j = job{Job: src, waiting: true, id: schedule.AttemptID{JobID: schedule.JobID{Task: spec.ID, Job: uint32(n)}, Attempt: 1}}
+			*j = job{Job: src, inputs: make([]int32, 0, len(src.Inputs))}
 			for _, name := range src.Inputs {
 				j.inputs = append(j.inputs, int32(index[name]))
 			}
@@ -102,11 +112,23 @@ func needs(j *scenario.Job) schedule.Needs {
 	return schedule.Needs{Cores: j.Cores, Memory: j.MemoryMB << 20}
 }
 
+// unitsOf returns those of a task's job.
+func (w *world) unitsOf(id schedule.JobID) []*unit {
+	j := &w.jobs[w.tasks[id.Task].Jobs[id.Job]]
+	if j.units == nil {
+		id.Piece = 0
+		j.units = []*unit{{job: j, id: schedule.AttemptID{JobID: id, Attempt: 1}, end: j.steps(), waiting: true}}
+	}
+	return j.units
+}
+
 // Waiting implements schedule.Source.
 func (w *world) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
-	for _, at := range w.tasks[task].Jobs[from:to] {
-		if j := &w.jobs[at]; j.waiting {
-			jobs = append(jobs, w.spec(j))
+	for n := from; n < to; n++ {
+		for _, u := range w.unitsOf(schedule.JobID{Task: task, Job: n}) {
+			if u.waiting {
+				jobs = append(jobs, w.spec(u))
+			}
 		}
 	}
 	return jobs
@@ -115,23 +137,41 @@ func (w *world) Waiting(task uint64, from, to uint32) (jobs []schedule.Job) {
 // Origin implements schedule.Source.
 func (w *world) Origin(file uint64) string { return w.Files[file].Origin }
 
-// spec is all that the scheduler is told of a job.
-func (w *world) spec(j *job) schedule.Job {
-	spec := schedule.Job{ID: j.id, Needs: needs(j.Job), Estimate: j.EstimateS, Saves: j.Saves(), Resume: j.savedIn, Done: j.saved, Avoid: j.failed,
-		Displaced: j.displaced}
-	for _, f := range j.inputs {
-		spec.Inputs = append(spec.Inputs, schedule.Input{File: uint64(f), Size: w.files[f].size})
+// spec is all that the scheduler is told of a unit.
+func (w *world) spec(u *unit) schedule.Job {
+	spec := schedule.Job{
+		ID: u.id, Needs: needs(u.Job), Estimate: u.EstimateS, Saves: u.Saves(), Resume: u.savedIn, Done: u.saved, Avoid: u.failed,
+		Interrupted: u.earlier, Displaced: u.displaced, End: u.end, Steps: u.steps(), Next: u.id.Piece, CutFrom: u.id.Piece + 1, Share: 1,
+	}
+	for i, f := range u.inputs {
+		in := schedule.Input{File: uint64(f), Size: w.files[f].size, End: 1}
+		if u.Divisible() {
+			in.First, in.End = uint32(i*u.Slices), uint32((i+1)*u.Slices)
+		}
+		if in.First < u.end && in.End > u.id.Piece {
+			spec.Inputs = append(spec.Inputs, in)
+		}
+	}
+	if u.Divisible() && (u.saved > 0 || !u.whole()) {
+		steps := w.stepsOf(u.job)
+		begin := steps.begin(int(u.id.Piece))
+		spec.Next, spec.Done = max(spec.Next, uint32(steps.at(u.saved))), max(u.saved-begin, 0)
+		spec.Share = (steps.begin(int(u.end)) - begin) / max(u.ComputeS, 1e-9)
 	}
 	return spec
 }
 
 func (w *world) bind(b schedule.Binding) {
-	j, p := &w.jobs[w.tasks[b.ID.Task].Jobs[b.ID.Job]], w.living[b.Pilot]
+	j, p := w.cut(b), w.living[b.Pilot]
 	j.waiting = false
-	a := &attempt{job: j, id: b.ID, pilot: p, from: j.saved, done: j.saved, since: w.now}
+	a := &attempt{job: j, id: b.ID, pilot: p, from: j.saved, goal: j.ComputeS, since: w.now}
 	if j.Divisible() {
-		a.steps = w.stepsOf(j)
+		a.steps = w.stepsOf(j.job)
+		a.from, a.goal = max(a.from, a.steps.begin(int(b.ID.Piece))), a.steps.begin(int(j.end))
 	}
+	a.done = a.from
+	w.bindings++
+	w.attempts[a.id] = a
 	p.attempts = append(p.attempts, a)
 	w.cores[starting] += j.Cores
 	if p.id != b.Pilot { // it has died, which the leader has yet to learn
@@ -146,11 +186,17 @@ func (w *world) bind(b schedule.Binding) {
 	if j.saved > 0 {
 		start += w.leaveS()
 	}
+	if !j.whole() {
+		start += w.pieceStartS + w.gather(j, p.region)
+	}
+	if j.Divisible() {
+		w.after(start, func() { w.observe(a) })
+	}
 	w.after(start, func() { w.advance(a) })
 	if j.Checkpoints && !j.Divisible() {
 		w.after(start+w.CheckpointIntervalS+w.lease/6, func() {
 			if a.state != over {
-				w.sched.SetMovable(a.id, 0, w.CheckpointBytes)
+				w.sched.SetMovable(a.id, 0)
 			}
 		})
 	}
@@ -188,6 +234,9 @@ func (w *world) become(a *attempt, s state) {
 	w.cores[s] += a.job.Cores
 	a.state, a.since = s, w.now
 	a.wakes++
+	if s == over {
+		delete(w.attempts, a.id)
+	}
 }
 
 // advance lets a compute as far as the data in its region allows.
@@ -200,12 +249,12 @@ func (w *world) advance(a *attempt) {
 		return
 	}
 	w.become(a, computing)
-	j := a.job
-	if a.done >= j.ComputeS {
+	if a.done >= a.goal {
 		w.finish(a)
 		return
 	}
-	if a.until = w.read(a); a.until <= a.done {
+	a.until = min(w.read(a), a.goal)
+	if a.until <= a.done {
 		a.until = a.done
 		w.become(a, stalled)
 		return
@@ -276,6 +325,10 @@ func (w *world) finish(a *attempt) {
 	p.attempts = slices.DeleteFunc(p.attempts, func(o *attempt) bool { return o == a })
 	w.sched.Release(a.id)
 	r := p.region
+	if !j.whole() && !j.merge() {
+		w.storePart(a)
+		return
+	}
 	r.outbound = max(r.outbound, w.now) + float64(w.OutputBytes)/r.rate
 	w.at(r.outbound+w.Latency, func() {
 		if j.Tag == scenario.TagFails {
@@ -285,19 +338,32 @@ func (w *world) finish(a *attempt) {
 				return
 			}
 		} else {
-			usage := &schedule.Usage{Computed: j.ComputeS - a.from, Missed: int64(a.missed)}
-			for _, id := range j.inputs {
-				_, length := j.Span(w.files[id].size)
-				usage.Read += length
-			}
-			w.sched.End(a.id, usage)
-			w.commit(j, r)
+			w.sched.End(a.id, w.usage(a))
+			w.commit(j.job, r)
 		}
 		w.end(j)
 	})
 }
 
-func (w *world) end(j *job) {
+// usage is what a finished attempt reports.
+func (w *world) usage(a *attempt) *schedule.Usage {
+	j := a.job
+	usage := &schedule.Usage{Computed: a.goal - a.from, Missed: int64(a.missed)}
+	if j.Divisible() {
+		for _, step := range a.steps[j.id.Piece:j.end] {
+			usage.Read += step.Length
+		}
+		return usage
+	}
+	for _, id := range j.inputs {
+		_, length := j.Span(w.files[id].size)
+		usage.Read += length
+	}
+	return usage
+}
+
+func (w *world) end(j *unit) {
+	j.units = []*unit{}
 	w.left--
 	t := &w.tasks[j.id.Task]
 	if t.left--; t.left == 0 {
@@ -306,7 +372,8 @@ func (w *world) end(j *job) {
 	}
 }
 
-func (w *world) requeue(j *job) {
+func (w *world) requeue(j *unit) {
+	j.earlier++
 	j.id.Attempt++
 	j.waiting = true
 	w.sched.Offer(w.spec(j))

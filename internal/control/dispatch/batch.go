@@ -77,8 +77,9 @@ func (r *reign) propose(b schedule.Binding) {
 	}
 	a := r.track(b.ID, r.tasks[b.ID.Task], p)
 	bound := &api.Attempt{Id: wireID(b.ID), Region: p.region, Site: p.site.name, Pilot: p.name, Host: p.request.GetMachine().GetHost()}
-	if steps := r.steps(a); b.End-b.ID.Piece < steps {
-		a.end, bound.EndStep, bound.Steps = b.End, b.End, steps
+	a.steps = b.Steps
+	if b.End-b.ID.Piece < b.Steps {
+		a.end, bound.EndStep, bound.Steps = b.End, b.End, b.Steps
 	}
 	r.log(&queue.Op{Bind: &queue.Run{
 		Attempt:     bound,

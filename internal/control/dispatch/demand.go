@@ -54,7 +54,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		if at.draining {
 			req.Lendable = 0
 		}
-		r.sched.SetLoan(key, m, int(req.GetLendable()))
+		r.sched.SetSupply(key, m, int(req.GetLendable()))
 		if !r.storesFull && !at.draining {
 			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown)))
 			r.repack(site.GetRegion())

@@ -101,6 +101,7 @@ func (r *reign) expire(p *pilot) {
 	r.disenrol(p)
 	if len(p.attempts) > 0 {
 		r.metrics.expired.Inc()
+		r.sched.Reclaimed(p.site.name)
 	}
 	r.orphan(p)
 }

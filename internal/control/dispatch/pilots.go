@@ -227,7 +227,11 @@ func (r *reign) takeRequest(p *pilot) {
 			r.end(a, &queue.Op{Report: r.attribute(a, report)})
 		}
 	}
+	if p.enrolled && p.request.GetLeaving() && len(p.attempts) > 0 {
+		r.sched.Reclaimed(p.site.name)
+	}
 	r.enrol(p)
+	r.sched.SetCongested(p.id, p.request.GetBacklogBytes() > congestedBytes)
 	for _, h := range p.request.GetHeld() {
 		a := r.own(p, h.GetId())
 		if a == nil {
@@ -240,7 +244,7 @@ func (r *reign) takeRequest(p *pilot) {
 		r.sched.Observe(a.id, usage(a.usage))
 		r.hearTrim(a, h)
 		if h.GetMovable() && !a.displaced {
-			r.sched.SetMovable(a.id, a.usage.GetStalledS(), a.usage.GetSaveBytes())
+			r.sched.SetMovable(a.id, a.usage.GetStalledS())
 		}
 		if a.phase == api.Held_PHASE_UPLOADING {
 			r.sched.Release(a.id)
@@ -249,6 +253,9 @@ func (r *reign) takeRequest(p *pilot) {
 		}
 	}
 }
+
+// congestedBytes is the backlog of inputs from which a machine gets work after others: about a second of a slow network.
+const congestedBytes = 100 << 20
 
 // enrol tells the scheduler whether p takes work, and of any attempts on it that the scheduler does not know.
 func (r *reign) enrol(p *pilot) {

@@ -20,7 +20,7 @@ func (r *reign) judgeEvictions(c *cache, files []uint64, remains map[uint64]uint
 		return files
 	}
 	for _, file := range files {
-		if r.sched.Spares(c.name, file) {
+		if r.sched.MustKeep(c.name, file) {
 			spared = append(spared, file)
 		} else {
 			r.sched.SetWarmth(c.name, file, remains[file])

@@ -61,7 +61,7 @@ func (r *reign) sweepSites() {
 		for key, f := range s.factories {
 			if r.now > f.until {
 				delete(s.factories, key)
-				r.sched.SetLoan(s.loan(key), schedule.Machine{}, 0)
+				r.sched.SetSupply(s.loan(key), schedule.Machine{}, 0)
 			}
 		}
 	}

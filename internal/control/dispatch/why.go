@@ -137,10 +137,9 @@ func whyData(w schedule.Wait) string {
 		return fmt.Sprintf("it waits for data: %s, and has asked for them, but nothing arrives; `tess grid` shows whether their origin is up", lacks)
 	case w.Data == schedule.DataQueued:
 		return fmt.Sprintf("it waits for data: %s; %s and is busy with files that more jobs need, so expect them in about %s", lacks, link, human(w.Arrival))
-	case w.Data == schedule.DataHeld:
-		return fmt.Sprintf("it waits for data: %s; the caches there are too small, so the link waits for more tasks to share each fetch; "+
-			"if no more come, expect them in about %s", lacks, human(w.Arrival))
-	case w.Data == schedule.DataFed:
+	case w.Data == schedule.DataDelayed:
+		return fmt.Sprintf("it waits for data: %s, and the archive has yet to begin sending them", lacks)
+	case w.Data == schedule.DataStreamed:
 		return lacks + ", but it need not wait for them: it will fetch what it reads as it runs"
 	case w.Data == schedule.DataUnplanned:
 		return lacks + "; they will be fetched when your earlier jobs have started"

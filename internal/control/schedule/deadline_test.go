@@ -3,7 +3,7 @@ package schedule
 import "testing"
 
 func TestAJobThatCannotSaveKeepsOffAPilotThatEndsTooSoon(t *testing.T) {
-	g := newGrid(t, Config{})
+	g := newRig(t, Config{})
 	ending := g.join(Machine{Region: "a", Cores: 2, Deadline: 600})
 	fresh := g.join(Machine{Region: "a", Cores: 1, Deadline: 40_000})
 	long := g.submit(Task{User: "u"}, many(2, Job{Estimate: 3600})...)
@@ -21,9 +21,9 @@ func TestAJobThatCannotSaveKeepsOffAPilotThatEndsTooSoon(t *testing.T) {
 }
 
 func TestAGuessedTimeHasAFactoryStartAPilotHoweverShortItsLife(t *testing.T) {
-	g := newGrid(t, Config{})
+	g := newRig(t, Config{})
 	m := Machine{Region: "a", Cores: 1, Deadline: 1801}
-	g.SetLoan("f", m, 5)
+	g.SetSupply("f", m, 5)
 	g.submit(Task{User: "u"}, Job{Estimate: 7200})
 	if wanted := g.Wanted("f", m, 1800); wanted != 1 {
 		t.Errorf("wanted %d pilots", wanted)

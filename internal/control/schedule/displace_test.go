@@ -6,25 +6,25 @@ import (
 )
 
 // allSaved makes every running attempt movable.
-func (g *grid) allSaved() {
+func (g *rig) allSaved() {
 	for _, b := range g.running {
-		g.SetMovable(b.ID, 0, 0)
+		g.SetMovable(b.ID, 0)
 	}
 }
 
 func TestAWideJobDisplacesNarrowOnesAndNoSlotIdlesMeanwhile(t *testing.T) {
-	g := newGrid(t, Config{})
+	g := newRig(t, Config{})
 	p := g.join(Machine{Region: "a", Cores: 4})
 	g.submit(Task{User: "narrow"}, many(1000, Job{Saves: true, Estimate: 100})...)
 	g.match()
 	wide := g.submit(Task{User: "wide"}, many(50, Job{Saves: true, Estimate: 100, Needs: Needs{Cores: 4}})...)
 	for range 16 {
 		g.allSaved()
-		g.Advance(g.now + 25)
+		g.Advance(g.state.now + 25)
 		g.finish(100)
 		bound := g.match()
-		if g.audit(); g.pilots[p].free.cores != 0 {
-			t.Fatalf("%d cores are idle", g.pilots[p].free.cores)
+		if g.audit(); g.state.pilots[p].free.cores != 0 {
+			t.Fatalf("%d cores are idle", g.state.pilots[p].free.cores)
 		}
 		if at := slices.IndexFunc(bound, func(b Binding) bool { return b.ID.Task == wide }); at >= 0 {
 			if len(bound) != 1 || len(bound[at].Displaces) != 3 {
@@ -38,7 +38,7 @@ func TestAWideJobDisplacesNarrowOnesAndNoSlotIdlesMeanwhile(t *testing.T) {
 
 // lateLongJob submits a long job when all four slots' jobs are nearly done, and returns what is then bound.
 func lateLongJob(t *testing.T, running Job, saved bool) []Binding {
-	g := newGrid(t, Config{})
+	g := newRig(t, Config{})
 	g.join(Machine{Region: "a", Cores: 4})
 	g.submit(Task{User: "ada"}, many(smallTask+4, running)...)
 	for range smallTask {
@@ -48,7 +48,7 @@ func lateLongJob(t *testing.T, running Job, saved bool) []Binding {
 	if g.match(); saved {
 		g.allSaved()
 	}
-	g.Advance(g.now + 90)
+	g.Advance(g.state.now + 90)
 	g.submit(Task{User: "ada"}, Job{Saves: true, Estimate: 1000})
 	return g.match()
 }
@@ -61,69 +61,26 @@ func TestALateLongJobTakesTheSlotOfOneThatIsNearlyDone(t *testing.T) {
 	if then := lateLongJob(t, short, false); len(then) > 0 {
 		t.Errorf("a job that had not saved gave way: %+v", then)
 	}
-	short.Displaced = maxDisplaced
+	short.Displaced = maxPreempted
 	if then := lateLongJob(t, short, true); len(then) > 0 {
 		t.Errorf("a job gave way once too often: %+v", then)
 	}
 }
 
 func TestANewSchedulerRecallsSharesAndRunTimes(t *testing.T) {
-	g := newGrid(t, Config{})
+	g := newRig(t, Config{})
 	g.Recall("heavy", 1e6)
 	heavy := g.submit(Task{User: "heavy"}, many(100, Job{Saves: true, Estimate: 10})...)
 	g.RecallRuns(heavy, 40, 40*500)
 	light := g.submit(Task{User: "light"}, many(100, Job{Saves: true, Estimate: 500})...)
 	g.expect([2]uint64{light, g.join(Machine{Region: "a", Cores: 1})})
-	if got := g.expected(g.tasks[heavy].jobs[0]); got != 500 {
+	if got := g.tasks[heavy].jobs[0].length; got != 500 {
 		t.Errorf("jobs that have taken 500 s are expected to take %g", got)
 	}
 }
 
-// idleNeighbour has a job running on pilot a, with a queue behind it. Pilot b is idle, and can run only that job.
-func idleNeighbour(t *testing.T, stalled float64, saveBytes int64) (g *grid, moving Binding, a, b uint64) {
-	g = newGrid(t, Config{})
-	g.hold("a", 1, 2)
-	g.hold("b", 1)
-	a = g.join(Machine{Region: "a", Cores: 1})
-	g.submit(Task{User: "ada"}, many(smallTask+1, reading(1))...)
-	for range smallTask {
-		g.match()
-		g.finish(1000)
-	}
-	moving = g.match()[0]
-	g.SetMovable(moving.ID, stalled, saveBytes)
-	g.submit(Task{User: "ada"}, many(100, reading(2))...)
-	g.expect()
-
-	b = g.join(Machine{Region: "b", Cores: 1})
-	g.expect()
-	g.Advance(g.now + 20)
-	return g, moving, a, b
-}
-
-func TestAJobThatIsDearToMoveStays(t *testing.T) {
-	slow, _, _, _ := idleNeighbour(t, 500, 0)
-	slow.expect()
-	large, _, _, _ := idleNeighbour(t, 0, 1000*gib)
-	large.expect()
-}
-
-func TestARunningJobMovesToAnIdleRegionThatHoldsItsInputs(t *testing.T) {
-	g, moving, a, b := idleNeighbour(t, 0, 1000)
-	if bound := g.match(); len(bound) != 1 || bound[0].ID.Task == moving.ID.Task || bound[0].Pilot != a || !slices.Equal(bound[0].Displaces, []AttemptID{moving.ID}) {
-		t.Fatalf("bound %+v, want a job that only region a can run in place of %v", bound, moving.ID)
-	}
-	g.End(moving.ID, nil)
-	again := reading(1)
-	again.ID, again.Displaced, again.Resume = AttemptID{moving.ID.JobID, 2}, 1, "a"
-	g.waiting[again.ID.JobID] = again
-	g.Offer(again)
-	g.Advance(g.now + 2)
-	g.expect([2]uint64{moving.ID.Task, b})
-}
-
 func TestALightUserIsNotStarvedByAShortQueueOfLongerJobs(t *testing.T) {
-	g := newGrid(t, Config{})
+	g := newRig(t, Config{})
 	g.join(Machine{Region: "a", Cores: 100})
 	g.Recall("heavy", 1e8)
 	g.submit(Task{User: "heavy"}, many(150, Job{Saves: true, Estimate: 1000})...)
@@ -131,7 +88,7 @@ func TestALightUserIsNotStarvedByAShortQueueOfLongerJobs(t *testing.T) {
 	light := g.submit(Task{User: "light"}, many(smallTask+5, Job{Saves: true, Estimate: 600})...)
 	for range 10 { // the scouts go first in any case
 		for range 10 {
-			g.Advance(g.now + 1)
+			g.Advance(g.state.now + 1)
 			g.match()
 		}
 		g.End(g.running[0].ID, nil)

@@ -12,8 +12,8 @@ const (
 	lease = 60
 )
 
-// grid is a queue and some pilots around a Scheduler.
-type grid struct {
+// A rig is a queue and some pilots around a Scheduler.
+type rig struct {
 	*Scheduler
 	t       testing.TB
 	waiting map[JobID]Job
@@ -25,9 +25,9 @@ type grid struct {
 	nextID  uint64
 }
 
-func newGrid(t testing.TB, cfg Config) *grid {
-	g := &grid{t: t, waiting: map[JobID]Job{}, ranks: map[string]map[uint64]Rank{}, origin: func(uint64) string { return "" }}
-	cfg.Lease, cfg.HalfLife = lease, 86400
+func newRig(t testing.TB, cfg Config) *rig {
+	g := &rig{t: t, waiting: map[JobID]Job{}, ranks: map[string]map[uint64]Rank{}, origin: func(uint64) string { return "" }}
+	cfg.Lease, cfg.HalfLife, cfg.Pieces = lease, 86400, true
 	var err error
 	if g.Scheduler, err = New(cfg, g); err != nil {
 		t.Fatal(err)
@@ -36,7 +36,7 @@ func newGrid(t testing.TB, cfg Config) *grid {
 	return g
 }
 
-func (g *grid) Waiting(task uint64, from, to uint32) (jobs []Job) {
+func (g *rig) Waiting(task uint64, from, to uint32) (jobs []Job) {
 	for n := from; n < to; n++ {
 		if j, ok := g.waiting[JobID{Task: task, Job: n}]; ok {
 			jobs = append(jobs, j)
@@ -46,18 +46,18 @@ func (g *grid) Waiting(task uint64, from, to uint32) (jobs []Job) {
 	return jobs
 }
 
-func (g *grid) Origin(file uint64) string { return g.origin(file) }
+func (g *rig) Origin(file uint64) string { return g.origin(file) }
 
 // Owner gives a region's files to its caches in turn.
-func (g *grid) Owner(file uint64, region string) string {
-	caches := g.region(region).caches
+func (g *rig) Owner(file uint64, region string) string {
+	caches := g.state.region(region).caches
 	return caches[file%uint64(len(caches))].name
 }
 
 // submit opens a task of jobs, which need what the first needs.
-func (g *grid) submit(t Task, jobs ...Job) uint64 {
+func (g *rig) submit(t Task, jobs ...Job) uint64 {
 	g.nextID++
-	t.ID, t.Jobs, t.Needs, t.Submitted = g.nextID, uint32(len(jobs)), jobs[0].Needs, g.now
+	t.ID, t.Jobs, t.Needs, t.Submitted = g.nextID, uint32(len(jobs)), jobs[0].Needs, g.state.now
 	for n, j := range jobs {
 		j.ID = AttemptID{JobID{Task: t.ID, Job: uint32(n)}, 1}
 		g.waiting[j.ID.JobID] = j
@@ -76,7 +76,7 @@ func reading(files ...uint64) Job {
 	return j
 }
 
-func (g *grid) join(m Machine) uint64 {
+func (g *rig) join(m Machine) uint64 {
 	g.nextID++
 	if m.Pilot = fmt.Sprint("p", g.nextID); m.Host == "" {
 		g.SetPilot(g.nextID, withHost(m))
@@ -92,8 +92,8 @@ func withHost(m Machine) Machine {
 }
 
 // hold gives a region's one cache the whole of some files.
-func (g *grid) hold(region string, files ...uint64) {
-	if g.caches[region] == nil {
+func (g *rig) hold(region string, files ...uint64) {
+	if g.state.caches[region] == nil {
 		g.AddCache(region, region)
 		g.ranks[region] = map[uint64]Rank{}
 		g.SetTraffic(region, Traffic{Capacity: 1000 * gib})
@@ -103,7 +103,7 @@ func (g *grid) hold(region string, files ...uint64) {
 	}
 }
 
-func (g *grid) match() (bound []Binding) {
+func (g *rig) match() (bound []Binding) {
 	for more := true; more; {
 		var next []Binding
 		next, more = g.Match()
@@ -116,7 +116,7 @@ func (g *grid) match() (bound []Binding) {
 		bound, g.orders, more = append(bound, next...), append(g.orders, orders...), more || morePlans
 	}
 	for _, b := range bound {
-		if _, ok := g.waiting[b.ID.JobID]; !ok {
+		if _, ok := g.waiting[b.ID.JobID]; !ok && b.Steps <= 1 {
 			g.t.Fatalf("job %v was bound while it did not wait", b.ID)
 		}
 		delete(g.waiting, b.ID.JobID)
@@ -126,7 +126,7 @@ func (g *grid) match() (bound []Binding) {
 }
 
 // expect matches, and checks which tasks got which pilots.
-func (g *grid) expect(want ...[2]uint64) {
+func (g *rig) expect(want ...[2]uint64) {
 	g.t.Helper()
 	var got [][2]uint64
 	for _, b := range g.match() {
@@ -138,7 +138,7 @@ func (g *grid) expect(want ...[2]uint64) {
 }
 
 // finish ends the oldest running attempt.
-func (g *grid) finish(after float64) Binding {
+func (g *rig) finish(after float64) Binding {
 	b := g.running[0]
 	g.running = g.running[1:]
 	g.End(b.ID, &Usage{Computed: after})
@@ -146,21 +146,23 @@ func (g *grid) finish(after float64) Binding {
 }
 
 // audit recomputes every index and summary, and compares.
-func (g *grid) audit() {
+func (g *rig) audit() {
 	g.t.Helper()
 	posted := 0
-	for _, j := range g.window {
-		for i, r := range g.regions {
-			var missing int64
+	for _, j := range g.state.window {
+		for i, r := range g.state.regions {
+			var absent int32
 			for _, in := range j.inputs {
-				missing += in.file.bytes(^in.file.parts(r))
-				if g.files[in.file.id] != in.file || in.file.readers[in.reader].job != j {
+				if !in.file.heldIn(r) {
+					absent++
+				}
+				if g.state.files[in.file.id] != in.file || in.file.readers[in.reader].job != j {
 					g.t.Fatalf("job %v is not indexed under file %d", j.id, in.file.id)
 				}
 			}
 			sp := j.spots[i]
-			if sp.missing != missing {
-				g.t.Fatalf("job %v lacks %d bytes in %s, but the index says %d", j.id, missing, r.name, sp.missing)
+			if sp.absent != absent {
+				g.t.Fatalf("job %v lacks %d inputs in %s, but the index says %d", j.id, absent, r.name, sp.absent)
 			}
 			if sp.lane != nil {
 				if posted++; sp.lane.posts[sp.pos].job != j {
@@ -169,7 +171,7 @@ func (g *grid) audit() {
 			}
 		}
 	}
-	for _, r := range g.regions {
+	for _, r := range g.state.regions {
 		for t := range r.boards {
 			posted -= g.auditSeat(r.boards[t].root, math.Inf(-1), math.Inf(1))
 		}
@@ -178,14 +180,14 @@ func (g *grid) audit() {
 		g.t.Fatalf("jobs and boards differ by %d posts", posted)
 	}
 	g.auditPlanner()
-	for _, p := range g.pilots {
+	for _, p := range g.state.pilots {
 		if p.free.cores < 0 || p.free.memory < 0 || p.free.disk < 0 {
 			g.t.Fatalf("pilot %d is overcommitted: %+v", p.id, p.free)
 		}
 	}
 }
 
-func (g *grid) auditSeat(st *seat, low, high float64) (posts int) {
+func (g *rig) auditSeat(st *seat, low, high float64) (posts int) {
 	if st == nil {
 		return 0
 	}
@@ -204,16 +206,12 @@ func (g *grid) auditSeat(st *seat, low, high float64) (posts int) {
 }
 
 // auditPlanner recomputes the sums that the planner keeps.
-func (g *grid) auditPlanner() {
+func (g *rig) auditPlanner() {
 	g.t.Helper()
-	p, ok := g.policy.(*planner)
-	if !ok {
-		return
-	}
-	for i, r := range g.regions {
+	for i, r := range g.state.regions {
 		var work float64
 		var flying int64
-		for _, j := range g.window {
+		for _, j := range g.state.window {
 			var lack int64
 			for _, in := range j.inputs {
 				if in.file.lacks(r) {
@@ -227,27 +225,25 @@ func (g *grid) auditPlanner() {
 				work += j.work()
 			}
 		}
-		for _, fl := range r.flights {
-			if !fl.stuck {
-				flying += fl.file.bytes(^fl.file.parts(r))
-			}
+		for _, fl := range r.transfers {
+			flying += fl.file.bytes(^fl.file.parts(r))
 		}
 		g.auditRoom(r)
-		if math.Abs(work-r.work) > 1e-3 || flying != r.flying {
-			g.t.Fatalf("%s has %g core-seconds and %d bytes on order, but the planner says %g and %d", r.name, work, flying, r.work, r.flying)
+		if math.Abs(work-r.work) > 1e-3 || flying != r.ordered {
+			g.t.Fatalf("%s has %g core-seconds and %d bytes on order, but the planner says %g and %d", r.name, work, flying, r.work, r.ordered)
 		}
 	}
-	if p.counted != len(g.window)+len(g.runs) {
-		g.t.Fatalf("the planner counts %d jobs of %d", p.counted, len(g.window)+len(g.runs))
+	if g.state.counted != len(g.state.window)+len(g.runs) {
+		g.t.Fatalf("the planner counts %d jobs of %d", g.state.counted, len(g.state.window)+len(g.runs))
 	}
 }
 
 // auditRoom recomputes the accounts of r's caches.
-func (g *grid) auditRoom(r *region) {
+func (g *rig) auditRoom(r *region) {
 	g.t.Helper()
 	for _, c := range r.caches {
 		want := room{capacity: c.capacity, pinnable: c.pinnable}
-		for _, f := range g.files {
+		for _, f := range g.state.files {
 			for _, h := range f.held {
 				if h.cache == c && h.rank >= Wanted {
 					want.ranked[h.rank] += f.bytes(h.parts) + fileOverhead
@@ -257,7 +253,7 @@ func (g *grid) auditRoom(r *region) {
 				want.fed += st.fed
 			}
 		}
-		for _, fl := range r.flights {
+		for _, fl := range slices.Concat(r.transfers, r.stalled) {
 			if fl.cache == c {
 				want.ordered += fl.left
 			}

@@ -9,14 +9,14 @@ import (
 	"testing"
 )
 
-func eachPolicy(t *testing.T, test func(t *testing.T, g *grid)) {
+func eachPolicy(t *testing.T, test func(t *testing.T, g *rig)) {
 	for _, policy := range Policies() {
-		t.Run(policy, func(t *testing.T) { test(t, newGrid(t, Config{Policy: policy})) })
+		t.Run(policy, func(t *testing.T) { test(t, newRig(t, Config{Policy: policy})) })
 	}
 }
 
 func TestWarmFirstTakesTheWarmestAndThenAny(t *testing.T) {
-	g := newGrid(t, Config{Policy: "warm-first"})
+	g := newRig(t, Config{Policy: "warm-first"})
 	g.hold("a", 1, 2)
 	cold := g.submit(Task{User: "u"}, reading(8, 9))
 	half := g.submit(Task{User: "u"}, reading(1, 9))
@@ -26,7 +26,7 @@ func TestWarmFirstTakesTheWarmestAndThenAny(t *testing.T) {
 }
 
 func TestAJobGoesToTheIdleRegionThatHoldsItsInputs(t *testing.T) {
-	g := newGrid(t, Config{Policy: "warm-first"})
+	g := newRig(t, Config{Policy: "warm-first"})
 	g.join(Machine{Region: "a", Cores: 1})
 	b := g.join(Machine{Region: "b", Cores: 1})
 	g.hold("b", 1)
@@ -37,7 +37,7 @@ func TestAJobGoesToTheIdleRegionThatHoldsItsInputs(t *testing.T) {
 func TestEachNeedRulesOutAPilot(t *testing.T) {
 	needs := Needs{Cores: 2, Memory: 4 * gib, Disk: 9 * gib, Time: 500, Tags: []string{"gpu", "el9"}}
 	good := Machine{Region: "a", Cores: 2, Memory: 4 * gib, Disk: 9 * gib, Deadline: 600, Tags: []string{"el9", "x", "gpu"}}
-	eachPolicy(t, func(t *testing.T, g *grid) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
 		g.hold("a")
 		task := g.submit(Task{User: "u"}, Job{Needs: needs})
 		for _, spoil := range []func(*Machine){
@@ -62,7 +62,7 @@ func TestEachNeedRulesOutAPilot(t *testing.T) {
 }
 
 func TestJobsThatFitNoPilotStayOutOfTheWindow(t *testing.T) {
-	eachPolicy(t, func(t *testing.T, g *grid) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
 		p := g.join(Machine{Region: "a", Cores: 1, Memory: gib})
 		parked := g.submit(Task{User: "u"}, many(100_000, Job{Needs: Needs{Memory: 9 * gib}})...)
 		g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), p})
@@ -70,14 +70,14 @@ func TestJobsThatFitNoPilotStayOutOfTheWindow(t *testing.T) {
 			t.Errorf("read %d jobs to bind one", g.reads)
 		}
 		g.expect([2]uint64{parked, g.join(Machine{Region: "a", Cores: 1, Memory: 9 * gib})})
-		if len(g.window) > defaultWindow+chunk {
-			t.Errorf("the window holds %d jobs", len(g.window))
+		if len(g.state.window) > defaultWindow+chunk {
+			t.Errorf("the window holds %d jobs", len(g.state.window))
 		}
 	})
 }
 
 func TestASmallTaskOvertakesItsUsersFullWindow(t *testing.T) {
-	eachPolicy(t, func(t *testing.T, g *grid) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
 		p := g.join(Machine{Region: "a", Cores: 1})
 		g.submit(Task{User: "u"}, many(2*defaultWindow, Job{})...)
 		g.match()
@@ -89,7 +89,7 @@ func TestASmallTaskOvertakesItsUsersFullWindow(t *testing.T) {
 
 func TestSlotTimeFollowsWeights(t *testing.T) {
 	for _, policy := range Policies() {
-		g := newGrid(t, Config{Policy: policy, Window: 400, GroupWeights: map[string]float64{"higgs": 4}})
+		g := newRig(t, Config{Policy: policy, Window: 400, GroupWeights: map[string]float64{"higgs": 4}})
 		g.join(Machine{Region: "a", Cores: 60})
 		lengths := map[uint64]float64{}
 		for i, user := range []Task{{User: "short"}, {User: "long"}, {User: "h1", Group: "higgs"}, {User: "h2", Group: "higgs"}} {
@@ -118,7 +118,7 @@ func TestSlotTimeFollowsWeights(t *testing.T) {
 }
 
 func TestAUserRunsNoMoreThanTheLimit(t *testing.T) {
-	g := newGrid(t, Config{MaxRunning: 2})
+	g := newRig(t, Config{MaxRunning: 2})
 	p := g.join(Machine{Region: "a", Cores: 8})
 	task := g.submit(Task{User: "u"}, many(5, Job{})...)
 	g.expect([2]uint64{task, p}, [2]uint64{task, p})
@@ -127,13 +127,13 @@ func TestAUserRunsNoMoreThanTheLimit(t *testing.T) {
 }
 
 func TestNarrowJobsDoNotStarveAWideOne(t *testing.T) {
-	eachPolicy(t, func(t *testing.T, g *grid) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
 		g.join(Machine{Region: "a", Cores: 4})
 		g.submit(Task{User: "narrow"}, many(1000, Job{Saves: true})...)
 		g.match()
 		wide := g.submit(Task{User: "wide"}, Job{Saves: true, Needs: Needs{Cores: 4}})
 		for range 16 { // one slot comes free at a time
-			g.Advance(g.now + 25)
+			g.Advance(g.state.now + 25)
 			g.finish(100)
 			if bound := g.match(); len(bound) > 0 && bound[0].ID.Task == wide {
 				return
@@ -144,25 +144,25 @@ func TestNarrowJobsDoNotStarveAWideOne(t *testing.T) {
 }
 
 func TestAnInterruptedJobWaitsBrieflyForItsCheckpointsRegion(t *testing.T) {
-	eachPolicy(t, func(t *testing.T, g *grid) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
 		g.join(Machine{Region: "home", Cores: 1})
 		task := g.submit(Task{User: "u"}, Job{Saves: true}, Job{Saves: true})
 		g.match()
 		away := g.join(Machine{Region: "away", Cores: 1})
 		g.Offer(Job{ID: AttemptID{JobID{Task: task, Job: 1}, 2}, Saves: true, Resume: "home"})
 		g.expect()
-		if g.Due() > g.now+2 {
-			t.Fatalf("the wait lasts %g s", g.Due()-g.now)
+		if g.Due() > g.state.now+2 {
+			t.Fatalf("the wait lasts %g s", g.Due()-g.state.now)
 		}
-		g.Advance(g.now + 2)
+		g.Advance(g.state.now + 2)
 		g.expect([2]uint64{task, away})
 	})
 }
 
 func TestAFailedJobTriesAnotherMachineIfThereIsOne(t *testing.T) {
-	eachPolicy(t, func(t *testing.T, g *grid) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
 		bad := g.join(Machine{Region: "a", Cores: 1})
-		failed := Job{Avoid: []Place{g.pilots[bad].machine.Place}}
+		failed := Job{Avoid: []Place{g.state.pilots[bad].machine.Place}}
 		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), bad})
 		g.finish(1)
 		other := g.join(Machine{Region: "a", Cores: 1})
@@ -171,22 +171,22 @@ func TestAFailedJobTriesAnotherMachineIfThereIsOne(t *testing.T) {
 }
 
 func TestAFailedJobDoesNotWaitForMachinesThatDoNotFitIt(t *testing.T) {
-	eachPolicy(t, func(t *testing.T, g *grid) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
 		only := g.join(Machine{Region: "a", Cores: 1, Disk: 10 * gib})
 		g.join(Machine{Region: "a", Cores: 1, Disk: gib})
 		g.join(Machine{Region: "a", Cores: 1, Disk: 10 * gib, OneUser: true, User: "other"})
-		failed := Job{Needs: Needs{Disk: 5 * gib}, Avoid: []Place{g.pilots[only].machine.Place}}
+		failed := Job{Needs: Needs{Disk: 5 * gib}, Avoid: []Place{g.state.pilots[only].machine.Place}}
 		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), only})
 	})
 }
 
 func TestAFailedJobsInputsFollowItToAnotherRegionsMachine(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1)
 	g.hold("b")
 	bad, good := g.join(Machine{Region: "a", Cores: 32}), g.join(Machine{Region: "b", Cores: 1})
 	failed := reading(1)
-	failed.Avoid = slices.Repeat([]Place{g.pilots[bad].machine.Place}, 2)
+	failed.Avoid = slices.Repeat([]Place{g.state.pilots[bad].machine.Place}, 2)
 	task := g.submit(Task{User: "u"}, failed)
 	g.expect()
 	g.pass(2)
@@ -195,27 +195,38 @@ func TestAFailedJobsInputsFollowItToAnotherRegionsMachine(t *testing.T) {
 }
 
 func TestALongJobThatCannotSaveKeepsOffReclaimableMachines(t *testing.T) {
-	eachPolicy(t, func(t *testing.T, g *grid) {
-		spot := g.join(Machine{Region: "a", Cores: 1, Reclaimable: true})
+	eachPolicy(t, func(t *testing.T, g *rig) {
+		spot := g.join(Machine{Region: "a", Cores: 1, Reclaimable: true, Site: "cloud"})
 		steady := g.join(Machine{Region: "a", Cores: 1})
+		for range 20 { // the site takes its machines back within minutes
+			g.Reclaimed("cloud")
+		}
 		task := g.submit(Task{User: "u"}, many(2, Job{Estimate: 7200})...)
 		g.expect([2]uint64{task, steady})
-		g.Advance(g.now + lease)
+		g.Advance(g.state.now + lease)
 		g.expect()
 		g.RemovePilot(steady)
-		g.Advance(g.now + lease)
+		g.Advance(g.state.now + lease)
 		g.expect([2]uint64{task, spot})
 	})
 }
 
+func TestAJobThatCannotSaveRisksAReclaimOnlyIfWaitingWouldCostMore(t *testing.T) {
+	g := newRig(t, Config{})
+	spot := g.join(Machine{Region: "a", Cores: 1, Reclaimable: true})
+	steady := g.join(Machine{Region: "a", Cores: 1})
+	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{Estimate: 1800}), steady})
+	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{Estimate: 1800}), spot})
+}
+
 func TestFactoriesShareTheWorkThatFitsTheirPilots(t *testing.T) {
-	eachPolicy(t, func(t *testing.T, g *grid) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
 		g.submit(Task{User: "u"}, many(40, Job{Needs: Needs{Memory: 2 * gib}})...)
 		g.submit(Task{User: "u"}, many(99, Job{Needs: Needs{Memory: 9 * gib}})...)
 		m := Machine{Region: "a", Cores: 8, Memory: 8 * gib}
-		g.SetLoan("f", m, 100)
+		g.SetSupply("f", m, 100)
 		alone := g.Wanted("f", m, never)
-		g.SetLoan("g", m, 3)
+		g.SetSupply("g", m, 3)
 		if shared, capped := g.Wanted("f", m, never), g.Wanted("g", m, never); alone != 10 || shared != 5 || capped != 3 {
 			t.Errorf("wanted %d pilots alone, %d beside another factory, and %d of its 3", alone, shared, capped)
 		}
@@ -226,7 +237,7 @@ func TestFactoriesShareTheWorkThatFitsTheirPilots(t *testing.T) {
 // churn does random things to a scheduler, checking it after each, and returns what it decided.
 func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 	rng := rand.New(rand.NewPCG(seed, 0))
-	g := newGrid(t, Config{Policy: policy, Window: 60})
+	g := newRig(t, Config{Policy: policy, Window: 60})
 	region := func() string { return fmt.Sprint("r", rng.IntN(3)) }
 	var pilots []uint64
 	for range 600 {
@@ -266,7 +277,7 @@ func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 				g.allSaved()
 			}
 		}
-		g.Advance(g.now + 10*rng.Float64())
+		g.Advance(g.state.now + 10*rng.Float64())
 		decided = append(decided, fmt.Sprint(g.match()), fmt.Sprint(g.orders))
 		g.orders = nil
 		g.audit()
@@ -289,7 +300,7 @@ func TestRandomHistoriesKeepTheIndexesRightAndRepeatExactly(t *testing.T) {
 // BenchmarkMatch ends and starts one job at a time, under 400,000 jobs of 4,000 users and 500 shapes.
 func BenchmarkMatch(b *testing.B) {
 	rng := rand.New(rand.NewPCG(1, 0))
-	g := newGrid(b, Config{})
+	g := newRig(b, Config{})
 	for f := range uint64(100_000) {
 		g.hold(fmt.Sprint("r", f/100%12), f)
 	}
@@ -308,7 +319,7 @@ func BenchmarkMatch(b *testing.B) {
 	g.match()
 	b.ResetTimer()
 	for range b.N {
-		g.Advance(g.now + 1e-4)
+		g.Advance(g.state.now + 1e-4)
 		g.finish(1000)
 		g.match()
 	}

@@ -7,7 +7,7 @@ import (
 
 func TestACopyComesFromAnotherRegionWhileTheOriginIsBusy(t *testing.T) {
 	for egress, from := range map[float64]string{gib / 60: "a", gib: ""} {
-		g := newGrid(t, Config{Links: links(), Egress: map[string]float64{"": egress}})
+		g := newRig(t, Config{Links: links(), Egress: map[string]float64{"": egress}})
 		g.hold("a", 99)
 		g.hold("b")
 		g.hold("c")
@@ -23,14 +23,14 @@ func TestACopyComesFromAnotherRegionWhileTheOriginIsBusy(t *testing.T) {
 		for _, o := range g.orders {
 			got = append(got, o.Stage...)
 		}
-		if want := []Stage{{1, Whole, ""}, {99, Whole, from}}; !slices.Equal(got, want) {
+		if want := []Stage{{File: 1, Parts: Whole}, {File: 99, Parts: Whole, From: from}}; !slices.Equal(got, want) {
 			t.Errorf("with an egress of %g, ordered %v, want %v", egress, got, want)
 		}
 	}
 }
 
 // sources lands every order for a region at once, unless it names a slow source, and returns their sources.
-func (g *grid) sources(region string, slow ...string) (from []string) {
+func (g *rig) sources(region string, slow ...string) (from []string) {
 	orders := g.orders
 	g.orders = nil
 	for _, o := range orders {
@@ -39,10 +39,10 @@ func (g *grid) sources(region string, slow ...string) (from []string) {
 				continue
 			}
 			if from = append(from, st.From); slices.Contains(slow, st.From) {
-				g.Advance(g.now + 25)
+				g.Advance(g.state.now + 25)
 				g.match()
 				g.SetWarmth(region, st.File, 1)
-				g.Advance(g.now + 25)
+				g.Advance(g.state.now + 25)
 				g.match()
 			}
 			g.hold(region, st.File)
@@ -52,8 +52,8 @@ func (g *grid) sources(region string, slow ...string) (from []string) {
 }
 
 // lending has region a hold some files, and jobs that read them fit only in b.
-func lending(t *testing.T, files uint64) *grid {
-	g := newGrid(t, Config{Links: map[string]float64{"a": gib / 10, "b": gib / 10}})
+func lending(t *testing.T, files uint64) *rig {
+	g := newRig(t, Config{Links: map[string]float64{"a": gib / 10, "b": gib / 10}})
 	g.hold("b")
 	g.join(Machine{Region: "b", Cores: 1})
 	var jobs []Job
@@ -91,7 +91,7 @@ func TestAnEvictedFileComesBackFromARegionAndNotFromItsOrigin(t *testing.T) {
 }
 
 func TestAnInterruptedJobsInputsFollowItFromItsOldRegion(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1)
 	g.hold("b")
 	old := g.join(Machine{Region: "a", Cores: 1})
@@ -100,7 +100,7 @@ func TestAnInterruptedJobsInputsFollowItFromItsOldRegion(t *testing.T) {
 	g.RemovePilot(old)
 	g.End(id, nil)
 	g.join(Machine{Region: "b", Cores: 1})
-	j.ID = AttemptID{id.JobID, 2}
+	j.ID, j.Interrupted = AttemptID{id.JobID, 2}, 1
 	g.Offer(j)
 	if g.pass(3); !slices.Equal(g.sources("b"), []string{"a"}) {
 		t.Errorf("the orders were %v", g.orders)

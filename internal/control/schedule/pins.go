@@ -5,8 +5,8 @@ package schedule
 func (s *Scheduler) Pin(region string, t Task, spec Job) {
 	if s.pinned[spec.ID] == nil {
 		s.pinned[spec.ID] = s.boundJob(t, spec, func(j *job) {
-			j.ranIn = s.region(region)
-			s.policy.pin(j, j.ranIn)
+			j.ranIn = s.state.region(region)
+			s.stager.pin(j, j.ranIn)
 		})
 	}
 }
@@ -15,18 +15,17 @@ func (s *Scheduler) Pin(region string, t Task, spec Job) {
 func (s *Scheduler) Unpin(id AttemptID) {
 	if j := s.pinned[id]; j != nil {
 		delete(s.pinned, id)
-		s.policy.unpin(j, j.ranIn)
+		s.stager.unpin(j, j.ranIn)
 	}
 }
 
 // Repin judges again which of the attempts in a region are too large to pin for. Call it once all the region's caches
 // have told their sizes: a new leader may have heard of the attempts first.
 func (s *Scheduler) Repin(region string) {
-	r := s.region(region)
+	r := s.state.region(region)
 	repin := func(j *job) {
-		if j.ranIn == r && (j.passes || r.mayOverflow(j)) {
-			s.policy.unpin(j, r)
-			s.policy.pin(j, r)
+		if j.ranIn == r {
+			s.stager.repin(j, r)
 		}
 	}
 	for _, run := range s.runs {
@@ -43,39 +42,13 @@ func (s *Scheduler) Pins(id AttemptID) bool {
 	return r != nil && r.job.ranIn != nil || s.pinned[id] != nil
 }
 
-// Spares reports whether a declared cache must keep a file, whatever rank it has been told so far:
+// MustKeep reports whether a declared cache must keep a file, whatever rank it has been told so far:
 // an attempt in its region reads it, or it was sent for and has yet to be heard of and ranked.
-func (s *Scheduler) Spares(cacheName string, id uint64) bool {
-	c, f := s.caches[cacheName], s.files[id]
+func (s *Scheduler) MustKeep(cacheName string, id uint64) bool {
+	c, f := s.state.caches[cacheName], s.state.files[id]
 	if c == nil || f == nil {
 		return false
 	}
 	least := f.find(c.region).least()
 	return least == Pinned || least == NeededSoon && c.files[id] == nil
-}
-
-func (p *planner) pin(j *job, r *region) {
-	j.passes = p.overflows(j, r)
-	for _, in := range j.inputs {
-		in.file.stake(r).count(j, 1)
-		p.activate(in.file)
-		if !j.passes {
-			p.rank(in.file, r, Pinned)
-			p.setAside(in.file, r, p.appetite(j))
-		}
-	}
-}
-
-func (p *planner) unpin(j *job, r *region) {
-	tight := r.tight() // then the link may be waiting for the room
-	if r.refused {
-		r.refused = false
-		r.stir()
-	}
-	for _, in := range j.inputs {
-		in.file.stake(r).count(j, -1)
-		if p.giveBack(in.file, r); tight {
-			p.rerank(in.file)
-		}
-	}
 }

@@ -13,16 +13,16 @@ func links() map[string]float64 {
 }
 
 // pass lets time go by, in steps short enough for the sweep to go round, and returns what was bound.
-func (g *grid) pass(seconds float64) (bound []Binding) {
-	for end := g.now + seconds; g.now < end; {
-		g.Advance(g.now + 1)
+func (g *rig) pass(seconds float64) (bound []Binding) {
+	for end := g.state.now + seconds; g.state.now < end; {
+		g.Advance(g.state.now + 1)
 		bound = append(bound, g.match()...)
 	}
 	return bound
 }
 
 // ordered returns the files that a region has been told to stage since the last call, and forgets all orders for it.
-func (g *grid) ordered(region string) (files []uint64) {
+func (g *rig) ordered(region string) (files []uint64) {
 	g.orders = slices.DeleteFunc(g.orders, func(o Orders) bool {
 		for _, st := range o.Stage {
 			if o.Region == region {
@@ -35,7 +35,7 @@ func (g *grid) ordered(region string) (files []uint64) {
 }
 
 // carry lands n of a region's orders, one a minute, and returns their files.
-func (g *grid) carry(region string, n int) (landed []uint64) {
+func (g *rig) carry(region string, n int) (landed []uint64) {
 	g.t.Helper()
 	var queue []uint64
 	for len(landed) < n {
@@ -44,10 +44,10 @@ func (g *grid) carry(region string, n int) (landed []uint64) {
 			g.t.Fatalf("region %s was told to stage only %v", region, landed)
 		}
 		for part := 1; part <= 32; part++ {
-			g.Advance(g.now + 1.8)
+			g.Advance(g.state.now + 1.8)
 			g.match()
 			g.SetWarmth(region, queue[0], Whole>>(64-2*part))
-			g.SetTraffic(region, Traffic{Capacity: g.caches[region].capacity, Fetched: gib / 32})
+			g.SetTraffic(region, Traffic{Capacity: g.state.caches[region].capacity, Fetched: gib / 32})
 		}
 		landed, queue = append(landed, queue[0]), queue[1:]
 	}
@@ -55,7 +55,7 @@ func (g *grid) carry(region string, n int) (landed []uint64) {
 }
 
 func TestAColdJobIsStagedInOneRegionAndBoundOnlyOnceItIsThere(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1)
 	g.hold("b")
 	a := g.join(Machine{Region: "a", Cores: 1})
@@ -76,7 +76,7 @@ func TestAColdJobIsStagedInOneRegionAndBoundOnlyOnceItIsThere(t *testing.T) {
 }
 
 func TestALinkTakesTheDensestFilesAndStaysWithTheirNeighbours(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a")
 	g.join(Machine{Region: "a", Cores: 100})
 	var sparse, dense []Job
@@ -93,7 +93,7 @@ func TestALinkTakesTheDensestFilesAndStaysWithTheirNeighbours(t *testing.T) {
 }
 
 func TestWorkIsCopiedToARegionThatWouldRunDry(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1, 2)
 	g.hold("b")
 	g.join(Machine{Region: "a", Cores: 2})
@@ -109,9 +109,9 @@ func TestWorkIsCopiedToARegionThatWouldRunDry(t *testing.T) {
 }
 
 func TestARegionRunsFirstWhatIsReadyNowhereElse(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: map[string]float64{"a": 1000, "b": 1000}})
 	g.hold("a", 1, 2)
-	g.hold("b", 1)
+	g.cramp("b", 1, 1)
 	g.submit(Task{User: "u"}, many(100, reading(1))...)
 	only := g.submit(Task{User: "u"}, many(100, reading(2))...)
 	a := g.join(Machine{Region: "a", Cores: 2})
@@ -127,7 +127,7 @@ func TestARegionRunsFirstWhatIsReadyNowhereElse(t *testing.T) {
 
 func TestDataGoesWhereAPilotFitsTheJob(t *testing.T) {
 	for name, needs := range map[string]Needs{"memory": {Memory: 2}, "disk": {Disk: 2}, "time": {Time: 5000}} {
-		g := newGrid(t, Config{Links: links()})
+		g := newRig(t, Config{Links: links()})
 		g.hold("a", 1)
 		g.hold("b")
 		g.join(Machine{Region: "a", Cores: 8, Memory: 1, Disk: 1, Deadline: 1000})
@@ -142,7 +142,7 @@ func TestDataGoesWhereAPilotFitsTheJob(t *testing.T) {
 }
 
 func TestASmallTaskGetsTheLinkBeforeMoreValuableFiles(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a")
 	g.join(Machine{Region: "a", Cores: 10})
 	var hot []Job
@@ -158,7 +158,7 @@ func TestASmallTaskGetsTheLinkBeforeMoreValuableFiles(t *testing.T) {
 }
 
 func TestWorkOfLittleValueIsStagedAfterTheStatedWait(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a")
 	g.join(Machine{Region: "a", Cores: 1})
 	var hot, lone []Job
@@ -179,7 +179,7 @@ func TestWorkOfLittleValueIsStagedAfterTheStatedWait(t *testing.T) {
 }
 
 func TestSparseReadersRunWithoutStagingAsFarAsTheirMissesFit(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a")
 	g.join(Machine{Region: "a", Cores: 1000})
 	var jobs []Job
@@ -199,7 +199,7 @@ func TestSparseReadersRunWithoutStagingAsFarAsTheirMissesFit(t *testing.T) {
 }
 
 func TestAJobLargerThanTheCachesStillRuns(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a")
 	g.SetTraffic("a", Traffic{Capacity: 2 * gib})
 	g.join(Machine{Region: "a", Cores: 1})
@@ -210,7 +210,7 @@ func TestAJobLargerThanTheCachesStillRuns(t *testing.T) {
 }
 
 func TestCachesAreToldWhatToKeep(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1, 2, 3, 4)
 	g.hold("b", 4)
 	g.join(Machine{Region: "a", Cores: 1})
@@ -230,18 +230,18 @@ func TestCachesAreToldWhatToKeep(t *testing.T) {
 }
 
 func TestWhatAJobThatIsReadyNowhereHasSoFarIsKept(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1, 2)
 	g.join(Machine{Region: "a", Cores: 1})
 	g.submit(Task{User: "u"}, reading(1, 3, 4, 5))
 	g.pass(3)
-	if ranks := g.ranks["a"]; ranks[1] != NeededSoon || cmp.Or(ranks[2], Ordinary) != Ordinary || g.window[0].home != nil {
+	if ranks := g.ranks["a"]; ranks[1] != NeededSoon || cmp.Or(ranks[2], Ordinary) != Ordinary || g.state.window[0].home != nil {
 		t.Errorf("ranks: %v", ranks)
 	}
 }
 
 func TestStagingGoesNoFurtherAheadThanTheCachesKeep(t *testing.T) {
-	g := newGrid(t, Config{})
+	g := newRig(t, Config{})
 	g.hold("a")
 	g.SetTraffic("a", Traffic{Capacity: 10 * gib})
 	g.join(Machine{Region: "a", Cores: 1})
@@ -263,7 +263,7 @@ func TestStagingGoesNoFurtherAheadThanTheCachesKeep(t *testing.T) {
 }
 
 func TestALinkGoesOnPastAnOriginThatSendsNothing(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.origin = func(f uint64) string { return []string{"down", "up"}[f/100] }
 	g.hold("a")
 	g.join(Machine{Region: "a", Cores: 10})
@@ -279,7 +279,7 @@ func TestALinkGoesOnPastAnOriginThatSendsNothing(t *testing.T) {
 }
 
 func TestLinksTakeTurnsAtAnOriginAndTheHungriestGoesFirst(t *testing.T) {
-	g := newGrid(t, Config{Links: links(), Egress: map[string]float64{"": gib / 60}})
+	g := newRig(t, Config{Links: links(), Egress: map[string]float64{"": gib / 60}})
 	g.hold("a", 99)
 	g.hold("b")
 	g.join(Machine{Region: "a", Cores: 10})
@@ -297,7 +297,7 @@ func TestLinksTakeTurnsAtAnOriginAndTheHungriestGoesFirst(t *testing.T) {
 }
 
 func TestALongJobStartsBeforeFairShareWouldLetIt(t *testing.T) {
-	g := newGrid(t, Config{})
+	g := newRig(t, Config{})
 	g.join(Machine{Region: "a", Cores: 2})
 	g.submit(Task{User: "heavy"}, Job{Saves: true, Estimate: 5000})
 	g.match()
@@ -313,7 +313,7 @@ func TestALongJobStartsBeforeFairShareWouldLetIt(t *testing.T) {
 }
 
 func TestTheForecastLearnsWhatPredictsRunTimes(t *testing.T) {
-	g := newGrid(t, Config{})
+	g := newRig(t, Config{})
 	g.join(Machine{Region: "a", Cores: 1})
 	// A job takes 100 s a file, whatever its user says.
 	spec := func(i int) Job {
@@ -331,7 +331,7 @@ func TestTheForecastLearnsWhatPredictsRunTimes(t *testing.T) {
 	g.match()
 	task := g.submit(Task{User: "u"}, spec(6))
 	g.match()
-	if got := g.expected(g.jobs[JobID{Task: task, Job: 0}]); math.Abs(got/700-1) > 0.15 {
+	if got := float64(g.tasks[task].jobs[0].length); math.Abs(got/700-1) > 0.15 {
 		t.Errorf("expects %.0f s of seven files", got)
 	}
 }

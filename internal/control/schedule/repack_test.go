@@ -6,8 +6,8 @@ import (
 )
 
 // scattered returns a region of four-core pilots with so many running jobs each, all of which have saved.
-func scattered(t *testing.T, loads ...int) (g *grid, pilots []uint64) {
-	g = newGrid(t, Config{})
+func scattered(t *testing.T, loads ...int) (g *rig, pilots []uint64) {
+	g = newRig(t, Config{})
 	for _, n := range loads {
 		id := g.join(Machine{Region: "a", Cores: 4, Memory: 4 * gib})
 		pilots = append(pilots, id)
@@ -15,14 +15,14 @@ func scattered(t *testing.T, loads ...int) (g *grid, pilots []uint64) {
 			g.nextID++
 			attempt := AttemptID{JobID{Task: g.nextID}, 1}
 			g.Adopt(id, Task{ID: attempt.Task, User: "u"}, Job{ID: attempt, Needs: Needs{Cores: 1, Memory: gib}, Saves: true, Estimate: 1e5}, 0)
-			g.SetMovable(attempt, 0, 0)
+			g.SetMovable(attempt, 0)
 		}
 	}
 	g.match()
 	return g, pilots
 }
 
-func (g *grid) dismissed(patience func(uint64) float64) (pilots []uint64, moves []AttemptID) {
+func (g *rig) dismissed(patience func(uint64) float64) (pilots []uint64, moves []AttemptID) {
 	for _, d := range g.Repack("a", patience) {
 		pilots, moves = append(pilots, d.Pilot), append(moves, d.Moves...)
 		g.RemovePilot(d.Pilot)
@@ -60,18 +60,18 @@ func TestRoomIsNotPromisedTwice(t *testing.T) {
 }
 
 func TestPilotsStayIfTheirJobsCannotMove(t *testing.T) {
-	for name, change := range map[string]func(g *grid, first, second *pilot){
-		"a job has not saved":   func(_ *grid, first, _ *pilot) { first.runs[1].unlist() },
-		"memory is short":       func(_ *grid, _, second *pilot) { second.free.memory = gib },
-		"the host is another's": func(g *grid, _, second *pilot) { second.only = g.user("other", "") },
-		"the jobs are about to end": func(_ *grid, first, _ *pilot) {
+	for name, change := range map[string]func(g *rig, first, second *pilot){
+		"a job has not saved":   func(_ *rig, first, _ *pilot) { first.runs[1].movable = false },
+		"memory is short":       func(_ *rig, _, second *pilot) { second.free.memory = gib },
+		"the host is another's": func(g *rig, _, second *pilot) { second.only = g.state.user("other", "") },
+		"the jobs are about to end": func(_ *rig, first, _ *pilot) {
 			first.runs[0].job.length, first.runs[1].job.length = 101, 101
 		},
 	} {
 		g, pilots := scattered(t, 2, 2)
 		g.Advance(100)
 		g.match()
-		change(g, g.pilots[pilots[0]], g.pilots[pilots[1]])
+		change(g, g.state.pilots[pilots[0]], g.state.pilots[pilots[1]])
 		if gone, _ := g.dismissed(minute); len(gone) != 0 {
 			t.Errorf("dismissed %v though %s", gone, name)
 		}

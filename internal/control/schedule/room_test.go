@@ -6,20 +6,20 @@ import (
 )
 
 // cramp gives a region one cache with room for so many files, which holds some.
-func (g *grid) cramp(region string, room int64, files ...uint64) {
+func (g *rig) cramp(region string, room int64, files ...uint64) {
 	g.hold(region, files...)
 	g.SetTraffic(region, Traffic{Capacity: room*gib + gib/100})
 }
 
 // spend has a region fetch a file from its origin twice, under an earlier leader.
-func (g *grid) spend(region string, file uint64) {
+func (g *rig) spend(region string, file uint64) {
 	for range 2 {
 		g.RecallStaged(region, Input{File: file, Size: gib}, Whole, 0)
 	}
 }
 
 func TestEachCacheIsSentOnlyWhatItHasRoomFor(t *testing.T) {
-	g := newGrid(t, Config{})
+	g := newRig(t, Config{})
 	g.cramp("a", 100)
 	g.AddCache("small", "a")
 	g.SetTraffic("small", Traffic{Capacity: 3*gib + gib/2})
@@ -37,13 +37,13 @@ func TestEachCacheIsSentOnlyWhatItHasRoomFor(t *testing.T) {
 		}
 		g.audit()
 	}
-	if small, large := len(g.caches["small"].files), len(g.caches["a"].files); small != 3 || large < 3 {
+	if small, large := len(g.state.caches["small"].files), len(g.state.caches["a"].files); small != 3 || large < 3 {
 		t.Errorf("staged %d files into room for 3, and %d into room for 100", small, large)
 	}
 }
 
 func TestAJobWaitsUntilItsInputsCanBePinned(t *testing.T) {
-	g := newGrid(t, Config{Links: map[string]float64{"a": gib}})
+	g := newRig(t, Config{Links: map[string]float64{"a": gib}})
 	g.cramp("a", 3, 1, 2)
 	g.join(Machine{Region: "a", Cores: 8})
 	g.submit(Task{User: "u"}, reading(1, 2))
@@ -60,7 +60,7 @@ func TestAJobWaitsUntilItsInputsCanBePinned(t *testing.T) {
 }
 
 func TestRunningJobsLeaveRoomForCheckpoints(t *testing.T) {
-	g := newGrid(t, Config{})
+	g := newRig(t, Config{})
 	g.hold("a", 1, 2, 3, 4)
 	g.SetTraffic("a", Traffic{Capacity: 5 * gib, Pinnable: 3*gib + gib/2})
 	g.join(Machine{Region: "a", Cores: 8})
@@ -71,7 +71,7 @@ func TestRunningJobsLeaveRoomForCheckpoints(t *testing.T) {
 }
 
 func TestAStreamedFileIsPinnedBeforeAnyOfItIsThere(t *testing.T) {
-	g := newGrid(t, Config{Links: map[string]float64{"a": gib}})
+	g := newRig(t, Config{Links: map[string]float64{"a": gib}})
 	g.hold("a")
 	g.join(Machine{Region: "a", Cores: 1})
 	g.submit(Task{User: "u", Streams: true}, reading(1))
@@ -86,7 +86,7 @@ func TestAStreamedFileIsPinnedBeforeAnyOfItIsThere(t *testing.T) {
 }
 
 func TestAJobThatPassesThroughPinsNothing(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.cramp("a", 2, 1)
 	g.join(Machine{Region: "a", Cores: 1})
 	g.submit(Task{User: "u"}, reading(1, 2, 3))
@@ -96,7 +96,7 @@ func TestAJobThatPassesThroughPinsNothing(t *testing.T) {
 }
 
 func TestARegionThatHasRefetchedEnoughLeavesTheNextToAnother(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a", 2)
 	g.hold("b")
 	g.spend("a", 1)
@@ -110,7 +110,7 @@ func TestARegionThatHasRefetchedEnoughLeavesTheNextToAnother(t *testing.T) {
 }
 
 func TestARefetchThatNoRegionCanAffordGoesLastButGoes(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a")
 	g.spend("a", 1)
 	g.join(Machine{Region: "a", Cores: 1})
@@ -121,7 +121,7 @@ func TestARefetchThatNoRegionCanAffordGoesLastButGoes(t *testing.T) {
 }
 
 func TestCachesFullOfUnfinishedJobsInputsGiveWayToOneWholeJob(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.cramp("a", 4, 1, 2, 3, 11)
 	g.spend("a", 9)
 	g.join(Machine{Region: "a", Cores: 1})
@@ -135,7 +135,7 @@ func TestCachesFullOfUnfinishedJobsInputsGiveWayToOneWholeJob(t *testing.T) {
 }
 
 func TestAFrugalLinkTakesTheJobThatLetsMostGo(t *testing.T) {
-	g := newGrid(t, Config{Links: links()})
+	g := newRig(t, Config{Links: links()})
 	g.hold("a", 1, 2, 3)
 	g.spend("a", 9)
 	g.join(Machine{Region: "a", Cores: 1})
@@ -147,13 +147,13 @@ func TestAFrugalLinkTakesTheJobThatLetsMostGo(t *testing.T) {
 }
 
 // stream opens a task whose jobs have been seen to read a fifth of their inputs, and to miss little of that.
-func (g *grid) stream(jobs ...Job) {
+func (g *rig) stream(jobs ...Job) {
 	id := g.submit(Task{User: "u", Streams: true}, jobs...)
 	g.tasks[id].appetite = appetite{read: 20, of: 100, missed: 1, lacked: 100}
 }
 
 func TestAStreamingJobRunsThoughWhatIsHeldOfItsInputsFillsTheCache(t *testing.T) {
-	g := newGrid(t, Config{Links: map[string]float64{"a": gib}})
+	g := newRig(t, Config{Links: map[string]float64{"a": gib}})
 	g.cramp("a", 2, 1, 2)
 	g.join(Machine{Region: "a", Cores: 1})
 	g.stream(reading(1, 2, 3))
@@ -163,7 +163,7 @@ func TestAStreamingJobRunsThoughWhatIsHeldOfItsInputsFillsTheCache(t *testing.T)
 }
 
 func TestStreamingJobsGetRoomForAllThatTheyRead(t *testing.T) {
-	g := newGrid(t, Config{Links: map[string]float64{"a": gib}})
+	g := newRig(t, Config{Links: map[string]float64{"a": gib}})
 	g.cramp("a", 1)
 	g.join(Machine{Region: "a", Cores: 8})
 	g.stream(reading(1), reading(2), reading(3), reading(4), reading(5), reading(6))

@@ -1,108 +1,44 @@
-// Package schedule decides which job runs on which pilot, and which bytes cross which link.
-//
-// It is pure: it has no clock, socket or goroutine, time arrives through Advance, and map order
-// decides nothing. Its decisions are proposals, which the queue checks again when they are logged.
-// All its state can be recomputed or recalled, so a new leader starts with a new Scheduler.
-//
-// Jobs enter a bounded window (window.go). Each file in the window lists the jobs that read it, so a
-// change of warmth (warmth.go) touches only those. A policy (policy.go) posts each job on at most one
-// board per region (board.go), and a free pilot takes from its region's boards in tier order (match.go).
-// Times are in seconds, on any clock that does not go back.
 package schedule
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
-	"math"
+	"slices"
+	"strings"
 )
 
-// Config holds a Scheduler's settings.
-type Config struct {
-	Policy     string  // one of Policies; empty is the default
-	Lease      float64 // the pilots' lease, from which short timers derive
-	HalfLife   float64 // of fair-share usage
-	MaxRunning int     // jobs per user; 0 is no limit
-	Pieces     bool    // jobs may be cut into pieces
-	Window     int     // least number of waiting jobs to look at; 0 is the default
-	// GroupWeights gives groups their shares, which their users divide. Any other user weighs 1.
-	GroupWeights map[string]float64
-	// Links and Egress are the operator's caps, in bytes a second, by region and by origin.
-	Links, Egress map[string]float64
-}
-
-// JobID names a job, or one of its pieces.
-type JobID struct {
-	Task  uint64
-	Job   uint32
-	Piece uint32 // its first step
-}
-
-// AttemptID names one run of a job.
-type AttemptID struct {
-	JobID
-	Attempt uint32
-}
+// Policies returns the names that Config.Policy accepts, the default first.
+func Policies() []string { return []string{Planned, WarmFirst, Blind} }
 
 // Scheduler is the state behind the decisions. It is not safe for concurrent use.
 type Scheduler struct {
-	cfg    Config
-	source Source
-	policy policy
-	now    float64
-	review float64 // when the periodic review is next due
+	state     *grid
+	stager    *stager
+	matcher   *matcher
+	preempter *preempter
 
-	regions  []*region
-	caches   map[string]*cache
-	files    map[uint64]*file
-	evicting bool // some region may have lost a file that it had from an origin
-
-	classes   map[classKey]*class
-	classList []*class
-	users     map[string]*user
-	userList  []*user
-	members   map[string]float64 // by group, its users that have work
-	tasks     map[uint64]*task
-	anyone    *user  // has the seats on boards that go by rank alone
-	version   int    // counts changes to the shapes
-	serial    uint64 // orders users and jobs by arrival
-
-	jobs      map[JobID]*job // the window
-	window    []*job         // the same jobs, in no particular but a repeatable order
-	feeds     feedHeap       // feeds that have jobs outside the window and fit some pilot
-	outside   int            // jobs in those feeds
-	homing    []homing       // interrupted jobs, in the order in which their wait for their region ends
-	forecasts [4]forecast    // by whether a job has an estimate, and inputs
-	cautionAt int            // where in the window the review of caution has got to
-	typical   mean           // run time of recent jobs
-	// The squared logarithm of a run time over what was expected, for a task's first job and for its later ones.
-	firstMiss, laterMiss mean
-
-	pilots map[uint64]*pilot
-	runs   map[AttemptID]*run
-	trims  []Trim
-	pinned map[AttemptID]*job // by Pin
-	memory float64            // of pilots that take work
-	loans  map[string]loan    // by factory
-	cores  int                // of pilots that take work
+	tasks    map[uint64]*task
+	jobs     map[jobNumber]*job // the first of each job's units in the window
+	runs     map[AttemptID]*run
+	pinned   map[AttemptID]*job // by Pin
+	supplies map[string]supply  // by factory
+	homing   []homing           // in the order in which their waits end
+	bound    []Binding          // since the last Match
+	sweep    sweep
+	review   float64 // when the periodic review is next due
 }
 
 // New returns an empty Scheduler that reads waiting jobs from source.
 func New(cfg Config, source Source) (*Scheduler, error) {
 	s := &Scheduler{
-		source:  source,
-		anyone:  &user{},
-		caches:  map[string]*cache{},
-		files:   map[uint64]*file{},
-		classes: map[classKey]*class{},
-		users:   map[string]*user{},
-		members: map[string]float64{},
-		tasks:   map[uint64]*task{},
-		jobs:    map[JobID]*job{},
-		pilots:  map[uint64]*pilot{},
-		loans:   map[string]loan{},
-		runs:    map[AttemptID]*run{},
-		pinned:  map[AttemptID]*job{},
+		state: newGrid(source), tasks: map[uint64]*task{}, jobs: map[jobNumber]*job{}, runs: map[AttemptID]*run{},
+		pinned: map[AttemptID]*job{}, supplies: map[string]supply{},
 	}
+	s.stager = newStager(s.state)
+	s.matcher = newMatcher(s.stager)
+	s.preempter = newPreempter(s.matcher)
+	s.state.length, s.state.capacity = cfg.Lease, 1
 	return s, s.Configure(cfg)
 }
 
@@ -111,24 +47,17 @@ var ErrOtherPolicy = errors.New("the policy has changed")
 
 // Configure replaces the settings. It changes nothing if it returns an error.
 func (s *Scheduler) Configure(cfg Config) error {
-	if !(cfg.Lease > 0 && cfg.HalfLife > 0) {
+	cfg.Policy, cfg.Window = cmp.Or(cfg.Policy, Planned), cmp.Or(cfg.Window, defaultWindow)
+	switch {
+	case !(cfg.Lease > 0 && cfg.HalfLife > 0):
 		return fmt.Errorf("the lease (%g s) and the half-life (%g s) must be positive", cfg.Lease, cfg.HalfLife)
-	}
-	if cfg.Window == 0 {
-		cfg.Window = defaultWindow
-	}
-	if s.policy != nil && cfg.Policy != s.cfg.Policy {
+	case !slices.Contains(Policies(), cfg.Policy):
+		return fmt.Errorf("unknown policy %q: use one of %s", cfg.Policy, strings.Join(Policies(), ", "))
+	case s.state.cfg.Policy != "" && cfg.Policy != s.state.cfg.Policy:
 		return ErrOtherPolicy
-	} else if s.policy == nil {
-		s.cfg = cfg
-		p, err := newPolicy(cfg.Policy, s)
-		if err != nil {
-			return err
-		}
-		s.policy = p
 	}
-	s.cfg, s.review = cfg, s.now
-	for _, r := range s.regions {
+	s.state.cfg, s.state.w, s.state.forecast.Default, s.review = cfg, cmp.Or(cfg.Weights, DefaultWeights()), 10*cfg.Lease, s.state.now
+	for _, r := range s.state.regions {
 		r.limit = cfg.Links[r.name]
 	}
 	return nil
@@ -136,42 +65,76 @@ func (s *Scheduler) Configure(cfg Config) error {
 
 // Advance sets the time of the calls that follow, and does what has fallen due.
 func (s *Scheduler) Advance(now float64) {
-	elapsed := max(now-s.now, 0)
-	s.now += elapsed
+	g := s.state
+	g.now = max(g.now, now)
 	s.endHoming()
-	s.reviewCaution(elapsed)
-	if s.now >= s.review {
-		s.review = s.now + s.cfg.Lease/reviewsPerLease
-		s.reviewShares()
-		s.reviewLimits()
-		for _, r := range s.regions {
-			r.stir()
-		}
+	if g.now < s.review {
+		return
+	}
+	s.review = g.now + max(g.cfg.Lease/reviewsPerLease, min(g.length/100, g.cfg.Lease))
+	g.reviewShares()
+	g.reviewLimits()
+	for _, site := range g.sites {
+		site.Update(g.now, g.assumedLife())
+	}
+	for _, r := range g.regions {
+		r.stir()
 	}
 }
 
-// reviewsPerLease sets how often shares are brought up to date and idle pilots are tried again.
+// reviewsPerLease sets how often shares are brought up to date and idle pilots are tried again, unless jobs are long.
 const reviewsPerLease = 12
 
 // Due returns the time by which Advance and Match should be called even if nothing happens.
 func (s *Scheduler) Due() float64 {
-	due := min(s.review, s.policy.due())
-	if len(s.homing) > 0 {
-		due = min(due, s.homing[0].until)
+	due := s.review
+	if s.sweepSize() > 0 {
+		due = min(due, s.state.now+leastPeriod/5)
+	}
+	for _, h := range s.homing[:min(len(s.homing), 1)] {
+		due = min(due, h.until)
 	}
 	return due
 }
 
-// mean is an average that forgets: it weighs the last hundred or so samples.
-type mean struct{ sum, n float64 }
-
-func (m *mean) add(x float64) { m.sum, m.n = m.sum*0.99+x, m.n*0.99+1 }
-
-func (m *mean) or(fallback float64) float64 {
-	if m.n == 0 {
-		return fallback
+// Match gives free pilots work. The attempts count as running until they are ended, also if the
+// queue refuses them. If more is true, Match should be called again at once.
+func (s *Scheduler) Match() (bound []Binding, more bool) {
+	more = s.fill()
+	if s.stager.greeting() {
+		s.rebalanceIfChanged()
+		s.stager.greet(s.place)
 	}
-	return m.sum / m.n
+	more = s.matcher.match(s.bind) || more
+	for _, v := range s.sweep.runs {
+		if v.index > 0 {
+			successor, leaving := s.preempter.reviewRun(v)
+			s.preempt(v.pilot, successor, leaving)
+		}
+	}
+	clear(s.sweep.runs)
+	s.sweep.runs = s.sweep.runs[:0]
+	for _, r := range s.state.regions {
+		for _, p := range r.reserving {
+			s.preempt(p, p.reserved, s.preempter.makeRoom(p))
+		}
+		clear(r.reserving)
+		r.reserving = r.reserving[:0]
+		more = more || len(r.fresh) > 0
+	}
+	bound, s.bound = s.bound, nil
+	return bound, more || len(bound) > 0 && len(s.state.feeds) > 0
 }
 
-const never = math.MaxFloat64
+// Trims returns those that have been decided since the last call. Call it after Match.
+func (s *Scheduler) Trims() []Trim { return s.preempter.takeTrims() }
+
+// Plan returns new orders for the caches. Call it after Match. If more is true, call both again at once.
+func (s *Scheduler) Plan() (orders []Orders, more bool) {
+	s.rebalanceIfChanged()
+	more = s.stager.catchUp(sliceSize)
+	more = s.advanceSweep() || more
+	orders = s.stager.stage()
+	stirred := slices.ContainsFunc(s.state.regions, func(r *region) bool { return r.stirred != [tiers]bool{} })
+	return orders, more || stirred || len(s.sweep.runs) > 0
+}

@@ -1,124 +1,108 @@
 package schedule
 
-import "slices"
+import "math"
 
-// The sweep goes round the window and the active files together, a slice at a time, so that no call takes
-// long however large they are. Both lists are walked backwards, which tolerates removal by swapping.
+// Events update only what they touch. The sweep brings the rest up to date. It goes round the window, the active files and the runs
+// together, a slice at a time, so that no call takes long however many they are. The lists are walked backwards, which tolerates removal by swapping.
 type sweep struct {
-	jobs, files           int // left in this round
-	jobsTotal, filesTotal int
-	credit                float64 // visits that are due
-	at                    float64
-	scarce                map[float64]float64 // planner.scarce, as this round has it so far
-	pending               pending             // and planner.pending
+	left, total [3]int  // in this round, of each list
+	credit      float64 // visits that are due
+	runs        []*run  // that have been visited, and that the next Match may preempt or trim
+	at          float64
+
+	// The plan was last improved at this time, for this much work and so many cores.
+	balanced, work, capacity float64
+	unsettled                int // further improvements that are due at once
 }
 
 const (
-	// The sweep visits sweepRate jobs or files a second at most, and takes at least sweepPeriod seconds a round.
-	// Where jobs are long it goes up to sweepThrift times slower, but still sweepsPerJob times round in a job's time.
-	sweepRate    = 20_000
-	sweepPeriod  = 0.5
-	sweepThrift  = 15
-	sweepsPerJob = 8
-	// A round takes up to twice sweepPeriod rather than come more often than this in a job's time.
-	mostSweepsPerJob = 18
+	// A round takes at least leastPeriod seconds. It makes easyRate visits a second, or more if it would otherwise come
+	// round less than roundsPerJob times in a typical job's time, but never over topRate.
+	leastPeriod  = 0.5
+	easyRate     = 1000
+	topRate      = 20_000
+	roundsPerJob = 12
 	// sliceSize bounds the visits of one call.
 	sliceSize = 256
 )
 
-func (p *planner) due() float64 {
-	if len(p.window)+len(p.active) == 0 {
-		return never
+func (s *Scheduler) sweepSize() float64 {
+	return float64(len(s.state.window) + s.stager.activeFiles() + len(s.state.running))
+}
+
+func (s *Scheduler) sweepPeriod() float64 {
+	size := s.sweepSize()
+	return max(leastPeriod, min(size/easyRate, s.state.length/roundsPerJob), size/topRate)
+}
+
+// rebalanceIfChanged improves the plan a few times in each round, and at once when the work or the slots have changed much.
+func (s *Scheduler) rebalanceIfChanged() {
+	w, g := &s.sweep, s.state
+	var capacity float64
+	for _, r := range g.regions {
+		capacity += r.capacity()
 	}
-	return p.now + sweepPeriod/5
+	if math.Abs(g.work-w.work) > w.work/4+1e-3 || math.Abs(capacity-w.capacity) > w.capacity/8 {
+		w.unsettled = 8
+	} else if w.unsettled == 0 && g.now < w.balanced+s.sweepPeriod()/4 {
+		return
+	}
+	w.balanced, w.work, w.capacity, w.unsettled = g.now, max(g.work, 0), capacity, max(w.unsettled-1, 0)
+	g.rebalance()
 }
 
 // advanceSweep makes the next visits, and reports whether many more are due.
-func (p *planner) advanceSweep() (behind bool) {
-	w := &p.sweep
-	size := float64(len(p.window) + len(p.active))
-	period := max(sweepPeriod, min(p.length/mostSweepsPerJob, 2*sweepPeriod), size/sweepRate, min(p.length/sweepsPerJob, sweepThrift*(size/sweepRate-1)))
-	w.credit = min(w.credit+(p.now-w.at)*size/period, size)
-	w.at = p.now
+func (s *Scheduler) advanceSweep() (behind bool) {
+	w, g, size := &s.sweep, s.state, s.sweepSize()
+	w.credit, w.at = min(w.credit+(g.now-w.at)*size/s.sweepPeriod(), 2*size+2), g.now
 	for n := 0; w.credit >= 1 && n < sliceSize; n, w.credit = n+1, w.credit-1 {
-		if w.jobs = min(w.jobs, len(p.window)); w.jobs+w.files == 0 {
-			p.endRound()
-			w.jobs, w.files = len(p.window), len(p.active)
-			w.jobsTotal, w.filesTotal = w.jobs, w.files
-		}
-		if w.jobs > 0 && w.jobs*w.filesTotal >= w.files*w.jobsTotal {
-			if w.jobs--; w.jobs%chunk == 0 {
-				p.level()
+		lengths := [3]int{len(g.window), s.stager.activeFiles(), len(g.running)}
+		next := 0 // the list that is furthest behind
+		for i := range w.left {
+			w.left[i] = min(w.left[i], lengths[i])
+			if w.left[i]*(w.total[next]+1) > w.left[next]*(w.total[i]+1) {
+				next = i
 			}
-			p.reviewJob(p.window[w.jobs])
-		} else if w.files > 0 {
-			w.files--
-			p.reviewFile(w.files)
+		}
+		if w.left[next] == 0 {
+			s.stager.endRound()
+			w.left, w.total = lengths, lengths
+			continue
+		}
+		w.left[next]--
+		switch at := w.left[next]; next {
+		case 0:
+			s.reviewJob(g.window[at])
+		case 1:
+			s.stager.reviewFile(at)
+		default:
+			g.review(g.running[at])
+			w.runs = append(w.runs, g.running[at])
 		}
 	}
-	return w.credit >= sliceSize
+	return w.credit >= sliceSize || w.unsettled > 0
 }
 
-func (p *planner) reviewJob(j *job) {
-	p.measure(j)
-	var cost float64
-	for _, in := range j.inputs {
-		cost += float64(in.file.size) / max(float64(in.file.density), j.work()/float64(j.bytes+1))
+func (s *Scheduler) reviewJob(j *job) {
+	whole := s.state.forecast.Length(&j.task.runTimes, j.features)
+	if math.Abs(whole/float64(j.whole)-1) > 0.02 {
+		home := j.home
+		j.setHome(nil)
+		j.weigh(-1)
+		j.group.Work -= j.work()
+		s.countWaiting(j, -1)
+		s.state.estimate(j)
+		s.countWaiting(j, 1)
+		j.group.Work += j.work()
+		j.weigh(1)
+		j.setHome(home)
 	}
-	j.density = float32(float64(j.bytes) / (cost + 1e-9))
-	p.sweep.scarce[p.reach(j.class).cores] += j.work()
-
-	p.unthin(j)
-	p.considerEarmark(j)
-	p.locate(j)
-	p.weigh(j)
-	p.considerThin(j)
-	p.considerDue(j)
-	p.place(j)
-	if j.home == nil && j.nearest != nil {
-		p.sweep.pending.oldest = max(p.sweep.pending.oldest, p.now-j.entered)
-	}
+	s.stager.reviewJob(j)
+	s.place(j)
 }
 
-func (p *planner) reviewFile(at int) {
-	f := p.active[at]
-	p.appraise(f)
-	p.keep(f, true)
-	p.countLacking(f)
-	p.countFresh(f)
-	f.stakes = slices.DeleteFunc(f.stakes, func(st stake) bool { return st.runs == 0 && st.flight == nil })
-	if len(f.readers)+len(f.stakes) == 0 {
-		last := len(p.active) - 1
-		p.active[at], p.active[last] = p.active[last], nil
-		p.active, f.active, f.stakes = p.active[:last], false, nil
-		p.forget(f)
-	}
-}
-
-// endRound puts what the round has counted in place of what the last one had.
-func (p *planner) endRound() {
-	p.scarce, p.sweep.scarce = p.sweep.scarce, p.scarce
-	clear(p.sweep.scarce)
-	var claims, users float64
-	for _, u := range p.userList {
-		if u.tasks > 0 {
-			claims, users = claims+u.claim(), users+1
-		}
-	}
-	p.meanClaim = claims / max(users, 1)
-	p.timeFetching()
-	p.reviewEarmarks()
-	p.pending, p.sweep.pending = p.sweep.pending, pending{}
-	for _, r := range p.regions {
-		r.clogged, r.stranded = float64(r.stranded) > cloggedShare*float64(r.space), 0
-		if r.rounds++; r.capacity == 0 {
-			r.rounds = 0
-		} else {
-			p.pending.links++
-		}
-		for i := range r.wishes {
-			l := &r.wishes[i]
-			l.floor, l.room, l.taken = 0.8*l.floor, 3*l.taken, 0
-		}
-	}
+// place brings what j needs up to date, and posts it.
+func (s *Scheduler) place(j *job) {
+	s.matcher.review(j)
+	s.matcher.place(j)
 }

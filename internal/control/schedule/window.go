@@ -1,151 +1,43 @@
 package schedule
 
 import (
-	"container/heap"
+	"cmp"
 	"slices"
+
+	"example.org/tess/internal/control/schedule/forecast"
 )
-
-// Task is a task whose jobs may run.
-type Task struct {
-	ID          uint64
-	User, Group string
-	Jobs        uint32
-	Needs       Needs // what every one of its jobs needs at least
-	Streams     bool  // its jobs read only what they ask for
-	Submitted   float64
-}
-
-// Job is a job that waits for its next attempt.
-type Job struct {
-	ID       AttemptID
-	Needs    Needs
-	Estimate float64 // the user's idea of its run time; 0 is unknown
-	Saves    bool    // a reclaim costs it one save at most
-	Inputs   []Input
-	Resume   string  // the region that may hold its checkpoint
-	Done     float64 // run time that the checkpoint covers
-	Avoid    []Place // where it failed
-	// Displaced counts the earlier attempts that were stopped on purpose.
-	Displaced int
-	// Interrupted counts all the earlier attempts, those included.
-	Interrupted int
-
-	// The unit is steps ID.Piece to End-1 of the job's Steps. A merge has none, and begins at Steps.
-	End, Steps uint32
-	Next       uint32  // the first step that is not known to be saved
-	CutFrom    uint32  // the first step at which it may be cut
-	Share      float64 // its part of the job. Estimate is the whole job's, and Done the unit's.
-	Room       int64   // the part of Needs.Disk that is for Inputs
-}
-
-// Place names a pilot and its machine.
-type Place struct{ Host, Pilot string }
-
-// Input is a file that a job reads.
-type Input struct {
-	File       uint64
-	Size       int64
-	First, End uint32 // the steps that read it
-}
-
-// Source is the queue, as the Scheduler reads it.
-type Source interface {
-	// Waiting returns the waiting jobs among a task's numbers from to to-1.
-	Waiting(task uint64, from, to uint32) []Job
-	// Origin names the origin that a file comes from, or is empty if several have it.
-	Origin(file uint64) string
-	// Owner names the cache of a region that would fetch a file.
-	Owner(file uint64, region string) string
-}
 
 const (
 	// The window holds defaultWindow jobs, or windowPerCore for each core, up to maxWindow.
 	defaultWindow = 30_000
-	windowPerCore = 3
+	windowPerCore = 4
 	maxWindow     = 1_000_000
-	// Even a full window takes feedFloor jobs of each user and class, so no user hides another's work.
-	feedFloor = 8
 	// chunk is the number of jobs read at once, and chunksPerFill bounds the time of one Match.
 	chunk         = 32
 	chunksPerFill = 16
-	// A task of at most smallTask jobs goes before its user's larger ones.
-	smallTask = 20
 )
 
-type task struct {
-	Task
-	user      *user
-	jobs      []*job  // those in the window
-	feeds     []*feed // that may hold its spans
-	ran       float64 // total run time of its finished jobs
-	appetite  appetite
-	scout     *job // goes early, so that the length of the others is known
-	started   bool
-	startedAt float64
-	finished  int
-	begun     int     // attempts
-	misses    float64 // squares of the logarithms of its run times over what was expected
-	foretold  float64 // what estimates said of the same jobs
+// A jobNumber names a job with all its pieces.
+type jobNumber struct {
+	task uint64
+	job  uint32
 }
 
-func (t *task) small() bool { return t.Jobs <= smallTask }
-
-type job struct {
-	id        AttemptID
-	serial    uint64
-	task      *task
-	feed      *feed
-	class     *class // the feed's, or its steady variant
-	need      size
-	estimate  float64
-	done      float64
-	end       uint32
-	inputs    []input
-	bytes     int64
-	spots     []spot  // by region
-	resume    *region // where its checkpoint is
-	homing    bool    // only that region may take it yet
-	avoid     []Place
-	guessed   bool // need.time is what it is expected to take, and not its user's limit
-	saves     bool
-	displaced int
-	entered   float64
-	reserved  *pilot // which is draining for it
-	ranIn     *region
-	lacked    int64 // bytes, there, when it started
-	prospect
-	inWindow int32
-	inTask   int32
-}
-
-// A feed is one user's jobs of one class. Those outside the window cost only their spans.
-type feed struct {
-	user     *user
-	class    *class
-	spans    []span
-	outside  int
-	counted  int // in Scheduler.outside
-	windowed int
-	pos      int // in Scheduler.feeds, or -1
-}
-
-type span struct {
-	task     *task
-	from, to uint32
-}
+func numberOf(id JobID) jobNumber { return jobNumber{id.Task, id.Job} }
 
 // OpenTask makes a task's waiting jobs eligible.
 func (s *Scheduler) OpenTask(t Task) {
 	if s.tasks[t.ID] != nil {
 		return
 	}
-	tk := &task{Task: t, user: s.user(t.User, t.Group)}
-	if tk.user.tasks++; tk.user.tasks == 1 {
-		s.members[t.Group]++
-		s.reweigh(tk.user)
+	tk := &task{Task: t, user: s.state.user(t.User, t.Group)}
+	tk.user.tasks++
+	if tk.user.tasks == 1 {
+		s.state.members[t.Group]++
+		s.state.reweigh(tk.user)
 	}
 	s.tasks[t.ID] = tk
-	s.postpone(s.feed(tk.user, t.Needs), span{tk, 0, t.Jobs})
+	s.state.postpone(s.state.feed(tk.user, t.Needs), span{tk, 0, t.Jobs})
 }
 
 // CloseTask forgets a task's waiting jobs. Its running attempts keep their pilots until they end.
@@ -164,91 +56,58 @@ func (s *Scheduler) CloseTask(id uint64) {
 			}
 			return sp.task == t
 		})
-		s.requeue(f)
+		s.state.requeue(f)
 	}
 	t.user.tasks--
 	delete(s.tasks, id)
 }
 
-// Offer puts a job that waits again straight into the window, in place of any older record of it.
-func (s *Scheduler) Offer(j Job) {
-	if t := s.tasks[j.ID.Task]; t != nil && s.runs[j.ID] == nil {
-		s.Withdraw(j.ID.JobID)
-		s.admit(t, s.feed(t.user, j.Needs), j)
+// Offer puts a unit that waits again straight into the window, in place of any older records of its steps.
+func (s *Scheduler) Offer(spec Job) {
+	if t := s.tasks[spec.ID.Task]; t != nil && s.runs[spec.ID] == nil {
+		s.withdraw(spec.ID.JobID, func(j *job) bool { return overlaps(j, spec) })
+		s.admit(s.newJob(t, spec))
 	}
 }
 
-// Withdraw forgets a job that no longer waits.
+func overlaps(j *job, spec Job) bool {
+	return j.id.Piece == spec.ID.Piece || j.id.Piece < spec.End && spec.ID.Piece < j.end
+}
+
+// Withdraw forgets a unit that no longer waits.
 func (s *Scheduler) Withdraw(id JobID) {
-	if j := s.jobs[id]; j != nil {
+	s.withdraw(id, func(j *job) bool { return j.id.Piece == id.Piece })
+}
+
+// WithdrawJob forgets all of a job's units that wait.
+func (s *Scheduler) WithdrawJob(task uint64, number uint32) {
+	s.withdraw(JobID{Task: task, Job: number}, func(*job) bool { return true })
+}
+
+func (s *Scheduler) withdraw(id JobID, which func(*job) bool) {
+	for j := s.find(id, which); j != nil; j = s.find(id, which) {
 		s.drop(j)
 	}
 }
 
-func (s *Scheduler) feed(u *user, n Needs) *feed {
-	c := s.class(n.Cores, n.Memory, n.Tags, false)
-	f := u.feeds[c]
-	if f == nil {
-		f = &feed{user: u, class: c, pos: -1}
-		u.feeds[c] = f
-		c.feeds = append(c.feeds, f)
+// find returns one of a job's units in the window that passes a test, or nil.
+func (s *Scheduler) find(id JobID, test func(*job) bool) *job {
+	j := s.jobs[numberOf(id)]
+	for j != nil && !test(j) {
+		j = j.sibling
 	}
-	return f
-}
-
-// postpone leaves jobs outside the window until f's turn comes.
-func (s *Scheduler) postpone(f *feed, sp span) {
-	if !slices.Contains(sp.task.feeds, f) {
-		sp.task.feeds = append(sp.task.feeds, f)
-	}
-	switch last := len(f.spans) - 1; {
-	case last >= 0 && f.spans[last].task == sp.task && f.spans[last].to == sp.from:
-		f.spans[last].to = sp.to
-	case sp.task.small():
-		at := slices.IndexFunc(f.spans, func(o span) bool { return !o.task.small() })
-		if at < 0 {
-			at = len(f.spans)
-		}
-		f.spans = slices.Insert(f.spans, at, sp)
-	default:
-		f.spans = append(f.spans, sp)
-	}
-	f.outside += int(sp.to - sp.from)
-	s.requeue(f)
-}
-
-// pressing reports whether f has jobs that must enter the window even if it is full.
-func (f *feed) pressing() bool {
-	return f.windowed < feedFloor || f.windowed < maxWindow/10 && f.spans[0].task.small()
-}
-
-// requeue keeps f in the heap of feeds exactly when it has jobs to give that fit some pilot.
-func (s *Scheduler) requeue(f *feed) {
-	open := len(f.spans) > 0 && len(f.class.shapes) > 0
-	s.outside -= f.counted
-	if f.counted = 0; open {
-		f.counted = f.outside
-	}
-	s.outside += f.counted
-	switch {
-	case open && f.pos < 0:
-		heap.Push(&s.feeds, f)
-	case open:
-		heap.Fix(&s.feeds, f.pos)
-	case f.pos >= 0:
-		heap.Remove(&s.feeds, f.pos)
-	}
+	return j
 }
 
 // fill tops the window up from the feeds that have least in it, and reports whether more is to come.
 func (s *Scheduler) fill() (more bool) {
-	limit := max(s.cfg.Window, min(windowPerCore*s.cores, maxWindow))
+	limit := max(s.state.cfg.Window, min(windowPerCore*s.state.cores, maxWindow))
 	for range chunksPerFill {
-		if len(s.feeds) == 0 {
+		if len(s.state.feeds) == 0 {
 			return false
 		}
-		f, n := s.feeds[0], uint32(chunk)
-		if len(s.window) >= limit {
+		f, n := s.state.feeds[0], uint32(chunk)
+		if len(s.state.window) >= limit {
 			if !f.pressing() {
 				return false
 			}
@@ -256,123 +115,164 @@ func (s *Scheduler) fill() (more bool) {
 		}
 		sp := f.spans[0]
 		sp.to = min(sp.to, sp.from+n)
-		if f.spans[0].from = sp.to; sp.to == f.spans[0].to {
+		f.spans[0].from = sp.to
+		if sp.to == f.spans[0].to {
 			f.spans = f.spans[1:]
 		}
 		f.outside -= int(sp.to - sp.from)
-		s.requeue(f)
-		for _, j := range s.source.Waiting(sp.task.ID, sp.from, sp.to) {
-			if s.jobs[j.ID.JobID] != nil || s.runs[j.ID] != nil {
+		s.state.requeue(f)
+		for _, j := range s.state.source.Waiting(sp.task.ID, sp.from, sp.to) {
+			if s.runs[j.ID] != nil || s.find(j.ID.JobID, func(o *job) bool { return overlaps(o, j) }) != nil {
 				continue
 			}
-			own := s.feed(f.user, j.Needs)
-			crowded := own != f && len(s.window) >= limit && own.windowed >= feedFloor
+			own := s.state.feed(f.user, j.Needs)
+			crowded := own != f && len(s.state.window) >= limit && own.windowed >= feedFloor
 			if crowded || len(own.class.shapes) == 0 {
-				s.postpone(own, span{sp.task, j.ID.Job, j.ID.Job + 1})
+				s.state.postpone(own, span{sp.task, j.ID.Job, j.ID.Job + 1})
 			} else {
-				s.admit(sp.task, own, j)
+				s.admit(s.newJob(sp.task, j))
 			}
 		}
 	}
 	return true
 }
 
-func (s *Scheduler) newJob(t *task, f *feed, spec Job) *job {
-	s.serial++
-	j := &job{
-		id: spec.ID, serial: s.serial, task: t, feed: f, class: f.class,
-		need: size{f.class.cores, spec.Needs.Memory, spec.Needs.Disk, spec.Needs.Time, f.class.bits},
-		end:  spec.End, estimate: spec.Estimate, done: spec.Done, avoid: spec.Avoid, saves: spec.Saves, displaced: spec.Displaced, entered: s.now,
-		inputs: make([]input, len(spec.Inputs)),
+// newJob makes the record of a unit. Steps that are saved count for nothing, and nor do their inputs.
+func (s *Scheduler) newJob(t *task, spec Job) *job {
+	g, piece := s.state, spec.ID.Piece > 0 || spec.End < spec.Steps
+	if piece && !slices.Contains(spec.Needs.Tags, piecesTag) {
+		spec.Needs.Tags = append(slices.Clip(spec.Needs.Tags), piecesTag)
 	}
-	s.label(j)
+	f := g.feed(t.user, spec.Needs)
+	g.serial++
+	j := &job{
+		id: spec.ID, serial: g.serial, task: t, feed: f, class: f.class, entered: g.now, inputs: make([]input, len(spec.Inputs)),
+		need:  size{cores: f.class.cores, memory: spec.Needs.Memory, disk: spec.Needs.Disk, time: spec.Needs.Time},
+		steps: steps{next: spec.ID.Piece, end: spec.End, all: spec.Steps, cutFrom: max(spec.CutFrom, spec.Next+1, spec.ID.Piece+1), share: 1, room: spec.Room},
+		done:  spec.Done, avoid: spec.Avoid, saves: spec.Saves, earlier: int32(spec.Interrupted), preempted: int32(spec.Displaced),
+	}
+	if !g.cfg.Pieces || !g.planned() {
+		j.cutFrom = j.end
+	}
 	for i, in := range spec.Inputs {
-		f := s.file(in.File)
-		f.size = in.Size
-		j.inputs[i].file = f
+		j.inputs[i] = input{file: g.file(in.File), first: in.First, end: in.End}
+		j.inputs[i].file.size = in.Size
 		j.bytes += in.Size
 	}
-	if t.foretold == 0 { // any finished jobs were recalled, and are taken to have been like this one
-		t.foretold = float64(t.finished) * j.basis()
+	j.features = forecast.Job{Estimate: spec.Estimate, Bytes: j.bytes, Cores: j.need.cores}
+	if piece {
+		j.share = float32(spec.Share)
+		if len(j.inputs) > 0 && spec.Share > 0 {
+			j.features.Bytes = int64(j.bytesOf(j.next, j.end) / spec.Share)
+		}
 	}
+	if spec.Steps > 1 && spec.Next > j.next {
+		s.narrow(j, min(spec.Next, j.end), j.end)
+		j.done = 0
+	}
+	if spec.Resume != "" {
+		j.resume = g.region(spec.Resume)
+	}
+	s.matcher.label(j)
+	g.estimate(j)
 	return j
 }
 
-// label sets the tags that j needs.
-func (s *Scheduler) label(j *job) {
-	if j.need.tags = j.class.bits; s.width(j) < 1.25 && !j.class.steady {
-		j.need.tags |= narrowBit
-	}
+// narrow leaves j, which is not in the window, with the share and the inputs of the steps from next up to end.
+func (s *Scheduler) narrow(j *job, next, end uint32) {
+	j.share, j.next, j.end = j.share*float32(j.part(next, end)), next, end
+	j.inputs = slices.DeleteFunc(j.inputs, func(in input) bool {
+		unread := in.end <= next || in.first >= end
+		if unread {
+			j.bytes -= in.file.size
+		}
+		return unread
+	})
 }
 
-// width is how many average slots j takes.
-func (s *Scheduler) width(j *job) float64 {
-	return max(float64(j.need.cores), min(float64(j.need.memory)*float64(s.cores)/max(s.memory, 1), 4))
+func (s *Scheduler) countWaiting(j *job, sign int) {
+	s.state.count(j, sign)
+	s.state.work += float64(sign) * j.work()
+	j.task.user.waiting += float64(sign) * j.work()
 }
 
-func (s *Scheduler) admit(t *task, f *feed, spec Job) {
-	j := s.newJob(t, f, spec)
-	j.inWindow, j.inTask = int32(len(s.window)), int32(len(t.jobs))
-	s.window, t.jobs = append(s.window, j), append(t.jobs, j)
-	s.jobs[j.id.JobID] = j
-	f.windowed++
-	s.requeue(f)
-	s.index(j)
-	if spec.Resume != "" {
-		s.startHoming(j, s.region(spec.Resume))
+// admit puts a job in the window. It is posted once it has been greeted, at the next Match.
+func (s *Scheduler) admit(j *job) {
+	g, t, number := s.state, j.task, numberOf(j.id.JobID)
+	j.waiting, j.inWindow, j.inTask = true, int32(len(g.window)), int32(len(t.jobs))
+	g.window, t.jobs = append(g.window, j), append(t.jobs, j)
+	j.sibling, s.jobs[number] = s.jobs[number], j
+	j.feed.windowed++
+	g.requeue(j.feed)
+	g.index(j)
+	s.countWaiting(j, 1)
+	if g.counted == 1 {
+		g.length = float64(j.whole)
 	}
-	s.setCaution(j, s.risky(j))
-	s.guessTime(j)
-	s.policy.admitted(j)
-	s.place(j)
+	s.startHoming(j)
+	if !j.express {
+		s.matcher.considerExpress(j)
+	}
+	s.stager.admitted(j)
 }
 
 // drop takes a job out of the window.
 func (s *Scheduler) drop(j *job) {
-	s.unreserve(j)
-	s.unpost(j)
-	s.policy.dropped(j)
-	s.unindex(j)
-	j.homing = false
+	g, t, number := s.state, j.task, numberOf(j.id.JobID)
+	g.unreserve(j)
+	j.unpost()
+	s.stager.dropped(j)
+	s.countWaiting(j, -1)
+	g.unindex(j)
+	j.homing, j.waiting = false, false
 
-	last := s.window[len(s.window)-1]
-	s.window[j.inWindow], last.inWindow = last, j.inWindow
-	s.window = slices.Delete(s.window, len(s.window)-1, len(s.window))
+	last := g.window[len(g.window)-1]
+	g.window[j.inWindow], last.inWindow = last, j.inWindow
+	g.window = slices.Delete(g.window, len(g.window)-1, len(g.window))
 
-	t := j.task
 	last = t.jobs[len(t.jobs)-1]
 	t.jobs[j.inTask], last.inTask = last, j.inTask
 	t.jobs = slices.Delete(t.jobs, len(t.jobs)-1, len(t.jobs))
 
-	delete(s.jobs, j.id.JobID)
-	j.feed.windowed--
-	s.requeue(j.feed)
-}
-
-type feedHeap []*feed
-
-func (h feedHeap) Len() int { return len(h) }
-
-func (h feedHeap) Less(a, b int) bool {
-	if p, q := h[a].pressing(), h[b].pressing(); p != q {
-		return p
+	switch before := s.find(j.id.JobID, func(o *job) bool { return o.sibling == j }); {
+	case before != nil:
+		before.sibling = j.sibling
+	case j.sibling != nil:
+		s.jobs[number] = j.sibling
+	default:
+		delete(s.jobs, number)
 	}
-	return h[a].windowed < h[b].windowed
+	j.sibling = nil
+	j.feed.windowed--
+	g.requeue(j.feed)
 }
 
-func (h feedHeap) Swap(a, b int) {
-	h[a], h[b] = h[b], h[a]
-	h[a].pos, h[b].pos = a, b
+// homing is a job's wait for a slot in the region that holds its checkpoint or its parts. After it those may follow the job over a link.
+type homing struct {
+	job   *job
+	until float64
 }
 
-func (h *feedHeap) Push(x any) {
-	f := x.(*feed)
-	f.pos = len(*h)
-	*h = append(*h, f)
+func (s *Scheduler) startHoming(j *job) {
+	j.homing = j.resume != nil && j.class.fitsIn(j.resume)
+	if !j.homing {
+		return
+	}
+	h := homing{j, s.state.now + s.state.cfg.Lease/60}
+	if j.merge() { // its parts may be large
+		h.until = s.state.now + s.state.cfg.Lease/4
+	}
+	at, _ := slices.BinarySearchFunc(s.homing, h.until, func(o homing, until float64) int { return cmp.Or(cmp.Compare(o.until, until), -1) })
+	s.homing = slices.Insert(s.homing, at, h)
 }
 
-func (h *feedHeap) Pop() any {
-	f := (*h)[len(*h)-1]
-	*h, f.pos = (*h)[:len(*h)-1], -1
-	return f
+func (s *Scheduler) endHoming() {
+	for len(s.homing) > 0 && s.homing[0].until <= s.state.now {
+		if j := s.homing[0].job; j.homing {
+			j.homing = false
+			s.matcher.place(j)
+		}
+		s.homing[0] = homing{}
+		s.homing = s.homing[1:]
+	}
 }

@@ -1,0 +1,119 @@
+package virtual
+
+import (
+	"cmp"
+	"slices"
+
+	"example.org/tess/internal/control/schedule"
+)
+
+func (j *job) steps() uint32 { return uint32(max(j.StepCount(), 1)) }
+
+func (u *unit) whole() bool { return u.id.Piece == 0 && u.end == u.steps() }
+
+func (u *unit) merge() bool { return u.id.Piece == u.steps() }
+
+// split ends u at a step, and returns the rest as a unit that waits.
+func (u *unit) split(at uint32) *unit {
+	rest := &unit{job: u.job, id: u.id, end: u.end, waiting: true, failed: slices.Clip(u.failed), earlier: u.earlier}
+	rest.id.Piece, u.end, u.units = at, at, append(u.units, rest)
+	return rest
+}
+
+// cut returns the unit that a binding names, which it may have to cut out of a larger one.
+func (w *world) cut(b schedule.Binding) *unit {
+	units := w.unitsOf(b.ID.JobID)
+	u := units[slices.IndexFunc(units, func(u *unit) bool {
+		return u.waiting && u.id.Piece <= b.ID.Piece && (b.ID.Piece < u.end || u.id.Piece == b.ID.Piece) && b.End <= u.end
+	})]
+	if u.id.Piece < b.ID.Piece {
+		u = u.split(b.ID.Piece)
+	}
+	if b.End < u.end {
+		u.split(b.End)
+	}
+	if !u.whole() {
+		u.home = cmp.Or(u.home, w.living[b.Pilot].region)
+	}
+	return u
+}
+
+// observe reports a's progress now and then.
+func (w *world) observe(a *attempt) {
+	w.after(max(w.lease/3, w.step*stepsPerJob/10), func() {
+		if a.state != over {
+			step := a.steps.at(a.reached(w.now))
+			usage := schedule.Usage{Computed: a.reached(w.now) - a.from, Next: uint32(step)}
+			for _, done := range a.steps[min(a.steps.at(a.from), step):step] {
+				usage.Read += done.Length
+			}
+			w.sched.Observe(a.id, usage)
+			w.observe(a)
+		}
+	})
+}
+
+// reached is how much of its job's compute is behind a.
+func (a *attempt) reached(now float64) float64 {
+	if a.state != computing {
+		return a.done
+	}
+	return min(a.done+now-a.since, a.until)
+}
+
+// trim has an attempt give up steps that it has not started, unless it has ended meanwhile.
+func (w *world) trim(t schedule.Trim) {
+	a := w.attempts[t.ID]
+	if a == nil {
+		return
+	}
+	u, end := a.job, min(max(t.End, uint32(a.steps.at(a.reached(w.now)))+1), a.job.end)
+	var rest *unit
+	if end < u.end {
+		w.trims++
+		rest, u.home, a.goal = u.split(end), cmp.Or(u.home, a.pilot.region), a.steps.begin(int(end))
+		if a.state == computing {
+			w.advance(a)
+		}
+	}
+	w.after(w.Latency/2, func() {
+		w.sched.Trimmed(t.ID, end)
+		if rest != nil {
+			w.after(w.Latency/2, func() { w.sched.Offer(w.spec(rest)) })
+		}
+	})
+}
+
+// send has bytes of steps' outputs cross two regions' links, and returns when they will have.
+func (w *world) send(bytes int64, from, to *region) float64 {
+	if from == to {
+		return w.now
+	}
+	from.outbound = max(from.outbound, w.now) + float64(bytes)/from.rate
+	to.parts += float64(bytes)
+	w.partBytes += float64(bytes)
+	return max(from.outbound, w.now+to.parts/to.rate)
+}
+
+// storePart sends a finished piece's outputs to its job's home. After the last, the merge waits.
+func (w *world) storePart(a *attempt) {
+	u := a.job
+	steps := int(u.end - u.id.Piece)
+	w.at(w.send(int64(steps)*w.StepOutput(u.Job), a.pilot.region, u.home)+w.Latency, func() {
+		w.sched.End(a.id, w.usage(a))
+		u.stepsDone += steps
+		if u.stepsDone == u.StepCount() {
+			merge := &unit{job: u.job, id: schedule.AttemptID{JobID: u.id.JobID, Attempt: 1}, end: u.steps(), waiting: true, savedIn: u.home.name}
+			merge.id.Piece, u.units = merge.end, []*unit{merge}
+			w.sched.Offer(w.spec(merge))
+		}
+	})
+}
+
+// gather returns how long u waits for its job's parts, if it is a merge in r.
+func (w *world) gather(u *unit, r *region) float64 {
+	if !u.merge() {
+		return 0
+	}
+	return w.send(int64(u.StepCount())*w.StepOutput(u.Job), u.home, r) - w.now
+}

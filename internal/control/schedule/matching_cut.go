@@ -1,0 +1,38 @@
+package schedule
+
+import "math"
+
+// A divisible job stays whole while there is time for it. It is cut where it would end after the other work of the regions
+// that can run it, where slots would stand idle, and where a region holds only some of its inputs.
+
+// cut returns the steps of j that p should run.
+func (m *matcher) cut(j *job, p *pilot) (first, end uint32) {
+	r := p.shape.region
+	first, end = j.id.Piece, j.end
+	if !j.divisible() || !p.machine.Pieces || j.spots[r.index].absent > 0 && j.streamed == r {
+		return first, end
+	}
+	if j.spots[r.index].absent > 0 {
+		first, end = j.heldRun(r)
+	}
+	var pool pool
+	for i, other := range m.regions {
+		if other == r || j.spots[i].absent == 0 && j.spots[i].lane != nil {
+			pool.add(m.grid, other)
+		}
+	}
+	limit := m.w.Piece * pool.finish()
+	if pool.idle >= 0 {
+		limit = min(m.w.Trim*pool.finish(), pool.waiting/pool.free)
+	}
+	if m.w.Eager > 1 {
+		limit = float64(j.length) / float64(max(len(j.inputs), 1))
+	}
+	limit = max(limit, m.shortest(j))
+	// Equal pieces, so that the last is no sliver.
+	length := float64(j.length) * j.part(max(first, j.next), end)
+	if pieces := math.Ceil(length/limit - 0.2); pieces > 1 {
+		end = min(end, j.cutAfter(first, length/pieces/float64(j.length)))
+	}
+	return first, end
+}

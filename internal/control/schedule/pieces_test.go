@@ -1,0 +1,145 @@
+package schedule
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+)
+
+// inSteps returns a job whose files are each read by so many steps.
+func inSteps(slices uint32, files ...uint64) Job {
+	j := reading(files...)
+	for i := range j.Inputs {
+		j.Inputs[i].First, j.Inputs[i].End = uint32(i)*slices, uint32(i+1)*slices
+	}
+	j.Steps = uint32(len(files)) * slices
+	j.End, j.CutFrom, j.Share, j.Estimate = j.Steps, 1, 1, 0
+	return j
+}
+
+// ranges returns the steps of some bindings, in order.
+func ranges(bound []Binding) (all [][2]uint32) {
+	for _, b := range bound {
+		all = append(all, [2]uint32{b.ID.Piece, b.End})
+	}
+	slices.SortFunc(all, func(a, b [2]uint32) int { return cmp.Compare(a[0], b[0]) })
+	return all
+}
+
+func TestAJobThatWasNeverSeenIsSpreadOverAnIdleGridAtOnce(t *testing.T) {
+	for _, regions := range [][]string{{"a"}, {"a", "b"}} {
+		for _, steps := range []uint32{1, 10, 10_000} {
+			g := newRig(t, Config{})
+			var files []uint64
+			for f := range uint64(40 / min(steps, 10)) {
+				files = append(files, f)
+			}
+			for i := range 10 {
+				g.hold(regions[i%len(regions)], files...)
+				g.join(Machine{Region: regions[i%len(regions)], Cores: 4, Pieces: true})
+			}
+			job := inSteps(steps, files...)
+			g.submit(Task{User: "u"}, job)
+			pieces, at := ranges(g.match()), uint32(0)
+			for _, piece := range pieces {
+				if piece[0] != at || piece[1]-at > job.Steps/30 {
+					t.Fatalf("%d steps were cut into %v", job.Steps, pieces)
+				}
+				at = piece[1]
+			}
+			if at != job.Steps {
+				t.Errorf("%d steps were cut into %v", job.Steps, pieces)
+			}
+			g.audit()
+		}
+	}
+}
+
+func TestJobsStayWholeWhileTheQueueIsLongOrThePilotIsOld(t *testing.T) {
+	for jobs, pieces := range map[int]bool{100: true, 1: false} {
+		g := newRig(t, Config{})
+		g.hold("a", 1, 2, 3)
+		g.join(Machine{Region: "a", Cores: 4, Pieces: pieces})
+		g.submit(Task{User: "u"}, many(jobs, inSteps(4, 1, 2, 3))...)
+		if got := ranges(g.match()); !slices.Equal(got, slices.Repeat([][2]uint32{{0, 12}}, min(jobs, 4))) {
+			t.Errorf("of %d jobs, bound %v", jobs, got)
+		}
+	}
+}
+
+func TestStepsRunWhereTheirFilesAre(t *testing.T) {
+	g := newRig(t, Config{Links: links()})
+	g.hold("a", 1, 2)
+	g.hold("b", 3)
+	a := g.join(Machine{Region: "a", Cores: 1, Pieces: true})
+	g.join(Machine{Region: "b", Cores: 1, Pieces: true})
+	g.submit(Task{User: "u"}, inSteps(1, 1, 2, 3))
+	for steps := uint32(0); steps < 3; {
+		g.pass(1)
+		b := g.finish(100)
+		steps += b.End - b.ID.Piece
+		if (b.Pilot == a) != (b.End <= 2) {
+			t.Errorf("bound %+v", b)
+		}
+	}
+	g.audit()
+}
+
+func TestARunningJobGivesItsUnstartedStepsToSlotsThatJoin(t *testing.T) {
+	g := newRig(t, Config{})
+	g.hold("a", 1, 2)
+	g.join(Machine{Region: "a", Cores: 1, Pieces: true})
+	job := inSteps(10, 1, 2)
+	g.submit(Task{User: "u"}, job)
+	first := g.match()[0]
+	g.pass(100)
+	g.Observe(first.ID, Usage{Computed: 100, Next: 2})
+	if trims := g.Trims(); first.End != 20 || len(trims) > 0 {
+		t.Fatalf("alone in its slot it was bound as %+v, and trimmed as %v", first, trims)
+	}
+	g.join(Machine{Region: "a", Cores: 3, Pieces: true})
+	g.pass(2)
+	trims := g.Trims()
+	if len(trims) != 1 || trims[0].End < 4 || trims[0].End > 9 {
+		t.Fatalf("trimmed as %v", trims)
+	}
+	g.Trimmed(first.ID, 10)
+	job.ID, job.Inputs, job.Share, job.Next, job.CutFrom = first.ID, job.Inputs[1:], 0.5, 10, 11
+	job.ID.Piece = 10
+	g.Offer(job)
+	if got := ranges(g.pass(2)); len(got) != 3 || got[0][0] != 10 || g.ranks["a"][1] != Pinned {
+		t.Errorf("bound %v, with ranks %v", got, g.ranks["a"])
+	}
+	g.audit()
+}
+
+func TestSavedStepsStayWithTheFirstPiece(t *testing.T) {
+	g := newRig(t, Config{})
+	g.hold("a", 2)
+	g.join(Machine{Region: "a", Cores: 8, Pieces: true})
+	job := inSteps(4, 1, 2)
+	job.Next, job.CutFrom = 4, 6
+	g.submit(Task{User: "u"}, job)
+	if got := ranges(g.match()); !slices.Equal(got, [][2]uint32{{0, 6}, {6, 7}, {7, 8}}) {
+		t.Errorf("bound %v", got)
+	}
+}
+
+func TestAnOfferReplacesThePiecesThatItOverlaps(t *testing.T) {
+	g := newRig(t, Config{})
+	g.join(Machine{Region: "a", Cores: 1, Pieces: true})
+	job := inSteps(4, 1)
+	job.ID = AttemptID{JobID{Task: g.submit(Task{User: "u"}, job)}, 1}
+	g.match()
+	for _, steps := range [][3]uint32{{0, 1, 1}, {1, 2, 2}, {2, 4, 3}, {1, 3, 2}} {
+		job.ID.Piece, job.End = steps[0], steps[1]
+		g.Offer(job)
+		if len(g.state.window) != int(steps[2]) {
+			t.Fatalf("%d units wait after offering %v", len(g.state.window), steps[:2])
+		}
+	}
+	g.WithdrawJob(job.ID.Task, 0)
+	if g.audit(); g.Runnable() {
+		t.Error("a piece still waits")
+	}
+}
