@@ -458,6 +458,7 @@ type Input struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`
 	Capability    string                 `protobuf:"bytes,2,opt,name=capability,proto3" json:"capability,omitempty"` // a data token whose Claims.file_digest is that of `file`
+	Packs         []*Input               `protobuf:"bytes,50,rep,name=packs,proto3" json:"packs,omitempty"`          // if the file is the index of a tree: those that hold its chunks
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -504,6 +505,13 @@ func (x *Input) GetCapability() string {
 		return x.Capability
 	}
 	return ""
+}
+
+func (x *Input) GetPacks() []*Input {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
 }
 
 // Manifest lists the members of a store object or checkpoint. Manifest.Hash names it.
@@ -1052,12 +1060,13 @@ const file_api_common_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01B\n" +
 	"\n" +
-	"\b_adler32\"J\n" +
+	"\b_adler32\"p\n" +
 	"\x05Input\x12!\n" +
 	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\x12\x1e\n" +
 	"\n" +
 	"capability\x18\x02 \x01(\tR\n" +
-	"capability\"c\n" +
+	"capability\x12$\n" +
+	"\x05packs\x182 \x03(\v2\x0e.tess.v1.InputR\x05packs\"c\n" +
 	"\bManifest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12)\n" +
 	"\amembers\x18\x03 \x03(\v2\x0f.tess.v1.MemberR\amembers\x12\x12\n" +
@@ -1178,16 +1187,17 @@ var file_api_common_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.Needs.resources:type_name -> tess.v1.Resources
 	12, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
 	5,  // 2: tess.v1.Input.file:type_name -> tess.v1.File
-	8,  // 3: tess.v1.Manifest.members:type_name -> tess.v1.Member
-	13, // 4: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
-	0,  // 5: tess.v1.Claims.role:type_name -> tess.v1.Role
-	1,  // 6: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
-	4,  // 7: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	6,  // 3: tess.v1.Input.packs:type_name -> tess.v1.Input
+	8,  // 4: tess.v1.Manifest.members:type_name -> tess.v1.Member
+	13, // 5: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
+	0,  // 6: tess.v1.Claims.role:type_name -> tess.v1.Role
+	1,  // 7: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
+	4,  // 8: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
+	9,  // [9:9] is the sub-list for method output_type
+	9,  // [9:9] is the sub-list for method input_type
+	9,  // [9:9] is the sub-list for extension type_name
+	9,  // [9:9] is the sub-list for extension extendee
+	0,  // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_api_common_proto_init() }

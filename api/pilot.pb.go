@@ -1292,9 +1292,10 @@ type Binding struct {
 	Resume               []*Resume              `protobuf:"bytes,11,rep,name=resume,proto3" json:"resume,omitempty"`                                                                           // newest first
 	Labels               map[string]string      `protobuf:"bytes,12,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // each fills {NAME} in the command
 	Image                *Input                 `protobuf:"bytes,13,opt,name=image,proto3" json:"image,omitempty"`                                                                             // a container image to run in, if any
-	Piece                *Piece                 `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`                                                                             // unset if it runs the whole job
-	Tries                uint32                 `protobuf:"varint,31,opt,name=tries,proto3" json:"tries,omitempty"`                                                                            // how many the job, or this piece, has used
-	MaySkip              uint32                 `protobuf:"varint,32,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`                                                         // how many failed steps this attempt's result may leave out, on the job's last try or for want of an input
+	Software             *Shown                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`
+	Piece                *Piece                 `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`                     // unset if it runs the whole job
+	Tries                uint32                 `protobuf:"varint,31,opt,name=tries,proto3" json:"tries,omitempty"`                    // how many the job, or this piece, has used
+	MaySkip              uint32                 `protobuf:"varint,32,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"` // how many failed steps this attempt's result may leave out, on the job's last try or for want of an input
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1420,6 +1421,13 @@ func (x *Binding) GetImage() *Input {
 	return nil
 }
 
+func (x *Binding) GetSoftware() *Shown {
+	if x != nil {
+		return x.Software
+	}
+	return nil
+}
+
 func (x *Binding) GetPiece() *Piece {
 	if x != nil {
 		return x.Piece
@@ -1441,6 +1449,67 @@ func (x *Binding) GetMaySkip() uint32 {
 	return 0
 }
 
+// Shown is software that a job sees, read-only.
+type Shown struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tree          *Input                 `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`
+	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
+	Env           map[string]string      `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as in SoftwareInfo
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Shown) Reset() {
+	*x = Shown{}
+	mi := &file_api_pilot_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Shown) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Shown) ProtoMessage() {}
+
+func (x *Shown) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Shown.ProtoReflect.Descriptor instead.
+func (*Shown) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Shown) GetTree() *Input {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *Shown) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Shown) GetEnv() map[string]string {
+	if x != nil {
+		return x.Env
+	}
+	return nil
+}
+
 // Resume names an earlier attempt whose checkpoints may be used.
 type Resume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1453,7 +1522,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1465,7 +1534,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1478,7 +1547,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{12}
+	return file_api_pilot_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Resume) GetAttempt() uint32 {
@@ -1513,7 +1582,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1594,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1607,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{13}
+	return file_api_pilot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PushRequest) GetRelaySession() string {
@@ -1573,7 +1642,7 @@ type Hangup struct {
 
 func (x *Hangup) Reset() {
 	*x = Hangup{}
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1585,7 +1654,7 @@ func (x *Hangup) String() string {
 func (*Hangup) ProtoMessage() {}
 
 func (x *Hangup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1598,7 +1667,7 @@ func (x *Hangup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hangup.ProtoReflect.Descriptor instead.
 func (*Hangup) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{14}
+	return file_api_pilot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Hangup) GetIncarnation() uint64 {
@@ -1625,7 +1694,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1637,7 +1706,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1650,7 +1719,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{15}
+	return file_api_pilot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Ask) GetPilot() *Claims {
@@ -1675,7 +1744,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +1756,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +1769,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{16}
+	return file_api_pilot_proto_rawDescGZIP(), []int{17}
 }
 
 type PullRequest struct {
@@ -1714,7 +1783,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1726,7 +1795,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1739,7 +1808,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{17}
+	return file_api_pilot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PullRequest) GetRelaySession() string {
@@ -1773,7 +1842,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1785,7 +1854,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1798,7 +1867,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{18}
+	return file_api_pilot_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PullResponse) GetReign() uint64 {
@@ -1825,7 +1894,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1837,7 +1906,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1850,7 +1919,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{19}
+	return file_api_pilot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -1880,7 +1949,7 @@ type LineCall struct {
 
 func (x *LineCall) Reset() {
 	*x = LineCall{}
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1892,7 +1961,7 @@ func (x *LineCall) String() string {
 func (*LineCall) ProtoMessage() {}
 
 func (x *LineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1905,7 +1974,7 @@ func (x *LineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
 func (*LineCall) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{20}
+	return file_api_pilot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *LineCall) GetId() uint64 {
@@ -1941,7 +2010,7 @@ type LineReply struct {
 
 func (x *LineReply) Reset() {
 	*x = LineReply{}
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1953,7 +2022,7 @@ func (x *LineReply) String() string {
 func (*LineReply) ProtoMessage() {}
 
 func (x *LineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1966,7 +2035,7 @@ func (x *LineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
 func (*LineReply) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{21}
+	return file_api_pilot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *LineReply) GetId() uint64 {
@@ -2117,7 +2186,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12\x1c\n" +
 	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12#\n" +
 	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\x12#\n" +
-	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\x8a\x05\n" +
+	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\xb6\x05\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -2132,11 +2201,19 @@ const file_api_pilot_proto_rawDesc = "" +
 	" \x01(\tR\x14checkpointCapability\x12'\n" +
 	"\x06resume\x18\v \x03(\v2\x0f.tess.v1.ResumeR\x06resume\x124\n" +
 	"\x06labels\x18\f \x03(\v2\x1c.tess.v1.Binding.LabelsEntryR\x06labels\x12$\n" +
-	"\x05image\x18\r \x01(\v2\x0e.tess.v1.InputR\x05image\x12$\n" +
+	"\x05image\x18\r \x01(\v2\x0e.tess.v1.InputR\x05image\x12*\n" +
+	"\bsoftware\x182 \x01(\v2\x0e.tess.v1.ShownR\bsoftware\x12$\n" +
 	"\x05piece\x18\x1e \x01(\v2\x0e.tess.v1.PieceR\x05piece\x12\x14\n" +
 	"\x05tries\x18\x1f \x01(\rR\x05tries\x12\x19\n" +
 	"\bmay_skip\x18  \x01(\rR\amaySkip\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x01\n" +
+	"\x05Shown\x12\"\n" +
+	"\x04tree\x18\x01 \x01(\v2\x0e.tess.v1.InputR\x04tree\x12\x12\n" +
+	"\x04path\x18\x02 \x01(\tR\x04path\x12)\n" +
+	"\x03env\x18\x03 \x03(\v2\x17.tess.v1.Shown.EnvEntryR\x03env\x1a6\n" +
+	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +
 	"\x06Resume\x12\x18\n" +
@@ -2208,7 +2285,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_pilot_proto_goTypes = []any{
 	(Outcome)(0),         // 0: tess.v1.Outcome
 	(Fault)(0),           // 1: tess.v1.Fault
@@ -2225,86 +2302,91 @@ var file_api_pilot_proto_goTypes = []any{
 	(*Trim)(nil),         // 12: tess.v1.Trim
 	(*SyncResponse)(nil), // 13: tess.v1.SyncResponse
 	(*Binding)(nil),      // 14: tess.v1.Binding
-	(*Resume)(nil),       // 15: tess.v1.Resume
-	(*PushRequest)(nil),  // 16: tess.v1.PushRequest
-	(*Hangup)(nil),       // 17: tess.v1.Hangup
-	(*Ask)(nil),          // 18: tess.v1.Ask
-	(*PushResponse)(nil), // 19: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 20: tess.v1.PullRequest
-	(*PullResponse)(nil), // 21: tess.v1.PullResponse
-	(*Answer)(nil),       // 22: tess.v1.Answer
-	(*LineCall)(nil),     // 23: tess.v1.LineCall
-	(*LineReply)(nil),    // 24: tess.v1.LineReply
-	nil,                  // 25: tess.v1.Piece.CachesEntry
-	nil,                  // 26: tess.v1.Binding.LabelsEntry
-	(*Resources)(nil),    // 27: tess.v1.Resources
-	(*Peeked)(nil),       // 28: tess.v1.Peeked
-	(*AttemptID)(nil),    // 29: tess.v1.AttemptID
-	(*Stored)(nil),       // 30: tess.v1.Stored
-	(*Node)(nil),         // 31: tess.v1.Node
-	(*Directory)(nil),    // 32: tess.v1.Directory
-	(*Peek)(nil),         // 33: tess.v1.Peek
-	(*Program)(nil),      // 34: tess.v1.Program
-	(*Needs)(nil),        // 35: tess.v1.Needs
-	(*Input)(nil),        // 36: tess.v1.Input
-	(*Claims)(nil),       // 37: tess.v1.Claims
+	(*Shown)(nil),        // 15: tess.v1.Shown
+	(*Resume)(nil),       // 16: tess.v1.Resume
+	(*PushRequest)(nil),  // 17: tess.v1.PushRequest
+	(*Hangup)(nil),       // 18: tess.v1.Hangup
+	(*Ask)(nil),          // 19: tess.v1.Ask
+	(*PushResponse)(nil), // 20: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 21: tess.v1.PullRequest
+	(*PullResponse)(nil), // 22: tess.v1.PullResponse
+	(*Answer)(nil),       // 23: tess.v1.Answer
+	(*LineCall)(nil),     // 24: tess.v1.LineCall
+	(*LineReply)(nil),    // 25: tess.v1.LineReply
+	nil,                  // 26: tess.v1.Piece.CachesEntry
+	nil,                  // 27: tess.v1.Binding.LabelsEntry
+	nil,                  // 28: tess.v1.Shown.EnvEntry
+	(*Resources)(nil),    // 29: tess.v1.Resources
+	(*Peeked)(nil),       // 30: tess.v1.Peeked
+	(*AttemptID)(nil),    // 31: tess.v1.AttemptID
+	(*Stored)(nil),       // 32: tess.v1.Stored
+	(*Node)(nil),         // 33: tess.v1.Node
+	(*Directory)(nil),    // 34: tess.v1.Directory
+	(*Peek)(nil),         // 35: tess.v1.Peek
+	(*Program)(nil),      // 36: tess.v1.Program
+	(*Needs)(nil),        // 37: tess.v1.Needs
+	(*Input)(nil),        // 38: tess.v1.Input
+	(*Claims)(nil),       // 39: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	27, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	29, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	3,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	5,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	7,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	28, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
-	29, // 5: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	30, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	31, // 5: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	2,  // 6: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
 	6,  // 7: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	29, // 8: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	31, // 8: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	0,  // 9: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	30, // 10: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	32, // 10: tess.v1.Report.stored:type_name -> tess.v1.Stored
 	6,  // 11: tess.v1.Report.usage:type_name -> tess.v1.Usage
 	1,  // 12: tess.v1.Report.fault:type_name -> tess.v1.Fault
 	9,  // 13: tess.v1.Report.part:type_name -> tess.v1.Part
 	8,  // 14: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
-	25, // 15: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	26, // 15: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
 	9,  // 16: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	31, // 17: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	29, // 18: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	33, // 17: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	31, // 18: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
 	14, // 19: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	29, // 20: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	29, // 21: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	29, // 22: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	32, // 23: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	29, // 24: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	33, // 25: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	31, // 20: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	31, // 21: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	31, // 22: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	34, // 23: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	31, // 24: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	35, // 25: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
 	12, // 26: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	29, // 27: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	34, // 28: tess.v1.Binding.program:type_name -> tess.v1.Program
-	35, // 29: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	36, // 30: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	36, // 31: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	15, // 32: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	26, // 33: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	36, // 34: tess.v1.Binding.image:type_name -> tess.v1.Input
-	10, // 35: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	31, // 36: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	18, // 37: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	17, // 38: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	37, // 39: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	4,  // 40: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	22, // 41: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	13, // 42: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	4,  // 43: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	13, // 44: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	11, // 45: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	16, // 46: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	20, // 47: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	19, // 48: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	21, // 49: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	48, // [48:50] is the sub-list for method output_type
-	46, // [46:48] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	31, // 27: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	36, // 28: tess.v1.Binding.program:type_name -> tess.v1.Program
+	37, // 29: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	38, // 30: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	38, // 31: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	16, // 32: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	27, // 33: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	38, // 34: tess.v1.Binding.image:type_name -> tess.v1.Input
+	15, // 35: tess.v1.Binding.software:type_name -> tess.v1.Shown
+	10, // 36: tess.v1.Binding.piece:type_name -> tess.v1.Piece
+	38, // 37: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	28, // 38: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	33, // 39: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	19, // 40: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	18, // 41: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	39, // 42: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	4,  // 43: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	23, // 44: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	13, // 45: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	4,  // 46: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	13, // 47: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	11, // 48: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	17, // 49: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	21, // 50: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	20, // 51: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	22, // 52: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	51, // [51:53] is the sub-list for method output_type
+	49, // [49:51] is the sub-list for method input_type
+	49, // [49:49] is the sub-list for extension type_name
+	49, // [49:49] is the sub-list for extension extendee
+	0,  // [0:49] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -2322,7 +2404,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -12,6 +12,10 @@ const (
 	ApptainerTag = "apptainer" // it can run a job in an image
 	// EntriesTag is on the machines whose pilots know Program.entries and Program.stay_up.
 	EntriesTag = ownTag + "entries"
+	// PacksTag is on those that can unpack a tree that is stored by content.
+	PacksTag = ownTag + "packs"
+	// SoftwareTag is on those that can also show one at any path, which takes isolation.
+	SoftwareTag = ownTag + "software"
 
 	ownTag = "tess="
 	// The matchmaker gives a sitesTag to the pilots that have one of its sites' tokens, and takes no pilot's word for it.
@@ -38,5 +42,5 @@ func TagOutlasts(tag string, others []string) bool {
 			return !slices.ContainsFunc(others, func(other string) bool { return strings.HasPrefix(other, oneOf) })
 		}
 	}
-	return !slices.Contains(others, tag) && (tag == ApptainerTag || tag == EntriesTag || strings.HasPrefix(tag, CVMFSTag))
+	return !slices.Contains(others, tag) && (slices.Contains([]string{ApptainerTag, EntriesTag, PacksTag, SoftwareTag}, tag) || strings.HasPrefix(tag, CVMFSTag))
 }

@@ -47,6 +47,7 @@ type TaskSpec struct {
 	Gather            bool                   `protobuf:"varint,43,opt,name=gather,proto3" json:"gather,omitempty"`                                                   // one job gets them all
 	SkipFailed        uint32                 `protobuf:"varint,44,opt,name=skip_failed,json=skipFailed,proto3" json:"skip_failed,omitempty"`                         // so many of its steps may fail for good and be left out
 	SkipFailedPercent float64                `protobuf:"fixed64,45,opt,name=skip_failed_percent,json=skipFailedPercent,proto3" json:"skip_failed_percent,omitempty"` // or this share of them, rounded down
+	Software          string                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`                                                // NAME or NAME@VERSION; frozen to the latter
 	HardTime          bool                   `protobuf:"varint,46,opt,name=hard_time,json=hardTime,proto3" json:"hard_time,omitempty"`                               // a job that runs out of time fails, instead of trying again with twice as much
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -222,6 +223,13 @@ func (x *TaskSpec) GetSkipFailedPercent() float64 {
 	return 0
 }
 
+func (x *TaskSpec) GetSoftware() string {
+	if x != nil {
+		return x.Software
+	}
+	return ""
+}
+
 func (x *TaskSpec) GetHardTime() bool {
 	if x != nil {
 		return x.HardTime
@@ -361,7 +369,9 @@ func (x *JobSpec) GetEnv() map[string]string {
 type Upload struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Stored        *Stored                `protobuf:"bytes,1,opt,name=stored,proto3" json:"stored,omitempty"`
-	Manifest      *Manifest              `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`
+	Manifest      *Manifest              `protobuf:"bytes,2,opt,name=manifest,proto3" json:"manifest,omitempty"`                                  // that of sent files or an image may have a note, which then stands for their content
+	Packs         []string               `protobuf:"bytes,50,rep,name=packs,proto3" json:"packs,omitempty"`                                       // if its one member is the index of a tree: the objects that hold the chunks
+	UnpackedBytes int64                  `protobuf:"varint,51,opt,name=unpacked_bytes,json=unpackedBytes,proto3" json:"unpacked_bytes,omitempty"` // of such a tree, as its sender says
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +418,20 @@ func (x *Upload) GetManifest() *Manifest {
 		return x.Manifest
 	}
 	return nil
+}
+
+func (x *Upload) GetPacks() []string {
+	if x != nil {
+		return x.Packs
+	}
+	return nil
+}
+
+func (x *Upload) GetUnpackedBytes() int64 {
+	if x != nil {
+		return x.UnpackedBytes
+	}
+	return 0
 }
 
 type ReserveRequest struct {
@@ -897,6 +921,7 @@ type MergeRequest struct {
 	Env               map[string]string      `protobuf:"bytes,10,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // added to that of `task`
 	SkipFailed        uint32                 `protobuf:"varint,40,opt,name=skip_failed,json=skipFailed,proto3" json:"skip_failed,omitempty"`                                          // `task` may have failed, if no more of its steps are left out than this
 	SkipFailedPercent float64                `protobuf:"fixed64,41,opt,name=skip_failed_percent,json=skipFailedPercent,proto3" json:"skip_failed_percent,omitempty"`                  // or than this share of them
+	Software          string                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`                                                                 // defaults to that of `task`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1013,6 +1038,13 @@ func (x *MergeRequest) GetSkipFailedPercent() float64 {
 		return x.SkipFailedPercent
 	}
 	return 0
+}
+
+func (x *MergeRequest) GetSoftware() string {
+	if x != nil {
+		return x.Software
+	}
+	return ""
 }
 
 type RehearseRequest struct {
@@ -2138,6 +2170,7 @@ type Code struct {
 	Sent          string                 `protobuf:"bytes,5,opt,name=sent,proto3" json:"sent,omitempty"`            // the BLAKE3 hash of what was sent, in hex
 	Image         string                 `protobuf:"bytes,6,opt,name=image,proto3" json:"image,omitempty"`          // its hash, or its path
 	Committed     uint32                 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"` // jobs whose outputs it made
+	Software      string                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`   // NAME@VERSION
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2219,6 +2252,13 @@ func (x *Code) GetCommitted() uint32 {
 		return x.Committed
 	}
 	return 0
+}
+
+func (x *Code) GetSoftware() string {
+	if x != nil {
+		return x.Software
+	}
+	return ""
 }
 
 // Omission is a step, a job or the rest of a task, that is in no output.
@@ -3821,7 +3861,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xa1\x05\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xbd\x05\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -3846,7 +3886,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06gather\x18+ \x01(\bR\x06gather\x12\x1f\n" +
 	"\vskip_failed\x18, \x01(\rR\n" +
 	"skipFailed\x12.\n" +
-	"\x13skip_failed_percent\x18- \x01(\x01R\x11skipFailedPercent\x12\x1b\n" +
+	"\x13skip_failed_percent\x18- \x01(\x01R\x11skipFailedPercent\x12\x1a\n" +
+	"\bsoftware\x182 \x01(\tR\bsoftware\x12\x1b\n" +
 	"\thard_time\x18. \x01(\bR\bhardTime\"3\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -3862,10 +3903,12 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"`\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x9d\x01\n" +
 	"\x06Upload\x12'\n" +
 	"\x06stored\x18\x01 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12-\n" +
-	"\bmanifest\x18\x02 \x01(\v2\x11.tess.v1.ManifestR\bmanifest\"$\n" +
+	"\bmanifest\x18\x02 \x01(\v2\x11.tess.v1.ManifestR\bmanifest\x12\x14\n" +
+	"\x05packs\x182 \x03(\tR\x05packs\x12%\n" +
+	"\x0eunpacked_bytes\x183 \x01(\x03R\runpackedBytes\"$\n" +
 	"\x0eReserveRequest\x12\x12\n" +
 	"\x04size\x18\x01 \x01(\x03R\x04size\"l\n" +
 	"\vReservation\x12\x16\n" +
@@ -3905,7 +3948,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x1a<\n" +
 	"\x0eWarmBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xc2\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xde\x03\n" +
 	"\fMergeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x16\n" +
@@ -3920,7 +3963,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	" \x03(\v2\x1e.tess.v1.MergeRequest.EnvEntryR\x03env\x12\x1f\n" +
 	"\vskip_failed\x18( \x01(\rR\n" +
 	"skipFailed\x12.\n" +
-	"\x13skip_failed_percent\x18) \x01(\x01R\x11skipFailedPercent\x1a6\n" +
+	"\x13skip_failed_percent\x18) \x01(\x01R\x11skipFailedPercent\x12\x1a\n" +
+	"\bsoftware\x182 \x01(\tR\bsoftware\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"O\n" +
@@ -4029,7 +4073,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aLineage\x12!\n" +
 	"\x04code\x18\x01 \x03(\v2\r.tess.v1.CodeR\x04code\x12,\n" +
 	"\bleft_out\x18\x02 \x03(\v2\x11.tess.v1.OmissionR\aleftOut\x12\"\n" +
-	"\rmore_left_out\x18\x03 \x01(\x04R\vmoreLeftOut\"\xad\x01\n" +
+	"\rmore_left_out\x18\x03 \x01(\x04R\vmoreLeftOut\"\xc9\x01\n" +
 	"\x04Code\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x19\n" +
 	"\bretry_of\x18\x02 \x01(\x04R\aretryOf\x12\x18\n" +
@@ -4037,7 +4081,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05merge\x18\x04 \x03(\tR\x05merge\x12\x12\n" +
 	"\x04sent\x18\x05 \x01(\tR\x04sent\x12\x14\n" +
 	"\x05image\x18\x06 \x01(\tR\x05image\x12\x1c\n" +
-	"\tcommitted\x18\a \x01(\rR\tcommitted\"\x8f\x01\n" +
+	"\tcommitted\x18\a \x01(\rR\tcommitted\x12\x1a\n" +
+	"\bsoftware\x182 \x01(\tR\bsoftware\"\x8f\x01\n" +
 	"\bOmission\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
 	"\x03job\x18\x02 \x01(\rH\x00R\x03job\x88\x01\x01\x12\x17\n" +

@@ -1,13 +1,11 @@
 package client
 
 import (
-	"archive/tar"
 	"bytes"
 	"cmp"
 	"debug/elf"
 	"encoding/binary"
 	"fmt"
-	"io"
 	"maps"
 	"path"
 	"runtime"
@@ -17,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/filetree"
 )
 
 // ArchTag starts the tag that names a machine's CPU architecture as Go does: "arch=amd64".
@@ -30,20 +29,14 @@ const AnyArch = ArchTag + "any"
 func (t *tree) arch() (arch, file string) {
 	const enough = 64
 	found, looked := map[string]string{}, 0
-	for _, name := range slices.Sorted(maps.Keys(t.entries)) {
-		e := t.entries[name]
-		if e.header.Typeflag != tar.TypeReg || e.header.Mode&0o100 == 0 && path.Ext(name) != ".so" && name != "." {
+	for _, e := range t.sorted() {
+		if !e.IsFile() || e.GetKind() != filetree.Entry_KIND_EXECUTABLE && path.Ext(e.Path()) != ".so" && e.Path() != "." {
 			continue
 		}
-		r, err := e.open()
-		if err != nil {
-			continue // sending it will report that
-		}
 		var head [64]byte
-		_, _ = io.ReadFull(r, head[:])
-		r.Close()
+		copy(head[:], e.head(len(head)))
 		if arch := archOf(head); arch != "" {
-			found[arch] = cmp.Or(found[arch], e.Path)
+			found[arch] = cmp.Or(found[arch], e.Local)
 			if looked++; looked == enough {
 				break
 			}

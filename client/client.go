@@ -30,6 +30,7 @@ const DefaultPatience = 30 * time.Second
 type Client struct {
 	Tasks    api.TasksClient
 	Datasets api.DatasetsClient
+	Software api.SoftwareClient
 	Accounts api.AccountsClient
 	Overview api.OverviewClient
 	Admin    api.AdminClient
@@ -97,6 +98,7 @@ func (s *connections) client(token string, patience time.Duration) *Client {
 	web, url, option := c.Connect()
 	c.Tasks = api.NewTasksClient(web, url, option)
 	c.Datasets = api.NewDatasetsClient(web, url, option)
+	c.Software = api.NewSoftwareClient(web, url, option)
 	c.Accounts = api.NewAccountsClient(web, url, option)
 	c.Overview = api.NewOverviewClient(web, url, option)
 	c.Admin = api.NewAdminClient(web, url, option)

@@ -1,7 +1,6 @@
 package client
 
 import (
-	"archive/tar"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/data/parcel"
 )
 
@@ -61,20 +61,20 @@ func (c *Client) AddOutputs(ctx context.Context, name string, task uint64, glob 
 
 // UploadDataset copies local files and folders to the grid's stores and makes a dataset of them.
 func (c *Client) UploadDataset(ctx context.Context, name string, files []File, private bool) (*api.Dataset, error) {
-	t := &tree{maxBytes: MaxUploadBytes, maxFiles: parcel.MaxFiles, links: keepNoLinks}
+	t := &tree{limits: filetree.Limits{Bytes: MaxUploadBytes, Files: parcel.MaxFiles}, links: keepNoLinks}
 	if err := t.addAll(files); err != nil {
 		return nil, err
 	}
 	var sources []parcel.Source
 	for member, e := range t.entries {
-		if e.header.Typeflag == tar.TypeReg {
+		if e.IsFile() {
 			sources = append(sources, parcel.Source{Name: member, Open: e.open})
 		}
 	}
 	if len(sources) == 0 {
 		return nil, errors.New("there are no files to upload, and a dataset cannot be empty")
 	}
-	upload, err := c.upload(ctx, sources)
+	upload, err := c.upload(ctx, sources, nil)
 	if err != nil {
 		return nil, fmt.Errorf("upload %s: %w", name, err)
 	}

@@ -1,20 +1,16 @@
 package client
 
 import (
-	"archive/tar"
 	"context"
 	"errors"
 	"fmt"
 	"io"
-	"os"
-	"path/filepath"
 	"slices"
 	"time"
 
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/condor"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/glob"
@@ -34,12 +30,9 @@ func storeError(err error) error {
 	return err
 }
 
-// upload stores the files as one object, or returns nil if there are none.
-func (c *Client) upload(ctx context.Context, files []parcel.Source) (*api.Upload, error) {
-	if len(files) == 0 {
-		return nil, nil
-	}
-	p, err := parcel.New(files, nil)
+// upload stores the files as one object.
+func (c *Client) upload(ctx context.Context, files []parcel.Source, note []byte) (*api.Upload, error) {
+	p, err := parcel.New(files, note)
 	if err != nil {
 		return nil, err
 	}
@@ -64,63 +57,6 @@ func (c *Client) unreserve(ctx context.Context, uploads ...*api.Upload) {
 			_, _ = c.Tasks.Unreserve(ctx, &api.UnreserveRequest{Object: u.GetStored().GetObject()})
 		}
 	}
-}
-
-// uploaded is software in the stores. What was not given is nil.
-type uploaded struct {
-	bundle, image *api.Upload
-	arch          string
-	archFile      string
-}
-
-// uploadOver uploads files together with the rest of those that a task was sent.
-func (c *Client) uploadOver(ctx context.Context, task uint64, send []File, imagePath string, merging bool) (uploaded, error) {
-	if len(send) == 0 {
-		return c.uploadSoftware(ctx, "", nil, imagePath)
-	}
-	earlier, err := c.Tasks.Show(ctx, &api.ShowRequest{Task: task})
-	if err != nil {
-		return uploaded{}, err
-	}
-	dir, err := os.MkdirTemp("", "tess-")
-	if err != nil {
-		return uploaded{}, err
-	}
-	defer os.RemoveAll(dir)
-	var base string
-	if stored := earlier.GetBundle().GetStored(); stored != nil {
-		manifest, err := c.storesAt(earlier.GetStores()).Extract(ctx, earlier.GetBundleCapability(), stored, dir)
-		if err != nil {
-			return uploaded{}, storeError(err)
-		}
-		base = filepath.Join(dir, manifest.Files[0].Name) // the grid takes no bundle without its one member
-	}
-	var names []string
-	if err := eachOf(base, func(h *tar.Header, _ io.Reader) error { names = append(names, h.Name); return nil }); err != nil {
-		return uploaded{}, err
-	}
-	if merging { // it does not run through the script of a submit file
-		names = slices.DeleteFunc(names, func(name string) bool { return name == condor.RunnerPath })
-	}
-	if send, err = resend(names, send); err != nil {
-		return uploaded{}, err
-	}
-	return c.uploadSoftware(ctx, base, send, imagePath)
-}
-
-func (c *Client) uploadSoftware(ctx context.Context, base string, send []File, imagePath string) (uploaded, error) {
-	s, err := gatherSoftware(base, send, imagePath)
-	u := uploaded{arch: s.arch, archFile: s.archFile}
-	if err == nil {
-		u.bundle, err = c.upload(ctx, s.bundle)
-	}
-	if err == nil {
-		u.image, err = c.upload(ctx, s.image)
-	}
-	if err != nil {
-		c.unreserve(ctx, u.bundle)
-	}
-	return u, err
 }
 
 // ErrNothingStored means that an attempt is still running, or lost its machine before it stored anything.

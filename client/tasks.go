@@ -73,24 +73,31 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 			return nil, cmp.Or(err, errors.New("this grid cannot wait for a task until its matchmakers are upgraded"))
 		}
 	}
-	u, err := c.uploadSoftware(ctx, "", s.Send, s.Image)
+	local, err := gather(s.Send, s.Image)
 	if err != nil {
 		return nil, err
 	}
-	spec := proto.CloneOf(s.Spec)
+	spec := cmp.Or(proto.CloneOf(s.Spec), &api.TaskSpec{})
 	var warnings []string
-	if spec != nil {
-		spec.Bundle, spec.Image = cmp.Or(u.bundle, spec.GetBundle()), cmp.Or(u.image, spec.GetImage())
-		spec.Needs, warnings = withArch(spec.GetNeeds(), u.arch, u.archFile)
-	}
-	resp, err := keyed(s.Key, func(key string) (*api.SubmitResponse, error) {
-		return c.Tasks.Submit(ctx, &api.SubmitRequest{Key: key, Spec: spec})
+	spec.Needs, warnings = withArch(spec.GetNeeds(), local.arch, local.archFile)
+	var resp *api.SubmitResponse
+	sender := &sending{Client: c, private: spec.GetPrivate()}
+	err = sender.untilFound(ctx, func() error {
+		bundle, image, err := sender.send(ctx, local, spec.GetSoftware())
+		if err != nil {
+			return err
+		}
+		spec.Bundle, spec.Image = cmp.Or(bundle, spec.GetBundle()), cmp.Or(image, spec.GetImage())
+		resp, err = keyed(s.Key, func(key string) (*api.SubmitResponse, error) {
+			return c.Tasks.Submit(ctx, &api.SubmitRequest{Key: key, Spec: spec})
+		})
+		return err
 	})
-	if err != nil || resp.GetRepeated() {
-		c.unreserve(ctx, u.bundle, u.image)
-	}
 	if err != nil {
 		return nil, err
+	}
+	if resp.GetRepeated() {
+		sender.giveBack(ctx)
 	}
 	resp.Warnings = append(resp.Warnings, warnings...)
 	return resp, nil
@@ -98,7 +105,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 
 // Plan says what Submit would do, and sends nothing.
 func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, error) {
-	local, err := gatherSoftware("", s.Send, s.Image)
+	local, err := gather(s.Send, s.Image)
 	if err != nil {
 		return nil, err
 	}
@@ -117,18 +124,25 @@ func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, err
 // variation. The jobs get that task's files with send laid over them, and its image unless one is named.
 func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
 	req = proto.CloneOf(req)
-	u, err := c.uploadOver(ctx, req.GetTask(), send, image, true)
+	local, private, err := c.gatherOver(ctx, req.GetTask(), send, image, true)
 	if err != nil {
 		return nil, err
 	}
-	req.Bundle, req.Image = u.bundle, u.image
-	req.Needs, _ = withArch(req.GetNeeds(), u.arch, u.archFile)
-	resp, err := keyed(req.GetKey(), func(key string) (*api.SubmitResponse, error) {
-		req.Key = key
-		return c.Tasks.Merge(ctx, req)
+	req.Needs, _ = withArch(req.GetNeeds(), local.arch, local.archFile)
+	var resp *api.SubmitResponse
+	sender := &sending{Client: c, private: private}
+	err = sender.untilFound(ctx, func() (err error) {
+		if req.Bundle, req.Image, err = sender.send(ctx, local, req.GetSoftware()); err != nil {
+			return err
+		}
+		resp, err = keyed(req.GetKey(), func(key string) (*api.SubmitResponse, error) {
+			req.Key = key
+			return c.Tasks.Merge(ctx, req)
+		})
+		return err
 	})
-	if err != nil || resp.GetRepeated() {
-		c.unreserve(ctx, u.bundle, u.image)
+	if resp.GetRepeated() {
+		sender.giveBack(ctx)
 	}
 	return resp, err
 }
@@ -137,12 +151,17 @@ func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, 
 // For a retry, send is laid over the files that were sent.
 func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []File) (*api.ControlResponse, error) {
 	req = proto.CloneOf(req)
-	u, err := c.uploadOver(ctx, req.GetTask(), send, "", false)
+	local, private, err := c.gatherOver(ctx, req.GetTask(), send, "", false)
 	if err != nil {
 		return nil, err
 	}
-	req.Bundle, req.Key = u.bundle, cmp.Or(req.GetKey(), NewKey())
-	defer c.unreserve(ctx, u.bundle)
+	// A retry has its task's readers, who need not be the caller's.
+	sender := &sending{Client: c, private: private, afresh: true}
+	defer sender.giveBack(ctx)
+	if req.Bundle, _, err = sender.send(ctx, local, ""); err != nil {
+		return nil, err
+	}
+	req.Key = cmp.Or(req.GetKey(), NewKey())
 	return c.Tasks.Control(ctx, req)
 }
 

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -44,6 +45,16 @@ func completeDatasets(cmd *cobra.Command, _ []string, _ string) ([]string, cobra
 			}
 		}
 		return words
+	})
+}
+
+func completeSoftware(cmd *cobra.Command, _ []string, _ string) ([]string, cobra.ShellCompDirective) {
+	return fromGrid(cmd, func(ctx context.Context, c *client.Client) (words []string) {
+		page, _ := c.Software.ListSoftware(ctx, &api.ListSoftwareRequest{})
+		for _, s := range page.GetSoftware() {
+			words = append(words, s.GetName())
+		}
+		return slices.Compact(words)
 	})
 }
 

@@ -103,6 +103,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 	out.pair("Sent", describeUpload(spec.GetBundle()))
 	out.pair("Image", describeUpload(spec.GetImage()))
 	out.pair("Image", program.GetImagePath())
+	out.pair("Software", spec.GetSoftware())
 	var options []string
 	for name, on := range map[string]bool{
 		"--stream": program.GetStream(), "--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--private": spec.GetPrivate(),
@@ -136,7 +137,7 @@ func roundSize(n int64) string {
 
 func describeUpload(u *api.Upload) string {
 	for _, m := range u.GetManifest().GetMembers() {
-		return fmt.Sprintf("%s, BLAKE3 %x", humanBytes(m.GetSize()), m.GetHash())
+		return fmt.Sprintf("%s, BLAKE3 %x", humanBytes(cmp.Or(u.GetUnpackedBytes(), m.GetSize())), u.ContentHash())
 	}
 	return ""
 }

@@ -49,6 +49,7 @@ A task has at most 10000000 jobs, and a job at most 10000 inputs, 10000 slices a
 	cmd.MarkFlagsMutuallyExclusive("file", "condor")
 	cmd.MarkFlagsMutuallyExclusive("dry-run", "wait")
 	_ = cmd.RegisterFlagCompletionFunc("dataset", completeDatasets)
+	_ = cmd.RegisterFlagCompletionFunc("software", completeSoftware)
 
 	var submission client.Submission
 	cmd.PreRunE = func(_ *cobra.Command, args []string) (err error) {
@@ -227,7 +228,7 @@ func newMergeCommand() *cobra.Command {
 If that task is not done, the merge waits for it on the grid, and is held while it has failed.
 
 The command gets {output} and {parts}, in job order, and must accept its own output as a part. There is one result
-for each dataset and variation, and tess get fetches only those. The jobs have the task's files, which --send adds to, and its image.`,
+for each dataset and variation, and tess get fetches only those. The jobs have the task's files, which --send adds to, its image and its software.`,
 		Example: "  tess merge 17 --output hist.root -- hadd {output} {parts}",
 		Args:    wantArgs(2, -1),
 	}
@@ -249,7 +250,7 @@ for each dataset and variation, and tess get fetches only those. The jobs have t
 			return usagef("a merge can use an image under /cvmfs only if its task did; then leave --image out")
 		}
 		req.Task, req.Command, req.Key, req.Name = t.task, command, o.Key, o.Name
-		req.Needs, req.Env = s.Spec.GetNeeds(), s.Spec.GetProgram().GetEnv()
+		req.Needs, req.Software, req.Env = s.Spec.GetNeeds(), o.Software, s.Spec.GetProgram().GetEnv()
 		req.SkipFailed, req.SkipFailedPercent = s.Spec.GetSkipFailed(), s.Spec.GetSkipFailedPercent()
 		task, err := c.Merge(cmd.Context(), req, s.Send, s.Image)
 		return announce(cmd, c, task, err, *wait)

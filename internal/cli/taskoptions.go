@@ -46,6 +46,7 @@ type taskOptions struct {
 	MaxJobs      uint32         `yaml:"max-jobs"`
 	Send         list           `yaml:"send"`
 	Image        string         `yaml:"image"`
+	Software     string         `yaml:"software"`
 	Output       list           `yaml:"output"`
 	DiscardFiles bool           `yaml:"discard-files"`
 	Env          settings       `yaml:"env"`
@@ -98,6 +99,7 @@ func (o *taskOptions) addSoftwareFlags(f *pflag.FlagSet) {
 	f.Var(&o.Send, "send", fmt.Sprintf("put this file or folder in each step's directory, under the last element of its `PATH`; may repeat (at most %s in %d files)",
 		units.Size(client.MaxSendBytes), client.MaxSendFiles))
 	f.StringVar(&o.Image, "image", "", fmt.Sprintf("run in this Apptainer file or root directory, a `PATH` here (at most %s) or under /cvmfs", units.Size(client.MaxImageBytes)))
+	f.StringVar(&o.Software, "software", "", "show the job this `NAME` or NAME@VERSION of tess software add, with its bin first on PATH")
 	f.Var((*list)(&o.Env), "env", "set `K=V` for the program; may repeat")
 	o.needOptions.addFlags(f, true)
 	f.StringVar(&o.Name, "name", "", "a `LABEL` for listings")
@@ -170,7 +172,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	needs, needsErr := o.needs()
 	env, envErr := o.Env.byName("env")
 	spec := &api.TaskSpec{
-		Name: o.Name, Needs: needs, Datasets: o.Dataset, FilesPerJob: o.FilesPerJob, SizePerJob: int64(o.SizePerJob),
+		Name: o.Name, Software: o.Software, Needs: needs, Datasets: o.Dataset, FilesPerJob: o.FilesPerJob, SizePerJob: int64(o.SizePerJob),
 		Count: o.Count, Each: o.Each, MaxJobs: o.MaxJobs, NoHold: o.NoHold, Private: o.Private,
 		Program: &api.Program{
 			Command: o.Command, Env: env, Outputs: o.Output, DiscardFiles: o.DiscardFiles, Stream: o.Stream, Slices: o.Slices, Merge: o.Merge,

@@ -32,7 +32,7 @@ func doors(t *testing.T) map[string]door {
 	central := func(roles string) door { return door{"matchmaker-0", auth.Control, roles} }
 	services := map[string]door{
 		"Grid": central(servers), "Grid.Enter": central("site"), "Admin": central("admin"),
-		"Overview": central("user admin matchmaker"), "Tasks": central("user admin"), "Datasets": central("user admin"),
+		"Overview": central("user admin matchmaker"), "Tasks": central("user admin"), "Datasets": central("user admin"), "Software": central("user admin"),
 		"Accounts": central("user admin site"), "Custody.SetHash": central("origin"), "Custody.Tombstones": central("store"),
 		"Live": central("user admin"), "Demand": central("site"), "Quorum": central("admin"),
 		"Dispatch": central("relay"), "Warmth": central("cache"),

@@ -26,11 +26,12 @@ type Builder struct {
 	directory *api.Directory
 	tasks     map[uint64]*queue.View
 	inputs    map[uint64]*api.Input
+	brought   map[*queue.Info]brought
 }
 
 // NewBuilder returns a builder that lasts as long as r. With nil keys its bindings have no capabilities.
 func NewBuilder(r pebble.Reader, keys *auth.Keyring, directory *api.Directory) *Builder {
-	return &Builder{r: r, keys: keys, directory: directory, tasks: map[uint64]*queue.View{}, inputs: map[uint64]*api.Input{}}
+	return &Builder{r: r, keys: keys, directory: directory, tasks: map[uint64]*queue.View{}, inputs: map[uint64]*api.Input{}, brought: map[*queue.Info]brought{}}
 }
 
 // Build returns an attempt's binding, parts of which are shared with others and must not be modified.
@@ -127,10 +128,8 @@ func (b *Builder) describe(info *queue.Info, piece *queue.Piece) (binding *api.B
 			return nil, err
 		}
 	}
-	if binding.Bundle, err = b.input(info.GetBundle()); err != nil {
-		return nil, err
-	}
-	binding.Image, err = b.input(info.GetImage())
+	all, err := b.brings(info)
+	binding.Bundle, binding.Image, binding.Software = all.bundle, all.image, all.software
 	return binding, err
 }
 

@@ -1,4 +1,4 @@
-// Package desk answers users, origins and stores on the leading matchmaker: the Tasks, Datasets, Accounts and
+// Package desk answers users, origins and stores on the leading matchmaker: the Tasks, Datasets, Software, Accounts and
 // Custody services.
 //
 // It checks and plans a request from a snapshot, which may be stale, and leaves the decision to the log.
@@ -96,6 +96,8 @@ func (d *Desk) Mount(handle func(pattern string, h http.Handler, roles ...api.Ro
 	handle(path, d.admit(tasks), people...)
 	path, datasets := api.NewDatasetsHandler(d, options)
 	handle(path, d.admit(datasets), people...)
+	path, software := api.NewSoftwareHandler(d, options)
+	handle(path, d.admit(software), people...)
 	path, accounts := api.NewAccountsHandler(d, options)
 	handle(path, d.admit(accounts), append(people, api.Role_ROLE_SITE)...)
 	_, custody := api.NewCustodyHandler(d, options)

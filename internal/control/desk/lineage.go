@@ -201,15 +201,12 @@ func (l *lineageReader) leaveOut(o *api.Omission) {
 // codeOf leaves out the command of a private task, since the tasks that follow it may not be private.
 func codeOf(v *queue.View) *api.Code {
 	hash := func(u *api.Upload) string {
-		for _, m := range u.GetManifest().GetMembers() {
-			return hex.EncodeToString(m.GetHash())
-		}
-		return ""
+		return hex.EncodeToString(u.ContentHash())
 	}
 	spec := v.Info.GetSpec()
 	code := &api.Code{
 		Task: v.ID, RetryOf: v.Info.GetRetryOf(), Committed: v.Progress.GetCommitted(),
-		Sent: hash(spec.GetBundle()), Image: cmp.Or(hash(spec.GetImage()), spec.GetProgram().GetImagePath()),
+		Sent: hash(spec.GetBundle()), Image: cmp.Or(hash(spec.GetImage()), spec.GetProgram().GetImagePath()), Software: spec.GetSoftware(),
 	}
 	if !spec.GetPrivate() {
 		code.Command, code.Merge = spec.GetProgram().GetCommand(), spec.GetProgram().GetMerge()

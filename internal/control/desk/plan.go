@@ -150,6 +150,9 @@ func (d *Desk) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRespons
 		if err != nil {
 			return nil, err
 		}
+		if err := d.equip(ctx, r, info); err != nil {
+			return nil, err
+		}
 		resp.Jobs, resp.Steps, resp.WarmBytes = uint32(risk.jobs), risk.steps, warmth.total(ctx)
 		resp.Datasets, resp.Reclaim = frozen.GetDatasets(), risk.sentence()
 		resp.Warnings = leftOutWarnings(t.inherited)

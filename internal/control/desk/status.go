@@ -249,12 +249,21 @@ func (d *Desk) Rehearse(ctx context.Context, req *api.RehearseRequest) (*api.Reh
 				return nil, err
 			}
 		}
+		if ref := job.Task.Info.GetSpec().GetSoftware(); ref != "" {
+			if _, err := findSoftware(ctx, r, ref); err != nil {
+				return nil, err
+			}
+		}
 		directory := d.Directory()
 		b, err := binding.NewBuilder(r, nil, directory).Describe(job.Task.Info, job)
 		if err != nil {
 			return nil, err
 		}
-		for _, in := range append([]*api.Input{b.GetBundle(), b.GetImage()}, b.GetInputs()...) {
+		files := slices.Clone(b.GetInputs())
+		for _, tree := range []*api.Input{b.GetBundle(), b.GetImage(), b.GetSoftware().GetTree()} {
+			files = append(append(files, tree), tree.GetPacks()...)
+		}
+		for _, in := range files {
 			if in == nil {
 				continue
 			}

@@ -63,14 +63,18 @@ func (d *Desk) identify(request proto.Message, software ...*api.Upload) ([]byte,
 		if u == nil {
 			continue
 		}
-		if len(u.GetManifest().GetMembers()) != 1 {
+		if len(u.GetManifest().GetMembers()) != 1 || len(u.GetManifest().GetNote()) > maxKey {
 			return nil, invalid("a bundle or an image must be an upload of one file")
 		}
 		if err := d.checkUpload(u); err != nil {
 			return nil, err
 		}
-		defer func(stored *api.Stored) { u.Stored = stored }(u.GetStored())
-		u.Stored = nil
+		defer func(stored *api.Stored, m *api.Manifest, packs []string) {
+			u.Stored, u.Manifest, u.Packs = stored, m, packs
+		}(u.GetStored(), u.GetManifest(), u.GetPacks())
+		if u.Stored, u.Packs = nil, nil; len(u.GetManifest().GetNote()) > 0 {
+			u.Manifest = &api.Manifest{Note: u.GetManifest().GetNote()}
+		}
 	}
 	encoded, err := record.Encode(request)
 	sum := sha256.Sum256(append(encoded, request.ProtoReflect().Descriptor().Name()...))
@@ -160,6 +164,9 @@ func (d *Desk) submit(ctx context.Context, key string, digest []byte, plan func(
 		}
 		t.r = r
 		if err := cmp.Or(plan(r, t), d.checkSites(t.info.GetSpec().GetNeeds())); err != nil {
+			return earlier, err
+		}
+		if err := d.equip(ctx, r, t.info); err != nil {
 			return earlier, err
 		}
 		if !d.Known(queue.Chains) {

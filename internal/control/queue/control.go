@@ -197,7 +197,7 @@ func (s *step) removeTask(id uint64) {
 	s.charge(s.user(info.GetUser()), -s.progressOf(id).GetStoredBytes())
 	s.bury(api.TaskObjects(id))
 	for _, upload := range info.uploads() {
-		s.use(upload.GetStored().GetObject(), -1)
+		s.unclaim(upload)
 	}
 	s.Delete(infoKey(id))
 	s.Delete(lineageKey(id))

@@ -174,6 +174,9 @@ func (s *step) use(object string, delta int) {
 		return
 	}
 	s.Delete(uploadKey(id))
+	if r.GetPackData() != 0 {
+		s.Delete(packKeys(r.GetUser()).U64(^id))
+	}
 	s.charge(s.user(r.GetUser()), -r.GetSize())
 	s.bury(object)
 }

@@ -44,14 +44,15 @@ func New() *Queue { return &Queue{} }
 
 // Result is what applying a command gives its proposer.
 type Result struct {
-	Err      error        // a refusal, of one of record's kinds
-	Verdicts []Verdict    // of a Batch
-	ID       uint64       // of a task, draft or reservation
-	Count    uint32       // jobs submitted or changed
-	More     bool         // a Sweep may have left timers that are due
-	Repeat   bool         // ID is an earlier task with the same key
-	Dataset  *api.Dataset // that was removed
-	Files    []uint64     // that were registered
+	Err      error             // a refusal, of one of record's kinds
+	Verdicts []Verdict         // of a Batch
+	ID       uint64            // of a task, draft or reservation
+	Count    uint32            // jobs submitted or changed
+	More     bool              // a Sweep may have left timers that are due
+	Repeat   bool              // ID is an earlier task with the same key
+	Dataset  *api.Dataset      // that was removed
+	Software *api.SoftwareInfo // that was added or removed
+	Files    []uint64          // that were registered
 }
 
 // Encode marshals a command for the log.
@@ -114,6 +115,12 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		s.abandon(kind.Abandon)
 	case *Command_RemoveDataset:
 		result.Dataset, result.Err = s.removeDataset(kind.RemoveDataset)
+	case *Command_AddPack:
+		result.Err = s.addPack(kind.AddPack)
+	case *Command_AddSoftware:
+		result.Software, result.Err = s.addSoftware(kind.AddSoftware)
+	case *Command_RemoveSoftware:
+		result.Software, result.Err = s.removeSoftware(kind.RemoveSoftware)
 	case *Command_Unblock:
 		s.unblock(kind.Unblock)
 	case *Command_ArchiveVisits:

@@ -96,6 +96,9 @@ type Command struct {
 	//	*Command_RemoveDataset
 	//	*Command_PieceBatch
 	//	*Command_Start
+	//	*Command_AddPack
+	//	*Command_AddSoftware
+	//	*Command_RemoveSoftware
 	//	*Command_Register
 	//	*Command_ArchiveVisits
 	//	*Command_Abandon
@@ -247,6 +250,33 @@ func (x *Command) GetStart() *Start {
 	return nil
 }
 
+func (x *Command) GetAddPack() *AddPack {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddPack); ok {
+			return x.AddPack
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetAddSoftware() *AddSoftware {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_AddSoftware); ok {
+			return x.AddSoftware
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRemoveSoftware() *RemoveDataset {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_RemoveSoftware); ok {
+			return x.RemoveSoftware
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRegister() *Register {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Register); ok {
@@ -322,6 +352,18 @@ type Command_Start struct {
 	Start *Start `protobuf:"bytes,40,opt,name=start,proto3,oneof"`
 }
 
+type Command_AddPack struct {
+	AddPack *AddPack `protobuf:"bytes,50,opt,name=add_pack,json=addPack,proto3,oneof"`
+}
+
+type Command_AddSoftware struct {
+	AddSoftware *AddSoftware `protobuf:"bytes,51,opt,name=add_software,json=addSoftware,proto3,oneof"`
+}
+
+type Command_RemoveSoftware struct {
+	RemoveSoftware *RemoveDataset `protobuf:"bytes,52,opt,name=remove_software,json=removeSoftware,proto3,oneof"`
+}
+
 type Command_Register struct {
 	Register *Register `protobuf:"bytes,41,opt,name=register,proto3,oneof"`
 }
@@ -355,6 +397,12 @@ func (*Command_RemoveDataset) isCommand_Kind() {}
 func (*Command_PieceBatch) isCommand_Kind() {}
 
 func (*Command_Start) isCommand_Kind() {}
+
+func (*Command_AddPack) isCommand_Kind() {}
+
+func (*Command_AddSoftware) isCommand_Kind() {}
+
+func (*Command_RemoveSoftware) isCommand_Kind() {}
 
 func (*Command_Register) isCommand_Kind() {}
 
@@ -2254,7 +2302,8 @@ type Reservation struct {
 	Size          int64                  `protobuf:"varint,2,opt,name=size,proto3" json:"size,omitempty"`
 	Uses          uint32                 `protobuf:"varint,3,opt,name=uses,proto3" json:"uses,omitempty"`
 	MadeAge       int64                  `protobuf:"varint,4,opt,name=made_age,json=madeAge,proto3" json:"made_age,omitempty"`
-	Keepers       []string               `protobuf:"bytes,5,rep,name=keepers,proto3" json:"keepers,omitempty"` // each is one of the uses
+	Keepers       []string               `protobuf:"bytes,5,rep,name=keepers,proto3" json:"keepers,omitempty"`                     // each is one of the uses
+	PackData      uint64                 `protobuf:"varint,50,opt,name=pack_data,json=packData,proto3" json:"pack_data,omitempty"` // if it is a pack: the catalogue's id for its data
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2324,6 +2373,279 @@ func (x *Reservation) GetKeepers() []string {
 	return nil
 }
 
+func (x *Reservation) GetPackData() uint64 {
+	if x != nil {
+		return x.PackData
+	}
+	return 0
+}
+
+// Pack is an upload that its owner's later trees may point into.
+type Pack struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stored        *api.Stored            `protobuf:"bytes,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	Sample        []uint64               `protobuf:"fixed64,2,rep,packed,name=sample,proto3" json:"sample,omitempty"`
+	Readers       []string               `protobuf:"bytes,3,rep,name=readers,proto3" json:"readers,omitempty"` // the groups that may read the tree for which it was made
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Pack) Reset() {
+	*x = Pack{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Pack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Pack) ProtoMessage() {}
+
+func (x *Pack) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Pack.ProtoReflect.Descriptor instead.
+func (*Pack) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *Pack) GetStored() *api.Stored {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *Pack) GetSample() []uint64 {
+	if x != nil {
+		return x.Sample
+	}
+	return nil
+}
+
+func (x *Pack) GetReaders() []string {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
+}
+
+type AddPack struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Pack          *Pack                  `protobuf:"bytes,2,opt,name=pack,proto3" json:"pack,omitempty"`
+	Data          *api.File              `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddPack) Reset() {
+	*x = AddPack{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddPack) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddPack) ProtoMessage() {}
+
+func (x *AddPack) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddPack.ProtoReflect.Descriptor instead.
+func (*AddPack) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *AddPack) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *AddPack) GetPack() *Pack {
+	if x != nil {
+		return x.Pack
+	}
+	return nil
+}
+
+func (x *AddPack) GetData() *api.File {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// Software is one version of a name. It is one of the uses of its index and of each pack.
+type Software struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Info          *api.SoftwareInfo      `protobuf:"bytes,1,opt,name=info,proto3" json:"info,omitempty"`
+	Tree          *api.Upload            `protobuf:"bytes,2,opt,name=tree,proto3" json:"tree,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"` // the catalogue's id for the tree's one member
+	Readers       []string               `protobuf:"bytes,4,rep,name=readers,proto3" json:"readers,omitempty"`
+	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
+	Removed       bool                   `protobuf:"varint,6,opt,name=removed,proto3" json:"removed,omitempty"`
+	RemovalKey    string                 `protobuf:"bytes,7,opt,name=removal_key,json=removalKey,proto3" json:"removal_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Software) Reset() {
+	*x = Software{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Software) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Software) ProtoMessage() {}
+
+func (x *Software) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Software.ProtoReflect.Descriptor instead.
+func (*Software) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *Software) GetInfo() *api.SoftwareInfo {
+	if x != nil {
+		return x.Info
+	}
+	return nil
+}
+
+func (x *Software) GetTree() *api.Upload {
+	if x != nil {
+		return x.Tree
+	}
+	return nil
+}
+
+func (x *Software) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Software) GetReaders() []string {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
+}
+
+func (x *Software) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *Software) GetRemoved() bool {
+	if x != nil {
+		return x.Removed
+	}
+	return false
+}
+
+func (x *Software) GetRemovalKey() string {
+	if x != nil {
+		return x.RemovalKey
+	}
+	return ""
+}
+
+type AddSoftware struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Software      *Software              `protobuf:"bytes,1,opt,name=software,proto3" json:"software,omitempty"`
+	Admin         bool                   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"` // may add a version to another owner's name
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AddSoftware) Reset() {
+	*x = AddSoftware{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AddSoftware) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AddSoftware) ProtoMessage() {}
+
+func (x *AddSoftware) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AddSoftware.ProtoReflect.Descriptor instead.
+func (*AddSoftware) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *AddSoftware) GetSoftware() *Software {
+	if x != nil {
+		return x.Software
+	}
+	return nil
+}
+
+func (x *AddSoftware) GetAdmin() bool {
+	if x != nil {
+		return x.Admin
+	}
+	return false
+}
+
 // Keep makes an upload last until the dataset that has this keeper is removed. Repeating it changes nothing.
 type Keep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2336,7 +2658,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2348,7 +2670,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2361,7 +2683,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Keep) GetUser() string {
@@ -2398,7 +2720,7 @@ type RemoveDataset struct {
 
 func (x *RemoveDataset) Reset() {
 	*x = RemoveDataset{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2732,7 @@ func (x *RemoveDataset) String() string {
 func (*RemoveDataset) ProtoMessage() {}
 
 func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2745,7 @@ func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDataset.ProtoReflect.Descriptor instead.
 func (*RemoveDataset) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RemoveDataset) GetName() string {
@@ -2467,7 +2789,7 @@ type Unblock struct {
 
 func (x *Unblock) Reset() {
 	*x = Unblock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2479,7 +2801,7 @@ func (x *Unblock) String() string {
 func (*Unblock) ProtoMessage() {}
 
 func (x *Unblock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2492,7 +2814,7 @@ func (x *Unblock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unblock.ProtoReflect.Descriptor instead.
 func (*Unblock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Unblock) GetTask() uint64 {
@@ -2534,7 +2856,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2546,7 +2868,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2559,7 +2881,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Sweep) GetMaxWaitMs() int64 {
@@ -2586,7 +2908,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2598,7 +2920,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2611,7 +2933,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Restored) GetThorough() bool {
@@ -2635,7 +2957,7 @@ type ArchiveVisits struct {
 
 func (x *ArchiveVisits) Reset() {
 	*x = ArchiveVisits{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2969,7 @@ func (x *ArchiveVisits) String() string {
 func (*ArchiveVisits) ProtoMessage() {}
 
 func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2982,7 @@ func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveVisits.ProtoReflect.Descriptor instead.
 func (*ArchiveVisits) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ArchiveVisits) GetWeek() uint32 {
@@ -2703,7 +3025,7 @@ type VisitArchive struct {
 
 func (x *VisitArchive) Reset() {
 	*x = VisitArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2715,7 +3037,7 @@ func (x *VisitArchive) String() string {
 func (*VisitArchive) ProtoMessage() {}
 
 func (x *VisitArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2728,7 +3050,7 @@ func (x *VisitArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitArchive.ProtoReflect.Descriptor instead.
 func (*VisitArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *VisitArchive) GetStored() *api.Stored {
@@ -2778,7 +3100,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +3112,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +3125,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -2880,7 +3202,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2892,7 +3214,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2905,7 +3227,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -2946,7 +3268,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2958,7 +3280,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2971,7 +3293,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Account) GetName() string {
@@ -3034,7 +3356,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x0fapi/tasks.proto\"\x93\x06\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/tasks.proto\"\xd2\a\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -3049,7 +3371,10 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	" \x01(\v2\x1c.tess.queue.v1.RemoveDatasetH\x00R\rremoveDataset\x127\n" +
 	"\vpiece_batch\x18\x1e \x01(\v2\x14.tess.queue.v1.BatchH\x00R\n" +
 	"pieceBatch\x12,\n" +
-	"\x05start\x18( \x01(\v2\x14.tess.queue.v1.StartH\x00R\x05start\x125\n" +
+	"\x05start\x18( \x01(\v2\x14.tess.queue.v1.StartH\x00R\x05start\x123\n" +
+	"\badd_pack\x182 \x01(\v2\x16.tess.queue.v1.AddPackH\x00R\aaddPack\x12?\n" +
+	"\fadd_software\x183 \x01(\v2\x1a.tess.queue.v1.AddSoftwareH\x00R\vaddSoftware\x12G\n" +
+	"\x0fremove_software\x184 \x01(\v2\x1c.tess.queue.v1.RemoveDatasetH\x00R\x0eremoveSoftware\x125\n" +
 	"\bregister\x18) \x01(\v2\x17.tess.queue.v1.RegisterH\x00R\bregister\x12E\n" +
 	"\x0earchive_visits\x18\x1f \x01(\v2\x1c.tess.queue.v1.ArchiveVisitsH\x00R\rarchiveVisits\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
@@ -3248,13 +3573,34 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12,\n" +
 	"\x12output_quota_bytes\x18\x03 \x01(\x03R\x10outputQuotaBytes\x12\x16\n" +
-	"\x06strict\x18( \x01(\bR\x06strict\"~\n" +
+	"\x06strict\x18( \x01(\bR\x06strict\"\x9b\x01\n" +
 	"\vReservation\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x12\n" +
 	"\x04uses\x18\x03 \x01(\rR\x04uses\x12\x19\n" +
 	"\bmade_age\x18\x04 \x01(\x03R\amadeAge\x12\x18\n" +
-	"\akeepers\x18\x05 \x03(\tR\akeepers\"J\n" +
+	"\akeepers\x18\x05 \x03(\tR\akeepers\x12\x1b\n" +
+	"\tpack_data\x182 \x01(\x04R\bpackData\"a\n" +
+	"\x04Pack\x12'\n" +
+	"\x06stored\x18\x01 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x16\n" +
+	"\x06sample\x18\x02 \x03(\x06R\x06sample\x12\x18\n" +
+	"\areaders\x18\x03 \x03(\tR\areaders\"i\n" +
+	"\aAddPack\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12'\n" +
+	"\x04pack\x18\x02 \x01(\v2\x13.tess.queue.v1.PackR\x04pack\x12!\n" +
+	"\x04data\x18\x03 \x01(\v2\r.tess.v1.FileR\x04data\"\xd7\x01\n" +
+	"\bSoftware\x12)\n" +
+	"\x04info\x18\x01 \x01(\v2\x15.tess.v1.SoftwareInfoR\x04info\x12#\n" +
+	"\x04tree\x18\x02 \x01(\v2\x0f.tess.v1.UploadR\x04tree\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x18\n" +
+	"\areaders\x18\x04 \x03(\tR\areaders\x12\x10\n" +
+	"\x03key\x18\x05 \x01(\tR\x03key\x12\x18\n" +
+	"\aremoved\x18\x06 \x01(\bR\aremoved\x12\x1f\n" +
+	"\vremoval_key\x18\a \x01(\tR\n" +
+	"removalKey\"X\n" +
+	"\vAddSoftware\x123\n" +
+	"\bsoftware\x18\x01 \x01(\v2\x17.tess.queue.v1.SoftwareR\bsoftware\x12\x14\n" +
+	"\x05admin\x18\x02 \x01(\bR\x05admin\"J\n" +
 	"\x04Keep\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06object\x18\x02 \x01(\tR\x06object\x12\x16\n" +
@@ -3324,112 +3670,127 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
 var file_internal_control_queue_queue_proto_goTypes = []any{
-	(Control_Action)(0),   // 0: tess.queue.v1.Control.Action
-	(*Command)(nil),       // 1: tess.queue.v1.Command
-	(*Batch)(nil),         // 2: tess.queue.v1.Batch
-	(*Op)(nil),            // 3: tess.queue.v1.Op
-	(*Trim)(nil),          // 4: tess.queue.v1.Trim
-	(*Fail)(nil),          // 5: tess.queue.v1.Fail
-	(*Lent)(nil),          // 6: tess.queue.v1.Lent
-	(*Run)(nil),           // 7: tess.queue.v1.Run
-	(*Submit)(nil),        // 8: tess.queue.v1.Submit
-	(*Start)(nil),         // 9: tess.queue.v1.Start
-	(*Register)(nil),      // 10: tess.queue.v1.Register
-	(*Page)(nil),          // 11: tess.queue.v1.Page
-	(*Seal)(nil),          // 12: tess.queue.v1.Seal
-	(*Plan)(nil),          // 13: tess.queue.v1.Plan
-	(*Info)(nil),          // 14: tess.queue.v1.Info
-	(*Progress)(nil),      // 15: tess.queue.v1.Progress
-	(*Cause)(nil),         // 16: tess.queue.v1.Cause
-	(*History)(nil),       // 17: tess.queue.v1.History
-	(*PieceState)(nil),    // 18: tess.queue.v1.PieceState
-	(*Control)(nil),       // 19: tess.queue.v1.Control
-	(*Reserve)(nil),       // 20: tess.queue.v1.Reserve
-	(*Reservation)(nil),   // 21: tess.queue.v1.Reservation
-	(*Keep)(nil),          // 22: tess.queue.v1.Keep
-	(*RemoveDataset)(nil), // 23: tess.queue.v1.RemoveDataset
-	(*Unblock)(nil),       // 24: tess.queue.v1.Unblock
-	(*Sweep)(nil),         // 25: tess.queue.v1.Sweep
-	(*Restored)(nil),      // 26: tess.queue.v1.Restored
-	(*ArchiveVisits)(nil), // 27: tess.queue.v1.ArchiveVisits
-	(*VisitArchive)(nil),  // 28: tess.queue.v1.VisitArchive
-	(*Counters)(nil),      // 29: tess.queue.v1.Counters
-	(*Keyed)(nil),         // 30: tess.queue.v1.Keyed
-	(*Account)(nil),       // 31: tess.queue.v1.Account
-	nil,                   // 32: tess.queue.v1.Plan.LabelsEntry
-	nil,                   // 33: tess.queue.v1.Plan.EnvEntry
-	nil,                   // 34: tess.queue.v1.Info.SourceRemovalsEntry
-	(*api.Report)(nil),    // 35: tess.v1.Report
-	(*api.AttemptID)(nil), // 36: tess.v1.AttemptID
-	(*api.Attempt)(nil),   // 37: tess.v1.Attempt
-	(*api.Resources)(nil), // 38: tess.v1.Resources
-	(*api.Lineage)(nil),   // 39: tess.v1.Lineage
-	(*api.File)(nil),      // 40: tess.v1.File
-	(*api.Needs)(nil),     // 41: tess.v1.Needs
-	(*api.TaskSpec)(nil),  // 42: tess.v1.TaskSpec
-	(api.Outcome)(0),      // 43: tess.v1.Outcome
-	(*api.Omission)(nil),  // 44: tess.v1.Omission
-	(*api.Part)(nil),      // 45: tess.v1.Part
-	(*api.Stored)(nil),    // 46: tess.v1.Stored
+	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
+	(*Command)(nil),          // 1: tess.queue.v1.Command
+	(*Batch)(nil),            // 2: tess.queue.v1.Batch
+	(*Op)(nil),               // 3: tess.queue.v1.Op
+	(*Trim)(nil),             // 4: tess.queue.v1.Trim
+	(*Fail)(nil),             // 5: tess.queue.v1.Fail
+	(*Lent)(nil),             // 6: tess.queue.v1.Lent
+	(*Run)(nil),              // 7: tess.queue.v1.Run
+	(*Submit)(nil),           // 8: tess.queue.v1.Submit
+	(*Start)(nil),            // 9: tess.queue.v1.Start
+	(*Register)(nil),         // 10: tess.queue.v1.Register
+	(*Page)(nil),             // 11: tess.queue.v1.Page
+	(*Seal)(nil),             // 12: tess.queue.v1.Seal
+	(*Plan)(nil),             // 13: tess.queue.v1.Plan
+	(*Info)(nil),             // 14: tess.queue.v1.Info
+	(*Progress)(nil),         // 15: tess.queue.v1.Progress
+	(*Cause)(nil),            // 16: tess.queue.v1.Cause
+	(*History)(nil),          // 17: tess.queue.v1.History
+	(*PieceState)(nil),       // 18: tess.queue.v1.PieceState
+	(*Control)(nil),          // 19: tess.queue.v1.Control
+	(*Reserve)(nil),          // 20: tess.queue.v1.Reserve
+	(*Reservation)(nil),      // 21: tess.queue.v1.Reservation
+	(*Pack)(nil),             // 22: tess.queue.v1.Pack
+	(*AddPack)(nil),          // 23: tess.queue.v1.AddPack
+	(*Software)(nil),         // 24: tess.queue.v1.Software
+	(*AddSoftware)(nil),      // 25: tess.queue.v1.AddSoftware
+	(*Keep)(nil),             // 26: tess.queue.v1.Keep
+	(*RemoveDataset)(nil),    // 27: tess.queue.v1.RemoveDataset
+	(*Unblock)(nil),          // 28: tess.queue.v1.Unblock
+	(*Sweep)(nil),            // 29: tess.queue.v1.Sweep
+	(*Restored)(nil),         // 30: tess.queue.v1.Restored
+	(*ArchiveVisits)(nil),    // 31: tess.queue.v1.ArchiveVisits
+	(*VisitArchive)(nil),     // 32: tess.queue.v1.VisitArchive
+	(*Counters)(nil),         // 33: tess.queue.v1.Counters
+	(*Keyed)(nil),            // 34: tess.queue.v1.Keyed
+	(*Account)(nil),          // 35: tess.queue.v1.Account
+	nil,                      // 36: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 37: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 38: tess.queue.v1.Info.SourceRemovalsEntry
+	(*api.Report)(nil),       // 39: tess.v1.Report
+	(*api.AttemptID)(nil),    // 40: tess.v1.AttemptID
+	(*api.Attempt)(nil),      // 41: tess.v1.Attempt
+	(*api.Resources)(nil),    // 42: tess.v1.Resources
+	(*api.Lineage)(nil),      // 43: tess.v1.Lineage
+	(*api.File)(nil),         // 44: tess.v1.File
+	(*api.Needs)(nil),        // 45: tess.v1.Needs
+	(*api.TaskSpec)(nil),     // 46: tess.v1.TaskSpec
+	(api.Outcome)(0),         // 47: tess.v1.Outcome
+	(*api.Omission)(nil),     // 48: tess.v1.Omission
+	(*api.Part)(nil),         // 49: tess.v1.Part
+	(*api.Stored)(nil),       // 50: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 51: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 52: tess.v1.Upload
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	2,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
 	8,  // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
 	19, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
 	20, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
-	22, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
-	24, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
-	25, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	26, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
-	23, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
+	26, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
+	28, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
+	29, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
+	30, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	27, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
 	2,  // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
 	9,  // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
-	10, // 11: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
-	27, // 12: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
-	22, // 13: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,  // 14: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	7,  // 15: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	35, // 16: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	36, // 17: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	5,  // 18: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	6,  // 19: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	4,  // 20: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	36, // 21: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	37, // 22: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	38, // 23: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	14, // 24: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	11, // 25: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	12, // 26: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	39, // 27: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	11, // 28: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	12, // 29: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	14, // 30: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	39, // 31: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	40, // 32: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	41, // 33: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	32, // 34: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	33, // 35: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	42, // 36: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	34, // 37: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	16, // 38: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	43, // 39: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	7,  // 40: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	16, // 41: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	44, // 42: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	18, // 43: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	45, // 44: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	17, // 45: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 46: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	40, // 47: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	28, // 48: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	46, // 49: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	23, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
+	25, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
+	27, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
+	10, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
+	31, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
+	26, // 16: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,  // 17: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	7,  // 18: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	39, // 19: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	40, // 20: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	5,  // 21: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	6,  // 22: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	4,  // 23: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	40, // 24: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	41, // 25: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	42, // 26: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	14, // 27: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	11, // 28: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	12, // 29: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	43, // 30: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	11, // 31: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	12, // 32: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	14, // 33: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	43, // 34: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	44, // 35: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	45, // 36: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	36, // 37: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	37, // 38: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	46, // 39: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	38, // 40: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	16, // 41: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	47, // 42: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	7,  // 43: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	16, // 44: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	48, // 45: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	18, // 46: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	49, // 47: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	17, // 48: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 49: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	50, // 50: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	22, // 51: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	44, // 52: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	51, // 53: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	52, // 54: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	24, // 55: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	44, // 56: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	32, // 57: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	50, // 58: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -3449,6 +3810,9 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_RemoveDataset)(nil),
 		(*Command_PieceBatch)(nil),
 		(*Command_Start)(nil),
+		(*Command_AddPack)(nil),
+		(*Command_AddSoftware)(nil),
+		(*Command_RemoveSoftware)(nil),
 		(*Command_Register)(nil),
 		(*Command_ArchiveVisits)(nil),
 		(*Command_Abandon)(nil),
@@ -3459,7 +3823,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   38,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

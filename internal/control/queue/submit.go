@@ -86,8 +86,10 @@ func (k *Keyed) answer(key string, digest []byte) Result {
 // checkNamed refuses a task that names anything removed, so that clean-up cannot race a submission.
 func (s *step) checkNamed(info *Info) error {
 	for _, upload := range info.uploads() {
-		if _, _, err := s.reservation(info.GetUser(), upload.GetStored().GetObject(), info.GetRetryOf() != 0 || info.GetMerges() != ""); err != nil {
-			return err
+		for _, object := range objects(upload) {
+			if _, _, err := s.reservation(info.GetUser(), object, info.GetRetryOf() != 0 || info.GetMerges() != ""); err != nil {
+				return err
+			}
 		}
 	}
 	for _, source := range info.GetSources() {
@@ -106,7 +108,7 @@ func (s *step) checkNamed(info *Info) error {
 	}
 	for _, object := range info.GetReadUploads() {
 		if !s.Get(uploadKey(uploadID(object)), &Reservation{}) {
-			return record.Refuse(record.ErrTooEarly, "its inputs were an uploaded dataset, which has been removed")
+			return record.Refuse(record.ErrTooEarly, "an uploaded dataset or the software that it needs has been removed")
 		}
 	}
 	if original := info.GetRetryOf(); original != 0 {
@@ -173,7 +175,9 @@ func (s *step) claim(u *api.Upload) uint64 {
 	if u == nil {
 		return 0
 	}
-	s.use(u.GetStored().GetObject(), +1)
+	for _, object := range objects(u) {
+		s.use(object, +1)
+	}
 	return s.register(MemberFile(u.GetStored(), u.GetManifest().GetMembers()[0]))[0]
 }
 

@@ -13,9 +13,10 @@ const (
 	KeepUntold            // Batch.keep_untold
 	Pieces                // Command.piece_batch and archive_visits, and the registry's Credentials
 	Chains                // Command.start and register, the other fields numbered from 40, and the catalogue's Seal.version_floor
+	Packs                 // Command.add_pack, add_software and remove_software, and the other fields numbered from 50
 
 	// Vocabulary is this build's.
-	Vocabulary = Chains
+	Vocabulary = Packs
 )
 
 // Known reports whether no matchmaker is known to lack an addition.

@@ -65,6 +65,7 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 		Program: program, Needs: needs, Count: 1, Private: source.GetPrivate(), NoHold: true,
 		SkipFailed: req.GetSkipFailed(), SkipFailedPercent: req.GetSkipFailedPercent(),
 		Bundle: cmp.Or(req.GetBundle(), source.GetBundle()), Image: cmp.Or(req.GetImage(), source.GetImage()),
+		Software: cmp.Or(req.GetSoftware(), source.GetSoftware()),
 	})
 	if err == nil {
 		spec.Count = 0

@@ -71,7 +71,8 @@ func (s *store) add(t *testing.T, files map[string][]byte) (*Index, []Stored, []
 	if err := errors.Join(err, d.Store(t.Context(), s.put)); err != nil {
 		t.Fatal(err)
 	}
-	stored, objects, identity, err := d.Encode()
+	identity, _ := d.Identity()
+	stored, objects, err := d.Encode()
 	s.sent += len(must(stored, err))
 	var packs []Stored
 	for _, object := range objects {

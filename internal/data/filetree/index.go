@@ -20,9 +20,10 @@ import (
 const (
 	version  = 1
 	maxChunk = 4 << 20
-	maxIndex = 256 << 20
 	hashSize = 32
 
+	// MaxIndex bounds an index, compressed or not.
+	MaxIndex = 256 << 20
 	// Suffix ends the name of an index in its upload.
 	Suffix = ".index"
 	// DataName and TableName are the members of a pack.
@@ -99,19 +100,19 @@ func encode(m proto.Message) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(plain) > maxIndex {
-		return nil, fmt.Errorf("the list of files takes more than %d MiB", maxIndex>>20)
+	if len(plain) > MaxIndex {
+		return nil, fmt.Errorf("the list of files takes more than %d MiB", MaxIndex>>20)
 	}
 	return zstd.EncodeTo(nil, plain), nil
 }
 
 func decode(stored []byte, m proto.Message) error {
-	r, err := zstd.NewReader(bytes.NewReader(stored), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(maxIndex))
+	r, err := zstd.NewReader(bytes.NewReader(stored), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxIndex))
 	if err != nil {
 		return err
 	}
 	defer r.Close()
-	plain, err := io.ReadAll(io.LimitReader(r, maxIndex))
+	plain, err := io.ReadAll(io.LimitReader(r, MaxIndex))
 	if err != nil {
 		return err
 	}

@@ -57,7 +57,7 @@ func (d *Draft) Missing() (size int64) {
 
 func (m missing) load(buffer []byte) ([]byte, error) {
 	data := buffer[:m.GetSize()]
-	err := m.source.read(func(r contents) error {
+	err := m.source.Read(func(r Contents) error {
 		n, err := r.ReadAt(data, m.at)
 		if n == len(data) && blake3.Sum256(data) == hash(m.GetHash()) {
 			return nil

@@ -33,13 +33,14 @@ type Source struct {
 	Data  []byte
 }
 
-type contents interface {
+// Contents is an open file.
+type Contents interface {
 	io.Reader
 	io.ReaderAt
 }
 
-// read calls use with the file's bytes.
-func (s Source) read(use func(contents) error) error {
+// Read calls use with the file's bytes.
+func (s Source) Read(use func(Contents) error) error {
 	if s.Local == "" {
 		return use(bytes.NewReader(s.Data))
 	}
@@ -73,7 +74,7 @@ func Scan(ctx context.Context, sources []Source) (*Draft, error) {
 		buffer := make([]byte, maxChunk)
 		return func(i int) error {
 			if s := d.sources[i]; s.IsFile() {
-				return s.read(func(r contents) error { return s.cut(ctx, r, buffer) })
+				return s.Read(func(r Contents) error { return s.cut(ctx, r, buffer) })
 			}
 			return nil
 		}
@@ -98,7 +99,8 @@ func Spread(ctx context.Context, n, workers int, start func() func(i int) error)
 	return g.Wait()
 }
 
-func (s Source) cut(ctx context.Context, r contents, buffer []byte) error {
+func (s Source) cut(ctx context.Context, r Contents, buffer []byte) error {
+	s.Chunks = nil
 	add := func(data []byte) {
 		sum := blake3.Sum256(data)
 		s.Chunks = append(s.Chunks, &Chunk{Hash: sum[:], Size: uint32(len(data))})
@@ -178,20 +180,34 @@ func sample(chunks []*Chunk, n int) []uint64 {
 	return picked[:min(n, len(picked))]
 }
 
-// Encode returns the index, once Store has returned, and the packs that it names.
-// Its identity covers the files' names, kinds and bytes, but neither their dates nor where they are stored.
-func (d *Draft) Encode() (stored []byte, packs []string, identity []byte, err error) {
+func (d *Draft) entries() []*Entry {
 	entries := slices.Clone(d.kept)
 	for _, s := range d.sources {
 		entries = append(entries, s.Entry)
 	}
 	slices.SortFunc(entries, func(a, b *Entry) int { return bytes.Compare(a.GetName(), b.GetName()) })
-	index, numbers, hasher := &Index{Version: version}, map[string]uint32{}, blake3.New()
-	for _, e := range entries {
-		placed := &Entry{Name: e.GetName(), Kind: e.GetKind(), Target: e.GetTarget(), ModifiedNs: e.GetModifiedNs()}
+	return entries
+}
+
+// Identity hashes the files' names, kinds and bytes, but neither their dates nor where they are stored. It also adds up their sizes.
+func (d *Draft) Identity() (sum []byte, size int64) {
+	hasher := blake3.New()
+	for _, e := range d.entries() {
 		fmt.Fprintf(hasher, "%q %d %q %d\n", e.GetName(), e.GetKind(), e.GetTarget(), len(e.GetChunks()))
 		for _, c := range e.GetChunks() {
 			_, _ = hasher.Write(c.GetHash())
+		}
+		size += e.Size()
+	}
+	return hasher.Sum(nil), size
+}
+
+// Encode returns the index, once Store has returned, and the packs that it names.
+func (d *Draft) Encode() (stored []byte, packs []string, err error) {
+	index, numbers := &Index{Version: version}, map[string]uint32{}
+	for _, e := range d.entries() {
+		placed := &Entry{Name: e.GetName(), Kind: e.GetKind(), Target: e.GetTarget(), ModifiedNs: e.GetModifiedNs()}
+		for _, c := range e.GetChunks() {
 			at := d.places[hash(c.GetHash())]
 			if _, listed := numbers[at.pack]; !listed && at.pack != "" {
 				numbers[at.pack], packs = uint32(len(packs)), append(packs, at.pack)
@@ -203,5 +219,5 @@ func (d *Draft) Encode() (stored []byte, packs []string, identity []byte, err er
 		index.Entries = append(index.Entries, placed)
 	}
 	stored, err = encode(index)
-	return stored, packs, hasher.Sum(nil), err
+	return stored, packs, err
 }

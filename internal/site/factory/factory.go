@@ -153,8 +153,12 @@ func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api
 // joined: if it stayed open, a job that fits none of them would have pilots started for ever.
 func (f *Factory) machine() *api.Machine {
 	p, seen := f.cfg.Pilot, f.largest.GetTotal()
+	tags := append([]string{api.EntriesTag, api.PacksTag}, f.cfg.tags...)
+	if seen == nil { // until a pilot has shown whether it can isolate its jobs
+		tags = append(tags, api.SoftwareTag)
+	}
 	return &api.Machine{
-		Tags: f.largest.Widened(&api.Machine{Tags: append([]string{api.EntriesTag}, f.cfg.tags...)}).GetTags(), Reclaimable: p.Reclaimable,
+		Tags: f.largest.Widened(&api.Machine{Tags: tags}).GetTags(), Reclaimable: p.Reclaimable,
 		Total: &api.Resources{
 			Cores: uint32(p.Cores), MemoryBytes: cmp.Or(int64(p.Memory), seen.GetMemoryBytes()), DiskBytes: cmp.Or(int64(p.Disk), seen.GetDiskBytes()),
 		},

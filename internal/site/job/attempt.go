@@ -44,7 +44,7 @@ type Attempt struct {
 	cell     *sandbox.Cell
 	inputs   *inputs
 	promised int64   // of the disk, for what it writes
-	bundle   stamp   // of the tar file, if there is one
+	bundle   *item   // what was sent, if anything
 	shown    []stamp // of the files that the program is given
 	held     []*item // software to release at the end
 	sent     sentFiles
@@ -63,7 +63,7 @@ type Attempt struct {
 // NewAttempt prepares to run b. It does no I/O.
 func (r *Runner) NewAttempt(b *api.Binding, opts Options) *Attempt {
 	id := b.GetId()
-	a := &Attempt{runner: r, b: b, opts: opts, plan: newPlan(b), env: environment(b), meter: newMeter(r.cfg.Source)}
+	a := &Attempt{runner: r, b: b, opts: opts, plan: newPlan(b), env: withSoftware(environment(b), b), meter: newMeter(r.cfg.Source)}
 	a.span, a.first = newSpan(b, a.plan.steps()), int(id.GetPiece())
 	a.spool = &spool{dir: filepath.Join(r.cfg.Dir, fmt.Sprintf("%d.%d.%d.%d", id.GetTask(), id.GetJob(), id.GetPiece(), id.GetAttempt()))}
 	limit := r.cfg.Settings().GetMaxLogBytes()
@@ -206,16 +206,11 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if a.b.GetBundle() != nil || a.b.GetImage() != nil || a.saves() && len(a.b.GetResume()) > 0 || a.gathers() {
-		err = a.waitFor(ctx, func(ctx context.Context) (err error) {
-			if a.bundle, err = a.bring(ctx, a.b.GetBundle(), nil); err != nil {
+	if a.bringsSoftware() || a.saves() && len(a.b.GetResume()) > 0 || a.gathers() {
+		err = a.waitFor(ctx, func(ctx context.Context) error {
+			if err := a.bringSoftware(ctx, &tenant); err != nil {
 				return err
 			}
-			image, err := a.bring(ctx, a.b.GetImage(), func(it *item) error { return a.unpackImage(ctx, tenant, it) })
-			if err != nil {
-				return err
-			}
-			tenant.Image = image.path
 			if a.gathers() {
 				return a.gatherParts(ctx)
 			}
@@ -240,19 +235,6 @@ func (a *Attempt) prepare(ctx context.Context) error {
 	return a.acquire(tenant)
 }
 
-// bring returns where a bundle or image is on this machine, or nothing if in is nil.
-func (a *Attempt) bring(ctx context.Context, in *api.Input, unpack func(*item) error) (stamp, error) {
-	if in == nil {
-		return stamp{}, nil
-	}
-	it, good, err := a.runner.software.get(ctx, in, a.runner.cfg.Source, unpack)
-	if err != nil {
-		return stamp{}, err
-	}
-	a.held = append(a.held, it)
-	return good, nil
-}
-
 // vacate undoes as much of prepare as was done.
 func (a *Attempt) vacate() {
 	if a.inputs != nil {
@@ -261,6 +243,7 @@ func (a *Attempt) vacate() {
 	a.runner.files.promise(-a.promised)
 	a.park()
 	if a.cell != nil {
+		a.stow()
 		a.runner.cfg.Cells.Release(a.cell)
 	}
 	release(a.held)

@@ -94,7 +94,7 @@ func (a *Attempt) gather(patterns []string, outputs bool) ([]file, error) {
 		}
 		switch {
 		case !outputs || g.matched > 0:
-		case len(names) > 0 && a.sent[names[0]] != nil:
+		case len(names) > 0 && a.sent.has(names[0]):
 			return nil, blame("the program wrote no output %s: %s was sent, and is untouched", pattern, names[0])
 		default:
 			return nil, blame("the program wrote no output %s%s", pattern, wroteInstead(work, a.sent))
@@ -124,7 +124,7 @@ func (g *gathering) add(name, at string, links int) error {
 	switch {
 	case err != nil:
 		return g.unreadable(name, err)
-	case info.Mode().IsRegular() && g.sent.untouched(at, info) && (at == name || g.sent[name] != nil):
+	case info.Mode().IsRegular() && g.sent.untouched(at, info) && (at == name || g.sent.has(name)):
 		return nil
 	case info.Mode()&fs.ModeSymlink != 0:
 		if links == mostLinks {
@@ -143,7 +143,7 @@ func (g *gathering) add(name, at string, links int) error {
 		if err != nil {
 			return g.unreadable(name, err)
 		}
-		if len(entries) == 0 && g.sent[name] == nil {
+		if len(entries) == 0 && !g.sent.has(name) {
 			g.matched++
 		}
 		for _, entry := range entries {
@@ -222,7 +222,7 @@ func wroteInstead(work workdir, sent sentFiles) string {
 	entries, _ := fs.ReadDir(work.FS(), ".") // only a hint
 	var names []string
 	for _, entry := range entries {
-		if sent[entry.Name()] == nil && len(names) < 5 {
+		if !sent.has(entry.Name()) && len(names) < 5 {
 			names = append(names, entry.Name())
 		}
 	}

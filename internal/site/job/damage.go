@@ -2,6 +2,7 @@ package job
 
 import (
 	"errors"
+	"example.org/tess/internal/data/filetree"
 	"hash/crc32"
 	"io"
 	"io/fs"
@@ -9,7 +10,7 @@ import (
 	"time"
 )
 
-var errDamaged = errors.New("it changed on this machine's disk after it was verified")
+var errDamaged = filetree.ErrDamaged
 
 // A stamp tells whether anything has written to a file since it was known to be good.
 // What a program made from a changed file is never kept.

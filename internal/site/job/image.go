@@ -13,11 +13,9 @@ import (
 	"strings"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/site/sandbox"
 )
-
-// Tags by which a machine offers software and a job asks for it.
-const ()
 
 // CVMFSRoot is where jobs find repositories.
 const CVMFSRoot = "/cvmfs/"
@@ -87,23 +85,33 @@ func (r *Runner) apptainerHome() string {
 // unpackImage replaces an image's file by its tree, once for all the jobs that
 // use it here. A tree needs neither FUSE nor unpacking at each start.
 func (a *Attempt) unpackImage(ctx context.Context, t sandbox.Tenant, it *item) error {
-	t.Image = it.path
+	name, file := a.b.GetImage().GetFile().GetPath(), it.path
+	check := func() error { return intact(it.stamp) }
+	if tree := it.tree; tree != nil && name != "image.sif"+filetree.Suffix {
+		return nil // a root directory, which is unpacked already
+	} else if tree != nil {
+		if len(tree.Files) != 1 || tree.Files[0].Size == 0 {
+			return blame("the image is not one file")
+		}
+		file, check = filepath.Join(tree.Dir, tree.Files[0].Name), func() error { return tree.Check(tree.Files[0]) }
+	}
+	t.Image = file
 	cells := a.runner.cfg.Cells
 	cell, err := cells.Acquire(t)
 	if err != nil {
 		return err
 	}
 	defer cells.Discard(cell)
-	if strings.HasSuffix(a.b.GetImage().GetFile().GetPath(), ".tar") {
-		err = untarImage(cell, it.path)
+	if strings.HasSuffix(name, ".tar") {
+		err = untarImage(cell, file)
 	} else {
 		err = a.unpackSIF(ctx, cell)
 	}
-	if err := cmp.Or(intact(it.stamp), err); err != nil {
+	if err := cmp.Or(check(), err); err != nil {
 		return err
 	}
-	it.size = cell.DiskUsed()
-	if err := os.Remove(it.path); err != nil {
+	it.path, it.size = filepath.Join(it.dir, "image"), cell.DiskUsed()
+	if err := os.Remove(file); err != nil {
 		return err
 	}
 	tree := filepath.Join(cell.Work(), "tree")
@@ -170,6 +178,9 @@ func (a *Attempt) inImage(cmd sandbox.Command) sandbox.Command {
 	cmd.Env = slices.Clone(cmd.Env)
 	for name, value := range a.b.GetProgram().GetEnv() {
 		cmd.Env = append(cmd.Env, "APPTAINERENV_"+name+"="+value)
+	}
+	if software := a.b.GetSoftware(); software != nil {
+		cmd.Env = append(cmd.Env, "APPTAINERENV_PREPEND_PATH="+softwarePath(software))
 	}
 	return cmd
 }

@@ -20,6 +20,7 @@ type parked struct {
 	*resident
 	key    string
 	task   uint64
+	user   string
 	sent   sentFiles
 	held   []*item
 	expiry *time.Timer
@@ -27,7 +28,8 @@ type parked struct {
 
 // parking keeps residents between attempts. It is safe for concurrent use.
 type parking struct {
-	cells *sandbox.Host
+	cells    *sandbox.Host
+	software *software
 
 	mu      sync.Mutex
 	waiting []*parked // the oldest first
@@ -36,8 +38,8 @@ type parking struct {
 
 // residentKey is the same for two attempts only if they would start the same program in the same way.
 func (a *Attempt) residentKey() string {
-	key := fmt.Sprintf("%q %q %q %q %v %q %d", a.plan.words, a.b.GetDataset(), a.b.GetLabels(), a.residentEnv(),
-		a.shows, a.bundle.path, a.b.GetNeeds().GetResources().GetMemoryBytes())
+	key := fmt.Sprintf("%q %q %q %q %v %p %d", a.plan.words, a.b.GetDataset(), a.b.GetLabels(), a.residentEnv(),
+		a.shows, a.bundle, a.b.GetNeeds().GetResources().GetMemoryBytes())
 	if len(a.b.GetInputs()) > 0 && !a.plan.listed.PerInput {
 		return key + a.spool.dir // its arguments name this attempt's inputs
 	}
@@ -71,7 +73,7 @@ func (a *Attempt) setAside() (err error) {
 	if !a.resident.up() {
 		return nil
 	}
-	a.aside = a.sent
+	a.aside, a.sent = a.sent, nil
 	a.cell, err = a.runner.cfg.Cells.Acquire(a.shows)
 	return err
 }
@@ -83,7 +85,7 @@ func (a *Attempt) park() {
 	if r == nil {
 		return
 	}
-	p := &parked{resident: r, key: a.residentKey(), task: a.b.GetId().GetTask(), sent: a.aside, held: a.held}
+	p := &parked{resident: r, key: a.residentKey(), task: a.b.GetId().GetTask(), user: a.b.GetUser(), sent: a.aside, held: a.held}
 	if a.held = nil; a.cell == r.cell {
 		a.cell, p.sent = nil, a.sent
 	}
@@ -102,12 +104,6 @@ func removeInputs(cell *sandbox.Cell) error {
 		}
 	}
 	return err
-}
-
-func release(items []*item) {
-	for _, it := range items {
-		it.release()
-	}
 }
 
 func (k *parking) add(p *parked) {
@@ -141,6 +137,7 @@ func (k *parking) take(wanted func(*parked) bool) *parked {
 
 func (k *parking) end(p *parked) {
 	p.stop()
+	k.software.stow(p.cell, p.user, p.sent)
 	k.cells.Release(p.cell)
 	release(p.held)
 }

@@ -71,7 +71,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 	}
 	cfg.StartTime = cmp.Or(cfg.StartTime, answerTime)
 	r := &Runner{cfg: cfg, software: newSoftware(filepath.Join(cfg.Dir, "software"), cfg.SoftwareBytes)}
-	r.parking.cells = cfg.Cells
+	r.parking.cells, r.parking.software = cfg.Cells, r.software
 	r.files = newSharedFiles(filepath.Join(cfg.Dir, "inputs"), cfg.DiskBytes, cfg.KeepInputs)
 	return r, cmp.Or(os.MkdirAll(r.software.dir, 0o700), os.MkdirAll(r.files.dir, 0o700))
 }

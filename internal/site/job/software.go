@@ -1,80 +1,171 @@
 package job
 
 import (
+	"bytes"
 	"context"
+	"errors"
+	"fmt"
 	"io"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
 )
 
-// software keeps bundles and images, so that a machine fetches each once. Those
-// that no job uses are dropped, least recently used first, beyond a limit.
+// software keeps sent files, images and software, so that a machine fetches and unpacks each once.
+// Those that no job uses are dropped, least recently used first, beyond a limit.
 type software struct {
 	dir   string
 	limit int64
 
 	mu     sync.Mutex
-	items  map[uint64]*item // by file id
-	unused []*item          // oldest first
+	items  map[string]*item
+	unused []*item        // oldest first
+	copies []*workingCopy // oldest first
 	serial int
 }
 
 type item struct {
 	home *software
-	id   uint64
+	key  string
 	dir  string
-	path string // of the file, in dir
 
-	users int // guarded by home.mu
+	users int            // guarded by home.mu
+	tree  *filetree.Tree // likewise, for those who do not hold the item; nil for what came as one file
 
 	turn  chan struct{} // holds a token while someone fetches or prepares the item
 	ready bool
-	stamp stamp // of the file as fetched
+	path  string // of the file or folder, in dir
+	stamp stamp  // of a file as fetched
 	size  int64
 }
 
-func newSoftware(dir string, limit int64) *software {
-	return &software{dir: dir, limit: limit, items: map[uint64]*item{}}
+// A use is what an item is for.
+type use struct {
+	name   string
+	limits filetree.Limits
+	// transform, if set, changes the item once it is fetched.
+	transform func(*item) error
 }
 
-// get returns the item for in, which the caller must release, and its file's stamp. unpack, if set,
-// transforms it once it is fetched. If the job that is doing either goes away,
+func newSoftware(dir string, limit int64) *software {
+	return &software{dir: dir, limit: limit, items: map[string]*item{}}
+}
+
+// keyOf goes by content, so that what is sent again is here already. Whoever may read a file, and
+// the packs that it names, has all that the item is made from.
+func keyOf(in *api.Input, u use) string {
+	key := fmt.Sprintf("%s %q %x", u.name, in.GetFile().GetPath(), in.GetFile().GetHash())
+	if len(in.GetFile().GetHash()) == 0 {
+		key += fmt.Sprint(" file ", in.GetFile().GetId())
+	}
+	for _, pack := range in.GetPacks() {
+		key += " " + pack.GetFile().GetObject()
+	}
+	return key
+}
+
+// get returns the item for in, which the caller must release. If the job that is fetching it goes away,
 // the next one to want it starts again.
-func (s *software) get(ctx context.Context, in *api.Input, source stream.Source, unpack func(*item) error) (*item, stamp, error) {
-	var good stamp
-	it := s.hold(in.GetFile().GetId())
-	err := it.exclusively(ctx, func() (err error) {
-		if good = it.stamp; it.ready && (unpack != nil || intact(good) == nil) {
+func (s *software) get(ctx context.Context, in *api.Input, source stream.Source, u use) (*item, error) {
+	it := s.hold(keyOf(in, u))
+	err := it.exclusively(ctx, func() error {
+		if it.ready {
 			return nil
 		}
-		it.ready = false
-		if err := sandbox.RemoveAll(it.dir); err != nil {
+		if err := errors.Join(sandbox.RemoveAll(it.dir), sandbox.MkdirAll(it.dir)); err != nil {
 			return err
 		}
-		if err := sandbox.MkdirAll(it.dir); err != nil {
-			return err
+		fetch := it.fetchFile
+		if strings.HasSuffix(in.GetFile().GetPath(), filetree.Suffix) {
+			fetch = it.fetchTree
 		}
-		good, err = download(it.path, func(w io.Writer) error { return source.Copy(ctx, w, in, 0, in.GetFile().GetSize()) })
-		if it.stamp = good; err != nil {
-			return readFailure(in, err)
-		}
-		if it.size = in.GetFile().GetSize(); unpack != nil {
-			err = unpack(it)
+		err := fetch(ctx, in, source, u)
+		if err == nil && u.transform != nil {
+			err = u.transform(it)
 		}
 		it.ready = err == nil
 		return err
 	})
 	if err != nil {
-		it.release()
-		return nil, good, err
+		release([]*item{it})
+		return nil, err
 	}
-	return it, good, nil
+	if it.tree == nil && u.transform == nil && intact(it.stamp) != nil {
+		it.spoil()
+		release([]*item{it})
+		return s.get(ctx, in, source, u)
+	}
+	return it, nil
+}
+
+func (it *item) fetchFile(ctx context.Context, in *api.Input, source stream.Source, _ use) (err error) {
+	it.path, it.size = filepath.Join(it.dir, "file"), in.GetFile().GetSize()
+	it.stamp, err = download(it.path, func(w io.Writer) error { return source.Copy(ctx, w, in, 0, it.size) })
+	if err != nil {
+		return readFailure(in, err)
+	}
+	return nil
+}
+
+func (it *item) fetchTree(ctx context.Context, in *api.Input, source stream.Source, u use) error {
+	if in.GetFile().GetSize() > filetree.MaxIndex {
+		return blame("the list of the %s is too large", u.name)
+	}
+	var stored bytes.Buffer
+	if err := source.Copy(ctx, &stored, in, 0, in.GetFile().GetSize()); err != nil {
+		return readFailure(in, err)
+	}
+	var packs []filetree.Stored
+	for _, pack := range in.GetPacks() {
+		packs = append(packs, filetree.Stored{
+			Object: pack.GetFile().GetObject(), Size: pack.GetFile().GetSize(),
+			Copy: func(ctx context.Context, w io.Writer, offset, length int64) error {
+				if err := source.Copy(ctx, w, pack, offset, length); err != nil {
+					return readFailure(in, err)
+				}
+				return nil
+			},
+		})
+	}
+	index, err := filetree.Decode(stored.Bytes(), len(packs), u.limits)
+	var tree *filetree.Tree
+	if err == nil {
+		tree, err = filetree.Unpack(ctx, index, packs, filepath.Join(it.dir, "tree"), it.home.trees())
+	}
+	if errors.Is(err, filetree.ErrInvalid) {
+		return blame("cannot unpack the %s: %v", u.name, err)
+	} else if err != nil {
+		return err
+	}
+	it.home.mu.Lock()
+	defer it.home.mu.Unlock()
+	it.tree, it.path, it.size = tree, tree.Dir, tree.Bytes
+	return nil
+}
+
+// trees lists the newest trees, whose files a new one may share.
+func (s *software) trees() (trees []*filetree.Tree) {
+	const most = 32
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, it := range s.items {
+		if it.tree != nil && it.users > 0 {
+			trees = append(trees, it.tree)
+		}
+	}
+	for _, it := range slices.Backward(s.unused) {
+		if it.tree != nil && len(trees) < most {
+			trees = append(trees, it.tree)
+		}
+	}
+	return trees
 }
 
 func (it *item) exclusively(ctx context.Context, do func() error) error {
@@ -87,15 +178,19 @@ func (it *item) exclusively(ctx context.Context, do func() error) error {
 	}
 }
 
-func (s *software) hold(id uint64) *item {
+// newDir names a folder that nothing else has. It needs s.mu.
+func (s *software) newDir() string {
+	s.serial++
+	return filepath.Join(s.dir, strconv.Itoa(s.serial))
+}
+
+func (s *software) hold(key string) *item {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	it := s.items[id]
+	it := s.items[key]
 	if it == nil {
-		s.serial++
-		it = &item{home: s, id: id, dir: filepath.Join(s.dir, strconv.Itoa(s.serial)), turn: make(chan struct{}, 1)}
-		it.path = filepath.Join(it.dir, "file")
-		s.items[id] = it
+		it = &item{home: s, key: key, dir: s.newDir(), turn: make(chan struct{}, 1)}
+		s.items[key] = it
 	}
 	if it.users++; it.users == 1 {
 		s.unused = slices.DeleteFunc(s.unused, func(other *item) bool { return other == it })
@@ -103,30 +198,50 @@ func (s *software) hold(id uint64) *item {
 	return it
 }
 
-func (it *item) release() {
-	for _, old := range it.home.letGo(it) {
+// spoil has the next job fetch a damaged item anew.
+func (it *item) spoil() {
+	it.home.mu.Lock()
+	defer it.home.mu.Unlock()
+	if it.home.items[it.key] == it {
+		delete(it.home.items, it.key)
+	}
+}
+
+// release lets go of all that one job held.
+func release(items []*item) {
+	if len(items) == 0 {
+		return
+	}
+	for _, old := range items[0].home.letGo(items) {
 		_ = sandbox.RemoveAll(old.dir) // the pilot's exit removes what is left
 	}
 }
 
-// letGo returns the items that no longer fit. The newest always does, or a task
-// with a large image would fetch it for every job.
-func (s *software) letGo(it *item) (dropped []*item) {
+// letGo returns the items that no longer fit. Those of the last job always do, or a task
+// with large software would fetch it for every job.
+func (s *software) letGo(items []*item) (dropped []*item) {
 	const mostItems = 1000
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if it.users--; it.users > 0 {
-		return nil
+	newest := 0
+	for _, it := range items {
+		it.users--
+		switch {
+		case it.users > 0:
+		case s.items[it.key] != it:
+			dropped = append(dropped, it)
+		default:
+			s.unused, newest = append(s.unused, it), newest+1
+		}
 	}
-	s.unused = append(s.unused, it)
 	var size int64
 	for _, other := range s.unused {
 		size += other.size
 	}
-	for len(s.unused) > 1 && (size > s.limit || len(s.unused) > mostItems) {
+	for newest > 0 && len(s.unused) > newest && (size > s.limit || len(s.unused) > mostItems) {
 		old := s.unused[0]
 		s.unused, size = s.unused[1:], size-old.size
-		delete(s.items, old.id)
+		delete(s.items, old.key)
 		dropped = append(dropped, old)
 	}
 	return dropped

@@ -1,7 +1,6 @@
 package job
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -145,22 +144,13 @@ func (a *Attempt) keepState(end ending) (bool, error) {
 
 // furnish empties the cell, and puts in what was sent and the given state.
 func (a *Attempt) furnish(empty func() error, state []file) error {
-	if err := empty(); err != nil {
+	if err := a.putSent(empty); err != nil || a.b.GetProgram().GetCheckpoint() == "" {
 		return err
-	}
-	if a.bundle.path == "" && len(state) == 0 && a.b.GetProgram().GetCheckpoint() == "" {
-		return nil
 	}
 	work, err := openWork(a.cell)
 	if err != nil {
 		return err
 	}
 	defer work.Close()
-	if a.bundle.path != "" {
-		a.sent, err = work.unpack(a.bundle.path)
-		if err := cmp.Or(intact(a.bundle), err); err != nil {
-			return err
-		}
-	}
 	return work.restore(a.b.GetProgram().GetCheckpoint(), state)
 }

@@ -232,7 +232,7 @@ func (a *Attempt) checkDisk() error {
 	if limit <= 0 || start.Before(a.nextDiskCheck) {
 		return nil
 	}
-	used := a.cell.DiskUsed() - a.b.GetBundle().GetFile().GetSize() - int64(len(a.sent))*4096
+	used := a.cell.DiskUsed() - a.sent.diskUsed()
 	for _, done := range a.done {
 		for _, f := range done.outputs {
 			used += f.size

@@ -14,15 +14,6 @@ import (
 	"example.org/tess/internal/site/sandbox"
 )
 
-// sentFiles holds what was sent, by name, as it was when it had been put in the working directory.
-type sentFiles map[string]fs.FileInfo
-
-// untouched reports whether the file that now has a name is still the one that was sent.
-func (s sentFiles) untouched(name string, now fs.FileInfo) bool {
-	then := s[name]
-	return then != nil && !then.IsDir() && os.SameFile(then, now) && then.Size() == now.Size() && then.ModTime().Equal(now.ModTime())
-}
-
 // workdir is a cell's working directory. No name given to it can lead outside.
 type workdir struct {
 	*os.Root
@@ -92,7 +83,9 @@ func (w workdir) unpack(bundle string) (sentFiles, error) {
 			err = w.unpackEntry(h, archive)
 		}
 		if err == nil {
-			names[path.Clean(h.Name)], err = w.Lstat(path.Clean(h.Name))
+			var info fs.FileInfo
+			info, err = w.Lstat(path.Clean(h.Name))
+			names[path.Clean(h.Name)] = sentFile{FileInfo: info}
 		}
 		if err != nil && !machineFault(err) {
 			return nil, blame("cannot unpack what was sent: %v", err)
@@ -117,8 +110,10 @@ func (w workdir) unpackEntry(h *tar.Header, content io.Reader) error {
 		if err := w.write(name, h.Mode&0o100 != 0, content); err != nil {
 			return err
 		}
-		// A date is only a file's rank by age. Long past, it differs from that of any write.
-		date := time.Date(2000, 1, 1, 0, 0, int(h.ModTime.Unix()), 0, time.UTC)
+		date := h.ModTime
+		if date.Unix() == 0 { // it has none, and some programs refuse 1970
+			date = time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
+		}
 		return w.Chtimes(name, date, date)
 	default:
 		return errors.New(name + " is not a file, folder or symbolic link")

@@ -35,7 +35,7 @@ func (p *Pilot) inspect() error {
 		return err
 	}
 
-	tags := append(slices.Clone(cfg.Tags), api.ArchTag+runtime.GOARCH, api.EntriesTag)
+	tags := append(slices.Clone(cfg.Tags), api.ArchTag+runtime.GOARCH, api.EntriesTag, api.PacksTag)
 	if p.cvmfs, err = findRepositories(cfg.CVMFS, p.cells.Isolation() == nil); err != nil {
 		return err
 	}
@@ -47,6 +47,8 @@ func (p *Pilot) inspect() error {
 	}
 	if p.cells.Isolation() != nil {
 		cfg.Apptainer = "" // it needs user namespaces too
+	} else {
+		tags = append(tags, api.SoftwareTag)
 	}
 	if cfg.Apptainer != "" {
 		tags = append(tags, api.ApptainerTag)

@@ -114,11 +114,21 @@ func (h *Host) build(t Tenant) (*Cell, error) {
 	for target, source := range t.Mounts {
 		plan = append(plan, mount{Source: source, Target: target, Shared: true})
 	}
+	if t.Software != "" && !c.isolated {
+		return nil, errors.New("this machine cannot isolate jobs, which --software needs")
+	}
 	c.shown = []string{c.Inside(c.dir)}
 	for _, m := range plan {
 		if m.Shared && !slices.Contains(c.shown, m.Target) {
 			c.shown = append(c.shown, m.Target)
 		}
+	}
+	if t.Software != "" {
+		var err error
+		if plan, err = graft(plan, t.Software, t.SoftwareAt); err != nil {
+			return nil, err
+		}
+		c.shown = append(slices.DeleteFunc(c.shown, func(path string) bool { return within(path, t.SoftwareAt) }), t.SoftwareAt)
 	}
 	if t.Image != "" {
 		plan = append(plan, mount{Source: t.Image, Target: imageRoot})

@@ -23,10 +23,12 @@ type Tenant struct {
 	Mounts map[string]string
 	// Image, if set, is shown read-only as Cell.Image.
 	Image string
+	// Software, if set, is shown read-only at SoftwareAt, whatever the host has there. That needs isolation.
+	Software, SoftwareAt string
 }
 
 func (t Tenant) equal(o Tenant) bool {
-	return t.User == o.User && t.Image == o.Image && maps.Equal(t.Mounts, o.Mounts)
+	return t.User == o.User && t.Image == o.Image && t.Software == o.Software && t.SoftwareAt == o.SoftwareAt && maps.Equal(t.Mounts, o.Mounts)
 }
 
 // Acquire returns an empty cell, which the caller must Release.

@@ -1,0 +1,43 @@
+package api
+
+import (
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+)
+
+// MaxPacks is how many packs one tree may lie in.
+const MaxPacks = 256
+
+// Limits on what a task brings. Every machine that runs one of its jobs unpacks all of it.
+const (
+	MaxSendBytes     = 1 << 30
+	MaxSendFiles     = 100_000
+	MaxSoftwareBytes = 20 << 30 // of an image too
+	MaxSoftwareFiles = 2_000_000
+)
+
+// CheckSoftwarePath refuses a path at which no job could be shown software.
+func CheckSoftwarePath(at string) error {
+	if !path.IsAbs(at) || path.Clean(at) != at || len(at) > 1024 || strings.ContainsAny(at, ":,\x00\n") {
+		return fmt.Errorf("software cannot be shown at %.200q: that must be a clean absolute path, without colons or commas", at)
+	}
+	top, _, _ := strings.Cut(at[1:], "/")
+	if slices.Contains([]string{"proc", "sys", "dev", "etc", "job", "job-image"}, top) ||
+		slices.Contains([]string{"/", "/usr", "/bin", "/sbin", "/lib", "/lib64", "/tmp", "/var", "/var/tmp"}, at) {
+		return fmt.Errorf("software cannot be shown at %s, which jobs need for themselves", at)
+	}
+	return nil
+}
+
+// Ref names the software as NAME@VERSION.
+func (s *SoftwareInfo) Ref() string { return fmt.Sprintf("%s@%d", s.GetName(), s.GetVersion()) }
+
+// ContentHash tells one set of sent files, or one image, from another. It is nil for no upload.
+func (u *Upload) ContentHash() []byte {
+	if m := u.GetManifest(); len(m.GetNote()) == 0 && len(m.GetMembers()) > 0 {
+		return m.GetMembers()[0].GetHash()
+	}
+	return u.GetManifest().GetNote()
+}

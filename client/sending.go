@@ -1,0 +1,196 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strings"
+	"sync"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/dial"
+)
+
+// sending stores the trees of files that one request names.
+type sending struct {
+	*Client
+	private  bool
+	afresh   bool // use none of the user's other packs
+	progress func(stored, of int64)
+
+	mu      sync.Mutex
+	uploads []*api.Upload // made so far
+	sent    int64
+	reused  bool
+}
+
+// untilFound makes a request with all its uploads. A pack that it found may be removed before the request
+// is logged, and then it starts again. After a refusal it gives back the room of what it stored.
+func (s *sending) untilFound(ctx context.Context, request func() error) error {
+	err := request()
+	if s.reused && connect.CodeOf(err) == connect.CodeFailedPrecondition {
+		err = request()
+	}
+	if dial.Final(err) {
+		s.giveBack(ctx)
+	}
+	return err
+}
+
+// giveBack frees those of the uploads that nothing has come to use.
+func (s *sending) giveBack(ctx context.Context) {
+	var all sync.WaitGroup
+	for _, u := range s.uploads {
+		all.Go(func() { s.unreserve(ctx, u) })
+	}
+	all.Wait()
+}
+
+func (s *sending) store(ctx context.Context, members []parcel.Source, note []byte) (*api.Upload, error) {
+	u, err := s.upload(ctx, members, note)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.uploads, s.sent = append(s.uploads, u), s.sent+u.GetStored().GetSize()
+	return u, nil
+}
+
+// send stores what a task brings. It also makes sure of the task's software, which the first releases would ignore.
+func (s *sending) send(ctx context.Context, l *luggage, software string) (bundle, image *api.Upload, err error) {
+	group, ctx := errgroup.WithContext(ctx)
+	if software != "" {
+		group.Go(func() error {
+			_, err := s.Software.ListSoftware(ctx, &api.ListSoftwareRequest{Name: software})
+			return orUpgrade(err)
+		})
+	}
+	group.Go(func() (err error) {
+		if l.bundle != nil {
+			bundle, err = s.sendBundle(ctx, l.bundle, l.base)
+		}
+		if l.image != nil && err == nil {
+			image, err = s.sendTree(ctx, l.imageName+filetree.Suffix, l.image, nil)
+		}
+		return err
+	})
+	err = group.Wait()
+	return bundle, image, err
+}
+
+func orUpgrade(err error) error {
+	if connect.CodeOf(err) == connect.CodeUnimplemented {
+		return errors.New("this grid cannot store software, images or large files by content until its matchmakers are upgraded")
+	}
+	return err
+}
+
+// sendBundle stores what a task sends. A few small files go as a tar file, with no search for what the grid has.
+func (s *sending) sendBundle(ctx context.Context, t *tree, base *storedTree) (*api.Upload, error) {
+	const few = 256
+	if base != nil || t.bytes > filetree.MaxInline || len(t.entries) > few {
+		return s.sendTree(ctx, "bundle"+filetree.Suffix, t, base)
+	}
+	sources, err := t.sources()
+	if err != nil {
+		return nil, err
+	}
+	draft, err := filetree.Scan(ctx, sources)
+	if err != nil {
+		return nil, err
+	}
+	archive, err := asTar(sources)
+	if err != nil {
+		return nil, err
+	}
+	return s.sendList(ctx, parcel.Bytes("bundle.tar", archive), draft, nil)
+}
+
+// sendTree stores the chunks of a tree that the user has not stored before, and then its index.
+func (s *sending) sendTree(ctx context.Context, name string, t *tree, base *storedTree) (*api.Upload, error) {
+	sources, err := t.sources()
+	if err != nil {
+		return nil, err
+	}
+	draft, err := filetree.Scan(ctx, sources)
+	if err != nil {
+		return nil, err
+	}
+	if base != nil {
+		draft.Keep(base.index, base.packs, func(name string) bool {
+			_, listed := slices.BinarySearchFunc(sources, name, func(s filetree.Source, name string) int { return strings.Compare(s.Path(), name) })
+			return !listed && !t.covers(name)
+		})
+	}
+	if err := s.findPacks(ctx, draft); err != nil {
+		return nil, err
+	}
+	stored, of := int64(0), draft.Missing()
+	err = draft.Store(ctx, func(ctx context.Context, pack filetree.Pack) (string, error) {
+		u, err := s.store(ctx, pack.Members, nil)
+		if err == nil {
+			_, err = s.Software.AddPack(ctx, &api.AddPackRequest{Pack: u, Sample: pack.Sample, Private: s.private})
+		}
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		if stored += pack.Bytes; s.progress != nil && err == nil {
+			s.progress(stored, of)
+		}
+		return u.GetStored().GetObject(), err
+	})
+	if err != nil {
+		return nil, err
+	}
+	index, packs, err := draft.Encode()
+	if err != nil {
+		return nil, err
+	}
+	return s.sendList(ctx, parcel.Bytes(name, index), draft, packs)
+}
+
+func (s *sending) sendList(ctx context.Context, list parcel.Source, draft *filetree.Draft, packs []string) (*api.Upload, error) {
+	identity, size := draft.Identity()
+	u, err := s.store(ctx, []parcel.Source{list}, identity)
+	if err == nil {
+		u.Packs, u.UnpackedBytes = packs, size
+	}
+	return u, err
+}
+
+// findPacks tells a draft which of its chunks the user's packs hold.
+func (s *sending) findPacks(ctx context.Context, draft *filetree.Draft) error {
+	const sample, atOnce = 1024, 16
+	if s.afresh {
+		return nil
+	}
+	found, err := s.Software.FindPacks(ctx, &api.FindPacksRequest{Sample: draft.Sample(sample), Private: s.private})
+	if err != nil {
+		return orUpgrade(err)
+	}
+	stores, tables := s.storesAt(found.GetStores()), make([][]byte, len(found.GetPacks()))
+	var group errgroup.Group
+	group.SetLimit(atOnce)
+	for i, pack := range found.GetPacks() {
+		group.Go(func() error {
+			// A pack that cannot be read is sent again.
+			if contents, err := stores.Contents(ctx, pack.GetCapability(), pack.GetStored(), filetree.TableName); err == nil {
+				tables[i] = contents[filetree.TableName]
+			}
+			return nil
+		})
+	}
+	err = group.Wait()
+	for i, table := range tables {
+		if table != nil {
+			err = errors.Join(err, draft.Reuse(found.GetPacks()[i].GetStored().GetObject(), table))
+		}
+	}
+	s.reused = s.reused || slices.ContainsFunc(tables, func(table []byte) bool { return table != nil })
+	return err
+}

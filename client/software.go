@@ -1,0 +1,77 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/filetree"
+)
+
+// SoftwareOptions are the choices of AddSoftware.
+type SoftwareOptions struct {
+	At      string // where jobs see it; the default is the path that it was built for
+	Private bool   // hidden from the user's groups
+	// Progress, if set, is told how many bytes are stored, of those that the grid lacks. Calls do not overlap.
+	Progress func(stored, of int64)
+}
+
+// AddedSoftware is the answer of AddSoftware.
+type AddedSoftware struct {
+	*api.SoftwareInfo
+	Sent     int64 // bytes that crossed the network
+	Warnings []string
+}
+
+// AddSoftware stores a conda environment, a virtual environment or any folder under a name that tasks can ask for.
+// It sends only what the user has not stored before, which includes what an interrupted call stored.
+func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOptions) (*AddedSoftware, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
+		return nil, invalid(fmt.Errorf("%s is not a folder: unpack it first, or use --image for an image", dir))
+	}
+	t := &tree{limits: softwareLimits(), links: keepAllLinks}
+	if err := t.addAll([]File{{Path: dir, Name: "."}}); err != nil {
+		return nil, invalid(err)
+	}
+	info := &api.SoftwareInfo{Name: name, Path: filepath.Clean(cmp.Or(o.At, t.prefix(dir))), Private: o.Private, Files: uint64(len(t.entries)), Bytes: t.bytes}
+	if len(t.entries) == 0 {
+		return nil, invalid(fmt.Errorf("%s is empty", dir))
+	}
+	if err := api.CheckSoftwarePath(info.GetPath()); err != nil {
+		return nil, invalid(err)
+	}
+	if info.Env, err = t.activate(ctx, dir, info.GetPath()); err != nil {
+		return nil, err
+	}
+	info.Arch, _ = t.arch()
+	added := &AddedSoftware{}
+	if python := t.strayPython(dir); python != "" {
+		added.Warnings = append(added.Warnings, fmt.Sprintf("its Python is %s, which lies outside it: jobs fail on machines that lack that. A conda environment has its own", python))
+	}
+	s := &sending{Client: c, private: o.Private, progress: o.Progress}
+	err = s.untilFound(ctx, func() error {
+		upload, err := s.sendTree(ctx, "software"+filetree.Suffix, t, nil)
+		if err != nil {
+			return err
+		}
+		added.SoftwareInfo, err = c.Software.AddSoftware(ctx, &api.AddSoftwareRequest{Key: NewKey(), Software: info, Tree: upload})
+		return err
+	})
+	added.Sent = s.sent
+	return added, err
+}
+
+func softwareLimits() filetree.Limits {
+	return filetree.Limits{Bytes: api.MaxSoftwareBytes, Files: api.MaxSoftwareFiles}
+}
+
+func invalid(err error) error { return connect.NewError(connect.CodeInvalidArgument, err) }

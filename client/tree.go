@@ -1,0 +1,221 @@
+package client
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/units"
+)
+
+// File is a file or folder to send.
+type File struct {
+	Path string // on this machine
+	Name string // where it arrives; the default is Path's last element, and "." spreads a folder's contents
+	Data []byte // if Path is empty, the contents, which arrive executable
+}
+
+func (f File) name() string {
+	if f.Name != "" {
+		return path.Clean(f.Name)
+	}
+	if base := filepath.Base(f.Path); base != ".." {
+		return base
+	}
+	return "."
+}
+
+// tree is a set of local files by the names under which they arrive.
+type tree struct {
+	entries map[string]entry
+	bytes   int64
+	limits  filetree.Limits
+	links   linkRule
+}
+
+type entry struct {
+	filetree.Source
+	size int64
+}
+
+func newEntry(name string, kind filetree.Entry_Kind, local string) entry {
+	return entry{Source: filetree.Source{Entry: &filetree.Entry{Name: []byte(name), Kind: kind}, Local: local}}
+}
+
+// dataEntry is a file that is in memory.
+func dataEntry(name string, executable bool, data []byte, modified time.Time) entry {
+	e := newEntry(name, fileKind(executable), "")
+	e.Data, e.size, e.ModifiedNs = data, int64(len(data)), modified.UnixNano()
+	return e
+}
+
+func fileKind(executable bool) filetree.Entry_Kind {
+	if executable {
+		return filetree.Entry_KIND_EXECUTABLE
+	}
+	return filetree.Entry_KIND_FILE
+}
+
+// undated stands for the date of a file that has none.
+func undated() time.Time { return time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC) }
+
+func (e entry) isFolder() bool { return e.GetKind() == filetree.Entry_KIND_FOLDER }
+
+func (e entry) open() (io.ReadCloser, error) {
+	if e.Local == "" {
+		return io.NopCloser(bytes.NewReader(e.Data)), nil
+	}
+	return os.Open(e.Local)
+}
+
+// linkRule says which symbolic links inside a folder are sent as links. The rest are followed.
+type linkRule int
+
+const (
+	keepNoLinks linkRule = iota
+	keepInnerLinks
+	keepAllLinks
+)
+
+func (t *tree) addAll(files []File) error {
+	t.entries = map[string]entry{}
+	for _, f := range files {
+		name := f.name()
+		if !fs.ValidPath(name) {
+			return fmt.Errorf("%q is not a relative UTF-8 path to send a file under", name)
+		}
+		var err error
+		if f.Path == "" {
+			err = t.put(dataEntry(name, true, f.Data, undated()))
+		} else {
+			err = t.follow(f.Path, name, nil)
+		}
+		if missing, ok := errors.AsType[*fs.PathError](err); ok {
+			return fmt.Errorf("cannot send %s: %w", missing.Path, missing.Err)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// follow adds what local is or points to. above holds the folders being walked, outermost first.
+func (t *tree) follow(local, name string, above []fs.FileInfo) error {
+	info, err := os.Stat(local)
+	if err != nil {
+		if target, notLink := os.Readlink(local); notLink == nil {
+			return fmt.Errorf("cannot send %s: it is a link to %s: %w", local, target, errors.Unwrap(err))
+		}
+		return err
+	}
+	switch {
+	case info.Mode().IsRegular():
+		e := newEntry(name, fileKind(info.Mode()&0o100 != 0), local)
+		e.size, e.ModifiedNs = info.Size(), info.ModTime().UnixNano()
+		return t.put(e)
+	case !info.IsDir() && t.links == keepAllLinks:
+		return nil // an image's devices and sockets mean nothing on another machine
+	case !info.IsDir():
+		return fmt.Errorf("cannot send %s: it is neither a file nor a folder", local)
+	case slices.ContainsFunc(above, func(dir fs.FileInfo) bool { return os.SameFile(dir, info) }):
+		return fmt.Errorf("cannot send %s: it links to a folder that contains it", local)
+	}
+	if name != "." {
+		if err := t.put(newEntry(name, filetree.Entry_KIND_FOLDER, local)); err != nil {
+			return err
+		}
+	}
+	children, err := os.ReadDir(local)
+	for i := 0; i < len(children) && err == nil; i++ {
+		childLocal, childName := filepath.Join(local, children[i].Name()), path.Join(name, children[i].Name())
+		if target := t.keptLink(childLocal, children[i]); target != "" {
+			e := newEntry(childName, filetree.Entry_KIND_LINK, childLocal)
+			e.Target = []byte(target)
+			err = t.put(e)
+		} else {
+			err = t.follow(childLocal, childName, append(above, info))
+		}
+	}
+	return err
+}
+
+// keptLink returns the target of a link that is sent as a link, or "". An inner link points to its
+// own folder or below, as lib.so does to lib.so.1, so it arrives with its target. One that leads
+// nowhere here, or into CVMFS, is meant for what the grid's machines have.
+func (t *tree) keptLink(local string, e fs.DirEntry) string {
+	if e.Type() != fs.ModeSymlink || t.links == keepNoLinks {
+		return ""
+	}
+	target, _ := os.Readlink(local)
+	_, err := os.Stat(local)
+	if t.links == keepAllLinks || filepath.IsLocal(target) || errors.Is(err, fs.ErrNotExist) || strings.HasPrefix(target, "/cvmfs/") {
+		return target
+	}
+	return ""
+}
+
+func (t *tree) put(e entry) error {
+	old, taken := t.entries[e.Path()]
+	same := taken && e.Local != "" && filepath.Clean(old.Local) == filepath.Clean(e.Local)
+	switch {
+	case same && old.GetKind() == filetree.Entry_KIND_LINK: // what is named by itself is followed
+	case same, taken && old.isFolder() && e.isFolder():
+		return nil
+	case taken:
+		return fmt.Errorf("%s and %s would both arrive as %s: rename one, or send their folders", old.Local, e.Local, e.Path())
+	}
+	t.entries[e.Path()] = e
+	if t.bytes += e.size; t.bytes > t.limits.Bytes || len(t.entries) > t.limits.Files {
+		return fmt.Errorf("too much to send at %s: the limit is %s in %d files; see tess software add for software, and tess dataset upload for data",
+			e.Local, units.Size(t.limits.Bytes), t.limits.Files)
+	}
+	return nil
+}
+
+func (t *tree) has(name string) bool { return t.entries[name].Entry != nil }
+
+func (t *tree) sorted() (entries []entry) {
+	for _, name := range slices.Sorted(maps.Keys(t.entries)) {
+		entries = append(entries, t.entries[name])
+	}
+	return entries
+}
+
+// sources lists the entries in name order, with the folders that their names imply.
+func (t *tree) sources() ([]filetree.Source, error) {
+	all := &tree{entries: maps.Clone(t.entries)}
+	for name := range t.entries {
+		dir := path.Dir(name)
+		for ; dir != "." && !all.has(dir); dir = path.Dir(dir) {
+			all.entries[dir] = newEntry(dir, filetree.Entry_KIND_FOLDER, "")
+		}
+		if dir != "." && !all.entries[dir].isFolder() {
+			return nil, fmt.Errorf("cannot send %s, since %s arrives as a file or a link: send the one or the other", name, dir)
+		}
+	}
+	var sources []filetree.Source
+	for _, e := range all.sorted() {
+		sources = append(sources, e.Source)
+	}
+	return sources, nil
+}
+
+// covers reports whether the tree has something at a name or at a folder above it.
+func (t *tree) covers(name string) bool {
+	for name = path.Clean(name); name != "." && name != "/"; name = path.Dir(name) {
+		if t.has(name) {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,73 @@
+package job
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"strings"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/site/sandbox"
+)
+
+func (a *Attempt) bringsSoftware() bool {
+	return a.b.GetBundle() != nil || a.b.GetImage() != nil || a.b.GetSoftware() != nil
+}
+
+// bringSoftware gets the job's sent files, image and software onto this machine, and has its cell show the last two.
+func (a *Attempt) bringSoftware(ctx context.Context, tenant *sandbox.Tenant) (err error) {
+	large := filetree.Limits{Bytes: api.MaxSoftwareBytes, Files: api.MaxSoftwareFiles}
+	// A retry may add to what was sent.
+	if a.bundle, err = a.bring(ctx, a.b.GetBundle(), use{name: "sent files", limits: filetree.Limits{Bytes: 2 * api.MaxSendBytes, Files: 2 * api.MaxSendFiles}}); err != nil {
+		return err
+	}
+	image, err := a.bring(ctx, a.b.GetImage(), use{"image", large, func(it *item) error { return a.unpackImage(ctx, *tenant, it) }})
+	if err != nil {
+		return err
+	}
+	if image != nil {
+		tenant.Image = image.path
+	}
+	software, err := a.bring(ctx, a.b.GetSoftware().GetTree(), use{name: "software", limits: large})
+	if software != nil {
+		tenant.Software, tenant.SoftwareAt = software.path, a.b.GetSoftware().GetPath()
+	}
+	return err
+}
+
+// bring returns the item for in, which the attempt holds until its end, or nil if in is.
+func (a *Attempt) bring(ctx context.Context, in *api.Input, u use) (*item, error) {
+	if in == nil {
+		return nil, nil
+	}
+	it, err := a.runner.software.get(ctx, in, a.runner.cfg.Source, u)
+	if err == nil {
+		a.held = append(a.held, it)
+	}
+	return it, err
+}
+
+// withSoftware adds the variables of a binding's software to env. The task's own win, except that the software comes first on PATH.
+func withSoftware(env []string, b *api.Binding) []string {
+	software := b.GetSoftware()
+	if software == nil {
+		return env
+	}
+	search := softwarePath(software)
+	for _, setting := range slices.Backward(env) {
+		if rest, ok := strings.CutPrefix(setting, "PATH="); ok {
+			search += ":" + rest
+			break
+		}
+	}
+	var first []string
+	for _, name := range slices.Sorted(maps.Keys(software.GetEnv())) {
+		first = append(first, name+"="+software.GetEnv()[name])
+	}
+	return slices.Concat(first, env, []string{"PATH=" + search})
+}
+
+func softwarePath(s *api.Shown) string {
+	return strings.TrimSuffix(s.GetPath()+"/bin:"+s.GetEnv()["PATH"], ":")
+}
