@@ -32,6 +32,9 @@ func claimCgroup() (string, error) {
 	if !unified || !slices.Contains(strings.Fields(string(controllers)), "memory") {
 		return "", errors.New("the pilot's control group has no version 2 memory controller")
 	}
+	if _, err := os.Stat(dir + "/cgroup.kill"); err != nil { // which came a little after starting a process inside a group
+		return "", errors.New("the kernel is older than 5.14")
+	}
 	if !delegated(dir) {
 		return "", errors.New("the pilot's control group is not delegated to it")
 	}

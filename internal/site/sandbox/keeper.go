@@ -115,7 +115,7 @@ func (k *keeper) prepare(l *link) error {
 			return err
 		}
 		if k.Who.Stuck {
-			if err := restrict("/proc", 0, unix.MOUNT_ATTR_RDONLY); err != nil {
+			if err := remount("/proc", procOptions, unix.MS_RDONLY); err != nil {
 				return err
 			}
 		}

@@ -159,13 +159,9 @@ func enterRoot(root string, plan []mount) error {
 		return fmt.Errorf("mark the root: %w", err)
 	}
 	slices.SortStableFunc(plan, func(a, b mount) int { return cmp.Compare(len(a.Target), len(b.Target)) })
-	sealed := []string{root} // left writable until the mount points inside them exist
 	for _, m := range plan {
 		if err := m.attach(root); err != nil {
 			return fmt.Errorf("mount %s: %w", m.Target, err)
-		}
-		if m.Kind == hidden {
-			sealed = append(sealed, root+m.Target)
 		}
 	}
 	if err := os.Mkdir(root+"/proc", 0o755); err != nil {
@@ -180,10 +176,8 @@ func enterRoot(root string, plan []mount) error {
 	if err := unix.Mount("devpts", root+"/dev/pts", "devpts", unix.MS_NOSUID|unix.MS_NOEXEC, "newinstance,ptmxmode=0666,max=64"); err != nil {
 		return fmt.Errorf("mount /dev/pts: %w", err)
 	}
-	for _, path := range sealed {
-		if err := restrict(path, 0, unix.MOUNT_ATTR_RDONLY); err != nil {
-			return err
-		}
+	if err := restrict(root, plan); err != nil { // only now, since mount points had to be made
+		return err
 	}
 	if err := unix.Mount("", root, "", unix.MS_PRIVATE, ""); err != nil {
 		return fmt.Errorf("mark the root: %w", err)
@@ -223,17 +217,7 @@ func (m mount) attach(root string) error {
 	if err := mountPoint(m.Source, target); err != nil {
 		return err
 	}
-	if err := m.bind(target); err != nil {
-		return err
-	}
-	switch m.Kind {
-	case readOnly:
-		return restrict(target, unix.AT_RECURSIVE, unix.MOUNT_ATTR_RDONLY|unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV)
-	case writable:
-		return restrict(target, 0, unix.MOUNT_ATTR_NOSUID|unix.MOUNT_ATTR_NODEV)
-	default:
-		return nil
-	}
+	return m.bind(target)
 }
 
 func (m mount) bind(target string) error {
@@ -264,13 +248,6 @@ func mountPoint(source, target string) error {
 func mountEmpty(dir string) error {
 	if err := unix.Mount("tmpfs", dir, "tmpfs", unix.MS_NOSUID|unix.MS_NODEV, "mode=755,size=1m"); err != nil {
 		return fmt.Errorf("mount a tmpfs: %w", err)
-	}
-	return nil
-}
-
-func restrict(path string, flags uint, attrs uint64) error {
-	if err := unix.MountSetattr(unix.AT_FDCWD, path, flags, &unix.MountAttr{Attr_set: attrs}); err != nil {
-		return fmt.Errorf("restrict a mount (needs Linux 5.12): %w", err)
 	}
 	return nil
 }

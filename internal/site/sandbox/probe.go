@@ -26,6 +26,9 @@ func (h *Host) probe() error {
 		h.keepSpare(c)
 	case errors.As(err, new(refusal)):
 		h.isolation = err
+		if restricted, _ := os.ReadFile("/proc/sys/kernel/apparmor_restrict_unprivileged_userns"); string(restricted) == "1\n" {
+			h.isolation = fmt.Errorf("%w; AppArmor restricts user namespaces here, so install the profile tess.apparmor that comes with tess", err)
+		}
 	default:
 		return fmt.Errorf("cannot tell whether this machine can isolate jobs (try again, or do without by --no-namespaces): %w", err)
 	}
