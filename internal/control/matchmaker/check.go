@@ -30,10 +30,7 @@ func checks() []check {
 	return []check{checkQuorum, checkVote, checkLost, checkSingleCopy, checkNoCommits, checkStoreSpace, checkSite, checkCertificate, checkServer}
 }
 
-const (
-	certificateWarning = 14 * units.Day
-	nearlyFull         = 0.9
-)
+const certificateWarning = 14 * units.Day
 
 type problem struct {
 	check    check
@@ -91,7 +88,7 @@ func findProblems(state *api.GridState, found evidence, now time.Time) (problems
 			add(checkSingleCopy, "%s holds %d outputs that have one copy", name, status.SingleCopies)
 		}
 		used, free := float64(status.GetUsedBytes()), float64(status.GetFreeBytes())
-		if n.Node.Role == api.Role_ROLE_STORE && (status.GetFull() || used > nearlyFull*(used+free)) {
+		if n.Node.Role == api.Role_ROLE_STORE && (status.GetFull() || used > api.NearlyFull*(used+free)) {
 			add(checkStoreSpace, "%s is nearly full: %s is left", name, units.Size(free).Human())
 		}
 		if expires := time.UnixMilli(status.GetCertificateExpiresMs()); status != nil && expires.Sub(now) < certificateWarning {

@@ -23,6 +23,7 @@ type entry struct {
 	id     packs.ID
 	single bool      // it is not known to have a second copy
 	due    time.Time // zero for one that has not been tried
+	tries  int
 }
 
 func (b *backlog) add(e entry) {

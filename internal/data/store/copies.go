@@ -96,7 +96,7 @@ func (s *server) send(ctx context.Context, peer *api.Node, id packs.ID, mode pac
 }
 
 func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
-	id, m, body, err := arriving(r, beat)
+	id, m, body, err := s.arriving(r, beat)
 	if err != nil {
 		return nil, err
 	}

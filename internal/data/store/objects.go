@@ -19,7 +19,7 @@ import (
 )
 
 // arriving reads the manifest of an upload, and returns the rest of its body.
-func arriving(r *http.Request, beat *liveness.Heartbeat) (packs.ID, *parcel.Manifest, io.Reader, error) {
+func (s *server) arriving(r *http.Request, beat *liveness.Heartbeat) (packs.ID, *parcel.Manifest, io.Reader, error) {
 	id, err := requested(r, true)
 	if err != nil {
 		return id, nil, nil, err
@@ -31,6 +31,9 @@ func arriving(r *http.Request, beat *liveness.Heartbeat) (packs.ID, *parcel.Mani
 	}
 	if limit := auth.Caller(r.Context()).GetMaxBytes(); limit > 0 && m.FileBytes() > limit {
 		return id, nil, nil, refuse(http.StatusRequestEntityTooLarge, "%d bytes are past the limit of %d", m.FileBytes(), limit)
+	}
+	if err := s.leaveToOthers(id, m.Size); err != nil {
+		return id, nil, nil, err
 	}
 	return id, m, body, nil
 }
@@ -52,7 +55,7 @@ func (s *server) keep(id packs.ID, m *parcel.Manifest, files io.Reader, mode pac
 
 // upload sends an object on to the second store while this one is still receiving or syncing it.
 func (s *server) upload(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
-	id, m, body, err := arriving(r, beat)
+	id, m, body, err := s.arriving(r, beat)
 	if err != nil {
 		return nil, err
 	}

@@ -16,8 +16,9 @@ type view struct {
 	peers    map[string]peerView
 	draining bool
 
-	up      []*api.Node
-	inGrace bool // some store is away, and not yet overdue
+	up       []*api.Node
+	statuses map[string]*api.NodeStatus
+	inGrace  bool // some store is away, and not yet overdue
 }
 
 type peerView struct {
@@ -50,11 +51,14 @@ func (s *server) watchPeers(ctx context.Context) error {
 	awaySince := map[string]time.Time{}
 	return s.every(ctx, func() bool {
 		others := s.partners("")
-		v := &view{peers: map[string]peerView{}, draining: s.draining()}
+		v := &view{peers: map[string]peerView{}, statuses: map[string]*api.NodeStatus{}, draining: s.draining()}
 		answers := s.ask(ctx, others, nil)
 		for _, peer := range others {
 			name := peer.GetName()
 			v.peers[name] = peerView{generation: answers[name].Generation, site: peer.GetSite(), draining: peer.GetDraining()}
+			if standing := answers[name].Standing; standing != nil {
+				v.statuses[name] = standing.Status
+			}
 			if answers[name].Generation != "" {
 				delete(awaySince, name)
 				v.up = append(v.up, peer)

@@ -20,6 +20,7 @@ const (
 	surveyBatch   = storeclient.HoldsBatch
 	batchesAtOnce = 8 // so that a survey does not wait a round trip for each
 	copiers       = 32
+	retryAfter    = 250 * time.Millisecond // doubles, up to half a lease
 )
 
 var errPeerChanged = errors.New("a store has stopped or started again")
@@ -96,7 +97,13 @@ func (s *server) repairBacklog(ctx context.Context) error {
 			return false
 		})
 		r := s.newRepair(v)
-		return r.wait(r.batch(ctx, ids, func(i int, left *entry) { s.backlog.settle(entries[i], left) })) == nil
+		return r.wait(r.batch(ctx, ids, func(i int, left *entry) {
+			if left != nil {
+				left.tries = entries[i].tries + 1
+				left.due = time.Now().Add(min(retryAfter<<min(left.tries, 16), s.Directory().Lease()/2))
+			}
+			s.backlog.settle(entries[i], left)
+		})) == nil
 	})
 }
 
@@ -190,7 +197,7 @@ func (r *repair) left(id packs.ID, sites []string, failure error) *entry {
 	if len(sites) >= 2 && (!oneSite || failure == nil && !r.view.inGrace) {
 		return nil
 	}
-	return &entry{id: id, single: len(sites) < 2, due: time.Now().Add(r.Directory().Lease() / 2)}
+	return &entry{id: id, single: len(sites) < 2, due: time.Now().Add(retryAfter)}
 }
 
 // recheck adds to the backlog an object that a survey may have passed over while it arrived:

@@ -331,3 +331,23 @@ func BenchmarkUpload(b *testing.B) {
 		})
 	}
 }
+
+func TestAStoreDoesNotGetNearlyFullWhileOthersHaveRoom(t *testing.T) {
+	t.Parallel()
+	g := newGridOn(t, &api.Settings{LeaseS: 60}, anyAddress, Config{Capacity: 1_000_000}, "s0", "s1", "s2")
+	waittest.Until(t, "the stores to meet", g.surveyed)
+	// All of these would go to the first store by choice, and together take 98% of it.
+	for job, stored := 0, 0; stored < 10; job++ {
+		object := fmt.Sprintf("task/1/%d/1/", job)
+		if storeclient.Order(g.Directory(), object)[0].Name == g.stores[0].Name {
+			_, err := g.put(object, parceltest.Files{"f": parceltest.Noise(object, 98_000)}.Parcel(t))
+			check(t, err)
+			stored++
+		}
+	}
+	for name, answer := range g.client.Holds(t.Context(), g.stores[0].Token(auth.Store), g.Directory().Servers(api.Role_ROLE_STORE, ""), nil) {
+		if used := answer.Standing.Status.UsedBytes; used > 900_000 {
+			t.Errorf("%s holds %d bytes", name, used)
+		}
+	}
+}

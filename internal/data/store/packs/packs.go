@@ -205,7 +205,7 @@ func (s *Store) Losses() uint64 { return s.losses.Load() }
 func (s *Store) Rebuilds() uint64 { return s.rebuilds.Load() }
 
 // Usage is what a store holds, and what it can still take.
-type Usage struct{ Objects, Bytes, Free int64 }
+type Usage struct{ Objects, Bytes, Arriving, Free int64 }
 
 // Usage leaves a reserve of the disk out of Free, for the index.
 func (s *Store) Usage() (Usage, error) {
@@ -214,7 +214,7 @@ func (s *Store) Usage() (Usage, error) {
 		return Usage{}, err
 	}
 	reserve := min(max(disk.TotalBytes/200, 16<<20), 4<<30)
-	u := Usage{Objects: s.objects.Load(), Bytes: s.bytes.Load(), Free: int64(disk.AvailBytes) - int64(reserve)}
+	u := Usage{Objects: s.objects.Load(), Bytes: s.bytes.Load(), Arriving: s.arriving.Load(), Free: int64(disk.AvailBytes) - int64(reserve)}
 	if s.cfg.Capacity > 0 {
 		u.Free = min(u.Free, s.cfg.Capacity-u.Bytes)
 	}
