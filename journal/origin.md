@@ -38,6 +38,9 @@ The first run against a real cluster (5.9.2) found two things that reading the s
 which is another address to Go. And a redirect leaves `%` unescaped, so `a%20b` was read as `a b`, with the right size and the wrong bytes. The origin now puts its own
 escaped path back into such a redirect.
 
+I also built a check that took back a manager's "not found" while a server was down, and deleted it: with one of three servers stopped, the manager kept
+the reader waiting for all of the 70 s tried.
+
 The closed folder that became a file came from falling back to `HEAD` whenever `PROPFIND` was refused. That now happens only for a path that the user named, and
 where the refusal could be a folder's, a one-byte range must confirm the file. A folder that vanished in the middle of a listing was reported as "missing", which the
 matchmaker took for "this origin has none of it" and passed over if another origin had some. It is now a refusal.

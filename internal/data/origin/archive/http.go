@@ -14,7 +14,6 @@ import (
 	"os"
 	"path"
 	"strings"
-	"sync/atomic"
 	"time"
 
 	"example.org/tess/internal/liveness"
@@ -29,7 +28,6 @@ type server struct {
 	base      url.URL
 	transport *http.Transport
 	client    *http.Client
-	redirects *atomic.Bool // an XRootD manager has sent a request on
 	authorize func(*http.Request) error
 }
 
@@ -55,7 +53,7 @@ func newServer(base *url.URL, cfg Config) (*server, error) {
 		}
 		return nil
 	}}
-	return &server{base: *base, transport: transport, redirects: new(atomic.Bool), client: client, authorize: func(*http.Request) error { return nil }}, nil
+	return &server{base: *base, transport: transport, client: client, authorize: func(*http.Request) error { return nil }}, nil
 }
 
 // url escapes all but unreserved characters: S3 signs that form, and some servers read "+" as a space.
@@ -95,9 +93,6 @@ func (s *server) do(ctx context.Context, method string, u *url.URL, header http.
 	watchdog.Pause()
 	body := resp.Body
 	resp.Body = readCloser{watchdog.Reader(body), closerFunc(func() error { defer cancel(nil); return body.Close() })}
-	if isXRootD(resp) && resp.Request.URL.Host != u.Host {
-		s.redirects.Store(true)
-	}
 	if isXRootD(resp) && strings.Contains(u.Path, "?") {
 		_ = resp.Body.Close()
 		return nil, questionMark(u.Path)

@@ -82,13 +82,13 @@ func (d webDAV) List(ctx context.Context, name string, found func(Entry) error) 
 	}
 	switch {
 	case err != nil:
-		return d.doubt(ctx, name, err)
+		return err
 	case top.file != nil:
 		return found(*top.file)
-	case top.member == nil:
+	case top.referral == nil:
 		return d.descend(ctx, []*server{d.server}, []davListing{top}, found)
 	}
-	members, err := d.members(ctx, name, top.member)
+	members, err := d.members(ctx, name, top.referral)
 	if err != nil {
 		return err
 	}
@@ -193,11 +193,11 @@ func (d webDAV) descend(ctx context.Context, servers []*server, listings []davLi
 
 // davListing is one server's answer about one path.
 type davListing struct {
-	file    *Entry // if the path is one
-	folder  bool
-	files   []Entry
-	folders []string
-	member  *url.URL // if an XRootD manager left the answer to one of its servers
+	file     *Entry // if the path is one
+	folder   bool
+	files    []Entry
+	folders  []string
+	referral *referral
 }
 
 // unlisted is a server's refusal of PROPFIND.
@@ -231,9 +231,7 @@ func (s *server) propfind(ctx context.Context, name string, u *url.URL) (l davLi
 	if len(answer.Entries) == 0 {
 		return l, fmt.Errorf("%s answers with an empty listing of %q", s.base.Host, name)
 	}
-	if isXRootD(resp) && resp.Request.URL.Host != u.Host {
-		l.member = resp.Request.URL
-	}
+	l.referral = referralOf(resp)
 	self := path.Clean(resp.Request.URL.Path)
 	for _, e := range answer.Entries {
 		p, err := e.path(isXRootD(resp))

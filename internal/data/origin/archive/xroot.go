@@ -57,15 +57,13 @@ func (d webDAV) dataServers(ctx context.Context, manager, path string, level int
 				return nil, err
 			}
 		default:
-			return nil, fmt.Errorf("%s %w", address, errServerDown)
+			return nil, fmt.Errorf("%s is down", address)
 		}
 		servers = append(servers, below...)
 	}
 	slices.Sort(servers)
 	return slices.Compact(servers), nil
 }
-
-var errServerDown = errors.New("is down")
 
 func (d webDAV) locate(ctx context.Context, address, path string) (places []string, err error) {
 	ctx, cancel := context.WithTimeout(ctx, xrootPatience)
