@@ -103,8 +103,9 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 			r.sched.SetWarmth(c.name, file, req.GetParts()[i])
 		}
 	}
+	r.sched.SetDelayed(c.name, req.GetDelayed())
 	if stats := req.GetStats(); stats != nil {
-		traffic := schedule.Traffic{Capacity: stats.GetRoomBytes(), Pinnable: stats.GetPinnableBytes(), Backlog: stats.GetDemandBacklogBytes()}
+		traffic := schedule.Traffic{Capacity: stats.GetRoomBytes(), Pinnable: stats.GetPinnableBytes(), Backlog: stats.GetDemandBacklogBytes(), RoundTrip: stats.GetRoundTripS()}
 		if c.stats == nil {
 			c.rateFrom.at, c.rateFrom.bytes = r.now, float64(fetched(stats))
 		} else {

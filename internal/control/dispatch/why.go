@@ -137,8 +137,10 @@ func whyData(w schedule.Wait) string {
 		return fmt.Sprintf("it waits for data: %s, and has asked for them, but nothing arrives; `tess grid` shows whether their origin is up", lacks)
 	case w.Data == schedule.DataQueued:
 		return fmt.Sprintf("it waits for data: %s; %s and is busy with files that more jobs need, so expect them in about %s", lacks, link, human(w.Arrival))
+	case w.Data == schedule.DataDelayed && w.Delayed > 0:
+		return fmt.Sprintf("it waits for data: %s; the archive was asked %s ago and is sending nothing, as when files are on tape, so there is no forecast", lacks, human(w.Delayed))
 	case w.Data == schedule.DataDelayed:
-		return fmt.Sprintf("it waits for data: %s, and the archive has yet to begin sending them", lacks)
+		return fmt.Sprintf("it waits for data: %s; the archive is slow to send others of your files, as when they are on tape, so there is no forecast", lacks)
 	case w.Data == schedule.DataStreamed:
 		return lacks + ", but it need not wait for them: it will fetch what it reads as it runs"
 	case w.Data == schedule.DataUnplanned:
