@@ -127,14 +127,14 @@ func (b *builder) equalUsers() {
 func (b *builder) ordeal() {
 	b.stampede()
 	university := slices.DeleteFunc(b.pilotsIn(0), func(i int) bool { return b.Pilots[i].Site != b.Sites[1].Name })
-	b.wave(university, 0.35*b.nightS)
+	b.wave(university, 0.35*b.nightS, 0)
 	b.event(0.5*b.nightS, scenario.Kill, scenario.KindControl, scenario.Leader)
 	b.event(0.6*b.nightS, scenario.Join, scenario.KindControl, scenario.Leader)
 	cache := b.region(1).CacheNodes[0].Name
 	b.event(0.55*b.nightS, scenario.Wipe, scenario.KindCache, cache)
 	b.event(0.57*b.nightS, scenario.Join, scenario.KindCache, cache)
 	b.event(0.7*b.nightS, scenario.Partition, scenario.KindRegion, b.region(b.regions-1).Name).DurationS = ms(0.05 * b.nightS)
-	b.wave(b.largeSite(), 0.43*b.nightS)
+	b.wave(b.largeSite(), 0.43*b.nightS, 2) // so that a wave of three has a partition
 }
 
 // largeSite gives region 0's cloud site a fifth of all pilots, from the region's other sites, and returns them.

@@ -59,18 +59,18 @@ func (b *builder) reclaimWave() {
 		b.Pilots[i].Site = b.Sites[0].Name
 	}
 	for _, begin := range []float64{b.between(0.15, 0.25), b.between(0.4, 0.5), b.between(0.65, 0.75)} {
-		b.wave(site, begin*b.nightS)
+		b.wave(site, begin*b.nightS, 0)
 	}
 	b.usualLoad(nightUsers, demand{work: b.nightWork()})
 }
 
-// wave takes 30% of the pilots in a scaled minute, and brings them back later.
-func (b *builder) wave(site []int, begin float64) {
+// wave takes 30% of the pilots in a scaled minute, and brings them back later. The ways to go take turns, from the first given.
+func (b *builder) wave(site []int, begin float64, first int) {
 	minute := b.jobS / 75
 	for k, i := range shuffled(b, site)[:int(math.Ceil(0.3*float64(len(site))))] {
 		at, name := begin+b.between(0, minute), b.Pilots[i].Name
 		away := b.between(0.3, 0.8) * b.jobS
-		action := []string{scenario.Pause, scenario.Reclaim, scenario.Kill, scenario.Reclaim, scenario.Partition, scenario.Pause}[k%6]
+		action := []string{scenario.Pause, scenario.Reclaim, scenario.Kill, scenario.Reclaim, scenario.Partition, scenario.Pause}[(first+k)%6]
 		if e := b.event(at, action, scenario.KindPilot, name); e.Stops() {
 			b.event(at+away, scenario.Join, scenario.KindPilot, name)
 		} else {
