@@ -888,6 +888,7 @@ type Claims struct {
 	Id            string                 `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`                                 // for revocation; a session carries its site token's
 	ExpiresMs     int64                  `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"` // 0 is never
 	Holder        Claims_Holder          `protobuf:"varint,14,opt,name=holder,proto3,enum=tess.v1.Claims_Holder" json:"holder,omitempty"`
+	OnlyUser      string                 `protobuf:"bytes,30,opt,name=only_user,json=onlyUser,proto3" json:"only_user,omitempty"`             // of a site's token and its sessions: its pilots get no other user's jobs
 	Attempt       *AttemptID             `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`                                // data capability: may read this job's checkpoints and write this attempt's
 	FileDigest    []byte                 `protobuf:"bytes,9,opt,name=file_digest,json=fileDigest,proto3" json:"file_digest,omitempty"`        // data capability: may read the file with this File.Digest
 	WriteObject   string                 `protobuf:"bytes,10,opt,name=write_object,json=writeObject,proto3" json:"write_object,omitempty"`    // store capability: may create this object
@@ -982,6 +983,13 @@ func (x *Claims) GetHolder() Claims_Holder {
 		return x.Holder
 	}
 	return Claims_HOLDER_UNSPECIFIED
+}
+
+func (x *Claims) GetOnlyUser() string {
+	if x != nil {
+		return x.OnlyUser
+	}
+	return ""
 }
 
 func (x *Claims) GetAttempt() *AttemptID {
@@ -1108,7 +1116,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x90\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x04\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1118,7 +1126,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\x02id\x18\x06 \x01(\tR\x02id\x12\x1d\n" +
 	"\n" +
 	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12.\n" +
-	"\x06holder\x18\x0e \x01(\x0e2\x16.tess.v1.Claims.HolderR\x06holder\x12,\n" +
+	"\x06holder\x18\x0e \x01(\x0e2\x16.tess.v1.Claims.HolderR\x06holder\x12\x1b\n" +
+	"\tonly_user\x18\x1e \x01(\tR\bonlyUser\x12,\n" +
 	"\aattempt\x18\b \x01(\v2\x12.tess.v1.AttemptIDR\aattempt\x12\x1f\n" +
 	"\vfile_digest\x18\t \x01(\fR\n" +
 	"fileDigest\x12!\n" +

@@ -1675,6 +1675,7 @@ type IssueTokenRequest struct {
 	Groups        []string               `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
 	LifetimeS     float64                `protobuf:"fixed64,6,opt,name=lifetime_s,json=lifetimeS,proto3" json:"lifetime_s,omitempty"` // 0 is for ever
 	Robot         bool                   `protobuf:"varint,7,opt,name=robot,proto3" json:"robot,omitempty"`                           // of a user: no person may have this name from now on
+	OnlyUser      string                 `protobuf:"bytes,8,opt,name=only_user,json=onlyUser,proto3" json:"only_user,omitempty"`      // of a site: as in Claims
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1756,6 +1757,13 @@ func (x *IssueTokenRequest) GetRobot() bool {
 		return x.Robot
 	}
 	return false
+}
+
+func (x *IssueTokenRequest) GetOnlyUser() string {
+	if x != nil {
+		return x.OnlyUser
+	}
+	return ""
 }
 
 type IssueTokenResponse struct {
@@ -2565,7 +2573,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x06layout\x18\x01 \x01(\v2\x0f.tess.v1.LayoutR\x06layout\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\")\n" +
 	"\rApplyResponse\x12\x18\n" +
-	"\achanges\x18\x01 \x03(\tR\achanges\"\xc3\x01\n" +
+	"\achanges\x18\x01 \x03(\tR\achanges\"\xe0\x01\n" +
 	"\x11IssueTokenRequest\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -2574,7 +2582,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x06groups\x18\x05 \x03(\tR\x06groups\x12\x1d\n" +
 	"\n" +
 	"lifetime_s\x18\x06 \x01(\x01R\tlifetimeS\x12\x14\n" +
-	"\x05robot\x18\a \x01(\bR\x05robot\":\n" +
+	"\x05robot\x18\a \x01(\bR\x05robot\x12\x1b\n" +
+	"\tonly_user\x18\b \x01(\tR\bonlyUser\":\n" +
 	"\x12IssueTokenResponse\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x14\n" +
 	"\x05token\x18\x02 \x01(\tR\x05token\"\x13\n" +

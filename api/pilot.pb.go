@@ -207,7 +207,7 @@ type Machine struct {
 	Total         *Resources             `protobuf:"bytes,2,opt,name=total,proto3" json:"total,omitempty"` // the leader subtracts what it has bound here
 	Tags          []string               `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty"`
 	Reclaimable   bool                   `protobuf:"varint,4,opt,name=reclaimable,proto3" json:"reclaimable,omitempty"`
-	OneUser       bool                   `protobuf:"varint,5,opt,name=one_user,json=oneUser,proto3" json:"one_user,omitempty"` // no isolation: serves only the user of its first job
+	OneUser       bool                   `protobuf:"varint,5,opt,name=one_user,json=oneUser,proto3" json:"one_user,omitempty"` // from a pilot of release 0.4 with no isolation: serves only the user of its first job
 	Pieces        bool                   `protobuf:"varint,10,opt,name=pieces,proto3" json:"pieces,omitempty"`                 // it runs pieces of jobs
 	Version       string                 `protobuf:"bytes,11,opt,name=version,proto3" json:"version,omitempty"`                // the pilot's, as `tess version` prints it
 	Unisolated    bool                   `protobuf:"varint,12,opt,name=unisolated,proto3" json:"unisolated,omitempty"`         // its jobs share the pilot's view of the machine

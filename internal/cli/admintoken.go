@@ -55,6 +55,9 @@ func newTokenListCommand() *cobra.Command {
 				if claims.GetHolder() == api.Claims_HOLDER_ROBOT {
 					role = "robot"
 				}
+				if claims.GetOnlyUser() != "" {
+					role += " for " + claims.GetOnlyUser()
+				}
 				out.row(claims.GetId(), role, claims.GetName(), strings.Join(claims.GetGroups(), " "),
 					humanTime(t.GetIssuedMs()), t.GetIssuedBy(), cmp.Or(humanTime(claims.GetExpiresMs()), "never"), t.GetState())
 			}
@@ -127,6 +130,7 @@ A robot's name is closed to people from then on, whether they log in or are issu
 	f := cmd.Flags()
 	f.StringVar(&req.Region, "region", "", "a relay's or cache's region")
 	f.StringVar(&req.Site, "site", "", "where a store stands; copies go to stores at different sites")
+	f.StringVar(&req.OnlyUser, "only-user", "", "limit a site's token to this `USER`'s jobs, for machines that cannot isolate jobs")
 	f.StringArrayVar(&req.Groups, "group", nil, "a user's group; may repeat, and the first one's weight counts")
 	f.Var((*units.Duration)(&life), "lifetime", "how long it lasts; 0 is until revoked (default 365d for a user, otherwise 0)")
 	f.StringVar(&save, "save", "", "write a private `file` instead of printing: a whole client.yaml, or a token for --join @FILE")

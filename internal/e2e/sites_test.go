@@ -54,3 +54,34 @@ func TestATaskKeepsToItsSitesAndADrainedSiteGetsNoWork(t *testing.T) {
 		t.Errorf("the tokens are:\n%s", list)
 	}
 }
+
+func TestAnUnisolatedPilotHasOnlyOneUsersToken(t *testing.T) {
+	t.Parallel()
+	shape := gridtest.Small()
+	shape.Pilots = 0
+	g := gridtest.Start(t, shape)
+	pilot := func(token string, flags ...string) []string {
+		return append([]string{"pilot", "--join", token, "--dir", t.TempDir(), "--slots", "1", "--memory", "4GB"}, flags...)
+	}
+	refuses(t, g, "--only-user", pilot(g.Run("admin", "token", "issue", "site", "r0-s0"), "--no-namespaces")...)
+
+	// The second pilot is what a job could start with the token that it finds.
+	token := g.Run("admin", "token", "issue", "site", "r0-s0", "--only-user", "ada")
+	private := g.As("bob").Run("submit", "--private", "--", "true")
+	for _, flags := range [][]string{{"--no-namespaces"}, {"--any-user"}} {
+		cmd := g.Command(t.Context(), pilot(token, flags...)...)
+		if err := cmd.Start(); err != nil {
+			t.Fatal(err)
+		}
+		t.Cleanup(func() { _ = cmd.Wait() })
+	}
+	g.Eventually("both have joined, and one shows as unisolated", func() bool {
+		site := must(g.Admin.Overview.Grid(t.Context(), &api.GridRequest{})).GetSites()[0]
+		return site.GetPilots() == 2 && site.GetUnisolated() >= 1
+	})
+	g.As("ada").Run("submit", "--wait", "--count", "10", "--", "true")
+	if s := status(t, g, private); s.GetFirstStartMs() != 0 {
+		t.Errorf("another user's task is %v", s)
+	}
+	refuses(t, g, "only an admin", "usage", "--join", token, "--host", "any")
+}

@@ -34,7 +34,7 @@ func (d *Desk) Usage(ctx context.Context, req *api.UsageRequest) (*api.UsageResp
 func (d *Desk) Visits(ctx context.Context, req *api.VisitsRequest) (*api.VisitsResponse, error) {
 	caller := auth.Caller(ctx)
 	req.Site, req.ToMs = cmp.Or(req.GetSite(), caller.GetSite()), cmp.Or(req.GetToMs(), time.Now().UnixMilli())
-	if !isAdmin(caller) && (caller.GetRole() != api.Role_ROLE_SITE || req.GetSite() != caller.GetSite()) {
+	if !isAdmin(caller) && (caller.GetRole() != api.Role_ROLE_SITE || req.GetSite() != caller.GetSite() || caller.GetOnlyUser() != "") {
 		return nil, record.Refuse(record.ErrDenied, "only an admin, or a site for its own hosts, may see whose jobs ran on a host")
 	}
 	if req.GetSite() == "" || req.GetHost() == "" {

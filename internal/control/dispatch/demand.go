@@ -50,7 +50,8 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		if req.GetTimeS() > 0 {
 			m.Deadline = r.now + req.GetTimeS()
 		}
-		m.Tags = at.vouch(m.Tags)
+		m.Tags, m.User = at.vouch(m.Tags), auth.Caller(ctx).GetOnlyUser()
+		m.OneUser = m.User != ""
 		if at.draining {
 			req.Lendable = 0
 		}

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"slices"
 
 	"example.org/tess/api"
@@ -99,6 +100,13 @@ func (r *reign) hear(rel *relay, ask *api.Ask) {
 	p := r.pilot(req.GetIncarnation(), ask.GetPilot())
 	if p.name != ask.GetPilot().GetName() || p.site.name != ask.GetPilot().GetSite() || req.GetSeq() < p.request.GetSeq() {
 		return
+	}
+	if only := ask.GetPilot().GetOnlyUser(); only != "" {
+		if slices.ContainsFunc(p.attempts, func(a *attempt) bool { return a.task.User != only }) || p.request != nil && p.request.GetUser() != only {
+			return // it is another pilot's incarnation
+		}
+		req.Machine = cmp.Or(req.GetMachine(), &api.Machine{})
+		req.Machine.OneUser, req.User = true, only
 	}
 	if p.request == nil && len(mentioned(req)) == 0 {
 		// The pilot may have been started again. If the old one lives after all, its next request revives it.

@@ -41,6 +41,9 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 	if err != nil {
 		return nil, err
 	}
+	if req.OnlyUser != "" && !s.keepsCredentials() {
+		return nil, connect.NewError(connect.CodeFailedPrecondition, errUpgrading)
+	}
 	resp, err := state.Issue(req)
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)

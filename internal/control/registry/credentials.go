@@ -27,7 +27,10 @@ type Credentials struct{}
 func tokenKeys() record.Key  { return record.Key{CredentialsTag, 't'} } // + name + id: IssuedToken
 func personKeys() record.Key { return record.Key{CredentialsTag, 'p'} } // + name: Person
 
-var errNameTaken = errors.New("another account has the name")
+var (
+	errNameTaken = errors.New("another account has the name")
+	errUpgrading = errors.New("this must wait until every matchmaker has been upgraded")
+)
 
 // Restore implements replica.Machine.
 func (Credentials) Restore(pebble.Reader) error { return nil }
@@ -116,7 +119,7 @@ func (s *Service) Link(ctx context.Context, req *api.Person) (*api.Person, error
 	case req.Subject == "":
 		err = errors.New("the subject is missing")
 	case !s.keepsCredentials():
-		err = errors.New("this must wait until every matchmaker has been upgraded")
+		err = errUpgrading
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)

@@ -73,7 +73,7 @@ func (s *State) Issue(req *api.IssueTokenRequest) (*api.IssueTokenResponse, erro
 
 func (s *State) issue(req *api.IssueTokenRequest, holder api.Claims_Holder) (*api.IssueTokenResponse, error) {
 	claims := &api.Claims{
-		Role: req.Role, Name: req.Name, Region: req.Region, Site: req.Site, Groups: req.Groups, Holder: holder,
+		Role: req.Role, Name: req.Name, Region: req.Region, Site: req.Site, Groups: req.Groups, Holder: holder, OnlyUser: req.OnlyUser,
 		Id: strings.ToLower(rand.Text()[:tokenIDLength]),
 	}
 	if req.LifetimeS > 0 {
@@ -99,6 +99,9 @@ func (s *State) checkClaims(c *api.Claims) error {
 	}
 	if old := s.Directory.Node(c.Name); old != nil && old.Role != c.Role && auth.Audiences(c.Role) != nil {
 		return fmt.Errorf("%s is already the name of a %s", c.Name, old.Role.Word())
+	}
+	if c.OnlyUser != "" && (c.Role != api.Role_ROLE_SITE || checkName(c.OnlyUser) != nil) {
+		return fmt.Errorf("only a site's token can be limited to a user, and %q must be a user's name", c.OnlyUser)
 	}
 	switch c.Role {
 	case api.Role_ROLE_SITE:

@@ -123,7 +123,7 @@ func TestGateway(t *testing.T) {
 		go forward(wire, "tcp", addresses[0])
 		startPilot := func(name string) *exec.Cmd {
 			cmd := exec.CommandContext(t.Context(), os.Args[0], gridtest.Build(t), "pilot", "--join", token, "--name", name, "--dir", t.TempDir(),
-				"--slots", "1", "--memory", "4GB", "--no-namespaces", "--lifetime", "1000h", "--proxy", "http://"+wireAddress)
+				"--slots", "1", "--memory", "4GB", "--no-namespaces", "--any-user", "--lifetime", "1000h", "--proxy", "http://"+wireAddress)
 			cmd.Env, cmd.Stderr = append(os.Environ(), wireVariable+"="+socket), t.Output()
 			cmd.SysProcAttr = &syscall.SysProcAttr{Cloneflags: syscall.CLONE_NEWUSER | syscall.CLONE_NEWNET, Setpgid: true,
 				UidMappings: []syscall.SysProcIDMap{{HostID: os.Getuid(), Size: 1}}, GidMappings: []syscall.SysProcIDMap{{HostID: os.Getgid(), Size: 1}}}

@@ -55,7 +55,10 @@ func (p *Pilot) Check(ctx context.Context) []Finding {
 		found[0] = Finding{"lends", Limited, found[0].Detail + ": too little for a job with the default needs"}
 	}
 	if why := p.cells.Isolation(); why != nil {
-		found[2] = Finding{"isolation", Limited, fmt.Sprintf("none (%v): a pilot serves one user, whose jobs can read all that it can", why)}
+		found[2] = Finding{"isolation", Limited, fmt.Sprintf("none (%v): jobs can read all that the pilot can, so it needs a token for one user's jobs", why)}
+	}
+	if err := p.exposure(); err != nil && p.cfg.Invitation != nil {
+		found[2] = finding("isolation", err, "")
 	}
 	if p.cfg.Apptainer == "" {
 		found[3] = Finding{"images", Limited, "jobs with --image need Apptainer and namespaces, and will go elsewhere"}

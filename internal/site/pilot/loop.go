@@ -25,7 +25,6 @@ type loop struct {
 	incarnation uint64
 	slots       map[attemptKey]*slot
 	room        *room
-	user        string // whom a one-user pilot serves
 
 	peeks []*api.Peek // to answer in the next request
 
@@ -95,8 +94,7 @@ func (l *loop) run(ctx context.Context) error {
 			if err := l.review(ctx, r); err != nil {
 				return err
 			}
-			// A new loop would forget whom a one-user pilot serves.
-			if len(l.slots) == 0 && l.user == "" && !l.notice.came() && l.grow() {
+			if len(l.slots) == 0 && !l.notice.came() && l.grow() {
 				return errGrown
 			}
 		}
@@ -112,7 +110,7 @@ func (l *loop) ask(ctx context.Context) {
 	l.seq++
 	lease := l.uplink.lease()
 	req := &api.SyncRequest{
-		Incarnation: l.incarnation, Seq: l.seq, Machine: l.machine, User: l.user, BacklogBytes: l.runner.Backlog(),
+		Incarnation: l.incarnation, Seq: l.seq, Machine: l.machine, BacklogBytes: l.runner.Backlog(),
 		TimeLeftS: l.timeLeft(), Leaving: l.notice.came(), DirectoryEpoch: l.uplink.directory().GetEpoch(),
 	}
 	for _, s := range l.slots {
@@ -128,7 +126,7 @@ func (l *loop) ask(ctx context.Context) {
 	l.peeks = nil
 	// Spread, so that pilots that came together do not renew together.
 	hold := lease/3 - rand.N(lease/12+1)
-	if limit := l.idleLimit(); limit > 0 && len(l.slots) == 0 {
+	if limit := l.cfg.IdleExit; limit > 0 && len(l.slots) == 0 {
 		hold = min(hold, max(limit-time.Since(l.busy), limit/10))
 	}
 	if req.Leaving {

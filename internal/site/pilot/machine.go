@@ -60,8 +60,8 @@ func (p *Pilot) inspect() error {
 	}
 	p.machine = &api.Machine{Host: host, Total: total, Tags: slices.Compact(tags), Reclaimable: cfg.Reclaimable, Pieces: true, Version: api.Version()}
 	if why := p.cells.Isolation(); why != nil {
-		p.machine.Unisolated, p.machine.OneUser = true, !cfg.AnyUser
-		p.log.Warn("jobs are not isolated on this machine", "why", why, "one_user", p.machine.OneUser)
+		p.machine.Unisolated = true
+		p.log.Warn("jobs are not isolated on this machine", "why", why)
 	}
 	return nil
 }

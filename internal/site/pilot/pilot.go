@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/site/cloud"
@@ -121,8 +122,22 @@ func (p *Pilot) LeaveBy(t time.Time, why string) {
 	}
 }
 
+// exposure says why the pilot must not work here, if it must not. A job that is not isolated can read whatever
+// the pilot's account can, wherever the token came from, so that token must reach no further than the job's own user.
+func (p *Pilot) exposure() error {
+	why := p.cells.Isolation()
+	if claims, _ := auth.Peek(p.cfg.Invitation.GetToken()); why == nil || p.cfg.AnyUser || claims.GetOnlyUser() != "" {
+		return nil
+	}
+	return fmt.Errorf("jobs cannot be isolated here (%w), so one could read the site's token and take other users' jobs with it; "+
+		"allow user namespaces, or use a token for one user's jobs, from `tess admin token issue site NAME --only-user USER`", why)
+}
+
 // Run works until the pilot has left after a notice, or ctx ends, which kills its jobs.
 func (p *Pilot) Run(ctx context.Context) error {
+	if err := p.exposure(); err != nil {
+		return err
+	}
 	ctx, cancel := p.notice.until(ctx)
 	defer cancel()
 	if !p.cfg.End.IsZero() {

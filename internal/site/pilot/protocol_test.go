@@ -96,21 +96,6 @@ func TestPilotDrainsBeforeItsEnd(t *testing.T) {
 	must(t, s.gone())
 }
 
-func TestUnisolatedPilotServesOneUserAndLeaves(t *testing.T) {
-	s := newScript(t, 3, pilot.Config{NoNamespaces: true})
-	s.startStores(s.next())
-	ada, bob := s.binding(0, "ada", "true"), s.binding(1, "bob", "true")
-	s.next().bind(ada, bob)
-	c := s.expect("with both reports", func(c *call) bool { return len(c.GetReports()) == 2 })
-	for _, r := range c.GetReports() {
-		if ran := r.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED; ran != (r.GetId().GetJob() == 0) || c.GetUser() != "ada" || !c.GetMachine().GetOneUser() {
-			t.Errorf("got %v", c.SyncRequest)
-		}
-	}
-	c.answer <- &api.SyncResponse{Seq: c.GetSeq(), Settled: []*api.AttemptID{ada.GetId(), bob.GetId()}}
-	must(t, s.gone())
-}
-
 func TestIdlePilotSaysGoodbye(t *testing.T) {
 	s := newScript(t, 60, pilot.Config{AnyUser: true, IdleExit: 2 * time.Second})
 	c := s.expect("saying that it leaves", (*call).GetLeaving)

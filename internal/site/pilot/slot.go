@@ -2,7 +2,6 @@ package pilot
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -46,13 +45,6 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 	vacate := func() {}
 	admit := func() { vacate = l.room.occupy(s.eviction.given, b.GetNeeds().GetResources()) }
 	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: s.eviction.forJob(), Fetching: s.setFetching, Admit: admit})
-	if l.machine.GetOneUser() && l.user == "" {
-		l.user = b.GetUser()
-	}
-	if l.machine.GetOneUser() && l.user != b.GetUser() {
-		s.finish(explained(&api.Report{Id: b.GetId()}, job.GridFault(errors.New("this machine cannot isolate jobs, and serves another user"))))
-		return s
-	}
 	l.working.Go(func() {
 		defer s.attempt.Close()
 		report, result := s.attempt.Run(ctx)

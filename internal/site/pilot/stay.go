@@ -16,7 +16,7 @@ const orphanLeases = 60
 func (l *loop) reviewStay() error {
 	now, lease := time.Now(), l.uplink.lease()
 	if len(l.slots) == 0 {
-		if limit := l.idleLimit(); limit > 0 && now.Sub(l.busy) >= limit {
+		if limit := l.cfg.IdleExit; limit > 0 && now.Sub(l.busy) >= limit {
 			l.leaveIdle("no work")
 		}
 		return nil
@@ -50,17 +50,4 @@ func (s *slot) computing(lease time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.report == nil && s.phase == api.Held_PHASE_RUNNING && s.attempt.Starved() < lease
-}
-
-// idleLimit is how long the pilot stays with nothing to do; 0 is for ever. One
-// that serves one user makes way as soon as that user has no more work.
-func (l *loop) idleLimit() time.Duration {
-	if l.user == "" {
-		return l.cfg.IdleExit
-	}
-	limit := l.uplink.lease() / 6
-	if l.cfg.IdleExit > 0 {
-		return min(limit, l.cfg.IdleExit)
-	}
-	return limit
 }
