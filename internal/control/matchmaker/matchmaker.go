@@ -112,6 +112,9 @@ func Run(ctx context.Context, n *node.Node) error {
 				chores.Go(func() { archive.Lead(ctx, func() bool { return queue.Known(members.Nodes(), queue.Pieces) }) })
 				chores.Go(func() { spaceCollections(ctx) })
 				chores.Go(func() { abdicateWhenDrained(ctx, n.Name, log, m.registry) })
+				chores.Go(func() {
+					trimTombstones(ctx, n, log, func() bool { return queue.Known(members.Nodes(), queue.Trimming) })
+				})
 				dispatcher.Lead(ctx)
 			})
 			return nil

@@ -101,6 +101,7 @@ type Command struct {
 	//	*Command_RemoveSoftware
 	//	*Command_Register
 	//	*Command_ArchiveVisits
+	//	*Command_TrimTombstones
 	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -295,6 +296,15 @@ func (x *Command) GetArchiveVisits() *ArchiveVisits {
 	return nil
 }
 
+func (x *Command) GetTrimTombstones() *TrimTombstones {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_TrimTombstones); ok {
+			return x.TrimTombstones
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Keep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -372,6 +382,10 @@ type Command_ArchiveVisits struct {
 	ArchiveVisits *ArchiveVisits `protobuf:"bytes,31,opt,name=archive_visits,json=archiveVisits,proto3,oneof"`
 }
 
+type Command_TrimTombstones struct {
+	TrimTombstones *TrimTombstones `protobuf:"bytes,60,opt,name=trim_tombstones,json=trimTombstones,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
 }
@@ -407,6 +421,8 @@ func (*Command_RemoveSoftware) isCommand_Kind() {}
 func (*Command_Register) isCommand_Kind() {}
 
 func (*Command_ArchiveVisits) isCommand_Kind() {}
+
+func (*Command_TrimTombstones) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
@@ -2898,6 +2914,51 @@ func (x *Sweep) GetElapsedMs() int64 {
 	return 0
 }
 
+// TrimTombstones forgets tombstones that a later one covers.
+type TrimTombstones struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Numbers       []uint64               `protobuf:"varint,1,rep,packed,name=numbers,proto3" json:"numbers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TrimTombstones) Reset() {
+	*x = TrimTombstones{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TrimTombstones) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TrimTombstones) ProtoMessage() {}
+
+func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TrimTombstones.ProtoReflect.Descriptor instead.
+func (*TrimTombstones) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *TrimTombstones) GetNumbers() []uint64 {
+	if x != nil {
+		return x.Numbers
+	}
+	return nil
+}
+
 // Restored is the first command after a backup is restored.
 type Restored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -2908,7 +2969,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2920,7 +2981,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2933,7 +2994,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Restored) GetThorough() bool {
@@ -2957,7 +3018,7 @@ type ArchiveVisits struct {
 
 func (x *ArchiveVisits) Reset() {
 	*x = ArchiveVisits{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2969,7 +3030,7 @@ func (x *ArchiveVisits) String() string {
 func (*ArchiveVisits) ProtoMessage() {}
 
 func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2982,7 +3043,7 @@ func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveVisits.ProtoReflect.Descriptor instead.
 func (*ArchiveVisits) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ArchiveVisits) GetWeek() uint32 {
@@ -3025,7 +3086,7 @@ type VisitArchive struct {
 
 func (x *VisitArchive) Reset() {
 	*x = VisitArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3037,7 +3098,7 @@ func (x *VisitArchive) String() string {
 func (*VisitArchive) ProtoMessage() {}
 
 func (x *VisitArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3050,7 +3111,7 @@ func (x *VisitArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitArchive.ProtoReflect.Descriptor instead.
 func (*VisitArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *VisitArchive) GetStored() *api.Stored {
@@ -3100,7 +3161,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3112,7 +3173,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3125,7 +3186,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -3202,7 +3263,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3214,7 +3275,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3227,7 +3288,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -3268,7 +3329,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3280,7 +3341,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3293,7 +3354,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Account) GetName() string {
@@ -3356,7 +3417,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/tasks.proto\"\xd2\a\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/tasks.proto\"\x9c\b\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -3376,7 +3437,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\fadd_software\x183 \x01(\v2\x1a.tess.queue.v1.AddSoftwareH\x00R\vaddSoftware\x12G\n" +
 	"\x0fremove_software\x184 \x01(\v2\x1c.tess.queue.v1.RemoveDatasetH\x00R\x0eremoveSoftware\x125\n" +
 	"\bregister\x18) \x01(\v2\x17.tess.queue.v1.RegisterH\x00R\bregister\x12E\n" +
-	"\x0earchive_visits\x18\x1f \x01(\v2\x1c.tess.queue.v1.ArchiveVisitsH\x00R\rarchiveVisits\x12/\n" +
+	"\x0earchive_visits\x18\x1f \x01(\v2\x1c.tess.queue.v1.ArchiveVisitsH\x00R\rarchiveVisits\x12H\n" +
+	"\x0ftrim_tombstones\x18< \x01(\v2\x1d.tess.queue.v1.TrimTombstonesH\x00R\x0etrimTombstones\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
 	"\x04kind\"{\n" +
 	"\x05Batch\x12#\n" +
@@ -3618,7 +3680,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05Sweep\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x01 \x01(\x03R\tmaxWaitMs\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"&\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"*\n" +
+	"\x0eTrimTombstones\x12\x18\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\"&\n" +
 	"\bRestored\x12\x1a\n" +
 	"\bthorough\x18\x01 \x01(\bR\bthorough\"\x86\x01\n" +
 	"\rArchiveVisits\x12\x12\n" +
@@ -3670,7 +3734,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
@@ -3702,29 +3766,30 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*RemoveDataset)(nil),    // 27: tess.queue.v1.RemoveDataset
 	(*Unblock)(nil),          // 28: tess.queue.v1.Unblock
 	(*Sweep)(nil),            // 29: tess.queue.v1.Sweep
-	(*Restored)(nil),         // 30: tess.queue.v1.Restored
-	(*ArchiveVisits)(nil),    // 31: tess.queue.v1.ArchiveVisits
-	(*VisitArchive)(nil),     // 32: tess.queue.v1.VisitArchive
-	(*Counters)(nil),         // 33: tess.queue.v1.Counters
-	(*Keyed)(nil),            // 34: tess.queue.v1.Keyed
-	(*Account)(nil),          // 35: tess.queue.v1.Account
-	nil,                      // 36: tess.queue.v1.Plan.LabelsEntry
-	nil,                      // 37: tess.queue.v1.Plan.EnvEntry
-	nil,                      // 38: tess.queue.v1.Info.SourceRemovalsEntry
-	(*api.Report)(nil),       // 39: tess.v1.Report
-	(*api.AttemptID)(nil),    // 40: tess.v1.AttemptID
-	(*api.Attempt)(nil),      // 41: tess.v1.Attempt
-	(*api.Resources)(nil),    // 42: tess.v1.Resources
-	(*api.Lineage)(nil),      // 43: tess.v1.Lineage
-	(*api.File)(nil),         // 44: tess.v1.File
-	(*api.Needs)(nil),        // 45: tess.v1.Needs
-	(*api.TaskSpec)(nil),     // 46: tess.v1.TaskSpec
-	(api.Outcome)(0),         // 47: tess.v1.Outcome
-	(*api.Omission)(nil),     // 48: tess.v1.Omission
-	(*api.Part)(nil),         // 49: tess.v1.Part
-	(*api.Stored)(nil),       // 50: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 51: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 52: tess.v1.Upload
+	(*TrimTombstones)(nil),   // 30: tess.queue.v1.TrimTombstones
+	(*Restored)(nil),         // 31: tess.queue.v1.Restored
+	(*ArchiveVisits)(nil),    // 32: tess.queue.v1.ArchiveVisits
+	(*VisitArchive)(nil),     // 33: tess.queue.v1.VisitArchive
+	(*Counters)(nil),         // 34: tess.queue.v1.Counters
+	(*Keyed)(nil),            // 35: tess.queue.v1.Keyed
+	(*Account)(nil),          // 36: tess.queue.v1.Account
+	nil,                      // 37: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 38: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 39: tess.queue.v1.Info.SourceRemovalsEntry
+	(*api.Report)(nil),       // 40: tess.v1.Report
+	(*api.AttemptID)(nil),    // 41: tess.v1.AttemptID
+	(*api.Attempt)(nil),      // 42: tess.v1.Attempt
+	(*api.Resources)(nil),    // 43: tess.v1.Resources
+	(*api.Lineage)(nil),      // 44: tess.v1.Lineage
+	(*api.File)(nil),         // 45: tess.v1.File
+	(*api.Needs)(nil),        // 46: tess.v1.Needs
+	(*api.TaskSpec)(nil),     // 47: tess.v1.TaskSpec
+	(api.Outcome)(0),         // 48: tess.v1.Outcome
+	(*api.Omission)(nil),     // 49: tess.v1.Omission
+	(*api.Part)(nil),         // 50: tess.v1.Part
+	(*api.Stored)(nil),       // 51: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 52: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 53: tess.v1.Upload
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	2,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
@@ -3734,7 +3799,7 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	26, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
 	28, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
 	29, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	30, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	31, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
 	27, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
 	2,  // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
 	9,  // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
@@ -3742,55 +3807,56 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	25, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
 	27, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
 	10, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
-	31, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
-	26, // 16: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,  // 17: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	7,  // 18: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	39, // 19: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	40, // 20: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	5,  // 21: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	6,  // 22: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	4,  // 23: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	40, // 24: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	41, // 25: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	42, // 26: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	14, // 27: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	11, // 28: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	12, // 29: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	43, // 30: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	11, // 31: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	12, // 32: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	14, // 33: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	43, // 34: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	44, // 35: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	45, // 36: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	36, // 37: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	37, // 38: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	46, // 39: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	38, // 40: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	16, // 41: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	47, // 42: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	7,  // 43: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	16, // 44: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	48, // 45: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	18, // 46: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	49, // 47: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	17, // 48: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 49: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	50, // 50: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	22, // 51: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	44, // 52: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	51, // 53: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	52, // 54: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	24, // 55: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	44, // 56: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	32, // 57: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	50, // 58: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	32, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
+	30, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
+	26, // 17: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,  // 18: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	7,  // 19: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	40, // 20: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	41, // 21: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	5,  // 22: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	6,  // 23: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	4,  // 24: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	41, // 25: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	42, // 26: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	43, // 27: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	14, // 28: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	11, // 29: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	12, // 30: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	44, // 31: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	11, // 32: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	12, // 33: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	14, // 34: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	44, // 35: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	45, // 36: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	46, // 37: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	37, // 38: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	38, // 39: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	47, // 40: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	39, // 41: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	16, // 42: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	48, // 43: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	7,  // 44: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	16, // 45: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	49, // 46: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	18, // 47: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	50, // 48: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	17, // 49: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 50: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	51, // 51: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	22, // 52: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	45, // 53: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	52, // 54: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	53, // 55: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	24, // 56: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	45, // 57: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	33, // 58: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	51, // 59: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -3815,6 +3881,7 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_RemoveSoftware)(nil),
 		(*Command_Register)(nil),
 		(*Command_ArchiveVisits)(nil),
+		(*Command_TrimTombstones)(nil),
 		(*Command_Abandon)(nil),
 	}
 	type x struct{}
@@ -3823,7 +3890,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -14,9 +14,10 @@ const (
 	Pieces                // Command.piece_batch and archive_visits, and the registry's Credentials
 	Chains                // Command.start and register, the other fields numbered from 40, and the catalogue's Seal.version_floor
 	Packs                 // Command.add_pack, add_software and remove_software, and the other fields numbered from 50
+	Trimming              // Command.trim_tombstones
 
 	// Vocabulary is this build's.
-	Vocabulary = Packs
+	Vocabulary = Trimming
 )
 
 // Known reports whether no matchmaker is known to lack an addition.
