@@ -7,6 +7,7 @@ import numpy as np
 import uproot
 
 import tess
+from tess.source import StreamSource
 
 COLUMNS = ["MET_pt", "Muon_pt", "Muon_eta", "Muon_phi", "Muon_charge", "Jet_pt", "Jet_eta", "Jet_phi", "Jet_mass"]
 CHUNK = 100_000
@@ -37,7 +38,8 @@ def histograms(events: Any) -> np.ndarray:
 
 def analyse(path: str, first: int, last: int) -> np.ndarray:
     total = np.zeros((4, 102), int)
-    with uproot.open({path: "Events"}, array_cache=None) as tree:
+    handler = StreamSource if path.startswith("http:") else uproot.MemmapSource
+    with uproot.open({path: "Events"}, handler=handler, array_cache=None) as tree:
         for events in tree.iterate(filter_name=COLUMNS, entry_start=first, entry_stop=last, step_size=CHUNK):
             total += histograms(events)
     return total

@@ -64,7 +64,9 @@ def attempts(task: tess.Task) -> list[dict[str, Any]]:
     return [attempt for job in jobs for attempt in job["attempts"]]
 
 
-def report(calls: dict[str, list[tuple[float, float]]], kept: set[str], tried: list[dict[str, Any]]) -> None:
+def report(
+    calls: dict[str, list[tuple[float, float]]], kept: set[str], tried: list[dict[str, Any]], gone: float
+) -> None:
     spans = {step: max(end for _, end in times) - times[0][0] for step, times in calls.items()}
     lengths = sorted(spans[step] for step in kept)
     typical = lengths[int(np.searchsorted(np.cumsum(lengths), sum(lengths) / 2))]
@@ -74,7 +76,8 @@ def report(calls: dict[str, list[tuple[float, float]]], kept: set[str], tried: l
     print(f"programs computed for {cpu / slots:.1%} of {slots:.0f} slot-seconds")
     print("attempts:", dict(Counter(attempt["outcome"] for attempt in tried)))
     lost = Counter(step.rsplit("/", 2)[0] for step in spans if step not in kept)
-    print(f"steps lost by each interrupted piece: {sorted(lost.values())}, {sum(spans.values()) - sum(lengths):.1f} s")
+    seconds = sorted(round(gone - times[0][0], 1) for step, times in calls.items() if step not in kept)
+    print(f"steps lost by each interrupted piece: {sorted(lost.values())}; their seconds: {seconds}")
     if max(lost.values(), default=0) > 1:
         sys.exit("a piece lost more than one step")
 
@@ -83,14 +86,15 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
     parser.add_argument("work", metavar="WORK", type=Path)
     parser.add_argument("--cores", type=int, default=16, help="each has a pilot of one slot")
-    parser.add_argument("--large", type=int, default=4, help="files of 2 GB")
+    parser.add_argument("--large", type=int, default=4, help="files")
+    parser.add_argument("--gigabytes", type=float, default=2, help="in each, if it has yet to be written")
     parser.add_argument("--passes", type=int, default=8, help="over each event")
     parser.add_argument("--save-every", type=float, default=5, help="seconds")
     parser.add_argument("--after", type=float, default=20, help="seconds until the reclaim")
     parser.add_argument("--notice", type=float, default=0, help="seconds")
     parser.add_argument("--seed", type=int, default=1, help="chooses the pilots")
     args = parser.parse_args()
-    dataset = Dataset("large", args.large, int(2e9 / BYTES_PER_EVENT))
+    dataset = Dataset("large", args.large, int(args.gigabytes * 1e9 / BYTES_PER_EVENT))
     args.work.mkdir(parents=True, exist_ok=True)
     os.chdir(args.work)
     prepare([dataset])
@@ -106,6 +110,7 @@ def main() -> None:
         fn, start = partial(traced, reports.getsockname(), args.passes), time.monotonic()
         task = tess.map(fn, dataset.name, "Events", dimuon.COLUMNS, join, save_every=f"{args.save_every}s")
         time.sleep(args.after)
+        gone = time.monotonic() + args.notice
         others = reclaim(random.Random(args.seed).sample(pilots, round(0.3 * len(pilots))), args.notice)
         try:
             counts, kept = task.result()
@@ -117,7 +122,7 @@ def main() -> None:
     if not np.array_equal(counts, expected) or counts[0].sum() != dataset.files * dataset.events:
         sys.exit("the histograms differ from those of a run with no reclaim")
     print(f"{wall:.1f} s on {len(pilots)} slots, of which {len(others)} were reclaimed")
-    report(calls, kept, tried)
+    report(calls, kept, tried, gone)
 
 
 if __name__ == "__main__":

@@ -65,7 +65,7 @@ def grid(datasets: Sequence[Dataset], pilots: int, slots: int, *options: str) ->
     os.environ["TESS_CONFIG"] = str(Path("grid/client.yaml").resolve())
     try:
         for dataset in datasets:
-            run("tess", "dataset", "add", dataset.name, dataset.name + "/")
+            run("tess", "dataset", "add", dataset.name, *(path.relative_to("archive") for path in dataset.paths()))
             read_all = ["sh", "-c", 'curl -s "$0" >/dev/null', "{input}"]
             run("tess", "submit", "--wait", "--stream", "--estimate=1m", "--dataset", dataset.name, "--", *read_all)
         os.sync()

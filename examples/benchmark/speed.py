@@ -54,7 +54,7 @@ def plain(analysis: str, dataset: Dataset, cores: int) -> np.ndarray:
     return load(Path("out", output))
 
 
-def submitted(analysis: str, dataset: Dataset) -> np.ndarray:
+def submitted(analysis: str, dataset: Dataset, stream: bool) -> np.ndarray:
     command, send, output, merge = ANALYSES[analysis]
     task = tess.submit(
         [*command, output, "{input}", "{first}", "{last}"],
@@ -62,7 +62,7 @@ def submitted(analysis: str, dataset: Dataset) -> np.ndarray:
         files_per_job=dataset.files,
         entries="Events",
         stay_up=True,
-        stream=analysis == "rdataframe",
+        stream=stream,
         send=send,
         output=output,
         merge=[*merge, "{output}", "{parts}"],
@@ -158,7 +158,9 @@ def main() -> None:
                 for analysis in [args.only] if args.only else ANALYSES:
                     ways: dict[str, Callable[[], np.ndarray]] = {
                         f"{analysis} plain": partial(plain, analysis, dataset, args.cores),
-                        f"{analysis} submit": partial(submitted, analysis, dataset),
+                        f"{analysis} stream": partial(submitted, analysis, dataset, True),
+                        # The pilot keeps these for a minute, so only the first run may have to fetch them.
+                        f"{analysis} files": partial(submitted, analysis, dataset, False),
                     }
                     if analysis == "uproot":
                         ways |= {"tess.map": partial(mapped, dataset), "Dask": partial(on_dask, client, dataset)}

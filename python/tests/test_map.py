@@ -1,11 +1,13 @@
 import contextlib
 import json
 import os
+import shutil
 import signal
 import socket
 import subprocess
 import sys
 import threading
+import venv
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -147,3 +149,17 @@ def test_a_reclaim_changes_nothing(own_grid):
         for pilot in others:
             pilot.terminate()
             pilot.wait()
+
+
+def test_software_supplies_the_interpreter_and_its_packages(tmp_path):
+    venv.create(tmp_path / "env", system_site_packages=True, symlinks=True)
+    next(tmp_path.glob("env/lib/*/site-packages")).joinpath("only_there.py").write_text("FACTOR = 2\n")
+    subprocess.run(["tess", "software", "add", "mine", tmp_path / "env"], check=True)
+    shutil.rmtree(tmp_path / "env")
+
+    def scaled(events):
+        import only_there
+
+        return only_there.FACTOR * len(events)
+
+    assert tess.map(scaled, dataset="tree", software="mine", files_per_job=2).result() == 2 * len(EVERY)

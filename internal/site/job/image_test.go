@@ -53,6 +53,9 @@ func TestImagesWithRealApptainer(t *testing.T) {
 		if o := m.reclaim(b, "cue", time.Minute); o.GetUsage().GetSaves() != 2 { // the one that it loaded is stored again
 			t.Errorf("SIGTERM and exit 85 did not cross Apptainer: %v", o.Report)
 		}
+		b = staying(m, `echo $n $(cat /marker "$input") >out`)
+		b.Image = image
+		m.run(b).gives(map[string]string{"out": "1 inside A\n2 inside B\n"})
 		if n := m.reads[image.GetFile().GetId()]; n != 1 {
 			t.Errorf("%s was fetched %d times", name, n)
 		}
