@@ -48,6 +48,7 @@ type Result struct {
 	Err     error        // a refusal
 	Dataset *api.Dataset // once sealed
 	Hash    []byte       // the hash that stands
+	More    bool         // a Forget has left some
 }
 
 // Encode marshals a command for the log.
@@ -81,6 +82,8 @@ func (*Catalog) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		result.Dataset, result.Err = appendFiles(tx, now, c.GetWaryAppend(), true)
 	case c.GetVersion() == version && c.GetSetHash() != nil:
 		result.Hash, result.Err = setHash(tx, c.GetSetHash())
+	case c.GetVersion() == version && c.GetForget() != nil:
+		result.More = forget(tx, c.GetForget().GetObjects())
 	default:
 		return nil, fmt.Errorf("the log has a catalogue command of format %d that this build does not know: upgrade tess", c.GetVersion())
 	}

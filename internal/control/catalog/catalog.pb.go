@@ -32,6 +32,7 @@ type Command struct {
 	//	*Command_Append
 	//	*Command_SetHash
 	//	*Command_WaryAppend
+	//	*Command_Forget
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -108,6 +109,15 @@ func (x *Command) GetWaryAppend() *Append {
 	return nil
 }
 
+func (x *Command) GetForget() *Forget {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Forget); ok {
+			return x.Forget
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -124,11 +134,115 @@ type Command_WaryAppend struct {
 	WaryAppend *Append `protobuf:"bytes,4,opt,name=wary_append,json=waryAppend,proto3,oneof"` // gives each file that is Unproven an entry of its own
 }
 
+type Command_Forget struct {
+	Forget *Forget `protobuf:"bytes,5,opt,name=forget,proto3,oneof"`
+}
+
 func (*Command_Append) isCommand_Kind() {}
 
 func (*Command_SetHash) isCommand_Kind() {}
 
 func (*Command_WaryAppend) isCommand_Kind() {}
+
+func (*Command_Forget) isCommand_Kind() {}
+
+// Forget drops some entries of files whose objects are buried, and that no task or dataset names.
+type Forget struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Objects       string                 `protobuf:"bytes,1,opt,name=objects,proto3" json:"objects,omitempty"` // a prefix of their names
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Forget) Reset() {
+	*x = Forget{}
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Forget) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Forget) ProtoMessage() {}
+
+func (x *Forget) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Forget.ProtoReflect.Descriptor instead.
+func (*Forget) Descriptor() ([]byte, []int) {
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Forget) GetObjects() string {
+	if x != nil {
+		return x.Objects
+	}
+	return ""
+}
+
+// Buried marks the outputs of a removed task, while the catalogue has entries of them.
+type Buried struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Objects       string                 `protobuf:"bytes,1,opt,name=objects,proto3" json:"objects,omitempty"`
+	Source        uint64                 `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"` // the task by which their readers know them: that task, or the one that it retried
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Buried) Reset() {
+	*x = Buried{}
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Buried) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Buried) ProtoMessage() {}
+
+func (x *Buried) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Buried.ProtoReflect.Descriptor instead.
+func (*Buried) Descriptor() ([]byte, []int) {
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Buried) GetObjects() string {
+	if x != nil {
+		return x.Objects
+	}
+	return ""
+}
+
+func (x *Buried) GetSource() uint64 {
+	if x != nil {
+		return x.Source
+	}
+	return 0
+}
 
 // Append adds files to the dataset that `owner` is building under `key`. Repeating it changes nothing.
 type Append struct {
@@ -148,7 +262,7 @@ type Append struct {
 
 func (x *Append) Reset() {
 	*x = Append{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[1]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -160,7 +274,7 @@ func (x *Append) String() string {
 func (*Append) ProtoMessage() {}
 
 func (x *Append) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[1]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -173,7 +287,7 @@ func (x *Append) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Append.ProtoReflect.Descriptor instead.
 func (*Append) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Append) GetOwner() string {
@@ -256,7 +370,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -268,7 +382,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -281,7 +395,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{2}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Seal) GetAdmin() bool {
@@ -358,7 +472,7 @@ type Variant struct {
 
 func (x *Variant) Reset() {
 	*x = Variant{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -370,7 +484,7 @@ func (x *Variant) String() string {
 func (*Variant) ProtoMessage() {}
 
 func (x *Variant) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[3]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -383,7 +497,7 @@ func (x *Variant) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Variant.ProtoReflect.Descriptor instead.
 func (*Variant) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{3}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Variant) GetDataset() string {
@@ -415,7 +529,7 @@ type Header struct {
 
 func (x *Header) Reset() {
 	*x = Header{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -427,7 +541,7 @@ func (x *Header) String() string {
 func (*Header) ProtoMessage() {}
 
 func (x *Header) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[4]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -440,7 +554,7 @@ func (x *Header) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Header.ProtoReflect.Descriptor instead.
 func (*Header) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{4}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Header) GetId() uint64 {
@@ -495,7 +609,7 @@ type Place struct {
 
 func (x *Place) Reset() {
 	*x = Place{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -507,7 +621,7 @@ func (x *Place) String() string {
 func (*Place) ProtoMessage() {}
 
 func (x *Place) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[5]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -520,7 +634,7 @@ func (x *Place) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Place.ProtoReflect.Descriptor instead.
 func (*Place) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Place) GetSightings() []*Sighting {
@@ -541,7 +655,7 @@ type Sighting struct {
 
 func (x *Sighting) Reset() {
 	*x = Sighting{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -553,7 +667,7 @@ func (x *Sighting) String() string {
 func (*Sighting) ProtoMessage() {}
 
 func (x *Sighting) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[6]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -566,7 +680,7 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
 func (*Sighting) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Sighting) GetFile() uint64 {
@@ -603,7 +717,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +729,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[7]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +742,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Page) GetFiles() []uint64 {
@@ -671,7 +785,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -683,7 +797,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
+	mi := &file_internal_control_catalog_catalog_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -696,7 +810,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -731,14 +845,20 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xd0\x01\n" +
+	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\x83\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\x06append\x124\n" +
 	"\bset_hash\x18\x03 \x01(\v2\x17.tess.v1.SetHashRequestH\x00R\asetHash\x12:\n" +
 	"\vwary_append\x18\x04 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\n" +
-	"waryAppendB\x06\n" +
-	"\x04kind\"\xf8\x01\n" +
+	"waryAppend\x121\n" +
+	"\x06forget\x18\x05 \x01(\v2\x17.tess.catalog.v1.ForgetH\x00R\x06forgetB\x06\n" +
+	"\x04kind\"\"\n" +
+	"\x06Forget\x12\x18\n" +
+	"\aobjects\x18\x01 \x01(\tR\aobjects\":\n" +
+	"\x06Buried\x12\x18\n" +
+	"\aobjects\x18\x01 \x01(\tR\aobjects\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\x04R\x06source\"\xf8\x01\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
@@ -809,40 +929,43 @@ func file_internal_control_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_control_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Command)(nil),            // 0: tess.catalog.v1.Command
-	(*Append)(nil),             // 1: tess.catalog.v1.Append
-	(*Seal)(nil),               // 2: tess.catalog.v1.Seal
-	(*Variant)(nil),            // 3: tess.catalog.v1.Variant
-	(*Header)(nil),             // 4: tess.catalog.v1.Header
-	(*Place)(nil),              // 5: tess.catalog.v1.Place
-	(*Sighting)(nil),           // 6: tess.catalog.v1.Sighting
-	(*Page)(nil),               // 7: tess.catalog.v1.Page
-	(*Counters)(nil),           // 8: tess.catalog.v1.Counters
-	nil,                        // 9: tess.catalog.v1.Variant.LabelsEntry
-	nil,                        // 10: tess.catalog.v1.Sighting.StampsEntry
-	(*api.SetHashRequest)(nil), // 11: tess.v1.SetHashRequest
-	(*api.File)(nil),           // 12: tess.v1.File
-	(*api.Dataset)(nil),        // 13: tess.v1.Dataset
+	(*Forget)(nil),             // 1: tess.catalog.v1.Forget
+	(*Buried)(nil),             // 2: tess.catalog.v1.Buried
+	(*Append)(nil),             // 3: tess.catalog.v1.Append
+	(*Seal)(nil),               // 4: tess.catalog.v1.Seal
+	(*Variant)(nil),            // 5: tess.catalog.v1.Variant
+	(*Header)(nil),             // 6: tess.catalog.v1.Header
+	(*Place)(nil),              // 7: tess.catalog.v1.Place
+	(*Sighting)(nil),           // 8: tess.catalog.v1.Sighting
+	(*Page)(nil),               // 9: tess.catalog.v1.Page
+	(*Counters)(nil),           // 10: tess.catalog.v1.Counters
+	nil,                        // 11: tess.catalog.v1.Variant.LabelsEntry
+	nil,                        // 12: tess.catalog.v1.Sighting.StampsEntry
+	(*api.SetHashRequest)(nil), // 13: tess.v1.SetHashRequest
+	(*api.File)(nil),           // 14: tess.v1.File
+	(*api.Dataset)(nil),        // 15: tess.v1.Dataset
 }
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
-	1,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
-	11, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
-	1,  // 2: tess.catalog.v1.Command.wary_append:type_name -> tess.catalog.v1.Append
-	12, // 3: tess.catalog.v1.Append.files:type_name -> tess.v1.File
-	2,  // 4: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
-	3,  // 5: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
-	9,  // 6: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
-	13, // 7: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
-	2,  // 8: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
-	6,  // 9: tess.catalog.v1.Place.sightings:type_name -> tess.catalog.v1.Sighting
-	10, // 10: tess.catalog.v1.Sighting.stamps:type_name -> tess.catalog.v1.Sighting.StampsEntry
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	3,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
+	13, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
+	3,  // 2: tess.catalog.v1.Command.wary_append:type_name -> tess.catalog.v1.Append
+	1,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
+	14, // 4: tess.catalog.v1.Append.files:type_name -> tess.v1.File
+	4,  // 5: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
+	5,  // 6: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
+	11, // 7: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
+	15, // 8: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
+	4,  // 9: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
+	8,  // 10: tess.catalog.v1.Place.sightings:type_name -> tess.catalog.v1.Sighting
+	12, // 11: tess.catalog.v1.Sighting.stamps:type_name -> tess.catalog.v1.Sighting.StampsEntry
+	12, // [12:12] is the sub-list for method output_type
+	12, // [12:12] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -854,6 +977,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 		(*Command_Append)(nil),
 		(*Command_SetHash)(nil),
 		(*Command_WaryAppend)(nil),
+		(*Command_Forget)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -861,7 +985,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_catalog_catalog_proto_rawDesc), len(file_internal_control_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -29,7 +29,7 @@ func (d *Desk) Lead(ctx context.Context) {
 	defer chores.Wait()
 	chores.Go(func() { d.growTrees(ctx) })
 	chores.Go(func() { d.startTasks(ctx) })
-	chores.Go(func() { d.abandonStrays(ctx) })
+	chores.Go(func() { d.tidy(ctx) })
 	for swept := time.Now(); ; {
 		// Commits bring a merge up at once. This finds those that a store's absence, or another leader, left waiting.
 		d.trees.add(d.Queue.BlockedTasks())

@@ -2,7 +2,6 @@ package desk
 
 import (
 	"context"
-	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
@@ -39,22 +38,6 @@ func (d *Desk) abandon(ctx context.Context, keep *queue.Keep) error {
 	}
 	_, err := d.propose(ctx, &queue.Command{Kind: &queue.Command_Abandon{Abandon: keep}})
 	return err
-}
-
-// abandonStrays frees the uploads of requests that never came to an end, as when a leader and then the client died.
-func (d *Desk) abandonStrays(ctx context.Context) {
-	for pause := time.Minute; ; pause = time.Hour {
-		select {
-		case <-time.After(pause): // by the first turn every member has said what it knows
-		case <-ctx.Done():
-			return
-		}
-		strays, err := browse(ctx, d, queue.Strays)
-		for i := 0; i < len(strays) && err == nil; i++ {
-			err = d.abandon(ctx, strays[i])
-		}
-		d.note(ctx, "free the uploads that no dataset holds", err)
-	}
 }
 
 // Unreserve implements api.TasksHandler.

@@ -44,7 +44,7 @@ func TestRandomHistories(t *testing.T) {
 		w.leader.q.Follow(func(changes []Change) { w.changes = append(w.changes, changes...) })
 		w.submit(t)
 		for range rapid.IntRange(20, 120).Draw(t, "steps") {
-			actions := []func(*rapid.T){w.submit, w.dispatch, w.dispatch, w.dispatch, w.dispatch, w.dispatch, w.control, w.retry, w.chore}
+			actions := []func(*rapid.T){w.submit, w.dispatch, w.dispatch, w.dispatch, w.dispatch, w.dispatch, w.control, w.retry, w.chore, w.start}
 			actions[rapid.IntRange(0, len(actions)-1).Draw(t, "action")](t)
 			w.follow(t)
 			w.check(t)
@@ -83,6 +83,12 @@ func (w *world) submit(t *rapid.T) {
 	if n := rapid.Uint64Range(0, w.uploads).Draw(t, "bundle"); n > 0 {
 		info.Spec.Bundle = upload(n)
 	}
+	info.MaySkip = rapid.Uint32Range(0, 2).Draw(t, "may skip")
+	info.Spec.Program.Slices = 2
+	earlier := w.pickJob(t).task
+	if p, err := ReadProgress(w.leader.db, earlier); err == nil && p.GetRetryOf() == 0 && rapid.Bool().Draw(t, "awaits") {
+		info.Awaits, info.Unplanned = []uint64{earlier}, info.GetSpan() == 1
+	}
 	c := &Submit{Info: info, Seal: &Seal{}, MaxQueued: 300}
 	if rapid.Bool().Draw(t, "in parts") {
 		c = &Submit{Draft: w.do(t, submitCommand(&Submit{Info: info})).ID, Seal: &Seal{}, MaxQueued: 300}
@@ -102,15 +108,61 @@ func (w *world) retry(t *rapid.T) {
 	}
 	info, absent := newInfo(chain[0].Info.GetUser(), 0), Bits{}
 	info.RetryOf, info.EarlierRetries = chain[0].ID, uint32(len(chain)-1)
-	w.leader.check(chain.Each(0, Failed, func(_ *View, job uint32) (bool, error) {
+	info.MaySkip, info.Spec.Program.Slices = chain[0].Info.GetMaySkip(), 2
+	states, seal := rapid.SampledFrom([][]string{{Failed}, {Failed, Cancelled}, {Failed, Held, Running, Queued}}).Draw(t, "states"), &Seal{}
+	w.leader.check(chain.Each(0, "", func(v *View, job uint32) (bool, error) {
+		state, err := v.State(job)
+		if !slices.Contains(states, state) {
+			return true, err
+		}
 		for ; info.Span < job; info.Span++ {
 			absent.Add(info.Span)
 		}
 		info.Span, info.Total = job+1, info.Total+1
+		if state != Failed {
+			info.RerunsCancelled++
+		}
+		if state != Failed && state != Cancelled {
+			info.TakesOver++
+		}
+		if state == Held {
+			(*Bits)(&seal.Held).Add(job)
+		}
+		if len(v.Info.GetAwaits()) > 0 {
+			info.Awaits, info.Unplanned = v.Info.GetAwaits(), v.Info.GetUnplanned()
+		}
 		return true, nil
 	}))
-	if info.GetTotal() > 0 {
-		w.spans[w.do(t, submitCommand(&Submit{Info: info, Seal: &Seal{Absent: absent}})).ID] = info.GetSpan()
+	if rapid.Bool().Draw(t, "overtaken by events") {
+		w.dispatch(t)
+	}
+	seal.Absent = absent
+	if info.GetTotal() == 0 {
+		return
+	}
+	if r := w.do(t, submitCommand(&Submit{Info: info, Seal: seal})); r.Err == nil {
+		w.spans[r.ID] = info.GetSpan()
+	}
+}
+
+// start may come at any time, and twice: whether the awaited tasks are done is the leader's to judge.
+func (w *world) start(t *rapid.T) {
+	v, err := Read(w.leader.db, w.pickJob(t).task)
+	if err != nil {
+		return
+	}
+	c := &Start{Task: v.ID, First: true, Seal: &Seal{}, MaxQueued: 300}
+	if v.Info.GetUnplanned() && v.Progress.GetBlocked() > 0 {
+		jobs := rapid.SampledFrom([]uint32{0, 1, 3, statePage + 2}).Draw(t, "jobs")
+		c.Info = v.Info
+		if jobs == 0 {
+			c = &Start{Task: v.ID, Failure: "no output matches"}
+		} else {
+			c.Info.Span, c.Info.Total, c.Info.Unplanned = jobs, jobs, false
+		}
+	}
+	if w.do(t, &Command{Kind: &Command_Start{c}}).Err == nil && c.GetInfo() != nil {
+		w.spans[v.ID] = c.GetInfo().GetSpan()
 	}
 }
 
@@ -131,7 +183,11 @@ func (w *world) dispatch(t *rapid.T) {
 		case kind <= 3:
 			ops = append(ops, bindOp(id, rapid.Uint64Range(0, 2).Draw(t, "pilot")))
 		case kind <= 5:
-			ops = append(ops, &Op{Report: &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 10)}})
+			r := &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 10)}
+			for step := range rapid.SampledFrom([]uint32{0, 0, 1, 2}).Draw(t, "skipped") {
+				r.Skipped = append(r.Skipped, &api.Skipped{Step: step, EndStep: step + 1})
+			}
+			ops = append(ops, &Op{Report: r})
 		case kind <= 8:
 			r := &api.Report{Id: id, Outcome: api.Outcome(rapid.Int32Range(0, 11).Draw(t, "outcome"))}
 			if rapid.Bool().Draw(t, "logs") {
@@ -151,12 +207,23 @@ func (w *world) dispatch(t *rapid.T) {
 		}
 		if r := ops[i].GetReport(); r.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED && r.GetStored() != nil && verdict == Accepted {
 			at := jobID{r.GetId().GetTask(), r.GetId().GetJob()}
+			if len(r.GetSkipped()) > 0 && !w.committedBy(r) { // it left out too much
+				continue
+			}
 			if first := w.commits[at]; first != "" && first != r.GetStored().GetObject() {
 				t.Fatalf("job %v committed both %s and %s", at, first, r.GetStored().GetObject())
 			}
 			w.commits[at] = r.GetStored().GetObject()
 		}
 	}
+}
+
+func (w *world) committedBy(r *api.Report) bool {
+	v, err := Read(w.leader.db, r.GetId().GetTask())
+	w.leader.check(err)
+	job, err := v.Job(r.GetId().GetJob())
+	w.leader.check(err)
+	return job.Output().GetObject() == r.GetStored().GetObject()
 }
 
 func (w *world) control(t *rapid.T) {
@@ -257,11 +324,14 @@ func (w *world) check(t *rapid.T) {
 			return true, nil
 		}))
 		p := v.Progress
-		if got, want := []uint32{p.GetWaiting(), p.GetRunning(), p.GetHeld(), p.GetCommitted(), p.GetFailed(), p.GetCancelled()},
+		if got, want := []uint32{p.GetWaiting() + p.GetBlocked(), p.GetRunning(), p.GetHeld(), p.GetCommitted(), p.GetFailed(), p.GetCancelled()},
 			[]uint32{counts[Queued], counts[Running], counts[Held], counts[Committed], counts[Failed], counts[Cancelled]}; !slices.Equal(got, want) {
 			t.Fatalf("task %d counts %v, and its jobs are %v", task, got, want)
 		}
 		unended += uint64(p.unended())
+		if p.GetRetryOf() == 0 {
+			w.checkChain(t, task)
+		}
 	}
 	if !maps.Equal(waiting, w.waiting) || !maps.Equal(live, w.live) || unended != m.q.Unended() {
 		t.Fatalf("the disk has waiting %v, live %v and %d unended; the feed %v, %v and %d", waiting, live, unended, w.waiting, w.live, m.q.Unended())
@@ -274,6 +344,39 @@ func (w *world) check(t *rapid.T) {
 		if u := m.q.user(name); u.account.GetStoredBytes() != owed[name] {
 			t.Fatalf("%s is charged %d bytes, and stores %d", name, u.account.GetStoredBytes(), owed[name])
 		}
+	}
+}
+
+// checkChain demands that a job can commit in only one of a task and its retries, and that their status adds up.
+func (w *world) checkChain(t *rapid.T, task uint64) {
+	chain, err := ReadChain(w.leader.db, task)
+	w.leader.check(err)
+	counts, skipped := map[string]uint32{}, uint32(0)
+	w.leader.check(chain.Each(0, "", func(last *View, job uint32) (bool, error) {
+		for _, v := range chain {
+			state, err := v.State(job)
+			w.leader.check(err)
+			if v == last {
+				counts[state]++
+			} else if state != "" && state != Failed && state != Cancelled {
+				t.Fatalf("job %d is %s in task %d, and counts in task %d", job, state, v.ID, last.ID)
+			}
+		}
+		counts[""]++
+		return true, nil
+	}))
+	for _, v := range chain {
+		skipped += v.Progress.GetSkipped()
+	}
+	s, err := Status(w.leader.db, task, chain[0].Progress)
+	w.leader.check(err)
+	got := []uint32{s.GetTotal(), s.GetQueued() + s.GetHeld(), s.GetRunning(), s.GetCommitted(), s.GetFailed(), s.GetCancelled()}
+	if want := []uint32{counts[""], counts[Queued] + counts[Held], counts[Running], counts[Committed], counts[Failed], counts[Cancelled]}; !slices.Equal(got, want) {
+		t.Fatalf("task %d has the status %v, and its jobs are %v", task, got, want)
+	}
+	lost, allowed := skipped+2*counts[Failed], chain[0].Info.GetMaySkip()
+	if skipped > allowed || (s.GetState() == Done) != (counts[Committed] > 0 && counts[Committed]+counts[Failed] == counts[""] && lost <= allowed) {
+		t.Fatalf("task %d is %s, with %d steps skipped and %d lost of %d allowed", task, s.GetState(), skipped, lost, allowed)
 	}
 }
 
