@@ -76,6 +76,15 @@ func describeTask(out *table, task *api.ShowResponse) {
 	out.pair("Retries", strings.Trim(fmt.Sprint(s.GetRetries()), "[]"))
 	out.row("Command", client.CommandLine(program.GetCommand()))
 	out.pair("Datasets", strings.Join(spec.GetDatasets(), " "))
+	out.pair("Input tasks", strings.Trim(fmt.Sprint(spec.GetInputTasks()), "[]"))
+	out.pair("Glob", spec.GetGlob())
+	out.pair("After", strings.Trim(fmt.Sprint(spec.GetAfter()), "[]"))
+	if n := spec.GetSkipFailed(); n > 0 {
+		out.row("May skip", counted(n, "failed step"))
+	} else if share := spec.GetSkipFailedPercent(); share > 0 {
+		out.row("May skip", fmt.Sprintf("%g%% of its steps", share))
+	}
+	out.pair("Left out", task.GetLineage().Summary())
 	if n := spec.GetFilesPerJob(); n > 0 {
 		out.row("Files per job", n)
 	}
@@ -107,6 +116,7 @@ func describeTask(out *table, task *api.ShowResponse) {
 	var options []string
 	for name, on := range map[string]bool{
 		"--stream": program.GetStream(), "--keep-steps": program.GetKeepSteps(), "--no-hold": spec.GetNoHold(), "--private": spec.GetPrivate(),
+		"--gather": spec.GetGather(), "--hard-time": spec.GetHardTime(),
 	} {
 		if on {
 			options = append(options, name)
@@ -153,6 +163,9 @@ func describeJob(out *table, t target, job client.Job) {
 	out.pair("Arguments", client.CommandLine(job.GetArgs()))
 	for _, input := range job.GetInputs() {
 		out.row("Input", input)
+	}
+	for _, skipped := range job.GetSkipped() {
+		out.row("Left out", skipped.Describe())
 	}
 }
 

@@ -186,6 +186,11 @@ func TestSkippingFailedSteps(t *testing.T) {
 		lacks(g, g.merge(task, "--skip-failed", "2"), "d/f1", "d/f5")
 	})
 
+	t.Run("failures that may be skipped do not hold the task", func(t *testing.T) {
+		g := all.with(t)
+		g.says("7 steps left out", "submit", "--count", "12", "--cores", "4", "--skip-failed", "7", "--wait", "--", "test", "{job}", "-ge", "7")
+	})
+
 	t.Run("a dataset lacks what a later retry makes good", func(t *testing.T) {
 		g := all.with(t)
 		g.Write(g.Work, "p", []byte("touch n; test $1 = 0"))

@@ -288,4 +288,6 @@ func TestQuotasWaitsAndBooks(t *testing.T) {
 	if why := ada.Run("why", stuck); !strings.Contains(why, "waited or was held") {
 		t.Errorf("why says: %s", why)
 	}
+	after := ada.Run("submit", "--after", stuck, "--", "true")
+	g.Eventually("what it holds fails too", func() bool { return g.status(after).GetState() == client.Failed })
 }

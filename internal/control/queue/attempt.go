@@ -365,10 +365,11 @@ func (s *step) failJob(t *task, job uint32, h *History, cause *Cause, reason str
 	if p.FirstCause = cmp.Or(p.GetFirstCause(), cause); proto.Equal(p.GetFirstCause(), cause) {
 		p.Alike++
 	}
-	if p.GetAlike() == alikeFailures && p.GetFailed() == alikeFailures && p.GetCommitted() == 0 && p.GetWaiting() > 0 &&
+	// Bad files fail long before good ones commit, so those that the task may skip prove nothing.
+	if p.GetAlike() == p.GetFailed() && uint64(p.GetFailed()) == alikeFailures+uint64(p.GetMaySkip()) && p.GetCommitted() == 0 && p.GetWaiting() > 0 &&
 		p.total() > smallTask && !p.GetTrusted() && CostsTry(cause.GetOutcome()) {
 		s.holdAll(t, fmt.Sprintf("its first %d jobs all failed alike: %s; see `tess logs %d.%d`, then cancel or release it",
-			alikeFailures, reason, cmp.Or(p.GetRetryOf(), t.ID), job))
+			p.GetFailed(), reason, cmp.Or(p.GetRetryOf(), t.ID), job))
 	}
 }
 

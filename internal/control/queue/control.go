@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/record"
 )
 
@@ -157,6 +158,9 @@ func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
 		jobs := p.GetCommitted() + p.GetFailed() + p.GetCancelled()
 		for _, id := range chain {
 			s.removeTask(id)
+			if c.GetRecorded() {
+				catalog.Bury(&s.Txn, &catalog.Buried{Objects: api.TaskObjects(id), Source: c.GetTask()})
+			}
 		}
 		return jobs, nil
 	}

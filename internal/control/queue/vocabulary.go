@@ -12,7 +12,7 @@ const (
 	Abandoning = 1 + iota // Command.abandon, and the catalogue's commands of that release
 	KeepUntold            // Batch.keep_untold
 	Pieces                // Command.piece_batch and archive_visits, and the registry's Credentials
-	Chains                // Command.start and register, the other fields numbered from 40, and the catalogue's Seal.version_floor
+	Chains                // Command.start and register, the other fields numbered from 40, and the catalogue's Command.forget and Seal.version_floor
 	Packs                 // Command.add_pack, add_software and remove_software, and the other fields numbered from 50
 	Trimming              // Command.trim_tombstones
 
