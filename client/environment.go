@@ -92,7 +92,7 @@ func (t *tree) activate(ctx context.Context, dir, prefix string) (map[string]str
 	unchanged, env := strings.Split(before, "\x00"), map[string]string{}
 	for setting := range strings.SplitSeq(after, "\x00") {
 		name, value, ok := strings.Cut(setting, "=")
-		if !ok || slices.Contains(unchanged, setting) || slices.Contains([]string{"_", "PWD", "OLDPWD"}, name) || strings.HasPrefix(name, "CONDA_BACKUP_") {
+		if !ok || slices.Contains(unchanged, setting) || slices.Contains([]string{"_", "PWD", "OLDPWD", "SHLVL"}, name) || strings.HasPrefix(name, "CONDA_BACKUP_") {
 			continue
 		}
 		if name == "PATH" { // only what the scripts added
