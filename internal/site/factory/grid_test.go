@@ -181,7 +181,7 @@ func TestPilotsThatSlurmAcknowledgedAndForgotAreReplaced(t *testing.T) {
 // Each pilot leaves a sixth of a lease after its job, which is well within the factory's cycle.
 func TestPilotsThatAreDoneWithinACycleAreNoFailure(t *testing.T) {
 	t.Parallel()
-	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 1\npilot: {cores: 1, idle: 500ms}", plain)
+	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 1\npilot: {cores: 1, args: [--idle-exit, 500ms]}", plain)
 	s.check(plain("sed", "-i", "s/^cycle.*/cycle: 2s/", s.dir+"/site.yaml").Run())
 	s.start()
 	s.Run("wait", s.Run("submit", "--", "true"), "--timeout", "1m")
