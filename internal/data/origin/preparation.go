@@ -3,6 +3,7 @@ package origin
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/internal/data/content"
@@ -24,6 +25,7 @@ const (
 // archive is slow to answer. All who ask share it, and it outlives them.
 type preparation struct {
 	watchdog *liveness.Watchdog // runs while the archive is waited for
+	begun    atomic.Bool        // a byte has come
 	turns    chan struct{}
 
 	done chan struct{}
@@ -72,10 +74,19 @@ func (ps *preparations) start(key string, work func(*preparation) (*content.Tree
 		}
 	}
 	timer := time.AfterFunc(briefWait, func() { mark(&late, &ps.late) })
-	p.watchdog = liveness.Watch(func(error) {
-		p.setStalled(true)
-		mark(&stalled, &ps.stalls)
-	}, liveness.Limit{After: stallAfter})
+	limits := []liveness.Limit{{After: stallAfter, Err: liveness.ErrSilent}}
+	if soon := ps.firstByteWithin(); soon < stallAfter {
+		limits = []liveness.Limit{{After: soon}, limits[0]}
+	}
+	p.watchdog = liveness.Watch(func(err error) {
+		if err != nil {
+			p.endTurn()
+			mark(&stalled, &ps.stalls)
+		}
+		if err != nil || !p.begun.Load() {
+			p.setStalled(true)
+		}
+	}, limits...)
 	ps.byFile[key] = p
 	go func() {
 		defer close(p.done)
@@ -144,6 +155,11 @@ func (ps *preparations) answered(took time.Duration) {
 func (ps *preparations) rangePatience() time.Duration {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
+	return ps.firstByteWithin()
+}
+
+// firstByteWithin is short while other files are stalled, since each that has yet to be found out holds a link.
+func (ps *preparations) firstByteWithin() time.Duration {
 	least := stallAfter
 	if ps.stalls > 0 {
 		least = briefWait
@@ -152,9 +168,6 @@ func (ps *preparations) rangePatience() time.Duration {
 }
 
 func (p *preparation) setStalled(stalled bool) {
-	if stalled {
-		p.endTurn()
-	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.stalled != stalled {
@@ -166,6 +179,7 @@ func (p *preparation) setStalled(stalled bool) {
 // heard notes that the archive has answered.
 func (p *preparation) heard() {
 	p.watchdog.Heard()
+	p.begun.Store(true)
 	p.setStalled(false)
 }
 
