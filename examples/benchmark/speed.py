@@ -153,7 +153,7 @@ def main() -> None:
     with grid(datasets, 1, args.cores):
         start = time.monotonic()
         with dask_client(args.cores) as client:
-            print(f"Dask's workers took {time.monotonic() - start:.2f} s to start, which no run of it counts")
+            print(f"Dask's workers took {time.monotonic() - start:.2f} s to start and import, which no run counts")
             for dataset in datasets:
                 for analysis in [args.only] if args.only else ANALYSES:
                     ways: dict[str, Callable[[], np.ndarray]] = {

@@ -1,6 +1,7 @@
 """The one file that tess.map sends: a zip application with the user's functions, this package and cloudpickle."""
 
 import linecache
+import marshal
 import pickle
 import site
 import sys
@@ -8,6 +9,8 @@ import sysconfig
 import zipfile
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
+from importlib.machinery import SourceFileLoader
+from importlib.util import MAGIC_NUMBER
 from pathlib import Path
 from types import ModuleType
 from typing import Any, NamedTuple
@@ -58,11 +61,18 @@ def write(folder: Path, fn: Callable[..., Any], reduce: Callable[..., Any], read
     members["sources"] = pickle.dumps({name: linecache.getlines(name) for name in sorted(used)})
     members["__main__.py"] = MAIN.format(version=sys.version_info[:2]).encode()
     for package in (Path(__file__).parent, Path(cloudpickle.__file__).parent):
-        members |= {f"{package.name}/{path.name}": path.read_bytes() for path in sorted(package.glob("*.py"))}
+        members |= {f"{package.name}/{path.name}c": _compiled(path) for path in sorted(package.glob("*.py"))}
     with zipfile.ZipFile(folder / NAME, "w") as archive:
         for name, data in members.items():
             archive.writestr(zipfile.ZipInfo(name), data)
     return folder / NAME
+
+
+def _compiled(source: Path) -> bytes:
+    """Return a .pyc file that needs no source. Nothing in a zip is cached, so each start would compile it again."""
+    code = SourceFileLoader(source.stem, str(source)).get_code(source.stem)
+    unchecked_hash = (1).to_bytes(4, "little") + bytes(8)
+    return MAGIC_NUMBER + unchecked_hash + marshal.dumps(code)
 
 
 def read(name: str) -> Any:
