@@ -75,6 +75,7 @@ def test_an_exception_comes_back_with_its_traceback_and_file():
         tess.map(picky, "tree").result()
     assert failure.value.file == "tree/part 2.root"
     assert 'in picky\n    raise ValueError("too\\nround")' in failure.value.traceback
+    assert "worker.py" not in failure.value.traceback
     assert "tree/part 2.root" in str(failure.value)
 
 

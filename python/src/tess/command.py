@@ -1,5 +1,6 @@
 """Calls to the `tess` command, which holds the rules for retries, failover, uploads and verification."""
 
+import re
 import subprocess
 import warnings
 
@@ -27,7 +28,8 @@ def run(*arguments: str, warn: bool = False) -> str:
     notes = done.stderr.strip()
     if done.returncode != 0:
         kind = {2: UsageError, 75: Unavailable}.get(done.returncode, Error)
-        raise kind(notes.removeprefix("tess: ") or f"tess {arguments[0]} ended with status {done.returncode}")
+        complaint = re.split("^tess: ", notes, maxsplit=1, flags=re.MULTILINE)[-1]  # progress may come before it
+        raise kind(complaint or f"tess {arguments[0]} ended with status {done.returncode}")
     if warn and notes:
         warnings.warn(notes.removeprefix("warning: "), stacklevel=3)
     return done.stdout

@@ -8,6 +8,7 @@ import sys
 import traceback
 from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
+from types import TracebackType
 from typing import Any
 from urllib.parse import unquote
 
@@ -24,10 +25,15 @@ def main() -> None:
         _reduce(Path(sys.argv[2]), [Path(part) for part in sys.argv[3:]])
 
 
-def _report(_kind: object, error: BaseException, _trace: object) -> None:
+def _report(_kind: object, error: BaseException, trace: TracebackType | None) -> None:
     for name, lines in parcel.read("sources").items():
         linecache.cache[name] = (0, None, lines, name)
-    traceback.print_exception(error)
+    theirs = trace  # starts after the last call from here
+    while trace and trace.tb_next:
+        if trace.tb_frame.f_globals is globals():
+            theirs = trace.tb_next
+        trace = trace.tb_next
+    traceback.print_exception(type(error), error, theirs)
     # The pilot gives the last line as the reason for the failure.
     if getattr(error, "__notes__", None) or "\n" in str(error):
         print(f"{type(error).__name__}: {str(error).strip().partition(chr(10))[0]}", file=sys.stderr)
@@ -40,8 +46,8 @@ def _map() -> None:
     for _, output, url, first, last in steps():
         try:
             _write(Path(output), reduce, (fn(events) for events in reader.chunks(url, int(first), int(last))))
-        except Exception as error:
-            error.add_note(f"in entries {first} to {last} of {unquote(url.rpartition('/')[2])}")
+        except Exception:
+            print(f"In entries {first} to {last} of {unquote(url.rpartition('/')[2])}:", file=sys.stderr)
             raise
 
 
