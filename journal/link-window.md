@@ -52,3 +52,34 @@ at four windows, or an origin that is slow for everyone would get ever more requ
 | **One cache keeps a schedule for the region** (9fe4d2d) | A request inside the region for each run. Any cache can have the whole link, and readers go before staging across caches. Caches that cannot reach each other each have the whole cap. |
 
 Bytes that were scheduled and never came are kept as credit. Otherwise retries at a dead origin would use up the cap.
+
+## Staging at 150 ms, and from a slow source
+
+On many machines, a 150 ms link carried 55% of its rate, though one reader fills 97% of such a link. `tessbench cache stage` reproduces it: 100 files of 2.5 MB to three caches over a 12.5 MB/s link with
+delayed packets, and the matchmaker beyond it. One run each unless a range is given, on a busy machine, so the first column is noisy.
+
+| Build | Files already hashed | Files that are new to the origin |
+|---|---|---|
+| 5283ddd | 0.26 | not recorded |
+| Its caches, and 1.1 s on order in place of 0.4 | 0.82 | 0.88 |
+| The new caches, and 0.4 s | 0.57 | 0.29 |
+| The new caches, and 1.1 s | 0.93 | 0.95 |
+| **The new caches, and the new planner's 0.2 s plus six of the round trips that they report** | 0.96 (0.95 to 0.96) | 0.93 (0.93 to 0.97) |
+
+So the lookahead was the cause. An order takes several round trips to become bytes and news, the link idles meanwhile, its measured rate falls, and the next orders are smaller still.
+Telling a run to come back when its file is hashed at first made this worse, 0.20 against 0.26 timed over the whole task, since the refused runs held the window for a round trip. On a long link a cache now waits for the hash before it asks.
+
+A source whose path is slower than the link used to hold the link at that rate in two ways: a cache took orders strictly in turn, and runs were admitted in order, so the slow source came to hold the whole window.
+Now each source has its own turn of orders, and the one with least in flight is admitted. In virtual time, beside a source with 5% of the link's rate, staging used 0.05 of the link with admission in order and 1.00 with this.
+Letting the cache itself switch from a slow lender to the origin was not built: it cannot know whom else the origin's egress is needed for, or that the region has had the file from there before.
+
+Real processes, a 10 MB/s link, 150 files that another region holds behind a throttled proxy, and an origin with a cap. The new build has the new planner too, so these do not separate the two. One run each.
+
+| The path's and the origin's share of the link | Possible | 5283ddd | New |
+|---|---|---|---|
+| 0.45 and 0.3 | 0.75 | 0.45 | 0.73 |
+| 0.45 and 0.55 | 1 | 0.54 | 0.78 |
+| 0.45 and 0.8 | 1 | 0.78 | 0.80 |
+| 0.2 and 0.6 | 0.8 | 0.53 | 0.62 |
+
+The planner stops adding sources once 0.7 of a link is covered. Where no path is slow, staging side by side changed nothing beyond the noise: 1.49 against 1.56 times the bound on one `stampede`, and 1.63 against 1.53 on one `split-inputs`, with the old planner on a saturated machine.

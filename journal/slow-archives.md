@@ -40,3 +40,14 @@ lookahead. Raising the patience alone would have made the other three worse.
 
 A file that has a tree, and has since gone to tape, is found out by a range that takes four times as long as usual, and at least 0.5 s. Each finding holds a cache's window that long, so while any file is
 stalled the floor is 50 ms. A false alarm costs two more requests: the file is spooled only if it is slow a second time.
+
+Real processes, one region, an HTTP archive that sleeps before each answer for 300 files of one user. A second user submits ten instant files a second later. One run each, at a load of about 100 on 32 cores.
+
+| Build | Slow files | The second user's task | All 300 done after |
+|---|---|---|---|
+| The origin's and caches' changes, with a planner that is not told | 1 MB, 70 s | over 100 s | 60 done at 100 s |
+| The planner takes delayed files off its link | 1 MB, 70 s | 2.3 s | 73 s, with 300 requests |
+| The same | 5 MB, 300 s | 26 s | 327 s, with 300 requests |
+| The origin reports a stall after 50 ms while another file is stalled | 5 MB, 20 s | 4.2 s | 32 s |
+
+The 26 s were the planner's ordering one lookahead of the slow user's files for each half second that it took to find them stalled.
