@@ -1,5 +1,7 @@
 # A member that returns with an old or empty disk
 
+The code and the manual call this mechanism recovery (`replica/core/recovery.go`).
+
 ## The problem
 
 Raft assumes that a member never forgets a vote or an acknowledgement. We promise that a disk may be rolled back to an old image,

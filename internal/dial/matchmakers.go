@@ -49,15 +49,17 @@ type connection interface {
 	Close() error
 }
 
-// A line is the connection to one member, or the dial for it.
-type line struct {
+// A memberConn is the connection to one member, or the dial for it.
+type memberConn struct {
 	address string
 	began   time.Time
 	conn    connection // nil until the dial has succeeded
 }
 
-func (l *line) up() bool      { return l != nil && l.conn != nil && l.conn.Err() == nil }
-func (l *line) overdue() bool { return l != nil && l.conn == nil && time.Since(l.began) >= dialWait }
+func (l *memberConn) up() bool { return l != nil && l.conn != nil && l.conn.Err() == nil }
+func (l *memberConn) overdue() bool {
+	return l != nil && l.conn == nil && time.Since(l.began) >= dialWait
+}
 
 type failover struct {
 	addresses func() []string
@@ -65,14 +67,14 @@ type failover struct {
 
 	mu      sync.Mutex
 	current string
-	lines   map[string]*line
+	conns   map[string]*memberConn
 	dialled chan struct{}        // closed and replaced when a dial ends
 	failed  map[string]time.Time // when each last could not be reached
 	reason  error                // of the last failure
 }
 
 func newFailover(addresses func() []string, connect func(context.Context, string) (connection, error)) *failover {
-	return &failover{addresses: addresses, connect: connect, lines: map[string]*line{}, dialled: make(chan struct{}), failed: map[string]time.Time{}}
+	return &failover{addresses: addresses, connect: connect, conns: map[string]*memberConn{}, dialled: make(chan struct{}), failed: map[string]time.Time{}}
 }
 
 func (f *failover) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -109,8 +111,8 @@ func (f *failover) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 }
 
-// await returns a line that is up, unless every member has failed since the call began.
-func (f *failover) await(ctx context.Context, addresses []string, began time.Time) (*line, error) {
+// await returns a connection that is up, unless every member has failed since the call began.
+func (f *failover) await(ctx context.Context, addresses []string, began time.Time) (*memberConn, error) {
 	if len(addresses) == 0 {
 		return nil, errors.New("no matchmaker's address is known")
 	}
@@ -135,28 +137,28 @@ func (f *failover) await(ctx context.Context, addresses []string, began time.Tim
 	return nil, ctx.Err()
 }
 
-// pick returns the current member's line, which it dials if need be. The caller holds mu.
-func (f *failover) pick(addresses []string) *line {
+// pick returns the current member's connection, which it dials if need be. The caller holds mu.
+func (f *failover) pick(addresses []string) *memberConn {
 	if f.current == "" {
 		f.current = addresses[rand.IntN(len(addresses))]
 	}
-	if f.lines[f.current].overdue() {
-		if i := slices.IndexFunc(addresses, func(a string) bool { return f.lines[a].up() }); i >= 0 {
+	if f.conns[f.current].overdue() {
+		if i := slices.IndexFunc(addresses, func(a string) bool { return f.conns[a].up() }); i >= 0 {
 			f.current = addresses[i]
 		} else if next, hopeful := f.after(addresses); hopeful {
 			f.current = next
 		}
 	}
-	l := f.lines[f.current]
+	l := f.conns[f.current]
 	if l == nil || l.conn != nil && !l.up() {
-		l = &line{address: f.current, began: time.Now()}
-		f.lines[l.address] = l
+		l = &memberConn{address: f.current, began: time.Now()}
+		f.conns[l.address] = l
 		go f.dial(addresses, l)
 	}
 	return l
 }
 
-func (f *failover) dial(addresses []string, l *line) {
+func (f *failover) dial(addresses []string, l *memberConn) {
 	ctx, cancel := context.WithTimeout(context.Background(), connectTimeout)
 	defer cancel()
 	conn, err := f.connect(ctx, l.address)
@@ -164,20 +166,20 @@ func (f *failover) dial(addresses []string, l *line) {
 	defer f.mu.Unlock()
 	if err != nil {
 		f.fail(addresses, l, fmt.Errorf("reach %s: %w", l.address, err))
-	} else if l.conn = conn; !f.lines[f.current].up() {
+	} else if l.conn = conn; !f.conns[f.current].up() {
 		f.current = l.address
 	}
 	close(f.dialled)
 	f.dialled = make(chan struct{})
 }
 
-// fail gives up a line, whose connection closes once it is idle. The caller holds mu.
-func (f *failover) fail(addresses []string, l *line, err error) {
+// fail gives up a connection, whose connection closes once it is idle. The caller holds mu.
+func (f *failover) fail(addresses []string, l *memberConn, err error) {
 	f.failed[l.address], f.reason = time.Now(), err
-	if f.lines[l.address] != l {
+	if f.conns[l.address] != l {
 		return
 	}
-	if delete(f.lines, l.address); f.current == l.address {
+	if delete(f.conns, l.address); f.current == l.address {
 		f.current, _ = f.after(addresses)
 	}
 }
@@ -200,7 +202,7 @@ func (f *failover) follow(addresses []string, from string, resp *http.Response) 
 func (f *failover) after(addresses []string) (address string, hopeful bool) {
 	next := slices.Index(addresses, f.current) + 1
 	for i := range addresses {
-		if other := addresses[(next+i)%len(addresses)]; time.Since(f.failed[other]) > avoidFor && !f.lines[other].overdue() {
+		if other := addresses[(next+i)%len(addresses)]; time.Since(f.failed[other]) > avoidFor && !f.conns[other].overdue() {
 			return other, true
 		}
 	}
@@ -210,7 +212,7 @@ func (f *failover) after(addresses []string) (address string, hopeful bool) {
 func (f *failover) CloseIdleConnections() {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, l := range f.lines {
+	for _, l := range f.conns {
 		if l.up() && l.conn.InFlight() == 0 {
 			_ = l.conn.Close() // nothing was in flight
 		}

@@ -9,9 +9,9 @@ import (
 	"example.org/tess/internal/control/replica"
 )
 
-// abdicateWhenDrained passes the lead to a member that is staying, whenever this one is draining and such a member
+// handOverWhenDrained passes the lead to a member that is staying, whenever this one is draining and such a member
 // is sound. A draining member keeps its vote until it is removed, and leads on if nobody else can.
-func abdicateWhenDrained(ctx context.Context, self string, log *replica.Replica, members *registry.Machine) {
+func handOverWhenDrained(ctx context.Context, self string, log *replica.Replica, members *registry.Machine) {
 	for {
 		select {
 		case <-time.After(time.Second): // so a hand-over that keeps failing cannot stop commits for most of the time

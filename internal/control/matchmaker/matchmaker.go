@@ -65,16 +65,16 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	peers.mount(log)
 
-	front := newFront(n, log)
-	defer front.transport.CloseIdleConnections()
+	forward := newForwarder(n, log)
+	defer forward.transport.CloseIdleConnections()
 	members := registry.NewService(m.registry, log)
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {
-		n.Mux.Handle(pattern, front.leaderOnly(n.Guard(h, auth.Control, roles...)))
+		n.Mux.Handle(pattern, forward.leaderOnly(n.Guard(h, auth.Control, roles...)))
 	}
 	members.Mount(handle)
-	quorum{n, log, m.registry}.mount(front, members)
+	quorum{n, log, m.registry}.mount(forward, members)
 	path, h := members.Login()
-	n.Mux.Handle(path, front.leaderOnly(h))
+	n.Mux.Handle(path, forward.leaderOnly(h))
 	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes})
 	dispatcher.Mount(handle)
 	toStores := n.Dialer.Bulk(api.Role_ROLE_STORE)
@@ -88,7 +88,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	})
 	frontDesk.Mount(handle)
 	auditor := newAuditor(n, log, stores)
-	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: front.transport, auditor: auditor}
+	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, auditor: auditor}
 	path, h = api.NewOverviewHandler(view)
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)
 	n.Metrics.MustRegister(view)
@@ -99,20 +99,20 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer context.AfterFunc(ctx, func() { log.HandOver(serving); stop() })()
 	return n.Serve(serving, web.Mount(n),
 		func(ctx context.Context) error {
-			keepConnected(ctx, n.Address, n.MatchmakerAddresses, peers.votes, peers.entries, front.transport)
+			keepConnected(ctx, n.Address, n.MatchmakerAddresses, peers.votes, peers.entries, forward.transport)
 			return nil
 		},
 		func(ctx context.Context) error {
 			log.Lead(ctx, func(ctx context.Context) {
 				view.lead()
-				var chores sync.WaitGroup
-				defer chores.Wait()
-				chores.Go(func() { frontDesk.Lead(ctx) })
-				chores.Go(func() { auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() }) })
-				chores.Go(func() { archive.Lead(ctx, func() bool { return queue.Known(members.Nodes(), queue.Pieces) }) })
-				chores.Go(func() { spaceCollections(ctx) })
-				chores.Go(func() { abdicateWhenDrained(ctx, n.Name, log, m.registry) })
-				chores.Go(func() {
+				var loops sync.WaitGroup
+				defer loops.Wait()
+				loops.Go(func() { frontDesk.Lead(ctx) })
+				loops.Go(func() { auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() }) })
+				loops.Go(func() { archive.Lead(ctx, func() bool { return queue.Known(members.Nodes(), queue.Pieces) }) })
+				loops.Go(func() { spaceCollections(ctx) })
+				loops.Go(func() { handOverWhenDrained(ctx, n.Name, log, m.registry) })
+				loops.Go(func() {
 					trimTombstones(ctx, n, log, func() bool { return queue.Known(members.Nodes(), queue.Trimming) })
 				})
 				dispatcher.Lead(ctx)

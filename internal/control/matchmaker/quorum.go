@@ -26,7 +26,7 @@ type quorum struct {
 }
 
 // mount adds the calls that repair a group, and the backup.
-func (q quorum) mount(front *front, members *registry.Service) {
+func (q quorum) mount(forward *forwarder, members *registry.Service) {
 	n := q.node
 	n.SetStatus(func() *api.NodeStatus {
 		status := q.diskStatus()
@@ -35,11 +35,11 @@ func (q quorum) mount(front *front, members *registry.Service) {
 	})
 	path, h := api.NewQuorumHandler(q)
 	n.Handle(path, h, auth.Control, api.Role_ROLE_ADMIN)
-	n.Mux.Handle("GET "+backupPath, front.leaderOnly(n.Guard(serveBackup(q.log), auth.Control, api.Role_ROLE_ADMIN)))
+	n.Mux.Handle("GET "+backupPath, forward.leaderOnly(n.Guard(serveBackup(q.log), auth.Control, api.Role_ROLE_ADMIN)))
 
 	limit := connect.WithReadMaxBytes(1 << 20)
 	_, logged := api.NewGridHandler(members, limit)
-	logged = front.leaderOnly(n.Guard(logged, auth.Control, registry.Servers()...))
+	logged = forward.leaderOnly(n.Guard(logged, auth.Control, registry.Servers()...))
 	local := n.Guard(connect.NewUnaryHandlerSimple(api.GridJoinProcedure, q.readmit, limit), auth.Control, api.Role_ROLE_MATCHMAKER)
 	n.Mux.HandleFunc(api.GridJoinProcedure, func(w http.ResponseWriter, r *http.Request) {
 		claims, _ := n.Keys.Verify(auth.Control, auth.Bearer(r))

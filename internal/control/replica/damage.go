@@ -16,16 +16,16 @@ import (
 // the database reads little of it, so the next start might not notice.
 const damageMark = "DAMAGED"
 
-var errWedged = errors.New("the matchmaker's database cannot go on")
+var errFatal = errors.New("the matchmaker's database cannot go on")
 
 // Curable reports whether err, from Start or Err, is a failure of the disk that a new process may
 // get past: at once if files are damaged, and otherwise when the disk works again.
 func Curable(err error) bool {
-	return errors.Is(err, errWedged) || pebble.IsCorruptionError(err) || pebbleio.Passing(err)
+	return errors.Is(err, errFatal) || pebble.IsCorruptionError(err) || pebbleio.Passing(err)
 }
 
 // start opens the member. One whose files fail their checksums starts again with none, which the
-// gate makes safe: left to an operator, damage at different times would add up to a lost majority.
+// recovery makes safe: left to an operator, damage at different times would add up to a lost majority.
 func start(cfg Config, fs vfs.FS) (*Replica, error) {
 	cfg = cfg.withDefaults()
 	damage := errors.New("damage was found while it last ran")
@@ -45,7 +45,7 @@ func start(cfg Config, fs vfs.FS) (*Replica, error) {
 	}
 	cfg.Logger.Error("this matchmaker's state is damaged, so it copies the others'; check its disk, and delete the old folder once it votes again",
 		"old", aside, "damage", damage)
-	if errors.Is(damage, errWedged) { // the old database is still open
+	if errors.Is(damage, errFatal) { // the old database is still open
 		return nil, damage
 	}
 	return open(cfg, fs)

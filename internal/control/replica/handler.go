@@ -32,12 +32,12 @@ func (r *Replica) receiver(receive func(*bufio.Reader) error, quiet time.Duratio
 			_ = control.SetReadDeadline(time.Now()) // without deadlines, the read ends with its connection
 			interrupted <- struct{}{}
 		}
-		ctx, cancel := context.WithCancel(r.life)
+		ctx, cancel := context.WithCancel(r.running)
 		defer cancel()
 		unhook := context.AfterFunc(ctx, interrupt)
-		patience := quiet + stallTimeouts*r.cfg.ElectionTimeout
-		body := &watchedReader{req.Body, time.AfterFunc(patience, cancel), patience}
-		err := receive(bufio.NewReaderSize(body, 64<<10))
+		stall := r.watchForStall(cancel, quiet)
+		defer stall.Stop() //nolint:errcheck // the read's own error will do
+		err := receive(bufio.NewReaderSize(stall.Reader(req.Body), 64<<10))
 		if !unhook() {
 			<-interrupted // w must not be touched after we return
 		}
@@ -47,19 +47,6 @@ func (r *Replica) receiver(receive func(*bufio.Reader) error, quiet time.Duratio
 		}
 		w.WriteHeader(http.StatusNoContent)
 	})
-}
-
-// A watchedReader fires stall when one read takes too long.
-type watchedReader struct {
-	r        io.Reader
-	stall    *time.Timer
-	patience time.Duration
-}
-
-func (w *watchedReader) Read(p []byte) (int, error) {
-	w.stall.Reset(w.patience)
-	defer w.stall.Stop()
-	return w.r.Read(p)
 }
 
 func readEnvelope(in *bufio.Reader) (*core.Envelope, error) {

@@ -23,27 +23,27 @@ import (
 
 // A Replica is a running member.
 type Replica struct {
-	cfg   Config
-	disk  *disk.Disk
-	life  context.Context // ends, with the reason, when the member stops
-	stop  context.CancelCauseFunc
-	users sync.WaitGroup // of the disk and the network; added to only under mu, before stopped
+	cfg     Config
+	disk    *disk.Disk
+	running context.Context // ends, with the reason, when the member stops
+	stop    context.CancelCauseFunc
+	users   sync.WaitGroup // of the disk and the network; added to only under mu, before stopped
 
-	wedged     chan struct{} // closed if Pebble has failed so that it cannot be closed
-	wedgedOnce sync.Once
-	vouched    atomic.Bool // since the last tick
-	receiving  sync.Mutex  // held while a snapshot is staged
+	failed      chan struct{} // closed if Pebble has failed so that it cannot be closed
+	failedOnce  sync.Once
+	leaderAlive atomic.Bool // since the last tick
+	receiving   sync.Mutex  // held while a snapshot is staged
 
 	mu        sync.Mutex
 	stopped   bool
 	core      *core.Core
 	links     map[route]*link
-	office    *office
+	leader    *leaderInfo
 	installed chan struct{} // closed when the staged snapshot is in the database
 }
 
-// An office says who leads. It is replaced whenever that changes.
-type office struct {
+// A leaderInfo says who leads. It is replaced whenever that changes.
+type leaderInfo struct {
 	address string
 	term    uint64 // 0 unless this member leads
 	ctx     context.Context
@@ -55,8 +55,8 @@ type office struct {
 func Start(cfg Config) (*Replica, error) { return start(cfg, vfs.Default) }
 
 func open(cfg Config, fs vfs.FS) (*Replica, error) {
-	r := &Replica{cfg: cfg, wedged: make(chan struct{}), links: map[route]*link{}}
-	r.life, r.stop = context.WithCancelCause(context.Background())
+	r := &Replica{cfg: cfg, failed: make(chan struct{}), links: map[route]*link{}}
+	r.running, r.stop = context.WithCancelCause(context.Background())
 	var saved core.Saved
 	loaded := make(chan error, 1)
 	r.useDisk(func() error {
@@ -70,20 +70,20 @@ func open(cfg Config, fs vfs.FS) (*Replica, error) {
 		if err != nil {
 			return nil, err
 		}
-	case <-r.wedged:
+	case <-r.failed:
 		return nil, r.Err()
 	}
 	r.core = core.New(core.Config{
 		Name: cfg.Name, Address: cfg.Address, Seeds: r.cfg.Seeds, KeepLog: r.cfg.KeepLog,
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.cfg.Logger,
 	}, saved)
-	r.setOffice("", 0)
+	r.setLeader("", 0)
 	r.do(func() { r.users.Go(r.tick) })
 	return r, nil
 }
 
 func (r *Replica) load(fs vfs.FS) (saved core.Saved, err error) {
-	if r.disk, err = openDisk(r.cfg, fs, r.wedge, func(err error) { r.damaged(fs, err) }); err != nil {
+	if r.disk, err = openDisk(r.cfg, fs, r.fatal, func(err error) { r.damaged(fs, err) }); err != nil {
 		return saved, err
 	}
 	saved, err = r.disk.Load()
@@ -109,16 +109,16 @@ func (r *Replica) tick() {
 	for {
 		select {
 		case <-ticker.C:
-			if r.vouched.Swap(false) {
-				r.do(r.core.Vouch)
+			if r.leaderAlive.Swap(false) {
+				r.do(r.core.NoteLeaderAlive)
 			}
 			if queued.Swap(true) {
-				r.do(r.core.TickDeaf)
+				r.do(r.core.TickBusy)
 				continue
 			}
 			go func() { runtime.Gosched(); queued.Store(false) }()
 			r.do(r.core.Tick)
-		case <-r.life.Done():
+		case <-r.running.Done():
 			r.mu.Lock()
 			defer r.mu.Unlock()
 			r.stopped = true
@@ -151,16 +151,16 @@ func (r *Replica) do(event func()) bool {
 	if out.Apply != nil {
 		r.useDisk(func() error { return r.apply(out.Apply) })
 	}
-	if address, term := r.core.Leader(); address != r.office.address || term != r.office.term {
-		r.office.end()
-		r.setOffice(address, term)
+	if address, term := r.core.Leader(); address != r.leader.address || term != r.leader.term {
+		r.leader.end()
+		r.setLeader(address, term)
 	}
 	return true
 }
 
-func (r *Replica) setOffice(address string, term uint64) {
-	r.office = &office{address: address, term: term}
-	r.office.ctx, r.office.end = context.WithCancel(r.life)
+func (r *Replica) setLeader(address string, term uint64) {
+	r.leader = &leaderInfo{address: address, term: term}
+	r.leader.ctx, r.leader.end = context.WithCancel(r.running)
 }
 
 func (r *Replica) write(w *core.Write) error {
@@ -192,7 +192,7 @@ func (r *Replica) useDisk(work func() error) {
 			// Pebble panics with the error when its write-ahead log fails.
 			p := recover()
 			if err, ok := p.(error); ok && !errors.As(err, new(runtime.Error)) {
-				r.wedge(err)
+				r.fatal(err)
 			} else if p != nil {
 				panic(p)
 			}
@@ -203,10 +203,10 @@ func (r *Replica) useDisk(work func() error) {
 	})
 }
 
-// wedge stops the member, and never returns into a database that cannot go on.
-func (r *Replica) wedge(err error) {
-	r.stop(fmt.Errorf("%w: %s: %w", errWedged, r.cfg.Dir, err))
-	r.wedgedOnce.Do(func() { close(r.wedged) })
+// fatal stops the member, and never returns into a database that cannot go on.
+func (r *Replica) fatal(err error) {
+	r.stop(fmt.Errorf("%w: %s: %w", errFatal, r.cfg.Dir, err))
+	r.failedOnce.Do(func() { close(r.failed) })
 	select {}
 }
 
@@ -221,16 +221,16 @@ func (r *Replica) Close() error {
 	select {
 	case <-idle:
 		return r.disk.Close()
-	case <-r.wedged:
+	case <-r.failed:
 		return r.Err()
 	}
 }
 
 // Done is closed when the member has stopped or failed.
-func (r *Replica) Done() <-chan struct{} { return r.life.Done() }
+func (r *Replica) Done() <-chan struct{} { return r.running.Done() }
 
 // Err says why Done was closed: ErrStopped after Close, ErrRemoved, or a disk's failure.
-func (r *Replica) Err() error { return context.Cause(r.life) }
+func (r *Replica) Err() error { return context.Cause(r.running) }
 
 // enter keeps the database open until users.Done, unless it returns false.
 func (r *Replica) enter() bool {

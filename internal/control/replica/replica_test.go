@@ -185,7 +185,7 @@ func TestLeaderLossKeepsCommandsAndEndsLeadership(t *testing.T) {
 	old.halt()
 	<-ctx.Done()
 	if got := g.leader().journal.length.Load(); got < before {
-		t.Errorf("the new leader took office with %d of %d commands", got, before)
+		t.Errorf("the new leader began with %d of %d commands", got, before)
 	}
 	if _, err := g.leader().Propose(context.WithoutCancel(ctx), 'j', nil); !errors.Is(err, ErrNotLeader) {
 		t.Errorf("a command of the earlier term got %v", err)

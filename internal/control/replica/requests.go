@@ -121,11 +121,11 @@ func (r *Replica) Now() time.Time {
 	return r.core.Now()
 }
 
-// awaitOffice waits until the office satisfies wanted.
-func (r *Replica) awaitOffice(ctx context.Context, wanted func(*office) bool) (*office, error) {
-	for r.life.Err() == nil {
+// awaitLeader waits until the leader satisfies wanted.
+func (r *Replica) awaitLeader(ctx context.Context, wanted func(*leaderInfo) bool) (*leaderInfo, error) {
+	for r.running.Err() == nil {
 		r.mu.Lock()
-		o := r.office
+		o := r.leader
 		r.mu.Unlock()
 		if wanted(o) {
 			return o, nil
@@ -142,29 +142,29 @@ func (r *Replica) awaitOffice(ctx context.Context, wanted func(*office) bool) (*
 // Leader waits until a leader is known and returns its address, and whether it
 // is this member, which is then ready for proposals.
 func (r *Replica) Leader(ctx context.Context) (address string, self bool, err error) {
-	address, self, _, err = r.Tenure(ctx)
+	address, self, _, err = r.WatchLeader(ctx)
 	return address, self, err
 }
 
-// Tenure is Leader with a context that ends as soon as the answer is out of
+// WatchLeader is Leader with a context that ends as soon as the answer is out of
 // date. A request forwarded to a leader that has frozen should end with it.
-func (r *Replica) Tenure(ctx context.Context) (address string, self bool, tenure context.Context, err error) {
-	o, err := r.awaitOffice(ctx, func(o *office) bool { return o.address != "" })
+func (r *Replica) WatchLeader(ctx context.Context) (address string, self bool, current context.Context, err error) {
+	o, err := r.awaitLeader(ctx, func(o *leaderInfo) bool { return o.address != "" })
 	if err != nil {
 		return "", false, nil, err
 	}
 	return o.address, o.term != 0, o.ctx, nil
 }
 
-// Vouch says that the leader has just answered a forwarded request, and so is alive.
-func (r *Replica) Vouch() { r.vouched.Store(true) }
+// NoteLeaderAlive says that the leader has just answered a forwarded request, and so is alive.
+func (r *Replica) NoteLeaderAlive() { r.leaderAlive.Store(true) }
 
 // Lead calls fn each time this member has become leader and has applied all
 // earlier entries, until ctx ends. fn's context ends with that leadership, and
 // commands proposed under it are refused in any later one.
 func (r *Replica) Lead(ctx context.Context, fn func(ctx context.Context)) {
 	for ctx.Err() == nil {
-		o, err := r.awaitOffice(ctx, func(o *office) bool { return o.term != 0 })
+		o, err := r.awaitLeader(ctx, func(o *leaderInfo) bool { return o.term != 0 })
 		if err != nil {
 			return
 		}
@@ -185,6 +185,6 @@ func (r *Replica) HandOver(ctx context.Context, avoid ...string) {
 	if asked {
 		ctx, cancel := context.WithTimeout(ctx, r.cfg.ElectionTimeout)
 		defer cancel()
-		_, _ = r.awaitOffice(ctx, func(o *office) bool { return o.term == 0 && o.address != "" }) // an election follows otherwise
+		_, _ = r.awaitLeader(ctx, func(o *leaderInfo) bool { return o.term == 0 && o.address != "" }) // an election follows otherwise
 	}
 }

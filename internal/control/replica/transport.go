@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"example.org/tess/internal/control/replica/core"
+	"example.org/tess/internal/liveness"
 )
 
 // Messages go one way, as length-prefixed envelopes in the body of a long POST.
@@ -65,7 +66,7 @@ func (r *Replica) serveLink(l *link) {
 	}
 	for {
 		select {
-		case <-r.life.Done():
+		case <-r.running.Done():
 			return
 		case first := <-l.queue:
 			err := r.post(client, l.address, messagesPath, func(ctx context.Context, w io.Writer) error { return l.stream(ctx, first, w) })
@@ -79,7 +80,7 @@ func (r *Replica) serveLink(l *link) {
 			r.do(func() { r.core.Unreachable(l.address) })
 		}
 		select {
-		case <-r.life.Done():
+		case <-r.running.Done():
 		case <-time.After(r.cfg.ElectionTimeout / core.ElectionTicks):
 		}
 	}
@@ -108,7 +109,7 @@ func (l *link) stream(ctx context.Context, env *core.Envelope, w io.Writer) erro
 
 // post streams what body writes to a peer, and waits for the peer to have read it all.
 func (r *Replica) post(client *http.Client, address, path string, body func(context.Context, io.Writer) error) error {
-	ctx, cancel := context.WithCancel(r.life)
+	ctx, cancel := context.WithCancel(r.running)
 	defer cancel()
 	source, sink := io.Pipe()
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, "https://"+address+path, source)
@@ -121,13 +122,13 @@ func (r *Replica) post(client *http.Client, address, path string, body func(cont
 		source.Close()
 		cancel()
 	}()
-	w := &watchedWriter{sink, time.AfterFunc(time.Hour, cancel), stallTimeouts * r.cfg.ElectionTimeout}
-	w.stall.Stop()
-	err = body(ctx, w)
+	stall := r.watchForStall(cancel, 0)
+	defer stall.Stop() //nolint:errcheck // the request's own error will do
+	stall.Pause()
+	err = body(ctx, watchedWriter{sink, stall})
 	sink.CloseWithError(err)
 	if path == messagesPath {
-		w.stall.Reset(w.patience)
-		defer w.stall.Stop()
+		stall.Resume()
 	}
 	return errors.Join(<-answer, err)
 }
@@ -145,17 +146,21 @@ func roundTrip(client *http.Client, req *http.Request) error {
 	return nil
 }
 
-// A watchedWriter fires stall when one write takes too long.
-type watchedWriter struct {
-	w        io.Writer
-	stall    *time.Timer
-	patience time.Duration
+// watchForStall calls cancel when a transfer, which may be idle for quiet, has made no progress for too long.
+func (r *Replica) watchForStall(cancel func(), quiet time.Duration) *liveness.Watchdog {
+	return liveness.Watch(func(error) { cancel() }, liveness.Limit{After: quiet + stallTimeouts*r.cfg.ElectionTimeout, Err: liveness.ErrSilent})
 }
 
-func (w *watchedWriter) Write(p []byte) (written int, err error) {
-	defer w.stall.Stop()
+// A watchedWriter counts only the time within a write as silence.
+type watchedWriter struct {
+	w     io.Writer
+	stall *liveness.Watchdog
+}
+
+func (w watchedWriter) Write(p []byte) (written int, err error) {
+	defer w.stall.Pause()
 	for written < len(p) && err == nil {
-		w.stall.Reset(w.patience)
+		w.stall.Resume()
 		var n int
 		n, err = w.w.Write(p[written:min(len(p), written+64<<10)])
 		written += n

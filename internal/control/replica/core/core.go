@@ -3,8 +3,8 @@
 // events, calls Flush, and does the I/O that Flush asks for. The same code thus
 // runs in a matchmaker and in a seeded simulation.
 //
-// On top of etcd's Raft it adds batching, membership by name, and the gate that
-// makes it safe for a member to return with an old or empty disk (gate.go).
+// On top of etcd's Raft it adds batching, membership by name, and the recovery that
+// makes it safe for a member to return with an old or empty disk (recovery.go).
 package core
 
 import (
@@ -41,9 +41,9 @@ type Config struct {
 	Rand    *rand.Rand
 	Logger  *slog.Logger
 
-	// Ungated makes the member trust its disk. It loses acknowledged commands,
+	// SkipRecovery makes the member trust its disk. It loses acknowledged commands,
 	// and exists so that the simulation can show that it would notice.
-	Ungated bool
+	SkipRecovery bool
 }
 
 // Saved is what a disk held at start.
@@ -55,13 +55,13 @@ type Saved struct {
 
 // A Core is one member. It is not safe for concurrent use.
 type Core struct {
-	cfg   Config
-	life  uint64
-	ticks uint64
-	clock int64
-	err   error
+	cfg         Config
+	incarnation uint64
+	ticks       uint64
+	clock       int64
+	err         error
 
-	// node is nil until the gate opens, and while it is rebuilt.
+	// node is nil until recovery ends, and while it is rebuilt.
 	node   *raft.RawNode
 	reopen bool // build node as soon as no disk work is outstanding
 	role   raft.StateType
@@ -74,17 +74,17 @@ type Core struct {
 	log     *Log
 	peers   map[uint64]*peer
 
-	silence   int    // ticks since the leader was heard
-	led       uint64 // the tick at which its last Raft message came
-	gapEnded  uint64 // the tick at which they last began to come steadily
-	deafFor   int    // ticks for which it has led without hearing a majority
-	countdown int    // ticks until this member campaigns
-	elected   uint64 // the tick at which it last won; the first of its votes may be old by then
-	ledTerm   uint64 // the last term known to have had a leader
+	silence    int    // ticks since the leader was heard
+	led        uint64 // the tick at which its last Raft message came
+	gapEnded   uint64 // the tick at which they last began to come steadily
+	unheardFor int    // ticks for which it has led without hearing a majority
+	countdown  int    // ticks until this member campaigns
+	elected    uint64 // the tick at which it last won; the first of its votes may be old by then
+	ledTerm    uint64 // the last term known to have had a leader
 
 	grants   []grant // oldest first
 	yielding yielding
-	gate     gate
+	recovery recovery
 	work     work
 	leader   *leadership // nil unless this member leads and has applied its term's first entry
 	out      Output
@@ -93,13 +93,13 @@ type Core struct {
 // New returns a member that starts by asking the others what it may have forgotten.
 func New(cfg Config, saved Saved) *Core {
 	c := &Core{
-		cfg: cfg, life: cfg.Rand.Uint64(),
+		cfg: cfg, incarnation: cfg.Rand.Uint64(),
 		group: saved.Applied.GetMembership().GetGroup(), ballot: saved.Ballot,
 		applied: saved.Applied, known: saved.Applied.GetMembership(),
 		log: saved.Log, peers: map[uint64]*peer{}, yielding: yielding{to: map[uint64]bool{}},
 	}
 	c.work.last, c.work.lastChange = c.log.last(), c.log.lastChange
-	c.startGate()
+	c.startRecovery()
 	return c
 }
 
@@ -114,14 +114,14 @@ func (c *Core) Tick() {
 	c.drain()
 	c.ticks++
 	c.silence++
-	c.tickGate()
+	c.tickRecovery()
 	switch {
 	case c.node == nil:
 	case c.role == raft.StateLeader && !c.hearsQuorum() && c.ticks-c.elected >= ElectionTicks:
 		c.silence = 0
 		c.tickUnheard()
 	case c.role == raft.StateLeader:
-		c.silence, c.deafFor = 0, 0
+		c.silence, c.unheardFor = 0, 0
 		c.node.Tick()
 		c.tickLeader()
 	default:
@@ -140,9 +140,9 @@ func (c *Core) Tick() {
 	}
 }
 
-// TickDeaf is Tick for when messages may have arrived that the driver has been too busy to deliver. A leader then
+// TickBusy is Tick for when messages may have arrived that the driver has been too busy to deliver. A leader then
 // cannot tell that the others are silent, so it only lets them hear it. A follower that is wrong about a silence is ignored.
-func (c *Core) TickDeaf() {
+func (c *Core) TickBusy() {
 	if c.drain(); c.node == nil || c.role != raft.StateLeader {
 		c.Tick()
 		return
@@ -150,9 +150,9 @@ func (c *Core) TickDeaf() {
 	c.beat()
 }
 
-// Vouch reports that the leader has just answered some other call. Its heartbeats are then late only because
+// NoteLeaderAlive reports that the leader has just answered some other call. Its heartbeats are then late only because
 // it is busy, which an election would make worse. That is believed for three timeouts after the last of them.
-func (c *Core) Vouch() {
+func (c *Core) NoteLeaderAlive() {
 	if c.role == raft.StateFollower && c.lead != raft.None && c.ticks-c.led < 3*ElectionTicks {
 		c.silence = 0
 		c.campaignLater()
@@ -170,7 +170,7 @@ func (c *Core) campaign() {
 	}
 }
 
-// lagging reports whether this member would be slow to take office, which needs
+// lagging reports whether this member would be slow to begin leading, which needs
 // every earlier entry applied. It lets the others try first.
 func (c *Core) lagging() bool {
 	applied := c.applied.GetPosition().GetIndex()

@@ -25,7 +25,7 @@ type Proposal struct {
 
 func (p Proposal) size() int { return len(p.Command.Data) + entryOverhead }
 
-// leadership is the state of one term in office.
+// leadership is the state of one term as leader.
 type leadership struct {
 	term   uint64
 	serial uint64
@@ -56,7 +56,7 @@ type read struct {
 	done   []func(error)
 }
 
-func (c *Core) takeOffice() {
+func (c *Core) beginLeading() {
 	commit := c.ballot.Commit
 	c.leader = &leadership{term: c.ballot.Term, joins: map[string]join{}, tickCommit: commit, recentCommit: commit, oldCommit: commit}
 	c.cfg.Logger.Info("leading the matchmakers", "term", c.ballot.Term)
@@ -104,7 +104,7 @@ func (c *Core) tickLeader() {
 			l.oldCommit, l.recentCommit = l.recentCommit, c.ballot.Commit
 		}
 	}
-	c.abdicateIfStalled()
+	c.handOverIfStalled()
 }
 
 // HandOver asks the most advanced voter not named in avoid to take over, and reports whether there is one.
@@ -113,16 +113,16 @@ func (c *Core) HandOver(avoid ...string) bool {
 }
 
 func (c *Core) handOver(atLeast uint64, avoid ...string) bool {
-	var heir uint64
+	var successor uint64
 	for _, m := range c.applied.Membership.Members {
 		if match := c.progress(m.Id).Match; m.Id != c.id() && m.Voter && c.sound(m.Id) && !c.peers[m.Id].lagging && match >= atLeast && !slices.Contains(avoid, m.Name) {
-			heir, atLeast = m.Id, match+1
+			successor, atLeast = m.Id, match+1
 		}
 	}
-	if heir != 0 {
-		c.node.TransferLeader(heir)
+	if successor != 0 {
+		c.node.TransferLeader(successor)
 	}
-	return heir != 0
+	return successor != 0
 }
 
 // Propose queues a command. Those accepted in one term are applied in order.

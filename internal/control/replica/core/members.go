@@ -120,11 +120,11 @@ func (c *Core) hearsQuorum() bool {
 	return heard > c.applied.Membership.voters()/2
 }
 
-// sound reports whether id is active and past its gate.
+// sound reports whether id is active and has recovered.
 func (c *Core) sound(id uint64) bool { return id == c.id() || c.active(id) && !c.peers[id].behind }
 
-// canSpare reports whether m's removal can commit, and leaves a working quorum.
-func (c *Core) canSpare(m *Member) bool {
+// canRemove reports whether m's removal can commit, and leaves a working quorum.
+func (c *Core) canRemove(m *Member) bool {
 	voters, others := c.applied.Membership.voters(), 0
 	for _, x := range c.applied.Membership.Members {
 		if x.Voter && x.Id != m.Id && c.sound(x.Id) {
@@ -135,7 +135,7 @@ func (c *Core) canSpare(m *Member) bool {
 }
 
 // abstains reports whether this member must not acknowledge its log up to index, because that holds its own removal.
-// The gate asks only those that stay, so a quorum of them must hold every entry, before the removal or after.
+// Recovery asks only those that stay, so a quorum of them must hold every entry, before the removal or after.
 // With an even number of voters, any quorum includes one. With an odd number, ours could be the deciding copy.
 func (c *Core) abstains(index uint64) bool {
 	at, removed := c.log.removals[c.id()]
@@ -164,7 +164,7 @@ func (c *Core) removeOne() bool {
 		r := l.removals[0]
 		m := members.byName(r.name)
 		switch {
-		case !c.canSpare(m):
+		case !c.canRemove(m):
 			r.done(fmt.Errorf("without %s too few matchmakers would be working; start or add one first", r.name))
 			l.removals = l.removals[1:]
 		case m.Id == c.id():
@@ -192,7 +192,7 @@ func (c *Core) admitOne() bool {
 		case old == nil:
 			m := &Member{Id: j.id, Name: name, Address: j.address}
 			return c.change(pb.ConfChangeAddLearnerNode, m, members.with(name, m))
-		case !c.active(old.Id) && c.canSpare(old):
+		case !c.active(old.Id) && c.canRemove(old):
 			// A second process with the name of a working member must not evict it.
 			return c.change(pb.ConfChangeRemoveNode, old, members.with(name, nil))
 		}

@@ -34,7 +34,7 @@ type peer struct {
 // Receive handles a peer's message.
 func (c *Core) Receive(env *Envelope) {
 	if c.group != 0 && env.Group != 0 && env.Group != c.group {
-		c.gate.stranger = env.Name
+		c.recovery.foreigner = env.Name
 		if env.GetProbe() != nil {
 			c.answerProbe(env)
 		}
@@ -79,7 +79,7 @@ func (c *Core) addressedToUs(env *Envelope, data []byte) *pb.Message {
 	if proto.Unmarshal(data, m) != nil || m.GetFrom() != env.From || m.GetTerm() == 0 || env.Group == 0 {
 		return nil
 	}
-	if m.GetTo() == c.gate.spare {
+	if m.GetTo() == c.recovery.spare {
 		c.drain()
 		c.takeSpare(env.Group)
 		c.silence = 0
@@ -93,7 +93,7 @@ func (c *Core) addressedToUs(env *Envelope, data []byte) *pb.Message {
 	return m
 }
 
-// noteRestart gives up a leader whose address has a new process, which waits at its gate. The old
+// noteRestart gives up a leader whose address has a new process, which is recovering. The old
 // one's last messages may have come after its connections broke, and made it seem alive again.
 func (c *Core) noteRestart(probe *Envelope) {
 	if c.drain(); probe.Behind && c.role == raft.StateFollower && c.lead != raft.None && probe.Address == c.addressOf(c.lead) {

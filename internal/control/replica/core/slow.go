@@ -45,9 +45,9 @@ func (c *Core) electionSlack() int {
 	return 3 * int(times[min(c.applied.GetMembership().voters()/2, len(times)-1)])
 }
 
-// abdicateIfStalled hands over to a member whose disk has got further and is much quicker.
-// Heartbeats need no disk, so a leader whose disk hangs would keep office for ever.
-func (c *Core) abdicateIfStalled() {
+// handOverIfStalled hands over to a member whose disk has got further and is much quicker.
+// Heartbeats need no disk, so a leader whose disk hangs would lead for ever.
+func (c *Core) handOverIfStalled() {
 	stalled := c.ticks - c.work.writeSince
 	if c.work.write == nil || stalled <= 2*ElectionTicks {
 		return

@@ -12,14 +12,14 @@ import (
 // Its followers can tell, by whether they had a gap too. So it says on each message that it is deaf, and those
 // that have heard it all along replace it at once. After a second timeout it steps down, to free its callers.
 const (
-	deafTicks   = ElectionTicks     // for which it says so
-	gapTicks    = ElectionTicks / 2 // between a leader's messages that count as a gap
-	excuseTicks = 2 * ElectionTicks // after a gap, for which it is not believed
+	unheardTicks = ElectionTicks     // for which it says so
+	gapTicks     = ElectionTicks / 2 // between a leader's messages that count as a gap
+	excuseTicks  = 2 * ElectionTicks // after a gap, for which it is not believed
 )
 
 // tickUnheard is Tick for a leader that hears no majority. Raft's own check of that must not run.
 func (c *Core) tickUnheard() {
-	if c.deafFor++; c.deafFor > deafTicks {
+	if c.unheardFor++; c.unheardFor > unheardTicks {
 		c.cfg.Logger.Warn("most matchmakers have been silent for two election timeouts; stepping down", "term", c.ballot.Term)
 		c.restart(c.id(), c.ballot.Term, c.ballot.Vote)
 	} else if c.ticks%heartbeatTicks == 0 {
@@ -27,7 +27,7 @@ func (c *Core) tickUnheard() {
 	}
 }
 
-func (c *Core) deaf() bool { return c.role == raft.StateLeader && c.deafFor > 0 && !c.hearsQuorum() }
+func (c *Core) deaf() bool { return c.role == raft.StateLeader && c.unheardFor > 0 && !c.hearsQuorum() }
 
 func (c *Core) beat() {
 	c.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) // Raft takes it only from a local sender

@@ -51,7 +51,7 @@ func (c *Core) Status() Status {
 		healthy := c.leader != nil && m.Voter && c.caughtUp(m.Id, c.leader.oldCommit)
 		member := MemberStatus{ID: m.Id, Name: m.Name, Address: m.Address, Voter: m.Voter, Healthy: healthy, Silent: true}
 		if m.Name == c.cfg.Name {
-			member.Silent, member.Behind = false, c.gate.shut || c.gate.floor != nil
+			member.Silent, member.Behind = false, c.recovery.pending || c.recovery.floor != nil
 		}
 		for _, p := range c.peers { // by address, since an emptied member has no id
 			if p.address == c.addressOf(m.Id) && c.ticks-p.contacted < ElectionTicks {

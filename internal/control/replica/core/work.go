@@ -99,7 +99,7 @@ func (c *Core) drain() {
 		}
 		if rd.SoftState != nil {
 			if c.role != raft.StateLeader && rd.RaftState == raft.StateLeader {
-				c.elected, c.deafFor = c.ticks, 0
+				c.elected, c.unheardFor = c.ticks, 0
 			}
 			if c.role != raft.StateCandidate && rd.RaftState == raft.StateCandidate {
 				c.campaignLater() // the pre-vote may have taken most of the countdown
@@ -137,7 +137,7 @@ func (c *Core) route(messages []*pb.Message) {
 	}
 }
 
-// needsOurDisk picks the messages that the gate needs to follow our own write,
+// needsOurDisk picks the messages that recovery needs to follow our own write,
 // though Raft does not. A candidate must be able to report a term in which it got
 // votes, and a learner must not hold a fresher log than any voter.
 func (c *Core) needsOurDisk(m *pb.Message) bool {
@@ -270,7 +270,7 @@ func (c *Core) Applied(state *Applied, outcomes []Outcome) {
 	c.learn(state.Membership)
 	c.respond(done)
 	if c.leader == nil && c.role == raft.StateLeader && state.Position.Term == c.ballot.Term {
-		c.takeOffice()
+		c.beginLeading()
 	}
 	if c.leader != nil {
 		c.answer(outcomes)

@@ -14,7 +14,7 @@ import (
 
 // Pebble takes damage to its manifest for a torn tail. It may then open older tables under the newest
 // write-ahead log: a database that has the last writes and lacks some before them. That is no state that
-// the member was ever in, so the gate cannot make it safe.
+// the member was ever in, so recovery cannot make it safe.
 //
 // So each batch puts a link under a new number and deletes the one before. A whole database has one link
 // in each chain. A gap leaves two, since the deletion of the link before the gap is lost with it.

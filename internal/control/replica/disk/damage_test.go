@@ -214,7 +214,7 @@ func (p *past) verdict(fs vfs.FS) string {
 	return "as it once was"
 }
 
-// The gate makes an older disk safe, and a damaged one is emptied. Nothing makes safe a disk that
+// Recovery makes an older disk safe, and a damaged one is emptied. Nothing makes safe a disk that
 // has its newest writes and lacks some before them, which is what Pebble may open without a word.
 func TestADamagedDiskIsRefusedOrIsAsItOnceWas(t *testing.T) {
 	const seeds = 50 // the last has a manifest with which Pebble hangs

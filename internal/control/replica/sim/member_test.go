@@ -76,12 +76,12 @@ func (m *member) start() {
 	must(err)
 	l.core = core.New(core.Config{
 		Name: m.name, Address: m.name, Seeds: func() []string { return []string{"m0", "m1", "m2"}[:min(3, len(m.members))] }, KeepLog: m.keepLog,
-		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler), Ungated: m.ungated,
+		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler), SkipRecovery: m.noRecovery,
 	}, saved)
 	var beat func()
 	beat = func() {
 		if l.now < l.busyUntil {
-			l.core.TickDeaf()
+			l.core.TickBusy()
 		} else {
 			l.core.Tick()
 		}
@@ -179,11 +179,11 @@ func (l *life) apply(a *core.Apply) {
 	})
 }
 
-// checkEntry demands that all members apply the same entries. Without the gate it
+// checkEntry demands that all members apply the same entries. Without recovery it
 // stands back, so that the clients' history has to show the damage.
 func (l *life) checkEntry(e *pb.Entry) {
 	entry := fmt.Sprint(e.GetTerm(), " ") + string(e.Data)
-	if first, ok := l.applied[e.GetIndex()]; ok && first != entry && !l.ungated {
+	if first, ok := l.applied[e.GetIndex()]; ok && first != entry && !l.noRecovery {
 		violate("%s applied another entry %d than the rest", l.name, e.GetIndex())
 	}
 	l.applied[e.GetIndex()], l.maxApplied = entry, max(l.maxApplied, e.GetIndex())

@@ -11,7 +11,7 @@ import (
 )
 
 // nearlyReplace copies each disk, and restarts a follower that will miss a report. In 0.2 s
-// that one will ask to be replaced, and 0.3 s later its gate will open after all.
+// that one will ask to be replaced, and 0.3 s later it will recover after all.
 func (w *world) nearlyReplace() (leader, third *member) {
 	w.awaitWhole()
 	w.runFor(time.Second)

@@ -129,7 +129,7 @@ func (w *world) checkHistory() {
 		}
 	}
 	patience := time.Minute
-	if w.ungated {
+	if w.noRecovery {
 		patience = time.Second // ruling out every order of a wrong history can take very long
 	}
 	for key, ops := range byKey {

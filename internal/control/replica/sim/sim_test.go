@@ -104,8 +104,8 @@ func (w *world) checkStates() {
 	w.trace.Write(first)
 }
 
-func simulate(seed uint64, ungated bool) (*world, string) {
-	w := newWorld(seed, 3+2*int(seed%2), ungated)
+func simulate(seed uint64, noRecovery bool) (*world, string) {
+	w := newWorld(seed, 3+2*int(seed%2), noRecovery)
 	return w, w.play(func() {
 		if w.chance(0.8) { // otherwise the faults hit a group that is still growing
 			w.awaitWhole()
@@ -119,7 +119,7 @@ func simulate(seed uint64, ungated bool) (*world, string) {
 }
 
 // eachSeed simulates the seeds in TESS_SIM_SEEDS, or a few, and reports to judge one at a time.
-func eachSeed(t *testing.T, quick string, ungated bool, judge func(seed uint64, w *world, problem string)) {
+func eachSeed(t *testing.T, quick string, noRecovery bool, judge func(seed uint64, w *world, problem string)) {
 	from, to, _ := strings.Cut(cmp.Or(os.Getenv("TESS_SIM_SEEDS"), quick), "-")
 	first, err1 := strconv.ParseUint(from, 10, 64)
 	last, err2 := strconv.ParseUint(cmp.Or(to, from), 10, 64)
@@ -131,7 +131,7 @@ func eachSeed(t *testing.T, quick string, ungated bool, judge func(seed uint64, 
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := first; seed <= last; seed++ {
 		runs.Go(func() error {
-			w, problem := simulate(seed, ungated)
+			w, problem := simulate(seed, noRecovery)
 			mu.Lock()
 			defer mu.Unlock()
 			judge(seed, w, problem)
@@ -175,14 +175,14 @@ func TestRandomFaultsFindTheLossWithoutTheGate(t *testing.T) {
 	})
 	t.Logf("%d of %d seeds fail, %d by giving clients wrong answers", broken, runs, wrong)
 	if wrong == 0 {
-		t.Error("the simulation did not notice that the gate was off")
+		t.Error("the simulation did not notice that recovery was off")
 	}
 }
 
 // An entry is on two of three members. One returns without it, and the other is down.
 func TestEntryOnTwoOfThreeSurvivesAnOldDisk(t *testing.T) {
-	for _, ungated := range []bool{false, true} {
-		w := newWorld(1, 3, ungated)
+	for _, noRecovery := range []bool{false, true} {
+		w := newWorld(1, 3, noRecovery)
 		problem := w.play(func() {
 			w.awaitWhole()
 			w.runFor(time.Second)
@@ -200,8 +200,8 @@ func TestEntryOnTwoOfThreeSurvivesAnOldDisk(t *testing.T) {
 			absent.start()
 			w.ask(request{kind: read})
 		})
-		if ungated && !strings.Contains(problem, notLinearizable) || !ungated && problem != "" {
-			t.Errorf("with the gate off: %v; the simulation found: %q", ungated, problem)
+		if noRecovery && !strings.Contains(problem, notLinearizable) || !noRecovery && problem != "" {
+			t.Errorf("with recovery off: %v; the simulation found: %q", noRecovery, problem)
 		}
 	}
 }

@@ -53,7 +53,7 @@ func TestLeaderWithTheOnlySlowDiskHandsOver(t *testing.T) {
 		old.sync, w.tasks = 8*time.Second, []uint64{0}
 		old.life.call(request{kind: submit}, func() {})
 		if !w.runUntil(3*time.Second, func() bool { return w.leader() != nil && w.leader() != old }) {
-			violate("it kept its office")
+			violate("it went on leading")
 		}
 		old.sync = 0
 	})
@@ -129,7 +129,7 @@ func TestALeaderThatAnswersOtherCallsIsGivenLongerButNotForEver(t *testing.T) {
 		replaced := func() bool {
 			for _, m := range w.members {
 				if m != old {
-					m.life.do(m.life.core.Vouch)
+					m.life.do(m.life.core.NoteLeaderAlive)
 				}
 			}
 			return w.leader() != old

@@ -19,14 +19,14 @@ const tick = time.Second / core.ElectionTicks
 
 // A world is one run: members, clients, the network between them and the time.
 type world struct {
-	rand    *rand.Rand
-	now     time.Duration
-	events  events
-	serial  int
-	trace   hash.Hash64 // of everything that happened
-	verbose bool
-	ungated bool
-	keepLog uint64
+	rand       *rand.Rand
+	now        time.Duration
+	events     events
+	serial     int
+	trace      hash.Hash64 // of everything that happened
+	verbose    bool
+	noRecovery bool
+	keepLog    uint64
 
 	members []*member
 	cut     map[[2]int]bool // messages from the first to the second are lost
@@ -57,10 +57,10 @@ func must(err error) {
 	}
 }
 
-func newWorld(seed uint64, size int, ungated bool) *world {
+func newWorld(seed uint64, size int, noRecovery bool) *world {
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), trace: fnv.New64a(), verbose: os.Getenv("TESS_SIM_TRACE") != "",
-		ungated: ungated, cut: map[[2]int]bool{}, tally: map[string]int{},
+		noRecovery: noRecovery, cut: map[[2]int]bool{}, tally: map[string]int{},
 		leaders: map[uint64]int{}, applied: map[uint64]string{},
 	}
 	w.keepLog = 1 << (10 + w.rand.IntN(8))
@@ -95,7 +95,7 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 	for end, checked := w.now+limit, w.now; w.now < end && len(w.events) > 0; {
 		e := heap.Pop(&w.events).(event)
 		w.now = e.at
-		if e.do(); w.ungated && w.serial > 500_000 {
+		if e.do(); w.noRecovery && w.serial > 500_000 {
 			violate("a member that has forgotten entries and its leader argue without end")
 		}
 		if w.now-checked >= tick {

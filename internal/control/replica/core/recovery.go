@@ -25,21 +25,21 @@ import (
 // Or the others, being a quorum without it, replace it with a learner under a new
 // id. To Raft the old id is then a member that crashed for good. Empty disks
 // always go this way; others do when some member is not answering.
-type gate struct {
-	shut  bool
-	floor *Position // nil once the log has reached it
-	spare uint64    // an id never used, under which to ask to join
+type recovery struct {
+	pending bool
+	floor   *Position // nil once the log has reached it
+	spare   uint64    // an id never used, under which to ask to join
 
 	// Reports are gathered in rounds. A round counts only if nobody has restarted
 	// since the round before; otherwise a leader could commit with a forgotten
-	// acknowledgement after its followers reported, then report from a new life.
-	round   uint64
-	reports map[string]report // of this round, by name
-	lives   map[string]uint64 // of the last complete round
-	lost    map[string]bool   // names that an operator said not to wait for
+	// acknowledgement after its followers reported, then report from a new run.
+	round        uint64
+	reports      map[string]report // of this round, by name
+	incarnations map[string]uint64 // of the last complete round
+	lost         map[string]bool   // names that an operator said not to wait for
 
-	seeds    map[string]bool // addresses that have neither answered nor refused
-	stranger string          // a member of another group that answered
+	seeds     map[string]bool // addresses that have neither answered nor refused
+	foreigner string          // a member of another group that answered
 }
 
 type report struct {
@@ -47,17 +47,17 @@ type report struct {
 	id uint64
 }
 
-func (c *Core) startGate() {
-	c.gate = gate{shut: true, lost: map[string]bool{}, seeds: map[string]bool{}}
-	c.gate.spare = c.newID()
+func (c *Core) startRecovery() {
+	c.recovery = recovery{pending: true, lost: map[string]bool{}, seeds: map[string]bool{}}
+	c.recovery.spare = c.newID()
 	for _, address := range c.cfg.Seeds() {
 		if address != c.cfg.Address {
-			c.gate.seeds[address] = true
+			c.recovery.seeds[address] = true
 		}
 	}
 	c.newRound()
-	if c.cfg.Ungated && c.isMember() {
-		c.gate.shut = false
+	if c.cfg.SkipRecovery && c.isMember() {
+		c.recovery.pending = false
 		c.restart(c.id(), c.ballot.Term, c.ballot.Vote)
 		return
 	}
@@ -69,22 +69,22 @@ func (c *Core) startGate() {
 func (c *Core) newID() uint64 { return 1 + c.cfg.Rand.Uint64N(1<<62) }
 
 func (c *Core) newRound() {
-	c.gate.round, c.gate.reports = c.cfg.Rand.Uint64(), map[string]report{}
+	c.recovery.round, c.recovery.reports = c.cfg.Rand.Uint64(), map[string]report{}
 }
 
 func (c *Core) isMember() bool { return c.applied != nil && c.known.byID(c.id()) != nil }
 
 // behind reports whether this member's log may lack something it once acknowledged.
 func (c *Core) behind() bool {
-	if c.gate.floor != nil && !c.work.last.before(c.gate.floor) {
-		c.gate.floor = nil
+	if c.recovery.floor != nil && !c.work.last.before(c.recovery.floor) {
+		c.recovery.floor = nil
 	}
-	return c.gate.shut || c.gate.floor != nil
+	return c.recovery.pending || c.recovery.floor != nil
 }
 
-func (c *Core) tickGate() {
+func (c *Core) tickRecovery() {
 	if c.ticks == ElectionTicks {
-		clear(c.gate.seeds)
+		clear(c.recovery.seeds)
 		c.judge()
 	}
 	// A member that hears no leader may have been replaced, and must find out.
@@ -94,9 +94,9 @@ func (c *Core) tickGate() {
 }
 
 func (c *Core) probe() {
-	p := &Probe{Round: c.gate.round}
-	if !c.isMember() || c.gate.shut && c.ticks > ElectionTicks {
-		p.Join = c.gate.spare
+	p := &Probe{Round: c.recovery.round}
+	if !c.isMember() || c.recovery.pending && c.ticks > ElectionTicks {
+		p.Join = c.recovery.spare
 	}
 	addresses := slices.Clone(c.cfg.Seeds())
 	for _, m := range c.known.GetMembers() {
@@ -119,7 +119,7 @@ func (c *Core) probe() {
 
 func (c *Core) answerProbe(env *Envelope) {
 	c.send(Outgoing{Address: env.Address}, &Envelope_Report{&Report{
-		Round: env.GetProbe().Round, Life: c.life, Term: c.ballot.GetTerm(),
+		Round: env.GetProbe().Round, Life: c.incarnation, Term: c.ballot.GetTerm(),
 		Last: c.work.last, LastChange: c.work.lastChange, Membership: c.known,
 	}})
 }
@@ -127,16 +127,16 @@ func (c *Core) answerProbe(env *Envelope) {
 func (c *Core) receiveReport(env *Envelope) {
 	r := env.GetReport()
 	c.learn(r.Membership)
-	delete(c.gate.seeds, env.Address)
-	if r.Round == c.gate.round {
-		c.gate.reports[env.Name] = report{r, env.From}
+	delete(c.recovery.seeds, env.Address)
+	if r.Round == c.recovery.round {
+		c.recovery.reports[env.Name] = report{r, env.From}
 	}
 	c.judge()
 }
 
 func (c *Core) seedSettled(address string) {
-	if c.gate.seeds[address] {
-		delete(c.gate.seeds, address)
+	if c.recovery.seeds[address] {
+		delete(c.recovery.seeds, address)
 		c.judge()
 	}
 }
@@ -150,7 +150,7 @@ func (c *Core) learn(m *Membership) {
 	switch outgrown := c.alone() && m != c.applied.Membership; {
 	case c.applied != nil && slices.Contains(m.Removed, c.cfg.Name):
 		c.err = ErrRemoved
-	case outgrown && !c.gate.shut:
+	case outgrown && !c.recovery.pending:
 		c.err = errOutgrown
 	case outgrown:
 		// Any earlier start from this disk may have logged a history of its own.
@@ -168,13 +168,13 @@ var errOutgrown = errors.New("this matchmaker's disk is from before the others j
 // can then have changed the membership.
 func (c *Core) alone() bool { return len(c.applied.GetMembership().GetMembers()) == 1 }
 
-// DeclareLost stops this life of the member from waiting for the named one. If
+// DeclareLost stops this run of the member from waiting for the named one. If
 // this member's disk is old too, what only those two had acknowledged is gone.
 func (c *Core) DeclareLost(name string) error {
 	if c.known.byName(name) == nil {
 		return fmt.Errorf("no matchmaker is named %q", name)
 	}
-	c.gate.lost[name] = true
+	c.recovery.lost[name] = true
 	c.judge()
 	return nil
 }
@@ -182,7 +182,7 @@ func (c *Core) DeclareLost(name string) error {
 // unheard lists the members whose reports this round still needs.
 func (c *Core) unheard() (names []string) {
 	for _, m := range c.known.GetMembers() {
-		if _, ok := c.gate.reports[m.Name]; !ok && m.Name != c.cfg.Name && !c.gate.lost[m.Name] {
+		if _, ok := c.recovery.reports[m.Name]; !ok && m.Name != c.cfg.Name && !c.recovery.lost[m.Name] {
 			names = append(names, m.Name)
 		}
 	}
@@ -192,7 +192,7 @@ func (c *Core) unheard() (names []string) {
 // changing reports whether a voter holds a change past the known membership. One that none holds has not been committed.
 func (c *Core) changing() bool {
 	since := c.known.Since.Index
-	for _, r := range c.gate.reports {
+	for _, r := range c.recovery.reports {
 		if c.known.isVoter(r.id) && r.LastChange > since {
 			return true
 		}
@@ -200,11 +200,11 @@ func (c *Core) changing() bool {
 	return c.work.lastChange > since
 }
 
-// judge closes the round if it is complete, and opens the gate or lowers the floor.
+// judge closes the round if it is complete, and ends recovery or lowers the floor.
 func (c *Core) judge() {
-	g := &c.gate
-	seat := c.known.byName(c.cfg.Name)
-	if !c.behind() || seat == nil || len(c.unheard()) > 0 {
+	g := &c.recovery
+	own := c.known.byName(c.cfg.Name)
+	if !c.behind() || own == nil || len(c.unheard()) > 0 {
 		return
 	}
 	// A disk from before the group grew lists too few to ask, so the seeds get a
@@ -212,12 +212,12 @@ func (c *Core) judge() {
 	if len(g.seeds) > 0 {
 		return
 	}
-	term, floor, lives, intact, changing := c.ballot.Term, &Position{}, map[string]uint64{}, 0, c.changing()
+	term, floor, incarnations, intact, changing := c.ballot.Term, &Position{}, map[string]uint64{}, 0, c.changing()
 	for name, r := range g.reports {
 		if c.known.byName(name) == nil {
 			continue
 		}
-		lives[name] = r.Life
+		incarnations[name] = r.Life
 		term = max(term, r.Term)
 		if c.known.isVoter(r.id) {
 			intact++
@@ -228,29 +228,29 @@ func (c *Core) judge() {
 			floor = r.Last
 		}
 	}
-	steady := maps.Equal(lives, g.lives)
-	g.lives = lives
+	steady := maps.Equal(incarnations, g.incarnations)
+	g.incarnations = incarnations
 	c.newRound()
 	switch {
-	case !steady && len(lives) == 0:
+	case !steady && len(incarnations) == 0:
 		c.judge()
 	case !steady:
 		c.probe()
-	case g.shut && !c.isMember():
+	case g.pending && !c.isMember():
 		// Half of the voters cannot elect a leader to admit us, yet every quorum
-		// included one of them. So we take our name's seat, as the oldest of disks.
+		// included one of them. So we take our name's place, as the oldest of disks.
 		// One more than half cannot admit us either while one of them abstains from its removal.
 		stuck := 2*intact == c.known.voters() || 2*intact == c.known.voters()+1 && changing && c.ticks > 3*ElectionTicks
-		if seat.Voter && seat.Address == c.cfg.Address && stuck {
-			c.group, g.shut, g.floor = c.known.Group, false, floor
-			c.restart(seat.Id, term, seat.Id)
+		if own.Voter && own.Address == c.cfg.Address && stuck {
+			c.group, g.pending, g.floor = c.known.Group, false, floor
+			c.restart(own.Id, term, own.Id)
 		}
-	case g.shut:
+	case g.pending:
 		vote := c.ballot.Vote
 		if term > c.ballot.Term || vote == 0 {
 			vote = c.id()
 		}
-		g.shut, g.floor = false, floor
+		g.pending, g.floor = false, floor
 		c.restart(c.id(), term, vote)
 	case floor.before(g.floor):
 		// Every steady round gives a safe floor. The first may be out of reach,
@@ -265,8 +265,8 @@ func (c *Core) takeSpare(group uint64) {
 	if c.group == 0 {
 		c.group, c.known = group, nil
 	}
-	c.restart(c.gate.spare, c.ballot.GetTerm(), c.gate.spare)
-	c.gate.shut, c.gate.floor, c.gate.spare = false, nil, c.newID()
+	c.restart(c.recovery.spare, c.ballot.GetTerm(), c.recovery.spare)
+	c.recovery.pending, c.recovery.floor, c.recovery.spare = false, nil, c.newID()
 }
 
 // admit reports whether Raft may see m.
@@ -276,7 +276,7 @@ func (c *Core) admit(m *pb.Message) bool {
 	case pb.MsgApp, pb.MsgAppResp, pb.MsgHeartbeatResp, pb.MsgVoteResp, pb.MsgPreVoteResp:
 		return true
 	case pb.MsgVote, pb.MsgPreVote:
-		return !c.behind() || !at.before(c.gate.floor)
+		return !c.behind() || !at.before(c.recovery.floor)
 	case pb.MsgTimeoutNow:
 		return !c.behind()
 	case pb.MsgHeartbeat:
@@ -308,11 +308,11 @@ func (c *Core) checkHeartbeat(m *pb.Message, acknowledged *Position) bool {
 // waiting says why this member does not vote yet.
 func (c *Core) waiting() string {
 	switch unheard := c.unheard(); {
-	case c.gate.shut && c.gate.stranger != "":
-		return fmt.Sprintf("%s belongs to another group, as after a restore; empty this matchmaker's directory to join it", c.gate.stranger)
+	case c.recovery.pending && c.recovery.foreigner != "":
+		return fmt.Sprintf("%s belongs to another group, as after a restore; empty this matchmaker's directory to join it", c.recovery.foreigner)
 	case !c.isMember():
 		return "waiting for the leader to admit it"
-	case c.gate.shut && len(unheard) > 0:
+	case c.recovery.pending && len(unheard) > 0:
 		return "waiting to hear from " + strings.Join(unheard, ", ")
 	case c.behind() || !c.known.isVoter(c.id()):
 		return "catching up"

@@ -21,24 +21,24 @@ const (
 	leaderWait = 1500 * time.Millisecond
 )
 
-// front lets any member take any call, by forwarding it to the leader.
-type front struct {
+// A forwarder lets any member take any call, by forwarding it to the leader.
+type forwarder struct {
 	log       *replica.Replica
 	transport *http.Transport
 	refusals  *connect.ErrorWriter
 }
 
-func newFront(n *node.Node, log *replica.Replica) *front {
+func newForwarder(n *node.Node, log *replica.Replica) *forwarder {
 	transport := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, peerSilence)
 	// Or every request that finds no connection yet would dial its own, and a crowd would bury a new leader in handshakes.
 	transport.MaxConnsPerHost = 4
-	return &front{log, transport, connect.NewErrorWriter()}
+	return &forwarder{log, transport, connect.NewErrorWriter()}
 }
 
-func (f *front) leaderOnly(h http.Handler) http.Handler {
+func (f *forwarder) leaderOnly(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		ctx, cancel := context.WithTimeout(r.Context(), leaderWait)
-		leader, self, tenure, err := f.log.Tenure(ctx)
+		leader, self, current, err := f.log.WatchLeader(ctx)
 		cancel()
 		switch {
 		case err == nil && self:
@@ -49,13 +49,13 @@ func (f *front) leaderOnly(h http.Handler) http.Handler {
 			// A frozen leader would hold the call until its pings time out.
 			ctx, cancel := context.WithCancel(r.Context())
 			defer cancel()
-			defer context.AfterFunc(tenure, cancel)()
+			defer context.AfterFunc(current, cancel)()
 			f.forward(w, r.WithContext(ctx), leader)
 		}
 	})
 }
 
-func (f *front) forward(w http.ResponseWriter, r *http.Request, leader string) {
+func (f *forwarder) forward(w http.ResponseWriter, r *http.Request, leader string) {
 	proxy := &httputil.ReverseProxy{
 		Transport: f.transport,
 		Rewrite: func(p *httputil.ProxyRequest) {
@@ -65,7 +65,7 @@ func (f *front) forward(w http.ResponseWriter, r *http.Request, leader string) {
 		ModifyResponse: func(resp *http.Response) error {
 			if resp.StatusCode != http.StatusServiceUnavailable {
 				resp.Header.Set(dial.LeaderHeader, leader)
-				f.log.Vouch()
+				f.log.NoteLeaderAlive()
 			}
 			return nil
 		},
@@ -76,6 +76,6 @@ func (f *front) forward(w http.ResponseWriter, r *http.Request, leader string) {
 	proxy.ServeHTTP(w, r)
 }
 
-func (f *front) refuse(w http.ResponseWriter, r *http.Request, err error) {
+func (f *forwarder) refuse(w http.ResponseWriter, r *http.Request, err error) {
 	_ = f.refusals.Write(w, r, connect.NewError(connect.CodeUnavailable, err)) // fails only if the caller has gone
 }
