@@ -30,7 +30,7 @@ func (o *chainOptions) addFlags(f *pflag.FlagSet) {
 	f.BoolVar(&o.HardTime, "hard-time", false, "fail a job that runs out of --time, instead of trying again with twice as much")
 }
 
-func (o *chainOptions) apply(spec *api.TaskSpec) error {
+func (o *chainOptions) applyChain(spec *api.TaskSpec) error {
 	var afterErr, inputErr, skipErr error
 	spec.After, afterErr = taskNumbers("after", o.After)
 	spec.InputTasks, inputErr = taskNumbers("input-task", o.InputTask)

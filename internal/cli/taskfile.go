@@ -20,7 +20,7 @@ import (
 	"example.org/tess/internal/textfile"
 )
 
-var underscoredKey = regexp.MustCompile(`(?m)^(files_per_job|size_per_job|max_jobs|keep_steps|save_every|save_signal|no_hold)\b`)
+var underscoredKey = regexp.MustCompile(`(?m)^(files_per_job|size_per_job|max_jobs|keep_steps|save_every|save_signal|no_hold|input_task|skip_failed|hard_time)\b`)
 
 // readTaskFile reads the options from a file, whose local paths are relative to its own folder.
 func readTaskFile(path string) (*taskOptions, error) {

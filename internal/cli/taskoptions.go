@@ -197,7 +197,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	if strings.HasPrefix(o.Image, "/cvmfs/") { // the machines have it, so it is not sent
 		spec.Program.ImagePath, s.Image = o.Image, ""
 	}
-	err := errors.Join(o.chainOptions.apply(spec), needsErr, envErr, s.Check())
+	err := errors.Join(o.applyChain(spec), needsErr, envErr, s.Check())
 	if len(o.Command) == 0 {
 		err = errors.New("there is no command: put it after --, as in tess submit --count 3 -- echo hello")
 	}
