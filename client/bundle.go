@@ -17,6 +17,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/condor"
 	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/data/storeclient"
 )
 
 // Limits on what one task sends. Every machine that runs one of its jobs fetches all of it.
@@ -118,7 +119,9 @@ func (c *Client) readBundle(ctx context.Context, task *api.ShowResponse) (*store
 	bundle := task.GetBundle()
 	name := bundle.GetManifest().GetMembers()[0].GetName() // the grid takes no bundle without its one member
 	contents, err := c.storesAt(task.GetStores()).Contents(ctx, task.GetBundleCapability(), bundle.GetStored(), name)
-	if err != nil {
+	if errors.Is(err, storeclient.ErrGone) { // as after a restore of a removed task; only sending its files again can help
+		return nil, nil, nil
+	} else if err != nil {
 		return nil, nil, storeError(err)
 	}
 	if strings.HasSuffix(name, filetree.Suffix) {

@@ -17,6 +17,9 @@ Logging a hold when the earlier task fails, and a release after its retry, was t
 in which `tess wait B` sees B held and exits 1, which is just what a script does next. So the hold is worked out when the status is read.
 That costs a read for each ancestor, shared within one listing.
 
+On a local grid of 16 slots on a busy 32-core machine, one run: the status of the 300th task of a chain took 0.05 s from the command line, and
+the 300 one-job links ran in 12 s. A task over 20,000 outputs started 2.5 s after the last of them, which is one request to a store for each job.
+
 ## What is left out
 
 A manifest must list what earlier tasks left out, and those may be removed first. Walking the sources at `get` fails then; keeping

@@ -19,11 +19,13 @@ func TestARestoreOutlivesWhatFollowedItsBackup(t *testing.T) {
 		given[version] = true
 		reads(t, g, content, "--dataset", name)
 	}
-	// Four jobs take every slot, so the two tasks behind them cannot run before they are held.
+	// Four jobs take every slot, so the tasks behind them cannot run before they are held.
 	plug := g.Run("submit", "--count", "4", "--", "sleep", "600")
 	g.Eventually("the slots are taken", func() bool { return status(t, g, plug).Running == 4 })
 	whole, part := g.Run("submit", "--count", "2", "--", "echo", "{job}"), g.Run("submit", "--count", "2", "--", "echo", "{job}")
-	g.Run("hold", whole, part)
+	g.Write(g.Work, "p", []byte("echo sent"))
+	sent := g.Run("submit", "--send", "p", "--", "sh", "p")
+	g.Run("hold", whole, part, sent)
 	g.Run("cancel", plug)
 	upload("old", "one")
 	g.Run("admin", "backup", "b")
@@ -31,13 +33,15 @@ func TestARestoreOutlivesWhatFollowedItsBackup(t *testing.T) {
 	finish := func() {
 		g.Run("release", whole, part)
 		for _, task := range []string{whole, part} {
-			if g.Run("wait", task, "--timeout", "2m"); g.Run("logs", task+".1") != "1" {
+			g.Run("wait", task, "--timeout", "2m")
+			if g.Run("logs", task+".1") != "1" {
 				t.Errorf("job %s.1 printed %q", task, g.Run("logs", task+".1"))
 			}
 		}
 	}
 	finish()
-	g.Run("rm", whole, part+".1")
+	g.Run("cancel", sent)
+	g.Run("rm", sent, whole, part+".1")
 	upload("old", "two")
 	upload("new", "two")
 
@@ -45,4 +49,11 @@ func TestARestoreOutlivesWhatFollowedItsBackup(t *testing.T) {
 	upload("old", "three")
 	upload("new", "three")
 	finish()
+	// What a removed task was sent is gone for good, and may be sent again.
+	g.Run("retry", sent, "--send", "p")
+	g.Run("release", sent)
+	g.Run("wait", sent)
+	if g.Run("logs", sent+".0") != "sent" {
+		t.Errorf("job %s.0 printed %q", sent, g.Run("logs", sent+".0"))
+	}
 }

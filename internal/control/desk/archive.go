@@ -68,7 +68,8 @@ func (d *Desk) listArchive(ctx context.Context, paths []string) (files []*api.Fi
 		if err != nil {
 			return nil, err
 		}
-		if files = append(files, matches...); len(files) > maxListed*len(origins) {
+		files = append(files, matches...)
+		if len(files) > maxListed*len(origins) {
 			return nil, tooManyListed()
 		}
 	}

@@ -111,7 +111,8 @@ func (t *draft) readSources() (sources []*results, _ error) {
 		if err != nil {
 			return nil, err
 		}
-		if jobs += chain[len(chain)-1].Info.GetSpan() + chain[0].Info.GetSpan(); jobs > many {
+		jobs += chain[len(chain)-1].Info.GetSpan() + chain[0].Info.GetSpan()
+		if jobs > many {
 			if err := t.enlarge(); err != nil {
 				return nil, err
 			}

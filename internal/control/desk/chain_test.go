@@ -79,7 +79,8 @@ func TestChains(t *testing.T) {
 		g.refuses("add --cancelled", "retry", each)
 		g.Run("retry", "--cancelled", each, source)
 		g.Run("retry", "--cancelled", "--require", "arch="+runtime.GOARCH, gate)
-		if g.Run("wait", each); g.status(each).GetTotal() != 3 || g.status(each).GetCancelled() != 0 {
+		g.Run("wait", each)
+		if g.status(each).GetTotal() != 3 || g.status(each).GetCancelled() != 0 {
 			t.Errorf("the task is %v", g.status(each))
 		}
 		g.refuses("held by", "wait", merged)
@@ -156,7 +157,8 @@ func TestSkippingFailedSteps(t *testing.T) {
 		for _, o := range m.LeftOut {
 			got = append(got, o.GetInputs()...)
 		}
-		if slices.Sort(got); m.Complete || !slices.Equal(got, want) {
+		slices.Sort(got)
+		if m.Complete || !slices.Equal(got, want) {
 			g.Errorf("task %s leaves out %v, want %v; complete is %t", task, got, want, m.Complete)
 		}
 	}
@@ -198,7 +200,8 @@ func TestSkippingFailedSteps(t *testing.T) {
 		g.Run("dataset", "add", "short", "--from-task", task)
 		g.Write(g.Work, "p", []byte("touch n"))
 		g.Run("retry", task, "--send", "p")
-		if g.Run("wait", task); !g.get(task).Complete {
+		g.Run("wait", task)
+		if !g.get(task).Complete {
 			t.Error("the task is not complete after its retry")
 		}
 		lacks(g, g.Run("submit", "--dataset", "short", "--", "cat", "{input}"))

@@ -122,14 +122,16 @@ func TestSlowCallersKeepNobodyOutAndPassThemselves(t *testing.T) {
 			go func() { ended <- send(strconv.Itoa(user), func(c net.Conn) { _, _ = c.Write(much) }) }()
 		}
 		time.Sleep(2 * slowBody)
-		if g.mu.Lock(); g.bodies != bodyBudget {
+		g.mu.Lock()
+		if g.bodies != bodyBudget {
 			t.Errorf("the gate holds %d bytes", g.bodies)
 		}
 		g.mu.Unlock()
 		if err := send("other", func(c net.Conn) { c.Close() }); err != nil {
 			t.Errorf("with the gate full of frozen callers: %v", err)
 		}
-		if synctest.Wait(); len(ended) != 1 || !errors.Is(<-ended, record.ErrFull) {
+		synctest.Wait()
+		if len(ended) != 1 || !errors.Is(<-ended, record.ErrFull) {
 			t.Error("not just one caller was told to come back")
 		}
 		if err := send("other", slowly); err != nil {

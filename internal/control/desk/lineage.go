@@ -79,7 +79,8 @@ func (l *lineageReader) readAll(tasks []uint64) (*api.Lineage, error) {
 	code = slices.CompactFunc(code, func(a, b *api.Code) bool { return a.GetTask() == b.GetTask() })
 	size := 0
 	for i, c := range slices.Backward(code) {
-		if size += proto.Size(c); size > maxCodeBytes {
+		size += proto.Size(c)
+		if size > maxCodeBytes {
 			code = code[i+1:]
 			break
 		}

@@ -34,7 +34,8 @@ func (d *Desk) startTasks(ctx context.Context) {
 		case <-d.starts.ready:
 			for _, task := range d.starts.take() {
 				_, known := again[task]
-				if again[task] = known; !known {
+				again[task] = known
+				if !known {
 					due = append(due, task)
 				}
 			}

@@ -193,7 +193,8 @@ func (d *Desk) logDraft(ctx context.Context, t *draft, settings *api.Settings) (
 			c.Info = t.info
 		}
 		c.Pages, pages = nextChunk(pages)
-		if sealed = len(pages) == 0; sealed {
+		sealed = len(pages) == 0
+		if sealed {
 			c.Seal, c.Inherited = &t.seal, t.inherited
 		}
 		if result, err = d.propose(ctx, &queue.Command{Kind: &queue.Command_Submit{Submit: c}}); !sealed && !result.Repeat {

@@ -29,7 +29,8 @@ func (q *Queue) addWaiter(t *task) {
 
 func (q *Queue) dropWaiter(t *task) {
 	for _, id := range t.progress.GetAwaits() {
-		if delete(q.waiters[id], t.ID); len(q.waiters[id]) == 0 {
+		delete(q.waiters[id], t.ID)
+		if len(q.waiters[id]) == 0 {
 			delete(q.waiters, id)
 		}
 	}

@@ -92,7 +92,8 @@ func (s *step) finalFailure(t *task, h *History, r *api.Report) (reason string) 
 		return ""
 	}
 	v, err := Read(s.Batch, t.ID)
-	if s.Check(err); err != nil {
+	s.Check(err)
+	if err != nil {
 		return ""
 	}
 	steps, err := v.steps(r.GetId().GetJob())

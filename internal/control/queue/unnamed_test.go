@@ -25,7 +25,8 @@ func TestEntriesGoWithTheLastTaskThatNamesThem(t *testing.T) {
 		t.Helper()
 		m.check(m.do(&Command{Kind: &Command_Control{&Control{Action: Control_ACTION_REMOVE, Task: task, Recorded: true}}}).Err)
 		objects, err := Unnamed(m.db)
-		if m.check(err); !slices.Equal(objects, want) {
+		m.check(err)
+		if !slices.Equal(objects, want) {
 			t.Fatalf("without task %d, %v are unnamed; want %v", task, objects, want)
 		}
 		for _, prefix := range objects {
