@@ -216,8 +216,6 @@ func (c *Cell) awaitKeeper() error {
 		return errors.New(answer.Error)
 	}
 	c.ready = true
-	// Where the kernel shares the CPU by session, only this lowers a priority. It may refuse.
-	_ = os.WriteFile(fmt.Sprintf("/proc/%d/autogroup", c.keeper.Pid), fmt.Append(nil, niceness), 0)
 	return nil
 }
 
