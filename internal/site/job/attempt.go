@@ -56,6 +56,7 @@ type Attempt struct {
 	resident *resident      // the program, if it stays up and has been started
 	aside    sentFiles      // those in the resident's cell, once a merge has another
 
+	vacated       bool
 	foothold      foothold
 	nextDiskCheck time.Time
 }
@@ -126,6 +127,7 @@ func (a *Attempt) Close() {
 	if a.saver != nil {
 		a.saver.stop()
 	}
+	a.vacate()
 	a.stdout.close()
 	a.stderr.close()
 	a.spool.remove()
@@ -175,7 +177,11 @@ func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
 	defer cancel(nil)
 
 	a.saver = newSaver(parent, a, cancel)
-	defer a.vacate()
+	defer func() {
+		if !a.opts.Notice.given() { // or the time is better spent on the report, and Close does it
+			a.vacate()
+		}
+	}()
 	if err = a.prepare(ctx); err == nil {
 		err = a.runSteps(ctx)
 	}
@@ -237,6 +243,10 @@ func (a *Attempt) prepare(ctx context.Context) error {
 
 // vacate undoes as much of prepare as was done.
 func (a *Attempt) vacate() {
+	if a.vacated {
+		return
+	}
+	a.vacated = true
 	if a.inputs != nil {
 		a.inputs.close()
 	}
