@@ -27,7 +27,7 @@ const (
 
 var (
 	errPastLimit = errors.New("past this cache's limit")
-	errFull      = errors.New("this cache's room for checkpoints, a quarter of its --size, is full of other jobs' last saves")
+	errFull      = errors.New("this cache's room for checkpoints, which grows with its --size, is full of other jobs' last saves")
 )
 
 // Room is the disk space that checkpoints share with a cache's blocks.
@@ -152,7 +152,7 @@ func (v *vault) keep(file string, s *saved) error {
 // reserve makes room for a save of job j and a margin. The job's own last save stays, in case this one fails.
 func (v *vault) reserve(j job, size, margin int64, stale time.Time) error {
 	if size > v.limit/2 {
-		return fmt.Errorf("a checkpoint of %d bytes is %w of %d, an eighth of its --size", size, errPastLimit, v.limit/2)
+		return fmt.Errorf("a checkpoint of %d bytes is %w of %d, which grows with its --size", size, errPastLimit, v.limit/2)
 	}
 	v.mu.Lock()
 	full := func() bool { return v.used+size+margin > v.limit || len(v.jobs) >= mostJobs && v.jobs[j] == nil }

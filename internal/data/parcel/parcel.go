@@ -24,6 +24,8 @@ type Source struct {
 	Name       string
 	Executable bool
 	Open       func() (io.ReadCloser, error)
+	// Known, if set, is its entry in an earlier parcel, and spares reading it.
+	Known *File
 }
 
 // Bytes is a file with the given contents.
@@ -44,6 +46,10 @@ func New(sources []Source, note []byte) (*Parcel, error) {
 	files := make([]File, len(sources))
 	hasher, room := blake3.New(32, nil), int64(keepBytes)
 	for i, s := range p.sources {
+		if s.Known != nil {
+			files[i] = *s.Known
+			continue
+		}
 		hasher.Reset()
 		file, start, err := scan(s, hasher, room)
 		if err != nil {

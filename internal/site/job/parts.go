@@ -37,7 +37,7 @@ func (a *Attempt) packPart(report *api.Report) (*parcel.Parcel, error) {
 	for _, done := range a.done {
 		outputs = append(outputs, done.outputs...)
 	}
-	p, err := a.packWith(outputs, a.snapshot().parcel)
+	p, err := a.packWith(outputs, func() (*parcel.Parcel, error) { return a.snapshot().parcel(nil) })
 	if err != nil {
 		return nil, err
 	}

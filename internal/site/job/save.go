@@ -44,11 +44,18 @@ type note struct {
 	Runs    []finished    `json:"runs,omitempty"`
 }
 
-func (s *save) parcel() (*parcel.Parcel, error) {
-	list := append(sources("state/", s.state), s.logs...)
+// parcel packs the save. Finished runs' outputs never change, so those in the attempt's earlier parcel, if any, are not hashed again.
+func (s *save) parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
+	var list []parcel.Source
 	for i, done := range s.done {
 		list = append(list, sources(fmt.Sprintf("steps/%d/", i), done.outputs)...)
 	}
+	for i := 0; earlier != nil && i < len(list); i++ {
+		if at, ok := slices.BinarySearchFunc(earlier.Files, list[i].Name, func(f parcel.File, name string) int { return strings.Compare(f.Name, name) }); ok {
+			list[i].Known = &earlier.Files[at]
+		}
+	}
+	list = slices.Concat(list, sources("state/", s.state), s.logs)
 	n := note{Version: anyRuns, Count: len(s.done), Ran: s.ran, First: s.first, Runs: s.done}
 	if s.next() == len(s.done) && len(s.skipped()) == 0 {
 		n.Version = oneStepARun

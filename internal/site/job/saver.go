@@ -10,6 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/dial"
 )
 
@@ -21,6 +22,7 @@ type saver struct {
 	cancel context.CancelFunc
 	abort  func(error) // ends the attempt
 	warmed bool
+	last   *parcel.Parcel // only the sender touches it
 
 	mu      sync.Mutex
 	waiting *save
@@ -116,7 +118,8 @@ func (s *saver) send() {
 
 // try sends a save once. It is hopeless if no cache could ever take it.
 func (s *saver) try(current *save) (hopeless bool, err error) {
-	p, err := current.parcel()
+	p, err := current.parcel(s.last)
+	s.last = p
 	if errors.Is(err, errDamaged) {
 		s.abort(err) // no later save or result could be kept either
 	}
