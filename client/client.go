@@ -13,6 +13,7 @@ package client
 import (
 	"crypto/rand"
 	"net/http"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -48,6 +49,8 @@ type connections struct {
 	bulk        *http.Transport
 	stores      *storeclient.Client
 	directory   atomic.Pointer[api.Directory] // the stores that the grid last named
+	hints       string                        // see RememberStoresIn
+	noted       sync.Once
 }
 
 // Open is [LoadConfig] and then [New].

@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 
 	"example.org/tess/api"
@@ -62,9 +63,10 @@ type ManifestJob struct {
 
 // GetOptions adjusts Get.
 type GetOptions struct {
-	Partial  bool              // fetch what there is of an incomplete task
-	Globs    []string          // fetch only the files that fit one of these
-	Progress func(ManifestJob) // called for each job fetched, in job order
+	Started  func(*api.TaskStatus) // if set, is called before anything is fetched
+	Partial  bool                  // fetch what there is of an incomplete task
+	Globs    []string              // fetch only the files that fit one of these
+	Progress func(ManifestJob)     // called for each job fetched, in job order
 }
 
 // GetResult counts what is in the folder after Get.
@@ -85,9 +87,13 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		}
 	}
 	unmatched := slices.Clone(opts.Globs)
+	c.warmStores(ctx)
 	status, err := c.Status(ctx, task)
 	if err != nil {
 		return result, err
+	}
+	if opts.Started != nil {
+		opts.Started(status)
 	}
 	if status.GetState() != Done && !opts.Partial {
 		return result, incomplete(status)
@@ -103,14 +109,20 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		return result, err
 	}
 	defer manifest.file.Close()
-	if result.Lineage, err = c.Lineage(ctx, task); err != nil {
-		return result, err
-	}
+	// It is asked for beside the jobs, and needed once the first has been fetched.
 	sent, lost := map[uint64]string{}, 0
-	for _, code := range result.Lineage.GetCode() {
-		sent[code.GetTask()] = code.GetSent()
-	}
+	lineage := sync.OnceValues(func() (*api.Lineage, error) {
+		lineage, err := c.Lineage(ctx, task)
+		for _, code := range lineage.GetCode() {
+			sent[code.GetTask()] = code.GetSent()
+		}
+		return lineage, err
+	})
+	go lineage() //nolint:errcheck // it is called again below
 	err = c.fetchJobs(ctx, task, dir, opts.Globs, func(job ManifestJob) {
+		if _, err := lineage(); err != nil {
+			return
+		}
 		job.Sent = sent[job.MadeBy]
 		manifest.add(job)
 		if job.Files == nil {
@@ -129,6 +141,9 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 			opts.Progress(job)
 		}
 	})
+	if err == nil {
+		result.Lineage, err = lineage()
+	}
 	if err == nil && len(unmatched) > 0 && result.Jobs > 0 {
 		err = fmt.Errorf("no output of task %d matches %q", task, unmatched[0])
 	}

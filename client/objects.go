@@ -18,6 +18,7 @@ import (
 
 // storesAt returns the client of the stores, having told it where the grid says they are.
 func (c *Client) storesAt(nodes []*api.Node) *storeclient.Client {
+	c.noteStores(nodes)
 	c.directory.Store(&api.Directory{Nodes: nodes})
 	return c.stores
 }

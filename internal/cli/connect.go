@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/signal"
+	"path/filepath"
 	"strconv"
 	"strings"
 
@@ -26,6 +27,9 @@ func openClient(cmd *cobra.Command) (*client.Client, error) {
 	c, err := client.Open(cmd.Flag("config").Value.String())
 	if errors.Is(err, client.ErrNoConfig) {
 		return nil, usageError{err}
+	}
+	if cache, noHome := os.UserCacheDir(); err == nil && noHome == nil {
+		c.RememberStoresIn(filepath.Join(cache, "tess", "stores"))
 	}
 	return c, err
 }

@@ -14,8 +14,9 @@ import (
 
 // A pack is an upload, so it is charged to its owner once, and buried when the last task or software that lists it goes.
 
-func packKeys(user string) record.Key { return record.Key("qb").Text(user) } // + the complement of an upload's id: Pack
-func softwareKeys() record.Key        { return record.Key("qs") }            // + name + the complement of its version: Software
+func allPackKeys() record.Key         { return record.Key("qb") }
+func packKeys(user string) record.Key { return allPackKeys().Text(user) } // + the complement of an upload's id: Pack
+func softwareKeys() record.Key        { return record.Key("qs") }         // + name + the complement of its version: Software
 
 func softwareKey(s *api.SoftwareInfo) record.Key {
 	return softwareKeys().Text(s.GetName()).U32(^s.GetVersion())

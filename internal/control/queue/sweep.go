@@ -105,6 +105,7 @@ func (s *step) restored(c *Restored) {
 	catalog.SkipIDs(&s.Txn, skip*1_000_000)
 	if c.GetThorough() {
 		catalog.SkipVersions(&s.Txn, uint32(skip))
+		s.DeleteAll(allPackKeys()) // any may have been buried since, so no new tree may point into them
 	}
 
 	for _, id := range s.timers(uploadTimer, uploadTimer.keys().End(), math.MaxInt) {
