@@ -10,6 +10,7 @@ import (
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/data/stripe"
 	"example.org/tess/internal/liveness"
 )
 
@@ -50,6 +51,18 @@ func (s *server) answer(h func(*http.Request, *liveness.Heartbeat) ([]byte, erro
 		}
 		w.Header().Set("Content-Type", "application/octet-stream")
 		_, _ = w.Write(body) // a caller that has gone will ask again
+	})
+}
+
+// lanes serves the lanes of striped transfers. When there are many, it does not keep clients' connections
+// afterwards: each pilot would leave two dozen, for an upload that is hours away.
+func lanes(stripes *stripe.Server) http.Handler {
+	const many = 16
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if auth.Caller(r.Context()).GetRole() != api.Role_ROLE_STORE && stripes.Transfers() > many {
+			w.Header().Set("Connection", "close")
+		}
+		stripes.ServeHTTP(w, r)
 	})
 }
 

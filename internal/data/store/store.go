@@ -87,7 +87,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 
 	const capability, store = api.Role_ROLE_CAPABILITY, api.Role_ROLE_STORE
 	stripes := new(stripe.Server)
-	n.Handle(stripe.LanePath, stripes, auth.Store, capability, store)
+	n.Handle(stripe.LanePath, lanes(stripes), auth.Store, capability, store)
 	n.Handle("PUT "+storeclient.ObjectPath, stripes.Wrap(s.answer(s.upload)), auth.Store, capability)
 	n.Handle("POST "+storeclient.ObjectPath, s.answer(s.finish), auth.Store, capability)
 	n.Handle("GET "+storeclient.ObjectPath, stripes.Wrap(http.HandlerFunc(s.download)), auth.Store, capability)

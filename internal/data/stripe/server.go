@@ -17,6 +17,14 @@ const earlyLane = 30 * time.Second
 type Server struct {
 	mu        sync.Mutex
 	transfers map[string]*transfer
+	buffers   buffers
+}
+
+// Transfers is how many are under way.
+func (s *Server) Transfers() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return len(s.transfers)
 }
 
 type transfer struct {
@@ -67,14 +75,14 @@ func (s *Server) Wrap(h http.Handler) http.Handler {
 			defer out.finish()
 			h.ServeHTTP(out, r)
 		default:
-			receive(w, r, h, t)
+			s.receive(w, r, h, t)
 		}
 	})
 }
 
 // receive tells the client that it may use lanes. The request's own body is the part sent before it did, and the lanes always end it.
-func receive(w http.ResponseWriter, r *http.Request, h http.Handler, t *transfer) {
-	t.in = newJoiner(r.Context())
+func (s *Server) receive(w http.ResponseWriter, r *http.Request, h http.Handler, t *transfer) {
+	t.in = newJoiner(r.Context(), &s.buffers)
 	defer t.in.fail(nil)
 	close(t.begun)
 	w.WriteHeader(http.StatusEarlyHints)

@@ -27,8 +27,10 @@ const (
 	frameHeader = 8 + 4
 	frameData   = 64 << 10
 
-	// window is how many frames may wait in memory for an earlier one. More wait in the sockets.
-	window = 256
+	// So many frames of a body may wait in memory for an earlier one, and more wait in the sockets.
+	// With many bodies at once, they share allWindows.
+	window     = 256
+	allWindows = 16 * window
 
 	// signOfLife is how often a reader that waits for one lane is told that the others are moving.
 	signOfLife = 300 * time.Millisecond
@@ -89,28 +91,38 @@ func (l *lane) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
+// buffers is the memory of the joiners of one Server or Transport.
+type buffers struct {
+	joiners atomic.Int64
+	free    sync.Pool // of *[frameData]byte
+}
+
+func (b *buffers) window() uint64 { return uint64(min(window, 1+allWindows/max(b.joiners.Load(), 1))) }
+
 // A joiner reads, in order, the frames that lanes feed it.
 type joiner struct {
-	ctx   context.Context
-	fail  context.CancelCauseFunc
-	moved atomic.Bool
+	ctx     context.Context
+	fail    context.CancelCauseFunc
+	moved   atomic.Bool
+	buffers *buffers
 
 	mu     sync.Mutex
 	room   sync.Cond // next has advanced, or ctx has ended
 	next   uint64
 	frames map[uint64][]byte
-	spare  [][]byte
 	ready  chan struct{} // frame next may be there
 
 	frame, rest []byte // the reader's own
 	ended       bool
 }
 
-func newJoiner(ctx context.Context) *joiner {
-	j := &joiner{frames: map[uint64][]byte{}, ready: make(chan struct{}, 1)}
+func newJoiner(ctx context.Context, b *buffers) *joiner {
+	b.joiners.Add(1)
+	j := &joiner{buffers: b, frames: map[uint64][]byte{}, ready: make(chan struct{}, 1)}
 	j.ctx, j.fail = context.WithCancelCause(ctx)
 	j.room.L = &j.mu
 	context.AfterFunc(j.ctx, func() {
+		b.joiners.Add(-1)
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		j.room.Broadcast()
@@ -137,12 +149,8 @@ func broken(err error) error { return errors.New("a lane broke: " + err.Error())
 
 func (j *joiner) take(number uint64, size uint32, r io.Reader) error {
 	j.mu.Lock()
-	for number >= j.next+window && j.ctx.Err() == nil {
+	for number >= j.next+j.buffers.window() && j.ctx.Err() == nil {
 		j.room.Wait()
-	}
-	var buf []byte
-	if last := len(j.spare) - 1; last >= 0 {
-		buf, j.spare = j.spare[last], j.spare[:last]
 	}
 	stale := number < j.next
 	j.mu.Unlock()
@@ -151,8 +159,10 @@ func (j *joiner) take(number uint64, size uint32, r io.Reader) error {
 		return context.Cause(j.ctx)
 	case size > frameData || stale:
 		return errFrame
-	case buf == nil:
-		buf = make([]byte, frameData)
+	}
+	buf, ok := j.buffers.free.Get().(*[frameData]byte)
+	if !ok {
+		buf = new([frameData]byte)
 	}
 	if _, err := io.ReadFull(r, buf[:size]); err != nil {
 		return err
@@ -197,18 +207,18 @@ func (j *joiner) advance() bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	frame, ok := j.frames[j.next]
+	if !ok || j.next%(window/8) == 0 { // waking every lane for each frame would cost more than the frame
+		j.room.Broadcast()
+	}
 	if !ok {
 		return false
 	}
 	if j.frame != nil {
-		j.spare = append(j.spare, j.frame)
+		j.buffers.free.Put((*[frameData]byte)(j.frame[:frameData]))
 	}
 	delete(j.frames, j.next)
 	j.frame, j.rest, j.ended = frame, frame, len(frame) == 0
 	j.next++
-	if j.next%(window/8) == 0 { // waking every lane for each frame would cost more than the frame
-		j.room.Broadcast()
-	}
 	return true
 }
 

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"net/http/httptest"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/iotest"
@@ -136,5 +137,27 @@ func TestAnotherCredentialCannotJoinATransfer(t *testing.T) {
 	leaveToo()
 	if mine == theirs || len(s.transfers) != 0 {
 		t.Errorf("joined: %t; %d transfers are left", mine == theirs, len(s.transfers))
+	}
+}
+
+func TestManyTransfersShareTheLanesAndTheMemory(t *testing.T) {
+	data := noise(Least + 1)
+	c, url := serve(t, data, func(h http.Handler) http.Handler { return h })
+	var all sync.WaitGroup
+	for range 50 {
+		all.Go(func() {
+			if got, err := transferOf(t.Context(), c, http.MethodGet, url, nil, len(data)); err != nil || !bytes.Equal(got, data) {
+				t.Errorf("get: %d bytes, %v", len(got), err)
+			}
+			if _, err := transferOf(t.Context(), c, http.MethodPut, url, bytes.NewReader(data), len(data)); err != nil {
+				t.Errorf("put: %v", err)
+			}
+		})
+	}
+	all.Wait()
+	var b buffers
+	b.joiners.Store(1000)
+	if frames := 1000 * b.window(); frames > 2*allWindows {
+		t.Errorf("1,000 transfers may hold %d frames", frames)
 	}
 }

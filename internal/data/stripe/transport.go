@@ -36,13 +36,14 @@ const (
 
 // A Transport stripes large request bodies, and the answers of GETs made with Expect.
 type Transport struct {
-	next  http.RoundTripper
-	lanes chan struct{}
+	next    http.RoundTripper
+	lanes   chan struct{}
+	buffers buffers
 }
 
 // NewTransport wraps next, which must give each request a connection to itself.
 func NewTransport(next http.RoundTripper) *Transport {
-	return &Transport{next, make(chan struct{}, allLanes)}
+	return &Transport{next: next, lanes: make(chan struct{}, allLanes)}
 }
 
 type expectKey struct{}
@@ -68,13 +69,13 @@ func (t *Transport) RoundTrip(r *http.Request) (*http.Response, error) {
 	return t.upload(r, lanes)
 }
 
-// lane makes one lane of the request main, once there is room for it. It gives use a successful answer.
+// lane makes one lane of the request main, once there is room for it, unless over is closed first. It gives use a successful answer.
 // A lane that never connected, or found its transfer over, has lost no frame and is no error.
-func (t *Transport) lane(ctx context.Context, main *http.Request, body io.Reader, use func(io.Reader) error) error {
+func (t *Transport) lane(ctx context.Context, main *http.Request, over <-chan struct{}, body io.Reader, use func(io.Reader) error) error {
 	select {
 	case t.lanes <- struct{}{}:
 		defer func() { <-t.lanes }()
-	case <-ctx.Done():
+	case <-over:
 		return nil
 	}
 	var connected atomic.Bool
@@ -104,13 +105,13 @@ func (t *Transport) lane(ctx context.Context, main *http.Request, body io.Reader
 func (t *Transport) download(r *http.Request, lanes int) (*http.Response, error) {
 	// The lanes outlive a caller that has read everything, so they end with it only through the joiner.
 	ctx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
-	body := &joinedBody{joiner: newJoiner(r.Context()), cancel: cancel}
+	body := &joinedBody{joiner: newJoiner(r.Context(), &t.buffers), cancel: cancel}
 	body.unhook = context.AfterFunc(r.Context(), cancel)
 	main := r.Clone(ctx)
 	main.Header.Set(idHeader, rand.Text())
 	for range lanes - 1 {
 		go func() {
-			if err := t.lane(ctx, main, nil, body.feed); err != nil {
+			if err := t.lane(ctx, main, body.ctx.Done(), nil, body.feed); err != nil {
 				body.fail(broken(err))
 			}
 		}()
@@ -204,11 +205,13 @@ func (t *Transport) upload(r *http.Request, lanes int) (*http.Response, error) {
 	u.main.Header.Set(idHeader, rand.Text())
 	u.main.Body, u.main.GetBody, u.main.ContentLength, u.main.Trailer = u, nil, -1, http.Header{moreTrailer: nil}
 
+	over := make(chan struct{})
+	defer close(over)
 	laneCtx, cancel := context.WithCancel(context.WithoutCancel(r.Context()))
 	for range lanes {
 		go func() {
 			body := &uploadLane{upload: u}
-			if err := t.lane(laneCtx, u.main, body, func(io.Reader) error { return nil }); err != nil && u.striped.Load() {
+			if err := t.lane(laneCtx, u.main, over, body, func(io.Reader) error { return nil }); err != nil && u.striped.Load() {
 				// The server's own reason, such as a full disk, may be on its way.
 				time.AfterFunc(linger, func() { fail(err) })
 			}
