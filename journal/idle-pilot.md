@@ -39,3 +39,5 @@ In a second such run the start took 43.8 ms with no pieces, 48.7 with them, and 
 
 Dropping the pages only once was tried again with pieces, and still let 10 to 18 MB of the binary come back. Reading `/proc/self/smaps` after the split, not before,
 cost up to 14 MB of heap with the smallest pieces.
+
+The trimming of an idle pilot's memory was later deleted. It lowered the resident figure, and made nothing faster or possible.

@@ -1,13 +1,18 @@
 package job
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"io"
+	"os"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/sandbox"
 )
 
 func TestAFailureNamesItsStepFileAndSlice(t *testing.T) {
@@ -53,4 +58,33 @@ func TestACopyOfAnInputIsWritable(t *testing.T) {
 	b := shell(`cp $1 copy && stat -c %a copy`, "{input}")
 	b.Inputs = []*api.Input{m.input("a.txt", "data")}
 	m.run(b).gives(map[string]string{"stdout": "644\n", "copy": "data"})
+}
+
+// stalling has no bytes for its first reader, and says where the next one starts.
+type stalling struct {
+	reads  atomic.Int64
+	second atomic.Int64
+}
+
+func (s *stalling) Copy(ctx context.Context, _ io.Writer, _ *api.Input, offset, _ int64) error {
+	if s.reads.Add(1) == 1 {
+		<-ctx.Done()
+	} else {
+		s.second.Store(offset)
+	}
+	return ctx.Err()
+}
+
+func TestAReaderThatTimesOutIsHandedBackOnceItsBytesAreThere(t *testing.T) {
+	if _, err := os.Stat("/usr/bin/curl"); err != nil {
+		t.Skip(err)
+	}
+	source := &stalling{}
+	m := newMachine(t, func(_ *sandbox.Config, cfg *Config) { cfg.Source = source })
+	b := shell("curl -s -m 3 -r 7-9 $1; sleep 600", "{input}")
+	b.Program.Stream, b.Inputs = true, []*api.Input{m.input("a", "0123456789")}
+	o := m.run(b)
+	if o.ends(machineAtFault, "gave up on a read"); o.GetFault() != api.Fault_FAULT_UNEXPLAINED || source.second.Load() != 7 {
+		t.Errorf("it reports %v, having waited for offset %d", o.Report, source.second.Load())
+	}
 }

@@ -1,0 +1,27 @@
+package dispatch_test
+
+import (
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+)
+
+func TestAJobFailsOfAFaultThatFollowsItOnlyIfNothingElseExplainsIt(t *testing.T) {
+	for fault, want := range map[api.Fault]string{api.Fault_FAULT_UNEXPLAINED: queue.Failed, api.Fault_FAULT_UNSPECIFIED: queue.Queued} {
+		t.Run(fault.String(), func(t *testing.T) {
+			g := start(t, nil)
+			task, p := g.submit(1), g.pilot("p")
+			for attempt := range 5 + queue.Tries {
+				report := &api.Report{Id: p.take().GetId(), Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Fault: fault, Reason: "something new"}
+				last := attempt == 4+queue.Tries
+				p.until("it is settled", &api.SyncRequest{Reports: []*api.Report{report}, Leaving: last}, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
+			}
+			g.eventually("the job is "+want, func() bool { return g.job(task).State == want })
+			if j := g.job(task); strings.Contains(j.Reason, "something new") != (want == queue.Failed) || want == queue.Queued && j.History.GetTries() > 0 {
+				t.Errorf("after %d tries its reason is %q", j.History.GetTries(), j.Reason)
+			}
+		})
+	}
+}
