@@ -42,10 +42,9 @@ func wireID(id schedule.AttemptID) *api.AttemptID {
 	return &api.AttemptID{Task: id.Task, Job: id.Job, Piece: id.Piece, Attempt: id.Attempt}
 }
 
-// follow takes the queue's changes.
-func (r *reign) follow(changes []queue.Change) {
-	r.readAhead(changes)
-	for _, c := range changes {
+// follow takes the queue's changes, and the jobs that were read ahead for them.
+func (r *reign) follow(changes []queue.Change, jobs []*queue.Job) {
+	for i, c := range changes {
 		id := schedule.JobID{Task: c.Task.ID, Job: c.Job, Piece: c.First}
 		switch c.Kind {
 		case queue.TaskRunnable:
@@ -63,9 +62,9 @@ func (r *reign) follow(changes []queue.Change) {
 			r.forgetSites(c.Task)
 			r.sched.CloseTask(id.Task)
 		case queue.JobWaiting:
-			r.offer(id, allSteps)
+			r.offerFrom(jobs[i], id, allSteps)
 		case queue.PieceWaiting:
-			r.offer(id, c.End)
+			r.offerFrom(jobs[i], id, c.End)
 		case queue.JobWithdrawn:
 			r.sched.WithdrawJob(id.Task, id.Job)
 		case queue.AttemptBound:
@@ -151,9 +150,6 @@ func (r *reign) view(task uint64) *queue.View {
 }
 
 func (r *reign) job(id schedule.JobID) *queue.Job {
-	if j := r.jobs[schedule.JobID{Task: id.Task, Job: id.Job}]; j != nil {
-		return j
-	}
 	if v := r.view(id.Task); v != nil {
 		if j, err := v.Job(id.Job); r.check(err) {
 			return j

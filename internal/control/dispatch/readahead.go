@@ -1,48 +1,49 @@
 package dispatch
 
 import (
+	"cmp"
 	"runtime"
+	"slices"
 	"sync"
 
+	"github.com/cockroachdb/pebble/v2"
+
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/control/schedule"
 )
 
 // jobsPerReader is how many jobs make another goroutine worth its start.
 const jobsPerReader = 16
 
-// readAhead reads, on several cores, the jobs that the changes will have this turn offer. Every piece that ends or is trimmed
-// makes another wait, and reading those one by one took a third of the loop. What fails here is read again, and checked, by job.
-func (r *reign) readAhead(changes []queue.Change) {
-	var ids []schedule.JobID
-	for _, c := range changes {
+// readAhead starts to read the jobs that the changes say wait, while the loop is busy with its last turn. Every piece that ends
+// or is trimmed makes another wait, and reading those took a third of the loop. The function returned waits for them.
+//
+// They are by change, and each is at least as new as its own; what happened to it later is in later changes.
+// One that is nil is left to the loop, which then also meets any error.
+func (r *reign) readAhead(changes []queue.Change) func() []*queue.Job {
+	var wanted []int
+	for i, c := range changes {
 		if c.Kind == queue.JobWaiting || c.Kind == queue.PieceWaiting {
-			ids = append(ids, schedule.JobID{Task: c.Task.ID, Job: c.Job})
+			wanted = append(wanted, i)
 		}
 	}
-	readers := min(len(ids)/jobsPerReader, runtime.GOMAXPROCS(0)/2)
-	if readers < 2 {
-		return
-	}
-	jobs := make([]*queue.Job, len(ids))
+	jobs := make([]*queue.Job, len(changes))
 	var reading sync.WaitGroup
-	for reader := range readers {
+	for some := range slices.Chunk(wanted, max(jobsPerReader, 2*len(wanted)/runtime.GOMAXPROCS(0))) {
 		reading.Go(func() {
-			views := map[uint64]*queue.View{}
-			for i := len(ids) * reader / readers; i < len(ids)*(reader+1)/readers; i++ {
-				v, err := views[ids[i].Task], error(nil)
-				if v == nil {
-					v, err = queue.Read(r.db, ids[i].Task)
+			slices.SortFunc(some, func(a, b int) int { return cmp.Compare(changes[a].Task.ID, changes[b].Task.ID) })
+			_ = r.Log.View(func(db pebble.Reader) (err error) {
+				var v *queue.View
+				for _, i := range some {
+					if v == nil || v.ID != changes[i].Task.ID {
+						if v, err = queue.Read(db, changes[i].Task.ID); err != nil {
+							return err
+						}
+					}
+					jobs[i], _ = v.Job(changes[i].Job)
 				}
-				if err == nil {
-					views[ids[i].Task] = v
-					jobs[i], _ = v.Job(ids[i].Job)
-				}
-			}
+				return nil
+			})
 		})
 	}
-	reading.Wait()
-	for i, id := range ids {
-		r.jobs[id] = jobs[i]
-	}
+	return func() []*queue.Job { reading.Wait(); return jobs }
 }

@@ -34,8 +34,7 @@ type reign struct {
 	sched    *schedule.Scheduler
 	db       pebble.Reader // this turn's snapshot, which is at least as new as the feed
 	views    map[uint64]*queue.View
-	jobs     map[schedule.JobID]*queue.Job // read ahead from that snapshot
-	broken   error                         // what ends the reign: a failure to read the database, or another policy
+	broken   error // what ends the reign: a failure to read the database, or another policy
 
 	tasks    map[uint64]*queue.Task     // those whose jobs may be bound
 	skipped  map[uint64]map[uint64]bool // by task: files that no origin has, and that its jobs go on without
@@ -73,7 +72,7 @@ func newReign(ctx context.Context, cfg Config, m *metrics) (*reign, error) {
 	r := &reign{
 		Config: cfg, ctx: ctx, metrics: m, id: rand.Uint64() | 1, began: time.Now(),
 		wake: make(chan struct{}, 1), heavy: make(chan struct{}, 1), dir: cfg.Node.Directory(), inFlight: make(chan batch, maxInFlight),
-		views: map[uint64]*queue.View{}, jobs: map[schedule.JobID]*queue.Job{}, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
+		views: map[uint64]*queue.View{}, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
 		attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
 		contact: map[string]*contact{}, inherited: map[string][]schedule.AttemptID{},
 		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, caches: map[string]*cache{}, sites: map[string]*site{},
@@ -157,7 +156,6 @@ func (r *reign) run() error {
 		err := r.Log.View(func(db pebble.Reader) error {
 			r.db = db
 			defer clear(r.views)
-			defer clear(r.jobs)
 			r.turn(inbox)
 			return r.broken
 		})

@@ -79,7 +79,8 @@ func (s *Service) reign(ctx context.Context) error {
 	}
 	defer s.current.CompareAndSwap(r, nil)
 	defer s.cfg.Queue.Follow(func(changes []queue.Change) {
-		r.post(func() { r.follow(changes) })
+		jobs := r.readAhead(changes)
+		r.post(func() { r.follow(changes, jobs()) })
 		// Calls are taken only after the queue's state, or a busy pilot could be taken for a free one.
 		s.current.Store(r)
 	})()

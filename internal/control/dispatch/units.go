@@ -31,8 +31,14 @@ func (r *reign) Waiting(task uint64, from, to uint32) (units []schedule.Job) {
 }
 
 // offer gives the scheduler what now waits of a job's steps from id.Piece up to end.
-func (r *reign) offer(id schedule.JobID, end uint32) {
-	if j := r.job(id); j != nil {
+func (r *reign) offer(id schedule.JobID, end uint32) { r.offerFrom(nil, id, end) }
+
+// offerFrom is offer for a job that may have been read already.
+func (r *reign) offerFrom(j *queue.Job, id schedule.JobID, end uint32) {
+	if j == nil {
+		j = r.job(id)
+	}
+	if j != nil {
 		for _, p := range j.WaitingPieces(id.Piece, end) {
 			r.sched.Offer(r.waitingUnit(id.Task, p))
 		}
