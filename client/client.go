@@ -49,7 +49,7 @@ type connections struct {
 	bulk        *http.Transport
 	stores      *storeclient.Client
 	directory   atomic.Pointer[api.Directory] // the stores that the grid last named
-	hints       string                        // see RememberStoresIn
+	cache       cache
 	noted       sync.Once
 }
 

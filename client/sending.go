@@ -135,9 +135,13 @@ func (s *sending) sendTree(ctx context.Context, name string, t *tree, base *stor
 		return nil, err
 	}
 	stored, of := int64(0), draft.Missing()
+	if of > filetree.MaxInline {
+		s.cache.prune()
+	}
 	err = draft.Store(ctx, func(ctx context.Context, pack filetree.Pack) (string, error) {
 		u, err := s.store(ctx, pack.Members, nil)
 		if err == nil {
+			s.cache.put(tableName(u.GetStored()), pack.Table)
 			_, err = s.Software.AddPack(ctx, &api.AddPackRequest{Pack: u, Sample: pack.Sample, Private: s.private})
 		}
 		s.mu.Lock()
@@ -177,23 +181,24 @@ func (s *sending) findPacks(ctx context.Context, draft *filetree.Draft) error {
 		return orUpgrade(err)
 	}
 	stores, tables := s.storesAt(found.GetStores()), make([][]byte, len(found.GetPacks()))
-	var group errgroup.Group
-	group.SetLimit(atOnce)
-	for i, pack := range found.GetPacks() {
-		group.Go(func() error {
-			// A pack that cannot be read is sent again.
+	err = filetree.Spread(ctx, len(tables), atOnce, func() func(int) error {
+		return func(i int) error {
+			pack := found.GetPacks()[i]
+			if tables[i] = s.cache.get(tableName(pack.GetStored())); tables[i] != nil {
+				return nil
+			}
 			if contents, err := stores.Contents(ctx, pack.GetCapability(), pack.GetStored(), filetree.TableName); err == nil {
 				tables[i] = contents[filetree.TableName]
+				s.cache.put(tableName(pack.GetStored()), tables[i])
 			}
 			return nil
-		})
-	}
-	err = group.Wait()
+		}
+	})
 	for i, table := range tables {
-		if table != nil {
-			err = errors.Join(err, draft.Reuse(found.GetPacks()[i].GetStored().GetObject(), table))
+		// What lies in a pack whose table cannot be read is sent again.
+		if table != nil && draft.Reuse(found.GetPacks()[i].GetStored().GetObject(), table) == nil {
+			s.reused = true
 		}
 	}
-	s.reused = s.reused || slices.ContainsFunc(tables, func(table []byte) bool { return table != nil })
 	return err
 }

@@ -29,7 +29,7 @@ func openClient(cmd *cobra.Command) (*client.Client, error) {
 		return nil, usageError{err}
 	}
 	if cache, noHome := os.UserCacheDir(); err == nil && noHome == nil {
-		c.RememberStoresIn(filepath.Join(cache, "tess", "stores"))
+		c.CacheIn(filepath.Join(cache, "tess"))
 	}
 	return c, err
 }

@@ -167,3 +167,18 @@ func TestAnIndexCannotLeaveItsFolderOrItsLimits(t *testing.T) {
 		}
 	}
 }
+
+func TestSectionsAreCutAsOnePassWould(t *testing.T) {
+	data := slices.Concat(noise(5, section+100), make([]byte, section-200), noise(6, 1<<20))
+	for _, size := range []int64{0, 1, minChunk + 1, section, 2 * section, int64(len(data))} {
+		var want []*Chunk
+		c, r := newCutter(), bytes.NewReader(data)
+		err := c.pass(r, 0, size, func(_ int64, chunk *Chunk) bool { want = append(want, chunk); return true })
+		if got := must(c.cut(t.Context(), r, size)); err != nil || !slices.EqualFunc(got, want, func(a, b *Chunk) bool { return bytes.Equal(a.GetHash(), b.GetHash()) }) {
+			t.Errorf("%d bytes are cut into %d chunks, and by one pass into %d, %v", size, len(got), len(want), err)
+		}
+	}
+	if _, err := newCutter().cut(t.Context(), bytes.NewReader(data[:1<<20]), 2<<20); !errors.Is(err, errChanged) {
+		t.Errorf("a file that shrank: %v", err)
+	}
+}

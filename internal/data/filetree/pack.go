@@ -63,7 +63,7 @@ func (m missing) load(buffer []byte) ([]byte, error) {
 			return nil
 		}
 		if err == nil || err == io.EOF { //nolint:errorlint // as ReadAt returns it
-			err = fmt.Errorf("%s changed while it was being sent", m.source.Local)
+			err = fmt.Errorf("%s: %w", m.source.Local, errChanged)
 		}
 		return err
 	})
@@ -73,6 +73,7 @@ func (m missing) load(buffer []byte) ([]byte, error) {
 // A Pack is ready to be stored as one object.
 type Pack struct {
 	Members []parcel.Source
+	Table   []byte   // which is also one of them
 	Sample  []uint64 // a few of its chunks, as Draft.Sample would pick them
 	Bytes   int64    // of its chunks, before compression
 }
@@ -113,8 +114,8 @@ func (d *Draft) Store(ctx context.Context, put func(context.Context, Pack) (obje
 				return err
 			}
 			defer room.Release(weight)
-			return spool(ctx, encoder, chunks, &pack.table, func(members []parcel.Source) (err error) {
-				pack.object, err = put(ctx, Pack{members, sample(pack.table.GetChunks(), packSample), size})
+			return spool(ctx, encoder, chunks, &pack.table, func(data parcel.Source, table []byte) (err error) {
+				pack.object, err = put(ctx, Pack{[]parcel.Source{data, parcel.Bytes(TableName, table)}, table, sample(pack.table.GetChunks(), packSample), size})
 				return err
 			})
 		})
@@ -129,7 +130,7 @@ func (d *Draft) Store(ctx context.Context, put func(context.Context, Pack) (obje
 }
 
 // spool compresses chunks into a temporary file, fills in their table, and calls use with the two.
-func spool(ctx context.Context, encoder *zstd.Encoder, chunks []missing, table *Table, use func([]parcel.Source) error) error {
+func spool(ctx context.Context, encoder *zstd.Encoder, chunks []missing, table *Table, use func(data parcel.Source, table []byte) error) error {
 	f, err := os.CreateTemp("", "tess-pack-")
 	if err != nil {
 		return err
@@ -164,5 +165,5 @@ func spool(ctx context.Context, encoder *zstd.Encoder, chunks []missing, table *
 		return err
 	}
 	data := parcel.Source{Name: DataName, Open: func() (io.ReadCloser, error) { return io.NopCloser(io.NewSectionReader(f, 0, size)), nil }}
-	return use([]parcel.Source{data, parcel.Bytes(TableName, listed)})
+	return use(data, listed)
 }

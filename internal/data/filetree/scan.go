@@ -14,16 +14,8 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/restic/chunker"
 	"github.com/zeebo/blake3"
 	"golang.org/x/sync/errgroup"
-)
-
-// Chunks of large files have half a MiB or so. A change to any of these would have every file stored anew.
-const (
-	minChunk    = 256 << 10
-	averageBits = 18
-	polynomial  = chunker.Pol(0x3DA3358B4DC173)
 )
 
 // Source is a local file, folder or link. Its entry has no chunks.
@@ -35,7 +27,7 @@ type Source struct {
 
 // Contents is an open file.
 type Contents interface {
-	io.Reader
+	io.ReadSeeker
 	io.ReaderAt
 }
 
@@ -70,13 +62,23 @@ type place struct {
 func Scan(ctx context.Context, sources []Source) (*Draft, error) {
 	d := &Draft{sources: slices.Clone(sources), places: map[hash]place{}}
 	slices.SortFunc(d.sources, func(a, b Source) int { return bytes.Compare(a.GetName(), b.GetName()) })
+	c := newCutter()
 	return d, Spread(ctx, len(sources), runtime.GOMAXPROCS(0), func() func(int) error {
-		buffer := make([]byte, maxChunk)
 		return func(i int) error {
-			if s := d.sources[i]; s.IsFile() {
-				return s.Read(func(r Contents) error { return s.cut(ctx, r, buffer) })
+			s := d.sources[i]
+			if !s.IsFile() {
+				return nil
 			}
-			return nil
+			return s.Read(func(r Contents) error {
+				size, err := r.Seek(0, io.SeekEnd)
+				if err == nil {
+					s.Chunks, err = c.cut(ctx, r, size)
+				}
+				if errors.Is(err, errChanged) {
+					return fmt.Errorf("%s: %w", s.Local, err)
+				}
+				return err
+			})
 		}
 	})
 }
@@ -97,33 +99,6 @@ func Spread(ctx context.Context, n, workers int, start func() func(i int) error)
 		})
 	}
 	return g.Wait()
-}
-
-func (s Source) cut(ctx context.Context, r Contents, buffer []byte) error {
-	s.Chunks = nil
-	add := func(data []byte) {
-		sum := blake3.Sum256(data)
-		s.Chunks = append(s.Chunks, &Chunk{Hash: sum[:], Size: uint32(len(data))})
-	}
-	switch n, err := r.ReadAt(buffer[:2*minChunk], 0); {
-	case errors.Is(err, io.EOF) && n > 0: // most files, which are not worth a chunker
-		add(buffer[:n])
-		return nil
-	case errors.Is(err, io.EOF):
-		return nil
-	}
-	cutter := chunker.NewWithBoundaries(r, polynomial, minChunk, maxChunk)
-	cutter.SetAverageBits(averageBits)
-	for ctx.Err() == nil {
-		chunk, err := cutter.Next(buffer)
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		add(chunk.Data)
-	}
-	return ctx.Err()
 }
 
 // Keep adds the entries of a stored tree that wanted picks, and notes where all its chunks are.
