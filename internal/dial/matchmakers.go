@@ -54,6 +54,7 @@ type memberConn struct {
 	address string
 	began   time.Time
 	conn    connection // nil until the dial has succeeded
+	leads   bool       // a follower said so during the dial
 }
 
 func (l *memberConn) up() bool { return l != nil && l.conn != nil && l.conn.Err() == nil }
@@ -149,9 +150,14 @@ func (f *failover) pick(addresses []string) *memberConn {
 			f.current = next
 		}
 	}
-	l := f.conns[f.current]
+	return f.dialIfDown(addresses, f.current)
+}
+
+// dialIfDown returns a member's connection, which it dials unless it is up or being dialled. The caller holds mu.
+func (f *failover) dialIfDown(addresses []string, address string) *memberConn {
+	l := f.conns[address]
 	if l == nil || l.conn != nil && !l.up() {
-		l = &memberConn{address: f.current, began: time.Now()}
+		l = &memberConn{address: address, began: time.Now()}
 		f.conns[l.address] = l
 		go f.dial(addresses, l)
 	}
@@ -166,7 +172,7 @@ func (f *failover) dial(addresses []string, l *memberConn) {
 	defer f.mu.Unlock()
 	if err != nil {
 		f.fail(addresses, l, fmt.Errorf("reach %s: %w", l.address, err))
-	} else if l.conn = conn; !f.conns[f.current].up() {
+	} else if l.conn = conn; l.leads || !f.conns[f.current].up() {
 		f.current = l.address
 	}
 	close(f.dialled)
@@ -190,8 +196,10 @@ func (f *failover) follow(addresses []string, from string, resp *http.Response) 
 	defer f.mu.Unlock()
 	switch leader := resp.Header.Get(LeaderHeader); {
 	case f.current != from:
-	case leader != "":
+	case leader != "" && f.conns[leader].up():
 		f.current = leader
+	case leader != "": // the follower forwards meanwhile, which is quicker than waiting for the connection
+		f.dialIfDown(addresses, leader).leads = true
 	case resp.StatusCode == http.StatusServiceUnavailable: // it may be cut off from the others
 		f.current, _ = f.after(addresses)
 	}

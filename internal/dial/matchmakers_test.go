@@ -123,13 +123,12 @@ func TestAMemberThatDoesNotConnectIsPassedOver(t *testing.T) {
 func TestAFollowerForwardsCallsWhileTheLeaderIsSlowToConnect(t *testing.T) {
 	follower, leader := &member{leader: "c"}, &member{handshake: 5 * time.Second}
 	inGroup(t, map[string]*member{"a": follower, "b": {handshake: never}, "c": leader}, func(call func(int) (time.Duration, error)) {
-		var waited time.Duration
 		for range 20 {
-			took, err := call(1)
-			if waited += took; err != nil || waited > dialWait {
-				t.Errorf("calls have waited %v: %v", waited, err)
+			if took, err := call(1); err != nil || took > 0 {
+				t.Errorf("a call waited %v: %v", took, err)
 			}
 			time.Sleep(time.Second / 2)
+			synctest.Wait() // for a dial that ends at this very moment
 		}
 	})
 	if leader.dials != 1 || leader.calls < 10 {
