@@ -28,6 +28,8 @@ type attempt struct {
 	seen       bool // its pilot has listed it
 	listed     bool // in the pilot's newest request
 
+	job *queue.Job // read ahead for its pilot's enrolment, and dropped then
+
 	phase   api.Held_Phase
 	usage   *api.Usage
 	stalled bool       // it mostly waited for input in the stretch that ended with

@@ -80,6 +80,7 @@ func (r *reign) reconcileDue() {
 		if u == routine && len(r.due[urgent]) > 0 {
 			limit /= 10
 		}
+		r.readInherited(r.due[u][:min(limit, len(r.due[u]))])
 		for n := 0; n < limit && len(r.due[u]) > 0; n++ {
 			p := r.due[u][0]
 			if r.due[u][0], r.due[u] = nil, r.due[u][1:]; p.due == u {
@@ -287,11 +288,16 @@ func (r *reign) enrol(p *pilot) {
 		r.disenrol(p)
 	}
 	for _, a := range p.attempts {
+		j := a.job
+		a.job = nil
 		if known || a.ending || r.sched.Counts(a.id, p.id) {
 			continue
 		}
 		r.reprieve(a)
-		if j := r.job(a.id.JobID); j != nil {
+		if j == nil {
+			j = r.job(a.id.JobID)
+		}
+		if j != nil {
 			r.sched.Adopt(p.id, r.taskSpec(a.task), a.unit(j), r.now-a.bound)
 		}
 	}

@@ -9,37 +9,66 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/schedule"
 )
 
 // jobsPerReader is how many jobs make another goroutine worth its start.
 const jobsPerReader = 16
 
-// readAhead starts to read the jobs that the changes say wait, while the loop is busy with its last turn. Every piece that ends
-// or is trimmed makes another wait, and reading those took a third of the loop. The function returned waits for them.
-//
-// They are by change, and each is at least as new as its own; what happened to it later is in later changes.
-// One that is nil is left to the loop, which then also meets any error.
-func (r *reign) readAhead(changes []queue.Change) func() []*queue.Job {
-	var wanted []int
+// readWaiting starts to read the jobs that the changes say wait, while the loop is busy with its last turn. Every piece that ends
+// or is trimmed makes another wait, and reading those took a third of the loop.
+// Each job is at least as new as its change; what happened to it later is in later changes.
+func (r *reign) readWaiting(changes []queue.Change) func() []*queue.Job {
+	ids := make([]schedule.JobID, len(changes))
 	for i, c := range changes {
 		if c.Kind == queue.JobWaiting || c.Kind == queue.PieceWaiting {
+			ids[i] = schedule.JobID{Task: c.Task.ID, Job: c.Job}
+		}
+	}
+	return r.readAhead(ids)
+}
+
+// readInherited reads the jobs that enrolling the pilots will tell the scheduler of. After an election that is all that run.
+func (r *reign) readInherited(pilots []*pilot) {
+	var attempts []*attempt
+	var ids []schedule.JobID
+	for _, p := range pilots {
+		for _, a := range p.attempts {
+			if p.fresh && !p.enrolled && a.job == nil && !r.sched.Counts(a.id, p.id) {
+				attempts, ids = append(attempts, a), append(ids, a.id.JobID)
+			}
+		}
+	}
+	if len(ids) > jobsPerReader {
+		for i, j := range r.readAhead(ids)() {
+			attempts[i].job = j
+		}
+	}
+}
+
+// readAhead reads jobs on other cores, but for ids that are zero. The function returned waits for them.
+// One that is nil is left to the loop, which then also meets any error.
+func (r *reign) readAhead(ids []schedule.JobID) func() []*queue.Job {
+	var wanted []int
+	for i, id := range ids {
+		if id.Task != 0 {
 			wanted = append(wanted, i)
 		}
 	}
-	jobs := make([]*queue.Job, len(changes))
+	slices.SortFunc(wanted, func(a, b int) int { return cmp.Compare(ids[a].Task, ids[b].Task) })
+	jobs := make([]*queue.Job, len(ids))
 	var reading sync.WaitGroup
 	for some := range slices.Chunk(wanted, max(jobsPerReader, 2*len(wanted)/runtime.GOMAXPROCS(0))) {
 		reading.Go(func() {
-			slices.SortFunc(some, func(a, b int) int { return cmp.Compare(changes[a].Task.ID, changes[b].Task.ID) })
 			_ = r.Log.View(func(db pebble.Reader) (err error) {
 				var v *queue.View
 				for _, i := range some {
-					if v == nil || v.ID != changes[i].Task.ID {
-						if v, err = queue.Read(db, changes[i].Task.ID); err != nil {
+					if v == nil || v.ID != ids[i].Task {
+						if v, err = queue.Read(db, ids[i].Task); err != nil {
 							return err
 						}
 					}
-					jobs[i], _ = v.Job(changes[i].Job)
+					jobs[i], _ = v.Job(ids[i].Job)
 				}
 				return nil
 			})

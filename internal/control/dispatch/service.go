@@ -79,7 +79,7 @@ func (s *Service) reign(ctx context.Context) error {
 	}
 	defer s.current.CompareAndSwap(r, nil)
 	defer s.cfg.Queue.Follow(func(changes []queue.Change) {
-		jobs := r.readAhead(changes)
+		jobs := r.readWaiting(changes)
 		r.post(func() { r.follow(changes, jobs()) })
 		// Calls are taken only after the queue's state, or a busy pilot could be taken for a free one.
 		s.current.Store(r)
