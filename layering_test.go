@@ -46,7 +46,7 @@ func packages(t *testing.T, pattern string) (matched []goPackage) {
 func TestLayering(t *testing.T) {
 	const servers = `^internal/data/(cache|store|origin)$`
 	for _, rule := range []struct{ packages, mayNotImport, why string }{
-		{decisions, `^(net|os|crypto/rand)(/|$)|^internal/(node|dial|control/(replica|dispatch|desk))$`, "decisions do no I/O and replay alike from a seed"},
+		{decisions, `^(net|os|crypto/rand)(/|$)|^internal/(node|dial|control/(replica|dispatch|userapi))$`, "decisions do no I/O and replay alike from a seed"},
 		{`^internal/data/`, `^internal/(control|site)/`, "the data plane knows nothing of jobs"},
 		{`^internal/site/`, `^internal/control/|` + servers, "a site reaches servers only through their clients"},
 		{`^internal/control/`, `^internal/site/|` + servers, "the control plane moves no data"},

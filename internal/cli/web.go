@@ -37,14 +37,14 @@ From a remote login, choose a --port and forward it: ssh -L PORT:127.0.0.1:PORT.
 		if err != nil {
 			return err
 		}
-		door, path := web.Door(c)
+		proxy, path := web.Proxy(c)
 		address := "http://" + listener.Addr().String() + path
 		fmt.Fprintln(cmd.OutOrStdout(), address)
 		if !*noBrowser {
 			defer openBrowser(cmd, address)()
 		}
 		note(cmd, "Ctrl-C closes the page.")
-		server := &http.Server{Handler: door, ReadHeaderTimeout: time.Minute}
+		server := &http.Server{Handler: proxy, ReadHeaderTimeout: time.Minute}
 		defer context.AfterFunc(cmd.Context(), func() { server.Close() })()
 		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
 			return err

@@ -17,8 +17,8 @@ import (
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
-// A door is an endpoint and the only tokens that it may let in.
-type door struct {
+// A guard is an endpoint and the only tokens that it may let in.
+type guard struct {
 	server   string
 	audience auth.Audience
 	roles    string
@@ -26,11 +26,11 @@ type door struct {
 
 const servers = "matchmaker relay cache origin store"
 
-// doors lists every endpoint that takes a token. A Connect method is found under its own name, or else its service's.
-func doors(t *testing.T) map[string]door {
+// guards lists every endpoint that takes a token. A Connect method is found under its own name, or else its service's.
+func guards(t *testing.T) map[string]guard {
 	t.Helper()
-	central := func(roles string) door { return door{"matchmaker-0", auth.Control, roles} }
-	services := map[string]door{
+	central := func(roles string) guard { return guard{"matchmaker-0", auth.Control, roles} }
+	services := map[string]guard{
 		"Grid": central(servers), "Grid.Enter": central("site"), "Admin": central("admin"),
 		"Overview": central("user admin matchmaker"), "Tasks": central("user admin"), "Datasets": central("user admin"), "Software": central("user admin"),
 		"Accounts": central("user admin site"), "Custody.SetHash": central("origin"), "Custody.Tombstones": central("store"),
@@ -38,7 +38,7 @@ func doors(t *testing.T) map[string]door {
 		"Dispatch": central("relay"), "Warmth": central("cache"),
 		"Relay": {"r0-relay-0", auth.Relay, "pilot"}, "Archive": {"origin-0", auth.Data, "matchmaker"},
 	}
-	all := map[string]door{
+	all := map[string]guard{
 		"POST /replica/messages":        central("matchmaker"),
 		"GET /v1/backup":                central("admin"),
 		"PUT /v1/object":                {"store-0", auth.Store, "capability"},
@@ -92,7 +92,7 @@ func TestEveryEndpointRefusesWrongTokens(t *testing.T) {
 		clients[p.Name] = &http.Client{Transport: g.Admin.Dialer().Bulk(api.ParseRole(p.Role))}
 		defer clients[p.Name].CloseIdleConnections()
 	}
-	for endpoint, d := range doors(t) {
+	for endpoint, d := range guards(t) {
 		tokens := map[string]string{"no token": "", "a made-up token": "tess1.AAAA"}
 		for _, audience := range auth.Audiences(api.Role_ROLE_MATCHMAKER) {
 			for number := range api.Role_name {

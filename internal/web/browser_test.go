@@ -85,8 +85,8 @@ func TestInABrowser(t *testing.T) {
 	shape.Mounts = []string{t.TempDir()}
 	g := gridtest.Start(t, shape)
 	token := g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: "ada"})
-	door, secret := web.Door(g.Admin.As(token))
-	b, ada := newBrowser(t, door, secret), g.As("ada")
+	proxy, secret := web.Proxy(g.Admin.As(token))
+	b, ada := newBrowser(t, proxy, secret), g.As("ada")
 	for _, name := range []string{"a", "b"} {
 		g.Write(g.Archive, "muons/"+name+".root", []byte(name))
 	}

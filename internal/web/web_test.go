@@ -43,8 +43,8 @@ func TestPage(t *testing.T) {
 	failed = strings.TrimSpace(failed)
 	hidden := g.As("bob").Run("submit", "--name", "of bob", "--", "true")
 
-	door, secret := web.Door(g.Admin.As(g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: "ada"})))
-	server := httptest.NewServer(door)
+	proxy, secret := web.Proxy(g.Admin.As(g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: "ada"})))
+	server := httptest.NewServer(proxy)
 	defer server.Close()
 	base := server.URL + secret
 
@@ -80,7 +80,7 @@ func TestPage(t *testing.T) {
 		// The task appears only after the browser has its first copy of the page.
 		var first sync.Once
 		changing := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-			door.ServeHTTP(w, r)
+			proxy.ServeHTTP(w, r)
 			first.Do(func() { _, _, _ = ada.Try("submit", "--name", "came later", "--", "true") })
 		}))
 		defer changing.Close()

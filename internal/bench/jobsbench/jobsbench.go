@@ -86,7 +86,7 @@ func (b *bench) tess(args ...string) (string, error) {
 
 func (b *bench) trivialJobs() error {
 	for range b.Repeats {
-		time.Sleep(4 * time.Second) // the pilots fall idle, and their cells expire
+		time.Sleep(4 * time.Second) // the pilots fall idle, and their sandboxes expire
 		b.idleMemory()
 		if err := errors.Join(b.startLatency(), b.rate()); err != nil {
 			return err

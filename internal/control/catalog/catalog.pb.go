@@ -146,7 +146,7 @@ func (*Command_WaryAppend) isCommand_Kind() {}
 
 func (*Command_Forget) isCommand_Kind() {}
 
-// Forget drops some entries of files whose objects are buried, and that no task or dataset names.
+// Forget drops some entries of files whose objects are tombstoned, and that no task or dataset names.
 type Forget struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Objects       string                 `protobuf:"bytes,1,opt,name=objects,proto3" json:"objects,omitempty"` // a prefix of their names
@@ -191,8 +191,8 @@ func (x *Forget) GetObjects() string {
 	return ""
 }
 
-// Buried marks the outputs of a removed task, while the catalogue has entries of them.
-type Buried struct {
+// Tombstoned marks the outputs of a removed task, while the catalogue has entries of them.
+type Tombstoned struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Objects       string                 `protobuf:"bytes,1,opt,name=objects,proto3" json:"objects,omitempty"`
 	Source        uint64                 `protobuf:"varint,2,opt,name=source,proto3" json:"source,omitempty"` // the task by which their readers know them: that task, or the one that it retried
@@ -200,20 +200,20 @@ type Buried struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Buried) Reset() {
-	*x = Buried{}
+func (x *Tombstoned) Reset() {
+	*x = Tombstoned{}
 	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Buried) String() string {
+func (x *Tombstoned) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Buried) ProtoMessage() {}
+func (*Tombstoned) ProtoMessage() {}
 
-func (x *Buried) ProtoReflect() protoreflect.Message {
+func (x *Tombstoned) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_control_catalog_catalog_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -225,19 +225,19 @@ func (x *Buried) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Buried.ProtoReflect.Descriptor instead.
-func (*Buried) Descriptor() ([]byte, []int) {
+// Deprecated: Use Tombstoned.ProtoReflect.Descriptor instead.
+func (*Tombstoned) Descriptor() ([]byte, []int) {
 	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{2}
 }
 
-func (x *Buried) GetObjects() string {
+func (x *Tombstoned) GetObjects() string {
 	if x != nil {
 		return x.Objects
 	}
 	return ""
 }
 
-func (x *Buried) GetSource() uint64 {
+func (x *Tombstoned) GetSource() uint64 {
 	if x != nil {
 		return x.Source
 	}
@@ -855,8 +855,9 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x06forget\x18\x05 \x01(\v2\x17.tess.catalog.v1.ForgetH\x00R\x06forgetB\x06\n" +
 	"\x04kind\"\"\n" +
 	"\x06Forget\x12\x18\n" +
-	"\aobjects\x18\x01 \x01(\tR\aobjects\":\n" +
-	"\x06Buried\x12\x18\n" +
+	"\aobjects\x18\x01 \x01(\tR\aobjects\">\n" +
+	"\n" +
+	"Tombstoned\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\tR\aobjects\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\x04R\x06source\"\xf8\x01\n" +
 	"\x06Append\x12\x14\n" +
@@ -933,7 +934,7 @@ var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.Mess
 var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Command)(nil),            // 0: tess.catalog.v1.Command
 	(*Forget)(nil),             // 1: tess.catalog.v1.Forget
-	(*Buried)(nil),             // 2: tess.catalog.v1.Buried
+	(*Tombstoned)(nil),         // 2: tess.catalog.v1.Tombstoned
 	(*Append)(nil),             // 3: tess.catalog.v1.Append
 	(*Seal)(nil),               // 4: tess.catalog.v1.Seal
 	(*Variant)(nil),            // 5: tess.catalog.v1.Variant

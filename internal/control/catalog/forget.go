@@ -11,22 +11,22 @@ import (
 
 // The entries of outputs and uploads outlive their objects, for as long as a task or a dataset names them.
 
-func buriedKeys() record.Key { return record.Key("cb") }
+func tombstonedKeys() record.Key { return record.Key("cb") }
 
 // placesKey starts the keys of all the files in the objects whose names start so.
 func placesKey(objects string) record.Key { return record.Key("cp" + objects) }
 
-// Bury notes that a task's outputs are gone, if the catalogue has any.
-func Bury(tx *record.Txn, b *Buried) {
+// MarkDeleted notes that a task's outputs are gone, if the catalogue has any.
+func MarkDeleted(tx *record.Txn, b *Tombstoned) {
 	tx.Check(record.Scan(tx.Batch, placesKey(b.GetObjects()), placesKey(b.GetObjects()).End(), func(record.Key, []byte) (bool, error) {
-		tx.Put(buriedKeys().Text(b.GetObjects()), b)
+		tx.Put(tombstonedKeys().Text(b.GetObjects()), b)
 		return false, nil
 	}))
 }
 
-// ListBuried returns what Bury has noted and Forget has yet to drop.
-func ListBuried(r pebble.Reader) (all []*Buried, err error) {
-	err = record.Each(r, buriedKeys(), buriedKeys().End(), func(_ record.Key, b *Buried) (bool, error) {
+// ListTombstoned returns what MarkDeleted has noted and Forget has yet to drop.
+func ListTombstoned(r pebble.Reader) (all []*Tombstoned, err error) {
+	err = record.Each(r, tombstonedKeys(), tombstonedKeys().End(), func(_ record.Key, b *Tombstoned) (bool, error) {
 		all = append(all, b)
 		return true, nil
 	})
@@ -57,7 +57,7 @@ func forget(tx *record.Txn, objects string) (more bool) {
 		return places < PageSize, nil
 	}))
 	if places < PageSize {
-		keys = append(keys, buriedKeys().Text(objects))
+		keys = append(keys, tombstonedKeys().Text(objects))
 	}
 	for _, key := range keys {
 		tx.Delete(key)

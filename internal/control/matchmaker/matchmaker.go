@@ -10,11 +10,11 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/catalog"
-	"example.org/tess/internal/control/desk"
 	"example.org/tess/internal/control/dispatch"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/control/userapi"
 	"example.org/tess/internal/control/visits"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/node"
@@ -49,7 +49,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	cfg.Seeds, cfg.Logger = n.MatchmakerAddresses, n.Log
 	failed := func(err error) error {
 		if replica.Curable(err) {
-			return n.StartAgain(ctx, err)
+			return n.Restart(ctx, err)
 		}
 		return err
 	}
@@ -81,12 +81,12 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer toStores.CloseIdleConnections()
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
 	archive := &visits.Archive{Node: n, Log: log, Stores: stores, Batch: visits.Batch}
-	frontDesk := desk.New(desk.Config{
+	users := userapi.New(userapi.Config{
 		Node: n, Log: log, Queue: m.queue, Live: dispatcher, Archive: archive,
 		Known:     func(addition uint32) bool { return queue.Known(members.Nodes(), addition) },
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
-	frontDesk.Mount(handle)
+	users.Mount(handle)
 	auditor := newAuditor(n, log, stores)
 	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, auditor: auditor}
 	path, h = api.NewOverviewHandler(view)
@@ -107,7 +107,7 @@ func Run(ctx context.Context, n *node.Node) error {
 				view.lead()
 				var loops sync.WaitGroup
 				defer loops.Wait()
-				loops.Go(func() { frontDesk.Lead(ctx) })
+				loops.Go(func() { users.Lead(ctx) })
 				loops.Go(func() { auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() }) })
 				loops.Go(func() { archive.Lead(ctx, func() bool { return queue.Known(members.Nodes(), queue.Pieces) }) })
 				loops.Go(func() { spaceCollections(ctx) })

@@ -292,7 +292,7 @@ func Describe(a *api.Attempt) string {
 	return strings.ReplaceAll(strings.ToLower(strings.TrimPrefix(a.GetOutcome().String(), "OUTCOME_")), "_", " ")
 }
 
-// end gives a live attempt its outcome. Its object is either recorded or buried, in the same step, so clean-up
+// end gives a live attempt its outcome. Its object is either recorded or tombstoned, in the same step, so clean-up
 // cannot race a commit. The Run is replaced, since the feed has shared the old one.
 func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 	old := h.GetRuns()[i]
@@ -303,13 +303,13 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 		Outcome: r.GetOutcome(), ExitCode: r.GetExitCode(), Reason: clip(r.GetReason()), Usage: r.GetUsage(),
 	}
 	switch stored := r.GetStored(); {
-	case a.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE: // any object is its part, and is buried with that
+	case a.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE: // any object is its part, and is tombstoned with that
 	case stored != nil:
 		a.Stored = &api.Stored{Object: stored.GetObject(), ManifestHash: stored.GetManifestHash(), Size: stored.GetSize()}
 		t.progress.StoredBytes += stored.GetSize()
 		s.charge(t.owner, stored.GetSize())
-	case !old.GetSpared():
-		s.bury(api.AttemptObject(a.GetId()))
+	case !old.GetRetained():
+		s.tombstone(api.AttemptObject(a.GetId()))
 	}
 	run := &Run{Attempt: a, Incarnation: old.GetIncarnation(), Resources: old.GetResources()}
 	h.Runs[i] = run

@@ -134,7 +134,7 @@ func (s *step) moveAll(t *task, to phase, from ...phase) (moved uint32) {
 	return moved
 }
 
-// remove buries outputs. It refuses while any attempt could still write or read them.
+// remove tombstones outputs. It refuses while any attempt could still write or read them.
 func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
 	if p.GetRetryOf() != 0 {
 		return 0, record.Refuse(record.ErrTooEarly, "task %d is a retry, and goes when task %d is removed", c.GetTask(), p.GetRetryOf())
@@ -159,7 +159,7 @@ func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
 		for _, id := range chain {
 			s.removeTask(id)
 			if c.GetRecorded() {
-				catalog.Bury(&s.Txn, &catalog.Buried{Objects: api.TaskObjects(id), Source: c.GetTask()})
+				catalog.MarkDeleted(&s.Txn, &catalog.Tombstoned{Objects: api.TaskObjects(id), Source: c.GetTask()})
 			}
 		}
 		return jobs, nil
@@ -199,7 +199,7 @@ func (s *step) removeTask(id uint64) {
 	info := &Info{}
 	s.Get(infoKey(id), info)
 	s.charge(s.user(info.GetUser()), -s.progressOf(id).GetStoredBytes())
-	s.bury(api.TaskObjects(id))
+	s.tombstone(api.TaskObjects(id))
 	for _, upload := range info.uploads() {
 		s.unclaim(upload)
 	}
@@ -227,7 +227,7 @@ func (s *step) removeJob(id uint64, job uint32) bool {
 	})
 	h.Removed = true
 	s.Put(jobsKey(id).U32(job), h)
-	s.bury(jobObjects(id, job))
+	s.tombstone(jobObjects(id, job))
 	return true
 }
 

@@ -147,7 +147,7 @@ func (h *History) keepPart(r *api.Report) {
 // dropPart forgets a piece's part, if it has one.
 func (s *step) dropPart(t *task, job uint32, p *PieceState) {
 	if part := p.GetPart(); part != nil && part.GetRegion() == "" {
-		s.bury(api.AttemptObject(&api.AttemptID{Task: t.ID, Job: job, Piece: p.GetFirst(), Attempt: part.GetAttempt()}))
+		s.tombstone(api.AttemptObject(&api.AttemptID{Task: t.ID, Job: job, Piece: p.GetFirst(), Attempt: part.GetAttempt()}))
 	}
 	p.Part = nil
 }

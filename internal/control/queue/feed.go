@@ -56,10 +56,10 @@ type Change struct {
 
 // News is what the services that wait on the queue need to hear.
 type News struct {
-	Settled []uint64 // tasks that have ended, or will not without a release, and those that they retry
-	Trees   []uint64 // tasks whose blocked jobs may now be able to run
-	Starts  []uint64 // tasks that await others, and may now be able to start
-	Buried  bool     // there are new tombstones
+	Settled    []uint64 // tasks that have ended, or will not without a release, and those that they retry
+	Trees      []uint64 // tasks whose blocked jobs may now be able to run
+	Starts     []uint64 // tasks that await others, and may now be able to start
+	Tombstoned bool     // there are new tombstones
 }
 
 type follower struct {
@@ -155,7 +155,7 @@ func (q *Queue) Committed() {
 			f.fn(pending)
 		}
 	}
-	if q.feed.listener != nil && (news.Buried || len(news.Settled)+len(news.Trees)+len(news.Starts) > 0) {
+	if q.feed.listener != nil && (news.Tombstoned || len(news.Settled)+len(news.Trees)+len(news.Starts) > 0) {
 		q.feed.listener(news)
 	}
 }

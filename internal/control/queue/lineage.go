@@ -36,7 +36,7 @@ func sourceRemoved(task uint64) error {
 	return record.Refuse(record.ErrTooEarly, "its inputs were outputs of task %d, which has been removed", task)
 }
 
-// CheckKept refuses a file whose object has been buried. A cache may still hold its bytes.
+// CheckKept refuses a file whose object has been tombstoned. A cache may still hold its bytes.
 func CheckKept(r pebble.Reader, f *api.File) error {
 	if id := uploadID(f.GetObject()); id != 0 {
 		if found, err := record.Get(r, uploadKey(id), &Reservation{}); found || err != nil {

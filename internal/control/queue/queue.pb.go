@@ -753,7 +753,7 @@ type Run struct {
 	Attempt       *api.Attempt           `protobuf:"bytes,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
 	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	Resources     *api.Resources         `protobuf:"bytes,3,opt,name=resources,proto3" json:"resources,omitempty"` // what it takes of the pilot
-	Spared        bool                   `protobuf:"varint,5,opt,name=spared,proto3" json:"spared,omitempty"`      // was live in a restored backup, so may have committed since: its object is never buried
+	Retained      bool                   `protobuf:"varint,5,opt,name=retained,proto3" json:"retained,omitempty"`  // was live in a restored backup, so may have committed since: its object is never tombstoned
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -809,9 +809,9 @@ func (x *Run) GetResources() *api.Resources {
 	return nil
 }
 
-func (x *Run) GetSpared() bool {
+func (x *Run) GetRetained() bool {
 	if x != nil {
-		return x.Spared
+		return x.Retained
 	}
 	return false
 }
@@ -2311,7 +2311,7 @@ func (x *Reserve) GetStrict() bool {
 	return false
 }
 
-// Reservation is the right to one upload. It is deleted, and its object buried, in one step.
+// Reservation is the right to one upload. It is deleted, and its object tombstoned, in one step.
 type Reservation struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
@@ -3150,7 +3150,7 @@ type Counters struct {
 	Tombstones   uint64                 `protobuf:"varint,4,opt,name=tombstones,proto3" json:"tombstones,omitempty"`
 	NowMs        int64                  `protobuf:"varint,5,opt,name=now_ms,json=nowMs,proto3" json:"now_ms,omitempty"` // of the last command
 	// Age is the time for which the queue has had a leader, in milliseconds. Timers run on it, so neither a clock
-	// that jumps nor a grid that was down for a week can fail a job or bury an upload.
+	// that jumps nor a grid that was down for a week can fail a job or tombstone an upload.
 	Age             int64    `protobuf:"varint,6,opt,name=age,proto3" json:"age,omitempty"`
 	Weeks           []uint32 `protobuf:"varint,7,rep,packed,name=weeks,proto3" json:"weeks,omitempty"` // for which there are visits, oldest first
 	VisitArchives   uint64   `protobuf:"varint,30,opt,name=visit_archives,json=visitArchives,proto3" json:"visit_archives,omitempty"`
@@ -3463,12 +3463,12 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06reason\x18\x03 \x01(\tR\x06reason\"1\n" +
 	"\x04Lent\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x15\n" +
-	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\xa3\x01\n" +
+	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\xa7\x01\n" +
 	"\x03Run\x12*\n" +
 	"\aattempt\x18\x01 \x01(\v2\x10.tess.v1.AttemptR\aattempt\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x120\n" +
-	"\tresources\x18\x03 \x01(\v2\x12.tess.v1.ResourcesR\tresources\x12\x16\n" +
-	"\x06spared\x18\x05 \x01(\bR\x06sparedJ\x04\b\x04\x10\x05\"\xb3\x02\n" +
+	"\tresources\x18\x03 \x01(\v2\x12.tess.v1.ResourcesR\tresources\x12\x1a\n" +
+	"\bretained\x18\x05 \x01(\bR\bretainedJ\x04\b\x04\x10\x05\"\xb3\x02\n" +
 	"\x06Submit\x12'\n" +
 	"\x04info\x18\x01 \x01(\v2\x13.tess.queue.v1.InfoR\x04info\x12\x14\n" +
 	"\x05draft\x18\x02 \x01(\x04R\x05draft\x12)\n" +

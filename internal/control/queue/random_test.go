@@ -292,7 +292,7 @@ func (w *world) check(t *rapid.T) {
 	m, tombstones := w.leader, w.leader.tombstones()
 	keep := func(object string) {
 		if slices.ContainsFunc(tombstones, func(prefix string) bool { return strings.HasPrefix(object, prefix) }) {
-			t.Fatalf("%s is buried, and still needed", object)
+			t.Fatalf("%s is tombstoned, and still needed", object)
 		}
 	}
 	var unended uint64

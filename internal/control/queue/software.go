@@ -12,7 +12,7 @@ import (
 	"example.org/tess/internal/control/record"
 )
 
-// A pack is an upload, so it is charged to its owner once, and buried when the last task or software that lists it goes.
+// A pack is an upload, so it is charged to its owner once, and tombstoned when the last task or software that lists it goes.
 
 func allPackKeys() record.Key         { return record.Key("qb") }
 func packKeys(user string) record.Key { return allPackKeys().Text(user) } // + the complement of an upload's id: Pack

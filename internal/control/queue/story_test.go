@@ -28,10 +28,10 @@ func TestStories(t *testing.T) {
 			}
 			result := s.run(d.Cmd)
 			tombstones := s.tombstones()
-			for _, prefix := range tombstones[s.buried:] {
-				s.out = append(s.out, "  buried "+prefix)
+			for _, prefix := range tombstones[s.tombstoned:] {
+				s.out = append(s.out, "  tombstoned "+prefix)
 			}
-			s.buried = len(tombstones)
+			s.tombstoned = len(tombstones)
 			return strings.Join(append([]string{result}, s.out...), "\n")
 		})
 	})
@@ -39,9 +39,9 @@ func TestStories(t *testing.T) {
 
 type story struct {
 	*member
-	args   map[string]string
-	out    []string
-	buried int
+	args       map[string]string
+	out        []string
+	tombstoned int
 }
 
 func (s *story) follow() {
@@ -197,7 +197,7 @@ func (s *story) attempts(first *api.AttemptID) string {
 			}
 		}
 	}
-	s.out, s.buried = nil, len(s.tombstones())
+	s.out, s.tombstoned = nil, len(s.tombstones())
 	return "ok"
 }
 

@@ -127,7 +127,7 @@ func notFound(task uint64) error {
 	return record.Refuse(record.ErrNotFound, "there is no task %d: see `tess status`", task)
 }
 
-// CheckRoom says whether a submission of so many jobs would be refused now, so that the desk can shed load
+// CheckRoom says whether a submission of so many jobs would be refused now, so that the leader can shed load
 // without using the log.
 func (q *Queue) CheckRoom(user string, jobs uint32, s *api.Settings) error {
 	q.mu.Lock()

@@ -92,7 +92,7 @@ func (s *step) expire(t *task, maxWaitMs int64) {
 
 // restored makes a backup safe to go on from. The history that followed it is lost, but stores, caches and pilots
 // remember it. So every counter skips more than that history can have used, by an amount that grows with the
-// backup's age, which keeps two restores of one backup apart too. And nothing that was in doubt is ever buried.
+// backup's age, which keeps two restores of one backup apart too. And nothing that was in doubt is ever tombstoned.
 func (s *step) restored(c *Restored) {
 	const margin = 1000
 	skip := uint64(max(s.now-s.counters.GetNowMs(), 0))/1000 + margin
@@ -105,7 +105,7 @@ func (s *step) restored(c *Restored) {
 	catalog.SkipIDs(&s.Txn, skip*1_000_000)
 	if c.GetThorough() {
 		catalog.SkipVersions(&s.Txn, uint32(skip))
-		s.DeleteAll(allPackKeys()) // any may have been buried since, so no new tree may point into them
+		s.DeleteAll(allPackKeys()) // any may have been tombstoned since, so no new tree may point into them
 	}
 
 	for _, id := range s.timers(uploadTimer, uploadTimer.keys().End(), math.MaxInt) {
@@ -124,7 +124,7 @@ func (s *step) restored(c *Restored) {
 		}))
 		if c.GetThorough() {
 			for _, prefix := range tombstones {
-				s.bury(prefix)
+				s.tombstone(prefix)
 			}
 		}
 		t.progress.AttemptFloor = max(t.progress.GetAttemptFloor(), highest) + uint32(skip)
@@ -133,7 +133,7 @@ func (s *step) restored(c *Restored) {
 			h := t.live[job]
 			for i, run := range h.GetRuns() {
 				if run.Live() {
-					h.Runs[i] = &Run{Attempt: run.GetAttempt(), Incarnation: run.GetIncarnation(), Resources: run.GetResources(), Spared: true}
+					h.Runs[i] = &Run{Attempt: run.GetAttempt(), Incarnation: run.GetIncarnation(), Resources: run.GetResources(), Retained: true}
 				}
 			}
 			s.stopRun(t, h, fmt.Sprintf("the queue was restored from a backup of %s", time.UnixMilli(s.counters.GetNowMs()).UTC().Format(time.DateTime)))

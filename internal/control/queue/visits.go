@@ -85,7 +85,7 @@ func (s *step) archiveVisits(c *ArchiveVisits) {
 	}))
 	for _, number := range expired {
 		s.Delete(visitArchiveKeys().U64(number))
-		s.bury(VisitObjects(number))
+		s.tombstone(VisitObjects(number))
 	}
 }
 

@@ -94,8 +94,8 @@ func TestVisitsLeaveTheLogAndAreFoundFor54Weeks(t *testing.T) {
 	run(5)
 	expect(3, 0)
 	must(0, log.View(func(r pebble.Reader) error {
-		if buried := must(queue.Tombstones(r, 110, 100)).Prefixes; buried[len(buried)-1] != "visits/3/" {
-			t.Errorf("the last tombstones are %v", buried)
+		if tombstoned := must(queue.Tombstones(r, 110, 100)).Prefixes; tombstoned[len(tombstoned)-1] != "visits/3/" {
+			t.Errorf("the last tombstones are %v", tombstoned)
 		}
 		return nil
 	}))

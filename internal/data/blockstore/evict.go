@@ -64,7 +64,7 @@ func (s *Store) Unpin() {
 func (s *Store) requeue(id uint64, reprieve bool) {
 	if f := s.files[id]; f != nil {
 		for _, seg := range f.segments {
-			if seg != nil && (seg.fate == kept || reprieve) {
+			if seg != nil && (seg.evictionState == kept || reprieve) {
 				s.enqueue(seg)
 			}
 		}
@@ -82,7 +82,7 @@ func (s *Store) enqueue(seg *segment) {
 	} else if !ok {
 		rank = api.Rank_RANK_ORDINARY
 	}
-	if seg.fate != kept {
+	if seg.evictionState != kept {
 		s.uncondemn(seg)
 		s.retell(seg.file)
 	}

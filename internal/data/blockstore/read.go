@@ -27,7 +27,7 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 		place, count = seg.place(first)
 	}
 	if count == 0 {
-		records, blocks = s.passage.read(f, first, end, buf)
+		records, blocks = s.passthrough.read(f, first, end, buf)
 		known := f.File
 		s.mu.Unlock()
 		if blocks > 0 {

@@ -15,17 +15,17 @@ type segment struct {
 	start  int32 // its first block
 	blocks int16 // that belong in it
 
-	placed     int16 // places given out
-	layout     layout
-	held       int16
-	writers    int16
-	dropped    bool
-	fate       fate
-	served     bool   // its last block has been read since it was last written to
-	unseen     bool   // loaded from the index, and not yet found on disk
-	length     int32  // of the file on disk
-	writes     uint32 // counts blocks written
-	prev, next *segment
+	placed        int16 // places given out
+	layout        layout
+	held          int16
+	writers       int16
+	dropped       bool
+	evictionState evictionState
+	served        bool   // its last block has been read since it was last written to
+	unseen        bool   // loaded from the index, and not yet found on disk
+	length        int32  // of the file on disk
+	writes        uint32 // counts blocks written
+	prev, next    *segment
 }
 
 func (g *segment) first() int64 { return int64(g.start) }

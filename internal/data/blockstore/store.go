@@ -74,19 +74,19 @@ type Store struct {
 	trash       []string            // evicted and not yet removed
 	dirty       map[uint64]struct{} // files whose blocks changed since the last Changes
 	damaged     int64
-	passage     passage
+	passthrough passthrough
 	reserving
 	asking
 }
 
-// file is in Store.files while it has a segment, a Handle or anything in the passage.
+// file is in Store.files while it has a segment, a Handle or anything in the passthrough.
 type file struct {
 	id uint64
 	content.File
 	segments []*segment // by number; nil where nothing is stored
 	stored   int32      // segments that are not nil
 	handles  int32
-	passing  int32  // its blocks in the passage, and the Writers that bring more
+	passing  int32  // its blocks in the passthrough, and the Writers that bring more
 	told     uint64 // the parts that Changes last returned
 	replaced bool
 }
@@ -97,7 +97,7 @@ func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.openPassage()
+	s.openPassthrough()
 	_ = s.makeRoom(0, desperate) // the limit may have been lowered; nothing is being written, so all can go
 	s.running.Go(s.index.run)
 	s.running.Go(s.sweep)
@@ -139,7 +139,7 @@ func load(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 
 // Close writes what remains of the index. Every Handle must have been closed.
 func (s *Store) Close() {
-	s.passage.idle.Stop()
+	s.passthrough.idle.Stop()
 	close(s.stop)
 	s.running.Wait()
 }
@@ -271,7 +271,7 @@ func (h *Handle) Missing(from, end int64) (first, count int64) {
 	defer s.mu.Unlock()
 	for from < end {
 		first, count = s.unstored(h.file, from, end)
-		if from, count = s.passage.lacks(h.file, first, first+count); count > 0 {
+		if from, count = s.passthrough.lacks(h.file, first, first+count); count > 0 {
 			return from, count
 		}
 	}
@@ -291,7 +291,7 @@ func (s *Store) unstored(f *file, from, end int64) (first, count int64) {
 		if seg == nil {
 			return from, segmentEnd - from
 		}
-		if seg.fate != kept {
+		if seg.evictionState != kept {
 			s.enqueue(seg)
 		}
 		if first, count := seg.lacks(from, segmentEnd); count > 0 {

@@ -90,7 +90,7 @@ func (s *Store) heldParts(f *file) (parts uint64) {
 func (s *Store) holdsAll(f *file, from, end int64) bool {
 	segments := f.segments[from/s.segmentBlocks : (end-1)/s.segmentBlocks+1]
 	for _, seg := range segments {
-		if seg == nil || seg.fate == asked || int64(seg.held) < min(end, seg.end())-max(from, seg.first()) {
+		if seg == nil || seg.evictionState == asked || int64(seg.held) < min(end, seg.end())-max(from, seg.first()) {
 			return false
 		}
 	}

@@ -138,7 +138,7 @@ func (w *Writer) Put(file content.File, b content.Block) error {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		w.count--
-		s.passage.add(w.file, b.Index, record)
+		s.passthrough.add(w.file, b.Index, record)
 		return nil
 	}
 	if _, err := w.out.WriteAt(record, place*stride(file.Size)); err != nil {
@@ -167,7 +167,7 @@ func (w *Writer) Close() {
 func (w *Writer) release() {
 	s, seg := w.store, w.seg
 	if seg == nil {
-		s.passage.coming -= w.count
+		s.passthrough.coming -= w.count
 		w.file.passing--
 		s.forgetIfEmpty(w.file)
 		return

@@ -50,7 +50,7 @@ type upstream struct {
 
 // source is one server, and a count of what it has sent.
 type source struct {
-	pipes
+	connPool
 	reads, blocks atomic.Int64
 }
 
@@ -93,7 +93,7 @@ func (u *upstream) note(server *api.Node, err error, patience time.Duration) {
 
 func (u *upstream) source(address string) *source {
 	s := &source{}
-	s.open = func(p *pipe) *http.Client {
+	s.open = func(p *pooledConn) *http.Client {
 		t := u.node.Dialer.Bulk(u.role)
 		t.Protocols = new(http.Protocols)
 		t.Protocols.SetHTTP2(true)
@@ -113,15 +113,15 @@ func (u *upstream) source(address string) *source {
 
 type countedConn struct {
 	net.Conn
-	pipe   *pipe
-	source *source
-	link   *link
+	pooledConn *pooledConn
+	source     *source
+	link       *link
 }
 
 func (c countedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
-		c.pipe.reads.Add(1)
+		c.pooledConn.reads.Add(1)
 		c.source.reads.Add(1)
 		c.link.received.Add(int64(n))
 	}
@@ -134,20 +134,20 @@ func (u *upstream) fetch(ctx context.Context, f content.Fetch, last bool, delive
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	server := u.source(f.Address)
-	pipe := server.take(f.Count * content.BlockSize)
-	defer func() { server.give(pipe, f.Count*content.BlockSize, ctx.Err() != nil) }()
+	pooledConn := server.take(f.Count * content.BlockSize)
+	defer func() { server.give(pooledConn, f.Count*content.BlockSize, ctx.Err() != nil) }()
 	stalled := stalledAfter * patience
 	if last {
 		stalled = lastStalledAfter * patience
 	}
 	watchdog := liveness.Watch(cancel,
 		liveness.Limit{After: patience, Others: &server.reads, Err: liveness.ErrSilent},
-		liveness.Limit{After: cutAfter * patience, Others: &pipe.reads, Err: liveness.ErrSilent},
+		liveness.Limit{After: cutAfter * patience, Others: &pooledConn.reads, Err: liveness.ErrSilent},
 		liveness.Limit{After: stalled, Others: &server.blocks, Err: errStalled},
 		liveness.Limit{After: stuckAfter * patience, Err: errStuck})
 	defer watchdog.Stop()
 	f.Beat, f.Patience = patience/4, 2*stuckAfter*patience
-	err := f.Do(ctx, pipe.client, func(file content.File, b content.Block) error {
+	err := f.Do(ctx, pooledConn.client, func(file content.File, b content.Block) error {
 		watchdog.Heard()
 		server.blocks.Add(1)
 		return deliver(file, b)

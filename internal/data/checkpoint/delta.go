@@ -68,7 +68,7 @@ type base struct {
 	files map[parcel.Hash]parcel.File
 }
 
-func (v *vault) openBase(j job, version Version) (*base, error) {
+func (v *saveDir) openBase(j job, version Version) (*base, error) {
 	f, err := v.open(j, version)
 	if err != nil {
 		return nil, err
@@ -103,13 +103,13 @@ func (s *Server) compare(w http.ResponseWriter, r *http.Request, j job, _ uint32
 		return
 	}
 	m, err := parcel.ReadManifest(r.Body, v.Hash)
-	versions := s.vault.versions(j)
+	versions := s.saveDir.versions(j)
 	if err != nil || len(versions) == 0 {
 		http.Error(w, "there is nothing to compare", http.StatusNotFound)
 		return
 	}
 	o := overlap{Base: versions[len(versions)-1], Has: make([]bool, len(m.Files))}
-	b, err := s.vault.openBase(j, o.Base)
+	b, err := s.saveDir.openBase(j, o.Base)
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusNotFound)
 		return
@@ -133,12 +133,12 @@ func (s *Server) receive(r *http.Request, heart *liveness.Heartbeat, j job, v Ve
 		if err := json.Unmarshal([]byte(named), &version); err != nil {
 			return err
 		}
-		b, err := s.vault.openBase(j, version)
+		b, err := s.saveDir.openBase(j, version)
 		if err != nil {
 			return err
 		}
 		defer b.Close()
 		files = b.fill(m, files)
 	}
-	return s.vault.put(j, v, m, heart.Watch(files), time.Now().Add(-keptLeases*s.node.Directory().Lease()))
+	return s.saveDir.put(j, v, m, heart.Watch(files), time.Now().Add(-keptLeases*s.node.Directory().Lease()))
 }

@@ -215,7 +215,7 @@ func TestAFullCacheKeepsRunningJobsSavesAndLetsThemSaveAgain(t *testing.T) {
 }
 
 func TestSavesThatNobodyRenewsGiveWayOldestFirst(t *testing.T) {
-	v := newVault(t.TempDir(), limit, &testCache{})
+	v := newSaveDir(t.TempDir(), limit, &testCache{})
 	for n := range uint32(50) {
 		if err := keep(t, v, n, 1, state(attempt(n, 1), 1)); err != nil || v.usedBytes() > limit {
 			t.Fatalf("job %d: %v, with %d bytes used", n, err, v.usedBytes())

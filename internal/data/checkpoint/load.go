@@ -55,7 +55,7 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 	for len(resume) > 0 && len(failures) < mostFailures && ctx.Err() == nil {
 		found := l.search(ctx)
 		if found.blind || len(found.offers) == 0 || found.offers[0].Attempt < l.newest() {
-			found.offers = l.sorted(append(found.offers, l.farCopies(ctx)...))
+			found.offers = l.sorted(append(found.offers, l.offsiteCopies(ctx)...))
 		}
 		if len(found.offers) == 0 {
 			failures = append(failures, found.unheard...)

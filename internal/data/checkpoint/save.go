@@ -33,7 +33,7 @@ func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID,
 	return c.replicate(ctx, c.targets(id), copies, func(ctx context.Context, address string, first bool) error {
 		req := liveness.Request{Address: address, Path: Version{id.GetAttempt(), serial, p.Hash}.path(id) + "?", Token: capability}
 		if first { // that cache is to send it out of the region too
-			req.Path += farParameter
+			req.Path += offsiteParameter
 		}
 		return c.send(ctx, req, p)
 	})

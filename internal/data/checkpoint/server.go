@@ -27,41 +27,41 @@ const (
 
 	jobRoute     = routePrefix + "{task}/{job}"
 	versionRoute = jobRoute + "/{attempt}/{serial}/{hash}"
-	// farParameter marks the one copy of a save whose cache is to send it out of the region.
-	farParameter = "far"
+	// offsiteParameter marks the one copy of a save whose cache is to send it out of the region.
+	offsiteParameter = "far"
 )
 
-// service is what caches and stores share: a vault, from which jobs may load.
+// service is what caches and stores share: a saveDir, from which jobs may load.
 type service struct {
-	node   *node.Node
-	vault  *vault
-	opened chan struct{} // closed once the vault may be used
+	node    *node.Node
+	saveDir *saveDir
+	opened  chan struct{} // closed once the saveDir may be used
 }
 
 func newService(n *node.Node, dir string, limit int64, room Room) service {
-	s := service{n, newVault(dir, limit, room), make(chan struct{})}
+	s := service{n, newSaveDir(dir, limit, room), make(chan struct{})}
 	s.handle("GET "+jobRoute, s.list)
 	s.handle("GET "+versionRoute, s.load)
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "tess_checkpoint_bytes", Help: "Bytes of checkpoints held."},
-		func() float64 { return float64(s.vault.usedBytes()) }))
+		func() float64 { return float64(s.saveDir.usedBytes()) }))
 	return s
 }
 
 func (s service) open() error {
 	defer close(s.opened)
-	return s.vault.scan()
+	return s.saveDir.scan()
 }
 
 // expire drops old checkpoints until ctx ends.
-func (s service) expire(ctx context.Context, vaults ...*vault) {
+func (s service) expire(ctx context.Context, saveDirs ...*saveDir) {
 	for {
 		lease := s.node.Directory().Lease()
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(lease):
-			for _, v := range vaults {
+			for _, v := range saveDirs {
 				v.expire(time.Now().Add(-lifeInLeases * lease))
 			}
 		}
@@ -71,17 +71,17 @@ func (s service) expire(ctx context.Context, vaults ...*vault) {
 // Server keeps checkpoints in a cache's process.
 type Server struct {
 	service
-	courier *courier
-	parts   *vault
+	uploader *uploader
+	parts    *saveDir
 }
 
 // NewServer mounts the service on n. It keeps at most limit bytes in dir, and half as many of parts beside it, all reserved from room.
 func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error) {
-	s := &Server{service: newService(n, dir, limit, room), parts: newVault(dir+"-parts", limit/2, room)}
+	s := &Server{service: newService(n, dir, limit, room), parts: newSaveDir(dir+"-parts", limit/2, room)}
 	if err := errors.Join(s.open(), s.parts.scan()); err != nil {
 		return nil, fmt.Errorf("open checkpoints: %w", err)
 	}
-	s.courier = &courier{node: n, vault: s.vault, earned: map[job]float64{}}
+	s.uploader = &uploader{node: n, saveDir: s.saveDir, earned: map[job]float64{}}
 	s.handle("DELETE "+jobRoute, s.discard)
 	s.handle("POST "+versionRoute, s.compare)
 	s.handle("PUT "+versionRoute, s.save)
@@ -93,8 +93,8 @@ func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error
 func (s *Server) Run(ctx context.Context) error {
 	var sending sync.WaitGroup
 	defer sending.Wait()
-	sending.Go(func() { s.courier.run(ctx) })
-	s.expire(ctx, s.vault, s.parts)
+	sending.Go(func() { s.uploader.run(ctx) })
+	s.expire(ctx, s.saveDir, s.parts)
 	return nil
 }
 
@@ -123,21 +123,21 @@ func parseVersion(w http.ResponseWriter, r *http.Request) (v Version, ok bool) {
 }
 
 func (s service) list(w http.ResponseWriter, _ *http.Request, j job, _ uint32) {
-	_ = json.NewEncoder(w).Encode(s.vault.versions(j)) // fails only if the caller has gone
+	_ = json.NewEncoder(w).Encode(s.saveDir.versions(j)) // fails only if the caller has gone
 }
 
 func (s *Server) discard(_ http.ResponseWriter, _ *http.Request, j job, attempt uint32) {
-	s.vault.discard(j, attempt)
+	s.saveDir.discard(j, attempt)
 }
 
 func (s service) load(w http.ResponseWriter, r *http.Request, j job, _ uint32) {
 	v, ok := parseVersion(w, r)
 	if ok {
-		s.vault.serve(w, r, j, v)
+		s.saveDir.serve(w, r, j, v)
 	}
 }
 
-func (v *vault) serve(w http.ResponseWriter, r *http.Request, j job, version Version) {
+func (v *saveDir) serve(w http.ResponseWriter, r *http.Request, j job, version Version) {
 	f, err := v.open(j, version)
 	if err != nil {
 		http.Error(w, "that checkpoint is no longer here", http.StatusNotFound)
@@ -162,8 +162,8 @@ func (s *Server) save(w http.ResponseWriter, r *http.Request, j job, attempt uin
 	heart.Stop()
 	if err != nil {
 		refuse(w, err)
-	} else if r.URL.Query().Has(farParameter) {
-		s.courier.note(j)
+	} else if r.URL.Query().Has(offsiteParameter) {
+		s.uploader.note(j)
 	}
 }
 

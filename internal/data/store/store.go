@@ -76,7 +76,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
 	s.trees.members = map[string]member{}
 	if err := s.open(ctx); pebbleio.Passing(err) {
-		return n.StartAgain(ctx, err)
+		return n.Restart(ctx, err)
 	} else if err != nil {
 		return fmt.Errorf("open the store's objects: %w", err)
 	}
@@ -99,7 +99,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
 	n.SetStatus(s.status)
 	s.addMetrics()
-	checkpoints := checkpoint.NewFarServer(n, filepath.Join(n.Dir, "checkpoints"), func() (used, free int64) {
+	checkpoints := checkpoint.NewOffsiteServer(n, filepath.Join(n.Dir, "checkpoints"), func() (used, free int64) {
 		usage, _ := s.disk.Usage() // status reports a disk that cannot be measured
 		return usage.Bytes, usage.Free
 	})
@@ -113,7 +113,7 @@ func (s *server) open(ctx context.Context) (err error) {
 	s.disk, err = packs.Open(packs.Config{
 		Dir: filepath.Join(s.Dir, "objects"), Capacity: s.cfg.Capacity, Log: s.Log, Sync: s.cfg.Sync,
 		Fatal: func(err error) {
-			s.Log.Error("stopping", "error", s.StartAgain(ctx, err))
+			s.Log.Error("stopping", "error", s.Restart(ctx, err))
 			os.Exit(1) // the index cannot be closed
 		},
 	})

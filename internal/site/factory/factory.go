@@ -125,7 +125,7 @@ func (f *Factory) cycle(ctx context.Context) error {
 		f.excuse(ended)
 	}
 	for name, e := range ended {
-		f.bury(now, name, e)
+		f.keepFailureLog(now, name, e)
 	}
 	var starts int
 	if offerErr == nil {
@@ -165,8 +165,8 @@ func (f *Factory) machine() *api.Machine {
 	}
 }
 
-// bury keeps the log of the last pilot that failed, and no other.
-func (f *Factory) bury(now time.Time, name string, e *entry) {
+// keepFailureLog keeps the log of the last pilot that failed, and no other.
+func (f *Factory) keepFailureLog(now time.Time, name string, e *entry) {
 	if !e.failed() {
 		_ = os.Remove(f.job.Log(name))
 		return

@@ -41,7 +41,7 @@ type Attempt struct {
 	stdout *log
 	stderr *log
 
-	cell     *sandbox.Cell
+	box      *sandbox.Sandbox
 	inputs   *inputs
 	promised int64   // of the disk, for what it writes
 	bundle   *item   // what was sent, if anything
@@ -52,12 +52,12 @@ type Attempt struct {
 	progress
 
 	counted  counted
-	shows    sandbox.Tenant // what its cell must
+	shows    sandbox.Tenant // what its sandbox must
 	resident *resident      // the program, if it stays up and has been started
-	aside    sentFiles      // those in the resident's cell, once a merge has another
+	aside    sentFiles      // those in the resident's sandbox, once a merge has another
 
 	vacated       bool
-	foothold      foothold
+	restartPoint  restartPoint
 	nextDiskCheck time.Time
 }
 
@@ -166,7 +166,7 @@ func (a *Attempt) packWith(outputs []file, build func() (*parcel.Parcel, error))
 	return p, err
 }
 
-// execute holds a cell for as long as the job needs one.
+// execute holds a sandbox for as long as the job needs one.
 func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
 	// A save is worth more of a notice than the chance that a program finishes in it.
 	share := 0.5
@@ -252,9 +252,9 @@ func (a *Attempt) vacate() {
 	}
 	a.runner.files.promise(-a.promised)
 	a.park()
-	if a.cell != nil {
+	if a.box != nil {
 		a.stow()
-		a.runner.cfg.Cells.Release(a.cell)
+		a.runner.cfg.Sandboxes.Release(a.box)
 	}
 	release(a.held)
 }

@@ -15,7 +15,7 @@ func (a *Attempt) bringsSoftware() bool {
 	return a.b.GetBundle() != nil || a.b.GetImage() != nil || a.b.GetSoftware() != nil
 }
 
-// bringSoftware gets the job's sent files, image and software onto this machine, and has its cell show the last two.
+// bringSoftware gets the job's sent files, image and software onto this machine, and has its sandbox show the last two.
 func (a *Attempt) bringSoftware(ctx context.Context, tenant *sandbox.Tenant) (err error) {
 	large := filetree.Limits{Bytes: api.MaxSoftwareBytes, Files: api.MaxSoftwareFiles}
 	// A retry may add to what was sent.

@@ -14,7 +14,7 @@ import (
 	"example.org/tess/internal/glob"
 )
 
-// collect takes a finished program's outputs out of its cell.
+// collect takes a finished program's outputs out of its sandbox.
 func (a *Attempt) collect(patterns []string) ([]file, error) {
 	if len(patterns) == 0 {
 		return a.collectAll()
@@ -34,7 +34,7 @@ func (a *Attempt) collectAll() ([]file, error) {
 	if a.b.GetProgram().GetDiscardFiles() {
 		return nil, nil
 	}
-	work, err := openWork(a.cell)
+	work, err := openWork(a.box)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (a *Attempt) collectAll() ([]file, error) {
 // gather takes the files that the patterns match, and all that is in the folders they match, in name order.
 // An output must be there, and be the program's work: a sent file of its name may be left from a trial run.
 func (a *Attempt) gather(patterns []string, outputs bool) ([]file, error) {
-	work, err := openWork(a.cell)
+	work, err := openWork(a.box)
 	if err != nil {
 		return nil, err
 	}
@@ -178,7 +178,7 @@ func (g *gathering) add(name, at string, links int) error {
 // follow returns where a link leads, from the working directory. The result may lie outside it.
 func (g *gathering) follow(link string) (string, error) {
 	target, err := g.work.Readlink(link)
-	if rest, ok := strings.CutPrefix(target, g.work.cell.Inside(g.work.Name())+"/"); ok {
+	if rest, ok := strings.CutPrefix(target, g.work.box.Inside(g.work.Name())+"/"); ok {
 		return path.Clean(rest), err
 	}
 	if path.IsAbs(target) {

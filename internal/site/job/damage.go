@@ -60,7 +60,7 @@ func (r stampedReader) Read(p []byte) (int, error) {
 }
 
 // seal stamps a file that has just been written, and lets programs read it. Its mode is an
-// ordinary file's, which a copy inherits. The cell's mount is what keeps programs from writing to it.
+// ordinary file's, which a copy inherits. The sandbox's mount is what keeps programs from writing to it.
 func seal(path string) (stamp, error) {
 	// File times are coarse. Set back, this one differs from that of any later write.
 	if err := errors.Join(os.Chmod(path, 0o644), os.Chtimes(path, time.Time{}, time.Now().Add(-time.Minute))); err != nil {

@@ -51,9 +51,9 @@ func newMachine(t *testing.T, change ...func(*sandbox.Config, *Config)) *machine
 		f(&box, &cfg)
 	}
 	var err error
-	cfg.Cells, err = sandbox.New(box)
+	cfg.Sandboxes, err = sandbox.New(box)
 	must(t, err)
-	t.Cleanup(cfg.Cells.Close)
+	t.Cleanup(cfg.Sandboxes.Close)
 	m.runner, err = NewRunner(cfg)
 	must(t, err)
 	t.Cleanup(m.runner.Close)

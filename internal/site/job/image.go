@@ -39,7 +39,7 @@ func CheckRepository(dir string) error {
 	return nil
 }
 
-// tenant says what the attempt's cell must show, apart from its image.
+// tenant says what the attempt's sandbox must show, apart from its image.
 func (a *Attempt) tenant() (sandbox.Tenant, error) {
 	t := sandbox.Tenant{User: a.b.GetUser(), Mounts: map[string]string{}}
 	for _, tag := range a.b.GetNeeds().GetTags() {
@@ -96,33 +96,33 @@ func (a *Attempt) unpackImage(ctx context.Context, t sandbox.Tenant, it *item) e
 		file, check = filepath.Join(tree.Dir, tree.Files[0].Name), func() error { return tree.Check(tree.Files[0]) }
 	}
 	t.Image = file
-	cells := a.runner.cfg.Cells
-	cell, err := cells.Acquire(t)
+	boxes := a.runner.cfg.Sandboxes
+	box, err := boxes.Acquire(t)
 	if err != nil {
 		return err
 	}
-	defer cells.Discard(cell)
+	defer boxes.Discard(box)
 	if strings.HasSuffix(name, ".tar") {
-		err = untarImage(cell, file)
+		err = untarImage(box, file)
 	} else {
-		err = a.unpackSIF(ctx, cell)
+		err = a.unpackSIF(ctx, box)
 	}
 	if err := cmp.Or(check(), err); err != nil {
 		return err
 	}
-	it.path, it.size = filepath.Join(it.dir, "image"), cell.DiskUsed()
+	it.path, it.size = filepath.Join(it.dir, "image"), box.DiskUsed()
 	if err := os.Remove(file); err != nil {
 		return err
 	}
-	tree := filepath.Join(cell.Work(), "tree")
+	tree := filepath.Join(box.Work(), "tree")
 	if info, err := os.Lstat(tree); err != nil || !info.IsDir() {
 		return blame("the image does not unpack to a folder")
 	}
 	return os.Rename(tree, it.path)
 }
 
-func untarImage(cell *sandbox.Cell, file string) error {
-	work, err := openWork(cell)
+func untarImage(box *sandbox.Sandbox, file string) error {
+	work, err := openWork(box)
 	if err != nil {
 		return err
 	}
@@ -135,15 +135,15 @@ func untarImage(cell *sandbox.Cell, file string) error {
 		return err
 	}
 	defer tree.Close()
-	_, err = workdir{tree, cell}.unpack(file)
+	_, err = workdir{tree, box}.unpack(file)
 	return err
 }
 
-// unpackSIF has Apptainer read the user's file inside the cell, never in the pilot.
-func (a *Attempt) unpackSIF(ctx context.Context, cell *sandbox.Cell) error {
+// unpackSIF has Apptainer read the user's file inside the sandbox, never in the pilot.
+func (a *Attempt) unpackSIF(ctx context.Context, box *sandbox.Sandbox) error {
 	var complaint bytes.Buffer
-	result, err := cell.Run(ctx, sandbox.Command{
-		Args:   []string{a.runner.cfg.Apptainer, "--silent", "build", "--sandbox", "--fix-perms", "tree", cell.Image()},
+	result, err := box.Run(ctx, sandbox.Command{
+		Args:   []string{a.runner.cfg.Apptainer, "--silent", "build", "--sandbox", "--fix-perms", "tree", box.Image()},
 		Env:    []string{"PATH=" + filepath.Dir(a.runner.cfg.Apptainer) + ":/usr/sbin:/usr/bin:/sbin:/bin"},
 		Stdout: writerFunc(func(p []byte) (int, error) { return len(p), nil }),
 		Stderr: writerFunc(func(p []byte) (int, error) { return complaint.Write(p[:min(len(p), 4096-complaint.Len())]) }),
@@ -167,10 +167,10 @@ func (a *Attempt) inImage(cmd sandbox.Command) sandbox.Command {
 	}
 	image := a.b.GetProgram().GetImagePath()
 	if image == "" {
-		image = a.cell.Image()
+		image = a.box.Image()
 	}
-	args := []string{a.runner.cfg.Apptainer, "--silent", "exec", "--userns", "--no-eval", "--home", a.cell.Home(), "--pwd", a.cell.Inside(a.cell.Work())}
-	for _, path := range a.cell.Shown() {
+	args := []string{a.runner.cfg.Apptainer, "--silent", "exec", "--userns", "--no-eval", "--home", a.box.Home(), "--pwd", a.box.Inside(a.box.Work())}
+	for _, path := range a.box.Shown() {
 		args = append(args, "--bind", path)
 	}
 	cmd.Args = slices.Concat(args, []string{image}, cmd.Args)

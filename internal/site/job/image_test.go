@@ -35,7 +35,7 @@ func TestImagesWithRealApptainer(t *testing.T) {
 		box.Mounts, cfg.SoftwareBytes = []string{shared}, 1<<30
 		cfg.Apptainer, _ = filepath.EvalSymlinks(apptainer)
 	})
-	if err := m.runner.cfg.Cells.Isolation(); err != nil {
+	if err := m.runner.cfg.Sandboxes.Isolation(); err != nil {
 		t.Skip(err)
 	}
 	for _, name := range []string{"image.sif", "image.tar"} {

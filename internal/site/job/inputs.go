@@ -40,10 +40,10 @@ type staged struct {
 	done  chan struct{} // closed when file and err are set
 	file  *sharedFile
 	err   error
-	stamp stamp // of its link in the cell, once that is made
+	stamp stamp // of its link in the sandbox, once that is made
 }
 
-// openInputs starts fetching what the next step reads. It needs no cell.
+// openInputs starts fetching what the next step reads. It needs no sandbox.
 func (a *Attempt) openInputs(ctx context.Context) (*inputs, error) {
 	in, all := &inputs{a: a}, a.b.GetInputs()
 	if len(all) == 0 {
@@ -75,7 +75,7 @@ func (in *inputs) size(i int) int64 { return in.a.b.GetInputs()[i].GetFile().Get
 
 // path gives each input a folder of its own, since two may have one name. It is numbered as in the whole job.
 func (in *inputs) path(i int) string {
-	return filepath.Join(in.a.cell.Inputs(), strconv.Itoa(int(in.a.b.GetPiece().GetFirstInput())+i), path.Base("/"+in.a.b.GetInputs()[i].GetFile().GetPath()))
+	return filepath.Join(in.a.box.Inputs(), strconv.Itoa(int(in.a.b.GetPiece().GetFirstInput())+i), path.Base("/"+in.a.b.GetInputs()[i].GetFile().GetPath()))
 }
 
 // name is what the program gets for the i-th input.
@@ -83,7 +83,7 @@ func (in *inputs) name(i int) string {
 	if in.session != nil {
 		return in.session.URL(i)
 	}
-	return in.a.cell.Inside(in.path(i))
+	return in.a.box.Inside(in.path(i))
 }
 
 func (in *inputs) fetchInOrder(ctx context.Context) {
@@ -100,7 +100,7 @@ func (in *inputs) fetchInOrder(ctx context.Context) {
 func (in *inputs) fetch(ctx context.Context, i int) (*sharedFile, error) {
 	a, input := in.a, in.a.b.GetInputs()[i]
 	var owner *Attempt
-	if a.runner.cfg.Cells.Isolation() != nil { // its program could write to the copy
+	if a.runner.cfg.Sandboxes.Isolation() != nil { // its program could write to the copy
 		owner = a
 	}
 	f, fetches := a.runner.files.hold(input.GetFile(), owner, func(ctx context.Context, w io.Writer, offset, length int64) error {
@@ -159,7 +159,7 @@ func (in *inputs) await(ctx context.Context, step int) error {
 	return nil
 }
 
-// show puts an input whose fetch has ended in the cell, unless it is there.
+// show puts an input whose fetch has ended in the sandbox, unless it is there.
 func (in *inputs) show(i int) error {
 	s := &in.staged[i]
 	if s.err != nil || s.stamp.path != "" {

@@ -20,13 +20,13 @@ func (a *Attempt) merge(ctx context.Context) ([]file, error) {
 	parts, stamps := map[string][]string{}, map[string][]stamp{}
 	for step, done := range a.done {
 		for _, f := range done.outputs {
-			at := filepath.Join(a.cell.Inputs(), "step-"+strconv.Itoa(step), f.name)
+			at := filepath.Join(a.box.Inputs(), "step-"+strconv.Itoa(step), f.name)
 			placed, err := f.place(at)
 			if err != nil {
 				return nil, err
 			}
 			stamps[f.name] = append(stamps[f.name], placed)
-			parts[f.name] = append(parts[f.name], a.cell.Inside(at))
+			parts[f.name] = append(parts[f.name], a.box.Inside(at))
 		}
 	}
 	var merged []file
@@ -54,7 +54,7 @@ func (a *Attempt) mergeOne(ctx context.Context, name string, parts []string) ([]
 
 // makeWayFor removes a sent file that a merge might otherwise add to.
 func (a *Attempt) makeWayFor(result string) error {
-	work, err := openWork(a.cell)
+	work, err := openWork(a.box)
 	if err != nil {
 		return err
 	}

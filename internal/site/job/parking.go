@@ -28,7 +28,7 @@ type parked struct {
 
 // parking keeps residents between attempts. It is safe for concurrent use.
 type parking struct {
-	cells    *sandbox.Host
+	boxes    *sandbox.Host
 	software *software
 
 	mu      sync.Mutex
@@ -49,13 +49,13 @@ func (a *Attempt) residentKey() string {
 	return key
 }
 
-// acquire gets the attempt a cell: that of a waiting resident of its own kind, or else an empty one.
+// acquire gets the attempt a sandbox: that of a waiting resident of its own kind, or else an empty one.
 func (a *Attempt) acquire(tenant sandbox.Tenant) (err error) {
 	a.shows = tenant
 	if a.staysUp() {
 		key := a.residentKey()
 		if p := a.runner.parking.take(func(p *parked) bool { return p.key == key }); p != nil {
-			a.resident, a.cell, a.sent = p.resident, p.cell, p.sent
+			a.resident, a.box, a.sent = p.resident, p.box, p.sent
 			release(p.held)
 			return nil
 		}
@@ -64,21 +64,21 @@ func (a *Attempt) acquire(tenant sandbox.Tenant) (err error) {
 	if p := a.runner.parking.take(func(p *parked) bool { return !a.gathers() || p.task != a.b.GetId().GetTask() }); p != nil {
 		a.runner.parking.end(p)
 	}
-	a.cell, err = a.runner.cfg.Cells.Acquire(tenant)
+	a.box, err = a.runner.cfg.Sandboxes.Acquire(tenant)
 	return err
 }
 
-// setAside leaves the attempt's resident, if it has one, in its cell, and gets another cell for a merge.
+// setAside leaves the attempt's resident, if it has one, in its sandbox, and gets another sandbox for a merge.
 func (a *Attempt) setAside() (err error) {
 	if !a.resident.up() {
 		return nil
 	}
 	a.aside, a.sent = a.sent, nil
-	a.cell, err = a.runner.cfg.Cells.Acquire(a.shows)
+	a.box, err = a.runner.cfg.Sandboxes.Acquire(a.shows)
 	return err
 }
 
-// park keeps the attempt's resident for the next attempt, with its cell and its software, or else ends it.
+// park keeps the attempt's resident for the next attempt, with its sandbox and its software, or else ends it.
 // The inputs must have been closed.
 func (a *Attempt) park() {
 	r := a.resident
@@ -86,21 +86,21 @@ func (a *Attempt) park() {
 		return
 	}
 	p := &parked{resident: r, key: a.residentKey(), task: a.b.GetId().GetTask(), user: a.b.GetUser(), sent: a.aside, held: a.held}
-	if a.held = nil; a.cell == r.cell {
-		a.cell, p.sent = nil, a.sent
+	if a.held = nil; a.box == r.box {
+		a.box, p.sent = nil, a.sent
 	}
-	if r.up() && r.waiting && !a.opts.Notice.given() && removeInputs(r.cell) == nil {
+	if r.up() && r.waiting && !a.opts.Notice.given() && removeInputs(r.box) == nil {
 		a.runner.parking.add(p)
 	} else {
 		a.runner.parking.end(p)
 	}
 }
 
-func removeInputs(cell *sandbox.Cell) error {
-	inputs, err := os.ReadDir(cell.Inputs())
+func removeInputs(box *sandbox.Sandbox) error {
+	inputs, err := os.ReadDir(box.Inputs())
 	for _, input := range inputs {
 		if input.Name() != pipesDir && err == nil {
-			err = os.RemoveAll(filepath.Join(cell.Inputs(), input.Name()))
+			err = os.RemoveAll(filepath.Join(box.Inputs(), input.Name()))
 		}
 	}
 	return err
@@ -137,8 +137,8 @@ func (k *parking) take(wanted func(*parked) bool) *parked {
 
 func (k *parking) end(p *parked) {
 	p.stop()
-	k.software.stow(p.cell, p.user, p.sent)
-	k.cells.Release(p.cell)
+	k.software.stow(p.box, p.user, p.sent)
+	k.boxes.Release(p.box)
 	release(p.held)
 }
 

@@ -54,7 +54,7 @@ func (j *cutJob) finish(b *api.Binding, trim uint32) *api.Report {
 	a = j.runner.NewAttempt(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
 		if trim > 0 && string(p) == "cue\n" {
 			a.Trim(trim)
-			must(j.t, os.WriteFile(a.cell.Work()+"/go", nil, 0o644))
+			must(j.t, os.WriteFile(a.box.Work()+"/go", nil, 0o644))
 		}
 		return len(p), nil
 	})})
@@ -101,7 +101,7 @@ func TestAnyCutGivesTheWholeJobsResult(t *testing.T) {
 				j.finish(j.piece(first, end), 0)
 				end = first
 			}
-			if j.runner.cfg.Cells.Isolation() != nil { // each cell then has paths of its own
+			if j.runner.cfg.Sandboxes.Isolation() != nil { // each sandbox then has paths of its own
 				delete(want, "stderr")
 			}
 			if j.merge().gives(want); want["stdout"] != everyStep {

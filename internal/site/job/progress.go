@@ -52,19 +52,21 @@ func (a *Attempt) setState(state []file) {
 	a.state = state
 }
 
-// A foothold is the last moment from which the program could start again.
-type foothold struct {
+// A restartPoint is the last moment from which the program could start again.
+type restartPoint struct {
 	stdout, stderr logMark
 	ran            time.Duration
 }
 
-func (a *Attempt) markFoothold() { a.foothold = foothold{a.stdout.mark(), a.stderr.mark(), a.ran} }
+func (a *Attempt) markFoothold() {
+	a.restartPoint = restartPoint{a.stdout.mark(), a.stderr.mark(), a.ran}
+}
 
-// fallBack forgets all since the foothold.
+// fallBack forgets all since the restartPoint.
 func (a *Attempt) fallBack() {
-	a.stdout.rewind(a.foothold.stdout)
-	a.stderr.rewind(a.foothold.stderr)
-	a.ran = a.foothold.ran
+	a.stdout.rewind(a.restartPoint.stdout)
+	a.stderr.rewind(a.restartPoint.stderr)
+	a.ran = a.restartPoint.ran
 }
 
 // advance takes a program's new state, and saves it.

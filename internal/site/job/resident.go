@@ -18,15 +18,15 @@ import (
 	"example.org/tess/internal/site/sandbox"
 )
 
-// pipesDir is the folder, among a cell's inputs, of the two named pipes.
+// pipesDir is the folder, among a sandbox's inputs, of the two named pipes.
 const pipesDir = "steps"
 
 // A resident is a program that stays up from step to step. It writes a line to one named pipe to ask
 // for a step, which also says that it has finished the one before, and reads the step from another.
 type resident struct {
-	cell           *sandbox.Cell
+	box            *sandbox.Sandbox
 	asks, steps    *os.File
-	stdout, stderr outlet
+	stdout, stderr outputSwitch
 	kill           context.CancelFunc
 
 	asked   chan struct{}
@@ -37,16 +37,16 @@ type resident struct {
 	cpu     time.Duration // that earlier steps were charged
 }
 
-// startResident runs cmd in the cell until it ends or is stopped.
-func startResident(cell *sandbox.Cell, cmd sandbox.Command, inImage func(sandbox.Command) sandbox.Command) (*resident, error) {
-	r := &resident{cell: cell, asked: make(chan struct{}), ended: make(chan struct{})}
-	dir := filepath.Join(cell.Inputs(), pipesDir)
+// startResident runs cmd in the sandbox until it ends or is stopped.
+func startResident(box *sandbox.Sandbox, cmd sandbox.Command, inImage func(sandbox.Command) sandbox.Command) (*resident, error) {
+	r := &resident{box: box, asked: make(chan struct{}), ended: make(chan struct{})}
+	dir := filepath.Join(box.Inputs(), pipesDir)
 	if err := cmp.Or(os.RemoveAll(dir), sandbox.MkdirAll(dir)); err != nil {
 		return nil, err
 	}
 	var askErr, stepErr error
-	r.asks, askErr = makePipe(cell, dir+"/ask")
-	r.steps, stepErr = makePipe(cell, dir+"/step")
+	r.asks, askErr = makePipe(box, dir+"/ask")
+	r.steps, stepErr = makePipe(box, dir+"/step")
 	if err := cmp.Or(askErr, stepErr); err != nil {
 		r.closePipes()
 		return nil, err
@@ -55,21 +55,21 @@ func startResident(cell *sandbox.Cell, cmd sandbox.Command, inImage func(sandbox
 	r.stderr.set(cmd.Stderr)
 	cmd = inImage(sandbox.Command{
 		Args: cmd.Args, Memory: cmd.Memory, Stdout: &r.stdout, Stderr: &r.stderr,
-		Env: append(slices.Clip(cmd.Env), "TESS_ASK="+cell.Inside(r.asks.Name()), "TESS_STEP="+cell.Inside(r.steps.Name())),
+		Env: append(slices.Clip(cmd.Env), "TESS_ASK="+box.Inside(r.asks.Name()), "TESS_STEP="+box.Inside(r.steps.Name())),
 	})
 	ctx, kill := context.WithCancel(context.Background())
 	r.kill = kill
 	go func() {
 		defer close(r.ended)
-		r.result, r.err = cell.Run(ctx, cmd)
+		r.result, r.err = box.Run(ctx, cmd)
 	}()
 	go r.listen(ctx)
 	return r, nil
 }
 
 // makePipe holds a new named pipe open at both ends, so the program may open and close it as often as it likes.
-func makePipe(cell *sandbox.Cell, path string) (*os.File, error) {
-	if err := cmp.Or(unix.Mkfifo(path, 0o600), os.Chmod(path, 0o600), cell.Give(path)); err != nil {
+func makePipe(box *sandbox.Sandbox, path string) (*os.File, error) {
+	if err := cmp.Or(unix.Mkfifo(path, 0o600), os.Chmod(path, 0o600), box.Give(path)); err != nil {
 		return nil, fmt.Errorf("make a named pipe for --stay-up: %w", err)
 	}
 	return os.OpenFile(path, os.O_RDWR, 0)
@@ -133,8 +133,8 @@ func (r *resident) serve(ctx context.Context, step string, stdout, stderr io.Wri
 		r.waiting = r.await(ctx)
 	}
 	if r.waiting {
-		r.cell.Flush()
-		result.CPU, result.PeakMemory = r.cell.Usage()
+		r.box.Flush()
+		result.CPU, result.PeakMemory = r.box.Usage()
 	} else {
 		result, err = r.result, r.err
 	}
@@ -157,7 +157,7 @@ func (r *resident) taken() bool {
 	return unread == 0
 }
 
-// stop returns when nothing of the program is left in its cell. There need be no program.
+// stop returns when nothing of the program is left in its sandbox. There need be no program.
 func (r *resident) stop() {
 	if r != nil {
 		r.kill()
@@ -171,19 +171,19 @@ func (r *resident) closePipes() {
 	r.steps.Close()
 }
 
-// outlet passes on what a resident prints to the attempt that it is working for, if any.
-type outlet struct {
+// outputSwitch passes on what a resident prints to the attempt that it is working for, if any.
+type outputSwitch struct {
 	mu sync.Mutex
 	w  io.Writer
 }
 
-func (o *outlet) set(w io.Writer) {
+func (o *outputSwitch) set(w io.Writer) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.w = w
 }
 
-func (o *outlet) Write(p []byte) (int, error) {
+func (o *outputSwitch) Write(p []byte) (int, error) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	if o.w == nil {

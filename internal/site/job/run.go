@@ -60,12 +60,12 @@ func (e ending) failure() error {
 	return f
 }
 
-// run runs the program once in the furnished cell. If saveAfter is not zero the
+// run runs the program once in the populated sandbox. If saveAfter is not zero the
 // program is asked to save within that much work, and gets SIGTERM on notice. It returns an error
 // whenever nothing that the run wrote can be trusted, whatever its exit code.
 func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duration) (ending, error) {
 	return a.runWith(ctx, args, saveAfter, func(ctx context.Context, cmd sandbox.Command) (sandbox.Result, error) {
-		return a.cell.Run(ctx, a.inImage(cmd))
+		return a.box.Run(ctx, a.inImage(cmd))
 	})
 }
 
@@ -73,8 +73,8 @@ func (a *Attempt) run(ctx context.Context, args []string, saveAfter time.Duratio
 func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Duration,
 	carryOut func(context.Context, sandbox.Command) (sandbox.Result, error),
 ) (ending, error) {
-	// The time that a new cell takes is not the program's.
-	if err := cmp.Or(a.cell.Ready(), context.Cause(ctx)); err != nil {
+	// The time that a new sandbox takes is not the program's.
+	if err := cmp.Or(a.box.Ready(), context.Cause(ctx)); err != nil {
 		return ending{}, err
 	}
 	ctx, kill := context.WithCancelCause(ctx)
@@ -125,7 +125,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 		return end, failf(api.Outcome_OUTCOME_OUT_OF_MEMORY, "the program passed its %s of memory (--memory)", units.Size(memory).Human())
 	case result.StartError != "":
 		fmt.Fprintln(a.stderr, "tess:", result.StartError)
-	case a.cell.DiskFull(): // a program may not have noticed that its output was cut short
+	case a.box.DiskFull(): // a program may not have noticed that its output was cut short
 		a.nextDiskCheck = time.Time{}
 		return end, cmp.Or(a.checkDisk(), fmt.Errorf("the machine's disk is full: %w", syscall.ENOSPC))
 	}

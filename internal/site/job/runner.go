@@ -29,10 +29,10 @@ type Checkpoints interface {
 
 // Config is what all attempts on a machine share.
 type Config struct {
-	// Dir is emptied, and then holds what attempts keep outside their cells.
-	Dir    string
-	Cells  *sandbox.Host
-	Source stream.Source
+	// Dir is emptied, and then holds what attempts keep outside their sandboxes.
+	Dir       string
+	Sandboxes *sandbox.Host
+	Source    stream.Source
 	// Checkpoints may be nil, and then progress is not kept.
 	Checkpoints Checkpoints
 	LoadPart    PartLoader
@@ -71,7 +71,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 	}
 	cfg.StartTime = cmp.Or(cfg.StartTime, answerTime)
 	r := &Runner{cfg: cfg, software: newSoftware(filepath.Join(cfg.Dir, "software"), cfg.SoftwareBytes)}
-	r.parking.cells, r.parking.software = cfg.Cells, r.software
+	r.parking.boxes, r.parking.software = cfg.Sandboxes, r.software
 	r.files = newSharedFiles(filepath.Join(cfg.Dir, "inputs"), cfg.DiskBytes, cfg.KeepInputs)
 	return r, cmp.Or(os.MkdirAll(r.software.dir, 0o700), os.MkdirAll(r.files.dir, 0o700))
 }

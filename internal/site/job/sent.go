@@ -17,8 +17,8 @@ import (
 	"example.org/tess/internal/site/sandbox"
 )
 
-// A program may change the files that were sent, so each cell needs a copy of its own. That copy is made once. After a
-// step it is moved out of the cell, and before the next, of any job of that user's, it is moved in and put right.
+// A program may change the files that were sent, so each sandbox needs a copy of its own. That copy is made once. After a
+// step it is moved out of the sandbox, and before the next, of any job of that user's, it is moved in and put right.
 
 // sentFiles holds what was sent, by name, as it was when it had been put in the working directory.
 type sentFiles map[string]sentFile
@@ -90,8 +90,8 @@ type workingCopy struct {
 	size  int64
 }
 
-// stow takes the sent files out of a cell in which no program is running. The caller must not use files again.
-func (s *software) stow(cell *sandbox.Cell, user string, files sentFiles) {
+// stow takes the sent files out of a sandbox in which no program is running. The caller must not use files again.
+func (s *software) stow(box *sandbox.Sandbox, user string, files sentFiles) {
 	if !files.fromTree() {
 		return
 	}
@@ -99,7 +99,7 @@ func (s *software) stow(cell *sandbox.Cell, user string, files sentFiles) {
 	c := &workingCopy{user: user, dir: s.newDir(), files: make(sentFiles, len(files))}
 	s.mu.Unlock()
 	dropped := []*workingCopy{c}
-	if os.Mkdir(c.dir, 0o700) == nil && files.move(cell.Work(), c.dir) == nil && prune(c.dir, ".", files, c.files) == nil { // or else the next step makes another
+	if os.Mkdir(c.dir, 0o700) == nil && files.move(box.Work(), c.dir) == nil && prune(c.dir, ".", files, c.files) == nil { // or else the next step makes another
 		c.size = c.files.diskUsed()
 		dropped = s.keepCopy(c)
 	}
@@ -146,7 +146,7 @@ func (s *software) takeCopy(user string, tree *filetree.Tree) *workingCopy {
 }
 
 // lend makes an empty working directory hold a tree's files, and lists them.
-func (s *software) lend(ctx context.Context, cell *sandbox.Cell, user string, tree *filetree.Tree) (sentFiles, error) {
+func (s *software) lend(ctx context.Context, box *sandbox.Sandbox, user string, tree *filetree.Tree) (sentFiles, error) {
 	kept := sentFiles{}
 	if c := s.takeCopy(user, tree); c != nil {
 		wanted := make(sentFiles, len(tree.Files))
@@ -156,7 +156,7 @@ func (s *software) lend(ctx context.Context, cell *sandbox.Cell, user string, tr
 			}
 		}
 		kept = make(sentFiles, len(tree.Files))
-		if err := errors.Join(wanted.move(c.dir, cell.Work()), sandbox.RemoveAll(c.dir), prune(cell.Work(), ".", wanted, kept)); err != nil {
+		if err := errors.Join(wanted.move(c.dir, box.Work()), sandbox.RemoveAll(c.dir), prune(box.Work(), ".", wanted, kept)); err != nil {
 			return nil, err
 		}
 	}
@@ -166,15 +166,15 @@ func (s *software) lend(ctx context.Context, cell *sandbox.Cell, user string, tr
 			continue
 		}
 		if missing = append(missing, f); f.Kind == filetree.Entry_KIND_FOLDER {
-			if err := sandbox.MkdirAll(filepath.Join(cell.Work(), f.Name)); err != nil {
+			if err := sandbox.MkdirAll(filepath.Join(box.Work(), f.Name)); err != nil {
 				return nil, err
 			}
 		}
 	}
 	made := make([]fs.FileInfo, len(missing))
 	err := filetree.InFolders(ctx, len(missing), func(i int) (err error) {
-		name := filepath.Join(cell.Work(), missing[i].Name)
-		if err := cmp.Or(copyOut(tree, missing[i], name), cell.Give(name)); err != nil {
+		name := filepath.Join(box.Work(), missing[i].Name)
+		if err := cmp.Or(copyOut(tree, missing[i], name), box.Give(name)); err != nil {
 			return err
 		}
 		made[i], err = os.Lstat(name)
@@ -235,20 +235,20 @@ func copyOut(tree *filetree.Tree, f filetree.File, name string) error {
 	return errors.Join(err, to.Chmod(f.Mode()), to.Close(), os.Chtimes(name, f.Modified, f.Modified), tree.Check(f))
 }
 
-// putSent empties the cell, and puts in what was sent.
+// putSent empties the sandbox, and puts in what was sent.
 func (a *Attempt) putSent(empty func() error) (err error) {
 	a.stow()
 	if err := empty(); err != nil || a.bundle == nil {
 		return err
 	}
 	if a.bundle.tree != nil {
-		a.sent, err = a.runner.software.lend(context.Background(), a.cell, a.b.GetUser(), a.bundle.tree)
+		a.sent, err = a.runner.software.lend(context.Background(), a.box, a.b.GetUser(), a.bundle.tree)
 		if errors.Is(err, filetree.ErrDamaged) {
 			a.bundle.spoil()
 		}
 		return err
 	}
-	work, err := openWork(a.cell)
+	work, err := openWork(a.box)
 	if err != nil {
 		return err
 	}
@@ -257,8 +257,8 @@ func (a *Attempt) putSent(empty func() error) (err error) {
 	return cmp.Or(intact(a.bundle.stamp), err)
 }
 
-// stow keeps the sent files that are in the attempt's cell, in which no program may be running.
+// stow keeps the sent files that are in the attempt's sandbox, in which no program may be running.
 func (a *Attempt) stow() {
-	a.runner.software.stow(a.cell, a.b.GetUser(), a.sent)
+	a.runner.software.stow(a.box, a.b.GetUser(), a.sent)
 	a.sent = nil
 }

@@ -26,7 +26,7 @@ func reading(job uint32, inputs ...*api.Input) *api.Binding {
 }
 
 func needsIsolation(m *machine) {
-	if why := m.runner.cfg.Cells.Isolation(); why != nil {
+	if why := m.runner.cfg.Sandboxes.Isolation(); why != nil {
 		m.t.Skip(why)
 	}
 }

@@ -23,7 +23,7 @@ const (
 	spoolMemory = 1 << 20
 )
 
-// file is an output or a piece of state that has left its cell. It never changes.
+// file is an output or a piece of state that has left its sandbox. It never changes.
 type file struct {
 	name       string
 	executable bool

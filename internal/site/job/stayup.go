@@ -71,14 +71,14 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 		if args, err = fill(a.plan.words, a.plan.placeholders(known...)); err != nil {
 			return err
 		}
-		if err := a.furnish(a.cell.Clear, nil); err != nil {
+		if err := a.populate(a.box.Clear, nil); err != nil {
 			return err
 		}
 	}
 	end, err := a.runWith(ctx, args, 0, func(ctx context.Context, cmd sandbox.Command) (_ sandbox.Result, err error) {
 		if a.resident == nil {
 			cmd.Env = a.residentEnv()
-			if a.resident, err = startResident(a.cell, cmd, a.inImage); err != nil {
+			if a.resident, err = startResident(a.box, cmd, a.inImage); err != nil {
 				return sandbox.Result{}, err
 			}
 		}
@@ -96,12 +96,12 @@ func (a *Attempt) takeAway(outputs []file) error {
 	if len(outputs) == 0 {
 		return nil
 	}
-	work, err := openWork(a.cell)
+	work, err := openWork(a.box)
 	if err != nil {
 		return err
 	}
 	defer work.Close()
-	open := a.cell.Writing()
+	open := a.box.Writing()
 	for _, f := range outputs {
 		info, err := work.Stat(f.name)
 		if err == nil && slices.ContainsFunc(open, func(o fs.FileInfo) bool { return os.SameFile(o, info) }) {

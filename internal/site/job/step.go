@@ -45,7 +45,7 @@ func (a *Attempt) runStep(ctx context.Context, step, end int) ([]file, error) {
 
 // runOnce runs a program that does not save, in a clean directory. A merge names its result.
 func (a *Attempt) runOnce(ctx context.Context, args []string, result string) error {
-	if err := a.furnish(a.cell.Clear, nil); err != nil {
+	if err := a.populate(a.box.Clear, nil); err != nil {
 		return err
 	}
 	if result != "" {
@@ -74,8 +74,8 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	a.markFoothold()
 	var wasted time.Duration // by the runs since the last save
 	slowToStart := false
-	for unsaved, interval, empty := 0, every, a.cell.Clear; ; empty = a.cell.ClearWork {
-		if err := a.furnish(empty, a.state); err != nil {
+	for unsaved, interval, empty := 0, every, a.box.Clear; ; empty = a.box.ClearWork {
+		if err := a.populate(empty, a.state); err != nil {
 			return err
 		}
 		end, err := a.run(ctx, args, interval)
@@ -104,7 +104,7 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 			}
 			// A longer interval risks more than one save if the next start is quick. So it is only for
 			// a program that has failed for longer than a busy machine would explain.
-			wasted += a.ran - a.foothold.ran
+			wasted += a.ran - a.restartPoint.ran
 			if slowToStart = slowToStart || wasted >= a.runner.cfg.StartTime; slowToStart && unsaved > 1 || end.ExitCode == 0 {
 				interval *= 2
 			}
@@ -142,12 +142,12 @@ func (a *Attempt) keepState(end ending) (bool, error) {
 	return end.liveSaves > 0, err
 }
 
-// furnish empties the cell, and puts in what was sent and the given state.
-func (a *Attempt) furnish(empty func() error, state []file) error {
+// populate empties the sandbox, and puts in what was sent and the given state.
+func (a *Attempt) populate(empty func() error, state []file) error {
 	if err := a.putSent(empty); err != nil || a.b.GetProgram().GetCheckpoint() == "" {
 		return err
 	}
-	work, err := openWork(a.cell)
+	work, err := openWork(a.box)
 	if err != nil {
 		return err
 	}

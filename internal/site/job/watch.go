@@ -38,7 +38,7 @@ func (a *Attempt) newWatch(interval time.Duration) (w *watch, err error) {
 	w = &watch{a: a, steering: make(chan sandbox.Steer), done: make(chan struct{})}
 	w.pace = pace{interval: interval, at: a.position, asked: a.position, advanced: time.Now(), stalled: a.meter.stalled()}
 	if a.b.GetProgram().GetStayUp() {
-		w.cpuBefore, _ = a.cell.Usage()
+		w.cpuBefore, _ = a.box.Usage()
 	}
 	if interval > 0 {
 		w.until, w.margin = w.advanced, a.runner.late.margin(0, interval, w.advanced)
@@ -74,7 +74,7 @@ func (w *watch) loop(ctx context.Context) error {
 // measure shows what the program has used so far. It looks every 1 to 10 s, the longer the more a look costs.
 func (w *watch) measure() {
 	if start := time.Now(); start.After(w.nextMeasure) {
-		cpu, memory := w.a.cell.Usage()
+		cpu, memory := w.a.box.Usage()
 		w.a.meter.runs(max(cpu-w.cpuBefore, 0), memory)
 		w.nextMeasure = start.Add(min(max(time.Second, 1000*time.Since(start)), 10*time.Second))
 	}
@@ -146,7 +146,7 @@ func (w *watch) starting() bool {
 	if w.live != nil {
 		signal = w.live.signal
 	}
-	return !w.signalled && w.worked < w.a.runner.cfg.StartTime && !w.a.cell.Listens(signal)
+	return !w.signalled && w.worked < w.a.runner.cfg.StartTime && !w.a.box.Listens(signal)
 }
 
 // leave steers a run after a notice. The program keeps its pace, but for a moment in which to answer.
@@ -232,7 +232,7 @@ func (a *Attempt) checkDisk() error {
 	if limit <= 0 || start.Before(a.nextDiskCheck) {
 		return nil
 	}
-	used := a.cell.DiskUsed() - a.sent.diskUsed()
+	used := a.box.DiskUsed() - a.sent.diskUsed()
 	for _, done := range a.done {
 		for _, f := range done.outputs {
 			used += f.size

@@ -14,19 +14,19 @@ import (
 	"example.org/tess/internal/site/sandbox"
 )
 
-// workdir is a cell's working directory. No name given to it can lead outside.
+// workdir is a sandbox's working directory. No name given to it can lead outside.
 type workdir struct {
 	*os.Root
-	cell *sandbox.Cell
+	box *sandbox.Sandbox
 }
 
-func openWork(cell *sandbox.Cell) (workdir, error) {
-	root, err := os.OpenRoot(cell.Work())
-	return workdir{root, cell}, err
+func openWork(box *sandbox.Sandbox) (workdir, error) {
+	root, err := os.OpenRoot(box.Work())
+	return workdir{root, box}, err
 }
 
 // give follows a successful creation of name, which has shown that its path stays inside.
-func (w workdir) give(name string) error { return w.cell.Give(filepath.Join(w.Name(), name)) }
+func (w workdir) give(name string) error { return w.box.Give(filepath.Join(w.Name(), name)) }
 
 func (w workdir) mkdirs(dir string) error {
 	if dir == "." {

@@ -54,7 +54,7 @@ func (p *Pilot) Check(ctx context.Context) []Finding {
 	if total.GetMemoryBytes() < int64(units.GiB) || total.GetDiskBytes() < int64(units.GiB) {
 		found[0] = Finding{"lends", Limited, found[0].Detail + ": too little for a job with the default needs"}
 	}
-	if why := p.cells.Isolation(); why != nil {
+	if why := p.boxes.Isolation(); why != nil {
 		found[2] = Finding{"isolation", Limited, fmt.Sprintf("none (%v): jobs can read all that the pilot can, so it needs a token for one user's jobs", why)}
 	}
 	if err := p.exposure(); err != nil && p.cfg.Invitation != nil {
@@ -63,7 +63,7 @@ func (p *Pilot) Check(ctx context.Context) []Finding {
 	if p.cfg.Apptainer == "" {
 		found[3] = Finding{"images", Limited, "jobs with --image need Apptainer and namespaces, and will go elsewhere"}
 	}
-	if why := p.cells.Cgroups(); why != nil {
+	if why := p.boxes.Cgroups(); why != nil {
 		found[4].Detail = fmt.Sprintf("jobs are held to theirs by watching, since %v", why)
 	}
 	if p.cfg.Invitation == nil {

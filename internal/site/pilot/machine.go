@@ -24,7 +24,7 @@ func (p *Pilot) inspect() error {
 	cfg := &p.cfg
 	total := &api.Resources{Cores: cmp.Or(cfg.Lend.GetCores(), uint32(runtime.GOMAXPROCS(0)))}
 	var err error
-	p.cells, err = sandbox.New(sandbox.Config{
+	p.boxes, err = sandbox.New(sandbox.Config{
 		Dir: filepath.Join(p.dir, "cells"), Mounts: cfg.Mounts, Hide: append([]string{p.dir}, cfg.Hide...),
 		MaxIdle: int(total.Cores), NoNamespaces: cfg.NoNamespaces,
 	})
@@ -36,7 +36,7 @@ func (p *Pilot) inspect() error {
 	}
 
 	tags := append(slices.Clone(cfg.Tags), api.ArchTag+runtime.GOARCH, api.EntriesTag, api.PacksTag)
-	if p.cvmfs, err = findRepositories(cfg.CVMFS, p.cells.Isolation() == nil); err != nil {
+	if p.cvmfs, err = findRepositories(cfg.CVMFS, p.boxes.Isolation() == nil); err != nil {
 		return err
 	}
 	for repo := range p.cvmfs {
@@ -45,7 +45,7 @@ func (p *Pilot) inspect() error {
 	if cfg.Apptainer, err = findApptainer(cfg.Apptainer, cfg.Mounts); err != nil {
 		return err
 	}
-	if p.cells.Isolation() != nil {
+	if p.boxes.Isolation() != nil {
 		cfg.Apptainer = "" // it needs user namespaces too
 	} else {
 		tags = append(tags, api.SoftwareTag)
@@ -59,7 +59,7 @@ func (p *Pilot) inspect() error {
 		return err
 	}
 	p.machine = &api.Machine{Host: host, Total: total, Tags: slices.Compact(tags), Reclaimable: cfg.Reclaimable, Pieces: true, Version: api.Version()}
-	if why := p.cells.Isolation(); why != nil {
+	if why := p.boxes.Isolation(); why != nil {
 		p.machine.Unisolated = true
 		p.log.Warn("jobs are not isolated on this machine", "why", why)
 	}

@@ -65,7 +65,7 @@ type Pilot struct {
 	log     *slog.Logger
 	dir     string
 	lock    *os.File
-	cells   *sandbox.Host
+	boxes   *sandbox.Host
 	machine *api.Machine
 	cvmfs   map[string]string // by repository, its folder
 	notice  *notice
@@ -103,8 +103,8 @@ func New(cfg Config) (*Pilot, error) {
 
 // Close removes the pilot's files.
 func (p *Pilot) Close() {
-	if p.cells != nil {
-		p.cells.Close()
+	if p.boxes != nil {
+		p.boxes.Close()
 	}
 	if err := sandbox.RemoveAll(p.dir); err != nil {
 		p.log.Warn("could not clean up", "error", err)
@@ -125,7 +125,7 @@ func (p *Pilot) LeaveBy(t time.Time, why string) {
 // exposure says why the pilot must not work here, if it must not. A job that is not isolated can read whatever
 // the pilot's account can, wherever the token came from, so that token must reach no further than the job's own user.
 func (p *Pilot) exposure() error {
-	why := p.cells.Isolation()
+	why := p.boxes.Isolation()
 	if claims, _ := auth.Peek(p.cfg.Invitation.GetToken()); why == nil || p.cfg.AnyUser || claims.GetOnlyUser() != "" {
 		return nil
 	}
@@ -181,7 +181,7 @@ func (p *Pilot) lend(ctx context.Context, source stream.Source) (err error) {
 
 func (p *Pilot) newRunner(source stream.Source, checkpoints job.Checkpoints, directory func() *api.Directory) (*job.Runner, error) {
 	return job.NewRunner(job.Config{
-		Dir: filepath.Join(p.dir, "jobs"), Cells: p.cells, Source: source, Checkpoints: checkpoints, LoadPart: p.loadPart,
+		Dir: filepath.Join(p.dir, "jobs"), Sandboxes: p.boxes, Source: source, Checkpoints: checkpoints, LoadPart: p.loadPart,
 		Settings:   func() *api.Settings { return directory().GetLayout().GetSettings() },
 		KeepInputs: p.cfg.KeepInputs, DiskBytes: p.machine.GetTotal().GetDiskBytes(),
 		SoftwareBytes: p.machine.GetTotal().GetDiskBytes() / 10, Apptainer: p.cfg.Apptainer, CVMFS: p.cvmfs,

@@ -15,11 +15,11 @@ import (
 
 const (
 	cgroupRoot = "/sys/fs/cgroup"
-	// keeperRoom is added to a program's limit for the keeper, and the kernel's memory for the cell.
-	keeperRoom = 16 << 20
+	// supervisorRoom is added to a program's limit for the supervisor, and the kernel's memory for the sandbox.
+	supervisorRoom = 16 << 20
 )
 
-// claimCgroup prepares this process's control group to hold one for each cell,
+// claimCgroup prepares this process's control group to hold one for each sandbox,
 // if that group has been delegated: handed to this user, or marked so by systemd.
 func claimCgroup() (string, error) {
 	own, err := os.ReadFile("/proc/self/cgroup")
@@ -65,7 +65,7 @@ func setControl(dir, name, value string) error {
 	return os.WriteFile(filepath.Join(dir, name), []byte(value), 0)
 }
 
-// cgroup holds one cell. Its zero value stands for none, and does nothing.
+// cgroup holds one sandbox. Its zero value stands for none, and does nothing.
 type cgroup struct {
 	dir   string
 	limit int64
@@ -95,13 +95,13 @@ func (g *cgroup) setLimit(memory int64) error {
 	}
 	value := "max"
 	if memory > 0 {
-		value = fmt.Sprint(memory + keeperRoom)
+		value = fmt.Sprint(memory + supervisorRoom)
 	}
 	g.limit = memory
 	return setControl(g.dir, "memory.max", value)
 }
 
-// passedLimit reports whether the kernel killed the cell for its own limit, not for the machine's.
+// passedLimit reports whether the kernel killed the sandbox for its own limit, not for the machine's.
 func (g *cgroup) passedLimit() bool {
 	if g.dir == "" {
 		return false

@@ -41,7 +41,7 @@ func RemoveAll(path string) error {
 	return os.RemoveAll(path)
 }
 
-// reopen undoes a program's change to the permissions of one of the cell's own directories.
+// reopen undoes a program's change to the permissions of one of the sandbox's own directories.
 func reopen(dir string) error {
 	info, err := os.Stat(dir)
 	if err == nil && info.Mode() != fs.ModeDir|0o755 {

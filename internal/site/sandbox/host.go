@@ -1,15 +1,15 @@
 // Package sandbox runs users' programs apart from the machine, the pilot and
 // each other.
 //
-// A program runs in a cell: user, mount, process and IPC namespaces whose first
-// process, the keeper, is a copy of the running binary that holds no secret.
-// Building a cell costs several times more than starting a small program, so a
-// cell is emptied and used again, but only for the user it was built for.
+// A program runs in a sandbox: user, mount, process and IPC namespaces whose first
+// process, the supervisor, is a copy of the running binary that holds no secret.
+// Building a sandbox costs several times more than starting a small program, so a
+// sandbox is emptied and used again, but only for the user it was built for.
 //
-// The keeper ends when its socket to the pilot closes, and the kernel then
-// kills the rest of the cell, so no program outlives its pilot.
+// The supervisor ends when its socket to the pilot closes, and the kernel then
+// kills the rest of the sandbox, so no program outlives its pilot.
 //
-// Where a machine forbids namespaces, cells are plain directories and
+// Where a machine forbids namespaces, sandboxes are plain directories and
 // Host.Isolation says why. The caller must then serve one user only.
 package sandbox
 
@@ -25,32 +25,32 @@ import (
 
 // Config describes what jobs on this machine may see.
 type Config struct {
-	// Dir holds the cells. New empties it.
+	// Dir holds the sandboxes. New empties it.
 	Dir string
 	// Mounts are shown read-only at their own paths, beside the system's programs.
 	Mounts []string
 	// Hide lists paths that stay unseen even if they lie inside a mount.
 	Hide []string
-	// MaxIdle bounds the empty cells kept for reuse.
+	// MaxIdle bounds the empty sandboxes kept for reuse.
 	MaxIdle int
 	// NoNamespaces behaves as if the machine forbade namespaces.
 	NoNamespaces bool
 }
 
-// Host hands out cells. It is safe for concurrent use.
+// Host hands out sandboxes. It is safe for concurrent use.
 type Host struct {
 	dir       string
 	mounts    []mount
 	who       identity
 	maxIdle   int
 	isolation error
-	cgroups   string   // the parent of the cells' control groups, if they have any
+	cgroups   string   // the parent of the sandboxes' control groups, if they have any
 	watching  error    // why they have none
 	lender    *os.File // see rootAsNobody; nil unless needed and allowed
 
 	mu         sync.Mutex
-	idle       []*Cell     // oldest first
-	spare      *Cell       // has never had a tenant, so any user may be its first
+	idle       []*Sandbox  // oldest first
+	spare      *Sandbox    // has never had a tenant, so any user may be its first
 	restock    *time.Timer // builds the next spare
 	inUse      int
 	serial     int
@@ -58,8 +58,8 @@ type Host struct {
 	background sync.WaitGroup
 }
 
-// New prepares cfg.Dir and finds out, by building a cell, whether this machine
-// allows isolation. That cell is kept for the first job. If a fault keeps it from
+// New prepares cfg.Dir and finds out, by building a sandbox, whether this machine
+// allows isolation. That sandbox is kept for the first job. If a fault keeps it from
 // finding out, it fails.
 func New(cfg Config) (*Host, error) {
 	if err := RemoveAll(cfg.Dir); err != nil {
@@ -95,13 +95,13 @@ func New(cfg Config) (*Host, error) {
 	return h, nil
 }
 
-// Isolation returns nil if cells are isolated, and otherwise why they are not.
+// Isolation returns nil if sandboxes are isolated, and otherwise why they are not.
 func (h *Host) Isolation() error { return h.isolation }
 
 // Cgroups returns nil if the kernel holds programs to their memory, and otherwise why they are only watched.
 func (h *Host) Cgroups() error { return h.watching }
 
-// Close ends the idle cells. Every other cell must have been released.
+// Close ends the idle sandboxes. Every other sandbox must have been released.
 func (h *Host) Close() {
 	h.mu.Lock()
 	h.closed = true

@@ -62,12 +62,12 @@ func mapped(file string) (bool, error) {
 	return false, err
 }
 
-// namespaces returns the attributes that start a keeper in namespaces of its own.
+// namespaces returns the attributes that start a supervisor in namespaces of its own.
 func (id identity) namespaces() *syscall.SysProcAttr {
 	attr := &syscall.SysProcAttr{
 		Cloneflags: unix.CLONE_NEWUSER | unix.CLONE_NEWNS | unix.CLONE_NEWPID | unix.CLONE_NEWIPC,
 		Setsid:     true,
-		Pdeathsig:  unix.SIGKILL, // until the cell is built; see prepare
+		Pdeathsig:  unix.SIGKILL, // until the sandbox is built; see prepare
 	}
 	if id.Demote {
 		attr.UidMappings = []syscall.SysProcIDMap{{Size: 1}, {ContainerID: nobody, HostID: nobody, Size: 1}}
@@ -82,7 +82,7 @@ func (id identity) namespaces() *syscall.SysProcAttr {
 }
 
 // dropPrivileges makes sure that what the calling thread starts has no
-// capability, can gain none, and inherits no key. An isolated keeper keeps its
+// capability, can gain none, and inherits no key. An isolated supervisor keeps its
 // own capabilities, which stop a program of the same uid from tracing it.
 func dropPrivileges(isolated bool) error {
 	if err := unix.Prctl(unix.PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0); err != nil {
@@ -97,7 +97,7 @@ func dropPrivileges(isolated bool) error {
 	}
 	// A session's keyring may hold Kerberos tickets. Where the call is forbidden, so is reading them.
 	if _, err := unix.KeyctlInt(unix.KEYCTL_JOIN_SESSION_KEYRING, 0, 0, 0, 0); err != nil && !forbidden(err) {
-		return fmt.Errorf("leave the pilot's keyring (each cell needs one of the sysctl kernel.keys.maxkeys): %w", err)
+		return fmt.Errorf("leave the pilot's keyring (each sandbox needs one of the sysctl kernel.keys.maxkeys): %w", err)
 	}
 	return unix.Prctl(unix.PR_SET_DUMPABLE, 0, 0, 0, 0)
 }

@@ -11,9 +11,9 @@ import (
 
 // Usage returns the CPU time that the running program's processes have used, and the memory that the
 // largest of them has held at most or that all hold now. It may be called during Run.
-func (c *Cell) Usage() (cpu time.Duration, memory int64) {
+func (c *Sandbox) Usage() (cpu time.Duration, memory int64) {
 	const tick = time.Second / 100 // USER_HZ, on every architecture that tess runs on
-	pids := below(c.keeper.Pid)
+	pids := below(c.supervisor.Pid)
 	for _, pid := range pids {
 		stat, _ := os.ReadFile(fmt.Sprintf("/proc/%d/stat", pid)) // a process that has gone is counted in its parent
 		if fields := bytes.Fields(stat[bytes.LastIndexByte(stat, ')')+1:]); len(fields) > 14 {
@@ -30,8 +30,8 @@ func (c *Cell) Usage() (cpu time.Duration, memory int64) {
 
 // Writing lists the regular files that the running program's processes have open for writing, as far as
 // the pilot may see them. It may be called during Run.
-func (c *Cell) Writing() (files []fs.FileInfo) {
-	for _, pid := range below(c.keeper.Pid) {
+func (c *Sandbox) Writing() (files []fs.FileInfo) {
+	for _, pid := range below(c.supervisor.Pid) {
 		dir := fmt.Sprintf("/proc/%d/fd/", pid)
 		for _, fd := range numbered(dir) {
 			// The link's own mode says how the file was opened.

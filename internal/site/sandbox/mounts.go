@@ -23,13 +23,13 @@ type mountKind int
 
 const (
 	readOnly mountKind = iota // Source at Target
-	writable                  // the same, for a cell's own directories
+	writable                  // the same, for a sandbox's own directories
 	device                    // the same, for a device node
 	symlink                   // a link at Target that reads Source
 	hidden                    // nothing at Target, whatever the host has there
 )
 
-// mount is one entry of a cell's file tree.
+// mount is one entry of a sandbox's file tree.
 type mount struct {
 	Kind           mountKind
 	Source, Target string
@@ -52,7 +52,7 @@ func within(path, dir string) bool {
 	return path == dir || strings.HasPrefix(path, dir+"/")
 }
 
-// planMounts lists what every cell of a host shows.
+// planMounts lists what every sandbox of a host shows.
 func planMounts(shared, hide []string) ([]mount, error) {
 	plan := systemMounts()
 	for _, path := range shared {
@@ -97,7 +97,7 @@ type fileID struct {
 }
 
 // secretIDs says which files are now at plan's hidden paths. The kernel drops a mount
-// whose file is replaced, so a cell built over other files no longer hides these.
+// whose file is replaced, so a sandbox built over other files no longer hides these.
 func secretIDs(plan []mount) (ids []fileID) {
 	for _, m := range plan {
 		if m.Kind == hidden {

@@ -8,20 +8,20 @@ import (
 )
 
 const (
-	// idleLife is how long an empty cell waits for another job of its user.
+	// idleLife is how long an empty sandbox waits for another job of its user.
 	idleLife = 3 * time.Second
-	// spareDelay lets jobs that came together have their cells before a spare is built, and short ones end.
+	// spareDelay lets jobs that came together have their sandboxes before a spare is built, and short ones end.
 	spareDelay = 250 * time.Millisecond
 	// spareLife bounds how old a job's view of the machine's mounts can be when it starts.
 	spareLife = 30 * time.Second
 )
 
-// A Tenant is what two jobs must share to use one cell in turn.
+// A Tenant is what two jobs must share to use one sandbox in turn.
 type Tenant struct {
 	User string
 	// Mounts are shown read-only in addition to the host's: each value at the path that is its key.
 	Mounts map[string]string
-	// Image, if set, is shown read-only as Cell.Image.
+	// Image, if set, is shown read-only as Sandbox.Image.
 	Image string
 	// Software, if set, is shown read-only at SoftwareAt, whatever the host has there. That needs isolation.
 	Software, SoftwareAt string
@@ -31,8 +31,8 @@ func (t Tenant) equal(o Tenant) bool {
 	return t.User == o.User && t.Image == o.Image && t.Software == o.Software && t.SoftwareAt == o.SoftwareAt && maps.Equal(t.Mounts, o.Mounts)
 }
 
-// Acquire returns an empty cell, which the caller must Release.
-func (h *Host) Acquire(t Tenant) (*Cell, error) {
+// Acquire returns an empty sandbox, which the caller must Release.
+func (h *Host) Acquire(t Tenant) (*Sandbox, error) {
 	c := h.take(t, secretIDs(h.mounts))
 	if c != nil {
 		return c, nil
@@ -47,8 +47,8 @@ func (h *Host) Acquire(t Tenant) (*Cell, error) {
 	return c, nil
 }
 
-// take returns t's idle cell, or else the spare, or nil. A cell counts as in use from now on.
-func (h *Host) take(t Tenant, secrets []fileID) *Cell {
+// take returns t's idle sandbox, or else the spare, or nil. A sandbox counts as in use from now on.
+func (h *Host) take(t Tenant, secrets []fileID) *Sandbox {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.inUse++
@@ -75,8 +75,8 @@ func (h *Host) take(t Tenant, secrets []fileID) *Cell {
 	return c
 }
 
-// Release empties the cell and keeps it briefly for its tenant's next job.
-func (h *Host) Release(c *Cell) {
+// Release empties the sandbox and keeps it briefly for its tenant's next job.
+func (h *Host) Release(c *Sandbox) {
 	reusable := !c.broken && c.Clear() == nil && emptyDir(c.Inputs(), nil) == nil
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -92,15 +92,15 @@ func (h *Host) Release(c *Cell) {
 	}
 }
 
-// Discard is Release for a cell that no other job will want.
-func (h *Host) Discard(c *Cell) {
+// Discard is Release for a sandbox that no other job will want.
+func (h *Host) Discard(c *Sandbox) {
 	c.destroy()
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.inUse--
 }
 
-// orderSpare has a cell built for whoever comes next. All the cells on a machine are built under one
+// orderSpare has a sandbox built for whoever comes next. All the sandboxes on a machine are built under one
 // lock of the kernel's, and with many pilots the line for it can be a second long. It needs h.mu.
 func (h *Host) orderSpare() {
 	switch {
@@ -125,8 +125,8 @@ func (h *Host) buildSpare() {
 	})
 }
 
-// keepSpare keeps a new cell while others are in use, so that an idle pilot has none.
-func (h *Host) keepSpare(c *Cell) {
+// keepSpare keeps a new sandbox while others are in use, so that an idle pilot has none.
+func (h *Host) keepSpare(c *Sandbox) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if h.closed || h.spare != nil {
@@ -141,7 +141,7 @@ func (h *Host) keepSpare(c *Cell) {
 // The rest need h.mu.
 
 // expire retires c after idleLife, unless it has been taken or is still wanted then.
-func (h *Host) expire(c *Cell, wanted func() bool) {
+func (h *Host) expire(c *Sandbox, wanted func() bool) {
 	c.expiry = time.AfterFunc(idleLife, func() {
 		h.mu.Lock()
 		defer h.mu.Unlock()
@@ -153,24 +153,24 @@ func (h *Host) expire(c *Cell, wanted func() bool) {
 	})
 }
 
-// waiting returns a copy of the list of cells that are not in use.
-func (h *Host) waiting() []*Cell {
-	cells := slices.Clone(h.idle)
+// waiting returns a copy of the list of sandboxes that are not in use.
+func (h *Host) waiting() []*Sandbox {
+	boxes := slices.Clone(h.idle)
 	if h.spare != nil {
-		cells = append(cells, h.spare)
+		boxes = append(boxes, h.spare)
 	}
-	return cells
+	return boxes
 }
 
-func (h *Host) remove(c *Cell) {
+func (h *Host) remove(c *Sandbox) {
 	c.expiry.Stop()
-	h.idle = slices.DeleteFunc(h.idle, func(other *Cell) bool { return other == c })
+	h.idle = slices.DeleteFunc(h.idle, func(other *Sandbox) bool { return other == c })
 	if h.spare == c {
 		h.spare = nil
 	}
 }
 
-func (h *Host) retire(c *Cell) {
+func (h *Host) retire(c *Sandbox) {
 	h.remove(c)
 	h.background.Go(c.destroy)
 }

@@ -7,7 +7,7 @@ import (
 	"example.org/tess/internal/waittest"
 )
 
-func awaitSpare(t *testing.T, h *Host) (spare *Cell) {
+func awaitSpare(t *testing.T, h *Host) (spare *Sandbox) {
 	t.Helper()
 	waittest.Until(t, "there is a spare", func() bool {
 		h.mu.Lock()
@@ -18,7 +18,7 @@ func awaitSpare(t *testing.T, h *Host) (spare *Cell) {
 	return spare
 }
 
-func TestABusyHostHasACellReadyForEachNewUser(t *testing.T) {
+func TestABusyHostHasASandboxReadyForEachNewUser(t *testing.T) {
 	h := newHost(t, Config{})
 	shell(t, acquire(t, h, "ada"), "touch mine /tmp/mine")
 	for _, user := range []string{"bob", "cy"} {
@@ -32,7 +32,7 @@ func TestABusyHostHasACellReadyForEachNewUser(t *testing.T) {
 	}
 }
 
-func TestAnIdleHostEndsUpWithNoCell(t *testing.T) {
+func TestAnIdleHostEndsUpWithNoSandbox(t *testing.T) {
 	h := newHost(t, Config{})
 	first, err := h.Acquire(Tenant{User: "ada"})
 	must(t, err)
@@ -42,9 +42,9 @@ func TestAnIdleHostEndsUpWithNoCell(t *testing.T) {
 	h.Release(first)
 	h.Discard(second)
 	if h.inUse != 0 {
-		t.Errorf("%d cells count as in use", h.inUse)
+		t.Errorf("%d sandboxes count as in use", h.inUse)
 	}
-	waittest.Until(t, "the cells are gone", func() bool {
+	waittest.Until(t, "the sandboxes are gone", func() bool {
 		left, err := os.ReadDir(h.dir)
 		return err == nil && len(left) == 0
 	})

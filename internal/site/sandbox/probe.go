@@ -11,14 +11,14 @@ import (
 )
 
 // refusal is the kernel's word that this process may not have namespaces. Nothing
-// else lets jobs run without them: not a full disk, a used-up limit or a killed keeper.
+// else lets jobs run without them: not a full disk, a used-up limit or a killed supervisor.
 type refusal struct{ error }
 
-// probe builds a cell and keeps it for the first job, or notes that the machine forbids that.
+// probe builds a sandbox and keeps it for the first job, or notes that the machine forbids that.
 func (h *Host) probe() error {
 	c, err := h.buildAndWait()
 	if errors.As(err, new(refusal)) {
-		// A rule holds the second time too. A keeper that is killed before its ids are mapped only looks like one.
+		// A rule holds the second time too. A supervisor that is killed before its ids are mapped only looks like one.
 		c, err = h.buildAndWait()
 	}
 	switch {
@@ -35,7 +35,7 @@ func (h *Host) probe() error {
 	return nil
 }
 
-func (h *Host) buildAndWait() (_ *Cell, err error) {
+func (h *Host) buildAndWait() (_ *Sandbox, err error) {
 	if h.who.Demote && h.lender == nil && slices.ContainsFunc(h.mounts, func(m mount) bool { return m.Shared }) {
 		if h.lender, err = rootAsNobody(); err != nil {
 			return nil, err
@@ -45,7 +45,7 @@ func (h *Host) buildAndWait() (_ *Cell, err error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := c.awaitKeeper(); err != nil {
+	if err := c.awaitSupervisor(); err != nil {
 		c.destroy()
 		return nil, err
 	}

@@ -85,7 +85,7 @@ func TestOnlyALimitOfZeroForbidsNamespaces(t *testing.T) {
 }
 
 // Containers cover parts of /proc, and the kernel then allows no new one.
-func TestACoveredProcForbidsCells(t *testing.T) {
+func TestACoveredProcForbidsSandboxes(t *testing.T) {
 	if inOwnNamespaces(t) {
 		must(t, unix.Mount("/dev/null", "/proc/uptime", "", unix.MS_BIND, ""))
 		wantUnisolated(t, "mount /proc")

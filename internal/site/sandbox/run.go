@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// Command is a program to run in a cell.
+// Command is a program to run in a sandbox.
 type Command struct {
 	// Args[0] is looked up on Env's PATH, then in the working directory.
 	Args []string
@@ -38,7 +38,7 @@ type Result struct {
 	Signal   syscall.Signal
 	// Terminated is set if a Steer's SIGTERM was sent in time to be seen.
 	Terminated bool
-	// Disturbed is set if the cell itself got SIGTERM, as when a batch system
+	// Disturbed is set if the sandbox itself got SIGTERM, as when a batch system
 	// signals every process of the pilot's allocation.
 	Disturbed bool
 	// OutOfMemory is set if the program was killed for passing Command.Memory.
@@ -48,19 +48,19 @@ type Result struct {
 }
 
 // Run runs cmd and returns once it and every process it started are gone.
-// Cancelling ctx kills them. An error means that the cell failed, not the program.
-func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
+// Cancelling ctx kills them. An error means that the sandbox failed, not the program.
+func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	c.dirty = true
 	cmd.Env = append([]string{"HOME=" + c.Home(), "TMPDIR=" + c.Inside(c.dir+"/tmp")}, cmd.Env...)
 	var copying sync.WaitGroup
 	var reading, writing []*os.File
-	var outlets []*outlet
-	err := errors.Join(c.awaitKeeper(), c.cgroup.setLimit(cmd.Memory))
+	var outlets []*outputCopier
+	err := errors.Join(c.awaitSupervisor(), c.cgroup.setLimit(cmd.Memory))
 	for _, w := range []io.Writer{cmd.Stdout, cmd.Stderr} {
 		r, pipe, pipeErr := c.pipe()
 		if err = errors.Join(err, pipeErr); pipeErr == nil {
 			reading, writing = append(reading, r), append(writing, pipe)
-			o := &outlet{pipe: r, w: w}
+			o := &outputCopier{pipe: r, w: w}
 			outlets = append(outlets, o)
 			copying.Go(o.drain)
 		}
@@ -88,7 +88,7 @@ func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
 		closeAll(reading)
 		err = fmt.Errorf("the sandbox failed: %w", err)
 	}
-	// The pipes are at their end unless the program handed one out of the cell.
+	// The pipes are at their end unless the program handed one out of the sandbox.
 	abandon := time.AfterFunc(10*time.Second, func() { closeAll(reading) })
 	copying.Wait()
 	abandon.Stop()
@@ -97,7 +97,7 @@ func (c *Cell) Run(ctx context.Context, cmd Command) (Result, error) {
 }
 
 // pipe returns a pipe that the program may open again as /dev/stdout.
-func (c *Cell) pipe() (r, w *os.File, err error) {
+func (c *Sandbox) pipe() (r, w *os.File, err error) {
 	if r, w, err = os.Pipe(); err != nil || !c.chown {
 		return r, w, err
 	}
@@ -108,12 +108,12 @@ func (c *Cell) pipe() (r, w *os.File, err error) {
 	return r, w, nil
 }
 
-// await relays steering to the keeper until it reports the program's end.
-func (c *Cell) await(ctx context.Context, steering <-chan Steer) (Result, error) {
+// await relays steering to the supervisor until it reports the program's end.
+func (c *Sandbox) await(ctx context.Context, steering <-chan Steer) (Result, error) {
 	done := make(chan struct{})
 	var relay sync.WaitGroup
 	relay.Go(func() {
-		// A failed send means that the keeper is gone, which receive reports.
+		// A failed send means that the supervisor is gone, which receive reports.
 		for {
 			select {
 			case s := <-steering:

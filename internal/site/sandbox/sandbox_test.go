@@ -45,7 +45,7 @@ func newHost(t testing.TB, cfg Config) *Host {
 	return h
 }
 
-func acquire(t *testing.T, h *Host, user string) *Cell {
+func acquire(t *testing.T, h *Host, user string) *Sandbox {
 	t.Helper()
 	c, err := h.Acquire(Tenant{User: user})
 	must(t, err)
@@ -57,7 +57,7 @@ func script(text string, out io.Writer) Command {
 	return Command{Args: []string{"sh", "-c", text}, Env: []string{"PATH=/usr/bin:/bin"}, Stdout: out, Stderr: io.Discard}
 }
 
-func shell(t *testing.T, c *Cell, text string) string {
+func shell(t *testing.T, c *Sandbox, text string) string {
 	t.Helper()
 	var out bytes.Buffer
 	result, err := c.Run(t.Context(), script(text, &out))
@@ -68,7 +68,7 @@ func shell(t *testing.T, c *Cell, text string) string {
 	return strings.TrimSpace(out.String())
 }
 
-func bothModes(t *testing.T, test func(*testing.T, *Cell)) {
+func bothModes(t *testing.T, test func(*testing.T, *Sandbox)) {
 	for name, off := range map[string]bool{"namespaces": false, "plain": true} {
 		t.Run(name, func(t *testing.T) { test(t, acquire(t, newHost(t, Config{NoNamespaces: off}), "ada")) })
 	}
@@ -143,14 +143,14 @@ func TestBadMountsAreRefused(t *testing.T) {
 	}
 }
 
-func TestCellIsReusedEmptyAndOnlyByItsUser(t *testing.T) {
+func TestSandboxIsReusedEmptyAndOnlyByItsUser(t *testing.T) {
 	h := newHost(t, Config{})
 	first, err := h.Acquire(Tenant{User: "ada"})
 	must(t, err)
 	shell(t, first, "mkdir -p a/b $HOME/c; touch a/b/f /tmp/left $TMPDIR/left; chmod 0 a/b a $HOME .; for s in TERM SEGV ILL QUIT; do kill -$s 1; done")
 	h.Release(first)
 	if acquire(t, h, "bob") == first {
-		t.Fatal("another user got the cell")
+		t.Fatal("another user got the sandbox")
 	}
 	again := acquire(t, h, "ada")
 	if got := shell(t, again, "find . $HOME $TMPDIR /tmp -mindepth 1 2>&1"); got != "" {
@@ -187,7 +187,7 @@ func sleepers(seconds string) int {
 }
 
 func TestDaemonsEndWithTheirProgram(t *testing.T) {
-	bothModes(t, func(t *testing.T, c *Cell) {
+	bothModes(t, func(t *testing.T, c *Sandbox) {
 		mark := fmt.Sprintf("600.%d", os.Getpid())
 		shell(t, c, "(setsid sh -c 'touch up; exec sleep "+mark+"' &); until [ -e up ]; do sleep 0.01; done; sleep 0.05")
 		if n := sleepers(mark); n != 0 {
@@ -227,7 +227,7 @@ func whenReady(t *testing.T, do func()) io.Writer {
 }
 
 func TestTerminateAndKill(t *testing.T) {
-	bothModes(t, func(t *testing.T, c *Cell) {
+	bothModes(t, func(t *testing.T, c *Sandbox) {
 		steering := make(chan Steer, 1)
 		cmd := script("trap 'exit 85' TERM; echo ready; sleep 600 & wait", whenReady(t, func() { steering <- Steer{Signal: syscall.SIGTERM} }))
 		cmd.Steering = steering
@@ -247,7 +247,7 @@ func TestTerminateAndKill(t *testing.T) {
 }
 
 func TestProgramsHaveNoCapability(t *testing.T) {
-	bothModes(t, func(t *testing.T, c *Cell) {
+	bothModes(t, func(t *testing.T, c *Sandbox) {
 		if got := shell(t, c, "awk '/Cap(Eff|Prm|Amb)|NoNewPrivs/ {printf \"%d\", $2 != 0}' /proc/self/status"); got != "0001" {
 			t.Errorf("got %s", got)
 		}
@@ -255,7 +255,7 @@ func TestProgramsHaveNoCapability(t *testing.T) {
 }
 
 func TestMemoryLimit(t *testing.T) {
-	bothModes(t, func(t *testing.T, c *Cell) {
+	bothModes(t, func(t *testing.T, c *Sandbox) {
 		const hold = `x=$(head -c 30000000 /dev/zero | tr '\0' x); `
 		cmd := script(hold+"sleep 600", io.Discard)
 		cmd.Memory = 10 << 20
@@ -285,7 +285,7 @@ func TestAShortageIsNotTheProgramsFault(t *testing.T) {
 	for name, resource := range map[string]int{"processes": unix.RLIMIT_NPROC, "files": unix.RLIMIT_NOFILE} {
 		c := acquire(t, newHost(t, Config{}), "ada")
 		must(t, c.Ready())
-		must(t, unix.Prlimit(c.keeper.Pid, resource, &unix.Rlimit{}, nil))
+		must(t, unix.Prlimit(c.supervisor.Pid, resource, &unix.Rlimit{}, nil))
 		// The limit on processes does not bind root.
 		if result, err := c.Run(t.Context(), script("true", io.Discard)); err == nil && (result.StartError != "" || resource == unix.RLIMIT_NOFILE) {
 			t.Errorf("out of %s: %+v", name, result)
@@ -293,7 +293,7 @@ func TestAShortageIsNotTheProgramsFault(t *testing.T) {
 	}
 }
 
-// BenchmarkJob runs /bin/true in a reused cell, and in a new one each time.
+// BenchmarkJob runs /bin/true in a reused sandbox, and in a new one each time.
 func BenchmarkJob(b *testing.B) {
 	for name, idle := range map[string]int{"reused": 1, "fresh": 0} {
 		b.Run(name, func(b *testing.B) {
@@ -338,7 +338,7 @@ func TestCgroupStopsAProgramBeforeTheWatchCan(t *testing.T) {
 		must(t, err)
 		return result
 	}
-	// The keeper, which does the watching, cannot see the memory behind a file in a tmpfs.
+	// The supervisor, which does the watching, cannot see the memory behind a file in a tmpfs.
 	if result := run("unshare -Urm sh -c 'mount -t tmpfs none $HOME && head -c 200000000 /dev/zero > $HOME/big'; true"); !result.OutOfMemory {
 		t.Errorf("over the limit: %+v", result)
 	}

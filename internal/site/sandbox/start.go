@@ -12,8 +12,8 @@ import (
 )
 
 // start starts the ordered program in a process group of its own. It is in the
-// keeper's session, so it cannot use the pilot's terminal.
-func (k *keeper) start(d delivery) (int, error) {
+// supervisor's session, so it cannot use the pilot's terminal.
+func (k *supervisor) start(d delivery) (int, error) {
 	if len(d.fds) != 2 { // the kernel drops those that it has no room for
 		return 0, fmt.Errorf("receive the program's pipes: %w", syscall.EMFILE)
 	}
@@ -32,7 +32,7 @@ func (k *keeper) start(d delivery) (int, error) {
 	}
 	pid, err := syscall.ForkExec(program, d.Run.Args, &syscall.ProcAttr{
 		Dir: d.Dir, Env: env, Sys: attr,
-		Files: []uintptr{0, uintptr(d.fds[0]), uintptr(d.fds[1])}, // the keeper's own input is /dev/null
+		Files: []uintptr{0, uintptr(d.fds[0]), uintptr(d.fds[1])}, // the supervisor's own input is /dev/null
 	})
 	if err != nil {
 		return 0, fmt.Errorf("cannot run %s: %w%s", name, err, advice(err))

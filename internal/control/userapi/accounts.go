@@ -1,0 +1,55 @@
+package userapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+)
+
+// Usage implements api.AccountsHandler.
+func (svc *Service) Usage(ctx context.Context, req *api.UsageRequest) (*api.UsageResponse, error) {
+	by, known := map[string]queue.By{"site": queue.BySite, "user": queue.ByUser, "group": queue.ByGroup}[req.GetBy()]
+	if !known {
+		return nil, invalid("usage is kept by site, user or group, not by %.40q", req.GetBy())
+	}
+	to := cmp.Or(req.GetToMs(), time.Now().UnixMilli())
+	if to < req.GetFromMs() {
+		return nil, invalid("the period ends before it begins")
+	}
+	return browse(ctx, svc, func(r pebble.Reader) (*api.UsageResponse, error) {
+		rows, err := queue.Usage(r, by, req.GetFromMs(), to)
+		return &api.UsageResponse{Rows: rows}, err
+	})
+}
+
+// Visits implements api.AccountsHandler.
+func (svc *Service) Visits(ctx context.Context, req *api.VisitsRequest) (*api.VisitsResponse, error) {
+	caller := auth.Caller(ctx)
+	req.Site, req.ToMs = cmp.Or(req.GetSite(), caller.GetSite()), cmp.Or(req.GetToMs(), time.Now().UnixMilli())
+	if !isAdmin(caller) && (caller.GetRole() != api.Role_ROLE_SITE || req.GetSite() != caller.GetSite() || caller.GetOnlyUser() != "") {
+		return nil, record.Refuse(record.ErrDenied, "only an admin, or a site for its own hosts, may see whose jobs ran on a host")
+	}
+	if req.GetSite() == "" || req.GetHost() == "" {
+		return nil, invalid("name a site and a host")
+	}
+	// Live ones first: one that ends in between is then found twice, rather than missed.
+	live := svc.Queue.LiveVisits(req)
+	return browse(ctx, svc, func(r pebble.Reader) (*api.VisitsResponse, error) {
+		ended, err := svc.Archive.Find(ctx, r, req, largestPage)
+		visits := slices.Concat(ended, live)
+		order := func(a, b *api.Visit) int {
+			return cmp.Or(cmp.Compare(a.GetStartedMs(), b.GetStartedMs()), cmp.Compare(api.AttemptObject(a.GetId()), api.AttemptObject(b.GetId())))
+		}
+		slices.SortStableFunc(visits, order)
+		visits = slices.CompactFunc(visits, func(a, b *api.Visit) bool { return order(a, b) == 0 })
+		return &api.VisitsResponse{Visits: visits, Truncated: len(ended) == largestPage}, err
+	})
+}

@@ -1,0 +1,196 @@
+package userapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+)
+
+// Lead does the leader's chores until ctx, that of one leadership, ends: it runs the queue's timers, starts tasks
+// that await others, and gives the jobs of merges their inputs. All are worked out from the queue's state, so a new leader just carries on.
+func (svc *Service) Lead(ctx context.Context) {
+	// Long polls learn from their next read that this member no longer leads.
+	defer svc.settled.wakeAll()
+	defer svc.tombstoned.wakeAll()
+	var chores sync.WaitGroup
+	defer chores.Wait()
+	chores.Go(func() { svc.growTrees(ctx) })
+	chores.Go(func() { svc.startTasks(ctx) })
+	chores.Go(func() { svc.cleanUp(ctx) })
+	for swept := time.Now(); ; {
+		// Commits bring a merge up at once. This finds those that a store's absence, or another leader, left waiting.
+		svc.trees.add(svc.Queue.BlockedTasks())
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return
+		}
+		maxWait := api.Duration(svc.settings().GetMaxWaitS())
+		if elapsed := time.Since(swept); elapsed >= min(maxWait/20, sweepEvery) {
+			swept = time.Now()
+			// A leader that was frozen does not count that time either.
+			svc.note(ctx, "run the queue's timers", svc.sweep(ctx, maxWait, min(elapsed, 2*sweepEvery)))
+		}
+	}
+}
+
+func (svc *Service) note(ctx context.Context, what string, err error) {
+	if err != nil && ctx.Err() == nil {
+		svc.Node.Log.Warn("could not "+what+"; will try again", "error", err)
+	}
+}
+
+const sweepEvery = time.Minute
+
+func (svc *Service) sweep(ctx context.Context, maxWait, elapsed time.Duration) error {
+	for ; ; elapsed = 0 {
+		sweep := &queue.Sweep{MaxWaitMs: maxWait.Milliseconds(), ElapsedMs: elapsed.Milliseconds()}
+		if result, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Sweep{Sweep: sweep}}); !result.More {
+			return err
+		}
+	}
+}
+
+// taskSet is the tasks that a chore must look at.
+type taskSet struct {
+	mu    sync.Mutex
+	tasks map[uint64]bool
+	ready chan struct{}
+}
+
+func newTaskSet() *taskSet {
+	return &taskSet{tasks: map[uint64]bool{}, ready: make(chan struct{}, 1)}
+}
+
+func (w *taskSet) add(tasks []uint64) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	for _, id := range tasks {
+		w.tasks[id] = true
+		signal(w.ready)
+	}
+}
+
+func (w *taskSet) take() []uint64 {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	defer clear(w.tasks)
+	return slices.Sorted(maps.Keys(w.tasks))
+}
+
+func (svc *Service) growTrees(ctx context.Context) {
+	for {
+		select {
+		case <-svc.trees.ready:
+		case <-ctx.Done():
+			return
+		}
+		for _, task := range svc.trees.take() {
+			if err := svc.grow(ctx, task); !errors.Is(err, record.ErrNotFound) {
+				svc.note(ctx, fmt.Sprintf("find the parts for task %d", task), err)
+			}
+		}
+	}
+}
+
+// A mergeNode is a blocked job whose parts have all ended.
+type mergeNode struct {
+	job     uint32
+	name    string
+	parts   []*output
+	failure string
+}
+
+func (svc *Service) grow(ctx context.Context, task uint64) error {
+	var mergeNodes []mergeNode
+	err := svc.Log.View(func(r pebble.Reader) (err error) {
+		mergeNodes, err = readMergeNodes(r, task)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var group errgroup.Group
+	group.SetLimit(4)
+	for _, j := range mergeNodes {
+		group.Go(func() (err error) {
+			u := &queue.Unblock{Task: task, Job: j.job, Failure: j.failure}
+			if j.failure == "" {
+				u.Files, err = svc.fetchParts(ctx, j.parts, j.name)
+			}
+			if errors.Is(err, record.ErrInvalid) || errors.Is(err, record.ErrTooEarly) {
+				u.Files, u.Failure = nil, err.Error()
+			} else if err != nil {
+				return err
+			}
+			_, err = svc.propose(ctx, &queue.Command{Kind: &queue.Command_Unblock{Unblock: u}})
+			return err
+		})
+	}
+	return group.Wait()
+}
+
+// readMergeNodes returns some of a merge's nodes. Unblocking them brings the merge up again, for the rest.
+func readMergeNodes(r pebble.Reader, task uint64) (mergeNodes []mergeNode, err error) {
+	const most = 256
+	v, err := queue.Read(r, task)
+	if err != nil {
+		return nil, err
+	}
+	own, ownErr := queue.ReadChain(r, cmp.Or(v.Info.GetRetryOf(), task))
+	source, sourceErr := queue.ReadChain(r, v.Info.GetSources()[0])
+	blocked, err := v.Blocked()
+	if err = cmp.Or(err, ownErr, sourceErr); err != nil {
+		return nil, err
+	}
+	for i := 0; i < len(blocked) && len(mergeNodes) < most; i++ {
+		plan, err := v.Plan(blocked[i])
+		if err != nil {
+			return nil, err
+		}
+		j, from := mergeNode{job: blocked[i], name: path.Base(v.Info.GetMerges())}, own
+		if plan.GetLeaf() {
+			j.name, from = v.Info.GetMerges(), source
+		}
+		if ready, err := j.read(from, plan.GetParts()); err != nil {
+			return nil, err
+		} else if ready {
+			mergeNodes = append(mergeNodes, j)
+		}
+	}
+	return mergeNodes, nil
+}
+
+func (j *mergeNode) read(from queue.Chain, parts []uint32) (ready bool, err error) {
+	for _, part := range parts {
+		_, state, err := from.Find(part)
+		if state == queue.Failed || state == queue.Cancelled {
+			j.failure = cmp.Or(j.failure, fmt.Sprintf("it merges the output of job %d.%d, which is %s", from[0].ID, part, state))
+		} else if state != queue.Committed || err != nil {
+			return false, err
+		}
+	}
+	for i := 0; i < len(parts) && j.failure == ""; i++ {
+		o, err := readOutput(from, parts[i])
+		if errors.Is(err, record.ErrTooEarly) {
+			j.failure = err.Error()
+		} else if err != nil {
+			return false, err
+		}
+		j.parts = append(j.parts, o)
+	}
+	return true, nil
+}

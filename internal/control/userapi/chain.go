@@ -1,0 +1,226 @@
+package userapi
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"path"
+	"slices"
+	"strings"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/split"
+	"example.org/tess/internal/glob"
+)
+
+// await has the draft wait for some tasks, which the caller must be able to see. It reports whether they are done already.
+func (t *draft) await(ctx context.Context, tasks []uint64) (done bool, err error) {
+	t.info.Awaits, done = tasks, true
+	for _, task := range tasks {
+		s, err := readOriginal(ctx, t.r, task)
+		if err != nil {
+			return false, err
+		}
+		done = done && s.GetState() == queue.Done
+	}
+	return done, nil
+}
+
+// deferSplit drafts a task over other tasks' outputs, with one job to stand for its own until it starts.
+// If those outputs are there, it refuses now what would fail the task then.
+func (svc *Service) deferSplit(ctx context.Context, t *draft, risk *risk) (warnings []string, err error) {
+	spec := t.info.GetSpec()
+	done, err := t.await(ctx, spec.GetInputTasks())
+	if err != nil {
+		return nil, err
+	}
+	if done {
+		trial := &draft{info: &queue.Info{Spec: proto.CloneOf(spec)}, r: t.r, enter: t.enter}
+		defer trial.close()
+		if _, err := svc.rehearseSplit(ctx, trial, func(plan *queue.Plan) error { risk.add(plan); return nil }); err != nil {
+			return nil, err
+		}
+		warnings = leftOutWarnings(trial.inherited)
+	}
+	for _, task := range spec.GetInputTasks() {
+		v, err := queue.Read(t.r, task)
+		if err != nil {
+			return nil, err
+		}
+		if name := spec.GetGlob(); !done && name != "" && glob.Escape(name) == name {
+			warnings = append(warnings, doubtOutput(v, name)...)
+		}
+	}
+	t.info.Unplanned, t.info.Sources = true, spec.GetInputTasks()
+	if _, err := t.await(ctx, split.Awaited(spec)); err != nil {
+		return nil, err
+	}
+	return warnings, t.add(&queue.Plan{})
+}
+
+// doubtOutput warns of a name that is like none of an unfinished task's outputs. Only the jobs will tell for sure.
+func doubtOutput(source *queue.View, name string) []string {
+	outputs := source.Info.GetSpec().GetProgram().GetOutputs()
+	like := func(pattern string) bool {
+		pattern = path.Clean(pattern)
+		return strings.Contains(pattern, "{") || strings.Contains(name, "/") || glob.Match(path.Base(pattern), name)
+	}
+	if len(outputs) == 0 || name == "stdout" || name == "stderr" || slices.ContainsFunc(outputs, like) {
+		return nil
+	}
+	return []string{fmt.Sprintf("task %d keeps %s, and this task will fail unless %s is among them", source.ID, strings.Join(outputs, ", "), name)}
+}
+
+// rehearseSplit splits a task over other tasks' outputs, and logs nothing. Its plans' files are places among those returned.
+func (svc *Service) rehearseSplit(ctx context.Context, t *draft, emit func(*queue.Plan) error) ([]*api.File, error) {
+	spec := t.info.GetSpec()
+	if done, err := t.await(ctx, spec.GetInputTasks()); err != nil {
+		return nil, err
+	} else if !done {
+		return nil, record.Refuse(record.ErrTooEarly, "its jobs cannot be known until its --input-task is done")
+	}
+	sources, err := t.readSources()
+	if err != nil {
+		return nil, err
+	}
+	if t.inherited, err = readLineage(t.r, spec.GetInputTasks()...); err != nil {
+		return nil, err
+	}
+	files, err := svc.fetchSources(ctx, sources, spec.GetGlob())
+	if err != nil {
+		return nil, err
+	}
+	for i, f := range files {
+		f.Id = uint64(i)
+	}
+	return files, t.split(spec, outputSets(sources, spec.GetGather()), emit)
+}
+
+// readSources reads the results of the draft's input tasks.
+func (t *draft) readSources() (sources []*results, _ error) {
+	const many = 10_000
+	jobs := uint32(0)
+	for _, task := range t.info.GetSpec().GetInputTasks() {
+		chain, err := queue.ReadChain(t.r, task)
+		if err != nil {
+			return nil, err
+		}
+		jobs += chain[len(chain)-1].Info.GetSpan() + chain[0].Info.GetSpan()
+		if jobs > many {
+			if err := t.enlarge(); err != nil {
+				return nil, err
+			}
+		}
+		all, err := readResults(chain)
+		if err != nil {
+			return nil, err
+		}
+		sources = append(sources, all)
+	}
+	return sources, nil
+}
+
+// fetchSources finds the sources' files that a pattern picks, and returns them all.
+func (svc *Service) fetchSources(ctx context.Context, sources []*results, pattern string) (files []*api.File, _ error) {
+	for _, source := range sources {
+		if err := svc.fetchMatches(ctx, source, pattern); err != nil {
+			return nil, err
+		}
+		for _, o := range source.outputs {
+			files = append(files, o.files...)
+		}
+		if len(files) > maxListed {
+			return nil, invalid("a task may run over at most %d outputs of others", maxListed)
+		}
+	}
+	return files, nil
+}
+
+// outputSets gives each source's files as a set, or all as one. Jobs keep the names of the datasets that their inputs
+// come from, after the number of the task if two sources have the same.
+func outputSets(sources []*results, gather bool) (in split.Inputs) {
+	if gather {
+		return split.Inputs{Sets: []split.Set{gatherSet(sources)}}
+	}
+	first, shared := map[string]uint64{}, map[string]bool{}
+	for _, source := range sources {
+		for _, v := range source.variants.List {
+			if task, seen := first[v.GetDataset()]; seen && task != source.task {
+				shared[v.GetDataset()] = true
+			}
+			first[v.GetDataset()] = source.task
+		}
+	}
+	for _, source := range sources {
+		set := setOf(source.outputs, func(o *output) uint32 { return o.variant })
+		for _, v := range source.variants.List {
+			name := v.GetDataset()
+			if shared[name] {
+				name = fmt.Sprintf("%d:%s", source.task, name)
+			}
+			set.Variants = append(set.Variants, &catalog.Variant{Dataset: name, Labels: v.GetLabels()})
+		}
+		in.Sets = append(in.Sets, set)
+	}
+	return in
+}
+
+func setOf(outputs []*output, variant func(*output) uint32) (set split.Set) {
+	for _, o := range outputs {
+		set.Files += uint64(len(o.files))
+	}
+	set.Members = func(fn func(catalog.Member) (bool, error)) error {
+		for _, o := range outputs {
+			for _, f := range o.files {
+				if more, err := fn(catalog.Member{File: f.GetId(), Size: f.GetSize(), Variant: variant(o)}); !more || err != nil {
+					return err
+				}
+			}
+		}
+		return nil
+	}
+	return set
+}
+
+// gatherSet keeps the dataset and labels that all the outputs share. Those of each are in TESS_INPUTS, since
+// a fit must tell its inputs apart, and they may all have one name.
+func gatherSet(sources []*results) split.Set {
+	const longestVariable = 120 << 10 // Linux takes 128 KiB
+	type described struct {
+		Task    uint64            `json:"task"`
+		Job     uint32            `json:"job"`
+		Name    string            `json:"name"`
+		Dataset string            `json:"dataset"`
+		Labels  map[string]string `json:"labels"`
+	}
+	var outputs []*output
+	var inputs []described
+	common := proto.CloneOf(sources[0].variants.List[0])
+	for _, source := range sources {
+		outputs = append(outputs, source.outputs...)
+		for _, o := range source.outputs {
+			v := source.variants.List[o.variant]
+			if v.GetDataset() != common.GetDataset() {
+				common.Dataset = ""
+			}
+			maps.DeleteFunc(common.GetLabels(), func(name, value string) bool { return v.GetLabels()[name] != value })
+			labels := map[string]string{}
+			maps.Copy(labels, v.GetLabels())
+			for _, f := range o.files[:min(len(o.files), max(split.MaxJobInputs-len(inputs), 0))] {
+				inputs = append(inputs, described{source.task, o.job, f.GetPath(), v.GetDataset(), labels})
+			}
+		}
+	}
+	set := setOf(outputs, func(*output) uint32 { return 0 })
+	set.Variants = []*catalog.Variant{common}
+	if text, err := json.Marshal(inputs); err == nil && len(text) <= longestVariable {
+		set.Env = map[string]string{"TESS_INPUTS": string(text)}
+	}
+	return set
+}

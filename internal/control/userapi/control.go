@@ -1,0 +1,72 @@
+package userapi
+
+import (
+	"cmp"
+	"context"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+)
+
+const maxNamedJobs = 100_000
+
+// Control implements api.TasksHandler.
+func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.ControlResponse, error) {
+	action, known := map[string]queue.Control_Action{
+		"cancel": queue.Control_ACTION_CANCEL, "hold": queue.Control_ACTION_HOLD, "release": queue.Control_ACTION_RELEASE,
+		"rm": queue.Control_ACTION_REMOVE, "retry": queue.Control_ACTION_UNSPECIFIED,
+	}[req.GetAction()]
+	if !known {
+		return nil, invalid("%.40q is not an action: use cancel, hold, release, retry or rm", req.GetAction())
+	}
+	if len(req.GetJobs()) > maxNamedJobs {
+		return nil, invalid("a request may name at most %d jobs", maxNamedJobs)
+	}
+	if len(req.GetKey()) > maxKey {
+		return nil, invalid("a key may have at most %d bytes", maxKey)
+	}
+	caller := auth.Caller(ctx)
+	c := &queue.Control{Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(), Key: req.GetKey(), Recorded: svc.Known(queue.Chains)}
+	if action == queue.Control_ACTION_REMOVE {
+		unlock, err := svc.outputs.lock(ctx, req.GetTask())
+		if err != nil {
+			return nil, err
+		}
+		defer unlock()
+	}
+	var warnings []string
+	earlier, err := read(ctx, svc, func(r pebble.Reader) (*api.ControlResponse, error) {
+		if changed, found, err := c.Repeats(r); found || err != nil {
+			return &api.ControlResponse{Changed: changed}, err
+		}
+		chain, err := queue.ReadChain(r, req.GetTask())
+		if err != nil {
+			return nil, err
+		}
+		v := chain[0]
+		if !mayControl(caller, v.Info.GetUser()) {
+			return nil, record.Refuse(record.ErrDenied, "task %d is another user's", v.ID)
+		}
+		for _, job := range req.GetJobs() {
+			if _, state, err := chain.Find(job); state == "" {
+				return nil, cmp.Or(err, record.Refuse(record.ErrNotFound, "task %d has no job %d; jobs count from 0", v.ID, job))
+			}
+		}
+		if action == queue.Control_ACTION_REMOVE {
+			warnings, err = checkRemoval(ctx, r, v, req)
+		}
+		return nil, err
+	})
+	if earlier != nil || err != nil {
+		return earlier, err
+	}
+	if req.GetAction() == "retry" {
+		return svc.retry(ctx, req)
+	}
+	result, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Control{Control: c}})
+	return &api.ControlResponse{Changed: result.Count, Warnings: warnings}, err
+}

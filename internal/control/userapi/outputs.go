@@ -1,0 +1,244 @@
+package userapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/split"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/glob"
+)
+
+const (
+	storePatience = 10 * time.Second
+	storeCalls    = 32
+	maxVariants   = 10_000
+)
+
+// An output is what a committed job stored. The log has only its manifest's hash, so the files come from a store.
+type output struct {
+	name    string // of its job, as the user knows it
+	job     uint32
+	variant uint32
+	stored  *api.Stored
+	files   []*api.File
+}
+
+func readOutput(chain queue.Chain, number uint32) (*output, error) {
+	job, err := chain.Job(number)
+	if err != nil {
+		return nil, err
+	}
+	o := &output{name: fmt.Sprintf("%d.%d", chain[0].ID, number), job: number, stored: job.Output()}
+	if o.stored == nil {
+		return nil, record.Refuse(record.ErrTooEarly, "the outputs of job %s have been removed", o.name)
+	}
+	return o, nil
+}
+
+// fetchFiles fills in each output's files that pick accepts. If wanted is set, it refuses an output that has none.
+func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted string, pick func(name string) bool) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(storeCalls)
+	for _, o := range outputs {
+		group.Go(func() error {
+			manifest, err := svc.stores.Manifest(ctx, svc.readCapability(o.stored.GetObject()), o.stored)
+			if errors.Is(err, storeclient.ErrGone) {
+				return record.Refuse(record.ErrTooEarly, "the outputs of job %s are gone", o.name)
+			} else if err != nil {
+				return err
+			}
+			var names []string
+			for _, f := range manifest.Files {
+				if names = append(names, f.Name); pick(f.Name) {
+					o.files = append(o.files, queue.MemberFile(o.stored, &api.Member{Name: f.Name, Size: f.Size, Hash: f.Hash[:]}))
+				}
+			}
+			if len(o.files) == 0 && wanted != "" {
+				return invalid("job %s has no output %q: it has %s", o.name, wanted, strings.Join(names[:min(len(names), 10)], ", "))
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+// readOriginal returns the status of a task that the caller may see and build on.
+func readOriginal(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskStatus, error) {
+	s, err := readStatus(ctx, r, task)
+	if s.GetRetryOf() != 0 {
+		return nil, record.Refuse(record.ErrTooEarly, "task %d is a retry, and so only a part of task %d: name that one", task, s.GetRetryOf())
+	}
+	return s, err
+}
+
+// results is the outputs of a task's committed jobs. Each keeps its job's dataset and labels, so that later tasks never mix them.
+type results struct {
+	task     uint64
+	outputs  []*output
+	variants split.Variants
+	failed   []uint32
+}
+
+func readResults(chain queue.Chain) (*results, error) {
+	all := &results{task: chain[0].ID}
+	return all, chain.Each(0, "", func(v *queue.View, job uint32) (bool, error) {
+		plan, err := v.Plan(job)
+		if err != nil || plan.GetIntermediate() {
+			return true, err
+		}
+		if state, err := v.State(job); state != queue.Committed {
+			all.failed = append(all.failed, job)
+			return true, err
+		}
+		o, err := readOutput(chain, job)
+		if err != nil {
+			return false, err
+		}
+		o.variant, all.outputs = uint32(all.variants.Of(plan)), append(all.outputs, o)
+		if len(all.outputs) > maxListed || len(all.variants.List) > maxVariants {
+			return false, invalid("inputs may come from at most %d jobs, with %d combinations of dataset and labels", maxListed, maxVariants)
+		}
+		return true, nil
+	})
+}
+
+// fetchMatches finds the files that a pattern picks. A job may rightly have none, as when a skim keeps nothing.
+func (svc *Service) fetchMatches(ctx context.Context, all *results, pattern string) error {
+	err := svc.fetchFiles(ctx, all.outputs, "", func(name string) bool {
+		if pattern == "" {
+			return name != "stdout" && name != "stderr"
+		}
+		return glob.Picks(pattern, name)
+	})
+	if err == nil && !slices.ContainsFunc(all.outputs, func(o *output) bool { return len(o.files) > 0 }) {
+		return invalid("no output of task %d matches %q", all.task, cmp.Or(pattern, "*"))
+	}
+	return err
+}
+
+// listOutputs makes a listing of a task's outputs.
+func (svc *Service) listOutputs(ctx context.Context, req *api.AddDatasetRequest, l *listing) error {
+	task := req.GetFromTask()
+	if err := glob.Check(req.GetGlob()); err != nil {
+		return invalid("--glob %q: %v", req.GetGlob(), err)
+	}
+	all, err := read(ctx, svc, func(r pebble.Reader) (*results, error) {
+		if s, err := readOriginal(ctx, r, task); err != nil {
+			return nil, err
+		} else if s.GetState() != queue.Done {
+			return nil, record.Refuse(record.ErrTooEarly, "task %d is incomplete: %d of %d jobs have committed; see `tess why %[1]d`", task, s.GetCommitted(), s.GetTotal())
+		}
+		chain, err := queue.ReadChain(r, task)
+		if err != nil {
+			return nil, err
+		}
+		if !req.GetPrivate() {
+			l.seal.Groups = chain[0].Progress.GetReaders()
+		}
+		return readResults(chain)
+	})
+	if err != nil {
+		return err
+	}
+	l.seal.Restricted, l.seal.SourceTask, l.seal.Variants, l.seal.FailedJobs = true, task, all.variants.List, all.failed
+	err = svc.fetchMatches(ctx, all, req.GetGlob())
+	for _, o := range all.outputs {
+		for _, f := range o.files {
+			l.files, l.names, l.variants = append(l.files, f), append(l.names, fmt.Sprintf("%d/%s", o.job, f.GetPath())), append(l.variants, o.variant)
+		}
+	}
+	return err
+}
+
+// Merge implements api.TasksHandler.
+func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.SubmitResponse, error) {
+	digest, err := svc.identify(req, req.GetBundle(), req.GetImage())
+	if err != nil {
+		return nil, err
+	}
+	var warnings []string
+	result, err := svc.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
+		status, err := readOriginal(ctx, r, req.GetTask())
+		if err != nil {
+			return err
+		}
+		source, err := queue.ReadChain(r, req.GetTask())
+		if err != nil {
+			return err
+		}
+		if t.info.Spec, err = split.MergeSpec(req, source[len(source)-1].Info.GetSpec()); err != nil {
+			return err
+		}
+		t.info.Merges, t.info.FanIn = path.Clean(req.GetOutput()), req.GetFanIn()
+		if err := t.readFrom(req.GetTask()); err != nil {
+			return err
+		}
+		if status.GetState() != queue.Done {
+			t.info.Awaits, t.info.Unplanned = t.info.GetSources(), true
+			t.info.Warnings = doubtOutput(source[0], t.info.GetMerges())
+			warnings = t.info.GetWarnings()
+			return t.add(&queue.Plan{})
+		}
+		if t.inherited, err = readLineage(r, req.GetTask()); err != nil {
+			return err
+		}
+		t.info.Warnings = leftOutWarnings(t.inherited)
+		warnings = t.info.GetWarnings()
+		return svc.planTree(ctx, t)
+	})
+	return &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}, err
+}
+
+func (svc *Service) planTree(ctx context.Context, t *draft) error {
+	source, err := queue.ReadChain(t.r, t.info.GetSources()[0])
+	if err != nil {
+		return err
+	}
+	// A misspelt name is told now. The other jobs' outputs are looked at as the merge reaches them.
+	err = source.Each(0, queue.Committed, func(_ *queue.View, job uint32) (bool, error) {
+		first, err := readOutput(source, job)
+		if err == nil {
+			_, err = svc.fetchParts(ctx, []*output{first}, t.info.GetMerges())
+		}
+		return false, err
+	})
+	if err != nil {
+		return err
+	}
+	plans, err := split.Tree(source, t.info.GetFanIn())
+	for i := 0; i < len(plans) && err == nil; i++ {
+		err = t.add(plans[i])
+	}
+	return err
+}
+
+// fetchParts returns each output's file of that name, or those of its kept steps in step order.
+func (svc *Service) fetchParts(ctx context.Context, outputs []*output, name string) (parts []*api.File, err error) {
+	err = svc.fetchFiles(ctx, outputs, name, func(member string) bool {
+		step, rest, _ := strings.Cut(member, "/")
+		return member == name || rest == name && strings.HasPrefix(step, "step-")
+	})
+	for _, o := range outputs {
+		// Kept steps are all in folders, so beside a file of that very name step-K/ is the program's own.
+		if i := slices.IndexFunc(o.files, func(f *api.File) bool { return f.GetPath() == name }); i >= 0 {
+			o.files = o.files[i : i+1]
+		}
+		slices.SortFunc(o.files, func(a, b *api.File) int { return catalog.CompareNames(a.GetPath(), b.GetPath(), true) })
+		parts = append(parts, o.files...)
+	}
+	return parts, err
+}

@@ -1,0 +1,179 @@
+package userapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/binding"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/split"
+	"example.org/tess/internal/units"
+)
+
+// defaultSaveEvery is what a pilot takes a program's save_every_s of 0 for.
+const defaultSaveEvery = 5 * time.Minute
+
+// risk works out what a reclaim would cost a task's jobs.
+type risk struct {
+	spec      *api.TaskSpec
+	jobs      int
+	steps     uint64
+	unsaved   int     // jobs that would start again from nothing
+	longest   float64 // of those, as far as the user has said
+	unbounded bool    // one of those has no time at all
+}
+
+func (r *risk) add(plan *queue.Plan) {
+	steps := api.StepsOf(r.spec.GetProgram(), plan.GetArgs(), plan.GetSizes()).Count()
+	r.jobs++
+	r.steps += uint64(steps)
+	if steps == 1 && r.spec.GetProgram().GetCheckpoint() == "" {
+		own, shared := plan.GetNeeds(), r.spec.GetNeeds()
+		length := cmp.Or(own.GetEstimateS(), own.GetTimeS(), shared.GetEstimateS(), shared.GetTimeS())
+		r.unsaved++
+		r.longest, r.unbounded = max(r.longest, length), r.unbounded || length == 0
+	}
+}
+
+func (r *risk) sentence() string {
+	program := r.spec.GetProgram()
+	switch {
+	case program.GetCheckpoint() != "":
+		every := cmp.Or(api.Duration(program.GetSaveEveryS()), defaultSaveEvery)
+		return fmt.Sprintf("a reclaim costs a job at most the %s since its last save", units.Duration(every).Human())
+	case r.unsaved == 0:
+		return "a reclaim costs a job at most one step"
+	}
+	cost := "its whole run so far"
+	if !r.unbounded {
+		cost += ", up to " + units.Duration(api.Duration(r.longest)).Human()
+	}
+	who := "these jobs"
+	if r.unsaved < r.jobs {
+		who = fmt.Sprintf("%d of these jobs", r.unsaved)
+	}
+	return fmt.Sprintf("%s %s, so a reclaim costs a job %s; --entries, --slices, --checkpoint or several files with {input} would limit that", who, api.CannotSave, cost)
+}
+
+// warnings leaves out jobs that are known to be shorter than a save's interval: saving would gain them nothing.
+func (r *risk) warnings() []string {
+	if r.unbounded || r.longest > defaultSaveEvery.Seconds() {
+		return []string{r.sentence()}
+	}
+	return nil
+}
+
+// warmth adds up how much of some files each region holds.
+type warmth struct {
+	live  Live
+	files []uint64
+	sizes []int64
+	bytes map[string]int64
+}
+
+func (svc *Service) newWarmth() *warmth {
+	w := &warmth{live: svc.Live, bytes: map[string]int64{}}
+	for _, region := range svc.Directory().GetLayout().GetRegions() {
+		w.bytes[region.GetName()] = 0
+	}
+	return w
+}
+
+// add asks the dispatcher in chunks, so that it is never away from matching for long.
+func (w *warmth) add(ctx context.Context, file uint64, size int64) {
+	if w.files, w.sizes = append(w.files, file), append(w.sizes, size); len(w.files) == 10_000 {
+		w.total(ctx)
+	}
+}
+
+func (w *warmth) total(ctx context.Context) map[string]int64 {
+	if len(w.files) > 0 && w.live != nil {
+		for region, bytes := range w.live.WarmBytes(ctx, w.files, w.sizes) {
+			w.bytes[region] += bytes
+		}
+	}
+	w.files, w.sizes = nil, nil
+	return w.bytes
+}
+
+// Plan implements api.TasksHandler.
+func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanResponse, error) {
+	frozen, err := split.Freeze(req.GetSpec())
+	if err != nil {
+		return nil, err
+	}
+	leave, err := svc.admission.enterLarge(ctx)
+	if err != nil {
+		return nil, err
+	}
+	defer leave()
+	return read(ctx, svc, func(r pebble.Reader) (*api.PlanResponse, error) {
+		info := &queue.Info{User: auth.Caller(ctx).GetName(), Spec: frozen}
+		resp, risk, warmth, seen := &api.PlanResponse{}, &risk{spec: frozen}, svc.newWarmth(), map[uint64]uint64{}
+		var first *queue.Plan
+		t := &draft{info: info, r: r, leave: leave}
+		emit := func(plan *queue.Plan) error {
+			if err := t.checkInputs(plan); err != nil {
+				return err
+			}
+			if risk.add(plan); first == nil {
+				first = proto.CloneOf(plan)
+			}
+			var bytes int64
+			for i, file := range plan.GetFiles() {
+				size := plan.GetSizes()[i]
+				bytes += size
+				if bit := uint64(1) << (file % 64); seen[file/64]&bit == 0 { // ids are dense
+					seen[file/64] |= bit
+					resp.Files, resp.Bytes = resp.GetFiles()+1, resp.GetBytes()+size
+					warmth.add(ctx, file, size)
+				}
+			}
+			resp.MostFiles, resp.MostBytes = max(resp.GetMostFiles(), uint32(len(plan.GetFiles()))), max(resp.GetMostBytes(), bytes)
+			return nil
+		}
+		var outputs []*api.File // which have no ids yet, and are cold
+		var err error
+		if len(frozen.GetInputTasks()) > 0 {
+			warmth.live = nil
+			outputs, err = svc.rehearseSplit(ctx, t, emit)
+		} else {
+			err = splitTask(ctx, req.GetSpec(), t, emit)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if err := svc.equip(ctx, r, info); err != nil {
+			return nil, err
+		}
+		resp.Jobs, resp.Steps, resp.WarmBytes = uint32(risk.jobs), risk.steps, warmth.total(ctx)
+		resp.Datasets, resp.Reclaim = frozen.GetDatasets(), risk.sentence()
+		resp.Warnings = leftOutWarnings(t.inherited)
+		if err := svc.Queue.CheckRoom(info.GetUser(), resp.GetJobs(), svc.settings()); err != nil {
+			resp.Warnings = append(resp.Warnings, "it would be refused now: "+err.Error())
+		}
+		resp.First, err = describeFirst(r, info, first, outputs)
+		return resp, err
+	})
+}
+
+// describeFirst describes a job. If there are outputs, its files are places among them.
+func describeFirst(r pebble.Reader, info *queue.Info, plan *queue.Plan, outputs []*api.File) (*api.Binding, error) {
+	job := queue.NewJob(info, plan, nil)
+	if outputs == nil {
+		return binding.NewBuilder(r, nil, nil).Describe(info, job)
+	}
+	job.Files = nil
+	b, err := binding.NewBuilder(r, nil, nil).Describe(info, job)
+	for i := 0; i < len(plan.GetFiles()) && err == nil; i++ {
+		b.Inputs = append(b.Inputs, &api.Input{File: outputs[plan.GetFiles()[i]]})
+	}
+	return b, err
+}

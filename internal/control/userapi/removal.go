@@ -1,0 +1,167 @@
+package userapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/sync/semaphore"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+)
+
+// taskLocks keeps the removal of a task's outputs from crossing the making of a dataset of them.
+// The two are commands of different machines, so the log cannot judge between them.
+type taskLocks [256]*semaphore.Weighted
+
+func newTaskLocks() (locks taskLocks) {
+	for i := range locks {
+		locks[i] = semaphore.NewWeighted(1)
+	}
+	return locks
+}
+
+func (locks *taskLocks) lock(ctx context.Context, task uint64) (unlock func(), err error) {
+	l := locks[task%uint64(len(locks))]
+	return func() { l.Release(1) }, l.Acquire(ctx, 1)
+}
+
+// checkRemoval refuses to remove outputs that a dataset is made of, unless the request is forced, or picks
+// some jobs out of a dataset of the caller's own. It then says which datasets that spoils.
+func checkRemoval(ctx context.Context, r pebble.Reader, task *queue.View, req *api.ControlRequest) (warnings []string, err error) {
+	var datasets []*catalog.Header
+	err = catalog.List(r, func(h *catalog.Header) {
+		if h.GetSeal().GetSourceTask() == task.ID {
+			datasets = append(datasets, h)
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	jobs := slices.Sorted(slices.Values(req.GetJobs()))
+	for _, h := range datasets {
+		lost, err := filesOfJobs(r, h, jobs)
+		if err != nil {
+			return nil, err
+		}
+		owner, all := h.GetDataset().GetOwner(), h.GetDataset().GetFiles()
+		switch {
+		case lost == 0:
+		case !req.GetForce() && (lost == all || owner != auth.Caller(ctx).GetName()):
+			return nil, record.Refuse(record.ErrTooEarly, "the dataset %s, of %s, is made of outputs of task %d: remove it first with `tess dataset rm %[1]s`, or add --force",
+				h.Ref(), owner, task.ID)
+		default:
+			warnings = append(warnings, fmt.Sprintf("the dataset %s has lost %d of its %d files, and no task can run over it", h.Ref(), lost, all))
+		}
+	}
+	return warnings, nil
+}
+
+// filesOfJobs counts the files of a dataset that come from some jobs, given in order, or from any if there are none.
+func filesOfJobs(r pebble.Reader, h *catalog.Header, jobs []uint32) (files uint64, err error) {
+	if len(jobs) == 0 {
+		return h.GetDataset().GetFiles(), nil
+	}
+	err = h.Members(r, 0, func(m catalog.Member) (bool, error) {
+		number, _, _ := strings.Cut(m.Name, "/")
+		job, err := strconv.ParseUint(number, 10, 32)
+		if _, found := slices.BinarySearch(jobs, uint32(job)); found {
+			files++
+		}
+		return true, err
+	})
+	return files, err
+}
+
+// removedJobs lists in order the jobs of a task whose outputs have been removed.
+func removedJobs(chain queue.Chain) (jobs []uint32, err error) {
+	for _, v := range chain {
+		err = errors.Join(err, v.Histories(func(job uint32, h *queue.History) error {
+			if h.GetRemoved() {
+				jobs = append(jobs, job)
+			}
+			return nil
+		}))
+	}
+	slices.Sort(jobs)
+	return slices.Compact(jobs), err
+}
+
+// readFrom notes the tasks whose outputs the draft reads. It must come before the jobs are added.
+func (t *draft) readFrom(sources ...uint64) error {
+	t.info.Sources, t.info.SourceRemovals = sources, map[uint64]uint32{}
+	for _, source := range sources {
+		chain, err := queue.ReadChain(t.r, source)
+		if errors.Is(err, record.ErrNotFound) {
+			return record.Refuse(record.ErrTooEarly, "its inputs were outputs of task %d, which has been removed", source)
+		} else if err != nil {
+			return err
+		}
+		removed, err := removedJobs(chain)
+		if err != nil {
+			return err
+		}
+		t.info.SourceRemovals[source], t.partial = chain[0].Progress.GetRemovals(), t.partial || len(removed) > 0
+	}
+	return nil
+}
+
+// checkInputs refuses a job that reads an output which has been removed.
+func (t *draft) checkInputs(plan *queue.Plan) error {
+	if !t.partial {
+		return nil
+	}
+	for _, id := range plan.GetFiles() {
+		f, err := catalog.File(t.r, id)
+		if err != nil {
+			return err
+		}
+		if err := queue.CheckKept(t.r, f); err != nil {
+			return err
+		}
+	}
+	if !plan.GetLeaf() {
+		return nil
+	}
+	source, err := queue.ReadChain(t.r, t.info.GetSources()[0])
+	for i := 0; i < len(plan.GetParts()) && err == nil; i++ {
+		_, err = readOutput(source, plan.GetParts()[i])
+	}
+	return err
+}
+
+// datasetWarnings says what a dataset that is made of outputs has lost, or never had.
+func datasetWarnings(r pebble.Reader, h *catalog.Header) ([]string, error) {
+	source := h.GetSeal().GetSourceTask()
+	if source == 0 {
+		return nil, nil
+	}
+	chain, err := queue.ReadChain(r, source)
+	if errors.Is(err, record.ErrNotFound) {
+		return []string{fmt.Sprintf("its files were outputs of task %d, which has been removed", source)}, nil
+	} else if err != nil {
+		return nil, err
+	}
+	lineage, err := datasetLineage(r, h)
+	if err != nil {
+		return nil, err
+	}
+	warnings := leftOutWarnings(lineage)
+	removed, err := removedJobs(chain)
+	if len(removed) == 0 || err != nil {
+		return warnings, err
+	}
+	lost, err := filesOfJobs(r, h, removed)
+	if lost > 0 {
+		warnings = append(warnings, fmt.Sprintf("%d of its files were outputs of task %d that have been removed, so no task can run over it", lost, source))
+	}
+	return warnings, err
+}

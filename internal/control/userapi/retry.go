@@ -1,0 +1,131 @@
+package userapi
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/split"
+)
+
+// retry submits some of a task's jobs again, under the same numbers, as a task of its owner.
+func (svc *Service) retry(ctx context.Context, req *api.ControlRequest) (*api.ControlResponse, error) {
+	digest, err := svc.identify(req, req.GetBundle())
+	if err = cmp.Or(err, split.CheckNeeds(req.GetNeeds())); err != nil {
+		return nil, err
+	}
+	var warnings []string
+	result, err := svc.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
+		named, err := queue.Read(r, req.GetTask())
+		if err != nil {
+			return err
+		}
+		chain, err := queue.ReadChain(r, cmp.Or(named.Info.GetRetryOf(), named.ID))
+		if err != nil {
+			return err
+		}
+		p := &retryPlan{draft: t, req: req, named: named, asked: slices.Sorted(slices.Values(req.GetJobs()))}
+		err = p.plan(chain)
+		if p.stayHeld > 0 {
+			warnings = []string{fmt.Sprintf("%s still held, until `tess release %d`", jobsAre(p.stayHeld), chain[0].ID)}
+		}
+		return err
+	})
+	return &api.ControlResponse{Changed: result.Count, RetryTask: result.ID, Warnings: warnings}, err
+}
+
+// A retryPlan picks the failed jobs, the cancelled ones if asked, and if it has new files or needs, those that a hold keeps from ending.
+type retryPlan struct {
+	*draft
+	req      *api.ControlRequest
+	named    *queue.View
+	asked    []uint32
+	stayHeld uint32
+}
+
+func (p *retryPlan) plan(chain queue.Chain) error {
+	// What an earlier retry changed stays changed.
+	original, spec, info := chain[0], proto.CloneOf(chain[len(chain)-1].Info.GetSpec()), p.info
+	spec.Needs = queue.Override(spec.GetNeeds(), p.req.GetNeeds())
+	if b := p.req.GetBundle(); b != nil {
+		spec.Bundle = proto.CloneOf(b)
+		spec.Bundle.Stored.Receipts = nil
+	}
+	info.Spec, info.RetryOf, info.EarlierRetries = spec, original.ID, uint32(len(chain)-1)
+	info.Submitter, info.User, info.Groups = info.GetUser(), original.Info.GetUser(), original.Info.GetGroups()
+	info.ReadUploads, info.Merges, info.FanIn = original.Info.GetReadUploads(), original.Info.GetMerges(), original.Info.GetFanIn()
+	state := queue.Failed
+	for _, v := range chain {
+		info.MaySkip = max(info.GetMaySkip(), v.Info.GetMaySkip())
+		if p.req.GetCancelled() || p.amends() && (v.Progress.GetHeld() > 0 || v.Progress.GetHold() != "") {
+			state = ""
+		}
+	}
+	if err := p.readFrom(original.Info.GetSources()...); err != nil {
+		return err
+	}
+	err := chain.Each(0, state, func(v *queue.View, job uint32) (bool, error) { return true, p.consider(v, job) })
+	if err != nil || info.GetTotal() > 0 {
+		return err
+	}
+	what := fmt.Sprintf("task %d has no failed jobs", p.req.GetTask())
+	if len(p.asked) > 0 {
+		what = "none of those jobs has failed"
+	}
+	if !p.req.GetCancelled() && original.Progress.GetCancelled() > 0 {
+		what += "; add --cancelled to run cancelled ones"
+	}
+	return record.Refuse(record.ErrTooEarly, "there is nothing to retry: %s", what)
+}
+
+func (p *retryPlan) amends() bool { return p.req.GetBundle() != nil || p.req.GetNeeds() != nil }
+
+// consider adds a job, which counts in v, if the retry is for it.
+func (p *retryPlan) consider(v *queue.View, job uint32) error {
+	if _, found := slices.BinarySearch(p.asked, job); len(p.asked) > 0 && !found {
+		return nil
+	}
+	if state, err := p.named.State(job); err != nil || state == "" && p.named.Info.GetRetryOf() != 0 {
+		return err
+	}
+	state, err := v.State(job)
+	hold := v.Progress.GetHold()
+	switch {
+	case err != nil || state == queue.Committed:
+		return err
+	case state == queue.Failed:
+	case state == queue.Cancelled && p.req.GetCancelled():
+		p.info.RerunsCancelled++
+	case state != queue.Cancelled && p.amends() && (state == queue.Held || hold != ""):
+		p.info.RerunsCancelled++
+		p.info.TakesOver++
+		if hold == "" || strings.HasPrefix(hold, queue.HeldBy) { // what a person has held is theirs to release
+			(*queue.Bits)(&p.seal.Held).Add(job)
+			p.stayHeld++
+		}
+	default:
+		return nil
+	}
+	if len(v.Info.GetAwaits()) > 0 { // it never started
+		p.info.Awaits, p.info.Unplanned = v.Info.GetAwaits(), v.Info.GetUnplanned()
+	}
+	if v.Info.GetUnplanned() {
+		return p.add(&queue.Plan{})
+	}
+	plan, err := v.Plan(job)
+	if err != nil {
+		return err
+	}
+	if plan.GetNeeds() != nil {
+		plan.Needs = queue.Override(plan.GetNeeds(), p.req.GetNeeds())
+	}
+	return p.add(plan)
+}

@@ -1,0 +1,161 @@
+package userapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+)
+
+const (
+	startsAtOnce = 8
+	startPause   = 5 * time.Second // at least, after a start that the stores or a full queue have put off
+)
+
+// startTasks starts each task whose awaited tasks are done. One task is never started twice at once, since the pages
+// of its jobs would mix.
+func (svc *Service) startTasks(ctx context.Context) {
+	svc.starts.add(svc.Queue.Awaiting())
+	var due []uint64
+	again, done := map[uint64]bool{}, make(chan uint64) // again has each task that is due or being started
+	working := 0
+	for {
+		for ; working < startsAtOnce && len(due) > 0; due, working = due[1:], working+1 {
+			go func(task uint64) { svc.tryStart(ctx, task); done <- task }(due[0])
+		}
+		select {
+		case <-svc.starts.ready:
+			for _, task := range svc.starts.take() {
+				_, known := again[task]
+				again[task] = known
+				if !known {
+					due = append(due, task)
+				}
+			}
+		case task := <-done:
+			working--
+			if again[task] {
+				again[task], due = false, append(due, task)
+			} else {
+				delete(again, task)
+			}
+		case <-ctx.Done():
+			for range working {
+				<-done
+			}
+			return
+		}
+	}
+}
+
+func (svc *Service) tryStart(ctx context.Context, task uint64) {
+	began := time.Now()
+	if err := svc.start(ctx, task); err != nil && ctx.Err() == nil {
+		svc.note(ctx, fmt.Sprintf("start task %d", task), err)
+		time.AfterFunc(max(startPause, time.Since(began)), func() { svc.starts.add([]uint64{task}) })
+	}
+}
+
+func (svc *Service) start(ctx context.Context, task uint64) error {
+	t := &draft{enter: func() (func(), error) { return svc.admission.enterLarge(ctx) }}
+	defer t.close()
+	var sources []*results
+	ready, err := read(ctx, svc, func(r pebble.Reader) (ready bool, err error) {
+		t.r = r
+		if ready, err = t.resume(task); !ready || err != nil || !t.info.GetUnplanned() {
+			return ready, err
+		}
+		if t.info.GetMerges() != "" {
+			return true, svc.planTree(ctx, t)
+		}
+		sources, err = t.readSources()
+		return true, err
+	})
+	if err == nil && sources != nil {
+		err = svc.splitOutputs(ctx, t, sources)
+	}
+	if err == nil && ready && t.info.GetUnplanned() {
+		err = svc.Queue.CheckRoom(t.info.GetUser(), t.info.GetTotal()-1, svc.settings())
+	}
+	switch {
+	case ready && record.IsRefusal(err) && !errors.Is(err, record.ErrFull):
+		_, err = svc.propose(ctx, &queue.Command{Kind: &queue.Command_Start{Start: &queue.Start{Task: task, Failure: err.Error()}}})
+		return err
+	case !ready || err != nil:
+		return err
+	}
+	return svc.logStart(ctx, task, t)
+}
+
+// resume fills the draft from a task that awaits others, and reports whether those are done.
+func (t *draft) resume(task uint64) (ready bool, err error) {
+	chain, err := queue.ReadChain(t.r, task)
+	if errors.Is(err, record.ErrNotFound) {
+		return false, nil
+	} else if err != nil {
+		return false, err
+	}
+	v := chain[0]
+	if len(v.Progress.GetAwaits()) == 0 || v.Progress.GetBlocked() == 0 {
+		return false, nil
+	}
+	if wait, err := queue.NewStatuses(t.r).Wait(task, v.Progress); wait.Reason != "" || err != nil {
+		return false, err
+	}
+	lineage := newLineageReader(t.r)
+	if err := lineage.readEarlier(chain); err != nil {
+		return false, err
+	}
+	t.info = v.Info
+	if t.info.GetUnplanned() {
+		t.info.Span, t.info.Total = 0, 0
+	}
+	t.inherited, err = lineage.readAll(v.Info.GetAwaits())
+	return err == nil, err
+}
+
+// splitOutputs registers the files that a task runs over, which a repeat finds there, and divides them into its jobs.
+func (svc *Service) splitOutputs(ctx context.Context, t *draft, sources []*results) error {
+	spec := t.info.GetSpec()
+	files, err := svc.fetchSources(ctx, sources, spec.GetGlob())
+	if err != nil {
+		return err
+	}
+	for page := range slices.Chunk(files, catalog.PageSize) {
+		result, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Register{Register: &queue.Register{Files: page}}})
+		if err != nil {
+			return err
+		}
+		for i, id := range result.Files {
+			page[i].Id = id
+		}
+	}
+	err = t.split(spec, outputSets(sources, spec.GetGather()), t.add)
+	t.info.MaySkip = queue.Allowance(spec, t.steps)
+	return err
+}
+
+func (svc *Service) logStart(ctx context.Context, task uint64, t *draft) error {
+	settings := svc.settings()
+	for pages, first := t.pager.Take(), true; first || len(pages) > 0; first = false {
+		c := &queue.Start{Task: task, First: first, MaxQueued: settings.GetMaxQueued(), MaxQueuedPerUser: settings.GetMaxQueuedPerUser()}
+		c.Pages, pages = nextChunk(pages)
+		if len(pages) == 0 {
+			c.Seal, c.Inherited = &t.seal, t.inherited
+		}
+		if len(pages) == 0 && t.info.GetUnplanned() {
+			c.Info, t.info.Unplanned = t.info, false
+		}
+		if _, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Start{Start: c}}); err != nil {
+			return err
+		}
+	}
+	return nil
+}

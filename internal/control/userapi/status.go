@@ -1,0 +1,299 @@
+package userapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/binding"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+)
+
+const (
+	defaultPage   = 1000
+	largestPage   = 10_000
+	inputsPerPage = 50_000
+	// readLife is how long a user's right to read lasts: enough for the longest download.
+	readLife = 7 * 24 * time.Hour
+)
+
+func pageSize(limit uint32) int { return int(min(cmp.Or(limit, defaultPage), largestPage)) }
+
+func readStatus(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskStatus, error) {
+	p, err := queue.ReadProgress(r, task)
+	if err != nil {
+		return nil, err
+	}
+	if err := checkReader(ctx, task, p); err != nil {
+		return nil, err
+	}
+	return queue.Status(r, task, p)
+}
+
+// Status implements api.TasksHandler.
+func (svc *Service) Status(ctx context.Context, req *api.StatusRequest) (*api.TaskStatus, error) {
+	return poll(ctx, &svc.settled, req.GetTask(), req.GetWaitS(), func() (*api.TaskStatus, bool, error) {
+		s, err := read(ctx, svc, func(r pebble.Reader) (*api.TaskStatus, error) { return readStatus(ctx, r, req.GetTask()) })
+		return s, s.GetState() != queue.Queued && s.GetState() != queue.Running, err
+	})
+}
+
+// ListTasks implements api.TasksHandler.
+func (svc *Service) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*api.ListTasksResponse, error) {
+	caller := auth.Caller(ctx)
+	user := caller.GetName()
+	if req.GetAllUsers() {
+		if user = ""; !isAdmin(caller) {
+			return nil, record.Refuse(record.ErrDenied, "only an admin may list every user's tasks")
+		}
+	}
+	return browse(ctx, svc, func(r pebble.Reader) (*api.ListTasksResponse, error) {
+		resp, statuses := &api.ListTasksResponse{}, queue.NewStatuses(r)
+		wanted, seen := newSearch(req.GetSearch()), 0
+		return resp, queue.List(r, user, req.GetBefore(), func(id uint64, p *queue.Progress) (bool, error) {
+			if len(resp.GetTasks()) == pageSize(req.GetLimit()) || seen == tasksSearched {
+				resp.NextBefore = id + 1
+				return false, nil
+			}
+			seen++
+			s, err := statuses.Of(id, p)
+			if err != nil {
+				return false, err
+			}
+			found, err := wanted.findsTask(r, s)
+			if found {
+				resp.Tasks = append(resp.Tasks, svc.withRunTime(s))
+			}
+			return true, err
+		})
+	})
+}
+
+func (svc *Service) withRunTime(s *api.TaskStatus) *api.TaskStatus {
+	if s.GetRunning() > 0 {
+		s.RunningS = svc.Queue.RunTime(append([]uint64{s.GetTask()}, s.GetRetries()...), time.Now()).Seconds()
+	}
+	return s
+}
+
+// Show implements api.TasksHandler.
+func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowResponse, error) {
+	return read(ctx, svc, func(r pebble.Reader) (*api.ShowResponse, error) {
+		chain, err := readChain(ctx, r, req.GetTask())
+		if err != nil {
+			return nil, err
+		}
+		status, err := queue.Status(r, req.GetTask(), chain[0].Progress)
+		if err != nil {
+			return nil, err
+		}
+		resp := &api.ShowResponse{Status: svc.withRunTime(status), Spec: chain[0].Info.GetSpec(), Bundle: chain[len(chain)-1].Info.GetSpec().GetBundle()}
+		if b := resp.GetBundle(); b != nil {
+			resp.BundleCapability, resp.Stores = svc.readCapability(b.GetStored().GetObject()), svc.Directory().Servers(api.Role_ROLE_STORE, "")
+		}
+		lineage := newLineageReader(r)
+		if status.GetState() != queue.Done {
+			lineage.unfinished = req.GetTask()
+		}
+		resp.Lineage, err = lineage.readAll([]uint64{req.GetTask()})
+		return resp, err
+	})
+}
+
+func (svc *Service) readCapability(prefix string) string {
+	return svc.Node.Keys.Sign(auth.Store, &api.Claims{
+		Role: api.Role_ROLE_CAPABILITY, ReadPrefix: prefix, ExpiresMs: time.Now().Add(readLife).UnixMilli(),
+	})
+}
+
+// Jobs implements api.TasksHandler.
+func (svc *Service) Jobs(ctx context.Context, req *api.JobsRequest) (*api.JobsResponse, error) {
+	if !slices.Contains([]string{"", queue.Queued, queue.Running, queue.Held, queue.Committed, queue.Failed, queue.Cancelled}, req.GetState()) {
+		return nil, invalid("%.40q is not a job's state: use queued, running, held, committed, failed or cancelled", req.GetState())
+	}
+	resp, err := svc.listJobs(ctx, req)
+	if err != nil {
+		return nil, err
+	}
+	var running []*api.Attempt
+	for _, job := range resp.GetJobs() {
+		for _, a := range job.GetAttempts() {
+			if a.GetOutcome() == api.Outcome_OUTCOME_UNSPECIFIED {
+				running = append(running, a)
+			}
+		}
+	}
+	if len(running) > 0 {
+		svc.Live.AddUsage(ctx, running)
+	}
+	return resp, nil
+}
+
+func (svc *Service) listJobs(ctx context.Context, req *api.JobsRequest) (*api.JobsResponse, error) {
+	return browse(ctx, svc, func(r pebble.Reader) (*api.JobsResponse, error) {
+		chain, err := readChain(ctx, r, req.GetTask())
+		if err != nil {
+			return nil, err
+		}
+		resp := &api.JobsResponse{Stores: svc.Directory().Servers(api.Role_ROLE_STORE, ""), Capabilities: map[uint64]string{}}
+		waits, state := map[uint64]queue.Wait{}, req.GetState()
+		for _, v := range chain {
+			resp.Capabilities[v.ID] = svc.readCapability(api.TaskObjects(v.ID))
+			if waits[v.ID], err = queue.NewStatuses(r).Wait(v.ID, v.Progress); err != nil {
+				return nil, err
+			}
+			if waits[v.ID].Held && state == queue.Held { // the log has them as queued
+				state = ""
+			}
+		}
+		inputs, wanted, seen := 0, newSearch(req.GetSearch()), 0
+		return resp, chain.Each(req.GetFrom(), state, func(v *queue.View, number uint32) (bool, error) {
+			if len(resp.GetJobs()) == pageSize(req.GetLimit()) || inputs > inputsPerPage || seen > itemsSearched {
+				resp.Next = &number
+				return false, nil
+			}
+			job, err := describeJob(r, chain, number, !req.GetWithoutInputs() || len(wanted) > 0)
+			seen += 1 + len(job.GetInputs())
+			if w := waits[v.ID]; job.GetState() == queue.Queued && w.Held {
+				job.State, job.Reason = queue.Held, w.Reason
+			} else if job.GetState() == queue.Queued {
+				job.Reason = w.Reason
+			}
+			if (req.GetState() == "" || req.GetState() == job.GetState()) && wanted.findsJob(req.GetTask(), job) {
+				resp.Jobs, inputs = append(resp.Jobs, job), inputs+len(job.GetInputs())+len(job.GetArgs())
+			}
+			return true, err
+		})
+	})
+}
+
+// describeJob gives a job as it counts now, with its attempts in every task of the chain.
+func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs bool) (*api.Job, error) {
+	var job *queue.Job
+	var attempts []*api.Attempt
+	for _, v := range chain {
+		state, err := v.State(number)
+		if state != "" && err == nil {
+			job, err = v.Job(number)
+		}
+		if err != nil {
+			return nil, err
+		}
+		if state == "" {
+			continue
+		}
+		for _, run := range job.Earlier {
+			if attempts = append(attempts, run.GetAttempt()); job.History.GetRemoved() {
+				run.Attempt.Stored = nil
+			}
+		}
+	}
+	plan := job.Plan
+	out := &api.Job{
+		Job: number, State: job.State, Reason: job.Reason, Attempts: attempts, Removed: job.History.GetRemoved(),
+		Dataset: plan.GetDataset(), Labels: plan.GetLabels(), Args: plan.GetArgs(), Intermediate: plan.GetIntermediate(),
+		Skipped: job.History.GetSkipped(),
+	}
+	for _, o := range out.GetSkipped() {
+		o.Task, o.Job = chain[0].ID, &number
+	}
+	for i := 0; withInputs && i < len(job.Files); i++ {
+		f, err := catalog.File(r, job.Files[i])
+		if err != nil {
+			return nil, err
+		}
+		out.Inputs = append(out.Inputs, inputName(f))
+	}
+	return out, nil
+}
+
+// inputName is a file's path, after the job that wrote it if it is an output.
+func inputName(f *api.File) string {
+	if parts := strings.Split(f.GetObject(), "/"); parts[0] == "task" {
+		return parts[1] + "." + parts[2] + "/" + f.GetPath()
+	}
+	return f.GetPath()
+}
+
+// Rehearse implements api.TasksHandler.
+func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*api.RehearseResponse, error) {
+	return read(ctx, svc, func(r pebble.Reader) (*api.RehearseResponse, error) {
+		chain, err := readChain(ctx, r, req.GetTask())
+		if err != nil {
+			return nil, err
+		}
+		job, err := chain.Job(req.GetJob())
+		if err != nil {
+			return nil, err
+		}
+		if job.Task.Info.GetUnplanned() || len(job.Plan.GetParts()) > 0 && len(job.Files) == 0 {
+			return nil, record.Refuse(record.ErrTooEarly, "job %d.%d has no inputs yet: they are the outputs of other jobs", req.GetTask(), req.GetJob())
+		}
+		// A group that may see the task need not be one that may read the dataset.
+		for _, ref := range job.Task.Info.GetSpec().GetDatasets() {
+			h, err := catalog.Recall(r, ref)
+			if err = cmp.Or(err, checkSeer(ctx, h)); err != nil {
+				return nil, err
+			}
+		}
+		for _, source := range job.Task.Info.GetSpec().GetInputTasks() {
+			if _, err := readChain(ctx, r, source); err != nil {
+				return nil, err
+			}
+		}
+		if ref := job.Task.Info.GetSpec().GetSoftware(); ref != "" {
+			if _, err := findSoftware(ctx, r, ref); err != nil {
+				return nil, err
+			}
+		}
+		directory := svc.Directory()
+		b, err := binding.NewBuilder(r, nil, directory).Describe(job.Task.Info, job)
+		if err != nil {
+			return nil, err
+		}
+		files := slices.Clone(b.GetInputs())
+		for _, tree := range []*api.Input{b.GetBundle(), b.GetImage(), b.GetSoftware().GetTree()} {
+			files = append(append(files, tree), tree.GetPacks()...)
+		}
+		for _, in := range files {
+			if in == nil {
+				continue
+			}
+			if err := queue.CheckKept(r, in.GetFile()); err != nil {
+				return nil, err
+			}
+			in.Capability = svc.input(in.GetFile()).GetCapability()
+		}
+		b.Id = &api.AttemptID{Task: job.Task.ID, Job: req.GetJob(), Attempt: job.NextAttempt}
+		region := req.GetRegion()
+		if n := len(job.Earlier); region == "" && n > 0 {
+			region = directory.Region(job.Earlier[n-1].GetAttempt().GetRegion()).GetName()
+		}
+		region, err = pickRegion(directory, region)
+		return &api.RehearseResponse{Binding: b, Region: region, Directory: directory.ForRegion(region)}, err
+	})
+}
+
+func (svc *Service) input(f *api.File) *api.Input {
+	return svc.Node.Keys.Input(f, time.Now().Add(readLife).UnixMilli())
+}
+
+// pickRegion checks a region's name, or chooses one that has a cache.
+func pickRegion(directory *api.Directory, region string) (string, error) {
+	if region != "" && directory.Region(region) == nil {
+		return "", record.Refuse(record.ErrNotFound, "there is no region %q: see `tess grid`", region)
+	}
+	caches := directory.Servers(api.Role_ROLE_CACHE, region)
+	if len(caches) == 0 {
+		return "", record.Refuse(record.ErrTooEarly, "there is no cache to read through: see `tess grid`")
+	}
+	return caches[0].GetRegion(), nil
+}

@@ -1,0 +1,321 @@
+package userapi
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/sha256"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/split"
+	"example.org/tess/internal/units"
+)
+
+const (
+	// chunkSize bounds how long one command of a large task holds up the commands behind it.
+	chunkSize = 1 << 20
+	maxKey    = 200
+	maxUpload = 1 << 40
+)
+
+// Reserve implements api.TasksHandler.
+func (svc *Service) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.Reservation, error) {
+	if req.GetSize() < 0 || req.GetSize() > maxUpload {
+		return nil, invalid("an upload may have at most %s", units.Size(maxUpload).Human())
+	}
+	result, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Reserve{Reserve: &queue.Reserve{
+		User: auth.Caller(ctx).GetName(), Size: req.GetSize(), OutputQuotaBytes: svc.settings().GetOutputQuotaBytes(), Strict: svc.Known(queue.Chains),
+	}}})
+	if err != nil {
+		return nil, err
+	}
+	object := api.UploadObject(result.ID)
+	capability := svc.Node.Keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: object, MaxBytes: max(req.GetSize(), 1)})
+	return &api.Reservation{Object: object, Capability: capability, Stores: svc.Directory().Servers(api.Role_ROLE_STORE, "")}, nil
+}
+
+// checkUpload makes sure that two stores hold what the manifest says.
+func (svc *Service) checkUpload(u *api.Upload) error {
+	if err := svc.Node.Keys.CheckStored(u.GetStored(), u.GetStored().GetObject()); errors.Is(err, auth.ErrNewerKey) {
+		return err
+	} else if err != nil {
+		return invalid("the upload is not proved to be stored: %v", err)
+	}
+	if !bytes.Equal(u.GetManifest().Hash(), u.GetStored().GetManifestHash()) {
+		return invalid("the manifest is not that of the upload %s", u.GetStored().GetObject())
+	}
+	return nil
+}
+
+// identify checks those of a request's bundle and image that are given, and returns a digest that tells the
+// request from any other. An upload counts by its content, since each try makes a new object.
+func (svc *Service) identify(request proto.Message, software ...*api.Upload) ([]byte, error) {
+	for _, u := range software {
+		if u == nil {
+			continue
+		}
+		if len(u.GetManifest().GetMembers()) != 1 || len(u.GetManifest().GetNote()) > maxKey {
+			return nil, invalid("a bundle or an image must be an upload of one file")
+		}
+		if err := svc.checkUpload(u); err != nil {
+			return nil, err
+		}
+		defer func(stored *api.Stored, m *api.Manifest, packs []string) {
+			u.Stored, u.Manifest, u.Packs = stored, m, packs
+		}(u.GetStored(), u.GetManifest(), u.GetPacks())
+		if u.Stored, u.Packs = nil, nil; len(u.GetManifest().GetNote()) > 0 {
+			u.Manifest = &api.Manifest{Note: u.GetManifest().GetNote()}
+		}
+	}
+	encoded, err := record.Encode(request)
+	sum := sha256.Sum256(append(encoded, request.ProtoReflect().Descriptor().Name()...))
+	return sum[:], err
+}
+
+// A draft is a task that has been planned and not yet logged.
+type draft struct {
+	info  *queue.Info
+	seal  queue.Seal
+	pager queue.Pager
+	enter func() (leave func(), err error)
+	leave func() // set once it has a turn to be large
+
+	r         pebble.Reader // the snapshot that it is planned from
+	inherited *api.Lineage
+	steps     uint64 // counted only if a share of them may fail
+	partial   bool   // some outputs of its sources have been removed
+}
+
+func (t *draft) close() {
+	if t.leave != nil {
+		t.leave()
+	}
+}
+
+// enlarge waits for a turn to use much memory, unless the draft has one.
+func (t *draft) enlarge() (err error) {
+	if t.leave == nil {
+		t.leave, err = t.enter()
+	}
+	return err
+}
+
+// add appends a job. Jobs come in order, and a retry skips some.
+func (t *draft) add(plan *queue.Plan) error {
+	if err := t.checkInputs(plan); err != nil {
+		return err
+	}
+	for ; t.info.GetSpan() < plan.GetJob(); t.info.Span++ {
+		(*queue.Bits)(&t.seal.Absent).Add(t.info.GetSpan())
+	}
+	if len(plan.GetParts()) > 0 {
+		(*queue.Bits)(&t.seal.Blocked).Add(plan.GetJob())
+	}
+	t.info.Span++
+	t.info.Total++
+	if spec := t.info.GetSpec(); spec.GetSkipFailedPercent() > 0 {
+		t.steps += uint64(queue.CountSteps(spec.GetProgram(), plan))
+	}
+	if own := plan.GetNeeds(); own != nil && !t.info.GetMixed() {
+		task := t.info.GetSpec().GetNeeds()
+		job := queue.Override(task, own).GetResources()
+		t.info.Mixed = job.GetCores() < task.GetResources().GetCores() || job.GetMemoryBytes() < task.GetResources().GetMemoryBytes() || len(own.GetTags()) > 0
+	}
+	if t.pager.Size() > split.MaxPlanBytes {
+		return invalid("the jobs' inputs and arguments take more than %s: split the task", units.Size(split.MaxPlanBytes).Human())
+	}
+	if t.pager.Size() > chunkSize {
+		if err := t.enlarge(); err != nil {
+			return err
+		}
+	}
+	return t.pager.Add(plan)
+}
+
+// submit is the path of every new task. plan fills in the draft from a snapshot, unless the key already has a task.
+func (svc *Service) submit(ctx context.Context, key string, digest []byte, plan func(pebble.Reader, *draft) error) (queue.Result, error) {
+	if len(key) > maxKey {
+		return queue.Result{}, invalid("a key may have at most %d bytes", maxKey)
+	}
+	caller := auth.Caller(ctx)
+	t := &draft{
+		info:  &queue.Info{User: caller.GetName(), Groups: caller.GetGroups(), Key: key, Digest: digest},
+		enter: func() (func(), error) { return svc.admission.enterLarge(ctx) },
+	}
+	defer t.close()
+	settings := svc.settings()
+	earlier, err := read(ctx, svc, func(r pebble.Reader) (queue.Result, error) {
+		earlier, err := queue.Earlier(r, caller.GetName(), key, digest)
+		if err != nil || earlier.Err != nil || earlier.Repeat {
+			return earlier, cmp.Or(err, earlier.Err)
+		}
+		// Under overload a refusal costs neither planning nor the log.
+		if err := cmp.Or(svc.Queue.CheckRoom(caller.GetName(), 1, settings), svc.checkDisk()); err != nil {
+			return earlier, err
+		}
+		t.r = r
+		if err := cmp.Or(plan(r, t), svc.checkSites(t.info.GetSpec().GetNeeds())); err != nil {
+			return earlier, err
+		}
+		if err := svc.equip(ctx, r, t.info); err != nil {
+			return earlier, err
+		}
+		if !svc.Known(queue.Chains) {
+			if i := t.info; len(i.GetAwaits()) > 0 || i.GetMaySkip()+i.GetRerunsCancelled() > 0 || i.GetSpec().GetHardTime() {
+				return earlier, errUpgrading
+			}
+			t.inherited, t.info.SourceRemovals = nil, nil
+		}
+		return earlier, svc.Queue.CheckRoom(t.info.GetUser(), t.info.GetTotal()-t.info.GetTakesOver(), settings)
+	})
+	if err != nil || earlier.Repeat {
+		return earlier, err
+	}
+	return svc.logDraft(ctx, t, settings)
+}
+
+// logDraft proposes a draft in chunks, of which the last seals it.
+func (svc *Service) logDraft(ctx context.Context, t *draft, settings *api.Settings) (result queue.Result, err error) {
+	var id uint64
+	sealed := false
+	for pages := t.pager.Take(); err == nil && !sealed && !result.Repeat; {
+		c := &queue.Submit{Draft: id, MaxQueued: settings.GetMaxQueued(), MaxQueuedPerUser: settings.GetMaxQueuedPerUser()}
+		if id == 0 {
+			c.Info = t.info
+		}
+		c.Pages, pages = nextChunk(pages)
+		sealed = len(pages) == 0
+		if sealed {
+			c.Seal, c.Inherited = &t.seal, t.inherited
+		}
+		if result, err = svc.propose(ctx, &queue.Command{Kind: &queue.Command_Submit{Submit: c}}); !sealed && !result.Repeat {
+			id = cmp.Or(id, result.ID)
+		}
+	}
+	if id != 0 && (err != nil || result.Repeat) {
+		// This is refused if the seal did take effect, and if it is lost the draft expires.
+		_, _ = svc.propose(ctx, &queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{Draft: id, Abandon: true}}})
+	}
+	return result, err
+}
+
+func nextChunk(pages []*queue.Page) (chunk, rest []*queue.Page) {
+	n := 0
+	for size := 0; n < len(pages) && size < chunkSize; n++ {
+		size += len(pages[n].GetPlans())
+	}
+	return pages[:n], pages[n:]
+}
+
+// Submit implements api.TasksHandler.
+func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.SubmitResponse, error) {
+	spec := req.GetSpec()
+	frozen, err := split.Freeze(spec)
+	if err != nil {
+		return nil, err
+	}
+	digest, err := svc.identify(spec, spec.GetBundle(), spec.GetImage())
+	if err != nil {
+		return nil, err
+	}
+	risk := &risk{spec: frozen}
+	var warnings []string
+	result, err := svc.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
+		t.info.Spec = frozen
+		var err error
+		if len(spec.GetInputTasks()) > 0 {
+			warnings, err = svc.deferSplit(ctx, t, risk)
+		} else {
+			err = splitTask(ctx, spec, t, func(plan *queue.Plan) error {
+				risk.add(plan)
+				return t.add(plan)
+			})
+			t.info.MaySkip = queue.Allowance(spec, t.steps)
+		}
+		warnings = slices.Concat(warnings, risk.warnings(), leftOutWarnings(t.inherited))
+		t.info.Warnings = warnings
+		return err
+	})
+	resp := &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}
+	if result.Repeat && err == nil {
+		err = svc.Log.View(func(r pebble.Reader) error {
+			v, err := queue.Read(r, result.ID)
+			if err == nil {
+				resp.Warnings = v.Info.GetWarnings()
+			} else if !errors.Is(err, record.ErrNotFound) {
+				return err
+			}
+			return nil
+		})
+	}
+	return resp, err
+}
+
+// splitTask freezes a spec's datasets into the draft, and calls emit with each job.
+func splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*queue.Plan) error) error {
+	if _, err := t.await(ctx, split.Awaited(spec)); err != nil {
+		return err
+	}
+	in, datasets, err := findInputs(ctx, t.r, spec)
+	if err != nil {
+		return err
+	}
+	info := t.info
+	info.Spec.Datasets = nil
+	var sources []uint64
+	for _, h := range datasets {
+		info.Spec.Datasets = append(info.Spec.Datasets, h.Ref())
+		if source := h.GetSeal().GetSourceTask(); source != 0 && !slices.Contains(sources, source) {
+			sources = append(sources, source)
+		}
+		if object := h.GetSeal().GetUpload(); object != "" {
+			info.ReadUploads = append(info.ReadUploads, object)
+		}
+	}
+	if err := t.readFrom(sources...); err != nil {
+		return err
+	}
+	if t.inherited, err = datasetLineage(t.r, datasets...); err != nil {
+		return err
+	}
+	return t.split(spec, in, emit)
+}
+
+func (t *draft) split(spec *api.TaskSpec, in split.Inputs, emit func(*queue.Plan) error) (err error) {
+	t.info.Trial, err = split.Jobs(spec, in, emit)
+	if t.info.GetTrial() == "" {
+		t.info.Spec.MaxJobs = 0
+	}
+	return err
+}
+
+// findInputs returns a task's files, and the datasets that they are in.
+func findInputs(ctx context.Context, r pebble.Reader, spec *api.TaskSpec) (in split.Inputs, datasets []*catalog.Header, err error) {
+	for _, ref := range spec.GetDatasets() {
+		h, err := findDataset(ctx, r, ref)
+		if err != nil {
+			return in, nil, err
+		}
+		datasets = append(datasets, h)
+	}
+	if len(spec.GetJobs()) == 0 {
+		in, err = split.Datasets(r, datasets)
+		return in, datasets, err
+	}
+	finder := &split.Finder{Reader: r, User: auth.Caller(ctx).GetName(), Named: datasets, MaySee: func(h *catalog.Header) bool { return maySee(ctx, h) }}
+	in, err = finder.Find(spec.GetJobs())
+	if len(datasets) > 0 && len(finder.Sources) == 0 && err == nil {
+		err = invalid("the jobs are listed, so --dataset only says where their inputs are, and none is there")
+	}
+	slices.SortFunc(finder.Sources, func(a, b *catalog.Header) int { return cmp.Compare(a.Ref(), b.Ref()) })
+	return in, finder.Sources, err
+}

@@ -1,0 +1,49 @@
+package userapi
+
+import (
+	"context"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/control/queue"
+)
+
+// An upload is kept before its dataset is sealed, so that no dataset ever lacks its files.
+// Whatever comes between the two leaves an upload that belongs to nothing, which must be abandoned.
+
+func uploadKeep(ctx context.Context, req *api.AddDatasetRequest) *queue.Keep {
+	return &queue.Keep{User: auth.Caller(ctx).GetName(), Object: req.GetUpload().GetStored().GetObject(), Keeper: req.GetKey()}
+}
+
+func (svc *Service) listUpload(ctx context.Context, req *api.AddDatasetRequest, l *listing) error {
+	u, caller := req.GetUpload(), auth.Caller(ctx)
+	if err := svc.checkUpload(u); err != nil {
+		return err
+	}
+	for _, m := range u.GetManifest().GetMembers() {
+		l.files = append(l.files, queue.MemberFile(u.GetStored(), m))
+	}
+	if l.seal.Restricted = true; !req.GetPrivate() {
+		l.seal.Groups = caller.GetGroups()
+	}
+	keep := uploadKeep(ctx, req)
+	l.seal.Upload, l.seal.Keeper = keep.GetObject(), keep.GetKeeper()
+	_, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Keep{Keep: keep}})
+	return err
+}
+
+func (svc *Service) abandon(ctx context.Context, keep *queue.Keep) error {
+	if !svc.Known(queue.Abandoning) {
+		return errUpgrading
+	}
+	_, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Abandon{Abandon: keep}})
+	return err
+}
+
+// Unreserve implements api.TasksHandler.
+func (svc *Service) Unreserve(ctx context.Context, req *api.UnreserveRequest) (*api.UnreserveResponse, error) {
+	if len(req.GetObject()) > maxKey {
+		return nil, invalid("%.40q is not an upload", req.GetObject())
+	}
+	return &api.UnreserveResponse{}, svc.abandon(ctx, &queue.Keep{User: auth.Caller(ctx).GetName(), Object: req.GetObject()})
+}

@@ -1,0 +1,85 @@
+package checkpoint
+
+import (
+	"bufio"
+	"context"
+	"encoding/binary"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/auth"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/node"
+)
+
+// Space tells how many bytes a store holds, and how many more it can take.
+type Space func() (used, free int64)
+
+// Reserve leaves a store's last tenth to what cannot be recomputed.
+func (space Space) Reserve(int64) error {
+	if used, free := space(); free <= (used+free)/10 {
+		return errors.New("the store is nearly full")
+	}
+	return nil
+}
+
+// Release has nothing to give back, since the space is measured.
+func (Space) Release(int64) {}
+
+// OffsiteServer keeps, in a store's process, the copies that caches send out of their regions.
+// Nothing tells it that a job has ended: the oldest copies give way.
+type OffsiteServer struct{ service }
+
+// NewOffsiteServer mounts the service on n. It keeps at most a hundredth of the store's space in dir.
+func NewOffsiteServer(n *node.Node, dir string, space Space) *OffsiteServer {
+	used, free := space()
+	s := &OffsiteServer{newService(n, dir, (used+free)/100, space)}
+	n.Handle("POST "+batchPath, http.HandlerFunc(s.receive), auth.Data, api.Role_ROLE_CACHE)
+	return s
+}
+
+// Run finds the copies that are on disk, which the store's start does not wait for, and drops old ones until ctx ends.
+func (s *OffsiteServer) Run(ctx context.Context) error {
+	if err := s.open(); err != nil {
+		s.node.Log.Warn("copies of checkpoints cannot be kept", "error", err)
+	}
+	s.expire(ctx, s.saveDir)
+	return nil
+}
+
+func (s *OffsiteServer) receive(w http.ResponseWriter, r *http.Request) {
+	<-s.opened
+	heart := liveness.Beat(w, liveness.Patience(s.node.Directory().Lease()))
+	err := s.keepBatch(bufio.NewReader(heart.Watch(r.Body)))
+	heart.Stop()
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	}
+}
+
+// keepBatch passes over a save that is damaged or too large, which sending again would not change.
+func (s *OffsiteServer) keepBatch(batch io.Reader) error {
+	for {
+		var l label
+		if err := binary.Read(batch, binary.BigEndian, &l); errors.Is(err, io.EOF) {
+			return nil
+		} else if err != nil {
+			return err
+		}
+		body := io.LimitReader(batch, l.Size)
+		m, err := parcel.ReadManifest(body, l.Hash)
+		if err == nil {
+			err = s.saveDir.put(job{l.Task, l.Job, l.Piece}, Version{l.Attempt, l.Serial, l.Hash}, m, body, time.Now())
+		}
+		if err != nil && !errors.Is(err, parcel.ErrCorrupt) && !errors.Is(err, errPastLimit) && !errors.Is(err, io.ErrUnexpectedEOF) {
+			return err
+		}
+		if _, err := io.Copy(io.Discard, body); err != nil {
+			return err
+		}
+	}
+}

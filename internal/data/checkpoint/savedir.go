@@ -1,0 +1,287 @@
+package checkpoint
+
+import (
+	"bufio"
+	"container/list"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/tess/internal/data/parcel"
+)
+
+const (
+	// A file is named for its task, job, attempt, serial and hash. That of any piece but the first starts with piecePrefix.
+	nameFormat  = "v1-%d-%d-%d-%d-%s"
+	piecePrefix = "piece%d-"
+	// A job keeps the newest save of this many attempts: the live ones, two in a race, and the one before.
+	keptAttempts = 3
+	// mostJobs bounds the memory and the files that tiny saves take.
+	mostJobs = 250_000
+)
+
+var (
+	errPastLimit = errors.New("past this cache's limit")
+	errFull      = errors.New("this cache's room for checkpoints, which grows with its --size, is full of other jobs' last saves")
+)
+
+// Room is the disk space that checkpoints share with a cache's blocks.
+type Room interface {
+	Reserve(bytes int64) error
+	Release(bytes int64)
+}
+
+// job is a whole job, or one piece of it.
+type job struct {
+	task       uint64
+	job, piece uint32
+}
+
+type saved struct {
+	job
+	Version
+	size  int64
+	at    time.Time
+	in    *list.List
+	place *list.Element
+}
+
+// saveDir keeps each checkpoint in a file that is named for it, and gets that name only once whole.
+// After a power cut such a file may still be torn, which its loader finds out.
+type saveDir struct {
+	dir   string
+	limit int64
+	room  Room
+
+	mu      sync.Mutex
+	jobs    map[job][]*saved // in attempt order
+	last    list.List        // each job's best save, oldest first
+	outdone list.List        // the others, which are only to fall back on
+	used    int64            // with the saves that are still arriving
+}
+
+func newSaveDir(dir string, limit int64, room Room) *saveDir {
+	return &saveDir{dir: dir, limit: limit, room: room, jobs: map[job][]*saved{}}
+}
+
+// scan takes up the saves that are on disk. It comes before any other call.
+func (v *saveDir) scan() error {
+	if err := os.MkdirAll(v.dir, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(v.dir)
+	if err != nil {
+		return err
+	}
+	var found []*saved
+	for _, e := range entries {
+		s, hash := &saved{}, ""
+		fields := []any{&s.piece, &s.task, &s.job.job, &s.Attempt, &s.Serial, &hash}
+		_, badName := fmt.Sscanf(e.Name(), piecePrefix+nameFormat, fields...)
+		if badName != nil {
+			_, badName = fmt.Sscanf(e.Name(), nameFormat, fields[1:]...)
+		}
+		info, gone := e.Info()
+		if errors.Join(badName, gone, s.Hash.UnmarshalText([]byte(hash))) != nil {
+			_ = os.Remove(filepath.Join(v.dir, e.Name())) // unfinished, or of another format
+			continue
+		}
+		s.size, s.at = info.Size(), info.ModTime()
+		found = append(found, s)
+	}
+	slices.SortFunc(found, func(a, b *saved) int { return a.at.Compare(b.at) })
+	for _, s := range found {
+		if v.reserve(s.job, s.size, 0, s.at) == nil {
+			v.add(s)
+		} else {
+			_ = os.Remove(v.path(s.job, s.Version))
+		}
+	}
+	return nil
+}
+
+func (v *saveDir) path(j job, version Version) string {
+	name := fmt.Sprintf(nameFormat, j.task, j.job, version.Attempt, version.Serial, version.Hash)
+	if j.piece > 0 {
+		name = fmt.Sprintf(piecePrefix, j.piece) + name
+	}
+	return filepath.Join(v.dir, name)
+}
+
+// put keeps a save. Other jobs' last saves give way to it only if they are from before stale.
+func (v *saveDir) put(j job, version Version, m *parcel.Manifest, r io.Reader, stale time.Time) error {
+	// A save arrives beside the one that it replaces, so new jobs must leave room for that.
+	var margin int64
+	if len(v.versions(j)) == 0 {
+		margin = max(m.Size, v.limit/8)
+	}
+	if err := v.reserve(j, m.Size, margin, stale); err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(v.dir, "arriving-")
+	if err != nil {
+		v.release(m.Size)
+		return err
+	}
+	out := bufio.NewWriterSize(f, int(min(m.Size, 256<<10)))
+	if err = errors.Join(m.Copy(out, r), out.Flush(), f.Close()); err == nil {
+		err = v.keep(f.Name(), &saved{job: j, Version: version, size: m.Size, at: time.Now()})
+	}
+	if err != nil {
+		_ = os.Remove(f.Name())
+		v.release(m.Size)
+	}
+	return err
+}
+
+func (v *saveDir) keep(file string, s *saved) error {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	err := os.Rename(file, v.path(s.job, s.Version))
+	if err == nil {
+		v.add(s)
+	}
+	return err
+}
+
+// reserve makes room for a save of job j and a margin. The job's own last save stays, in case this one fails.
+func (v *saveDir) reserve(j job, size, margin int64, stale time.Time) error {
+	if size > v.limit/2 {
+		return fmt.Errorf("a checkpoint of %d bytes is %w of %d, which grows with its --size", size, errPastLimit, v.limit/2)
+	}
+	v.mu.Lock()
+	full := func() bool { return v.used+size+margin > v.limit || len(v.jobs) >= mostJobs && v.jobs[j] == nil }
+	for full() && v.outdone.Len() > 0 {
+		v.remove(v.outdone.Front().Value.(*saved))
+	}
+	for e := v.last.Front(); e != nil && full() && !e.Value.(*saved).at.After(stale); {
+		s := e.Value.(*saved)
+		if e = e.Next(); s.job != j {
+			v.remove(s)
+		}
+	}
+	fits := !full()
+	if fits {
+		v.used += size
+	}
+	v.mu.Unlock()
+	if !fits {
+		return errFull
+	}
+	err := v.room.Reserve(size)
+	if err != nil {
+		v.mu.Lock()
+		v.used -= size
+		v.mu.Unlock()
+	}
+	return err
+}
+
+func (v *saveDir) release(size int64) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	v.used -= size
+	v.room.Release(size)
+}
+
+// add files a save whose room is reserved, and drops what it supersedes, or it if it came late. It needs v.mu.
+func (v *saveDir) add(s *saved) {
+	all := v.jobs[s.job]
+	i, known := slices.BinarySearchFunc(all, s.Attempt, func(s *saved, attempt uint32) int { return int(s.Attempt) - int(attempt) })
+	if known && all[i].Version == s.Version { // a repeat, which has taken the same file's place
+		v.used -= s.size
+		v.room.Release(s.size)
+		return
+	}
+	var loser *saved
+	if known {
+		if loser = all[i]; loser.Serial > s.Serial {
+			loser = s
+		}
+	} else if len(all) == keptAttempts {
+		if loser = all[0]; i == 0 {
+			loser = s
+		}
+	}
+	s.moveTo(&v.last)
+	v.jobs[s.job] = slices.Insert(all, i, s)
+	if loser != nil {
+		v.remove(loser)
+	}
+	all = v.jobs[s.job]
+	for _, o := range all[:len(all)-1] {
+		o.moveTo(&v.outdone)
+	}
+}
+
+func (s *saved) moveTo(l *list.List) {
+	if s.in == l {
+		return
+	}
+	if s.in != nil {
+		s.in.Remove(s.place)
+	}
+	s.in, s.place = l, l.PushBack(s)
+}
+
+// remove needs v.mu. A load that has the file open is not disturbed.
+func (v *saveDir) remove(s *saved) {
+	_ = os.Remove(v.path(s.job, s.Version))
+	s.in.Remove(s.place)
+	if v.jobs[s.job] = slices.DeleteFunc(v.jobs[s.job], func(o *saved) bool { return o == s }); len(v.jobs[s.job]) == 0 {
+		delete(v.jobs, s.job)
+	}
+	v.used -= s.size
+	v.room.Release(s.size)
+}
+
+func (v *saveDir) versions(j job) (versions []Version) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, s := range v.jobs[j] {
+		versions = append(versions, s.Version)
+	}
+	return versions
+}
+
+// best returns the newest save of a job's newest attempt.
+func (v *saveDir) best(j job) (s saved, ok bool) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if all := v.jobs[j]; len(all) > 0 {
+		return *all[len(all)-1], true
+	}
+	return s, false
+}
+
+func (v *saveDir) open(j job, version Version) (*os.File, error) { return os.Open(v.path(j, version)) }
+
+// discard drops the job's saves up to an attempt's. A stale attempt cannot take its successor's.
+func (v *saveDir) discard(j job, attempt uint32) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for len(v.jobs[j]) > 0 && v.jobs[j][0].Attempt <= attempt {
+		v.remove(v.jobs[j][0])
+	}
+}
+
+func (v *saveDir) expire(before time.Time) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for e := v.last.Front(); e != nil && e.Value.(*saved).at.Before(before); e = v.last.Front() {
+		for j := e.Value.(*saved).job; len(v.jobs[j]) > 0; {
+			v.remove(v.jobs[j][0])
+		}
+	}
+}
+
+func (v *saveDir) usedBytes() int64 {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.used
+}

@@ -1,0 +1,67 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"example.org/tess/api"
+)
+
+// bindAt adds to a plan a folder that is shown at a path of a user's choosing, in place of whatever is there.
+func bindAt(plan []mount, source, target string) ([]mount, error) {
+	var above string // the nearest folder of the host's that exists, if the path lies among the host's files
+	if shown(plan, target) {
+		existing := target
+		resolved, err := filepath.EvalSymlinks(existing)
+		for errors.Is(err, fs.ErrNotExist) {
+			existing = filepath.Dir(existing)
+			resolved, err = filepath.EvalSymlinks(existing)
+		}
+		if err != nil {
+			return nil, fmt.Errorf("cannot show software at %s: %w", target, err)
+		}
+		// A link on the way would be followed from the host's root while the tree is built.
+		rest := strings.TrimPrefix(target, existing)
+		if target = filepath.Join(resolved, rest); rest != "" && shown(plan, target) {
+			above = resolved
+		}
+	}
+	if err := api.CheckSoftwarePath(target); err != nil {
+		return nil, err
+	}
+	plan = slices.DeleteFunc(plan, func(m mount) bool { return within(m.Target, target) })
+	if above != "" {
+		var err error
+		if plan, err = rebuild(plan, above, target); err != nil {
+			return nil, err
+		}
+	}
+	return append(plan, mount{Source: source, Target: target, Shared: true}), nil
+}
+
+// rebuild replaces a read-only folder by an empty one that shows each of its entries, so that target can be made in it.
+func rebuild(plan []mount, dir, target string) ([]mount, error) {
+	entries, err := os.ReadDir(dir)
+	if err != nil {
+		return nil, fmt.Errorf("cannot show software at %s: %w", target, err)
+	}
+	shared := slices.ContainsFunc(plan, func(m mount) bool { return m.Shared && within(dir, m.Target) })
+	var kept []mount
+	for _, entry := range entries {
+		path := filepath.Join(dir, entry.Name())
+		if within(target, path) || slices.ContainsFunc(plan, func(m mount) bool { return m.Target == path }) {
+			continue
+		}
+		if to, err := os.Readlink(path); err == nil {
+			kept = append(kept, mount{Kind: symlink, Source: to, Target: path})
+		} else {
+			kept = append(kept, mount{Source: path, Target: path, Shared: shared})
+		}
+	}
+	return slices.Concat(plan, []mount{{Kind: hidden, Target: dir}}, kept), nil
+}

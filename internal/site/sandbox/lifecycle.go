@@ -1,0 +1,264 @@
+package sandbox
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// Sandbox is a place where programs run, one at a time. Between runs no process of
+// the user's is alive in it, so its directories can be handled without races.
+// It is not safe for concurrent use.
+type Sandbox struct {
+	dir        string
+	tenant     Tenant
+	isolated   bool
+	chown      bool // programs run as nobody
+	scratch    []string
+	shown      []string
+	keep       map[string]bool // mount points inside scratch, and the folders above them
+	covered    []fileID        // the secrets that its mounts hide
+	cgroup     cgroup
+	supervisor *os.Process
+	link       *link
+	outlets    atomic.Pointer[[]*outputCopier] // of the last run
+	ready      bool
+	broken     bool
+	dirty      bool
+	expiry     *time.Timer
+}
+
+// Work is the directory, on the host, in which programs start.
+func (c *Sandbox) Work() string { return c.dir + "/work" }
+
+// Inputs is a directory, on the host, that programs can read but not change.
+// Clear leaves it alone.
+func (c *Sandbox) Inputs() string { return c.dir + "/in" }
+
+// Home is the programs' home directory, as they know it.
+func (c *Sandbox) Home() string { return c.Inside(c.dir + "/home") }
+
+// Image is the name by which programs know the tenant's image.
+func (c *Sandbox) Image() string {
+	if !c.isolated {
+		return c.tenant.Image
+	}
+	return imageRoot
+}
+
+// Shown lists what programs see besides the system's files and the image.
+func (c *Sandbox) Shown() []string { return c.shown }
+
+// Inside returns the name by which programs know path, which lies in Work or Inputs.
+func (c *Sandbox) Inside(path string) string {
+	if !c.isolated {
+		return path
+	}
+	return jobRoot + strings.TrimPrefix(path, c.dir)
+}
+
+// Give makes a file that the caller created the program's own.
+func (c *Sandbox) Give(path string) error {
+	if !c.chown {
+		return nil
+	}
+	return os.Lchown(path, nobody, nobody)
+}
+
+// ClearWork empties the directory in which programs start.
+func (c *Sandbox) ClearWork() error { return emptyDir(c.Work(), nil) }
+
+// Clear empties every directory that programs can write to.
+func (c *Sandbox) Clear() error {
+	if !c.dirty {
+		return c.ClearWork()
+	}
+	for _, dir := range c.scratch {
+		if err := errors.Join(reopen(dir), emptyDir(dir, c.keep)); err != nil {
+			return err
+		}
+	}
+	c.dirty = false
+	return nil
+}
+
+// DiskUsed returns the bytes held in the directories that programs can write
+// to. Unlike the other methods it may be called during Run.
+func (c *Sandbox) DiskUsed() int64 {
+	var total int64
+	for _, dir := range c.scratch {
+		total += diskUsed(dir)
+	}
+	return total
+}
+
+// DiskFull reports whether the file system under the sandbox has next to no room left.
+func (c *Sandbox) DiskFull() bool {
+	var fs unix.Statfs_t
+	return unix.Statfs(c.dir, &fs) == nil && fs.Blocks > 0 && int64(fs.Bavail)*fs.Bsize < 1<<20
+}
+
+func (h *Host) build(t Tenant) (*Sandbox, error) {
+	c := &Sandbox{dir: h.nextDir(), tenant: t, isolated: h.isolation == nil, keep: map[string]bool{}}
+	c.chown = c.isolated && h.who.Demote
+	c.covered = secretIDs(h.mounts)
+	plan := slices.Clone(h.mounts)
+	for target, source := range t.Mounts {
+		plan = append(plan, mount{Source: source, Target: target, Shared: true})
+	}
+	if t.Software != "" && !c.isolated {
+		return nil, errors.New("this machine cannot isolate jobs, which --software needs")
+	}
+	c.shown = []string{c.Inside(c.dir)}
+	for _, m := range plan {
+		if m.Shared && !slices.Contains(c.shown, m.Target) {
+			c.shown = append(c.shown, m.Target)
+		}
+	}
+	if t.Software != "" {
+		var err error
+		if plan, err = bindAt(plan, t.Software, t.SoftwareAt); err != nil {
+			return nil, err
+		}
+		c.shown = append(slices.DeleteFunc(c.shown, func(path string) bool { return within(path, t.SoftwareAt) }), t.SoftwareAt)
+	}
+	if t.Image != "" {
+		plan = append(plan, mount{Source: t.Image, Target: imageRoot})
+	}
+	plan, err := c.makeDirs(plan)
+	if err == nil {
+		err = c.startSupervisor(h, plan)
+	}
+	if err != nil {
+		c.destroy()
+		return nil, err
+	}
+	return c, nil
+}
+
+// makeDirs creates the sandbox's own directories and adds them to plan.
+func (c *Sandbox) makeDirs(plan []mount) ([]mount, error) {
+	for _, dir := range []string{c.dir, c.dir + "/root", c.Inputs()} {
+		if err := MkdirAll(dir); err != nil {
+			return nil, err
+		}
+	}
+	own := []mount{{Source: c.Inputs(), Target: jobRoot + "/in"}}
+	for name, target := range map[string]string{
+		"work": jobRoot + "/work", "home": jobRoot + "/home", "tmp": jobRoot + "/tmp",
+		"systmp": "/tmp", "vartmp": "/var/tmp", "shm": "/dev/shm",
+	} {
+		dir := filepath.Join(c.dir, name)
+		if err := errors.Join(MkdirAll(dir), c.Give(dir)); err != nil {
+			return nil, err
+		}
+		c.scratch = append(c.scratch, dir)
+		own = append(own, mount{Kind: writable, Source: dir, Target: target})
+		for _, m := range plan {
+			for path := m.Target; path != target && within(path, target); path = filepath.Dir(path) {
+				c.keep[dir+strings.TrimPrefix(path, target)] = true
+			}
+		}
+	}
+	return append(own, plan...), nil
+}
+
+func (c *Sandbox) startSupervisor(h *Host, plan []mount) error {
+	ours, theirs, err := newLink()
+	if err != nil {
+		return err
+	}
+	c.link = ours
+	setup, handed := setup{Who: h.who, Plan: plan}, []*os.File{theirs}
+	// Without namespaces a supervisor must outlive the pilot to clean up, and be awake to do it.
+	attr := &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGCONT}
+	if c.isolated {
+		attr, setup.Root, handed = h.who.namespaces(), c.dir+"/root", h.lendShared(plan, handed)
+	}
+	err = c.startInCgroup(h, attr, handed)
+	closeAll(handed)
+	if err != nil {
+		return err
+	}
+	return c.link.send(setup)
+}
+
+// Ready returns once the sandbox is built, which Run otherwise waits for.
+func (c *Sandbox) Ready() error {
+	if err := c.awaitSupervisor(); err != nil {
+		c.broken = true
+		return fmt.Errorf("the sandbox failed: %w", err)
+	}
+	return nil
+}
+
+// awaitSupervisor returns once a new supervisor has built the sandbox. The caller fetches inputs meanwhile.
+func (c *Sandbox) awaitSupervisor() error {
+	if c.ready {
+		return nil
+	}
+	var answer built
+	if _, err := c.link.receive(&answer); err != nil {
+		return err
+	}
+	if answer.Forbidden {
+		return refusal{errors.New(answer.Error)}
+	}
+	if answer.Error != "" {
+		return errors.New(answer.Error)
+	}
+	c.ready = true
+	return nil
+}
+
+func (c *Sandbox) startInCgroup(h *Host, attr *syscall.SysProcAttr, handed []*os.File) (err error) {
+	if h.cgroups != "" {
+		group, err := c.cgroup.create(filepath.Join(h.cgroups, "cell-"+filepath.Base(c.dir)), attr)
+		if err != nil {
+			return err
+		}
+		defer group.Close()
+	}
+	c.supervisor, err = startSelf(attr, handed)
+	return err
+}
+
+// lendShared appends id-mapped copies of plan's shared folders to the supervisor's
+// files. A file system that has no such mounts is shown as it is.
+func (h *Host) lendShared(plan []mount, files []*os.File) []*os.File {
+	for i, m := range plan {
+		if !m.Shared || h.lender == nil || shown(systemMounts(), m.Source) {
+			continue
+		}
+		if tree, err := lend(m.Source, h.lender); err == nil {
+			plan[i].FD = supervisorFD + len(files)
+			files = append(files, tree)
+		}
+	}
+	return files
+}
+
+func (c *Sandbox) destroy() {
+	if c.link != nil {
+		c.link.close()
+	}
+	if c.supervisor != nil {
+		_, _ = c.supervisor.Wait() // how it ended changes nothing
+	}
+	c.cgroup.remove()
+	_ = RemoveAll(c.dir) // New sweeps up whatever is left
+}
+
+func closeAll(files []*os.File) {
+	for _, f := range files {
+		_ = f.Close()
+	}
+}

@@ -1,0 +1,301 @@
+package sandbox
+
+import (
+	"errors"
+	"os"
+	"os/signal"
+	"runtime"
+	"slices"
+	"strconv"
+	"sync"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	supervisorName = "tess-sandbox"
+	supervisorFD   = 3
+	niceness       = 10
+)
+
+// A copy of the binary started as a supervisor never reaches main. Leaving from init
+// keeps it on the main thread, from which dropPrivileges needs programs to be
+// started, and spares it the start-up of every package that Go initialises later.
+// That is most of them, as long as this one imports neither net nor os/exec.
+func init() { //nolint:gochecknoinits // see above
+	if len(os.Args) == 1 && os.Args[0] == supervisorName {
+		keep()
+		os.Exit(0)
+	}
+}
+
+// startSelf starts a supervisor, whose files from supervisorFD on are those handed to it.
+func startSelf(attr *syscall.SysProcAttr, handed []*os.File) (*os.Process, error) {
+	null, err := os.OpenFile(os.DevNull, os.O_RDWR, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer null.Close()
+	process, err := os.StartProcess("/proc/self/exe", []string{supervisorName}, &os.ProcAttr{
+		Env: []string{"GOMAXPROCS=1"}, Files: append([]*os.File{null, null, null}, handed...), Sys: attr,
+	})
+	if err != nil && attr.Cloneflags != 0 {
+		return nil, cloneFailure(err)
+	}
+	return process, err
+}
+
+// supervisor is a sandbox's first process. It starts programs and reaps what they leave.
+type supervisor struct {
+	setup
+	orders   chan delivery // closed when the pilot is gone
+	children chan os.Signal
+	sigterm  chan os.Signal
+}
+
+type delivery struct {
+	order
+	fds []int
+}
+
+func keep() {
+	l, err := openLink(supervisorFD)
+	if err != nil {
+		return
+	}
+	k := &supervisor{orders: make(chan delivery), children: make(chan os.Signal, 1), sigterm: make(chan os.Signal, 1)}
+	if _, err := l.receive(&k.setup); err != nil {
+		return
+	}
+	if err := k.prepare(l); err != nil {
+		_ = l.send(built{err.Error(), forbidden(err)})
+		return
+	}
+	go func() {
+		defer close(k.orders)
+		for {
+			var d delivery
+			var err error
+			if d.fds, err = l.receive(&d.order); err != nil {
+				return
+			}
+			k.orders <- d
+		}
+	}()
+	// A failed send means that the pilot is gone, which closes orders.
+	_ = l.send(built{})
+	for d := range k.orders {
+		if d.Run != nil { // a signal here came too late for its program
+			_ = l.send(k.run(d))
+		}
+	}
+}
+
+func (k *supervisor) prepare(l *link) error {
+	signal.Notify(k.children, unix.SIGCHLD)
+	signal.Notify(k.sigterm, unix.SIGTERM)
+	// Caught, not ignored: programs would inherit an ignored signal.
+	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGABRT, unix.SIGPIPE,
+		unix.SIGILL, unix.SIGTRAP, unix.SIGBUS, unix.SIGFPE, unix.SIGSEGV, unix.SIGSTKFLT, unix.SIGSYS)
+	unix.Umask(0o022)
+	// Whatever started the pilot may have left files open in it.
+	open, err := os.ReadDir("/proc/self/fd")
+	if err != nil {
+		return err
+	}
+	for _, entry := range open {
+		if fd, _ := strconv.Atoi(entry.Name()); fd >= supervisorFD {
+			unix.CloseOnExec(fd)
+		}
+	}
+	if k.Root != "" {
+		if err := enterRoot(k.Root, k.Plan); err != nil {
+			return err
+		}
+		if k.Who.Stuck {
+			if err := remount("/proc", procOptions, unix.MS_RDONLY); err != nil {
+				return err
+			}
+		}
+	} else if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
+		return err
+	}
+	if err := outlivePilot(l); err != nil {
+		return err
+	}
+	runtime.LockOSThread() // Go then starts no thread from this one
+	// Programs inherit this, so a busy machine still renews its lease. It fails
+	// only if the pilot was started at a lower priority yet.
+	_ = unix.Setpriority(unix.PRIO_PROCESS, 0, niceness)
+	return dropPrivileges(k.Root != "")
+}
+
+// outlivePilot has the pilot's death wake the supervisor and close its link. Killed instead, it would stop holding
+// its programs long before they died. The pilot's end of the link may stay open, in a child that has yet to exec.
+func outlivePilot(l *link) error {
+	died, armed := make(chan os.Signal, 1), make(chan error)
+	signal.Notify(died, unix.SIGPWR)
+	go func() { // on another thread, since each can ask for one signal
+		armed <- unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGPWR), 0, 0, 0)
+		<-died
+		l.close()
+	}()
+	return errors.Join(<-armed, unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(unix.SIGCONT), 0, 0, 0))
+}
+
+func (k *supervisor) run(d delivery) Result {
+	pid, err := k.start(d)
+	for _, fd := range d.fds {
+		_ = unix.Close(fd)
+	}
+	if err != nil {
+		return startFailure(err)
+	}
+	if k.Root == "" {
+		defer killOnExit(pid)()
+	}
+	var result Result
+	// This thread is as low as the program, and Go would need another to wake it.
+	var supervising sync.WaitGroup
+	supervising.Go(func() {
+		if ended := k.supervise(pid, d.order, &result); !ended {
+			k.killAll()
+		}
+	})
+	supervising.Wait()
+	// Whatever the program left running ends with it.
+	for reap(pid, unix.WNOHANG, &result) != noChildren {
+		k.killAll()
+		reap(pid, 0, &result)
+	}
+	result.Disturbed = len(k.sigterm) > 0
+	if result.Disturbed {
+		<-k.sigterm
+	}
+	return result
+}
+
+// supervise returns when the program has ended or must.
+func (k *supervisor) supervise(pid int, run order, result *Result) (ended bool) {
+	limit, hold := run.Run.Memory, k.newHold(pid, run.Until)
+	defer hold.timer.Stop()
+	look := time.NewTimer(nextWatch(limit, 0))
+	defer look.Stop()
+	for {
+		select {
+		case <-k.children:
+			if reapProgram(pid, result) {
+				return true
+			}
+			if hold.stopped { // a batch system may have resumed every process
+				hold.stop()
+			}
+		case <-hold.timer.C:
+			hold.stop()
+		case d, ok := <-k.orders:
+			if !ok || d.Signal == unix.SIGKILL {
+				return false
+			}
+			if d.Signal != 0 {
+				if d.Signal == unix.SIGTERM && reapProgram(pid, result) {
+					return true
+				}
+				if unix.Kill(pid, d.Signal) == nil && d.Signal == unix.SIGTERM {
+					result.Terminated = true
+				}
+			}
+			hold.set(d.Until)
+		case <-look.C:
+			used := memoryUsed(k.members(), limit)
+			result.PeakMemory = max(result.PeakMemory, used)
+			if limit > 0 && used > limit {
+				result.OutOfMemory = true
+				return false
+			}
+			look.Reset(nextWatch(limit, used))
+		}
+	}
+}
+
+// members lists the sandbox's processes, less the supervisor.
+func (k *supervisor) members() []int {
+	if k.Root == "" {
+		return descendants()
+	}
+	return slices.DeleteFunc(numbered("/proc"), func(pid int) bool { return pid == 1 })
+}
+
+// numbered lists the processes or threads in a folder of /proc.
+func numbered(path string) (ids []int) {
+	dir, err := os.Open(path)
+	if err != nil {
+		return nil
+	}
+	defer dir.Close()
+	names, _ := dir.Readdirnames(0) // the next look may do better
+	for _, name := range names {
+		if id, err := strconv.Atoi(name); err == nil {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func (k *supervisor) killAll() {
+	if k.Root != "" {
+		_ = unix.Kill(-1, unix.SIGKILL) // the sandbox's process namespace, less the supervisor
+		return
+	}
+	for _, pid := range descendants() {
+		_ = unix.Kill(pid, unix.SIGKILL)
+	}
+}
+
+type reaped int
+
+const (
+	reapedProgram reaped = iota
+	reapedOther
+	noneEnded
+	noChildren
+)
+
+// reapProgram collects the program if it has ended already.
+func reapProgram(program int, result *Result) bool {
+	state := reapedOther
+	for state == reapedOther {
+		state = reap(program, unix.WNOHANG, result)
+	}
+	return state != noneEnded
+}
+
+// reap collects one ended child and adds its usage to result.
+func reap(program, flags int, result *Result) reaped {
+	var status syscall.WaitStatus
+	var usage syscall.Rusage
+	pid, err := syscall.Wait4(-1, &status, flags|unix.WALL, &usage)
+	switch {
+	case errors.Is(err, syscall.EINTR):
+		return reapedOther
+	case err != nil:
+		return noChildren
+	case pid == 0:
+		return noneEnded
+	}
+	result.CPU += time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	// A child's peak starts at its parent's, so only a higher one is its own.
+	var own syscall.Rusage
+	if syscall.Getrusage(syscall.RUSAGE_SELF, &own) == nil && usage.Maxrss > own.Maxrss {
+		result.PeakMemory = max(result.PeakMemory, usage.Maxrss<<10)
+	}
+	if pid != program {
+		return reapedOther
+	}
+	result.ExitCode = status.ExitStatus()
+	if status.Signaled() {
+		result.Signal = status.Signal()
+	}
+	return reapedProgram
+}
