@@ -37,7 +37,8 @@ func (t *tree) arch() (arch, file string) {
 		copy(head[:], e.head(len(head)))
 		if arch := archOf(head); arch != "" {
 			found[arch] = cmp.Or(found[arch], e.Local)
-			if looked++; looked == enough {
+			looked++
+			if looked == enough {
 				break
 			}
 		}

@@ -96,7 +96,8 @@ func (c *Client) Files(ctx context.Context, dataset string) iter.Seq2[*api.File,
 					return
 				}
 			}
-			if from += uint64(len(page.GetFiles())); from >= page.GetDataset().GetFiles() || len(page.GetFiles()) == 0 {
+			from += uint64(len(page.GetFiles()))
+			if from >= page.GetDataset().GetFiles() || len(page.GetFiles()) == 0 {
 				return
 			}
 			name = Versioned(page.GetDataset()) // a new version must not take over midway

@@ -40,7 +40,8 @@ func (t *tree) prefix(dir string) string {
 		if m == nil || !t.has("bin/"+string(m[2])) || string(m[1]) == "/usr" || string(m[1]) == "/usr/local" {
 			continue
 		}
-		if votes[string(m[1])]++; votes[string(m[1])] > votes[best] {
+		votes[string(m[1])]++
+		if votes[string(m[1])] > votes[best] {
 			best = string(m[1])
 		}
 	}

@@ -26,7 +26,8 @@ var errNotLive = errors.New("its pilot does not answer")
 func (c *Client) Follow(ctx context.Context, task uint64, number uint32, stdout, stderr io.Writer, started func(attempt int)) (Job, error) {
 	var f *follower // of the attempt that was begun last
 	begin := func(job Job, a *api.Attempt) {
-		if f = newFollower(a, stdout, stderr); started != nil {
+		f = newFollower(a, stdout, stderr)
+		if started != nil {
 			started(slices.Index(job.GetAttempts(), a) + 1)
 		}
 	}

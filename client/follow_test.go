@@ -25,7 +25,8 @@ func TestAFollowedLogIsFinishedFromTheStoredOne(t *testing.T) {
 		for _, p := range c.live {
 			_ = l.add(p)
 		}
-		if _ = l.finish([]byte(c.stored)); got.String() != c.want {
+		_ = l.finish([]byte(c.stored))
+		if got.String() != c.want {
 			t.Errorf("%s: got %q, want %q", name, got.String(), c.want)
 		}
 	}

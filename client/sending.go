@@ -146,7 +146,8 @@ func (s *sending) sendTree(ctx context.Context, name string, t *tree, base *stor
 		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if stored += pack.Bytes; s.progress != nil && err == nil {
+		stored += pack.Bytes
+		if s.progress != nil && err == nil {
 			s.progress(stored, of)
 		}
 		return u.GetStored().GetObject(), err
@@ -184,7 +185,8 @@ func (s *sending) findPacks(ctx context.Context, draft *filetree.Draft) error {
 	err = filetree.Spread(ctx, len(tables), atOnce, func() func(int) error {
 		return func(i int) error {
 			pack := found.GetPacks()[i]
-			if tables[i] = s.cache.get(tableName(pack.GetStored())); tables[i] != nil {
+			tables[i] = s.cache.get(tableName(pack.GetStored()))
+			if tables[i] != nil {
 				return nil
 			}
 			if contents, err := stores.Contents(ctx, pack.GetCapability(), pack.GetStored(), filetree.TableName); err == nil {

@@ -190,7 +190,8 @@ func (c *Client) Wait(ctx context.Context, task uint64, progress func(*api.TaskS
 		if err != nil {
 			return last, err
 		}
-		if last = status; progress != nil {
+		last = status
+		if progress != nil {
 			progress(status)
 		}
 		switch status.GetState() {
@@ -302,7 +303,8 @@ func (c *Client) ListTasks(ctx context.Context, allUsers bool) iter.Seq2[*api.Ta
 					return
 				}
 			}
-			if before = page.GetNextBefore(); before == 0 {
+			before = page.GetNextBefore()
+			if before == 0 {
 				return
 			}
 		}

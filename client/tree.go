@@ -175,7 +175,8 @@ func (t *tree) put(e entry) error {
 		return fmt.Errorf("%s and %s would both arrive as %s: rename one, or send their folders", old.Local, e.Local, e.Path())
 	}
 	t.entries[e.Path()] = e
-	if t.bytes += e.size; t.bytes > t.limits.Bytes || len(t.entries) > t.limits.Files {
+	t.bytes += e.size
+	if t.bytes > t.limits.Bytes || len(t.entries) > t.limits.Files {
 		return fmt.Errorf("too much to send at %s: the limit is %s in %d files; see tess software add for software, and tess dataset upload for data",
 			e.Local, units.Size(t.limits.Bytes), t.limits.Files)
 	}

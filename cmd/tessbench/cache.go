@@ -45,7 +45,8 @@ The peers' scripts install what they lack; set XROOTD_PREFIX and NGINX_BIN to us
 	f.Var((*units.Size)(&o.LargeBytes), "large", "the size of the file, in large")
 	asJSON := f.Bool("json", false, "print each figure as a line of JSON")
 	cmd.RunE = func(cmd *cobra.Command, parts []string) (err error) {
-		if o.Parts = parts; len(parts) == 0 {
+		o.Parts = parts
+		if len(parts) == 0 {
 			o.Parts = []string{"serve"}
 		}
 		if o.Tess, err = tessBinary(cmd.Context(), o.Tess); err != nil {

@@ -30,7 +30,8 @@ func newControlCommand() *cobra.Command {
 				}
 				defer os.RemoveAll(o.Dir)
 			}
-			if o.Program = []string{tess}; tess == "" {
+			o.Program = []string{tess}
+			if tess == "" {
 				self, err := os.Executable()
 				if err != nil {
 					return err

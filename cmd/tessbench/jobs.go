@@ -41,7 +41,8 @@ with everything on: TLS, fsync, three matchmakers, two copies of each output, is
 		var names []string
 		values := map[string][]float64{}
 		if err := jobsbench.Run(cmd.Context(), o, func(name string, value float64) {
-			if values[name] = append(values[name], value); len(values[name]) == 1 {
+			values[name] = append(values[name], value)
+			if len(values[name]) == 1 {
 				names = append(names, name)
 			}
 		}); err != nil {

@@ -45,7 +45,8 @@ func newReplayCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if o.Progress = cmd.ErrOrStderr(); limit > 0 {
+			o.Progress = cmd.ErrOrStderr()
+			if limit > 0 {
 				s.LimitS = limit
 			}
 			if err := os.RemoveAll(filepath.Join(o.Out, reportFile)); err != nil {

@@ -66,7 +66,8 @@ func TestCheckStored(t *testing.T) {
 	otherContent := keys.Receipt("b", &api.Stored{Object: stored.Object, ManifestHash: []byte("x"), Size: 5})
 	notAReceipt := keys.Sign(Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Name: "b", StoredDigest: stored.Digest()})
 	for name, receipts := range map[string][]string{"one": {a}, "one twice": {a, a}, "other content": {a, otherContent}, "capability": {a, notAReceipt}} {
-		if stored.Receipts = receipts; keys.CheckStored(stored, stored.Object) == nil {
+		stored.Receipts = receipts
+		if keys.CheckStored(stored, stored.Object) == nil {
 			t.Errorf("%s: accepted", name)
 		}
 	}

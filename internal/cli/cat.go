@@ -65,7 +65,8 @@ func (r *byteRange) Set(text string) error {
 	from, to, dashed := strings.Cut(text, "-")
 	first, err := strconv.ParseInt(strings.TrimSpace(from), 10, 64)
 	last := int64(math.MaxInt64)
-	if to = strings.TrimSpace(to); err == nil && to != "" {
+	to = strings.TrimSpace(to)
+	if err == nil && to != "" {
 		last, err = strconv.ParseInt(to, 10, 64)
 	}
 	if !dashed || err != nil || last < first {

@@ -99,7 +99,8 @@ func newControlCommand(action, done, short string, amend amendment) *cobra.Comma
 				}
 			}
 			resp, err := c.Control(cmd.Context(), req, send)
-			if failures = append(failures, err); exitCode(err) == exitLater {
+			failures = append(failures, err)
+			if exitCode(err) == exitLater {
 				break
 			} else if err != nil {
 				continue

@@ -22,7 +22,8 @@ Uploaded files are deleted, which is refused while an unfinished task reads them
 		var failures []error
 		for _, name := range names {
 			d, err := c.Datasets.RemoveDataset(cmd.Context(), &api.RemoveDatasetRequest{Name: name, Key: client.NewKey()})
-			if failures = append(failures, err); exitCode(err) == exitLater {
+			failures = append(failures, err)
+			if exitCode(err) == exitLater {
 				break
 			} else if err == nil {
 				note(cmd, "Removed %s (%s).", client.Versioned(d), counted(d.GetFiles(), "file"))

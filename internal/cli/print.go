@@ -101,7 +101,8 @@ func (t *table) row(cells ...any) {
 		texts[i] = printable(fmt.Sprint(cell))
 	}
 	fmt.Fprintln(t.w, strings.Join(texts, "\t"))
-	if t.rows++; t.rows%10_000 == 0 { // a listing of millions must not wait in memory
+	t.rows++
+	if t.rows%10_000 == 0 { // a listing of millions must not wait in memory
 		_ = t.w.Flush()
 	}
 }

@@ -30,7 +30,8 @@ func newShowCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if jobs = append(jobs, job); len(jobs) == int(*limit) {
+			jobs = append(jobs, job)
+			if len(jobs) == int(*limit) {
 				break
 			}
 		}

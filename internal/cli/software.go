@@ -92,7 +92,8 @@ This is refused while an unfinished task uses it. Bytes that your other software
 		var failures []error
 		for _, name := range names {
 			s, err := c.Software.RemoveSoftware(cmd.Context(), &api.RemoveSoftwareRequest{Name: name, Key: client.NewKey()})
-			if failures = append(failures, err); exitCode(err) == exitLater {
+			failures = append(failures, err)
+			if exitCode(err) == exitLater {
 				break
 			} else if err == nil {
 				note(cmd, "Removed %s.", s.Ref())

@@ -40,7 +40,8 @@ A task over another's outputs counts as one job until it starts.`,
 				defer note(cmd, "There are older tasks; raise --limit to see them.")
 				break
 			}
-			if listed = append(listed, s); err == nil && *asJSON {
+			listed = append(listed, s)
+			if err == nil && *asJSON {
 				err = printJSON(cmd.OutOrStdout(), s)
 			}
 			if err != nil {

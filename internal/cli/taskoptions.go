@@ -152,7 +152,8 @@ func (o *needOptions) needs() (*api.Needs, error) {
 		tags = append(tags, api.ArchTag+arch)
 	}
 	slices.Sort(tags)
-	if tags = slices.Compact(tags); len(tags) == 0 && o.Cores == 0 && o.Memory == 0 && o.Disk == 0 && o.Time == 0 && o.Estimate == 0 {
+	tags = slices.Compact(tags)
+	if len(tags) == 0 && o.Cores == 0 && o.Memory == 0 && o.Disk == 0 && o.Time == 0 && o.Estimate == 0 {
 		return nil, nil
 	}
 	return &api.Needs{

@@ -113,7 +113,8 @@ func (p place) quote(items []string) (string, error) {
 	redirects := strings.HasPrefix(p.after, ">") || strings.HasPrefix(p.after, "<") // before which a number is a descriptor
 	quoted := make([]string, len(items))
 	for i, item := range items {
-		if quoted[i] = Quote(item); quoted[i] == item && (redirects || !plain.MatchString(item)) {
+		quoted[i] = Quote(item)
+		if quoted[i] == item && (redirects || !plain.MatchString(item)) {
 			quoted[i] = singleQuoted(item)
 		}
 	}

@@ -28,7 +28,8 @@ func Join(words []string) string {
 	for i, word := range words {
 		bare := harmless.Replace(word)
 		expands := strings.Contains(word, "{") && (strings.Contains(word, ",") || strings.Contains(word, ".."))
-		if quoted[i] = word; Quote(bare) != bare || expands || i == 0 && strings.Contains(word, "=") {
+		quoted[i] = word
+		if Quote(bare) != bare || expands || i == 0 && strings.Contains(word, "=") {
 			quoted[i] = Quote(word)
 		}
 	}

@@ -36,7 +36,8 @@ func fillScript(script, shell string, known []Value) (string, error) {
 	next := 0
 	filled := replace(script, true, known, func(v Value) string {
 		write := writers[next]
-		if next++; write == nil {
+		next++
+		if write == nil {
 			write = plainOnly(fmt.Sprint("tess cannot read the script: ", unreadable))
 		}
 		text, err := write(v.Items)

@@ -122,7 +122,8 @@ func keywords() map[string]setter {
 
 		"request_cpus": func(j *Job, v string) error {
 			n, err := strconv.ParseUint(v, 10, 32)
-			if j.Cores = uint32(n); err != nil {
+			j.Cores = uint32(n)
+			if err != nil {
 				return fmt.Errorf("%q is not a whole number", v)
 			}
 			return nil
@@ -171,7 +172,8 @@ func (p *parser) addJob(known map[string]setter) error {
 		}
 		raw, _ := p.macros.lookup(name)
 		value, err := p.macros.expand(raw)
-		if value = strings.TrimSpace(value); err == nil && value != "" {
+		value = strings.TrimSpace(value)
+		if err == nil && value != "" {
 			err = set(&job, value)
 		}
 		if m := p.macros.defined[name]; err != nil && m != nil {
@@ -233,7 +235,8 @@ func setSeconds(j *Job, v string) (err error) {
 
 func namedTime(times map[string]time.Duration) setter {
 	return func(j *Job, v string) error {
-		if j.Time = units.Duration(times[strings.ToLower(strings.Trim(v, `"`))]); j.Time == 0 {
+		j.Time = units.Duration(times[strings.ToLower(strings.Trim(v, `"`))])
+		if j.Time == 0 {
 			return fmt.Errorf("%s is not one of %s", v, strings.Join(slices.Sorted(maps.Keys(times)), ", "))
 		}
 		return nil
@@ -241,7 +244,8 @@ func namedTime(times map[string]time.Duration) setter {
 }
 
 func setImage(j *Job, v string) error {
-	if j.Image = strings.Trim(v, `"`); strings.Contains(v, "://") {
+	j.Image = strings.Trim(v, `"`)
+	if strings.Contains(v, "://") {
 		return errors.New("images are not pulled from URLs: fetch it with apptainer pull, and name the file")
 	}
 	return nil
@@ -270,7 +274,8 @@ func setRequirements(j *Job, v string) error {
 func splitFiles(list string) []string {
 	var files []string
 	for file := range strings.SplitSeq(strings.Trim(list, `"`), ",") {
-		if file = strings.TrimSpace(file); file != "" {
+		file = strings.TrimSpace(file)
+		if file != "" {
 			files = append(files, file)
 		}
 	}
@@ -297,7 +302,8 @@ func setRemaps(j *Job, v string) error {
 		if !ok || strings.Contains(to, "://") || strings.Contains(pair, `\`) || strings.TrimSpace(to) == "" {
 			return fmt.Errorf("%q is not supported: expected NAME = PATH", strings.TrimSpace(pair))
 		}
-		if from, to = strings.TrimSpace(from), strings.TrimSpace(to); strings.HasSuffix(to, "/") {
+		from, to = strings.TrimSpace(from), strings.TrimSpace(to)
+		if strings.HasSuffix(to, "/") {
 			to += path.Base(from)
 		}
 		j.remaps[from] = to

@@ -134,7 +134,8 @@ func (m *macros) call(function, argument, ref string) (string, error) {
 	} else if function != "INT" {
 		return pathParts(subject, function), nil
 	}
-	if format = strings.TrimSpace(format); !hasFormat {
+	format = strings.TrimSpace(format)
+	if !hasFormat {
 		format = "%d"
 	}
 	if n, ok := arithmetic(subject); ok && intFormat.MatchString(format) {

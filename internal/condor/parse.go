@@ -99,7 +99,8 @@ func (s *source) next() (statement string, ok bool) {
 			s.start, ok = s.read, true
 		}
 		line, continued := strings.CutSuffix(line, `\`)
-		if statement += line; !continued {
+		statement += line
+		if !continued {
 			break
 		}
 	}
@@ -115,7 +116,8 @@ var (
 )
 
 func (p *parser) include(path string) error {
-	if p.includes++; p.includes > maxIncludes {
+	p.includes++
+	if p.includes > maxIncludes {
 		return fmt.Errorf("more than %d includes: does %s include itself?", maxIncludes, path)
 	}
 	text, err := textfile.Read(path)

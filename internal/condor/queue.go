@@ -32,7 +32,8 @@ func (p *parser) queue(text string, src *source) error {
 	repeats := 1
 	if m[1] != "" {
 		n, ok := arithmetic(m[1])
-		if repeats = int(n); !ok || n < 0 {
+		repeats = int(n)
+		if !ok || n < 0 {
 			return fmt.Errorf("%s is not a number of jobs up to the limit of %d", m[1], MaxJobs)
 		}
 	}
@@ -95,7 +96,8 @@ func (p *parser) items(form []string, text string, src *source) ([]string, error
 	if first, listed := strings.CutPrefix(text, "("); listed {
 		first, closed := strings.CutSuffix(first, ")")
 		lines = nil
-		if first = strings.TrimSpace(first); first != "" {
+		first = strings.TrimSpace(first)
+		if first != "" {
 			lines = append(lines, first)
 		}
 		for !closed {
@@ -103,7 +105,8 @@ func (p *parser) items(form []string, text string, src *source) ([]string, error
 			if !ok {
 				return nil, errors.New(`the list has no closing ")" on a line of its own`)
 			}
-			if closed = line == ")"; !closed {
+			closed = line == ")"
+			if !closed {
 				lines = append(lines, line)
 			}
 		}
@@ -130,7 +133,8 @@ func (p *parser) itemsFromFile(name string) ([]string, error) {
 	var items []string
 	src := &source{lines: strings.Split(string(text), "\n"), rows: true}
 	for item, ok := src.next(); ok; item, ok = src.next() {
-		if items = append(items, item); strings.HasPrefix(item, "#") {
+		items = append(items, item)
+		if strings.HasPrefix(item, "#") {
 			p.note(name + ": a row that starts with # is a job like any other, as it is for condor_submit")
 		}
 	}
@@ -191,7 +195,8 @@ func parseSlice(text string, n int) (from, to, stride int, err error) {
 		return 0, 0, 0, bad
 	}
 	for i, part := range parts {
-		if part = strings.TrimSpace(part); part == "" {
+		part = strings.TrimSpace(part)
+		if part == "" {
 			continue
 		}
 		value, err := strconv.Atoi(part)

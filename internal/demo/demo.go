@@ -130,7 +130,8 @@ func (d *Demo) analyse(ctx context.Context) (uint64, error) {
 	d.Say("Task %d fills a mass histogram for each of %d momentum cuts, in %d jobs.", task.GetTask(), len(cuts()), task.GetJobs())
 	reclaimed := false
 	_, err = d.client.Wait(ctx, task.GetTask(), func(s *api.TaskStatus) {
-		if d.Progress(s); !reclaimed && s.GetCommitted() >= s.GetTotal()/4 {
+		d.Progress(s)
+		if !reclaimed && s.GetCommitted() >= s.GetTotal()/4 {
 			reclaimed = true
 			d.reclaim()
 		}
@@ -188,7 +189,8 @@ func (d *Demo) report(ctx context.Context, task uint64) error {
 		if err != nil {
 			return err
 		}
-		if jobs++; job.AttemptCount() > 1 {
+		jobs++
+		if job.AttemptCount() > 1 {
 			interrupted++
 		}
 	}

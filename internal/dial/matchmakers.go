@@ -185,7 +185,8 @@ func (f *failover) fail(addresses []string, l *memberConn, err error) {
 	if f.conns[l.address] != l {
 		return
 	}
-	if delete(f.conns, l.address); f.current == l.address {
+	delete(f.conns, l.address)
+	if f.current == l.address {
 		f.current, _ = f.after(addresses)
 	}
 }

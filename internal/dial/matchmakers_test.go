@@ -53,7 +53,8 @@ func inGroup(t *testing.T, group map[string]*member, test func(call func(n int) 
 		defer time.Sleep(connectTimeout) // for the dials that are left
 		f := newFailover(func() []string { return slices.Sorted(maps.Keys(group)) }, func(ctx context.Context, address string) (connection, error) {
 			m := group[address]
-			if m.count(&m.dials); m.refuses {
+			m.count(&m.dials)
+			if m.refuses {
 				return nil, errors.New("refused")
 			}
 			select {
@@ -72,7 +73,8 @@ func inGroup(t *testing.T, group map[string]*member, test func(call func(n int) 
 				calls.Go(func() {
 					req, _ := http.NewRequestWithContext(t.Context(), http.MethodPost, MatchmakerURL, strings.NewReader("question"))
 					resp, err := f.RoundTrip(req)
-					if errs[i] = err; err == nil {
+					errs[i] = err
+					if err == nil {
 						resp.Body.Close()
 					}
 				})

@@ -39,7 +39,8 @@ func TestAChainFinishesWithNoClientThroughAFailoverAndReclaims(t *testing.T) {
 		var text []byte
 		for event := range 200 {
 			value := (file*200 + event) * (event + 7) % 1009
-			if text = fmt.Appendln(text, value); value%3 == 0 {
+			text = fmt.Appendln(text, value)
+			if value%3 == 0 {
 				kept, sum = kept+1, sum+float64(value%10)
 			}
 		}

@@ -78,7 +78,8 @@ func TestDatasetsAndUsers(t *testing.T) {
 		g.Run("dataset", "add", "redone", "redone")
 		reads(t, g, "new", "--dataset", "redone")
 		reads(t, g, "old", "--dataset", "redone@1")
-		if g.Run("dataset", "add", "redone", "redone/f"); g.Run("dataset", "show", "redone", "--files", "--json") != g.Run("dataset", "show", "redone@2", "--files", "--json") {
+		g.Run("dataset", "add", "redone", "redone/f")
+		if g.Run("dataset", "show", "redone", "--files", "--json") != g.Run("dataset", "show", "redone@2", "--files", "--json") {
 			t.Error("an unchanged file got a new entry")
 		}
 	})
@@ -93,7 +94,8 @@ func TestDatasetsAndUsers(t *testing.T) {
 			reads(t, g, content, "--dataset", "sized")
 		}
 		before := entries()
-		if g.Run("dataset", "add", "sized", "--from", "list"); entries() != before {
+		g.Run("dataset", "add", "sized", "--from", "list")
+		if entries() != before {
 			t.Error("an unchanged file got a new entry, and so lost its warmth")
 		}
 
@@ -126,7 +128,8 @@ func TestDatasetsAndUsers(t *testing.T) {
 					}
 				})
 			}
-			if race.Wait(); winners.Load() != 1 {
+			race.Wait()
+			if winners.Load() != 1 {
 				t.Fatalf("%d users got the name %s", winners.Load(), name)
 			}
 			reads(t, g, "12345", "--dataset", name)
@@ -200,7 +203,8 @@ func TestDatasetsAndUsers(t *testing.T) {
 		refuses(t, g, "o o", "submit", "--send", "o o", "--output", "o o", "--wait", "--", "true")
 		task := g.Run("submit", "--count", "2", "--send", "o o", "--output", "*", "--wait", "--", "sh", "-c", "mkdir step-0; printf {job} | tee 'o o' >'step-0/o o'")
 		merge := g.Run("merge", task, "--output", "o o", "--", "sh", "-c", "cat {parts} >>{output}; cat {output}")
-		if g.Run("wait", merge); g.Run("logs", merge+".0") != "01" {
+		g.Run("wait", merge)
+		if g.Run("logs", merge+".0") != "01" {
 			t.Errorf("the result is %q", g.Run("logs", merge+".0"))
 		}
 	})

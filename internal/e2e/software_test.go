@@ -73,10 +73,12 @@ func TestFilesAreStoredByContent(t *testing.T) {
 		ada.Run("rm", tasks[0], tasks[1]) // the pack now lives by the failed task alone
 		g.Write(g.Work, "proj/run.sh", []byte("sha256sum <proj/data/big"))
 		ada.Run("retry", failed, "--send", "proj/run.sh")
-		if ada.Run("wait", failed); ada.Run("logs", failed+".0") != sum(1) {
+		ada.Run("wait", failed)
+		if ada.Run("logs", failed+".0") != sum(1) {
 			t.Errorf("the retry printed %q", ada.Run("logs", failed+".0"))
 		}
-		if ada.Run("rm", failed); storedBytes(t, g, "ada") != 0 {
+		ada.Run("rm", failed)
+		if storedBytes(t, g, "ada") != 0 {
 			t.Errorf("with no task left, ada stores %d bytes", storedBytes(t, g, "ada"))
 		}
 		adds(t, g, "ada", 0, 0, func() { refuses(t, ada, "typo", "submit", "--dataset", "typo", "--send", "proj", "--", "true") })

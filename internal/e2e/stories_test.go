@@ -86,7 +86,8 @@ func (u *physicist) meddles() {
 			continue
 		}
 		u.do("cancel", name)
-		if look("cancel"); ended[job] == "" {
+		look("cancel")
+		if ended[job] == "" {
 			u.failf("job %s goes on after its cancel", name)
 		}
 		u.do("rm", name)
@@ -101,7 +102,8 @@ func (u *physicist) meddles() {
 			want[fmt.Sprint(i, "/stdout")] = fmt.Sprintln(i, won[0].GetId().GetAttempt())
 		}
 	}
-	if u.expect(task, want); u.rand.IntN(2) == 0 {
+	u.expect(task, want)
+	if u.rand.IntN(2) == 0 {
 		u.remove(task)
 	}
 }
@@ -125,7 +127,8 @@ func (u *physicist) retries() {
 	retry := u.do("retry", task, "--send", "run.sh")
 	u.tasks[retry] = true
 	u.do("wait", task, "--timeout", "4m")
-	if u.expect(task, want); u.serial > 10 {
+	u.expect(task, want)
+	if u.serial > 10 {
 		u.remove(task)
 		delete(u.tasks, retry)
 	}

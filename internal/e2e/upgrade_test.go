@@ -121,7 +121,8 @@ func TestUpgradeFromTheLastRelease(t *testing.T) {
 		now := gridtest.Open(t, g.Dir, g.shape, gridtest.Build(t))
 		g.checkRecords(t, now)
 		g.checkHashes(t, now, now.Run("submit", "--dataset", "run", "--", "sh", "-c", hashJob, "sh", "{inputs}"))
-		if now.Run("wait", halfway); now.Run("logs", "--stdout", halfway+".0") != fmt.Sprint("0 1\n1 ", next) {
+		now.Run("wait", halfway)
+		if now.Run("logs", "--stdout", halfway+".0") != fmt.Sprint("0 1\n1 ", next) {
 			t.Errorf("the job did not resume from its saved step: it printed %q", now.Run("logs", "--stdout", halfway+".0"))
 		}
 

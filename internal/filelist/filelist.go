@@ -106,7 +106,8 @@ func (l *List) add(text string, seen map[string]*api.File) error {
 	if strings.Contains(name, "://") {
 		return fmt.Errorf("%s is a URL: give the path from the archive's root", name)
 	}
-	if name = path.Clean(strings.TrimLeft(name, "/")); name == ".." || strings.HasPrefix(name, "../") {
+	name = path.Clean(strings.TrimLeft(name, "/"))
+	if name == ".." || strings.HasPrefix(name, "../") {
 		return fmt.Errorf("%s leaves the archive", name)
 	}
 	sized := len(strings.SplitN(text, "\t", 2)) == 2

@@ -31,7 +31,8 @@ func Beat(w http.ResponseWriter, patience time.Duration) *Heartbeat {
 		if h.done {
 			return
 		}
-		if still++; h.moved.Swap(false) {
+		still++
+		if h.moved.Swap(false) {
 			still = 0
 		}
 		if still < stuck {

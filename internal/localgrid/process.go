@@ -156,7 +156,8 @@ func end(processes []Process, signal syscall.Signal) bool {
 		}
 	}
 	for deadline := time.Now().Add(stopWait); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
-		if handles = slices.DeleteFunc(handles, exited); len(handles) == 0 {
+		handles = slices.DeleteFunc(handles, exited)
+		if len(handles) == 0 {
 			return true
 		}
 	}

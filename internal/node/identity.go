@@ -221,7 +221,8 @@ func (n *Node) watch(ctx context.Context) error {
 		case connect.CodeOf(err) == connect.CodePermissionDenied:
 			return err
 		default:
-			if failures++; failures%60 == 15 {
+			failures++
+			if failures%60 == 15 {
 				n.Log.Warn("no answer from the matchmakers", "error", err)
 			}
 			_ = dial.Pause(ctx, failures, 500*time.Millisecond) // the loop checks ctx

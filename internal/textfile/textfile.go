@@ -53,7 +53,8 @@ func ReadAll(r io.Reader) ([]byte, error) {
 		if err != nil {
 			return nil, err
 		}
-		if text = append(append(text, line.Text...), '\n'); len(text) > int(MaxSize) {
+		text = append(append(text, line.Text...), '\n')
+		if len(text) > int(MaxSize) {
 			return nil, fmt.Errorf("larger than the limit of %s", MaxSize)
 		}
 	}

@@ -36,10 +36,12 @@ func ParseDuration(text string) (time.Duration, error) {
 			return 0, fmt.Errorf("%q is not a time: write it with a unit, like 30s, 90m, 2h or 7d", text)
 		}
 		n, err := strconv.ParseFloat(m[1], 64)
-		if total += math.Round(n * float64(timeUnit(m[2]))); err != nil || total >= math.MaxInt64 {
+		total += math.Round(n * float64(timeUnit(m[2])))
+		if err != nil || total >= math.MaxInt64 {
 			return 0, fmt.Errorf("the time %q is too long", text)
 		}
-		if rest = rest[len(m[0]):]; rest == "" {
+		rest = rest[len(m[0]):]
+		if rest == "" {
 			return time.Duration(total), nil
 		}
 	}

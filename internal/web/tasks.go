@@ -78,7 +78,8 @@ func taskView(ctx context.Context, v visit) (page, error) {
 		return page{}, err
 	}
 	status := view.GetStatus()
-	if view.State = v.query.Get("state"); !v.query.Has("state") && view.Search == "" && status.GetFailed() > 0 {
+	view.State = v.query.Get("state")
+	if !v.query.Has("state") && view.Search == "" && status.GetFailed() > 0 {
 		view.State = client.Failed
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -212,7 +213,8 @@ func datasetsView(ctx context.Context, v visit) (page, error) {
 		if !strings.Contains(strings.ToLower(d.GetName()), strings.ToLower(view.Search)) {
 			continue
 		}
-		if matched++; matched <= int(from) {
+		matched++
+		if matched <= int(from) {
 			continue
 		}
 		if len(view.Datasets) == datasetsShown {

@@ -169,7 +169,8 @@ const examples = 5
 
 func (n *Night) violate(promise, sort, format string, args ...any) {
 	key := promise + ": " + sort
-	if n.counted[key]++; n.counted[key] <= examples {
+	n.counted[key]++
+	if n.counted[key] <= examples {
 		n.violations = append(n.violations, key+": "+strings.TrimSpace(fmt.Sprintf(format, args...)))
 	}
 }

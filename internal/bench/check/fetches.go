@@ -198,7 +198,8 @@ func (n *Night) excuses(region scenario.Region) (excuses []excuse) {
 				e.To = n.faults[i+k].t
 			}
 		}
-		if e.inFlight = e.origin != "" || f.v.Kind == scenario.KindRegion && f.v.Action == scenario.Partition; e.inFlight {
+		e.inFlight = e.origin != "" || f.v.Kind == scenario.KindRegion && f.v.Action == scenario.Partition
+		if e.inFlight {
 			e.From -= n.settle()
 		}
 		e.To += n.settle()

@@ -34,7 +34,8 @@ func (n *Night) lend(entries []history.Entry) {
 			presence[l.Machine][len(presence[l.Machine])-1].To = e.T
 		}
 	}
-	if n.lent = len(machines); n.lent == 0 {
+	n.lent = len(machines)
+	if n.lent == 0 {
 		return
 	}
 	for machine, spans := range presence {
@@ -120,7 +121,8 @@ func (n *Night) filled() (atFirst, allNight float64) {
 				}
 			}
 			if due := filled + min(empty, waiting); waiting > 0 {
-				if always[0], always[1] = always[0]+filled, always[1]+due; fresh {
+				always[0], always[1] = always[0]+filled, always[1]+due
+				if fresh {
 					first[0], first[1] = first[0]+filled, first[1]+due
 				}
 			}

@@ -32,7 +32,8 @@ func (n *Night) checkSubmissions(r *Report) {
 					n.checkStatuses(s, try.t, len(n.submits[key]) > 1 && n.submits[key][0].v.Code == "resource_exhausted")
 				}
 			case "resource_exhausted":
-				if r.Refusals++; s.RetryAfterS <= 0 {
+				r.Refusals++
+				if s.RetryAfterS <= 0 {
 					n.violate("P5", "refused without a time to retry", "%s at %.2f s: %s", key, try.t, s.Error)
 				}
 			case "unavailable", "deadline_exceeded", "canceled":

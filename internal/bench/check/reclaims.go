@@ -81,13 +81,15 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 			case lost <= n.allowedLoss(j, before, staleS, a, e.FromS):
 				r.Excused++
 			default:
-				if r.OverOneSave++; r.OverOneSave <= 10*examples {
+				r.OverOneSave++
+				if r.OverOneSave <= 10*examples {
 					r.Examples = append(r.Examples, fmt.Sprintf("%s was %s at %.2f s, and %s in %s at %.2f s lacked %.2f s of its %.2f",
 						before.Attempt, outcome, before.ToS, a.ID, a.Region, e.FromS, lost, before.ReachedS))
 				}
 			}
 		}
-		if before, outcome, beforeAt = e, a.Outcome, i; finished {
+		before, outcome, beforeAt = e, a.Outcome, i
+		if finished {
 			before = nil
 		}
 	}
@@ -136,7 +138,8 @@ func (n *Night) measureExposure(r *Report) {
 	all, exposed := map[bool]float64{}, map[bool]float64{}
 	for _, s := range n.stays() {
 		held := float64(s.Cores) * scenario.Length(s.held)
-		if all[s.Saves()] += held; risky[s.attempt.Pilot] {
+		all[s.Saves()] += held
+		if risky[s.attempt.Pilot] {
 			exposed[s.Saves()] += held
 		}
 	}

@@ -41,7 +41,8 @@ func TestLostWorkIsJudgedPastAnAttemptThatStartedStale(t *testing.T) {
 		}
 		n, r := &Night{Scenario: &scenario.Scenario{}, jobs: []*job{j}}, &Report{}
 		n.CheckpointIntervalS = 1
-		if n.measureReclaims(r); r.Reclaims.OverOneSave != want || r.Reclaims.Interruptions != 1 {
+		n.measureReclaims(r)
+		if r.Reclaims.OverOneSave != want || r.Reclaims.Interruptions != 1 {
 			t.Errorf("resumed at %v: %+v", resumedS, r.Reclaims)
 		}
 	}
@@ -62,7 +63,8 @@ func TestWorkIsLostOnlyIfItWasDoneBeforeTheNextBinding(t *testing.T) {
 		}
 		n, r := &Night{Scenario: &scenario.Scenario{}, jobs: []*job{j}}, &Report{}
 		n.CheckpointIntervalS = 1
-		if n.measureReclaims(r); r.Reclaims.OverOneSave != want {
+		n.measureReclaims(r)
+		if r.Reclaims.OverOneSave != want {
 			t.Errorf("resumed at %v: %+v", resumedS, r.Reclaims)
 		}
 	}

@@ -223,7 +223,8 @@ func (n *Night) measureFairness(r *Report) {
 		}
 	}
 	for user := range r.UserShare {
-		if r.UserShare[user] /= cmp.Or(total, 1); r.UserShare[user] < 0.01 {
+		r.UserShare[user] /= cmp.Or(total, 1)
+		if r.UserShare[user] < 0.01 {
 			delete(r.UserShare, user)
 		}
 	}

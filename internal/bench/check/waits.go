@@ -53,7 +53,8 @@ func (n *Night) queued(j *job) (spans []scenario.Span) {
 	from := j.SubmitS
 	for _, a := range j.last().Attempts {
 		spans = append(spans, scenario.Span{From: from, To: a.BoundS})
-		if from = max(from, a.EndedS); a.Outcome == "" {
+		from = max(from, a.EndedS)
+		if a.Outcome == "" {
 			return spans
 		}
 	}
@@ -80,7 +81,8 @@ func (n *Night) chances() map[string][]chance {
 				}
 			}
 			for _, span := range n.queued(j) {
-				if span.From = max(span.From, warm); span.From < span.To {
+				span.From = max(span.From, warm)
+				if span.From < span.To {
 					chances[region] = append(chances[region], chance{room{j.Cores, j.MemoryMB}, span, j.Saves()})
 				}
 			}

@@ -89,7 +89,8 @@ func (c *cache) next(reset bool) *api.TellRequest {
 	for _, file := range page {
 		note(file, math.MaxUint64)
 	}
-	if c.untold = c.untold[len(page):]; len(c.untold) > 0 {
+	c.untold = c.untold[len(page):]
+	if len(c.untold) > 0 {
 		req.Partial = true
 		return req
 	}
@@ -118,7 +119,8 @@ func (c *cache) tell(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		if reset = resp.NeedSnapshot; !reset && !req.Partial {
+		reset = resp.NeedSnapshot
+		if !reset && !req.Partial {
 			_ = flow.Sleep(ctx, tellEvery) // the loop checks ctx
 		}
 	}
@@ -142,7 +144,8 @@ func (c *cache) obey(ctx context.Context) error {
 			c.staging = append(c.staging, s.File.GetId())
 		}
 		for _, r := range orders.Ranks {
-			if delete(c.pinned, r.File); r.Rank == api.Rank_RANK_PINNED {
+			delete(c.pinned, r.File)
+			if r.Rank == api.Rank_RANK_PINNED {
 				c.pinned[r.File] = true
 			}
 		}

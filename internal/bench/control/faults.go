@@ -135,7 +135,8 @@ func (r *run) reclaim(ctx context.Context) error {
 			}
 			notice := result.Reclaimed%3 != 0
 			if id := p.reclaim(notice); id != nil {
-				if result.Reclaimed++; !notice {
+				result.Reclaimed++
+				if !notice {
 					stale = append(stale, id)
 				}
 			}

@@ -28,14 +28,16 @@ func spanOf(b *api.Binding, region string) span {
 
 // trim gives up the steps from end on, as far as it can.
 func (s *span) trim(end uint32) {
-	if end = max(end, s.first+1); end < s.end {
+	end = max(end, s.first+1)
+	if end < s.end {
 		s.end, s.cut, s.trimmed = end, true, true
 	}
 }
 
 // tell adds the span to what a pilot says of its attempt.
 func (s *span) tell(u *api.Usage) *api.Usage {
-	if u.NextStep = s.first; s.trimmed {
+	u.NextStep = s.first
+	if s.trimmed {
 		u.EndStep = s.end
 	}
 	return u

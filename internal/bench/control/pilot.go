@@ -171,7 +171,8 @@ func (p *pilot) reclaim(notice bool) *api.AttemptID {
 		return nil
 	}
 	p.interrupted.Store(jobKey{job.Task, job.Job, job.Piece}, p)
-	if p.leaving = true; notice {
+	p.leaving = true
+	if notice {
 		p.end(api.Outcome_OUTCOME_RECLAIMED)
 		p.idle.Add(-1)
 	} else {

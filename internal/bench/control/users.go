@@ -124,7 +124,8 @@ func (u *users) next(limit int64) (*client.Client, *api.TaskSpec) {
 		return nil, nil
 	}
 	user := u.tasks / 2 % u.Users
-	if u.tasks++; u.tasks%2 == 0 {
+	u.tasks++
+	if u.tasks%2 == 0 {
 		user = int(u.heavy.Uint64())
 	}
 	d, filesPerJob := u.datasets[u.rand.IntN(len(u.datasets))], 1+u.rand.IntN(2)
@@ -204,7 +205,8 @@ func (u *users) committed(ctx context.Context) (n int64, err error) {
 		for _, t := range page.Tasks {
 			n += int64(t.Committed)
 		}
-		if before = page.NextBefore; before == 0 {
+		before = page.NextBefore
+		if before == 0 {
 			return n + u.removed.Load(), nil
 		}
 	}

@@ -149,7 +149,8 @@ func (b *builder) spread(sigma float64) float64 {
 func (b *builder) weighted(weights []float64) int {
 	at := b.rng.Float64() * sum(weights)
 	for i, w := range weights {
-		if at -= w; at < 0 {
+		at -= w
+		if at < 0 {
 			return i
 		}
 	}

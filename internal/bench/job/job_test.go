@@ -81,7 +81,8 @@ func TestSavesDoNotChangeTheAnswer(t *testing.T) {
 		time.Sleep(brief.Compute / 10)
 		_ = r.Process.Signal(syscall.SIGTERM)
 		_ = r.Wait()
-		if exit = r.ProcessState.ExitCode(); exit != 0 && exit != exitSaved {
+		exit = r.ProcessState.ExitCode()
+		if exit != 0 && exit != exitSaved {
 			t.Fatal(r.ProcessState)
 		}
 	}

@@ -28,7 +28,8 @@ func (m *machine) watchLinks(ctx context.Context) {
 		if m.network != nil {
 			m.log.Add(history.Entry{Links: m.network.Counts()})
 		}
-		if m.log.Flush(); !running {
+		m.log.Flush()
+		if !running {
 			return
 		}
 	}
@@ -73,9 +74,11 @@ func (m *machine) watchLoad(ctx context.Context) {
 	var samples, saturated float64
 	late := []float64{0}
 	for before := time.Now(); flow.Sleep(ctx, wakeEvery) == nil; before = time.Now() {
-		if late = append(late, (time.Since(before) - wakeEvery).Seconds()); len(late)%int(sampleEvery/wakeEvery) == 0 {
+		late = append(late, (time.Since(before) - wakeEvery).Seconds())
+		if len(late)%int(sampleEvery/wakeEvery) == 0 {
 			nowBusy, nowAll := ticks()
-			if samples++; nowBusy-busy > 0.9*(nowAll-all) {
+			samples++
+			if nowBusy-busy > 0.9*(nowAll-all) {
 				saturated++
 			}
 			busy, all = nowBusy, nowAll

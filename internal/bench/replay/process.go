@@ -115,7 +115,8 @@ func (p *process) kill() error {
 
 // pause freezes the process and all that it started.
 func (p *process) pause() {
-	if p.pauses++; p.frozen != nil || !p.m.grid.Running(p.Name) {
+	p.pauses++
+	if p.frozen != nil || !p.m.grid.Running(p.Name) {
 		return
 	}
 	p.frozen = []int{p.m.grid.Process(p.Name).PID}
@@ -134,7 +135,8 @@ func (p *process) pause() {
 }
 
 func (p *process) resume() {
-	if p.pauses--; p.pauses == 0 {
+	p.pauses--
+	if p.pauses == 0 {
 		for _, pid := range slices.Backward(p.frozen) {
 			_ = syscall.Kill(pid, syscall.SIGCONT)
 		}

@@ -136,7 +136,8 @@ func (s *Scenario) pour(fluids []*fluid) {
 		for _, name := range names {
 			most := level(wants[name], share)
 			users[name] = slices.DeleteFunc(users[name], func(f *fluid) bool {
-				if f.left -= min(f.want, most); f.left > 1e-9*f.work {
+				f.left -= min(f.want, most)
+				if f.left > 1e-9*f.work {
 					return false
 				}
 				f.endS = max(f.notBeforeS, max(from, f.submitS)+f.want/f.width)

@@ -167,7 +167,8 @@ func (p *Proxy) send(ctx context.Context, way *path, from io.Reader, inFlight ch
 		}
 		if !now.unlimited {
 			// Time spent waiting for the sender, or behind a cut, was not this machine's doing.
-			if owed = way.cross(n, owed-time.Since(asked)); n < len(room) {
+			owed = way.cross(n, owed-time.Since(asked))
+			if n < len(room) {
 				owed = 0 // nothing more was waiting
 			}
 		}

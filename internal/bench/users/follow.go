@@ -53,7 +53,8 @@ func (u *Users) follow(ctx context.Context, b *batch) {
 			_ = dial.Pause(ctx, failures, time.Second)
 			continue
 		}
-		if failures = 0; changed {
+		failures = 0
+		if changed {
 			_ = u.list(ctx, b, b.user, false, func(o output) {
 				if o.number%earlyShare == 0 {
 					ctx, cancel := context.WithTimeout(ctx, time.Second)
@@ -72,7 +73,8 @@ func (u *Users) status(ctx context.Context, b *batch, c *client.Client, waitS fl
 		Task: b.task, State: s.GetState(), Total: int(s.GetTotal()), Queued: int(s.GetQueued()), Running: int(s.GetRunning()), Held: int(s.GetHeld()),
 		Committed: int(s.GetCommitted()), Failed: int(s.GetFailed()), Cancelled: int(s.GetCancelled()), Final: final,
 	}
-	if changed = now != b.status; changed && ctx.Err() == nil {
+	changed = now != b.status
+	if changed && ctx.Err() == nil {
 		if err == nil {
 			u.committed.Add(int64(now.Committed - b.status.Committed))
 			b.status = now

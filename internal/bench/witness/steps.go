@@ -25,7 +25,8 @@ func (w *Witness) greet(hello message) (*history.Execution, job.Brief) {
 	run := &history.Execution{Job: j.Name, Attempt: attempt, FromS: hello.atS, ResumedS: hello.sleptS}
 	switch hello.what {
 	case job.HelloStep:
-		if run.Step = new(stepNumber(j, input, slice)); *run.Step == history.NoStep {
+		run.Step = new(stepNumber(j, input, slice))
+		if *run.Step == history.NoStep {
 			return nil, job.Brief{}
 		}
 		step := j.Steps(w.sizes)[*run.Step]

@@ -136,7 +136,8 @@ func (w *Witness) serve(conn net.Conn) {
 	_, _ = fmt.Fprintln(conn, brief)
 	for alive := true; alive; {
 		var m message
-		if m, alive = next(); !alive {
+		m, alive = next()
+		if !alive {
 			m.sleptS = last.sleptS
 			if last.what == job.Work { // it was killed in its sleep
 				m.sleptS = max(last.sleptS, min(last.sleptS+m.atS-last.atS, nanoseconds(last.detail)-gauge.Left().Seconds()))

@@ -166,7 +166,8 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run) (resumes []*a
 		}
 		resumes = append(resumes, r)
 		if told {
-			if saved++; saved == maxResumes {
+			saved++
+			if saved == maxResumes {
 				break
 			}
 		}

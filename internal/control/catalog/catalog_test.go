@@ -187,7 +187,8 @@ func TestWhichListingsShareAnEntry(t *testing.T) {
 				f.apply(&Command{Kind: &Command_SetHash{&api.SetHashRequest{File: entry, Hash: []byte("h"), Stamps: map[string]uint64{"o": 1}}}})
 			}
 			meant, err := Lookup(f.db, "p", "ada")
-			if f.check(err); entry != s.entry || meant.GetId() != s.forAda {
+			f.check(err)
+			if entry != s.entry || meant.GetId() != s.forAda {
 				t.Errorf("%s, step %d: got entry %d, and the path means %d; want %d and %d", name, i, entry, meant.GetId(), s.entry, s.forAda)
 			}
 		}

@@ -143,7 +143,8 @@ func (h *Header) Search(r pebble.Reader, name string) (*api.File, error) {
 	_, ok := sort.Find(int(h.GetDataset().GetFiles()), func(i int) (order int) {
 		err := h.Members(r, uint64(i), func(m Member) (bool, error) {
 			f, err := File(r, m.File)
-			if order = CompareNames(name, cmp.Or(m.Name, f.GetPath()), m.Name != ""); order == 0 {
+			order = CompareNames(name, cmp.Or(m.Name, f.GetPath()), m.Name != "")
+			if order == 0 {
 				found = f
 			}
 			return false, err

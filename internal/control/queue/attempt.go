@@ -253,7 +253,8 @@ func (h *History) count(runs []*Run, progressed bool) (reason string) {
 	case a.GetOutcome() == api.Outcome_OUTCOME_INPUT_UNAVAILABLE:
 		return what
 	case CostsTry(a.GetOutcome()):
-		if h.Tries++; h.GetTries() >= Tries {
+		h.Tries++
+		if h.GetTries() >= Tries {
 			return fmt.Sprintf("%s (after %d tries)", what, h.GetTries())
 		}
 		h.raise(a.GetOutcome())
@@ -362,7 +363,8 @@ func (s *step) failJob(t *task, job uint32, h *History, cause *Cause, reason str
 	h.Cause, h.Reason = cause, reason
 	s.settle(t, job, h, failed)
 	p := t.progress
-	if p.FirstCause = cmp.Or(p.GetFirstCause(), cause); proto.Equal(p.GetFirstCause(), cause) {
+	p.FirstCause = cmp.Or(p.GetFirstCause(), cause)
+	if proto.Equal(p.GetFirstCause(), cause) {
 		p.Alike++
 	}
 	// Bad files fail long before good ones commit, so those that the task may skip prove nothing.

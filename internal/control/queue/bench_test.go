@@ -55,7 +55,8 @@ func BenchmarkJobs(b *testing.B) {
 		id := d.running[0]
 		d.running = d.running[1:]
 		report := &api.Report{Id: id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored(id, 100), Usage: &api.Usage{WallS: 4500, CpuS: 4400, ReadBytes: 11e9}}
-		if ops = d.binds(append(ops, &Op{Report: report}), 1); len(ops) == 2*perCommand {
+		ops = d.binds(append(ops, &Op{Report: report}), 1)
+		if len(ops) == 2*perCommand {
 			for _, verdict := range d.do(batchCommand(0, ops...)).Verdicts {
 				if verdict != Accepted {
 					b.Fatal(verdict)

@@ -80,7 +80,8 @@ func (c Chain) Each(from uint32, state string, fn func(v *View, job uint32) (boo
 		if err != nil {
 			return err
 		}
-		if from = job + 1; state != "" && is != state {
+		from = job + 1
+		if state != "" && is != state {
 			continue
 		}
 		if more, err := fn(v, job); !more || err != nil {

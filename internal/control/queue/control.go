@@ -31,7 +31,8 @@ func (c *Control) Repeats(r pebble.Reader) (changed uint32, found bool, err erro
 // controlOnce keeps a late repeat from undoing what the user did next, or reporting a removed task as unknown.
 func (s *step) controlOnce(c *Control) (uint32, error) {
 	changed, found, err := c.Repeats(s.Batch)
-	if s.Check(err); found {
+	s.Check(err)
+	if found {
 		return changed, nil
 	}
 	changed, err = s.control(c)

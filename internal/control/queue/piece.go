@@ -108,7 +108,8 @@ func (p *Piece) Progress() (next, cutFrom uint32) {
 		if run.GetAttempt().GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE { // and its part was lost
 			break
 		}
-		if next = max(next, min(u.GetNextStep(), p.End)); next > p.First {
+		next = max(next, min(u.GetNextStep(), p.End))
+		if next > p.First {
 			known = known && !run.Untold()
 			break
 		}

@@ -92,7 +92,8 @@ func (w *world) submit(t *rapid.T) {
 	c := &Submit{Info: info, Seal: &Seal{}, MaxQueued: 300}
 	if rapid.Bool().Draw(t, "in parts") {
 		c = &Submit{Draft: w.do(t, submitCommand(&Submit{Info: info})).ID, Seal: &Seal{}, MaxQueued: 300}
-		if w.chore(t); c.GetDraft() == 0 {
+		w.chore(t)
+		if c.GetDraft() == 0 {
 			return
 		}
 	}
@@ -308,12 +309,14 @@ func (w *world) check(t *rapid.T) {
 			job, err := v.Job(number)
 			m.check(err)
 			at := jobID{task, number}
-			if counts[job.State]++; job.Waiting {
+			counts[job.State]++
+			if job.Waiting {
 				waiting[at] = true
 			}
 			for _, run := range job.Earlier {
 				a := run.GetAttempt()
-				if owed[v.Info.GetUser()] += a.GetStored().GetSize(); run.Live() || a.GetStored() != nil {
+				owed[v.Info.GetUser()] += a.GetStored().GetSize()
+				if run.Live() || a.GetStored() != nil {
 					keep(api.AttemptObject(a.GetId()))
 				}
 				if run.Live() {

@@ -86,7 +86,8 @@ func (s *step) addSoftware(c *AddSoftware) (*api.SoftwareInfo, error) {
 		}
 	}
 	floor, err := catalog.VersionFloor(s.Batch)
-	if s.Check(err); len(all) > 0 {
+	s.Check(err)
+	if len(all) > 0 {
 		floor = max(floor, all[0].GetInfo().GetVersion())
 	}
 	info.Version, info.AddedMs, added.Index = floor+1, s.now, s.claim(added.GetTree())

@@ -40,7 +40,8 @@ func (s *step) submit(c *Submit) Result {
 	}
 	if id == 0 {
 		s.counters.Tasks++
-		if id = s.counters.GetTasks(); c.GetSeal() == nil {
+		id = s.counters.GetTasks()
+		if c.GetSeal() == nil {
 			info.DraftAge = s.age
 			s.Put(infoKey(id), info)
 			s.Set(draftTimer.key(s.age, id), nil)

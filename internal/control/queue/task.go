@@ -64,7 +64,8 @@ func (q *Queue) admit(id uint64, info *Info, p *Progress) *task {
 	if groups := info.GetGroups(); len(groups) > 0 {
 		t.Group = groups[0]
 	}
-	if q.open[id] = t; t.tree {
+	q.open[id] = t
+	if t.tree {
 		q.trees[id] = t
 	}
 	q.addWaiter(t)

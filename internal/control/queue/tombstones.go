@@ -95,7 +95,8 @@ func (s *step) abandon(c *Keep) {
 		return
 	}
 	held, err := catalog.Holds(s.Batch, c.GetUser(), c.GetKeeper(), c.GetObject())
-	switch s.Check(err); {
+	s.Check(err)
+	switch {
 	case held:
 	case r.GetUses() == 0:
 		s.use(c.GetObject(), 0)
@@ -169,7 +170,8 @@ func (s *step) use(object string, delta int) {
 	if r.GetUses() == 0 {
 		s.Delete(uploadTimer.key(r.GetMadeAge(), id))
 	}
-	if r.Uses = uint32(int(r.GetUses()) + delta); r.GetUses() > 0 {
+	r.Uses = uint32(int(r.GetUses()) + delta)
+	if r.GetUses() > 0 {
 		s.Put(uploadKey(id), r)
 		return
 	}

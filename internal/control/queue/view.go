@@ -98,7 +98,8 @@ func (set phases) has(st state) bool { return set&(1<<st.phase()) != 0 }
 // seek returns the first job from `from` on whose phase is in the set, or the task's span if there is none.
 func (v *View) seek(from uint32, set phases) (uint32, error) {
 	span := v.Info.GetSpan()
-	if set &= v.Progress.present(); set == 0 || from >= span {
+	set &= v.Progress.present()
+	if set == 0 || from >= span {
 		return span, nil
 	}
 	if _, err := v.state(from); err != nil {
@@ -182,7 +183,8 @@ func (v *View) Plan(job uint32) (*Plan, error) {
 	v.plans, v.plansFrom, v.plansLast, v.planned = []byte{}, job, math.MaxUint32, true
 	err = record.Scan(v.r, plansKey(v.ID).U32(job), plansKey(v.ID).End(), func(key record.Key, page []byte) (bool, error) {
 		rest, err := v.findPlan(page, plan)
-		if v.plans, v.plansLast = nil, key.LastU32(); keep {
+		v.plans, v.plansLast = nil, key.LastU32()
+		if keep {
 			v.plans = slices.Clone(rest)
 		}
 		return false, err
@@ -229,7 +231,8 @@ func (p *Pager) Add(plan *Plan) (err error) {
 	job := plan.GetJob()
 	plan.Job = 0
 	p.body, err = proto.MarshalOptions{Deterministic: true}.MarshalAppend(p.body[:0], plan)
-	if plan.Job = job; err != nil || len(p.body) == 0 {
+	plan.Job = job
+	if err != nil || len(p.body) == 0 {
 		return err
 	}
 	if p.open == nil || len(p.open.GetPlans()) >= pageSize {

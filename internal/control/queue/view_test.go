@@ -21,7 +21,8 @@ func TestPlansReadBackInAnyOrder(t *testing.T) {
 			if size := rapid.SampledFrom([]int{0, 0, 10, 500, 2 * pageSize}).Draw(t, "size"); size > 0 {
 				want[job].Args = []string{strings.Repeat("x", size+int(job))}
 			}
-			if m.check(pager.Add(want[job])); job%70 == 0 {
+			m.check(pager.Add(want[job]))
+			if job%70 == 0 {
 				pages = append(pages, pager.Take()...)
 			}
 		}

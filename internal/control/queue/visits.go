@@ -28,7 +28,8 @@ func (s *step) week() uint32 {
 	if n := len(c.GetWeeks()); n > 0 && c.GetWeeks()[n-1] >= week {
 		return c.GetWeeks()[n-1]
 	}
-	if c.Weeks = append(c.Weeks, week); len(c.GetWeeks()) > visitWeeks {
+	c.Weeks = append(c.Weeks, week)
+	if len(c.GetWeeks()) > visitWeeks {
 		s.DeleteAll(weekKeys(c.GetWeeks()[0]))
 		c.Weeks = c.GetWeeks()[1:]
 	}
@@ -100,7 +101,8 @@ func DueVisits(r pebble.Reader, batch int, add func(key, visit []byte) error) (*
 	c := &ArchiveVisits{Week: counters.GetWeeks()[0], Number: counters.GetVisitArchives() + 1}
 	prefix, open, seen := weekKeys(c.GetWeek()), len(counters.GetWeeks()) == 1, 0
 	err := record.Scan(r, prefix, prefix.End(), func(key record.Key, value []byte) (bool, error) {
-		if seen++; open {
+		seen++
+		if open {
 			return seen < batch, nil
 		}
 		c.Last = append(c.Last[:0], key[len(prefix):]...)

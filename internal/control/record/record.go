@@ -24,7 +24,8 @@ func (k Key) U32(n uint32) Key { return binary.BigEndian.AppendUint32(k.grow(4),
 func (k Key) Text(s string) Key {
 	out := k.grow(len(s) + 2)
 	for i := range len(s) {
-		if out = append(out, s[i]); s[i] == 0 {
+		out = append(out, s[i])
+		if s[i] == 0 {
 			out = append(out, 1)
 		}
 	}

@@ -105,7 +105,8 @@ func (s *State) checkClaims(c *api.Claims) error {
 	}
 	switch c.Role {
 	case api.Role_ROLE_SITE:
-		if c.Site = c.Name; s.Directory.Site(c.Site) == nil {
+		c.Site = c.Name
+		if s.Directory.Site(c.Site) == nil {
 			return fmt.Errorf("there is no site %q; add it with `tess admin apply`", c.Site)
 		}
 	case api.Role_ROLE_RELAY, api.Role_ROLE_CACHE:

@@ -50,7 +50,8 @@ func (r *relay) enqueue(p *poll) {
 	}
 	p.queued = true
 	lane := laneOf(p.ask.Request)
-	if r.due[lane] = append(r.due[lane], p); lane == renewing {
+	r.due[lane] = append(r.due[lane], p)
+	if lane == renewing {
 		signal(r.renew)
 	} else {
 		signal(r.wake)
@@ -164,7 +165,8 @@ func (r *relay) send(ctx context.Context, b batch, failures int) int {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, p := range b.polls {
-		if p.pushes--; failures > 0 && r.polls[p.ask.Request.Incarnation] == p {
+		p.pushes--
+		if failures > 0 && r.polls[p.ask.Request.Incarnation] == p {
 			r.enqueue(p)
 		}
 	}
@@ -196,7 +198,8 @@ func (r *relay) pull(ctx context.Context) error {
 			failures = 0
 			continue
 		}
-		if failures++; failures == 20 {
+		failures++
+		if failures == 20 {
 			r.node.Log.Warn("no leader answers; pilots carry on with what they have", "err", err)
 		}
 		if err := dial.Pause(ctx, failures, longestPause); err != nil {

@@ -94,7 +94,8 @@ func TestATableThatIsCutShortWhileItRunsIsDamage(t *testing.T) {
 	if err := m.Export(io.Discard); err == nil {
 		t.Fatal("it read tables that are not there")
 	}
-	if <-m.Done(); !Curable(m.Err()) {
+	<-m.Done()
+	if !Curable(m.Err()) {
 		t.Fatalf("it stopped for good with %v", m.Err())
 	}
 	m.halt()

@@ -63,7 +63,8 @@ func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted st
 			}
 			var names []string
 			for _, f := range manifest.Files {
-				if names = append(names, f.Name); pick(f.Name) {
+				names = append(names, f.Name)
+				if pick(f.Name) {
 					o.files = append(o.files, queue.MemberFile(o.stored, &api.Member{Name: f.Name, Size: f.Size, Hash: f.Hash[:]}))
 				}
 			}

@@ -88,7 +88,8 @@ func (svc *Service) newWarmth() *warmth {
 
 // add asks the dispatcher in chunks, so that it is never away from matching for long.
 func (w *warmth) add(ctx context.Context, file uint64, size int64) {
-	if w.files, w.sizes = append(w.files, file), append(w.sizes, size); len(w.files) == 10_000 {
+	w.files, w.sizes = append(w.files, file), append(w.sizes, size)
+	if len(w.files) == 10_000 {
 		w.total(ctx)
 	}
 }
@@ -123,7 +124,8 @@ func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 			if err := t.checkInputs(plan); err != nil {
 				return err
 			}
-			if risk.add(plan); first == nil {
+			risk.add(plan)
+			if first == nil {
 				first = proto.CloneOf(plan)
 			}
 			var bytes int64

@@ -51,7 +51,8 @@ func (w *wakeups) watch(key uint64) (woken <-chan struct{}, stop func()) {
 	return c, func() {
 		w.mu.Lock()
 		defer w.mu.Unlock()
-		if delete(w.waiters[key], c); len(w.waiters[key]) == 0 {
+		delete(w.waiters[key], c)
+		if len(w.waiters[key]) == 0 {
 			delete(w.waiters, key)
 		}
 	}

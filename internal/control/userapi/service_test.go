@@ -167,7 +167,8 @@ func TestLargeTasksAreWholeAndOnceThoughTheLeaderDies(t *testing.T) {
 			}
 			next++
 		}
-		if found++; next != jobs {
+		found++
+		if next != jobs {
 			t.Errorf("task %d has %d jobs", task.GetTask(), next)
 		}
 	}

@@ -51,7 +51,8 @@ func (svc *Service) ListTasks(ctx context.Context, req *api.ListTasksRequest) (*
 	caller := auth.Caller(ctx)
 	user := caller.GetName()
 	if req.GetAllUsers() {
-		if user = ""; !isAdmin(caller) {
+		user = ""
+		if !isAdmin(caller) {
 			return nil, record.Refuse(record.ErrDenied, "only an admin may list every user's tasks")
 		}
 	}
@@ -191,7 +192,8 @@ func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs b
 			continue
 		}
 		for _, run := range job.Earlier {
-			if attempts = append(attempts, run.GetAttempt()); job.History.GetRemoved() {
+			attempts = append(attempts, run.GetAttempt())
+			if job.History.GetRemoved() {
 				run.Attempt.Stored = nil
 			}
 		}

@@ -72,7 +72,8 @@ func (svc *Service) identify(request proto.Message, software ...*api.Upload) ([]
 		defer func(stored *api.Stored, m *api.Manifest, packs []string) {
 			u.Stored, u.Manifest, u.Packs = stored, m, packs
 		}(u.GetStored(), u.GetManifest(), u.GetPacks())
-		if u.Stored, u.Packs = nil, nil; len(u.GetManifest().GetNote()) > 0 {
+		u.Stored, u.Packs = nil, nil
+		if len(u.GetManifest().GetNote()) > 0 {
 			u.Manifest = &api.Manifest{Note: u.GetManifest().GetNote()}
 		}
 	}

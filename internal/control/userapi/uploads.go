@@ -23,7 +23,8 @@ func (svc *Service) listUpload(ctx context.Context, req *api.AddDatasetRequest, 
 	for _, m := range u.GetManifest().GetMembers() {
 		l.files = append(l.files, queue.MemberFile(u.GetStored(), m))
 	}
-	if l.seal.Restricted = true; !req.GetPrivate() {
+	l.seal.Restricted = true
+	if !req.GetPrivate() {
 		l.seal.Groups = caller.GetGroups()
 	}
 	keep := uploadKeep(ctx, req)

@@ -211,7 +211,8 @@ func groupFailures(chain queue.Chain, failed uint32, lines *account) error {
 			g = &failureGroup{example: job}
 			byCause[cause], groups = g, append(groups, g)
 		}
-		if g.count++; g.count <= 3 {
+		g.count++
+		if g.count <= 3 {
 			g.jobs = append(g.jobs, fmt.Sprintf("%d.%d", chain[0].ID, number))
 		}
 		seen++

@@ -164,7 +164,8 @@ func (a *Archive) Find(ctx context.Context, r pebble.Reader, req *api.VisitsRequ
 		if err := group.Wait(); err != nil {
 			return nil, fmt.Errorf("read older visits from the stores: %w", err)
 		}
-		if visits = append(visits, slices.Concat(found...)...); len(visits) >= limit {
+		visits = append(visits, slices.Concat(found...)...)
+		if len(visits) >= limit {
 			return visits[:limit], nil
 		}
 	}

@@ -157,7 +157,8 @@ func (s *Store) Settle(spared []uint64) {
 			s.drop(seg)
 		}
 	}
-	if s.unanswered = now; s.leaving == 0 {
+	s.unanswered = now
+	if s.leaving == 0 {
 		s.unanswered = time.Time{}
 	}
 	close(s.answered)

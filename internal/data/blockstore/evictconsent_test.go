@@ -40,7 +40,8 @@ func wantAsked(t *testing.T, s *Store, want ...uint64) (told map[uint64]uint64) 
 	for i, id := range ids {
 		told[id] = parts[i]
 	}
-	if slices.Sort(evicting); !slices.Equal(evicting, want) || slices.ContainsFunc(want, func(id uint64) bool { return told[id] != 0 }) {
+	slices.Sort(evicting)
+	if !slices.Equal(evicting, want) || slices.ContainsFunc(want, func(id uint64) bool { return told[id] != 0 }) {
 		t.Fatalf("it asks for %v and tells of %x, want it to ask for %v", evicting, told, want)
 	}
 	return told
@@ -233,7 +234,8 @@ func TestRandomWorkLosesNothingOfBoundJobs(t *testing.T) {
 				}
 				bound[f] = !bound[f] && warm[f.id]
 			default:
-				switch phase = (phase + 1) % 3; phase {
+				phase = (phase + 1) % 3
+				switch phase {
 				case 1:
 					ids, parts, evicting, _ = s.Changes(1 + random.IntN(20))
 				case 2:

@@ -98,7 +98,8 @@ func (s *blockSet) next(from, end int64, in bool) int64 {
 		if !in {
 			word = ^word
 		}
-		if word >>= from % 64; word != 0 {
+		word >>= from % 64
+		if word != 0 {
 			return min(from+int64(bits.TrailingZeros64(word)), end)
 		}
 	}

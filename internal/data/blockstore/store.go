@@ -271,7 +271,8 @@ func (h *Handle) Missing(from, end int64) (first, count int64) {
 	defer s.mu.Unlock()
 	for from < end {
 		first, count = s.unstored(h.file, from, end)
-		if from, count = s.passthrough.lacks(h.file, first, first+count); count > 0 {
+		from, count = s.passthrough.lacks(h.file, first, first+count)
+		if count > 0 {
 			return from, count
 		}
 	}

@@ -278,7 +278,8 @@ func TestFullDiskShrinksTheStore(t *testing.T) {
 	for id := range uint64(60) {
 		f := testFile{id, 8 * block}
 		for err := f.fillAll(s); err != nil; err = f.fillAll(s) {
-			if refusals++; !errors.Is(err, ErrNoRoom) || refusals > 2 {
+			refusals++
+			if !errors.Is(err, ErrNoRoom) || refusals > 2 {
 				t.Fatalf("refusal %d: %v", refusals, err)
 			}
 		}

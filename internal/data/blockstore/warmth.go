@@ -22,7 +22,8 @@ func (s *Store) Changes(limit int) (ids, parts, evicting []uint64, more bool) {
 		}
 		batch = append(batch, id)
 	}
-	if more = len(batch) < len(s.dirty); !more {
+	more = len(batch) < len(s.dirty)
+	if !more {
 		s.dirty = map[uint64]struct{}{} // a map keeps the room of its largest size
 	}
 	work := 0
@@ -32,7 +33,8 @@ func (s *Store) Changes(limit int) (ids, parts, evicting []uint64, more bool) {
 		var now uint64
 		if f := s.files[id]; f != nil {
 			asks := f.ask()
-			if now = s.heldParts(f); asks {
+			now = s.heldParts(f)
+			if asks {
 				evicting = append(evicting, id)
 			} else if now == f.told && now != 0 { // a file that was forgotten and made anew has told == 0, so "none" is always said
 				continue

@@ -97,7 +97,8 @@ func (s *Store) setLayout(seg *segment, l layout) {
 // Prepare claims the run's space on disk. Call it before fetching, so that a full disk costs no traffic.
 func (w *Writer) Prepare() (err error) {
 	s := w.store
-	if s.emptyTrash(); w.seg == nil {
+	s.emptyTrash()
+	if w.seg == nil {
 		return nil
 	}
 	if w.out, err = os.OpenFile(filepath.Join(s.segmentDir, w.seg.name()), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {

@@ -42,7 +42,8 @@ func (d *diskHealth) note(err error) (began bool) {
 		d.first, d.last = time.Time{}, time.Time{}
 		return false
 	}
-	if d.last = time.Now(); d.first.IsZero() {
+	d.last = time.Now()
+	if d.first.IsZero() {
 		d.first = d.last
 	}
 	return d.first.Equal(d.last)

@@ -57,7 +57,8 @@ func TestDamagedBlocksAreFetchedAgain(t *testing.T) {
 		must(t, err)
 		others, err := os.ReadFile(c.segments(another)[0])
 		must(t, err)
-		if stored = damage.do(stored, others); stored == nil {
+		stored = damage.do(stored, others)
+		if stored == nil {
 			must(t, os.Remove(path))
 		} else {
 			must(t, os.WriteFile(path, stored, 0o600))
@@ -198,7 +199,8 @@ func (c *trickle) Write(p []byte) (written int, err error) {
 	for piece := range slices.Chunk(p, len(p)/25) {
 		time.Sleep(minOriginPatience / 10)
 		n, err := c.Conn.Write(piece)
-		if written += n; err != nil {
+		written += n
+		if err != nil {
 			return written, err
 		}
 	}

@@ -135,7 +135,8 @@ func (c *Cache) fill(r *run, w *blockstore.Writer) {
 	}
 	c.mu.Lock()
 	id := r.entry.GetId()
-	if c.runs[id] = slices.DeleteFunc(c.runs[id], func(other *run) bool { return other == r }); len(c.runs[id]) == 0 {
+	c.runs[id] = slices.DeleteFunc(c.runs[id], func(other *run) bool { return other == r })
+	if len(c.runs[id]) == 0 {
 		delete(c.runs, id)
 	}
 	c.mu.Unlock()

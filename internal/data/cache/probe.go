@@ -88,7 +88,8 @@ func (m *members) note(name string, p *peer, err error, began time.Time, patienc
 		return
 	}
 	p.doubted = true
-	if p.failures++; p.failures == 1 {
+	p.failures++
+	if p.failures == 1 {
 		p.failingSince = began
 	} else if !p.gone && time.Since(p.failingSince) > patience {
 		p.gone = true

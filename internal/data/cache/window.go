@@ -229,7 +229,8 @@ func (l *link) hurry(t *ticket) { l.change(t, func() { t.urgent = true }) }
 // park lends t's share of the window to others, or takes it back.
 func (l *link) park(t *ticket, lend bool) {
 	l.change(t, func() {
-		if t.state = flying; lend && l.urgent.lent+l.staging.lent < maxLent*l.window() {
+		t.state = flying
+		if lend && l.urgent.lent+l.staging.lent < maxLent*l.window() {
 			t.state = parked
 		}
 	})
@@ -295,7 +296,8 @@ func (l *link) load() (busy time.Duration, backlog int64, rate float64) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.sample()
-	if busy = l.busy; l.inFlight() > 0 {
+	busy = l.busy
+	if l.inFlight() > 0 {
 		busy += time.Since(l.busySince)
 	}
 	return busy, l.urgent.queued + l.urgent.inFlight, l.rate

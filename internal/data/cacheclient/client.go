@@ -99,7 +99,8 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, l
 		case r.at > before:
 			failures, corrupt, deadline = 0, 0, time.Time{}
 		case errors.Is(err, content.ErrCorrupt):
-			if corrupt++; corrupt == maxCorrupt {
+			corrupt++
+			if corrupt == maxCorrupt {
 				return fmt.Errorf("read %s: %w", entry.GetPath(), err)
 			}
 		case deadline.IsZero():

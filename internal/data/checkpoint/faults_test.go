@@ -113,7 +113,8 @@ func TestACacheThatIsBackIsWaitedForAgain(t *testing.T) {
 	network.troubles.Store(away.Address, slow)
 	pilot.save(id, 2, away)
 	waittest.Until(t, "the cache to be readmitted", func() bool { return !pilot.client.caches.Avoided(away.Address) })
-	if pilot.save(id, 3); !away.has(id, 3, state(id, 3).Parcel(t)) {
+	pilot.save(id, 3)
+	if !away.has(id, 3, state(id, 3).Parcel(t)) {
 		t.Error("Save returned before its second copy was stored")
 	}
 }
@@ -124,7 +125,8 @@ func TestACacheWithAHungDiskIsPassedOver(t *testing.T) {
 	pilot, network := r.troubled()
 	network.troubles.Store(r.keeper(0, 0).Address, hung(t))
 	id := attempt(0, 1)
-	if pilot.save(id, 1); !r.keeper(0, 2).has(id, 1, state(id, 1).Parcel(t)) {
+	pilot.save(id, 1)
+	if !r.keeper(0, 2).has(id, 1, state(id, 1).Parcel(t)) {
 		t.Error("the third cache did not take its place")
 	}
 }
@@ -224,7 +226,8 @@ func TestSavesThatNobodyRenewsGiveWayOldestFirst(t *testing.T) {
 	if len(v.versions(job{1, 0, 0})) > 0 || len(v.versions(job{1, 40, 0})) == 0 {
 		t.Error("the wrong saves went")
 	}
-	if v.expire(time.Now()); v.usedBytes() > 0 {
+	v.expire(time.Now())
+	if v.usedBytes() > 0 {
 		t.Errorf("%d bytes outlived their time", v.usedBytes())
 	}
 }

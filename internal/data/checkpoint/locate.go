@@ -64,7 +64,8 @@ func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) 
 	for slices.ContainsFunc(awaited, matters) {
 		a := <-answers
 		awaited = slices.DeleteFunc(awaited, func(o listing) bool { return o.address == a.address })
-		if s.offers = l.sorted(append(s.offers, a.offers...)); a.err != nil {
+		s.offers = l.sorted(append(s.offers, a.offers...))
+		if a.err != nil {
 			failed = append(failed, a)
 		}
 	}

@@ -120,7 +120,8 @@ func TestSmallSavesGoOftenAndLargeOnesSeldomWithinTheAllowance(t *testing.T) {
 			copied[s.job.job]++
 			batch += s.size
 		}
-		if sent += batch; sent > (turn+1)*allowance || batch > allowance+large*11/10 {
+		sent += batch
+		if sent > (turn+1)*allowance || batch > allowance+large*11/10 {
 			t.Fatalf("%d bytes were sent in %d turns, %d of them in the last", sent, turn+1, batch)
 		}
 	}

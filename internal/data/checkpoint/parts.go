@@ -71,7 +71,8 @@ func (c *Client) LoadPart(ctx context.Context, capability string, id *api.Attemp
 				unheard = append(unheard, n)
 			}
 		}
-		if caches = unheard; ctx.Err() == nil && (len(caches) == 0 || round > 0 && time.Now().After(giveUp)) {
+		caches = unheard
+		if ctx.Err() == nil && (len(caches) == 0 || round > 0 && time.Now().After(giveUp)) {
 			return nil, ErrLost
 		}
 		if err := dial.Pause(ctx, round+3, c.patience()/2); err != nil {

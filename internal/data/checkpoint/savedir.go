@@ -161,7 +161,8 @@ func (v *saveDir) reserve(j job, size, margin int64, stale time.Time) error {
 	}
 	for e := v.last.Front(); e != nil && full() && !e.Value.(*saved).at.After(stale); {
 		s := e.Value.(*saved)
-		if e = e.Next(); s.job != j {
+		e = e.Next()
+		if s.job != j {
 			v.remove(s)
 		}
 	}
@@ -200,11 +201,13 @@ func (v *saveDir) add(s *saved) {
 	}
 	var loser *saved
 	if known {
-		if loser = all[i]; loser.Serial > s.Serial {
+		loser = all[i]
+		if loser.Serial > s.Serial {
 			loser = s
 		}
 	} else if len(all) == keptAttempts {
-		if loser = all[0]; i == 0 {
+		loser = all[0]
+		if i == 0 {
 			loser = s
 		}
 	}
@@ -233,7 +236,8 @@ func (s *saved) moveTo(l *list.List) {
 func (v *saveDir) remove(s *saved) {
 	_ = os.Remove(v.path(s.job, s.Version))
 	s.in.Remove(s.place)
-	if v.jobs[s.job] = slices.DeleteFunc(v.jobs[s.job], func(o *saved) bool { return o == s }); len(v.jobs[s.job]) == 0 {
+	v.jobs[s.job] = slices.DeleteFunc(v.jobs[s.job], func(o *saved) bool { return o == s })
+	if len(v.jobs[s.job]) == 0 {
 		delete(v.jobs, s.job)
 	}
 	v.used -= s.size

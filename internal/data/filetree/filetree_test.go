@@ -121,7 +121,8 @@ func TestOnlyWhatChangedIsSentAndFetched(t *testing.T) {
 	files["run\xff"] = []byte("b")
 	s.fetched.Store(0)
 	index, packs, edited := s.add(t, files)
-	if unpacked(t, index, packs, files, first); s.sent > 8<<10 || s.fetched.Load() > 0 || bytes.Equal(edited, identity) {
+	unpacked(t, index, packs, files, first)
+	if s.sent > 8<<10 || s.fetched.Load() > 0 || bytes.Equal(edited, identity) {
 		t.Errorf("an edit sent %d bytes and fetched %d", s.sent, s.fetched.Load())
 	}
 
@@ -130,7 +131,8 @@ func TestOnlyWhatChangedIsSentAndFetched(t *testing.T) {
 	if err := os.WriteFile(first.Dir+"/twin", []byte("damaged"), 0o644); err != nil {
 		t.Fatal(err)
 	}
-	if unpacked(t, index, packs, files, first); s.sent > 2<<20 {
+	unpacked(t, index, packs, files, first)
+	if s.sent > 2<<20 {
 		t.Errorf("an insertion sent %d bytes", s.sent)
 	}
 }

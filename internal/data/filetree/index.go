@@ -70,7 +70,8 @@ func Decode(stored []byte, packs int, limits Limits) (*Index, error) {
 			e.GetKind() < 0 || e.GetKind() > Entry_KIND_LINK || !e.IsFile() && len(e.GetChunks()) > 0 {
 			return nil, fmt.Errorf("%w: %.200q is out of place", ErrInvalid, name)
 		}
-		if last, total = e.GetName(), total+e.Size(); e.GetKind() == Entry_KIND_FOLDER {
+		last, total = e.GetName(), total+e.Size()
+		if e.GetKind() == Entry_KIND_FOLDER {
 			folders[name] = true
 		}
 		for _, c := range e.GetChunks() {

@@ -173,7 +173,8 @@ func (u *unpacking) link(ctx context.Context, earlier []*Tree) ([]bool, error) {
 			return nil
 		}
 		shared := u.Files[i]
-		if shared.Modified = d.file.Modified; u.Check(shared) != nil {
+		shared.Modified = d.file.Modified
+		if u.Check(shared) != nil {
 			return os.Remove(name)
 		}
 		u.Files[i], linked[i] = shared, true

@@ -144,7 +144,8 @@ func (s *server) List(ctx context.Context, req *api.ListRequest, stream *connect
 	const pageSize = 4096
 	page := &api.ListResponse{}
 	found := func(e archive.Entry) error {
-		if page.Files = append(page.Files, &api.File{Path: e.Path, Size: e.Size, Stamps: stamps(s.Name, e)}); len(page.Files) < pageSize {
+		page.Files = append(page.Files, &api.File{Path: e.Path, Size: e.Size, Stamps: stamps(s.Name, e)})
+		if len(page.Files) < pageSize {
 			return nil
 		}
 		defer page.Reset()

@@ -85,7 +85,8 @@ func (t *trees) hash(p *preparation, file *api.File, withAdler32 bool) (r readin
 		if withAdler32 {
 			also = append(also, adler)
 		}
-		if r.copy = t.spool.create(key(file), file.GetSize()); r.copy != nil {
+		r.copy = t.spool.create(key(file), file.GetSize())
+		if r.copy != nil {
 			also = append(also, r.copy)
 		}
 		r.tree, err = content.BuildTree(io.TeeReader(data, io.MultiWriter(also...)), file.GetSize())

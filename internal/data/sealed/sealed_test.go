@@ -101,7 +101,8 @@ func (f *fixture) read(patience time.Duration) error {
 	delivered := false
 	fetch := Fetch{Address: f.node.Address, Request: &api.ReadRequest{Count: 1}, File: f.file, Patience: patience}
 	err := f.client.Do(f.t.Context(), fetch, func(_ content.File, b content.Block) error {
-		if delivered = true; !bytes.Equal(b.Data, f.data) {
+		delivered = true
+		if !bytes.Equal(b.Data, f.data) {
 			f.t.Error("a wrong block was delivered")
 		}
 		return nil

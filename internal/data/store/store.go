@@ -187,7 +187,8 @@ func (s *server) followTombstones(ctx context.Context) error {
 				s.caughtUp.Store(true)
 			}
 		}
-		if failures++; err == nil {
+		failures++
+		if err == nil {
 			failures = 0
 		} else {
 			_ = dial.Pause(ctx, failures, s.patience()) // the loop checks ctx

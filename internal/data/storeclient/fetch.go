@@ -115,7 +115,8 @@ func (h *holdback) Write(p []byte) (int, error) {
 		return 0, nil
 	}
 	_, err := h.w.Write(h.last)
-	if h.last = append(h.last[:0], p[len(p)-1]); err == nil {
+	h.last = append(h.last[:0], p[len(p)-1])
+	if err == nil {
 		_, err = h.w.Write(p[:len(p)-1])
 	}
 	return len(p), err

@@ -43,7 +43,8 @@ func (s *Server) meet(r *http.Request, main bool) (t *transfer, first bool, leav
 	if s.transfers == nil {
 		s.transfers = map[string]*transfer{}
 	}
-	if t = s.transfers[key]; t == nil {
+	t = s.transfers[key]
+	if t == nil {
 		t = &transfer{begun: make(chan struct{})}
 		s.transfers[key] = t
 	}
@@ -52,7 +53,8 @@ func (s *Server) meet(r *http.Request, main bool) (t *transfer, first bool, leav
 	return t, first, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if t.users--; t.users == 0 {
+		t.users--
+		if t.users == 0 {
 			delete(s.transfers, key)
 		}
 	}

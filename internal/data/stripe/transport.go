@@ -245,7 +245,8 @@ func (u *upload) Read(p []byte) (int, error) {
 		return 0, io.EOF
 	}
 	// Whatever is sent here comes before all frames, and a new connection needs several round trips for little.
-	switch u.reads++; u.reads {
+	u.reads++
+	switch u.reads {
 	case 1:
 		return u.source.Read(p[:min(len(p), firstBytes)])
 	case 2:
@@ -282,7 +283,8 @@ type uploadLane struct {
 func (l *uploadLane) Read(p []byte) (int, error) {
 	if u := l.upload; l.frames == nil {
 		u.open.Store(true)
-		if <-u.handed; !u.striped.Load() {
+		<-u.handed
+		if !u.striped.Load() {
 			return 0, io.EOF
 		}
 		l.frames = u.frames.lane()

@@ -18,7 +18,8 @@ func FreePorts(t testing.TB, n int) int {
 			continue
 		}
 		l.Close()
-		if free++; free == n {
+		free++
+		if free == n {
 			return port - n + 1
 		}
 	}

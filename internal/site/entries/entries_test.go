@@ -157,7 +157,8 @@ func TestRunsComeToLastAboutAnInterval(t *testing.T) {
 		for step := 0; step < d.Steps; runs++ {
 			end := d.Reach(step, d.Steps, s.Want(interval, d.Entries))
 			r := Run{Entries: d.First(end) - d.First(step)}
-			if r.Took = c.start + c.file/1e6*time.Duration(r.Entries); r.Took > c.longest {
+			r.Took = c.start + c.file/1e6*time.Duration(r.Entries)
+			if r.Took > c.longest {
 				t.Errorf("%+v: a run took %s", c, r.Took)
 			}
 			s.Observe(r)

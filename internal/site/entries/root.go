@@ -108,7 +108,8 @@ func find(dir riofs.Directory, path string) (*riofs.Key, error) {
 			others = append(others, key.Name()+"/")
 		}
 	}
-	switch others = slices.Compact(others); {
+	others = slices.Compact(others)
+	switch {
 	case found == nil && len(others) == 0:
 		return nil, fmt.Errorf("it has no %s, and no other tree", first)
 	case found == nil:

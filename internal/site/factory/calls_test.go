@@ -17,7 +17,8 @@ type cloud struct {
 }
 
 func (c *cloud) StartBatch(_ context.Context, _ string, n int) (int, error) {
-	if c.calls++; c.room == 0 {
+	c.calls++
+	if c.room == 0 {
 		return 0, backend.ErrThrottled
 	}
 	return min(n, c.room), nil

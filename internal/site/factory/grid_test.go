@@ -201,7 +201,8 @@ func TestJobsThatFitNoPilotHaveNoneStartedForThem(t *testing.T) {
 	var without int
 	s.Eventually("twenty cycles with no pilot", func() bool {
 		time.Sleep(200 * time.Millisecond)
-		if without++; len(s.ledger().Pilots) > 0 {
+		without++
+		if len(s.ledger().Pilots) > 0 {
 			without = 0
 		}
 		return without == 20

@@ -95,7 +95,8 @@ func (e *entry) failed() bool { return !e.Joined && !e.Doomed && !e.Excused }
 
 // fail backs off. Failures during a pause are of pilots asked for before it, and do not lengthen it.
 func (p policy) fail(now time.Time, cause string) {
-	if p.Cause = cause; !now.Before(p.NotBefore) {
+	p.Cause = cause
+	if !now.Before(p.NotBefore) {
 		p.NotBefore = now.Add(p.cfg.Cycle.Std() << min(p.Failures, maxDoublings))
 		p.Failures++
 	}

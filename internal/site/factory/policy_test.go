@@ -85,7 +85,8 @@ func (w *world) cycle() {
 	}
 	w.now, w.paid = w.now.Add(time.Minute), w.paid+float64(len(w.machines))*w.cfg.Budget.PilotHour/60
 	for name, m := range w.machines {
-		if m.age++; !w.held {
+		m.age++
+		if !w.held {
 			m.state = backend.Running
 		}
 		if w.broken || w.cfg.Pilot.Time > 0 && time.Duration(m.age)*time.Minute >= w.cfg.Pilot.Time.Std() {
@@ -140,10 +141,12 @@ func TestDemandIsMetInThreeCyclesAndNotExceeded(t *testing.T) {
 	for _, work := range []int{1, 7, 100, 900, 5000} {
 		w := newWorld(0, Config{MaxPilots: 1000})
 		w.work = work
-		if w.cycles(3); len(w.running()) < min(work, 1000)*95/100 {
+		w.cycles(3)
+		if len(w.running()) < min(work, 1000)*95/100 {
 			t.Errorf("%d pilots after three cycles, with work for %d", len(w.running()), work)
 		}
-		if w.cycles(20); w.asked != min(work, 1000) {
+		w.cycles(20)
+		if w.asked != min(work, 1000) {
 			t.Errorf("asked for %d pilots, with work for %d", w.asked, work)
 		}
 	}
@@ -152,14 +155,17 @@ func TestDemandIsMetInThreeCyclesAndNotExceeded(t *testing.T) {
 func TestWaitingPilotsCountAndAreWithdrawnWhenTheWorkHasGone(t *testing.T) {
 	w := newWorld(0, Config{MaxPilots: 100})
 	w.work, w.held = 10, true
-	if w.cycles(100); w.asked != 10 || w.problem() != "" {
+	w.cycles(100)
+	if w.asked != 10 || w.problem() != "" {
 		t.Fatalf("asked for %d, with the problem %q", w.asked, w.problem())
 	}
 	w.work = 3
-	if w.cycles(2); len(w.machines) != 10 {
+	w.cycles(2)
+	if len(w.machines) != 10 {
 		t.Fatal("places in the site's queue were given up at once")
 	}
-	if w.cycles(10); len(w.machines) != 3 || w.Failures != 0 {
+	w.cycles(10)
+	if len(w.machines) != 3 || w.Failures != 0 {
 		t.Fatalf("%d pilots wait for the work of 3, with %d failures", len(w.machines), w.Failures)
 	}
 }
@@ -167,11 +173,13 @@ func TestWaitingPilotsCountAndAreWithdrawnWhenTheWorkHasGone(t *testing.T) {
 func TestAFailingSiteIsBackedOffFromAndRecovers(t *testing.T) {
 	w := newWorld(0, Config{MaxPilots: 100})
 	w.work, w.broken = 100, true
-	if w.cycles(600); w.asked > 230 || !strings.Contains(w.problem(), "it ended") {
+	w.cycles(600)
+	if w.asked > 230 || !strings.Contains(w.problem(), "it ended") {
 		t.Fatalf("asked for %d pilots in 600 cycles, with the problem %q", w.asked, w.problem())
 	}
 	w.broken = false
-	if w.cycles(36); len(w.running()) != 100 || w.problem() != "" {
+	w.cycles(36)
+	if len(w.running()) != 100 || w.problem() != "" {
 		t.Fatalf("%d pilots run after the site was mended, with the problem %q", len(w.running()), w.problem())
 	}
 }
@@ -189,7 +197,8 @@ func TestABurstThatLastsUnderACycleStartsNoPilot(t *testing.T) {
 func TestPilotsThatComeAndGoWithinACycleAreNoFailure(t *testing.T) {
 	w := newWorld(0, Config{MaxPilots: 10})
 	w.work, w.broken, w.brief = 100, true, true
-	if w.cycles(10); w.asked != 100 || w.Failures != 0 {
+	w.cycles(10)
+	if w.asked != 100 || w.Failures != 0 {
 		t.Fatalf("asked for %d pilots in ten cycles, with %d failures", w.asked, w.Failures)
 	}
 }
@@ -205,7 +214,8 @@ func TestAnOutageOfTheGridIsNotHeldAgainstTheSite(t *testing.T) {
 		delete(w.machines, name)
 	}
 	w.outage, w.held = false, false
-	if w.cycle(); len(w.running()) != 10 {
+	w.cycle()
+	if len(w.running()) != 10 {
 		t.Fatalf("%d pilots run a cycle after the outage, with %d failures", len(w.running()), w.Failures)
 	}
 }
@@ -215,11 +225,13 @@ func TestALostLedgerOrALowerLimitIsMadeGood(t *testing.T) {
 	w.work = 100
 	w.cycles(3)
 	w.ledger = &ledger{Pilots: map[string]*entry{}}
-	if w.cycles(3); w.asked != 10 {
+	w.cycles(3)
+	if w.asked != 10 {
 		t.Fatalf("asked for %d pilots in all", w.asked)
 	}
 	w.cfg.MaxPilots = 4
-	if w.cycles(3); len(w.machines) != 4 || w.asked != 10 {
+	w.cycles(3)
+	if len(w.machines) != 4 || w.asked != 10 {
 		t.Fatalf("%d pilots are left, of %d", len(w.machines), w.asked)
 	}
 }
@@ -227,15 +239,18 @@ func TestALostLedgerOrALowerLimitIsMadeGood(t *testing.T) {
 func TestABudgetIsReportedAndRenewedButNotByAClockThatStepsBack(t *testing.T) {
 	w := newWorld(0, Config{MaxPilots: 10, Budget: Budget{Limit: 20, PilotHour: 1, Per: "month"}, Pilot: PilotConfig{Time: units.Duration(time.Hour)}})
 	w.work = 100
-	if w.cycles(600); w.paid < 18 || w.paid > 20 || !strings.Contains(w.problem(), "budget") {
+	w.cycles(600)
+	if w.paid < 18 || w.paid > 20 || !strings.Contains(w.problem(), "budget") {
 		t.Fatalf("paid %.2f of 20, with the problem %q", w.paid, w.problem())
 	}
 	w.now = w.now.AddDate(0, -2, 0)
-	if w.cycles(2); len(w.machines) != 0 {
+	w.cycles(2)
+	if len(w.machines) != 0 {
 		t.Fatal("an earlier month renewed the budget")
 	}
 	w.now = w.now.AddDate(0, 3, 0)
-	if w.cycles(2); len(w.machines) != 10 {
+	w.cycles(2)
+	if len(w.machines) != 10 {
 		t.Fatalf("%d pilots in a new month", len(w.machines))
 	}
 }
@@ -246,7 +261,8 @@ func TestAPilotThatRunsAndNeverJoinsIsStopped(t *testing.T) {
 	for minute := range 13 {
 		now := w.now.Add(time.Duration(minute) * time.Minute)
 		w.observe(now, listed)
-		if w.abandon(now); len(w.stops(now)) > 0 != (minute > 10) {
+		w.abandon(now)
+		if len(w.stops(now)) > 0 != (minute > 10) {
 			t.Fatalf("at minute %d it stops %v", minute, w.stops(now))
 		}
 	}

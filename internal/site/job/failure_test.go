@@ -84,7 +84,8 @@ func TestAReaderThatTimesOutIsHandedBackOnceItsBytesAreThere(t *testing.T) {
 	b := shell("curl -s -m 3 -r 7-9 $1; sleep 600", "{input}")
 	b.Program.Stream, b.Inputs = true, []*api.Input{m.input("a", "0123456789")}
 	o := m.run(b)
-	if o.ends(machineAtFault, "gave up on a read"); o.GetFault() != api.Fault_FAULT_UNEXPLAINED || source.second.Load() != 7 {
+	o.ends(machineAtFault, "gave up on a read")
+	if o.GetFault() != api.Fault_FAULT_UNEXPLAINED || source.second.Load() != 7 {
 		t.Errorf("it reports %v, having waited for offset %d", o.Report, source.second.Load())
 	}
 }

@@ -58,7 +58,8 @@ func (l *log) keep(p []byte) (int, error) {
 	if n > 0 && l.err == nil {
 		l.err = l.grow(p[:n])
 	}
-	if l.tail = append(l.tail, p[n:]...); int64(len(l.tail)) > 2*l.tailMax {
+	l.tail = append(l.tail, p[n:]...)
+	if int64(len(l.tail)) > 2*l.tailMax {
 		l.tail = slices.Clone(l.keptTail())
 	}
 	return len(p), nil
@@ -127,7 +128,8 @@ func (l *log) piece(from int64) *api.LogPiece {
 	const most = 128 << 10
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if from = min(max(from, 0), l.written); from < l.head {
+	from = min(max(from, 0), l.written)
+	if from < l.head {
 		data := make([]byte, min(l.head-from, most))
 		n, _ := l.headReader().ReadAt(data, from) // the attempt may have just been closed
 		return &api.LogPiece{Data: data[:n], Next: from + int64(n)}

@@ -65,7 +65,8 @@ func (m *meter) wait(change int) {
 	if m.waiters > 0 {
 		m.waited += now.Sub(m.waitingAt)
 	}
-	if m.waiters, m.waitingAt = m.waiters+change, now; change != 0 {
+	m.waiters, m.waitingAt = m.waiters+change, now
+	if change != 0 {
 		m.stirred = now
 	}
 }
@@ -126,7 +127,8 @@ func (m *meter) noteSerial(serial uint64) {
 func (m *meter) noteUnsaved(err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.unsaved = ""; err != nil {
+	m.unsaved = ""
+	if err != nil {
 		m.unsaved = brief(strings.ReplaceAll(err.Error(), "\n", "; "))
 	}
 }
@@ -145,7 +147,8 @@ func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 	defer func() { m.wait(-change) }()
 	err := m.copy(ctx, writerFunc(func(p []byte) (int, error) {
 		m.wait(-change) // a slow reader is not stalled, nor one that has it all
-		if left -= int64(len(p)); left <= 0 {
+		left -= int64(len(p))
+		if left <= 0 {
 			change = 0
 		}
 		defer m.wait(change)

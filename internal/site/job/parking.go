@@ -86,7 +86,8 @@ func (a *Attempt) park() {
 		return
 	}
 	p := &parked{resident: r, key: a.residentKey(), task: a.b.GetId().GetTask(), user: a.b.GetUser(), sent: a.aside, held: a.held}
-	if a.held = nil; a.box == r.box {
+	a.held = nil
+	if a.box == r.box {
 		a.box, p.sent = nil, a.sent
 	}
 	if r.up() && r.waiting && !a.opts.Notice.given() && removeInputs(r.box) == nil {

@@ -104,7 +104,8 @@ func TestAnyCutGivesTheWholeJobsResult(t *testing.T) {
 			if j.runner.cfg.Sandboxes.Isolation() != nil { // each sandbox then has paths of its own
 				delete(want, "stderr")
 			}
-			if j.merge().gives(want); want["stdout"] != everyStep {
+			j.merge().gives(want)
+			if want["stdout"] != everyStep {
 				t.Errorf("the whole job printed %q", want["stdout"])
 			}
 		})
@@ -172,7 +173,8 @@ func TestStepsWhoseInputIsGoneAreLeftOutAtOnce(t *testing.T) {
 	delete(j.files, j.whole.GetInputs()[0].GetFile().GetId())
 	j.whole.MaySkip = 2
 	o := j.run(j.whole)
-	if o.gives(map[string]string{"out": "B0\nB1\nC0\nC1\n"}); len(o.GetSkipped()) != 2 {
+	o.gives(map[string]string{"out": "B0\nB1\nC0\nC1\n"})
+	if len(o.GetSkipped()) != 2 {
 		t.Errorf("it says that it left out %v", o.GetSkipped())
 	}
 }

@@ -32,7 +32,8 @@ func TestALargeFileArrivesWholeOrNotAtAll(t *testing.T) {
 	if got, _ := os.ReadFile(path); !bytes.Equal(got, data) {
 		t.Error("the bytes differ")
 	}
-	if must(t, overwrite(path)); !errors.Is(intact(s), errDamaged) {
+	must(t, overwrite(path))
+	if !errors.Is(intact(s), errDamaged) {
 		t.Error("a later write goes unseen")
 	}
 }

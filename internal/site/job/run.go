@@ -112,7 +112,8 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 		end.cutShort = syscall.SIGTERM
 	}
 	if w.live != nil {
-		if end.liveSaves = w.live.taken; w.signalled && result.Signal == w.live.signal {
+		end.liveSaves = w.live.taken
+		if w.signalled && result.Signal == w.live.signal {
 			end.cutShort = result.Signal
 		}
 	}

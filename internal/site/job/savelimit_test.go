@@ -26,7 +26,8 @@ func TestWorkStaysWithinAnIntervalHoweverLateThePilotIs(t *testing.T) {
 		var work, stalled, askedWork, storedWork, stored time.Duration
 		for range 300 {
 			for range rng.IntN(1 << rng.IntN(10)) {
-				if now = now.Add(1); rng.IntN(10) == 0 {
+				now = now.Add(1)
+				if rng.IntN(10) == 0 {
 					stalled++
 				} else if !now.After(p.until) {
 					work++
@@ -35,7 +36,8 @@ func TestWorkStaysWithinAnIntervalHoweverLateThePilotIs(t *testing.T) {
 			if work-storedWork > interval {
 				t.Fatalf("seed %d: %d of work is not stored", seed, work-storedWork)
 			}
-			if p.advance(now, stalled); rng.IntN(3) == 0 {
+			p.advance(now, stalled)
+			if rng.IntN(3) == 0 {
 				stored, storedWork = p.asked, askedWork
 			}
 			if p.toAsk() <= 0 {
@@ -127,7 +129,8 @@ func TestAProgramThatWorksOnAfterANoticeIsGivenUpAtTheIntervalsEnd(t *testing.T)
 	} {
 		t.Run(name, func(t *testing.T) {
 			m := newMachine(t)
-			if m.reclaim(b, "cue", time.Hour).ends(reclaimedOutcome, "reclaimed"); m.saved != nil {
+			m.reclaim(b, "cue", time.Hour).ends(reclaimedOutcome, "reclaimed")
+			if m.saved != nil {
 				t.Error("it worked on for twenty intervals")
 			}
 		})
@@ -137,7 +140,8 @@ func TestAProgramThatWorksOnAfterANoticeIsGivenUpAtTheIntervalsEnd(t *testing.T)
 func TestAProgramThatIsMovedMayTakeLongToSave(t *testing.T) {
 	const slow = `trap 'for n in $(seq 15); do sleep 0.1; done; echo late > ckpt/n; exit 85' TERM; echo cue >&2; while :; do sleep 0.05; done`
 	m := newMachine(t)
-	if m.evict(saving(slow, 0.5), "cue", time.Hour, true).ends(reclaimedOutcome, "reclaimed"); m.saved == nil {
+	m.evict(saving(slow, 0.5), "cue", time.Hour, true).ends(reclaimedOutcome, "reclaimed")
+	if m.saved == nil {
 		t.Error("it was given up before it had saved")
 	}
 }
@@ -170,7 +174,8 @@ func TestALateMachineStopsProgramsEarlyUntilItHasBeenPromptForAWhile(t *testing.
 	} {
 		now := start.Add(step.after)
 		p := pace{interval: time.Minute, margin: late.margin(step.late, time.Minute, now), advanced: now, until: now}
-		if p.grant(0, false); p.until.Sub(now) != step.granted || p.toAsk() != step.granted-p.lead() {
+		p.grant(0, false)
+		if p.until.Sub(now) != step.granted || p.toAsk() != step.granted-p.lead() {
 			t.Errorf("after %s, a wake-up %s late leaves a program %s, and a save is due in %s", step.after, step.late, p.until.Sub(now), p.toAsk())
 		}
 	}

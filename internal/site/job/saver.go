@@ -101,9 +101,11 @@ func (s *saver) send() {
 		began := time.Now()
 		hopeless, err := s.try(current)
 		awaited := current.copyOf == nil && s.judge(current, err, hopeless, began)
-		switch failures++; {
+		failures++
+		switch {
 		case err == nil:
-			if s.a.meter.noteSave(current.progress, true); current.copyOf == nil {
+			s.a.meter.noteSave(current.progress, true)
+			if current.copyOf == nil {
 				s.a.meter.noteSerial(s.serial)
 			}
 			current, failures = nil, 0
@@ -149,7 +151,8 @@ func (s *saver) judge(sent *save, err error, hopeless bool, began time.Time) (aw
 		return true
 	}
 	s.a.meter.noteUnsaved(err)
-	if s.cutOff = err != nil; s.cutOff && s.waiting != nil {
+	s.cutOff = err != nil
+	if s.cutOff && s.waiting != nil {
 		sent = s.waiting
 	}
 	s.settle(sent.position)

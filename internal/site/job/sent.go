@@ -133,7 +133,8 @@ func (s *software) takeCopy(user string, tree *filetree.Tree) *workingCopy {
 		var has, all int64
 		for at := 0; c.user == user && at < len(tree.Files); at += len(tree.Files)/probes + 1 {
 			f := tree.Files[at]
-			if all += f.Size; c.files[f.Name].key == f.Key {
+			all += f.Size
+			if c.files[f.Name].key == f.Key {
 				has += f.Size
 			}
 		}
@@ -165,7 +166,8 @@ func (s *software) lend(ctx context.Context, box *sandbox.Sandbox, user string, 
 		if kept.has(f.Name) {
 			continue
 		}
-		if missing = append(missing, f); f.Kind == filetree.Entry_KIND_FOLDER {
+		missing = append(missing, f)
+		if f.Kind == filetree.Entry_KIND_FOLDER {
 			if err := sandbox.MkdirAll(filepath.Join(box.Work(), f.Name)); err != nil {
 				return nil, err
 			}

@@ -54,7 +54,8 @@ func TestEachStepGetsTheSentFilesAsTheyWereWithoutCopyingThem(t *testing.T) {
 	b = shell(`cat top; ls d; stat -c %z d/keep >born`)
 	b.Bundle, b.Program.Outputs = m.tree(files), []string{"born"}
 	m.run(b).gives(map[string]string{"stdout": "editede\nkeep\nmode\n", "born": born})
-	if b.User = "another"; m.run(b).files["born"] == born {
+	b.User = "another"
+	if m.run(b).files["born"] == born {
 		t.Error("another user's job got the same copy")
 	}
 }

@@ -59,7 +59,8 @@ func (s *sharedFiles) hold(file *api.File, owner *Attempt, fill filler) (f *shar
 	var ctx context.Context
 	s.change(func() []*sharedFile {
 		f = s.files[key]
-		if fetches = f == nil || f.spoilt(); fetches {
+		fetches = f == nil || f.spoilt()
+		if fetches {
 			s.serial++
 			f = &sharedFile{key: key, path: filepath.Join(s.dir, strconv.Itoa(s.serial)), done: make(chan struct{})}
 			ctx, f.cancel = context.WithCancel(context.Background())

@@ -39,7 +39,8 @@ func TestJobsShareAFileThatArrivesWhileTheyWaitForCores(t *testing.T) {
 	for job := range uint32(4) {
 		running.Go(func() {
 			o := m.runWith(reading(job, in), Options{Admit: func() { <-free }})
-			if o.gives(map[string]string{"stdout": "data"}); o.GetUsage().GetReadBytes() != 4 {
+			o.gives(map[string]string{"stdout": "data"})
+			if o.GetUsage().GetReadBytes() != 4 {
 				t.Errorf("it used %v", o.GetUsage())
 			}
 		})
@@ -65,7 +66,8 @@ func TestAnUnusedFileStaysUntilItsRoomIsWantedOrItIsDamaged(t *testing.T) {
 	in := r.input("a", "seventeen letters")
 	read := func(wantFetches int) {
 		t.Helper()
-		if r.run(reading(0, in)).gives(map[string]string{"stdout": "seventeen letters"}); r.fetches(in) != wantFetches {
+		r.run(reading(0, in)).gives(map[string]string{"stdout": "seventeen letters"})
+		if r.fetches(in) != wantFetches {
 			t.Fatalf("%d fetches, want %d", r.fetches(in), wantFetches)
 		}
 	}

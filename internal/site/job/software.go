@@ -192,7 +192,8 @@ func (s *software) hold(key string) *item {
 		it = &item{home: s, key: key, dir: s.newDir(), turn: make(chan struct{}, 1)}
 		s.items[key] = it
 	}
-	if it.users++; it.users == 1 {
+	it.users++
+	if it.users == 1 {
 		s.unused = slices.DeleteFunc(s.unused, func(other *item) bool { return other == it })
 	}
 	return it

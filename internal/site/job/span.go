@@ -57,7 +57,8 @@ func (s *span) finish(next int) {
 func (s *span) trim(end int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if end = max(end, s.claimed); end < s.end {
+	end = max(end, s.claimed)
+	if end < s.end {
 		s.end, s.trimmed = end, true
 	}
 }

@@ -99,13 +99,15 @@ func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 			if len(a.state) > 0 && end.ExitCode != exitSaved {
 				enough = answerTime
 			}
-			if unsaved++; end.cutShort == 0 || unsaved >= maxUnsaved && interval >= enough || end.afterSignal > max(every, answerTime) {
+			unsaved++
+			if end.cutShort == 0 || unsaved >= maxUnsaved && interval >= enough || end.afterSignal > max(every, answerTime) {
 				return end.didNotSave(a.b.GetProgram().GetCheckpoint())
 			}
 			// A longer interval risks more than one save if the next start is quick. So it is only for
 			// a program that has failed for longer than a busy machine would explain.
 			wasted += a.ran - a.restartPoint.ran
-			if slowToStart = slowToStart || wasted >= a.runner.cfg.StartTime; slowToStart && unsaved > 1 || end.ExitCode == 0 {
+			slowToStart = slowToStart || wasted >= a.runner.cfg.StartTime
+			if slowToStart && unsaved > 1 || end.ExitCode == 0 {
 				interval *= 2
 			}
 			a.fallBack()

@@ -106,7 +106,8 @@ func (w *watch) steer(ctx context.Context) error {
 	}
 	if w.awaiting {
 		taken, err := w.live.take(ctx, w.asked)
-		if w.awaiting = !taken; err != nil {
+		w.awaiting = !taken
+		if err != nil {
 			return err
 		} else if taken {
 			// The interval may have been stretched to let the program start, which it now has.
@@ -191,7 +192,8 @@ func (w *watch) send(signal syscall.Signal) {
 func (w *watch) sleep(nap time.Duration) (over bool) {
 	var notice, stored <-chan struct{}
 	if w.interval > 0 {
-		if stored = w.a.saver.news; w.lastChance == 0 {
+		stored = w.a.saver.news
+		if w.lastChance == 0 {
 			notice = w.a.opts.Notice.Given
 		}
 	}

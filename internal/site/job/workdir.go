@@ -128,7 +128,8 @@ func (w workdir) restore(at string, state []file) error {
 	if len(state) == 0 {
 		return badName("--checkpoint", at, w.mkdirs(path.Dir(path.Clean(at))))
 	}
-	if at = path.Clean(at); at != "." {
+	at = path.Clean(at)
+	if at != "." {
 		if err := w.RemoveAll(at); err != nil {
 			return badName("--checkpoint", at, err)
 		}

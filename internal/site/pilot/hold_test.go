@@ -32,7 +32,8 @@ func TestOutputsAreHeldForMaxWaitAndTheirLossCostsNoTry(t *testing.T) {
 		if held != time.Hour || r.GetOutcome() != api.Outcome_OUTCOME_SYSTEM_FAULT || !strings.Contains(r.GetReason(), "max_wait") {
 			t.Errorf("outputs were held for %v, and then reported as %v", held, r)
 		}
-		if r, held = hold(api.Outcome_OUTCOME_FAILED); held != time.Minute || r.GetOutcome() != api.Outcome_OUTCOME_FAILED {
+		r, held = hold(api.Outcome_OUTCOME_FAILED)
+		if held != time.Minute || r.GetOutcome() != api.Outcome_OUTCOME_FAILED {
 			t.Errorf("a failure's logs were held for %v, and then reported as %v", held, r)
 		}
 	})

@@ -77,7 +77,8 @@ func (l *loop) run(ctx context.Context) error {
 			notice = nil
 		case <-l.changed:
 		case err := <-l.renewals:
-			if l.renewing, ask = false, err == nil; errors.Is(err, errRefused) {
+			l.renewing, ask = false, err == nil
+			if errors.Is(err, errRefused) {
 				return err
 			}
 		case r := <-l.replies:
@@ -221,7 +222,8 @@ func (l *loop) review(ctx context.Context, r reply) error {
 		})
 		fallthrough
 	default:
-		if l.failures++; l.failures == 3 {
+		l.failures++
+		if l.failures == 3 {
 			l.log.Warn("out of touch with the grid; jobs go on", "error", cmp.Or(r.err, errLeaderSilent))
 		}
 	}

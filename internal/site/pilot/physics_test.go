@@ -14,7 +14,8 @@ import (
 
 // physicsGrid returns a grid that shows jobs the conda environment in HEP_PREFIX, which has ROOT and uproot.
 func physicsGrid(t *testing.T) (g *gridtest.Grid, prefix string) {
-	if prefix = os.Getenv("HEP_PREFIX"); prefix == "" {
+	prefix = os.Getenv("HEP_PREFIX")
+	if prefix == "" {
 		t.Skip("set HEP_PREFIX to a conda environment with root and uproot")
 	}
 	t.Parallel()
@@ -77,7 +78,8 @@ func TestROOTReadsAWideFileOverHTTP(t *testing.T) {
 			t.Errorf("want %s from %s, got:\n%s\n%s", want, reader, got, used)
 		}
 		read := attempts(t, g, task, 0)[0].GetUsage().GetReadBytes()
-		if t.Logf("%s: %d of %d bytes", used, read, info.Size()); read == 0 || read > info.Size()/10 {
+		t.Logf("%s: %d of %d bytes", used, read, info.Size())
+		if read == 0 || read > info.Size()/10 {
 			t.Errorf("%s fetched %d of %d bytes for a 25th of the branches", reader, read, info.Size())
 		}
 	}

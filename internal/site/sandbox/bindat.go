@@ -27,7 +27,8 @@ func bindAt(plan []mount, source, target string) ([]mount, error) {
 		}
 		// A link on the way would be followed from the host's root while the tree is built.
 		rest := strings.TrimPrefix(target, existing)
-		if target = filepath.Join(resolved, rest); rest != "" && shown(plan, target) {
+		target = filepath.Join(resolved, rest)
+		if rest != "" && shown(plan, target) {
 			above = resolved
 		}
 	}

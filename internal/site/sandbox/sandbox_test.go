@@ -168,7 +168,8 @@ func TestTheProbeServesOneFirstTenantThatNeedsNothingMore(t *testing.T) {
 	}{{Tenant{User: "ada", Image: t.TempDir()}, false}, {Tenant{}, true}, {Tenant{User: "bob"}, false}} {
 		c, err := h.Acquire(turn.tenant)
 		must(t, err)
-		if h.Release(c); (c == probe) != turn.gets {
+		h.Release(c)
+		if (c == probe) != turn.gets {
 			t.Errorf("%+v got the probe: %v", turn.tenant, c == probe)
 		}
 	}

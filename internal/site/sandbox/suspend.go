@@ -54,7 +54,8 @@ func (k *supervisor) newHold(program int, until instant) *hold {
 
 func (h *hold) set(until instant) {
 	left := time.Duration(until - now())
-	if h.timer.Stop(); until != 0 {
+	h.timer.Stop()
+	if until != 0 {
 		h.timer.Reset(left)
 	}
 	if h.stopped && (until == 0 || left > 0) {

@@ -200,14 +200,16 @@ func TestListens(t *testing.T) {
 			steering, wait := background(t, c, script(`exec python3 -c 'import ctypes, os, time; from signal import *; print(flush=True)
 while not os.path.exists("`+way+`"): time.sleep(0.01)
 `+code+`; os._exit(85)'`, whenReady(t, func() { close(ready) })))
-			if <-ready; c.Listens(syscall.SIGUSR1) {
+			<-ready
+			if c.Listens(syscall.SIGUSR1) {
 				t.Errorf("%s: it listens before it is set up", way)
 			}
 			must(t, os.WriteFile(c.Work()+"/"+way, nil, 0o644))
 			// Several looks in a row, so that the moment between blocking and waiting is not enough.
 			looks := 0
 			waittest.Until(t, "it listens by "+way, func() bool {
-				if looks++; !c.Listens(syscall.SIGUSR1) {
+				looks++
+				if !c.Listens(syscall.SIGUSR1) {
 					looks = 0
 				}
 				return looks == 20

@@ -40,7 +40,8 @@ func parseRanges(header string, size int64) (spans []span, ok bool) {
 		return nil, false
 	}
 	for item := range strings.SplitSeq(list, ",") {
-		if item = strings.TrimSpace(item); item == "" {
+		item = strings.TrimSpace(item)
+		if item == "" {
 			continue
 		}
 		from, to, dash := strings.Cut(item, "-")

@@ -134,7 +134,8 @@ func (c *Core) Tick() {
 			_ = c.node.ForgetLeader() // cannot fail on a follower
 		}
 		c.countGrants()
-		if c.countdown--; c.countdown <= -c.electionSlack() && c.work.write == nil {
+		c.countdown--
+		if c.countdown <= -c.electionSlack() && c.work.write == nil {
 			c.campaign()
 		}
 	}
@@ -143,7 +144,8 @@ func (c *Core) Tick() {
 // TickBusy is Tick for when messages may have arrived that the driver has been too busy to deliver. A leader then
 // cannot tell that the others are silent, so it only lets them hear it. A follower that is wrong about a silence is ignored.
 func (c *Core) TickBusy() {
-	if c.drain(); c.node == nil || c.role != raft.StateLeader {
+	c.drain()
+	if c.node == nil || c.role != raft.StateLeader {
 		c.Tick()
 		return
 	}

@@ -146,7 +146,8 @@ func (c *Core) proposeQueued() {
 	for len(l.queued) > 0 && c.work.write == nil {
 		batch, size := &Batch{Now: c.stamp(), Serial: l.serial + 1}, 0
 		for _, p := range l.queued {
-			if size += p.size(); size > maxBatch && len(batch.Commands) > 0 {
+			size += p.size()
+			if size > maxBatch && len(batch.Commands) > 0 {
 				break
 			}
 			batch.Commands = append(batch.Commands, p.Command)

@@ -96,7 +96,8 @@ func (c *Core) addressedToUs(env *Envelope, data []byte) *pb.Message {
 // noteRestart gives up a leader whose address has a new process, which is recovering. The old
 // one's last messages may have come after its connections broke, and made it seem alive again.
 func (c *Core) noteRestart(probe *Envelope) {
-	if c.drain(); probe.Behind && c.role == raft.StateFollower && c.lead != raft.None && probe.Address == c.addressOf(c.lead) {
+	c.drain()
+	if probe.Behind && c.role == raft.StateFollower && c.lead != raft.None && probe.Address == c.addressOf(c.lead) {
 		c.cfg.Logger.Warn("the leader has started again", "term", c.ballot.Term)
 		c.forgetLeader()
 	}

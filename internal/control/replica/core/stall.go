@@ -19,7 +19,8 @@ const (
 
 // tickUnheard is Tick for a leader that hears no majority. Raft's own check of that must not run.
 func (c *Core) tickUnheard() {
-	if c.unheardFor++; c.unheardFor > unheardTicks {
+	c.unheardFor++
+	if c.unheardFor > unheardTicks {
 		c.cfg.Logger.Warn("most matchmakers have been silent for two election timeouts; stepping down", "term", c.ballot.Term)
 		c.restart(c.id(), c.ballot.Term, c.ballot.Vote)
 	} else if c.ticks%heartbeatTicks == 0 {
@@ -38,7 +39,8 @@ func (c *Core) heed(deaf bool) bool {
 	if c.ticks-c.led > gapTicks {
 		c.gapEnded = c.ticks
 	}
-	if c.led = c.ticks; !deaf || c.ticks-c.gapEnded < excuseTicks {
+	c.led = c.ticks
+	if !deaf || c.ticks-c.gapEnded < excuseTicks {
 		return true
 	}
 	if c.lead != raft.None {

@@ -40,7 +40,8 @@ func (c chain) move(b *pebble.Batch, from, to uint64) error {
 func (c chain) last(r pebble.Reader) (n uint64, err error) {
 	links := 0
 	err = each(r, c.key(0), c.key(1<<63), func(key, _ []byte) error {
-		if links++; links > 1 {
+		links++
+		if links > 1 {
 			return fmt.Errorf("some writes are missing from among later ones: %w", pebble.ErrCorruption)
 		}
 		n = binary.BigEndian.Uint64(key[len(c):])

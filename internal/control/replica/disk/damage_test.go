@@ -248,7 +248,8 @@ func TestADamagedDiskIsRefusedOrIsAsItOnceWas(t *testing.T) {
 					check(t, errors.Join(err, f.Close()))
 				}
 				verdict := p.verdict(fs)
-				if verdicts[verdict]++; strings.HasPrefix(verdict, "BAD") {
+				verdicts[verdict]++
+				if strings.HasPrefix(verdict, "BAD") {
 					t.Errorf("seed %d, %s %s: %s", seed, name, how, verdict)
 				}
 			}
@@ -285,7 +286,8 @@ func TestAFailureOfTheSystemIsNeverTakenForDamage(t *testing.T) {
 				t.Errorf("after %v from call %d on: %s", errno, from, verdict)
 			}
 			over.Store(true)
-			if reached = err != nil; !reached {
+			reached = err != nil
+			if !reached {
 				_ = d.Close() // reports failures in the background
 			}
 		}

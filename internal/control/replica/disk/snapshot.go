@@ -132,7 +132,8 @@ func (d *Disk) Stage(r io.Reader) (*core.Applied, error) {
 			}
 			table = sstable.NewWriter(objstorageprovider.NewFileWritable(f), d.opts.MakeWriterOptions(0, d.db.TableFormat()))
 		}
-		if size += len(key) + len(value); size < tableSize {
+		size += len(key) + len(value)
+		if size < tableSize {
 			return table.Set(key, value)
 		}
 		return errors.Join(table.Set(key, value), finish())

@@ -108,7 +108,8 @@ func (w *world) command(r request) *queue.Command {
 
 func (w *world) interpret(r request, result any) any {
 	res, ok := result.(queue.Result)
-	if must(res.Err); !ok {
+	must(res.Err)
+	if !ok {
 		return nil
 	}
 	if r.kind != submit {
@@ -124,7 +125,8 @@ func (l *life) readJob(key int) (s seen) {
 	snapshot := l.disk.Snapshot()
 	defer snapshot.Close()
 	earlier, err := queue.Earlier(snapshot, "ada", fmt.Sprint(key), nil)
-	if must(err); earlier.ID == 0 {
+	must(err)
+	if earlier.ID == 0 {
 		return s
 	}
 	v, err := queue.Read(snapshot, earlier.ID)

@@ -166,7 +166,8 @@ func TestASeedReplaysExactly(t *testing.T) {
 func TestRandomFaultsFindTheLossWithoutTheGate(t *testing.T) {
 	runs, broken, wrong := 0, 0, 0
 	eachSeed(t, "1-60", true, func(_ uint64, _ *world, problem string) {
-		if runs++; problem != "" {
+		runs++
+		if problem != "" {
 			broken++
 		}
 		if strings.Contains(problem, notLinearizable) {
@@ -290,7 +291,8 @@ func TestMemberWithMuchToApplyLetsAnotherLead(t *testing.T) {
 				})
 			}
 			w.runFor(time.Second)
-			if slow.backlog = 0; seed%2 == 0 {
+			slow.backlog = 0
+			if seed%2 == 0 {
 				old.handOver()
 			} else {
 				old.stop(true)

@@ -68,7 +68,8 @@ func TestALeaderThatIsTooBusyToListenKeepsOffice(t *testing.T) {
 		w.awaitWhole()
 		terms := len(w.leaders)
 		w.leader().life.busyUntil = w.now + 3*time.Second
-		if w.runFor(6 * time.Second); len(w.leaders) != terms || w.leader() == nil {
+		w.runFor(6 * time.Second)
+		if len(w.leaders) != terms || w.leader() == nil {
 			violate("there was an election")
 		}
 	})

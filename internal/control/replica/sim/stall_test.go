@@ -16,7 +16,8 @@ func TestAStallOfTheWholeNetworkCostsNoElection(t *testing.T) {
 				w.runFor(5 * time.Second)
 				w.stalledUntil = w.now + stall*time.Millisecond
 			}
-			if w.runFor(5 * time.Second); len(w.leaders) != terms || w.leader() == nil {
+			w.runFor(5 * time.Second)
+			if len(w.leaders) != terms || w.leader() == nil {
 				violate("there was an election")
 			}
 		})
@@ -39,7 +40,8 @@ func TestALeaderThatCannotHearIsReplacedBeforeItStepsDown(t *testing.T) {
 			if !w.runUntil(1600*time.Millisecond, func() bool { return w.leader() != nil && w.leader() != old }) {
 				violate("no new leader")
 			}
-			if w.runFor(time.Second); old.life.core.Status().Leading {
+			w.runFor(time.Second)
+			if old.life.core.Status().Leading {
 				violate("the old leader still holds its callers")
 			}
 		})

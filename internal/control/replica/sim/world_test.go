@@ -95,11 +95,13 @@ func (w *world) runUntil(limit time.Duration, done func() bool) bool {
 	for end, checked := w.now+limit, w.now; w.now < end && len(w.events) > 0; {
 		e := heap.Pop(&w.events).(event)
 		w.now = e.at
-		if e.do(); w.noRecovery && w.serial > 500_000 {
+		e.do()
+		if w.noRecovery && w.serial > 500_000 {
 			violate("a member that has forgotten entries and its leader argue without end")
 		}
 		if w.now-checked >= tick {
-			if checked = w.now; done() {
+			checked = w.now
+			if done() {
 				return true
 			}
 		}

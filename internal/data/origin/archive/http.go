@@ -182,7 +182,8 @@ func (s *server) Read(ctx context.Context, name string, offset, length int64) (i
 			err = fmt.Errorf("%s answers a request for %q from byte %d with the range %q", s.base.Host, name, offset, given)
 		}
 	case http.StatusOK: // the whole file
-		if size = resp.ContentLength; size < 0 || offset > 0 && size > 0 {
+		size = resp.ContentLength
+		if size < 0 || offset > 0 && size > 0 {
 			err = fmt.Errorf("%s ignores the range in a request for %q", s.base.Host, name)
 		}
 	case http.StatusRequestedRangeNotSatisfiable:

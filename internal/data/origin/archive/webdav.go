@@ -33,7 +33,8 @@ type webDAV struct {
 
 func openWebDAV(base *url.URL, cfg Config) (_ Archive, err error) {
 	d, query := webDAV{credentials: cfg.Credentials}, base.Query()
-	if d.xrootPort = query.Get("xroot-port"); d.xrootPort != "" {
+	d.xrootPort = query.Get("xroot-port")
+	if d.xrootPort != "" {
 		query.Del("xroot-port")
 		base.RawQuery = query.Encode()
 	}

@@ -85,7 +85,8 @@ func (d webDAV) locate(ctx context.Context, address, path string) (places []stri
 		host, _, _ := strings.Cut(text(answer[4:]), "?")
 		return []string{fmt.Sprintf("Mr%s:%d", host, binary.BigEndian.Uint32(answer))}, nil
 	}
-	if places = strings.Fields(text(answer)); status != xrootOK || len(places) == 0 {
+	places = strings.Fields(text(answer))
+	if status != xrootOK || len(places) == 0 {
 		return nil, errors.New("it names none")
 	}
 	return places, nil

@@ -90,7 +90,8 @@ func inode(info fs.FileInfo) uint64 { return info.Sys().(*syscall.Stat_t).Ino }
 func (p *syncedDisk) sync(f *os.File) error {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.syncs++; p.syncs == p.failAt {
+	p.syncs++
+	if p.syncs == p.failAt {
 		return syscall.EIO
 	}
 	info, err := f.Stat()

@@ -105,7 +105,8 @@ type flushingFile struct {
 
 func (f *flushingFile) Write(p []byte) (int, error) {
 	const every = 8 << 20
-	if f.dirty += len(p); f.dirty >= every {
+	f.dirty += len(p)
+	if f.dirty >= every {
 		f.dirty = 0
 		startWriteback(f.file)
 	}
@@ -134,7 +135,8 @@ func (s *Store) commit(w *write) error {
 	err := s.commitGroup(group)
 
 	s.queueMu.Lock()
-	if s.queue = s.queue[n:]; len(s.queue) > 0 {
+	s.queue = s.queue[n:]
+	if len(s.queue) > 0 {
 		s.queue[0].turn <- true
 	} else {
 		s.queue = nil

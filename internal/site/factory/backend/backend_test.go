@@ -134,12 +134,14 @@ func TestEC2AgainstAMock(t *testing.T) {
 		t.Fatalf("with room for 2 of 5, one call started %d: %v", started, err)
 	}
 	pilots, err := e.List(t.Context())
-	if check(t, err); len(pilots) != 2 {
+	check(t, err)
+	if len(pilots) != 2 {
 		t.Fatalf("the batch is listed as %v", pilots)
 	}
 	for i, p := range pilots {
 		awaitFile(t, filepath.Join(filepath.Dir(job.Program), Member("tess-a-3", i)+".began"))
-		if check(t, e.Stop(t.Context(), p)); p.Name != Member("tess-a-3", i) {
+		check(t, e.Stop(t.Context(), p))
+		if p.Name != Member("tess-a-3", i) {
 			t.Errorf("pilot %d of the batch is listed as %s", i, p.Name)
 		}
 		waittest.Until(t, "it has ended", mock.instances[3+i].ended.Load)

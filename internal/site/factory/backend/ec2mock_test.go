@@ -48,7 +48,8 @@ func (m *mockEC2) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var body string
 	switch action {
 	case "RunInstances":
-		if m.run(r); !m.lost {
+		m.run(r)
+		if !m.lost {
 			m.lost = true
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
