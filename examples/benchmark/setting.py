@@ -60,7 +60,8 @@ def prepare(datasets: Sequence[Dataset]) -> None:
 def grid(datasets: Sequence[Dataset], pilots: int, slots: int, *options: str) -> Iterator[list[dict[str, Any]]]:
     """Start a grid on this process's cores with its caches warm, and yield its processes."""
     up = ["tess", "up", "--dir=grid", "--archive=archive", f"--mount={sys.prefix}", "--regions=1", "--caches=1"]
-    room = 1.3 * BYTES_PER_EVENT * sum(dataset.files * dataset.events for dataset in datasets)
+    # Running jobs may hold only a part of a cache, and here they read all the data at once.
+    room = 3 * BYTES_PER_EVENT * sum(dataset.files * dataset.events for dataset in datasets)
     run(*up, f"--cache-size={room / 1e6:.0f}MB", f"--pilots={pilots}", f"--slots={slots}", *options, "--detach")
     os.environ["TESS_CONFIG"] = str(Path("grid/client.yaml").resolve())
     try:

@@ -14,6 +14,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Any
+from unittest import mock
 
 import dimuon
 import distributed
@@ -96,7 +97,8 @@ def on_dask(client: Any, dataset: Dataset) -> np.ndarray:
 
 def dask_client(cores: int) -> Any:
     start: Any = distributed.Client  # which has no annotations
-    return start(n_workers=cores, threads_per_worker=1, host="127.0.0.1", dashboard_address=None)
+    with mock.patch.dict(os.environ):  # it sets variables for its workers that would slow the plain processes
+        return start(n_workers=cores, threads_per_worker=1, host="127.0.0.1", dashboard_address=None)
 
 
 def busy_seconds() -> float:

@@ -21,6 +21,8 @@ T = TypeVar("T")
 RESULT = "result.pickle"
 # Jobs are large, since the grid cuts them to fit its slots and each costs a merge.
 JOB_SIZE = {"files_per_job": 128, "size_per_job": "32GB"}
+# Has glibc keep the memory of one chunk's arrays for the next, instead of faulting it in again.
+ALLOCATOR = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(256 << 20)}
 
 
 @dataclass(frozen=True)
@@ -110,7 +112,7 @@ def map(
     given: dict[str, object] = {"name": f"map {getattr(fn, '__name__', type(fn).__name__)}"}
     if not options.keys() & {"files_per_job", "size_per_job", "gather"}:
         given |= JOB_SIZE
-    given |= {**options, "dataset": dataset, "software": software}
+    given |= {**options, "dataset": dataset, "software": software, "env": {**ALLOCATOR, **options.get("env", {})}}
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
     with tempfile.TemporaryDirectory() as folder:
         application = parcel.write(Path(folder), fn, reduce, reading)
