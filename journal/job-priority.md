@@ -20,6 +20,9 @@ nice 10, which is what counts under a batch system's control groups. Not measure
 
 Two tests also had races of their own. One script caught `SIGTERM` before it had read its state, and one test of a save on notice used an interval of 0.3 s, of which a program is owed 19 ms to answer.
 
+A later run, at a load of about 300, found two more. One test timed eight saves by the wall clock; it now counts the program's own ticks. And the scripted relay told a pilot of new stores
+only once, in answer to a call that the pilot had given up on while they started. A planted delay of 16 s reproduced that. It now repeats itself, as a real relay does.
+
 ## The drain
 
 That failure did not come back in 32 runs beside up to 70 busy loops. Its eight seconds leave two narrow margins. Starting the pilot took about 2 of the 6 s before notice, and building the first cell

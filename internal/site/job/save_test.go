@@ -115,10 +115,10 @@ func TestLiveSaverMustCatchItsSignalAndSaveOneFile(t *testing.T) {
 }
 
 func TestALongerIntervalEndsWithTheFirstLiveSave(t *testing.T) {
-	// Its slow start stretches the interval to 1.6 s, at which eight more saves would take 13 s.
+	// Its slow start stretches the interval to 1.6 s, at which eight more saves would take 1,300 ticks.
 	b := savingLive(`trap 'trap - USR1; kill -USR1 $$' USR1; sleep 0.9 & wait; n=0; trap 'n=$((n+1)); echo $n > new; mv new ckpt/n' USR1
-until [ $n -ge 1 ]; do sleep 0.01; done; from=$(date +%s)
-until [ $n -ge 9 ]; do sleep 0.01; done; [ $(($(date +%s) - from)) -lt 8 ] && echo soon > out`)
+until [ $n -ge 1 ]; do sleep 0.01; done; ticks=0
+until [ $n -ge 9 ]; do sleep 0.01; ticks=$((ticks+1)); done; [ $ticks -lt 400 ] && echo soon > out`)
 	b.Program.SaveEveryS = 0.05
 	newMachine(t).run(b).gives(map[string]string{"out": "soon\n"})
 }

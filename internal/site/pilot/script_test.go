@@ -96,7 +96,8 @@ func (s *script) startPilot(cfg pilot.Config) {
 	t.Cleanup(func() { <-ended })
 }
 
-// startStores brings two stores, of which the pilot learns from the answer to c.
+// startStores brings two stores, of which the pilot learns from the answer to c. As a relay would, it tells
+// the pilot again if that had given up on c.
 func (s *script) startStores(c *call) {
 	for _, name := range []string{"store-0", "store-1"} {
 		n := s.grid.Join(&api.Node{Name: name, Role: api.Role_ROLE_STORE, Site: name}, "")
@@ -104,7 +105,11 @@ func (s *script) startStores(c *call) {
 		defer s.grid.Settle(n)
 	}
 	s.grid.Settle()
-	c.answer <- &api.SyncResponse{Directory: s.grid.Directory().ForRegion("r0")}
+	directory := s.grid.Directory().ForRegion("r0")
+	for ; c.GetDirectoryEpoch() < directory.GetEpoch(); c = s.next() {
+		c.answer <- &api.SyncResponse{Directory: directory}
+	}
+	c.answer <- &api.SyncResponse{}
 }
 
 // expect returns the first request that satisfies ok. It answers the others, empty.
