@@ -81,8 +81,7 @@ func (c *cutter) pass(r io.ReaderAt, at, size int64, more func(at int64, chunk *
 		}
 		return shrank(err)
 	}
-	chunks := chunker.NewWithBoundaries(rest, polynomial, minChunk, maxChunk)
-	chunks.SetAverageBits(averageBits)
+	chunks := chunker.New(rest, polynomial, chunker.WithBoundaries(minChunk, maxChunk), chunker.WithAverageBits(averageBits))
 	for at < size {
 		chunk, err := chunks.Next(buffer[:])
 		if err != nil || !more(at, chunkOf(chunk.Data)) {

@@ -16,7 +16,7 @@ import (
 	"testing"
 )
 
-var generous = Limits{Bytes: 1 << 30, Files: 1000}
+func generous() Limits { return Limits{Bytes: 1 << 30, Files: 1000} }
 
 // store keeps packs as the grid would for one user.
 type store struct {
@@ -83,7 +83,7 @@ func (s *store) add(t *testing.T, files map[string][]byte) (*Index, []Stored, []
 			return err
 		}})
 	}
-	return must(Decode(stored, len(packs), generous)), packs, identity
+	return must(Decode(stored, len(packs), generous())), packs, identity
 }
 
 func unpacked(t *testing.T, index *Index, packs []Stored, want map[string][]byte, earlier ...*Tree) *Tree {
@@ -164,7 +164,7 @@ func TestAnIndexCannotLeaveItsFolderOrItsLimits(t *testing.T) {
 		"too large":      {file("a", slices.Repeat([]*Chunk{large}, 257)...)},
 	}
 	for _, name := range slices.Sorted(maps.Keys(bad)) {
-		if _, err := Decode(must(encode(&Index{Version: version, Entries: bad[name]})), 1, generous); !errors.Is(err, ErrInvalid) {
+		if _, err := Decode(must(encode(&Index{Version: version, Entries: bad[name]})), 1, generous()); !errors.Is(err, ErrInvalid) {
 			t.Errorf("%s: got %v", name, err)
 		}
 	}

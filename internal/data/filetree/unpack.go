@@ -169,8 +169,8 @@ func (u *unpacking) link(ctx context.Context, earlier []*Tree) ([]bool, error) {
 	linked := make([]bool, len(u.Files))
 	return linked, u.each(ctx, func(i int, name string) error {
 		d := donors[u.Files[i].Key]
-		if d.tree == nil || os.Link(filepath.Join(d.tree.Dir, d.file.Name), name) != nil { // it may have been dropped meanwhile
-			return nil
+		if d.tree == nil || os.Link(filepath.Join(d.tree.Dir, d.file.Name), name) != nil {
+			return nil //nolint:nilerr // it may have been dropped meanwhile, and is then fetched
 		}
 		shared := u.Files[i]
 		shared.Modified = d.file.Modified
