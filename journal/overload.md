@@ -23,7 +23,7 @@ The body is read at once under a byte budget, or refused at once. Only then does
 | Wait before reading, on a busy machine | gave up after 30 s |
 | Read or refuse, on the same busy machine | worst of 10: 0.63 s |
 
-Raw bodies now take up to 256 MiB, which is the price. The figures on a quiet machine are in [the manual](../docs/queue.md#speed).
+Raw bodies now take up to 256 MiB, which is the price. The figures on a quiet machine are in [the manual](../docs/performance.md#the-control-plane).
 
 ## Many users, and callers that freeze
 

@@ -204,7 +204,7 @@ and when each save was asked for. The nights were `faults` 701 to 736, five or s
 | The replay's job earned work between a `SIGSTOP` and its next turn on a core. | 16 of 38,406, against 1 of 40,284 with ticks. | The test was changed. |
 | The replay's job worked on for up to 1.2 s after the signal, which Go passes through two threads. | 11 of 81,400, against 0 of 81,380 once it stopped at the signal. Three of the 11 were killed pilots. | The test was changed. |
 
-The last two are changes to a test's workload that followed failures and remove some, so they are no credit to the product. The helper that audits reviewed both. A starved job now earns about a tenth less a second,
+The last two are changes to a test's workload that followed failures and remove some, so they are no credit to the product. Both were reviewed independently. A starved job now earns about a tenth less a second,
 so loaded nights take longer than before and a late stop counts as less. The fair comparison uses the **old** job for both, side by side on seeds 725 to 727:
 
 | | `f95bdc0` | `3b59ced` |

@@ -24,14 +24,14 @@ func TestEveryTestThatHoldsAPromiseExists(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	page, _ := os.ReadFile("../../docs/promises.md")
+	page, _ := os.ReadFile("../../internal/e2e/README.md")
 	named := regexp.MustCompile(`\w+\.Test\w+`).FindAllString(string(page), -1)
 	if len(named) == 0 {
-		t.Error("docs/promises.md names no test")
+		t.Error("internal/e2e/README.md names no test")
 	}
 	for _, name := range named {
 		if !tests[name] {
-			t.Errorf("docs/promises.md names %s, which does not exist", name)
+			t.Errorf("internal/e2e/README.md names %s, which does not exist", name)
 		}
 	}
 }

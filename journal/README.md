@@ -1,0 +1,78 @@
+# Journal
+
+One entry for each design decision: the problem, the options with their numbers, the choice, and what failed. An entry speaks of the code
+as it was then; [names](names.md) says what has been renamed since. The [manual](../README.md#documents) describes tess as it is.
+
+## Scheduling
+
+- [The baseline](baseline.md)
+- [Matching without scans](matching.md)
+- [Displacing jobs that save](displacing.md)
+- [Planning the links](planner.md)
+- [Where a link gets its bytes](sources.md)
+- [Refetching less: whole jobs, and waiting for a lull](frugal.md)
+- [Keeping P4 when the caches are too small](refetch.md)
+- [Not evicting bound jobs' blocks](pins.md)
+
+## The queue and the matchmakers
+
+- [The queue's layout: a byte for each job, and readers that never touch memory](queue-layout.md)
+- [The queue's timers run on its own age](queue-time.md)
+- [Pieces in the log](pieces-in-the-log.md)
+- [Chains that wait on the grid](chains.md)
+- [A merge is one task whose jobs wait for each other](merge-trees.md)
+- [When two listings are the same file](shared-entries.md)
+- [Who ran where, for 54 weeks](visits.md)
+- [Overload: read a request at once, or refuse it](overload.md)
+- [What one caller can cost the leader](request-memory.md)
+- [250,000 pilots on one loop](control-plane.md)
+- [A member that returns with an old or empty disk](gate.md)
+- [Matchmakers on slow and rotten disks](bad-disks.md)
+- [Failover on a starved host](starved-failover.md)
+- [What `tess grid --check` may rest on](grid-check.md)
+- [Keeping faith with the first release](upgrades.md)
+- [Tokens: one HMAC key per audience](tokens.md)
+
+## Caches, origins and stores
+
+- [Ownership: readers may go anywhere, and caches decide who fetches](cache-ownership.md)
+- [The cache's disk: a file per segment, and an index that is only a hint](cache-disk.md)
+- [Sealed blocks: encrypt once, not for every reader](sealed-blocks.md)
+- [The cache's window on the link, and the operator's cap](link-window.md)
+- [Lending: a cache answers another as an origin would](lending.md)
+- [When an origin condemns a replica](origin.md)
+- [Reading the archive once, and waiting for slow files](slow-archives.md)
+- [How a store lays objects on its disk](store-layout.md)
+- [How stores know what to repair, and which of them is frozen](store-repair.md)
+- [One detector of silence, and one list of failed servers](liveness.md)
+
+## Pilots and jobs
+
+- [Isolation: a cell that is used again](cells.md)
+- [Saves: what a signal may cost a job](saves.md)
+- [What a piece leaves for the merge](parts.md)
+- [One copy of an input for a machine](shared-inputs.md)
+- [Whose fault an unexplained error is](blame.md)
+- [Why tests of saves failed on two busy cores](job-priority.md)
+- [An idle pilot's memory](idle-pilot.md)
+- [How a factory keeps its limits, and how full its pilots are](factory.md)
+
+## Commands and clients
+
+- [Software by content](software.md)
+- [Values in shell scripts, and what a job keeps](shell-values.md)
+- [HTCondor submit files run through a script](htcondor-files.md)
+- [Fetching many jobs' outputs](fetching-outputs.md)
+- [The web page is a client](web-page.md)
+
+## Testing and measuring
+
+- [The replay: judging the grid from outside](replay.md)
+- [Replaying steps](replaying-steps.md)
+- [Getting to the first night, and onto separate machines](first-night.md)
+- [Checking the promises under load](promises.md)
+- [Figures up to release 0.4](figures-0.4.md)
+
+## The code
+
+- [Names and folders](names.md)
