@@ -42,6 +42,9 @@ func (c *Client) server(address string) *server {
 	return s.(*server)
 }
 
+// Heard is a count that rises with every sign of life from a server, in any call.
+func (c *Client) Heard(address string) int64 { return c.server(address).heard.Load() }
+
 // Do sends the request, and fails it or its response's body with ErrSilent
 // once nothing has moved for patience. Answers to other requests count too,
 // since on a full link this one may only be queued behind them. Time between

@@ -23,6 +23,8 @@ const (
 	partsPrefix = "/v1/parts/"
 	// A larger part crosses a link once, and so has one copy: making it again now and then costs less than a second crossing for all.
 	mostSentTwice = 256 << 10
+	// mostSlowRounds bounds the tries at a cache that lives and never sends all of a part.
+	mostSlowRounds = 10
 )
 
 // ErrLost says that no cache has a part, or that those which may have it have long been unreachable.
@@ -54,18 +56,24 @@ func (c *Client) PutPart(ctx context.Context, capability string, id *api.Attempt
 
 // LoadPart unpacks a part of id's job into dir, from whichever of its region's caches has it.
 // For caches that do not answer it waits until a lease after began, as one that is restarting would need.
+// The wait starts again when a silent one shows life, as behind a full link: making the part again would only fill that more.
 func (c *Client) LoadPart(ctx context.Context, capability string, id *api.AttemptID, part *api.Part, caches []*api.Node, dir string, began time.Time) (*parcel.Manifest, error) {
 	hash := parcel.HashFrom(part.GetHash())
 	req := liveness.Request{Path: partPath(id, part.GetPiece(), part.GetAttempt(), hash), Token: capability}
 	caches = c.caches.Prefer(rank(partsPath(id), caches), c.patience())
-	giveUp := began.Add(max(c.directory().Lease(), waitForOne*c.patience()))
+	wait := max(c.directory().Lease(), waitForOne*c.patience())
+	giveUp := began.Add(wait)
 	for round := 0; ; round++ {
 		var unheard []*api.Node
 		for _, n := range caches {
 			req.Address = n.GetAddress()
+			heard := c.caches.Heard(req.Address)
 			m, err := unpack(ctx, c.caches, req, hash, dir, c.patience()<<min(round, 2))
 			if err == nil || errors.Is(err, parcel.ErrLocal) {
 				return m, err
+			}
+			if errors.Is(err, liveness.ErrSilent) && c.caches.Heard(req.Address) > heard && round < mostSlowRounds {
+				giveUp = time.Now().Add(wait)
 			}
 			if liveness.Status(err) != http.StatusNotFound && !errors.Is(err, parcel.ErrCorrupt) {
 				unheard = append(unheard, n)

@@ -1,8 +1,11 @@
 package checkpoint
 
 import (
+	"context"
 	"errors"
+	"io"
 	"net/http"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -71,4 +74,26 @@ func TestEachPieceHasItsOwnSaves(t *testing.T) {
 		r.check(err)
 		state(id, uint64(i+1)).MustBeIn(t, dir)
 	}
+}
+
+func TestAPartBehindAFullLinkIsNotTakenForLost(t *testing.T) {
+	t.Parallel()
+	r, id, merge := newRegion(t, 1), piece(0, 1), piece(9, 1)
+	caches, p := r.Directory().Servers(api.Role_ROLE_CACHE, "r0"), state(id, 7).Parcel(t)
+	r.check(r.client.PutPart(t.Context(), r.capability(id), id, "r0", caches, p))
+	var tries atomic.Int64
+	link := r.Matchmaker.Dialer.Bulk(api.Role_ROLE_CACHE)
+	t.Cleanup(link.CloseIdleConnections)
+	client := r.newClient(roundTripper(func(req *http.Request) (*http.Response, error) {
+		resp, err := link.RoundTrip(req)
+		if err == nil && req.Method == http.MethodGet && tries.Add(1) <= 2 { // the answer begins, and then stands still
+			body, stalled := io.Pipe()
+			context.AfterFunc(req.Context(), func() { stalled.CloseWithError(req.Context().Err()) })
+			resp.Body, err = body, resp.Body.Close()
+		}
+		return resp, err
+	}))
+	part := &api.Part{Attempt: 1, Region: "r0", Hash: p.Hash[:]}
+	_, err := client.LoadPart(t.Context(), r.capability(merge), merge, part, caches, t.TempDir(), time.Now().Add(-time.Hour))
+	r.check(err)
 }
