@@ -1454,7 +1454,8 @@ type Shown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Tree          *Input                 `protobuf:"bytes,1,opt,name=tree,proto3" json:"tree,omitempty"`
 	Path          string                 `protobuf:"bytes,2,opt,name=path,proto3" json:"path,omitempty"`
-	Env           map[string]string      `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // as in SoftwareInfo
+	Env           map[string]string      `protobuf:"bytes,3,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // these are as in SoftwareInfo
+	PythonPath    string                 `protobuf:"bytes,4,opt,name=python_path,json=pythonPath,proto3" json:"python_path,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1508,6 +1509,13 @@ func (x *Shown) GetEnv() map[string]string {
 		return x.Env
 	}
 	return nil
+}
+
+func (x *Shown) GetPythonPath() string {
+	if x != nil {
+		return x.PythonPath
+	}
+	return ""
 }
 
 // Resume names an earlier attempt whose checkpoints may be used.
@@ -2208,11 +2216,13 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bmay_skip\x18  \x01(\rR\amaySkip\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xa2\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc3\x01\n" +
 	"\x05Shown\x12\"\n" +
 	"\x04tree\x18\x01 \x01(\v2\x0e.tess.v1.InputR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12)\n" +
-	"\x03env\x18\x03 \x03(\v2\x17.tess.v1.Shown.EnvEntryR\x03env\x1a6\n" +
+	"\x03env\x18\x03 \x03(\v2\x17.tess.v1.Shown.EnvEntryR\x03env\x12\x1f\n" +
+	"\vpython_path\x18\x04 \x01(\tR\n" +
+	"pythonPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"a\n" +

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"cmp"
 	"fmt"
 	"path"
 	"slices"
@@ -17,6 +18,20 @@ const (
 	MaxSoftwareBytes = 20 << 30 // of an image too
 	MaxSoftwareFiles = 2_000_000
 )
+
+// PythonFolder is where a virtual environment's tree holds the Python that it was made from.
+const PythonFolder = ".tess-python"
+
+// CheckSoftwarePaths is CheckSoftwarePath for software and for its Python, if it has one. Neither may lie in the other.
+func CheckSoftwarePaths(at, python string) error {
+	if python == "" {
+		return CheckSoftwarePath(at)
+	}
+	if strings.HasPrefix(at+"/", python+"/") || strings.HasPrefix(python, at+"/") {
+		return fmt.Errorf("software cannot be shown at %s, since its Python is at %s", at, python)
+	}
+	return cmp.Or(CheckSoftwarePath(at), CheckSoftwarePath(python))
+}
 
 // CheckSoftwarePath refuses a path at which no job could be shown software.
 func CheckSoftwarePath(at string) error {

@@ -340,13 +340,14 @@ type SoftwareInfo struct {
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Version       uint32                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	Path          string                 `protobuf:"bytes,3,opt,name=path,proto3" json:"path,omitempty"`                                                                         // where jobs see it
-	Env           map[string]string      `protobuf:"bytes,4,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // what activating it sets; its PATH goes before the job's
+	Env           map[string]string      `protobuf:"bytes,4,rep,name=env,proto3" json:"env,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // what activating it sets; its PATH, or else its bin, goes before the job's
 	Arch          string                 `protobuf:"bytes,5,opt,name=arch,proto3" json:"arch,omitempty"`                                                                         // of its programs, if they have one
 	Files         uint64                 `protobuf:"varint,6,opt,name=files,proto3" json:"files,omitempty"`
 	Bytes         int64                  `protobuf:"varint,7,opt,name=bytes,proto3" json:"bytes,omitempty"`     // unpacked
 	Private       bool                   `protobuf:"varint,8,opt,name=private,proto3" json:"private,omitempty"` // hidden from the owner's groups
 	Owner         string                 `protobuf:"bytes,9,opt,name=owner,proto3" json:"owner,omitempty"`
 	AddedMs       int64                  `protobuf:"varint,10,opt,name=added_ms,json=addedMs,proto3" json:"added_ms,omitempty"`
+	PythonPath    string                 `protobuf:"bytes,11,opt,name=python_path,json=pythonPath,proto3" json:"python_path,omitempty"` // where jobs see the tree's PythonFolder, if it has one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -449,6 +450,13 @@ func (x *SoftwareInfo) GetAddedMs() int64 {
 		return x.AddedMs
 	}
 	return 0
+}
+
+func (x *SoftwareInfo) GetPythonPath() string {
+	if x != nil {
+		return x.PythonPath
+	}
+	return ""
 }
 
 type ListSoftwareRequest struct {
@@ -615,7 +623,7 @@ const file_api_software_proto_rawDesc = "" +
 	"\x12AddSoftwareRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x121\n" +
 	"\bsoftware\x18\x02 \x01(\v2\x15.tess.v1.SoftwareInfoR\bsoftware\x12#\n" +
-	"\x04tree\x18\x03 \x01(\v2\x0f.tess.v1.UploadR\x04tree\"\xc5\x02\n" +
+	"\x04tree\x18\x03 \x01(\v2\x0f.tess.v1.UploadR\x04tree\"\xe6\x02\n" +
 	"\fSoftwareInfo\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x12\n" +
@@ -627,7 +635,9 @@ const file_api_software_proto_rawDesc = "" +
 	"\aprivate\x18\b \x01(\bR\aprivate\x12\x14\n" +
 	"\x05owner\x18\t \x01(\tR\x05owner\x12\x19\n" +
 	"\badded_ms\x18\n" +
-	" \x01(\x03R\aaddedMs\x1a6\n" +
+	" \x01(\x03R\aaddedMs\x12\x1f\n" +
+	"\vpython_path\x18\v \x01(\tR\n" +
+	"pythonPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\")\n" +

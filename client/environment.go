@@ -58,16 +58,6 @@ func (e entry) head(n int) []byte {
 	return head[:n]
 }
 
-// strayPython returns where an environment's Python is, if neither in it nor among the system's programs.
-func (t *tree) strayPython(dir string) string {
-	root, _ := filepath.EvalSymlinks(dir)
-	python, err := filepath.EvalSymlinks(filepath.Join(dir, "bin/python"))
-	if !t.isVenv() || err != nil || strings.HasPrefix(python, root+"/") || strings.HasPrefix(python, "/usr/") {
-		return ""
-	}
-	return python
-}
-
 // activate returns the variables that activating the environment in dir would set, if it were at prefix.
 // Conda's packages bring scripts for that. Running them once here spares every step the time.
 func (t *tree) activate(ctx context.Context, dir, prefix string) (map[string]string, error) {
@@ -96,10 +86,10 @@ func (t *tree) activate(ctx context.Context, dir, prefix string) (map[string]str
 		if !ok || slices.Contains(unchanged, setting) || slices.Contains([]string{"_", "PWD", "OLDPWD", "SHLVL"}, name) || strings.HasPrefix(name, "CONDA_BACKUP_") {
 			continue
 		}
-		if name == "PATH" { // only what the scripts added
-			value = strings.Join(slices.DeleteFunc(filepath.SplitList(value), func(d string) bool {
+		if name == "PATH" { // its bin, and what the scripts added
+			value = strings.Join(slices.Insert(slices.DeleteFunc(filepath.SplitList(value), func(d string) bool {
 				return d == dir+"/bin" || slices.Contains(filepath.SplitList(system), d)
-			}), ":")
+			}), 0, dir+"/bin"), ":")
 		}
 		env[name] = strings.ToValidUTF8(strings.ReplaceAll(value, dir, prefix), "?")
 	}

@@ -24,8 +24,7 @@ type SoftwareOptions struct {
 // AddedSoftware is the answer of AddSoftware.
 type AddedSoftware struct {
 	*api.SoftwareInfo
-	Sent     int64 // bytes that crossed the network
-	Warnings []string
+	Sent int64 // bytes that crossed the network
 }
 
 // AddSoftware stores a conda environment, a virtual environment or any folder under a name that tasks can ask for.
@@ -42,21 +41,22 @@ func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOp
 	if err := t.addAll([]File{{Path: dir, Name: "."}}); err != nil {
 		return nil, invalid(err)
 	}
-	info := &api.SoftwareInfo{Name: name, Path: filepath.Clean(cmp.Or(o.At, t.prefix(dir))), Private: o.Private, Files: uint64(len(t.entries)), Bytes: t.bytes}
 	if len(t.entries) == 0 {
 		return nil, invalid(fmt.Errorf("%s is empty", dir))
 	}
-	if err := api.CheckSoftwarePath(info.GetPath()); err != nil {
-		return nil, invalid(err)
-	}
+	info := &api.SoftwareInfo{Name: name, Path: filepath.Clean(cmp.Or(o.At, t.prefix(dir))), Private: o.Private}
 	if info.Env, err = t.activate(ctx, dir, info.GetPath()); err != nil {
 		return nil, err
 	}
+	if err := t.addPython(dir, info); err != nil {
+		return nil, invalid(err)
+	}
+	if err := api.CheckSoftwarePaths(info.GetPath(), info.GetPythonPath()); err != nil {
+		return nil, invalid(err)
+	}
+	info.Files, info.Bytes = uint64(len(t.entries)), t.bytes
 	info.Arch, _ = t.arch()
 	added := &AddedSoftware{}
-	if python := t.strayPython(dir); python != "" {
-		added.Warnings = append(added.Warnings, fmt.Sprintf("its Python is %s, which lies outside it: jobs fail on machines that lack that. A conda environment has its own", python))
-	}
 	s := &sending{Client: c, private: o.Private, progress: o.Progress}
 	err = s.untilFound(ctx, func() error {
 		upload, err := s.sendTree(ctx, "software"+filetree.Suffix, t, nil)

@@ -41,6 +41,7 @@ type tree struct {
 	bytes   int64
 	limits  filetree.Limits
 	links   linkRule
+	skip    []string // local paths that are left out of their folders
 }
 
 type entry struct {
@@ -138,6 +139,9 @@ func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 	children, err := os.ReadDir(local)
 	for i := 0; i < len(children) && err == nil; i++ {
 		childLocal, childName := filepath.Join(local, children[i].Name()), path.Join(name, children[i].Name())
+		if slices.Contains(t.skip, childLocal) {
+			continue
+		}
 		if target := t.keptLink(childLocal, children[i]); target != "" {
 			e := newEntry(childName, filetree.Entry_KIND_LINK, childLocal)
 			e.Target = []byte(target)

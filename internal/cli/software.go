@@ -26,6 +26,7 @@ Prints NAME@VERSION: adding a name again makes NAME@2, and a bare NAME means the
 
 Only what you have not stored before is sent. Jobs see the folder read-only, at the path that it was built for, with its bin
 first on PATH. A conda environment's activation scripts are run once, here, and jobs get the variables that they set.
+A virtual environment brings the Python that it was made from, unless that is under /usr.
 It may have at most %s in %d files.`, units.Size(api.MaxSoftwareBytes), api.MaxSoftwareFiles),
 		Example: `  tess software add hep "$CONDA_PREFIX"`,
 		Args:    wantArgs(2, 2),
@@ -43,9 +44,6 @@ It may have at most %s in %d files.`, units.Size(api.MaxSoftwareBytes), api.MaxS
 		bar.clear()
 		if err != nil {
 			return blameUsage(err)
-		}
-		for _, warning := range added.Warnings {
-			note(cmd, "warning: %s", warning)
 		}
 		if *asJSON {
 			return printJSON(cmd.OutOrStdout(), added.SoftwareInfo)

@@ -25,7 +25,7 @@ func (p *parser) queue(text string, src *source) error {
 	if err != nil {
 		return err
 	}
-	m := queueStatement.FindStringSubmatch(text)
+	m := queueStatement.FindStringSubmatch(strings.ReplaceAll(text, "\u00a0", " ")) // as pasted from a web page
 	if m == nil {
 		return fmt.Errorf(`cannot read "queue %s": expected queue [N] [NAME in|from|matching ...]`, text)
 	}

@@ -27,7 +27,7 @@ func (b *Builder) brings(info *queue.Info) (all brought, err error) {
 		if err != nil {
 			return all, err
 		}
-		all.software = &api.Shown{Path: s.GetInfo().GetPath(), Env: s.GetInfo().GetEnv()}
+		all.software = &api.Shown{Path: s.GetInfo().GetPath(), Env: s.GetInfo().GetEnv(), PythonPath: s.GetInfo().GetPythonPath()}
 		if all.software.Tree, err = b.tree(s.GetIndex(), s.GetTree()); err != nil {
 			return all, err
 		}

@@ -13,7 +13,7 @@ func CheckSoftware(s *api.SoftwareInfo) error {
 	if CheckDatasetName(s.GetName()) != nil {
 		return invalid("%.200q cannot name software: use up to %d letters, digits and _ . : + = -", s.GetName(), maxName)
 	}
-	if err := api.CheckSoftwarePath(s.GetPath()); err != nil {
+	if err := api.CheckSoftwarePaths(s.GetPath(), s.GetPythonPath()); err != nil {
 		return invalid("%v", err)
 	}
 	if proto.Size(s) > maxSize || len(s.GetArch()) > 20 {

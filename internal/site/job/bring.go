@@ -1,8 +1,10 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -30,10 +32,18 @@ func (a *Attempt) bringSoftware(ctx context.Context, tenant *sandbox.Tenant) (er
 		tenant.Image = image.path
 	}
 	software, err := a.bring(ctx, a.b.GetSoftware().GetTree(), use{name: "software", limits: large})
-	if software != nil {
-		tenant.Software, tenant.SoftwareAt = software.path, a.b.GetSoftware().GetPath()
+	if software == nil {
+		return err
 	}
-	return err
+	tenant.Software = map[string]string{a.b.GetSoftware().GetPath(): software.path}
+	if at := a.b.GetSoftware().GetPythonPath(); at != "" {
+		isPython := func(f filetree.File) bool { return f.Name == api.PythonFolder && f.Kind == filetree.Entry_KIND_FOLDER }
+		if software.tree == nil || !slices.ContainsFunc(software.tree.Files, isPython) { // a link would show what it leads to on this machine
+			return blame("the software lacks the Python that it names")
+		}
+		tenant.Software[at] = filepath.Join(software.path, api.PythonFolder)
+	}
+	return nil
 }
 
 // bring returns the item for in, which the attempt holds until its end, or nil if in is.
@@ -68,6 +78,4 @@ func withSoftware(env []string, b *api.Binding) []string {
 	return slices.Concat(first, env, []string{"PATH=" + search})
 }
 
-func softwarePath(s *api.Shown) string {
-	return strings.TrimSuffix(s.GetPath()+"/bin:"+s.GetEnv()["PATH"], ":")
-}
+func softwarePath(s *api.Shown) string { return cmp.Or(s.GetEnv()["PATH"], s.GetPath()+"/bin") }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -11,6 +12,24 @@ import (
 
 	"example.org/tess/api"
 )
+
+// bindAll binds each folder at the path that is its key, and lists those paths.
+func bindAll(plan []mount, folders map[string]string) (_ []mount, paths []string, err error) {
+	paths = slices.Sorted(maps.Keys(folders))
+	var bound []string
+	for _, at := range paths {
+		if plan, err = bindAt(plan, folders[at], at); err != nil {
+			return nil, nil, err
+		}
+		// The host's links may have led two paths together, and a user's folder is no place to make a mount point.
+		target := plan[len(plan)-1].Target
+		if slices.ContainsFunc(bound, func(other string) bool { return within(target, other) || within(other, target) }) {
+			return nil, nil, fmt.Errorf("cannot show software at %s: on this machine that overlaps its other folder", at)
+		}
+		bound = append(bound, target)
+	}
+	return plan, paths, nil
+}
 
 // bindAt adds to a plan a folder that is shown at a path of a user's choosing, in place of whatever is there.
 func bindAt(plan []mount, source, target string) ([]mount, error) {

@@ -114,7 +114,7 @@ func (h *Host) build(t Tenant) (*Sandbox, error) {
 	for target, source := range t.Mounts {
 		plan = append(plan, mount{Source: source, Target: target, Shared: true})
 	}
-	if t.Software != "" && !c.isolated {
+	if len(t.Software) > 0 && !c.isolated {
 		return nil, errors.New("this machine cannot isolate jobs, which --software needs")
 	}
 	c.shown = []string{c.Inside(c.dir)}
@@ -123,17 +123,17 @@ func (h *Host) build(t Tenant) (*Sandbox, error) {
 			c.shown = append(c.shown, m.Target)
 		}
 	}
-	if t.Software != "" {
-		var err error
-		if plan, err = bindAt(plan, t.Software, t.SoftwareAt); err != nil {
-			return nil, err
-		}
-		c.shown = append(slices.DeleteFunc(c.shown, func(path string) bool { return within(path, t.SoftwareAt) }), t.SoftwareAt)
+	plan, paths, err := bindAll(plan, t.Software)
+	if err != nil {
+		return nil, err
+	}
+	for _, at := range paths {
+		c.shown = append(slices.DeleteFunc(c.shown, func(path string) bool { return within(path, at) }), at)
 	}
 	if t.Image != "" {
 		plan = append(plan, mount{Source: t.Image, Target: imageRoot})
 	}
-	plan, err := c.makeDirs(plan)
+	plan, err = c.makeDirs(plan)
 	if err == nil {
 		err = c.startSupervisor(h, plan)
 	}

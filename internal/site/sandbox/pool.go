@@ -23,12 +23,12 @@ type Tenant struct {
 	Mounts map[string]string
 	// Image, if set, is shown read-only as Sandbox.Image.
 	Image string
-	// Software, if set, is shown read-only at SoftwareAt, whatever the host has there. That needs isolation.
-	Software, SoftwareAt string
+	// Software is shown as Mounts are, but in place of whatever the host has at each path. That needs isolation.
+	Software map[string]string
 }
 
 func (t Tenant) equal(o Tenant) bool {
-	return t.User == o.User && t.Image == o.Image && t.Software == o.Software && t.SoftwareAt == o.SoftwareAt && maps.Equal(t.Mounts, o.Mounts)
+	return t.User == o.User && t.Image == o.Image && maps.Equal(t.Software, o.Software) && maps.Equal(t.Mounts, o.Mounts)
 }
 
 // Acquire returns an empty sandbox, which the caller must Release.
