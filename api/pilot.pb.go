@@ -1784,7 +1784,7 @@ type PullRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RelaySession  string                 `protobuf:"bytes,1,opt,name=relay_session,json=relaySession,proto3" json:"relay_session,omitempty"`
 	HoldS         float64                `protobuf:"fixed64,2,opt,name=hold_s,json=holdS,proto3" json:"hold_s,omitempty"`
-	Reign         uint64                 `protobuf:"varint,3,opt,name=reign,proto3" json:"reign,omitempty"` // the one that the relay knows; a leader of another answers at once
+	Generation    uint64                 `protobuf:"varint,3,opt,name=generation,json=reign,proto3" json:"generation,omitempty"` // the one that the relay knows; a leader of another answers at once
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1833,16 +1833,16 @@ func (x *PullRequest) GetHoldS() float64 {
 	return 0
 }
 
-func (x *PullRequest) GetReign() uint64 {
+func (x *PullRequest) GetGeneration() uint64 {
 	if x != nil {
-		return x.Reign
+		return x.Generation
 	}
 	return 0
 }
 
 type PullResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reign         uint64                 `protobuf:"varint,1,opt,name=reign,proto3" json:"reign,omitempty"` // when it changes, the relay pushes every request it holds again
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,json=reign,proto3" json:"generation,omitempty"` // when it changes, the relay pushes every request it holds again
 	Answers       []*Answer              `protobuf:"bytes,2,rep,name=answers,proto3" json:"answers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1878,9 +1878,9 @@ func (*PullResponse) Descriptor() ([]byte, []int) {
 	return file_api_pilot_proto_rawDescGZIP(), []int{19}
 }
 
-func (x *PullResponse) GetReign() uint64 {
+func (x *PullResponse) GetGeneration() uint64 {
 	if x != nil {
-		return x.Reign
+		return x.Generation
 	}
 	return 0
 }
@@ -2240,13 +2240,15 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x03Ask\x12%\n" +
 	"\x05pilot\x18\x01 \x01(\v2\x0f.tess.v1.ClaimsR\x05pilot\x12.\n" +
 	"\arequest\x18\x02 \x01(\v2\x14.tess.v1.SyncRequestR\arequest\"\x0e\n" +
-	"\fPushResponse\"_\n" +
+	"\fPushResponse\"d\n" +
 	"\vPullRequest\x12#\n" +
 	"\rrelay_session\x18\x01 \x01(\tR\frelaySession\x12\x15\n" +
-	"\x06hold_s\x18\x02 \x01(\x01R\x05holdS\x12\x14\n" +
-	"\x05reign\x18\x03 \x01(\x04R\x05reign\"O\n" +
-	"\fPullResponse\x12\x14\n" +
-	"\x05reign\x18\x01 \x01(\x04R\x05reign\x12)\n" +
+	"\x06hold_s\x18\x02 \x01(\x01R\x05holdS\x12\x19\n" +
+	"\n" +
+	"generation\x18\x03 \x01(\x04R\x05reign\"T\n" +
+	"\fPullResponse\x12\x19\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\x05reign\x12)\n" +
 	"\aanswers\x18\x02 \x03(\v2\x0f.tess.v1.AnswerR\aanswers\"]\n" +
 	"\x06Answer\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +

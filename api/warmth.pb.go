@@ -470,7 +470,7 @@ type TellResponse struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	NeedSnapshot bool                   `protobuf:"varint,1,opt,name=need_snapshot,json=needSnapshot,proto3" json:"need_snapshot,omitempty"` // nothing in the request was taken or allowed
 	// Those of evicting that must stay, as when a bound job reads them. Their parts were not taken, and must be told again.
-	Spared        []uint64 `protobuf:"varint,2,rep,packed,name=spared,proto3" json:"spared,omitempty"`
+	Retained      []uint64 `protobuf:"varint,2,rep,packed,name=retained,json=spared,proto3" json:"retained,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,9 +512,9 @@ func (x *TellResponse) GetNeedSnapshot() bool {
 	return false
 }
 
-func (x *TellResponse) GetSpared() []uint64 {
+func (x *TellResponse) GetRetained() []uint64 {
 	if x != nil {
-		return x.Spared
+		return x.Retained
 	}
 	return nil
 }
@@ -522,7 +522,7 @@ func (x *TellResponse) GetSpared() []uint64 {
 type OrdersRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Reign         uint64                 `protobuf:"varint,2,opt,name=reign,proto3" json:"reign,omitempty"`
+	Generation    uint64                 `protobuf:"varint,2,opt,name=generation,json=reign,proto3" json:"generation,omitempty"`
 	Seq           uint64                 `protobuf:"varint,3,opt,name=seq,proto3" json:"seq,omitempty"` // of the last response obeyed
 	HoldS         float64                `protobuf:"fixed64,4,opt,name=hold_s,json=holdS,proto3" json:"hold_s,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -566,9 +566,9 @@ func (x *OrdersRequest) GetIncarnation() uint64 {
 	return 0
 }
 
-func (x *OrdersRequest) GetReign() uint64 {
+func (x *OrdersRequest) GetGeneration() uint64 {
 	if x != nil {
-		return x.Reign
+		return x.Generation
 	}
 	return 0
 }
@@ -589,7 +589,7 @@ func (x *OrdersRequest) GetHoldS() float64 {
 
 type OrdersResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Reign         uint64                 `protobuf:"varint,1,opt,name=reign,proto3" json:"reign,omitempty"`
+	Generation    uint64                 `protobuf:"varint,1,opt,name=generation,json=reign,proto3" json:"generation,omitempty"`
 	Seq           uint64                 `protobuf:"varint,2,opt,name=seq,proto3" json:"seq,omitempty"`
 	Reset_        bool                   `protobuf:"varint,3,opt,name=reset,proto3" json:"reset,omitempty"` // drop earlier orders and ranks first
 	Stage         []*Stage               `protobuf:"bytes,4,rep,name=stage,proto3" json:"stage,omitempty"`  // appended to the staging queue
@@ -629,9 +629,9 @@ func (*OrdersResponse) Descriptor() ([]byte, []int) {
 	return file_api_warmth_proto_rawDescGZIP(), []int{6}
 }
 
-func (x *OrdersResponse) GetReign() uint64 {
+func (x *OrdersResponse) GetGeneration() uint64 {
 	if x != nil {
-		return x.Reign
+		return x.Generation
 	}
 	return 0
 }
@@ -830,17 +830,19 @@ const file_api_warmth_proto_rawDesc = "" +
 	"roundTripS\"9\n" +
 	"\vUnavailable\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x16\n" +
-	"\x06reason\x18\x02 \x01(\tR\x06reason\"K\n" +
+	"\x06reason\x18\x02 \x01(\tR\x06reason\"M\n" +
 	"\fTellResponse\x12#\n" +
-	"\rneed_snapshot\x18\x01 \x01(\bR\fneedSnapshot\x12\x16\n" +
-	"\x06spared\x18\x02 \x03(\x04R\x06spared\"p\n" +
+	"\rneed_snapshot\x18\x01 \x01(\bR\fneedSnapshot\x12\x18\n" +
+	"\bretained\x18\x02 \x03(\x04R\x06spared\"u\n" +
 	"\rOrdersRequest\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05reign\x18\x02 \x01(\x04R\x05reign\x12\x10\n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x19\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\x04R\x05reign\x12\x10\n" +
 	"\x03seq\x18\x03 \x01(\x04R\x03seq\x12\x15\n" +
-	"\x06hold_s\x18\x04 \x01(\x01R\x05holdS\"\xb5\x01\n" +
-	"\x0eOrdersResponse\x12\x14\n" +
-	"\x05reign\x18\x01 \x01(\x04R\x05reign\x12\x10\n" +
+	"\x06hold_s\x18\x04 \x01(\x01R\x05holdS\"\xba\x01\n" +
+	"\x0eOrdersResponse\x12\x19\n" +
+	"\n" +
+	"generation\x18\x01 \x01(\x04R\x05reign\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12\x14\n" +
 	"\x05reset\x18\x03 \x01(\bR\x05reset\x12$\n" +
 	"\x05stage\x18\x04 \x03(\v2\x0e.tess.v1.StageR\x05stage\x12\x18\n" +

@@ -27,8 +27,8 @@ const (
 	MaxImageBytes = api.MaxSoftwareBytes
 )
 
-// luggage is the local files that a task brings. What it does not have is nil.
-type luggage struct {
+// attachments is the local files that a task brings. What it does not have is nil.
+type attachments struct {
 	bundle, image *tree
 	base          *storedTree // whose files the bundle has too, unless it covers them
 	imageName     string
@@ -42,8 +42,8 @@ type storedTree struct {
 }
 
 // gather lists the files to send.
-func gather(send []File, imagePath string) (*luggage, error) {
-	l := &luggage{imageName: "image"}
+func gather(send []File, imagePath string) (*attachments, error) {
+	l := &attachments{imageName: "image"}
 	if len(send) > 0 {
 		l.bundle = &tree{limits: filetree.Limits{Bytes: MaxSendBytes, Files: MaxSendFiles}, links: keepInnerLinks}
 		if err := l.bundle.addAll(send); err != nil {
@@ -76,9 +76,9 @@ func (s Submission) Check() error {
 }
 
 // gatherOver lays files over those that a task was sent, and says whether that task is private.
-func (c *Client) gatherOver(ctx context.Context, task uint64, send []File, imagePath string, merging bool) (_ *luggage, private bool, err error) {
+func (c *Client) gatherOver(ctx context.Context, task uint64, send []File, imagePath string, merging bool) (_ *attachments, private bool, err error) {
 	if len(send) == 0 && imagePath == "" {
-		return &luggage{}, false, nil
+		return &attachments{}, false, nil
 	}
 	shown, err := c.Tasks.Show(ctx, &api.ShowRequest{Task: task})
 	if err != nil {

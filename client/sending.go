@@ -63,7 +63,7 @@ func (s *sending) store(ctx context.Context, members []parcel.Source, note []byt
 }
 
 // send stores what a task brings. It also makes sure of the task's software, which the first releases would ignore.
-func (s *sending) send(ctx context.Context, l *luggage, software string) (bundle, image *api.Upload, err error) {
+func (s *sending) send(ctx context.Context, l *attachments, software string) (bundle, image *api.Upload, err error) {
 	if l.bundle != nil || l.image != nil {
 		s.warmStores(ctx)
 	}

@@ -36,8 +36,9 @@ func Proxy(c *client.Client) (handler http.Handler, path string) {
 		ModifyResponse: func(resp *http.Response) error {
 			// The grid's own refusal is made for programs.
 			var refusal struct{ Message string }
-			if resp.StatusCode < http.StatusBadRequest || strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html") ||
-				json.NewDecoder(resp.Body).Decode(&refusal) != nil {
+			isRefusal := resp.StatusCode >= http.StatusBadRequest && !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html") &&
+				json.NewDecoder(resp.Body).Decode(&refusal) == nil
+			if !isRefusal {
 				return nil
 			}
 			if resp.StatusCode != http.StatusUnauthorized && resp.StatusCode != http.StatusForbidden {

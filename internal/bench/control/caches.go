@@ -134,7 +134,7 @@ func (c *cache) obey(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		req.Reign, req.Seq = orders.Reign, orders.Seq
+		req.Generation, req.Seq = orders.Generation, orders.Seq
 		c.mu.Lock()
 		if orders.Reset_ {
 			c.staging = nil

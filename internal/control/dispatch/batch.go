@@ -24,16 +24,17 @@ type batch struct {
 	future *replica.Future
 }
 
-func (r *reign) log(op *queue.Op, then func(accepted bool)) {
+func (r *reconciler) log(op *queue.Op, then func(accepted bool)) {
 	r.pending.ops, r.pending.then = append(r.pending.ops, op), append(r.pending.then, then)
 }
 
 // flush submits the pending operations, in order, as far as the log keeps up.
-func (r *reign) flush() {
+func (r *reconciler) flush() {
 	for len(r.pending.ops) > 0 && len(r.inFlight) < maxInFlight {
 		n := min(len(r.pending.ops), maxOps)
 		b := batch{ops: slices.Clip(r.pending.ops[:n]), then: slices.Clip(r.pending.then[:n])}
-		if r.pending.ops, r.pending.then = r.pending.ops[n:], r.pending.then[n:]; len(r.pending.ops) == 0 {
+		r.pending.ops, r.pending.then = r.pending.ops[n:], r.pending.then[n:]
+		if len(r.pending.ops) == 0 {
 			r.pending = batch{}
 		}
 		cmd, err := queue.EncodeBatch(b.ops, r.settings, r.keepUntold)
@@ -45,16 +46,16 @@ func (r *reign) flush() {
 	}
 }
 
-func (r *reign) awaitBatches() {
+func (r *reconciler) awaitBatches() {
 	failures := 0
 	for b := range r.inFlight {
 		result, err := b.future.Wait(r.ctx)
 		verdicts := make([]queue.Verdict, 0)
 		if err == nil {
 			failures, verdicts = 0, result.(queue.Result).Verdicts
-		} else { // the log is busy, or this reign is about to end
+		} else { // the log is busy, or this generation is about to end
 			failures++
-			_ = dial.Pause(r.ctx, failures, dial.MatchmakerSilence/10) // once the reign has ended, nothing reads the inbox
+			_ = dial.Pause(r.ctx, failures, dial.MatchmakerSilence/10) // once the generation has ended, nothing reads the inbox
 		}
 		r.post(func() {
 			for i, then := range b.then {
@@ -67,7 +68,7 @@ func (r *reign) awaitBatches() {
 }
 
 // propose logs a binding. If the job's last attempt is an orphan, this is the moment at which it is given up.
-func (r *reign) propose(b schedule.Binding) {
+func (r *reconciler) propose(b schedule.Binding) {
 	p := r.pilots[b.Pilot]
 	if old := r.orphans[b.ID.JobID]; old != nil {
 		r.lose(old, "its pilot fell silent")
@@ -96,13 +97,13 @@ func (r *reign) propose(b schedule.Binding) {
 }
 
 // displace has a's pilot ask it to save and leave. That is not logged: a new leader lets it run on if it has not gone.
-func (r *reign) displace(a *attempt) {
+func (r *reconciler) displace(a *attempt) {
 	a.displaced = true
 	r.touch(a.pilot)
 }
 
 // end logs the end of a live attempt. Its slot is free at once, so the next binding shares the same write to the log.
-func (r *reign) end(a *attempt, op *queue.Op) {
+func (r *reconciler) end(a *attempt, op *queue.Op) {
 	if a.ending {
 		return
 	}
@@ -134,6 +135,6 @@ func usage(u *api.Usage) schedule.Usage {
 	return schedule.Usage{Computed: u.GetWallS() - u.GetStalledS(), Read: u.GetReadBytes(), Missed: u.GetMissedBytes(), Next: u.GetNextStep()}
 }
 
-func (r *reign) lose(a *attempt, reason string) {
+func (r *reconciler) lose(a *attempt, reason string) {
 	r.end(a, &queue.Op{Report: &api.Report{Id: wireID(a.id), Outcome: api.Outcome_OUTCOME_LOST, Reason: reason, Usage: a.usage}})
 }

@@ -21,7 +21,7 @@ const (
 )
 
 // attribute returns the report to log for a: the pilot's, or a failure if the job has used up its freeFaults.
-func (r *reign) attribute(a *attempt, report *api.Report) *api.Report {
+func (r *reconciler) attribute(a *attempt, report *api.Report) *api.Report {
 	a.diskFault = report.GetFault() == api.Fault_FAULT_MACHINE
 	if a.ending || report.GetFault() != api.Fault_FAULT_UNEXPLAINED {
 		return report
@@ -54,7 +54,7 @@ func (r *reign) attribute(a *attempt, report *api.Report) *api.Report {
 }
 
 // judge counts an ended attempt for or against its pilot.
-func (r *reign) judge(a *attempt, ended *api.Attempt) {
+func (r *reconciler) judge(a *attempt, ended *api.Attempt) {
 	p := a.pilot
 	switch ended.GetOutcome() {
 	case api.Outcome_OUTCOME_SUCCEEDED, api.Outcome_OUTCOME_PIECE_DONE:
@@ -69,11 +69,12 @@ func (r *reign) judge(a *attempt, ended *api.Attempt) {
 }
 
 // strike rests a pilot that keeps spoiling jobs, for longer each time, so that it cannot eat the queue.
-func (r *reign) strike(p *pilot, reason string) {
+func (r *reconciler) strike(p *pilot, reason string) {
 	if r.now < p.restUntil { // its other jobs have met the same trouble
 		return
 	}
-	if p.strikes++; p.strikes < strikesToRest {
+	p.strikes++
+	if p.strikes < strikesToRest {
 		return
 	}
 	rest := r.lease() * float64(int(1)<<min(p.strikes-strikesToRest, 6)) / 4

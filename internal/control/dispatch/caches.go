@@ -21,7 +21,7 @@ const (
 	cacheLeases = 2
 )
 
-// A cache is what one cache has told this reign, and the orders that it has yet to confirm.
+// A cache is what one cache has told this generation, and the orders that it has yet to confirm.
 type cache struct {
 	name, region string
 	incarnation  uint64
@@ -29,7 +29,7 @@ type cache struct {
 	complete     bool // its snapshot has arrived in full
 	down         bool // it must start again with a snapshot
 	heard        float64
-	spared       []uint64 // the answer to request seq, which a repeat must get too
+	retained     []uint64 // the answer to request seq, which a repeat must get too
 	stats        *api.CacheStats
 	rate         float64 // of bytes that came over the link, lately
 	rateFrom     struct{ at, bytes float64 }
@@ -48,14 +48,14 @@ func (s *Service) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 	if len(req.GetFiles()) > 1000 {
 		defer s.oneAtATime(ctx)()
 	}
-	resp, err := ask(ctx, s, func(r *reign) *api.TellResponse {
+	resp, err := ask(ctx, s, func(r *reconciler) *api.TellResponse {
 		c := r.cache(auth.Caller(ctx))
 		if !r.tell(c, req) {
 			return &api.TellResponse{NeedSnapshot: true}
 		}
-		return &api.TellResponse{Spared: c.spared}
+		return &api.TellResponse{Retained: c.retained}
 	})
-	if err == nil && !resp.GetNeedSnapshot() && len(resp.GetSpared()) < len(req.GetEvicting()) {
+	if err == nil && !resp.GetNeedSnapshot() && len(resp.GetRetained()) < len(req.GetEvicting()) {
 		// One that has been deposed, and has yet to find out, does not know what its successor has bound.
 		if err := s.cfg.Log.Barrier(ctx); err != nil {
 			return nil, unavailable(err)
@@ -64,7 +64,7 @@ func (s *Service) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 	return resp, err
 }
 
-func (r *reign) cache(caller *api.Claims) *cache {
+func (r *reconciler) cache(caller *api.Claims) *cache {
 	c := r.caches[caller.GetName()]
 	if c == nil {
 		c = &cache{name: caller.GetName(), region: caller.GetRegion(), down: true}
@@ -74,14 +74,14 @@ func (r *reign) cache(caller *api.Claims) *cache {
 }
 
 // tell applies a cache's changes, or returns false if it has missed earlier ones.
-func (r *reign) tell(c *cache, req *api.TellRequest) bool {
+func (r *reconciler) tell(c *cache, req *api.TellRequest) bool {
 	known := !c.down && c.incarnation == req.GetIncarnation()
 	switch {
 	case known && req.GetSeq() <= c.seq && (req.GetSeq() == c.seq || !req.GetReset_()):
 		return true // a repeat
 	case req.GetReset_():
 		r.sched.AddCache(c.name, c.region)
-		if c.incarnation == 0 { // it has not been heard from in this reign
+		if c.incarnation == 0 { // it has not been heard from in this generation
 			for _, st := range req.GetStaged() {
 				r.sched.RecallStaged(c.region, schedule.Input{File: st.GetFile(), Size: st.GetSize()}, st.GetParts(), st.GetAgeS())
 			}
@@ -117,11 +117,12 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 		}
 		first := c.stats == nil
 		c.stats = stats
-		if r.sched.SetTraffic(c.name, traffic); first && r.sizesKnown(c.region) {
+		r.sched.SetTraffic(c.name, traffic)
+		if first && r.sizesKnown(c.region) {
 			r.sched.Repin(c.region)
 		}
 	}
-	c.spared = r.judgeEvictions(c, req.GetEvicting(), remains) // after its size, which decides what can be pinned
+	c.retained = r.judgeEvictions(c, req.GetEvicting(), remains) // after its size, which decides what can be pinned
 	for _, u := range req.GetUnavailable() {
 		for _, id := range r.sched.Unavailable(u.GetFile()) {
 			r.lacksInput(id, u.GetFile(), u.GetReason())
@@ -135,7 +136,7 @@ func (r *reign) tell(c *cache, req *api.TellRequest) bool {
 func fetched(stats *api.CacheStats) int64 { return stats.GetOriginBytes() + stats.GetRegionBytes() }
 
 // warmthKnown reports whether binding may begin: right after an election, unknown is not cold.
-func (r *reign) warmthKnown() bool {
+func (r *reconciler) warmthKnown() bool {
 	if r.now >= warmthGrace {
 		return true
 	}
@@ -147,7 +148,7 @@ func (r *reign) warmthKnown() bool {
 	return true
 }
 
-func (r *reign) sweepCaches() {
+func (r *reconciler) sweepCaches() {
 	for name, c := range r.caches {
 		gone := r.dir.Node(name) == nil
 		if !c.down && (gone || r.now > max(c.heard+cacheLeases*r.lease(), r.graceUntil)) {
@@ -158,7 +159,7 @@ func (r *reign) sweepCaches() {
 }
 
 // Owner implements schedule.Source.
-func (r *reign) Owner(file uint64, region string) string {
+func (r *reconciler) Owner(file uint64, region string) string {
 	for _, n := range content.Owners(file, r.dir.Servers(api.Role_ROLE_CACHE, region)) {
 		if c := r.caches[n.GetName()]; c != nil && !c.down {
 			return c.name
@@ -168,7 +169,7 @@ func (r *reign) Owner(file uint64, region string) string {
 }
 
 // order passes the planner's orders to the caches concerned.
-func (r *reign) order(all []schedule.Orders) {
+func (r *reconciler) order(all []schedule.Orders) {
 	for _, o := range all {
 		owner := func(file uint64) *api.OrdersResponse {
 			if c := r.caches[r.Owner(file, o.Region)]; c != nil {
@@ -213,14 +214,14 @@ func (c *cache) pending() *api.OrdersResponse {
 }
 
 // deliver answers a waiting call with the orders that the cache has not confirmed, or else with the next.
-func (c *cache) deliver(reign uint64) {
+func (c *cache) deliver(generation uint64) {
 	if c.waiting == nil || c.down {
 		return
 	}
 	if c.sent == nil && c.next != nil {
 		c.orders++
 		c.sent, c.next = c.next, nil
-		c.sent.Reign, c.sent.Seq = reign, c.orders
+		c.sent.Generation, c.sent.Seq = generation, c.orders
 	}
 	if c.sent != nil {
 		c.waiting <- c.sent
@@ -237,7 +238,7 @@ func (s *Service) Orders(ctx context.Context, req *api.OrdersRequest) (*api.Orde
 	call := make(chan *api.OrdersResponse, 1)
 	r.post(func() {
 		c := r.cache(auth.Caller(ctx))
-		if req.GetReign() == r.id && req.GetSeq() == c.sent.GetSeq() {
+		if req.GetGeneration() == r.id && req.GetSeq() == c.sent.GetSeq() {
 			c.sent = nil
 		}
 		c.waiting = call
@@ -248,7 +249,7 @@ func (s *Service) Orders(ctx context.Context, req *api.OrdersRequest) (*api.Orde
 	defer cancel()
 	resp, err := await(held, r, call)
 	if err != nil && r.ctx.Err() == nil {
-		return &api.OrdersResponse{Reign: req.GetReign(), Seq: req.GetSeq()}, nil
+		return &api.OrdersResponse{Generation: req.GetGeneration(), Seq: req.GetSeq()}, nil
 	}
 	return resp, err
 }

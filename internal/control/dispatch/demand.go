@@ -39,7 +39,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 	if req.GetFactory() == "" || req.GetMachine().GetTotal().GetCores() == 0 || !(req.GetCycleS() > 0) {
 		return nil, connect.NewError(connect.CodeInvalidArgument, errors.New("an offer needs a factory's name, a machine with cores, and a cycle"))
 	}
-	return ask(ctx, s, func(r *reign) *api.OfferResponse {
+	return ask(ctx, s, func(r *reconciler) *api.OfferResponse {
 		at := r.site(site.GetName())
 		key := at.loan(req.GetFactory())
 		resp := at.census(req.GetFactory())
@@ -97,7 +97,7 @@ func (s *site) forget(p *pilot) {
 
 // repack empties and dismisses the factories' pilots that a region can do without. None of that is
 // logged: a new leader gives work to a pilot that has yet to go.
-func (r *reign) repack(region string) {
+func (r *reconciler) repack(region string) {
 	for _, d := range r.sched.Repack(region, r.patience) {
 		p := r.pilots[d.Pilot]
 		p.dismissed = true
@@ -110,7 +110,7 @@ func (r *reign) repack(region string) {
 }
 
 // patience is 0 for a pilot that no factory would replace.
-func (r *reign) patience(id uint64) float64 {
+func (r *reconciler) patience(id uint64) float64 {
 	p := r.pilots[id]
 	for name, f := range p.site.factories {
 		if madeBy(name, p.name) {

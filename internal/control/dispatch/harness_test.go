@@ -61,7 +61,7 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 	return g
 }
 
-// elect starts a new reign.
+// elect starts a new generation.
 func (g *grid) elect() {
 	ctx, cancel := context.WithCancel(context.Background())
 	done := make(chan struct{})

@@ -12,7 +12,7 @@ import (
 	"example.org/tess/internal/control/schedule"
 )
 
-// An attempt is proposed or live. It is in reign.attempts and in its pilot's list until the log has ended or refused it.
+// An attempt is proposed or live. It is in reconciler.attempts and in its pilot's list until the log has ended or refused it.
 type attempt struct {
 	id         schedule.AttemptID
 	task       *queue.Task
@@ -45,7 +45,7 @@ func wireID(id schedule.AttemptID) *api.AttemptID {
 }
 
 // follow takes the queue's changes, and the jobs that were read ahead for them.
-func (r *reign) follow(changes []queue.Change, jobs []*queue.Job) {
+func (r *reconciler) follow(changes []queue.Change, jobs []*queue.Job) {
 	for i, c := range changes {
 		id := schedule.JobID{Task: c.Task.ID, Job: c.Job, Piece: c.First}
 		switch c.Kind {
@@ -77,7 +77,7 @@ func (r *reign) follow(changes []queue.Change, jobs []*queue.Job) {
 	}
 }
 
-func (r *reign) bound(t *queue.Task, run *queue.Run) {
+func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
 	id := attemptID(run.GetAttempt().GetId())
 	a := r.attempts[id]
 	if a == nil { // an earlier leader bound it
@@ -94,13 +94,13 @@ func (r *reign) bound(t *queue.Task, run *queue.Run) {
 	r.touch(a.pilot)
 }
 
-func (r *reign) track(id schedule.AttemptID, t *queue.Task, p *pilot) *attempt {
+func (r *reconciler) track(id schedule.AttemptID, t *queue.Task, p *pilot) *attempt {
 	a := &attempt{id: id, task: t, pilot: p, bound: r.now, end: allSteps}
 	r.attempts[id], p.attempts = a, append(p.attempts, a)
 	return a
 }
 
-func (r *reign) untrack(a *attempt) {
+func (r *reconciler) untrack(a *attempt) {
 	delete(r.attempts, a.id)
 	a.pilot.attempts = slices.DeleteFunc(a.pilot.attempts, func(other *attempt) bool { return other == a })
 	r.sched.End(a.id, nil)
@@ -108,7 +108,7 @@ func (r *reign) untrack(a *attempt) {
 	r.reprieve(a)
 }
 
-func (r *reign) ended(run *queue.Run, blamed []*queue.Run) {
+func (r *reconciler) ended(run *queue.Run, blamed []*queue.Run) {
 	outcome := run.GetAttempt().GetOutcome()
 	r.metrics.ended.WithLabelValues(outcome.String()).Inc()
 	if queue.Finished(outcome) {
@@ -130,8 +130,8 @@ func (r *reign) ended(run *queue.Run, blamed []*queue.Run) {
 	}
 }
 
-// check reports whether err is nil. Any error but a missing record ends the reign.
-func (r *reign) check(err error) bool {
+// check reports whether err is nil. Any error but a missing record ends the generation.
+func (r *reconciler) check(err error) bool {
 	if !errors.Is(err, record.ErrNotFound) {
 		r.broken = cmp.Or(r.broken, err)
 	}
@@ -139,7 +139,7 @@ func (r *reign) check(err error) bool {
 }
 
 // view reads a task, or returns nil if it has been removed.
-func (r *reign) view(task uint64) *queue.View {
+func (r *reconciler) view(task uint64) *queue.View {
 	v := r.views[task]
 	if v == nil {
 		var err error
@@ -151,7 +151,7 @@ func (r *reign) view(task uint64) *queue.View {
 	return v
 }
 
-func (r *reign) job(id schedule.JobID) *queue.Job {
+func (r *reconciler) job(id schedule.JobID) *queue.Job {
 	if v := r.view(id.Task); v != nil {
 		if j, err := v.Job(id.Job); r.check(err) {
 			return j
@@ -161,7 +161,7 @@ func (r *reign) job(id schedule.JobID) *queue.Job {
 }
 
 // Origin implements schedule.Source.
-func (r *reign) Origin(file uint64) string {
+func (r *reconciler) Origin(file uint64) string {
 	f, err := catalog.File(r.db, file)
 	if !r.check(err) || f.GetObject() != "" {
 		return ""
@@ -178,7 +178,7 @@ func (r *reign) Origin(file uint64) string {
 	return holders[0]
 }
 
-func (r *reign) taskSpec(t *queue.Task) schedule.Task {
+func (r *reconciler) taskSpec(t *queue.Task) schedule.Task {
 	spec := schedule.Task{ID: t.ID, User: t.User, Group: t.Group, Jobs: t.Jobs, Streams: t.Stream, Submitted: t.Submitted.Sub(r.began).Seconds()}
 	if !t.Mixed {
 		spec.Needs = needs(t.Needs)

@@ -20,7 +20,7 @@ const leasesPerTurn = 2000
 
 // sweepLeases decides how many leases to check next: all of a small fleet's, and
 // enough of a large one's to go round sweepsPerLease times a lease.
-func (r *reign) sweepLeases() {
+func (r *reconciler) sweepLeases() {
 	if len(r.tasks) == 0 && len(r.attempts) == 0 {
 		r.lastProgress = r.now
 	}
@@ -29,7 +29,7 @@ func (r *reign) sweepLeases() {
 	r.lastSweep = r.now
 }
 
-func (r *reign) checkLeases() {
+func (r *reconciler) checkLeases() {
 	for range min(r.toCheck, leasesPerTurn) {
 		r.toCheck--
 		r.cursor %= len(r.roll)
@@ -48,7 +48,7 @@ func (r *reign) checkLeases() {
 	}
 }
 
-func (r *reign) checkLease(p *pilot) {
+func (r *reconciler) checkLease(p *pilot) {
 	switch {
 	case !p.expired && r.now >= r.deadline(p):
 		r.expire(p)
@@ -72,7 +72,7 @@ func (r *reign) checkLease(p *pilot) {
 	p.checked = r.now
 }
 
-func (r *reign) forget(p *pilot) {
+func (r *reconciler) forget(p *pilot) {
 	delete(r.pilots, p.id)
 	if p.site.pilots[p.name] == p {
 		p.site.forget(p)
@@ -80,7 +80,7 @@ func (r *reign) forget(p *pilot) {
 }
 
 // deadline is when p's lease runs out. It is early by one sweep, so that no job waits longer than a lease.
-func (r *reign) deadline(p *pilot) float64 {
+func (r *reconciler) deadline(p *pilot) float64 {
 	lease := r.lease()
 	end := p.heard + lease*(1-1.0/sweepsPerLease)
 	switch region := r.contact[p.region]; {
@@ -96,7 +96,7 @@ func (r *reign) deadline(p *pilot) float64 {
 	return max(end, r.graceUntil)
 }
 
-func (r *reign) expire(p *pilot) {
+func (r *reconciler) expire(p *pilot) {
 	p.expired, p.open = true, false
 	r.disenrol(p)
 	if len(p.attempts) > 0 {
@@ -108,7 +108,7 @@ func (r *reign) expire(p *pilot) {
 
 // orphan makes an expired pilot's jobs eligible again, but logs nothing: if the pilot returns before they are
 // bound elsewhere, it carries on.
-func (r *reign) orphan(p *pilot) {
+func (r *reconciler) orphan(p *pilot) {
 	for _, a := range p.attempts {
 		if !a.logged || a.ending || r.orphans[a.id.JobID] == a {
 			continue
@@ -127,7 +127,7 @@ func (r *reign) orphan(p *pilot) {
 }
 
 // reprieve takes back the offer of an orphan's job.
-func (r *reign) reprieve(a *attempt) {
+func (r *reconciler) reprieve(a *attempt) {
 	if r.orphans[a.id.JobID] == a {
 		delete(r.orphans, a.id.JobID)
 		r.sched.Withdraw(a.id.JobID)

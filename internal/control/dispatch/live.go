@@ -15,10 +15,10 @@ const stuckLeases = 2
 
 // Live returns the regions and sites as they are now, and a problem if nothing commits though jobs are due to.
 func (s *Service) Live(ctx context.Context) (*api.GridState, error) {
-	return ask(ctx, s, (*reign).live)
+	return ask(ctx, s, (*reconciler).live)
 }
 
-func (r *reign) live() *api.GridState {
+func (r *reconciler) live() *api.GridState {
 	state := &api.GridState{}
 	regions := map[string]*api.RegionState{}
 	for _, region := range r.dir.GetLayout().GetRegions() {
@@ -64,7 +64,7 @@ func (r *reign) live() *api.GridState {
 type tally struct{ pilots, unisolated, cores, computing, stalled uint32 }
 
 // recount brings p's part of its site's tally up to date.
-func (r *reign) recount(p *pilot) {
+func (r *reconciler) recount(p *pilot) {
 	var now tally
 	if !p.expired && p.request != nil && (p.enrolled || len(p.attempts) > 0 || r.now < p.restUntil || p.site.draining && !p.request.GetLeaving() && p.hungUp == 0) {
 		now.pilots, now.cores = 1, p.request.GetMachine().GetTotal().GetCores()
@@ -97,7 +97,7 @@ func (r *reign) recount(p *pilot) {
 }
 
 // stuck says what holds up the jobs that are due, or nothing if none is.
-func (r *reign) stuck() string {
+func (r *reconciler) stuck() string {
 	uploading, working := 0, false
 	for _, a := range r.attempts {
 		if a.phase == api.Held_PHASE_UPLOADING {
@@ -127,6 +127,6 @@ func human(seconds float64) string { return units.Duration(api.Duration(seconds)
 // WarmBytes returns, for each region that holds any of the files, how many of their bytes it holds.
 func (s *Service) WarmBytes(ctx context.Context, files []uint64, sizes []int64) map[string]int64 {
 	in := inputs(files, sizes)
-	warm, _ := ask(ctx, s, func(r *reign) map[string]int64 { return r.sched.Warmth(in) }) // between leaders nothing is known
+	warm, _ := ask(ctx, s, func(r *reconciler) map[string]int64 { return r.sched.Warmth(in) }) // between leaders nothing is known
 	return warm
 }

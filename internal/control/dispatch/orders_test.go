@@ -24,7 +24,7 @@ func stagingFor(t *testing.T) (g *grid, cache api.WarmthClient, p *pilot, task u
 		}
 		orders := must(cache.Orders(t.Context(), req))
 		if len(orders.Stage) == 0 {
-			req.Reign, req.Seq = orders.Reign, orders.Seq
+			req.Generation, req.Seq = orders.Generation, orders.Seq
 			return false
 		}
 		if again := must(cache.Orders(t.Context(), req)); again.Seq != orders.Seq || again.Stage[0].File.Path != "cold" {

@@ -14,7 +14,7 @@ type pilot struct {
 	id           uint64
 	name, region string
 	site         *site
-	request      *api.SyncRequest // its newest; nil if this reign has had none
+	request      *api.SyncRequest // its newest; nil if this generation has had none
 	relay        *relay           // that holds the request
 	open         bool             // the request has had no answer
 	fresh        bool             // the request has yet to be acted on
@@ -39,7 +39,7 @@ type pilot struct {
 	restUntil float64
 }
 
-func (r *reign) pilot(id uint64, claims *api.Claims) *pilot {
+func (r *reconciler) pilot(id uint64, claims *api.Claims) *pilot {
 	p := r.pilots[id]
 	if p == nil {
 		p = &pilot{id: id, name: claims.GetName(), region: claims.GetRegion(), site: r.site(claims.GetSite()), heard: r.now, checked: r.now}
@@ -65,16 +65,16 @@ const (
 // once, and commits must not wait until all have been understood.
 const pilotsPerTurn = 1000
 
-func (r *reign) touch(p *pilot) { r.enqueue(p, answerable) }
+func (r *reconciler) touch(p *pilot) { r.enqueue(p, answerable) }
 
-func (r *reign) enqueue(p *pilot, u urgency) {
+func (r *reconciler) enqueue(p *pilot, u urgency) {
 	if p.due < u && p.request != nil {
 		p.due = u
 		r.due[u] = append(r.due[u], p)
 	}
 }
 
-func (r *reign) reconcileDue() {
+func (r *reconciler) reconcileDue() {
 	limit := pilotsPerTurn
 	for _, u := range []urgency{answerable, urgent, routine} {
 		if u == routine && len(r.due[urgent]) > 0 {
@@ -83,7 +83,8 @@ func (r *reign) reconcileDue() {
 		r.readInherited(r.due[u][:min(limit, len(r.due[u]))])
 		for n := 0; n < limit && len(r.due[u]) > 0; n++ {
 			p := r.due[u][0]
-			if r.due[u][0], r.due[u] = nil, r.due[u][1:]; p.due == u {
+			r.due[u][0], r.due[u] = nil, r.due[u][1:]
+			if p.due == u {
 				p.due = notDue
 				r.reconcile(p)
 				r.recount(p)
@@ -96,7 +97,7 @@ func (r *reign) reconcileDue() {
 }
 
 // hear takes a pilot's request. A repeat of the newest is answered again.
-func (r *reign) hear(rel *relay, ask *api.Ask) {
+func (r *reconciler) hear(rel *relay, ask *api.Ask) {
 	req := ask.GetRequest()
 	p := r.pilot(req.GetIncarnation(), ask.GetPilot())
 	if p.name != ask.GetPilot().GetName() || p.site.name != ask.GetPilot().GetSite() || req.GetSeq() < p.request.GetSeq() {
@@ -112,7 +113,8 @@ func (r *reign) hear(rel *relay, ask *api.Ask) {
 	if p.request == nil && len(mentioned(req)) == 0 {
 		// The pilot may have been started again. If the old one lives after all, its next request revives it.
 		old := p.site.pilots[p.name]
-		if p.site.pilots[p.name] = p; old != nil && old != p && !old.expired {
+		p.site.pilots[p.name] = p
+		if old != nil && old != p && !old.expired {
 			r.expire(old)
 		}
 	}
@@ -126,7 +128,7 @@ func (r *reign) hear(rel *relay, ask *api.Ask) {
 }
 
 // reconcile compares what p last said with what the log says, logs what follows, and answers p if there is news.
-func (r *reign) reconcile(p *pilot) {
+func (r *reconciler) reconcile(p *pilot) {
 	if p.expired {
 		return
 	}
@@ -176,7 +178,7 @@ func (r *reign) reconcile(p *pilot) {
 }
 
 // own returns p's logged attempt with the id, or nil.
-func (r *reign) own(p *pilot, id *api.AttemptID) *attempt {
+func (r *reconciler) own(p *pilot, id *api.AttemptID) *attempt {
 	var a *attempt
 	if key := attemptID(id); len(p.attempts) > 0 && p.attempts[0].id == key {
 		a = p.attempts[0] // most pilots have one, and a look-up in so large a map misses the CPU's caches
@@ -189,9 +191,9 @@ func (r *reign) own(p *pilot, id *api.AttemptID) *attempt {
 	return nil
 }
 
-// isOver reports whether p may forget an attempt. One that this reign has never heard of may have been bound
+// isOver reports whether p may forget an attempt. One that this generation has never heard of may have been bound
 // by a newer leader, so it is over only once a write to the log has shown that this member still leads.
-func (r *reign) isOver(p *pilot, id *api.AttemptID) bool {
+func (r *reconciler) isOver(p *pilot, id *api.AttemptID) bool {
 	if r.own(p, id) != nil {
 		return false
 	}
@@ -202,7 +204,8 @@ func (r *reign) isOver(p *pilot, id *api.AttemptID) bool {
 		p.doubting = true
 		asked := mentioned(p.request)
 		r.log(&queue.Op{}, func(accepted bool) {
-			if p.doubting = false; accepted {
+			p.doubting = false
+			if accepted {
 				p.over = append(p.over, slices.DeleteFunc(asked, func(id schedule.AttemptID) bool { return r.own(p, wireID(id)) != nil })...)
 			}
 			r.touch(p)
@@ -221,7 +224,7 @@ func mentioned(req *api.SyncRequest) (ids []schedule.AttemptID) {
 	return ids
 }
 
-func (r *reign) takeRequest(p *pilot) {
+func (r *reconciler) takeRequest(p *pilot) {
 	if len(p.over) > 0 {
 		ids := mentioned(p.request)
 		p.over = slices.DeleteFunc(p.over, func(id schedule.AttemptID) bool { return !slices.Contains(ids, id) })
@@ -267,7 +270,7 @@ func (r *reign) takeRequest(p *pilot) {
 const congestedBytes = 100 << 20
 
 // enrol tells the scheduler whether p takes work, and of any attempts on it that the scheduler does not know.
-func (r *reign) enrol(p *pilot) {
+func (r *reconciler) enrol(p *pilot) {
 	req := p.request
 	takesWork := !req.GetLeaving() && !p.dismissed && !p.site.draining && p.hungUp == 0 && r.now >= p.restUntil
 	// While a pilot stays enrolled, the scheduler itself has made every attempt that is new on it.
@@ -310,7 +313,7 @@ func machine(m *api.Machine, region string) schedule.Machine {
 	}
 }
 
-func (r *reign) disenrol(p *pilot) {
+func (r *reconciler) disenrol(p *pilot) {
 	p.enrolled = false
 	r.sched.RemovePilot(p.id)
 	r.recount(p)

@@ -15,23 +15,23 @@ import (
 const pinsPerTurn = 1000
 
 // judgeEvictions lets c evict from files, so that only some parts of each remain, and returns those that it may not.
-func (r *reign) judgeEvictions(c *cache, files []uint64, remains map[uint64]uint64) (spared []uint64) {
+func (r *reconciler) judgeEvictions(c *cache, files []uint64, remains map[uint64]uint64) (retained []uint64) {
 	if len(files) == 0 || !r.pinInherited(c.region) {
 		return files
 	}
 	for _, file := range files {
 		if r.sched.MustKeep(c.name, file) {
-			spared = append(spared, file)
+			retained = append(retained, file)
 		} else {
 			r.sched.SetWarmth(c.name, file, remains[file])
 		}
 	}
-	return spared
+	return retained
 }
 
 // pinInherited pins for the attempts that an earlier leader bound in a region, and reports whether it has done so for all.
 // That is left until a cache there would evict, since by then most of their pilots have reported.
-func (r *reign) pinInherited(region string) bool {
+func (r *reconciler) pinInherited(region string) bool {
 	ids := r.inherited[region]
 	for ; len(ids) > 0 && r.pinsLeft > 0; ids = ids[1:] {
 		if a := r.attempts[ids[0]]; a != nil && !r.sched.Pins(a.id) {
@@ -39,15 +39,16 @@ func (r *reign) pinInherited(region string) bool {
 			r.pin(a, r.job(a.id.JobID))
 		}
 	}
-	if r.inherited[region] = ids; len(ids) > 0 {
+	r.inherited[region] = ids
+	if len(ids) > 0 {
 		return false
 	}
 	delete(r.inherited, region)
 	return true
 }
 
-// sizesKnown reports whether every cache of a region has given this reign an account of itself.
-func (r *reign) sizesKnown(region string) bool {
+// sizesKnown reports whether every cache of a region has given this generation an account of itself.
+func (r *reconciler) sizesKnown(region string) bool {
 	return !slices.ContainsFunc(r.dir.Servers(api.Role_ROLE_CACHE, region), func(n *api.Node) bool {
 		c := r.caches[n.GetName()]
 		return c == nil || c.stats == nil
@@ -55,7 +56,7 @@ func (r *reign) sizesKnown(region string) bool {
 }
 
 // pin keeps the inputs of a, whose job is j, until the log has ended it.
-func (r *reign) pin(a *attempt, j *queue.Job) {
+func (r *reconciler) pin(a *attempt, j *queue.Job) {
 	if j != nil {
 		r.sched.Pin(a.pilot.region, r.taskSpec(a.task), a.unit(j))
 	}

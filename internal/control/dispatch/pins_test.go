@@ -48,7 +48,7 @@ func (c *teller) mayEvict() bool {
 		c.snapshot()
 		return c.mayEvict()
 	}
-	return !slices.Contains(resp.Spared, 1)
+	return !slices.Contains(resp.Retained, 1)
 }
 
 func (g *grid) holdsFile() bool {
@@ -64,13 +64,14 @@ func boundOnWarmFile(t *testing.T, settings *api.Settings) (*grid, *teller, *pil
 	return g, c, p, p.take()
 }
 
-func TestABoundJobsFileIsSparedAndStaysWarm(t *testing.T) {
+func TestABoundJobsFileIsRetainedAndStaysWarm(t *testing.T) {
 	g, c, p, b := boundOnWarmFile(t, nil)
 	if c.mayEvict() || !g.holdsFile() {
 		t.Fatal("the file of a bound job may go, or counts as gone")
 	}
 	p.succeed(b, "a", "b")
-	if c.seq--; c.mayEvict() {
+	c.seq--
+	if c.mayEvict() {
 		t.Fatal("a repeat of the question got another answer")
 	}
 	if !c.mayEvict() || g.holdsFile() {
@@ -78,7 +79,7 @@ func TestABoundJobsFileIsSparedAndStaysWarm(t *testing.T) {
 	}
 }
 
-func TestANewLeaderSparesForAttemptsWhosePilotsHaveNotReported(t *testing.T) {
+func TestANewLeaderRetainsForAttemptsWhosePilotsHaveNotReported(t *testing.T) {
 	g, c, p, b := boundOnWarmFile(t, nil)
 	g.depose()
 	g.elect()
@@ -96,11 +97,13 @@ func TestANewLeaderJudgesWhatCanBePinnedOnceItKnowsTheCaches(t *testing.T) {
 	g, c, _, _ := boundOnWarmFile(t, nil)
 	g.depose()
 	g.elect()
-	if c.size = fileSize / 2; !c.mayEvict() {
+	c.size = fileSize / 2
+	if !c.mayEvict() {
 		t.Error("a job that is larger than the cache is pinned")
 	}
 	c.size = 0
-	if c.snapshot(); c.mayEvict() {
+	c.snapshot()
+	if c.mayEvict() {
 		t.Error("a job that fits is not pinned, since the caches once seemed too small")
 	}
 }
@@ -116,7 +119,7 @@ func TestALeaderThatHasBeenDeposedUnawaresAllowsNoEviction(t *testing.T) {
 	leading.Go(func() { s.Lead(ctx) })
 	defer leading.Wait()
 	defer depose()
-	waittest.Until(t, "the reign to take a snapshot", func() bool {
+	waittest.Until(t, "the generation to take a snapshot", func() bool {
 		_, err := s.Tell(ctx, &api.TellRequest{Incarnation: 7, Seq: 1, Reset_: true, Files: []uint64{1}, Parts: []uint64{content.AllParts}})
 		return err == nil
 	})
@@ -127,7 +130,7 @@ func TestALeaderThatHasBeenDeposedUnawaresAllowsNoEviction(t *testing.T) {
 	}
 }
 
-func TestASilentPilotsFilesAreSparedUntilItsAttemptIsGivenUp(t *testing.T) {
+func TestASilentPilotsFilesAreRetainedUntilItsAttemptIsGivenUp(t *testing.T) {
 	g, c, _, b := boundOnWarmFile(t, &api.Settings{LeaseS: 0.3})
 	g.eventually("the file may go", c.mayEvict)
 	if j := g.job(b.Id.Task); !j.Waiting {
@@ -135,7 +138,7 @@ func TestASilentPilotsFilesAreSparedUntilItsAttemptIsGivenUp(t *testing.T) {
 	}
 }
 
-func TestAFileThatWasSentForIsSparedUntilItHasBeenToldOf(t *testing.T) {
+func TestAFileThatWasSentForIsRetainedUntilItHasBeenToldOf(t *testing.T) {
 	g, client, _, _ := stagingFor(t)
 	c := &teller{g: g, client: client, seq: 1}
 	if c.mayEvict() {

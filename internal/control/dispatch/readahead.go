@@ -18,7 +18,7 @@ const jobsPerReader = 16
 // readWaiting starts to read the jobs that the changes say wait, while the loop is busy with its last turn. Every piece that ends
 // or is trimmed makes another wait, and reading those took a third of the loop.
 // Each job is at least as new as its change; what happened to it later is in later changes.
-func (r *reign) readWaiting(changes []queue.Change) func() []*queue.Job {
+func (r *reconciler) readWaiting(changes []queue.Change) func() []*queue.Job {
 	ids := make([]schedule.JobID, len(changes))
 	for i, c := range changes {
 		if c.Kind == queue.JobWaiting || c.Kind == queue.PieceWaiting {
@@ -29,7 +29,7 @@ func (r *reign) readWaiting(changes []queue.Change) func() []*queue.Job {
 }
 
 // readInherited reads the jobs that enrolling the pilots will tell the scheduler of. After an election that is all that run.
-func (r *reign) readInherited(pilots []*pilot) {
+func (r *reconciler) readInherited(pilots []*pilot) {
 	var attempts []*attempt
 	var ids []schedule.JobID
 	for _, p := range pilots {
@@ -48,7 +48,7 @@ func (r *reign) readInherited(pilots []*pilot) {
 
 // readAhead reads jobs on other cores, but for ids that are zero. The function returned waits for them.
 // One that is nil is left to the loop, which then also meets any error.
-func (r *reign) readAhead(ids []schedule.JobID) func() []*queue.Job {
+func (r *reconciler) readAhead(ids []schedule.JobID) func() []*queue.Job {
 	var wanted []int
 	for i, id := range ids {
 		if id.Task != 0 {

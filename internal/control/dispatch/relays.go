@@ -23,9 +23,9 @@ type contact struct {
 }
 
 // silent relies on relays' pulling again four times a lease.
-func (c *contact) silent(r *reign) bool { return r.now-c.heard > r.lease()/2 }
+func (c *contact) silent(r *reconciler) bool { return r.now-c.heard > r.lease()/2 }
 
-func (c *contact) hear(r *reign) {
+func (c *contact) hear(r *reconciler) {
 	if c.silent(r) {
 		c.back = r.now
 	}
@@ -54,7 +54,7 @@ const (
 	maxInputs = 10_000
 )
 
-func (r *reign) relay(caller *api.Claims, session string) *relay {
+func (r *reconciler) relay(caller *api.Claims, session string) *relay {
 	key := caller.GetName() + "/" + session
 	rel := r.relays[key]
 	if rel == nil {
@@ -70,7 +70,7 @@ func (r *reign) relay(caller *api.Claims, session string) *relay {
 	return rel
 }
 
-func (r *reign) sweepRelays() {
+func (r *reconciler) sweepRelays() {
 	for key, rel := range r.relays {
 		if r.now-rel.heard > 2*silentLeases*r.lease() {
 			delete(r.relays, key)
@@ -82,7 +82,8 @@ func (rel *relay) deliver() {
 	for len(rel.outbox) > 0 && len(rel.pulls) > 0 {
 		n := min(len(rel.outbox), maxAnswers)
 		rel.pulls[0] <- slices.Clip(rel.outbox[:n])
-		if rel.pulls, rel.outbox = rel.pulls[1:], rel.outbox[n:]; len(rel.outbox) == 0 {
+		rel.pulls, rel.outbox = rel.pulls[1:], rel.outbox[n:]
+		if len(rel.outbox) == 0 {
 			rel.outbox = nil
 		}
 	}
@@ -95,7 +96,7 @@ func (s *Service) Push(ctx context.Context, req *api.PushRequest) (*api.PushResp
 			s.vet(report)
 		}
 	}
-	return ask(ctx, s, func(r *reign) *api.PushResponse {
+	return ask(ctx, s, func(r *reconciler) *api.PushResponse {
 		rel := r.relay(auth.Caller(ctx), req.GetRelaySession())
 		for _, a := range req.GetAsks() {
 			r.hear(rel, a)
@@ -139,8 +140,8 @@ func (s *Service) Pull(ctx context.Context, req *api.PullRequest) (*api.PullResp
 	if err != nil {
 		return nil, err
 	}
-	resp := &api.PullResponse{Reign: r.id}
-	if req.GetReign() != r.id {
+	resp := &api.PullResponse{Generation: r.id}
+	if req.GetGeneration() != r.id {
 		return resp, nil
 	}
 	var rel *relay

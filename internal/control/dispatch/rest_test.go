@@ -12,9 +12,9 @@ import (
 
 const restLease = 60
 
-// withPilot returns a reign whose clock the test sets, and a function by which its one pilot spoils jobs.
-func withPilot(t *testing.T) (r *reign, p *pilot, spoil func(jobs int)) {
-	r = &reign{
+// withPilot returns a reconciler whose clock the test sets, and a function by which its one pilot spoils jobs.
+func withPilot(t *testing.T) (r *reconciler, p *pilot, spoil func(jobs int)) {
+	r = &reconciler{
 		Config: Config{Node: &node.Node{Log: slog.New(slog.DiscardHandler)}}, settings: &api.Settings{LeaseS: restLease, HalfLifeS: 1},
 		pilots: map[uint64]*pilot{}, sites: map[string]*site{},
 	}
@@ -45,11 +45,13 @@ func TestASitesFaultEndsALeaseAfterItsPilotsRestThoughNoJobRuns(t *testing.T) {
 	r, p, spoil := withPilot(t)
 	spoil(strikesToRest)
 	r.now = p.restUntil + restLease - 1
-	if r.sweepSites(); p.site.problem() == "" {
+	r.sweepSites()
+	if p.site.problem() == "" {
 		t.Error("the fault was forgotten before the pilot had had time to show it again")
 	}
 	r.now += 2
-	if r.sweepSites(); p.site.problem() != "" {
+	r.sweepSites()
+	if p.site.problem() != "" {
 		t.Errorf("the site still has the problem %q", p.site.problem())
 	}
 }

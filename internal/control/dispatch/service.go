@@ -1,8 +1,8 @@
 // Package dispatch is the leader's loop. It keeps the pilots' leases, tells the scheduler what the queue,
 // the pilots and the caches say, logs the scheduler's proposals, and reveals them once they are logged.
 //
-// Nothing here is durable. Each leadership starts a new reign from the queue's state, with fresh leases,
-// and relays and caches repeat what they last said when they see the reign change.
+// Nothing here is durable. Each leadership starts a new generation from the queue's state, with fresh leases,
+// and relays and caches repeat what they last said when they see the generation change.
 package dispatch
 
 import (
@@ -32,7 +32,7 @@ type Config struct {
 type Service struct {
 	cfg     Config
 	metrics *metrics
-	current atomic.Pointer[reign]
+	current atomic.Pointer[reconciler]
 }
 
 // maxRequest bounds a relay's or a cache's request, in bytes.
@@ -59,7 +59,7 @@ func (s *Service) Mount(handle func(pattern string, h http.Handler, roles ...api
 // Lead dispatches until ctx, which must end with this member's leadership, does.
 func (s *Service) Lead(ctx context.Context) {
 	for failures := 1; ; failures++ {
-		err := s.reign(ctx)
+		err := s.runGeneration(ctx)
 		if ctx.Err() != nil {
 			return
 		}
@@ -70,10 +70,10 @@ func (s *Service) Lead(ctx context.Context) {
 	}
 }
 
-func (s *Service) reign(ctx context.Context) error {
+func (s *Service) runGeneration(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r, err := newReign(ctx, s.cfg, s.metrics)
+	r, err := newReconciler(ctx, s.cfg, s.metrics)
 	if err != nil {
 		return err
 	}
@@ -89,7 +89,7 @@ func (s *Service) reign(ctx context.Context) error {
 
 var errNotLeading = errors.New("this matchmaker does not lead")
 
-func (s *Service) leading() (*reign, error) {
+func (s *Service) leading() (*reconciler, error) {
 	if r := s.current.Load(); r != nil {
 		return r, nil
 	}
@@ -99,7 +99,7 @@ func (s *Service) leading() (*reign, error) {
 func unavailable(err error) error { return connect.NewError(connect.CodeUnavailable, err) }
 
 // ask runs fn in the loop, and returns its result.
-func ask[T any](ctx context.Context, s *Service, fn func(*reign) T) (none T, err error) {
+func ask[T any](ctx context.Context, s *Service, fn func(*reconciler) T) (none T, err error) {
 	r, err := s.leading()
 	if err != nil {
 		return none, err
@@ -109,7 +109,7 @@ func ask[T any](ctx context.Context, s *Service, fn func(*reign) T) (none T, err
 	return await(ctx, r, result)
 }
 
-func await[T any](ctx context.Context, r *reign, result <-chan T) (none T, err error) {
+func await[T any](ctx context.Context, r *reconciler, result <-chan T) (none T, err error) {
 	select {
 	case v := <-result:
 		return v, nil

@@ -22,7 +22,7 @@ type site struct {
 	tags       map[string]map[uint64]bool // that it has for the tasks that are limited to it
 }
 
-func (r *reign) site(name string) *site {
+func (r *reconciler) site(name string) *site {
 	if r.sites[name] == nil {
 		r.sites[name] = &site{
 			name: name, factories: map[string]*factory{}, pilots: map[string]*pilot{},
@@ -45,7 +45,7 @@ func (s *site) problem() string {
 	return s.fault
 }
 
-func (r *reign) sweepSites() {
+func (r *reconciler) sweepSites() {
 	logLent := r.now >= r.nextLent
 	if logLent {
 		r.nextLent = r.now + r.lease()

@@ -10,7 +10,7 @@ import (
 // A task that is limited to some sites needs a tag that names them. A pilot has that tag if its token is one of those sites'.
 
 // admitSites gives a runnable task's tag to its sites.
-func (r *reign) admitSites(t *queue.Task) {
+func (r *reconciler) admitSites(t *queue.Task) {
 	for _, tag := range t.Needs.GetTags() {
 		for _, name := range api.TagSites(tag) {
 			s := r.site(name)
@@ -24,7 +24,7 @@ func (r *reign) admitSites(t *queue.Task) {
 }
 
 // forgetSites is for a task that has ended. Pilots keep its tag until they next enrol, which does no harm.
-func (r *reign) forgetSites(t *queue.Task) {
+func (r *reconciler) forgetSites(t *queue.Task) {
 	for _, tag := range t.Needs.GetTags() {
 		for _, name := range api.TagSites(tag) {
 			s := r.site(name)
@@ -51,7 +51,7 @@ func (s *site) vouch(claimed []string) []string {
 }
 
 // reenrol has the scheduler hear of a site's pilots afresh.
-func (r *reign) reenrol(s *site) {
+func (r *reconciler) reenrol(s *site) {
 	for _, p := range s.pilots {
 		if p.request != nil && !p.expired {
 			r.disenrol(p)
@@ -62,7 +62,7 @@ func (r *reign) reenrol(s *site) {
 }
 
 // drainSites stops, or starts again, giving work to the sites that an admin has drained or resumed.
-func (r *reign) drainSites() {
+func (r *reconciler) drainSites() {
 	for _, listed := range r.dir.GetLayout().GetSites() {
 		s := r.site(listed.GetName())
 		if draining := slices.Contains(r.dir.GetDrainingSites(), s.name); draining != s.draining {

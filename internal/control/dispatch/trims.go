@@ -8,7 +8,7 @@ import (
 // A running attempt loses steps only on its pilot's word that it will not start them. The leader asks, the pilot answers in
 // its usage, and only then is the cut logged. The answer is in every later request, so a new leader logs it too.
 
-func (r *reign) askForTrims() {
+func (r *reconciler) askForTrims() {
 	for _, t := range r.sched.Trims() {
 		if a := r.attempts[t.ID]; a != nil {
 			a.trimTo = t.End
@@ -18,7 +18,7 @@ func (r *reign) askForTrims() {
 }
 
 // hearTrim takes what a pilot says of the steps that it still means to run.
-func (r *reign) hearTrim(a *attempt, h *api.Held) {
+func (r *reconciler) hearTrim(a *attempt, h *api.Held) {
 	answered := a.trimTo != 0 && h.GetTrimmedTo() == a.trimTo
 	if answered {
 		a.trimTo = 0
@@ -29,7 +29,7 @@ func (r *reign) hearTrim(a *attempt, h *api.Held) {
 }
 
 // logTrim reports whether u gives up steps that a still had.
-func (r *reign) logTrim(a *attempt, u *api.Usage) bool {
+func (r *reconciler) logTrim(a *attempt, u *api.Usage) bool {
 	end, was := u.GetEndStep(), a.end
 	if end <= a.id.Piece || end >= was || !r.pieces {
 		return false
@@ -44,7 +44,7 @@ func (r *reign) logTrim(a *attempt, u *api.Usage) bool {
 }
 
 // steps returns how many a's job has.
-func (r *reign) steps(a *attempt) uint32 {
+func (r *reconciler) steps(a *attempt) uint32 {
 	if a.steps == 0 {
 		if j := r.job(a.id.JobID); j != nil {
 			a.steps = uint32(j.Steps.Count())

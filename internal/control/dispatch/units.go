@@ -16,7 +16,7 @@ import (
 const allSteps = math.MaxUint32
 
 // Waiting implements schedule.Source.
-func (r *reign) Waiting(task uint64, from, to uint32) (units []schedule.Job) {
+func (r *reconciler) Waiting(task uint64, from, to uint32) (units []schedule.Job) {
 	v := r.view(task)
 	for n := from; v != nil && n < to; n++ {
 		if may, err := v.MayWait(n); r.check(err) && may {
@@ -31,10 +31,10 @@ func (r *reign) Waiting(task uint64, from, to uint32) (units []schedule.Job) {
 }
 
 // offer gives the scheduler what now waits of a job's steps from id.Piece up to end.
-func (r *reign) offer(id schedule.JobID, end uint32) { r.offerFrom(nil, id, end) }
+func (r *reconciler) offer(id schedule.JobID, end uint32) { r.offerFrom(nil, id, end) }
 
 // offerFrom is offer for a job that may have been read already.
-func (r *reign) offerFrom(j *queue.Job, id schedule.JobID, end uint32) {
+func (r *reconciler) offerFrom(j *queue.Job, id schedule.JobID, end uint32) {
 	if j == nil {
 		j = r.job(id)
 	}
@@ -46,7 +46,7 @@ func (r *reign) offerFrom(j *queue.Job, id schedule.JobID, end uint32) {
 }
 
 // waitingUnit leaves out the inputs that the job will skip, or it would wait for them for ever.
-func (r *reign) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
+func (r *reconciler) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
 	u := unit(task, p)
 	if skipped := r.skipped[task]; skipped != nil {
 		u.Inputs = slices.DeleteFunc(u.Inputs, func(in schedule.Input) bool { return skipped[in.File] })
@@ -56,7 +56,7 @@ func (r *reign) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
 
 // lacksInput fails a waiting job that reads a file which no origin can supply, unless it may go on without it.
 // Its pilot then finds the same, and reports the steps that it leaves out.
-func (r *reign) lacksInput(id schedule.JobID, file uint64, reason string) {
+func (r *reconciler) lacksInput(id schedule.JobID, file uint64, reason string) {
 	id.Piece = 0
 	r.sched.WithdrawJob(id.Task, id.Job)
 	if j := r.job(id); j == nil || j.MaySkip() == 0 || !j.Steps.PerInput {
@@ -128,7 +128,8 @@ func nearParts(j *queue.Job) (best string) {
 	kept := map[string]int64{}
 	for _, part := range j.Parts() {
 		if region := part.GetRegion(); region != "" {
-			if kept[region] += part.GetSize() + 1; kept[region] > kept[best] {
+			kept[region] += part.GetSize() + 1
+			if kept[region] > kept[best] {
 				best = region
 			}
 		}

@@ -44,7 +44,7 @@ func (s *Service) usage(ctx context.Context, running []*api.Attempt) ([]*api.Usa
 		used  []*api.Usage
 		stale []*api.AttemptID
 	}
-	f, _ := ask(ctx, s, func(r *reign) figures {
+	f, _ := ask(ctx, s, func(r *reconciler) figures {
 		f := figures{used: make([]*api.Usage, len(running))}
 		for i, at := range running {
 			a := r.attempts[attemptID(at.GetId())]

@@ -13,7 +13,7 @@ import (
 
 // WhyWaiting says, in a user's words, what a waiting or running job is waiting for. It says nothing of other jobs.
 func (s *Service) WhyWaiting(ctx context.Context, task uint64, job uint32) []string {
-	lines, err := ask(ctx, s, func(r *reign) []string {
+	lines, err := ask(ctx, s, func(r *reconciler) []string {
 		j := r.job(schedule.JobID{Task: task, Job: job})
 		if j == nil {
 			return nil
@@ -48,7 +48,7 @@ func about(p *queue.Piece) string {
 	return api.NameSteps(p.First, p.End) + ": "
 }
 
-func (r *reign) whyRunning(a *attempt) string {
+func (r *reconciler) whyRunning(a *attempt) string {
 	p := a.pilot
 	where := fmt.Sprintf("pilot %s at %s", p.name, p.site.name)
 	switch {
@@ -64,7 +64,7 @@ func (r *reign) whyRunning(a *attempt) string {
 	return fmt.Sprintf("it has been computing on %s for %s", where, human(r.now-a.bound))
 }
 
-func (r *reign) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
+func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	spec := unit(task, p)
 	w, n := r.sched.Explain(spec), spec.Needs
 	say := func(format string, args ...any) { lines = append(lines, fmt.Sprintf(format, args...)) }

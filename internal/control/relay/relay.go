@@ -32,12 +32,12 @@ type relay struct {
 	wake    chan struct{} // tells a pusher that something is due
 	renew   chan struct{} // likewise for renewals
 
-	mu      sync.Mutex
-	polls   map[uint64]*poll // the newest request of each pilot that waits here, by incarnation
-	due     [lanes][]*poll   // to be pushed
-	hangups []*poll          // whose pilots have hung up, and the leader has yet to be told
-	reign   uint64
-	heard   time.Time // when a pull last returned
+	mu         sync.Mutex
+	polls      map[uint64]*poll // the newest request of each pilot that waits here, by incarnation
+	due        [lanes][]*poll   // to be pushed
+	hangups    []*poll          // whose pilots have hung up, and the leader has yet to be told
+	generation uint64
+	heard      time.Time // when a pull last returned
 }
 
 // A poll is one request that a pilot waits on.

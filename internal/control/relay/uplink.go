@@ -186,8 +186,8 @@ func (r *relay) pull(ctx context.Context) error {
 	for failures := 0; ; {
 		req := &api.PullRequest{RelaySession: r.session}
 		r.mu.Lock()
-		if r.reign != 0 { // else the leader's reign is wanted at once
-			req.HoldS, req.Reign = r.node.Directory().Lease().Seconds()/4, r.reign
+		if r.generation != 0 { // else the leader's generation is wanted at once
+			req.HoldS, req.Generation = r.node.Directory().Lease().Seconds()/4, r.generation
 		}
 		r.mu.Unlock()
 		call, cancel := r.deadline(ctx)
@@ -213,7 +213,7 @@ func (r *relay) deliver(resp *api.PullResponse) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if resp == nil {
-		r.reign = 0 // answers may have been lost, so the next success pushes everything again
+		r.generation = 0 // answers may have been lost, so the next success pushes everything again
 		return
 	}
 	r.heard = time.Now()
@@ -223,8 +223,8 @@ func (r *relay) deliver(resp *api.PullResponse) {
 			r.answer(p, a.Response)
 		}
 	}
-	if resp.Reign != r.reign {
-		r.reign = resp.Reign
+	if resp.Generation != r.generation {
+		r.generation = resp.Generation
 		for _, p := range r.polls {
 			r.enqueue(p)
 		}

@@ -36,7 +36,7 @@ func (s *Store) Rank(ranks []*api.Ranked, reset bool) {
 		pinned := r.GetRank() == api.Rank_RANK_PINNED
 		reprieve := pinned || needed(r.GetRank()) && !needed(s.ranks[r.GetFile()])
 		if !pinned && s.ranks[r.GetFile()] == api.Rank_RANK_PINNED {
-			delete(s.spared, r.GetFile())
+			delete(s.retained, r.GetFile())
 		}
 		if rank := r.GetRank(); rank <= api.Rank_RANK_UNSPECIFIED || int(rank) >= len(s.queues) || rank == api.Rank_RANK_ORDINARY {
 			delete(s.ranks, r.GetFile())
@@ -138,7 +138,7 @@ const (
 	Urgent
 	// Passing evicts nothing. Its blocks are held in memory, for as long as it has room for them.
 	Passing
-	// saving is for Reserve. It asks for anything that the leader has not just spared, since a pin may be out of date.
+	// saving is for Reserve. It asks for anything that the leader has not just retained, since a pin may be out of date.
 	saving
 	// desperate takes anything, without asking.
 	desperate
@@ -172,7 +172,7 @@ func (s *Store) chooseVictims(limit int64, need Need) {
 		api.Rank_RANK_WANTED, api.Rank_RANK_NEEDED_SOON, heldOverRank, api.Rank_RANK_PINNED,
 	}
 	unwanted, unpinned := ranks[:3], ranks[:5]
-	free := func(seg *segment) bool { return s.spared[seg.file.id].IsZero() }
+	free := func(seg *segment) bool { return s.retained[seg.file.id].IsZero() }
 	idle := func(seg *segment) bool { return (seg.file.handles == 0 || need >= Urgent && seg.served) && free(seg) }
 	take := func(ranks []api.Rank, may func(*segment) bool) {
 		for seg := range s.candidates(ranks) {

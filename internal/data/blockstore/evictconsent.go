@@ -11,7 +11,7 @@ import (
 )
 
 // The leader binds a job on the warmth that it has heard of, and the job's pin takes a message to arrive. So a store that
-// consults a leader evicts in two steps. It condemns a segment, and Changes asks for it. The leader either spares the
+// consults a leader evicts in two steps. It condemns a segment, and Changes asks for it. The leader either retains the
 // file, because a bound job reads it, or stops counting the segment as warm, in one step between two bindings. Only
 // then does Settle drop the segment. Until then it can be read, and any use of it is a reprieve: the job that
 // uses it may have been bound after the leader answered.
@@ -29,8 +29,8 @@ const (
 	// A 128th of a store, up to maxHeadroom, is freed before it is needed, so that most writes wait for no answer.
 	headroomShare = 128
 	maxHeadroom   = 4 << 30
-	// spareFor is how long a file that the leader has spared is passed over, unless it is unpinned.
-	spareFor = time.Second
+	// retainFor is how long a file that the leader has retained is passed over, unless it is unpinned.
+	retainFor = time.Second
 )
 
 // asking is the part of a Store that waits on the leader. It is guarded by Store.mu.
@@ -46,8 +46,8 @@ type asking struct {
 	// unanswered is since when the leader has owed an answer; zero if it owes none.
 	unanswered time.Time
 	answered   chan struct{} // closed and replaced by each Settle
-	// spared holds since when. Only Settle forgets them, so they last through an outage.
-	spared map[uint64]time.Time
+	// retained holds since when. Only Settle forgets them, so they last through an outage.
+	retained map[uint64]time.Time
 }
 
 // Consult makes evictions wait for the leader's leave from now on. Once the leader has
@@ -96,7 +96,7 @@ func (s *Store) evictUnasked(limit int64) {
 	var bound []uint64
 	for s.used > limit && s.leaving > 0 {
 		seg := s.condemned.next
-		if id := seg.file.id; s.ranks[id] == api.Rank_RANK_PINNED || !s.spared[id].IsZero() {
+		if id := seg.file.id; s.ranks[id] == api.Rank_RANK_PINNED || !s.retained[id].IsZero() {
 			bound = append(bound, id)
 		}
 		s.drop(seg)
@@ -140,18 +140,18 @@ func (f *file) changeEvictionStates(from, to evictionState) (changed bool) {
 	return changed
 }
 
-// Settle takes the leader's answer to the last Changes. It evicts what that asked for, except from the files that were spared.
-func (s *Store) Settle(spared []uint64) {
+// Settle takes the leader's answer to the last Changes. It evicts what that asked for, except from the files that were retained.
+func (s *Store) Settle(retained []uint64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	now := time.Now()
-	maps.DeleteFunc(s.spared, func(_ uint64, since time.Time) bool { return now.Sub(since) > spareFor })
-	for _, id := range spared {
-		s.spared[id] = now
+	maps.DeleteFunc(s.retained, func(_ uint64, since time.Time) bool { return now.Sub(since) > retainFor })
+	for _, id := range retained {
+		s.retained[id] = now
 		s.retell(cmp.Or(s.files[id], &file{id: id})) // the leader has ignored its parts, even if it has gone since
 	}
 	for seg := range s.condemned.list {
-		if !s.spared[seg.file.id].IsZero() {
+		if !s.retained[seg.file.id].IsZero() {
 			s.enqueue(seg)
 		} else if seg.evictionState == asked {
 			s.drop(seg)

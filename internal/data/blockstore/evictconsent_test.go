@@ -65,13 +65,13 @@ func TestOnlyWhatTheLeaderAllowsIsEvicted(t *testing.T) {
 	s.Settle([]uint64{1})
 	wantEvicting(t, f[4].fillAll(s))
 	if told := wantAsked(t, s, 2); told[1] != content.AllParts {
-		t.Errorf("a file that was spared is told of as %x", told[1])
+		t.Errorf("a file that was retained is told of as %x", told[1])
 	}
 	s.Rank([]*api.Ranked{{File: 2, Rank: api.Rank_RANK_ORDINARY}}, false)
 	s.Settle(nil)
 	must(t, f[4].fillAll(s))
-	if spared, allowed := f[1].held(t, s), f[2].held(t, s); spared != 4 || allowed != 0 {
-		t.Errorf("%d blocks are left of the file that was spared, and %d of the other", spared, allowed)
+	if retained, allowed := f[1].held(t, s), f[2].held(t, s); retained != 4 || allowed != 0 {
+		t.Errorf("%d blocks are left of the file that was retained, and %d of the other", retained, allowed)
 	}
 }
 
@@ -113,7 +113,7 @@ func TestOnlyACheckpointEvictsWhileTheLeaderIsSilent(t *testing.T) {
 	wantEvicting(t, f[4].fillAll(s))
 	must(t, s.Reserve(4*block))
 	if f[1].held(t, s) != 4 {
-		t.Error("a file that was spared has gone, though its pin could not arrive")
+		t.Error("a file that was retained has gone, though its pin could not arrive")
 	}
 	if unasked := s.Unasked(); unasked/(4*block) != 1 {
 		t.Errorf("%d bytes count as evicted without leave", unasked)
@@ -130,7 +130,7 @@ func TestACheckpointAsksForEachPinnedFileBeforeItTakesABoundJobs(t *testing.T) {
 	pin := func(id uint64) *api.Ranked { return &api.Ranked{File: id, Rank: api.Rank_RANK_PINNED} }
 	s.Rank([]*api.Ranked{pin(1), pin(2), pin(3)}, false)
 	s.Rank([]*api.Ranked{pin(1), pin(3)}, true)
-	// reserve plays a leader that is asked for these files in turn, and spares all but 3, whose pin is out of date.
+	// reserve plays a leader that is asked for these files in turn, and retains all but 3, whose pin is out of date.
 	reserve := func(asked ...uint64) {
 		reserved := make(chan error, 1)
 		go func() { reserved <- s.Reserve(4 * block) }()
@@ -139,8 +139,8 @@ func TestACheckpointAsksForEachPinnedFileBeforeItTakesABoundJobs(t *testing.T) {
 			wantAsked(t, s, id)
 			s.Settle(slices.DeleteFunc([]uint64{id}, func(id uint64) bool { return id == 3 }))
 			s.mu.Lock()
-			for id := range s.spared { // however slow the test is
-				s.spared[id] = time.Now().Add(time.Hour)
+			for id := range s.retained { // however slow the test is
+				s.retained[id] = time.Now().Add(time.Hour)
 			}
 			s.mu.Unlock()
 		}
@@ -221,7 +221,7 @@ func TestRandomWorkLosesNothingOfBoundJobs(t *testing.T) {
 			files[i] = testFile{uint64(i), 1 + random.Int64N(12*block)}
 		}
 		warm, bound := map[uint64]bool{}, map[testFile]bool{}
-		var ids, parts, evicting, spared []uint64
+		var ids, parts, evicting, retained []uint64
 		for step, phase := 0, 0; step < 1500; step++ {
 			switch f := files[random.IntN(len(files))]; random.IntN(5) {
 			case 0, 1:
@@ -239,13 +239,13 @@ func TestRandomWorkLosesNothingOfBoundJobs(t *testing.T) {
 				case 1:
 					ids, parts, evicting, _ = s.Changes(1 + random.IntN(20))
 				case 2:
-					spared = slices.DeleteFunc(evicting, func(id uint64) bool { return !bound[files[id]] })
+					retained = slices.DeleteFunc(evicting, func(id uint64) bool { return !bound[files[id]] })
 					for i, id := range ids {
-						warm[id] = parts[i] == content.AllParts || warm[id] && slices.Contains(spared, id)
+						warm[id] = parts[i] == content.AllParts || warm[id] && slices.Contains(retained, id)
 					}
 				default:
-					s.Settle(spared)
-					clear(s.spared)
+					s.Settle(retained)
+					clear(s.retained)
 				}
 			}
 		}

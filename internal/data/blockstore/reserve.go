@@ -37,7 +37,7 @@ func (r *reserving) withheld() int64 {
 func (r *reserving) markPeak() { r.peak, r.peakAt = r.reserved, time.Now() }
 
 // Reserve evicts blocks to make room for bytes that something else keeps on the same disk.
-// It takes those that the leader spares if the rest are too few, and waits for the leader no longer than Consult says.
+// It takes those that the leader retains if the rest are too few, and waits for the leader no longer than Consult says.
 func (s *Store) Reserve(bytes int64) error {
 	defer s.emptyTrash()
 	s.mu.Lock()

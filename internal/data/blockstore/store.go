@@ -120,7 +120,7 @@ func load(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 		ranks:         map[uint64]api.Rank{},
 		heldOver:      map[uint64]struct{}{},
 		dirty:         map[uint64]struct{}{},
-		asking:        asking{spared: map[uint64]time.Time{}, answered: make(chan struct{})},
+		asking:        asking{retained: map[uint64]time.Time{}, answered: make(chan struct{})},
 	}
 	s.condemned.prev, s.condemned.next = &s.condemned, &s.condemned
 	for i := range s.queues {

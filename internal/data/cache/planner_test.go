@@ -28,7 +28,7 @@ type planner struct {
 	parts       map[uint64]uint64 // nil until a snapshot comes
 	unavailable []*api.Unavailable
 	staged      []*api.Staged // as of the last snapshot
-	bound       uint64        // a file that it spares, and never pins
+	bound       uint64        // a file that it retains, and never pins
 }
 
 func (r *region) startPlanner() *planner {
@@ -54,7 +54,7 @@ func (p *planner) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 	resp := &api.TellResponse{}
 	for i, id := range req.GetFiles() {
 		if id == p.bound && slices.Contains(req.GetEvicting(), id) {
-			resp.Spared = append(resp.Spared, id)
+			resp.Retained = append(resp.Retained, id)
 		} else {
 			p.parts[id] = req.GetParts()[i]
 		}
@@ -141,7 +141,7 @@ func TestPinnedFileOutlastsAScanAndEvictionIsTold(t *testing.T) {
 	waittest.Until(t, "word of the eviction", p.knows(ordinary, 0))
 }
 
-func TestStagingAndReadersGoRoundAFileThatTheLeaderSpares(t *testing.T) {
+func TestStagingAndReadersGoRoundAFileThatTheLeaderRetains(t *testing.T) {
 	r := newRegion(t, longLease, 1, 1, 8<<20)
 	p := r.startPlanner()
 	bound, staged, scanned := r.add(20*block), []*file{r.add(60 * block), r.add(60 * block), r.add(60 * block)}, r.add(300*block)

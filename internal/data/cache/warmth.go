@@ -45,7 +45,7 @@ func (c *Cache) tell(ctx context.Context) error {
 			resp := persist(ctx, c, 0, leader.Tell, req)
 			reset, last, told = resp.GetNeedSnapshot(), req, time.Now()
 			if resp != nil && !reset {
-				c.Blocks.Settle(resp.GetSpared())
+				c.Blocks.Settle(resp.GetRetained())
 			}
 		}
 		if !reset && !more {
@@ -81,11 +81,11 @@ func (c *Cache) takeOrders(ctx context.Context) error {
 		if orders.GetReset_() {
 			unpin.Reset(c.node.Directory().Lease())
 		}
-		if orders.GetReset_() || orders.GetReign() != req.GetReign() || orders.GetSeq() != req.GetSeq() {
+		if orders.GetReset_() || orders.GetGeneration() != req.GetGeneration() || orders.GetSeq() != req.GetSeq() {
 			c.Blocks.Rank(orders.GetRanks(), orders.GetReset_()) // first, so that staging evicts by the new ranks
 			c.stager.obey(orders)
 		}
-		req.Reign, req.Seq = orders.GetReign(), orders.GetSeq()
+		req.Generation, req.Seq = orders.GetGeneration(), orders.GetSeq()
 	}
 }
 

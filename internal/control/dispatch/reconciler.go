@@ -14,9 +14,9 @@ import (
 	"example.org/tess/internal/dial"
 )
 
-// A reign is the dispatcher's state during one leadership. One goroutine owns all of it but the inbox.
+// A reconciler is the dispatcher's state during one generation, which a leadership begins. One goroutine owns all of it but the inbox.
 // Times are in seconds since it began.
-type reign struct {
+type reconciler struct {
 	Config
 	ctx     context.Context
 	metrics *metrics
@@ -34,7 +34,7 @@ type reign struct {
 	sched    *schedule.Scheduler
 	db       pebble.Reader // this turn's snapshot, which is at least as new as the feed
 	views    map[uint64]*queue.View
-	broken   error // what ends the reign: a failure to read the database, or another policy
+	broken   error // what ends the generation: a failure to read the database, or another policy
 
 	tasks    map[uint64]*queue.Task     // those whose jobs may be bound
 	skipped  map[uint64]map[uint64]bool // by task: files that no origin has, and that its jobs go on without
@@ -68,8 +68,8 @@ type reign struct {
 // sweepsPerLease sets how often leases are checked.
 const sweepsPerLease = 12
 
-func newReign(ctx context.Context, cfg Config, m *metrics) (*reign, error) {
-	r := &reign{
+func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, error) {
+	r := &reconciler{
 		Config: cfg, ctx: ctx, metrics: m, id: rand.Uint64() | 1, began: time.Now(),
 		wake: make(chan struct{}, 1), heavy: make(chan struct{}, 1), dir: cfg.Node.Directory(), inFlight: make(chan batch, maxInFlight),
 		views: map[uint64]*queue.View{}, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
@@ -85,9 +85,9 @@ func newReign(ctx context.Context, cfg Config, m *metrics) (*reign, error) {
 	return r, err
 }
 
-func (r *reign) lease() float64 { return r.settings.GetLeaseS() }
+func (r *reconciler) lease() float64 { return r.settings.GetLeaseS() }
 
-func (r *reign) scheduleConfig() schedule.Config {
+func (r *reconciler) scheduleConfig() schedule.Config {
 	cfg := schedule.Config{
 		Policy: r.settings.GetPolicy(), Pieces: r.pieces, Lease: r.lease(), HalfLife: r.settings.GetHalfLifeS(),
 		MaxRunning: int(r.settings.GetMaxRunningPerUser()), GroupWeights: map[string]float64{},
@@ -106,7 +106,7 @@ func (r *reign) scheduleConfig() schedule.Config {
 }
 
 // post has the loop call fn. It never blocks; callers bound the inbox by waiting for their results.
-func (r *reign) post(fn func()) {
+func (r *reconciler) post(fn func()) {
 	r.mu.Lock()
 	r.inbox = append(r.inbox, fn)
 	r.mu.Unlock()
@@ -128,14 +128,14 @@ func (s *Service) oneAtATime(ctx context.Context) (done func()) {
 }
 
 // again has the loop take another turn at once.
-func (r *reign) again() {
+func (r *reconciler) again() {
 	select {
 	case r.wake <- struct{}{}:
 	default:
 	}
 }
 
-func (r *reign) run() error {
+func (r *reconciler) run() error {
 	go r.awaitBatches()
 	defer close(r.inFlight)
 	r.post(r.recallUsage)
@@ -169,7 +169,7 @@ func (r *reign) run() error {
 }
 
 // turn handles all that has arrived. Nothing waits for a batch to fill: under load, turns simply get larger.
-func (r *reign) turn(inbox []func()) {
+func (r *reconciler) turn(inbox []func()) {
 	now := time.Since(r.began).Seconds()
 	if now-r.now > r.lease()/2 { // this process stood still, and the pilots are not to blame
 		r.graceUntil = max(r.graceUntil, now+r.lease()/2)
@@ -210,7 +210,7 @@ func (r *reign) turn(inbox []func()) {
 
 // snapshotsArriving reports whether large caches are still telling a new leader what they hold.
 // Jobs that are known to be warm can start meanwhile, but staging would take the rest for cold.
-func (r *reign) snapshotsArriving() bool {
+func (r *reconciler) snapshotsArriving() bool {
 	if r.now < r.lease() {
 		for _, c := range r.caches {
 			if !c.down && !c.complete && r.now < c.heard+warmthGrace {
@@ -221,19 +221,19 @@ func (r *reign) snapshotsArriving() bool {
 	return false
 }
 
-func (r *reign) deliver() {
+func (r *reconciler) deliver() {
 	for _, rel := range r.relays {
 		rel.deliver()
 	}
 }
 
-func (r *reign) redirect(dir *api.Directory) {
+func (r *reconciler) redirect(dir *api.Directory) {
 	r.dir, r.settings = dir, dir.GetLayout().GetSettings()
 	r.drainSites()
 	r.check(r.sched.Configure(r.scheduleConfig()))
 }
 
-func (r *reign) sweep() {
+func (r *reconciler) sweep() {
 	r.sweepLeases()
 	r.drainSites()
 	r.sweepSites()

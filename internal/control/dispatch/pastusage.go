@@ -9,7 +9,7 @@ import (
 
 // recallUsage gives a new scheduler each user's past use, from the daily accounts. These do not say when
 // in the day the use was, so it is taken to have been even.
-func (r *reign) recallUsage() {
+func (r *reconciler) recallUsage() {
 	const day, halfLives, mostDays = 24 * time.Hour, 5, 14
 	rate := math.Ln2 / r.settings.GetHalfLifeS()
 	to := r.began
@@ -29,7 +29,7 @@ func (r *reign) recallUsage() {
 }
 
 // recallRuns tells the scheduler how long a task's jobs have taken so far.
-func (r *reign) recallRuns(task uint64) {
+func (r *reconciler) recallRuns(task uint64) {
 	if p, err := queue.ReadProgress(r.db, task); r.check(err) {
 		r.sched.RecallRuns(task, int(p.GetCommitted()), p.GetCommittedWallS())
 	}
