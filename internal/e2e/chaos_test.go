@@ -34,6 +34,7 @@ type nemesis struct {
 	rand   *rand.Rand
 	lease  time.Duration
 	record *record
+	users  []*physicist
 	frail  map[string]string // by role
 	copies string            // of disks, to roll back to
 }
@@ -125,6 +126,39 @@ type record struct {
 	mu    sync.Mutex
 	start time.Time
 	lines []string
+	seen  map[string]int
+	names map[string]bool // the ids and versions that the grid has given
+}
+
+func newRecord() *record {
+	return &record{start: time.Now(), seen: map[string]int{}, names: map[string]bool{}}
+}
+
+// claim reports whether a name is new.
+func (r *record) claim(name string) bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	given := r.names[name]
+	r.names[name] = true
+	return !given
+}
+
+// see counts an event, so that a run can show what it has put to the test.
+func (r *record) see(event string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.seen[event]++
+}
+
+func (r *record) unseen(events []string) (unseen []string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, event := range events {
+		if r.seen[event] == 0 {
+			unseen = append(unseen, event)
+		}
+	}
+	return unseen
 }
 
 func (r *record) note(format string, args ...any) {

@@ -38,19 +38,43 @@ func TestPromisesHoldForUsersWhileNodesFail(t *testing.T) {
 	})
 }
 
-// checkUsers runs the stories for as long as `harm` does, and then checks that all they were promised is still there.
+// A trial is a grid, and the users who work on it while it is harmed.
+type trial struct {
+	grid    *gridtest.Grid
+	stories []func(*physicist) // one for each user; nil leaves the user to the harm to direct
+	sights  []string           // the harm goes on until users have seen each of these happen to a job
+}
+
+const trialLease = 2 * time.Second
+
+func trialShape() localgrid.Shape {
+	shape := localgrid.DefaultShape()
+	shape.Slots, shape.Lease = 6, units.Duration(trialLease)
+	return shape
+}
+
+func everydayStories() []func(*physicist) {
+	return []func(*physicist){
+		(*physicist).steps, (*physicist).saves, (*physicist).meddles, (*physicist).retries, (*physicist).chains,
+		(*physicist).reads, (*physicist).floods,
+	}
+}
+
 func checkUsers(t *testing.T, harm func(n *nemesis, goOn func() bool)) {
-	const lease = 2 * time.Second
+	trial{grid: gridtest.Start(t, trialShape()), stories: everydayStories()}.run(t, harm)
+}
+
+// run goes through the stories for as long as `harm` does, and then checks that all the users were promised is still there.
+func (tr trial) run(t *testing.T, harm func(n *nemesis, goOn func() bool)) {
+	const lease, patience = trialLease, 3 * time.Minute
 	seed := must(strconv.ParseUint(cmp.Or(os.Getenv("TESS_FAULT_SEED"), "1"), 10, 64))
 	length, recordPath := must(time.ParseDuration(cmp.Or(os.Getenv("TESS_FAULT_TIME"), "10s"))), os.Getenv("TESS_FAULT_RECORD")
-	shape := localgrid.DefaultShape()
-	shape.Slots, shape.Lease = 6, units.Duration(lease)
-	g := gridtest.Start(t, shape)
+	g := tr.grid
 	sums, _ := addDataset(g, "events", 12, 200_000)
 	layout := must(g.Admin.Admin.GetDirectory(t.Context(), new(api.GetDirectoryRequest))).GetLayout()
 	layout.Settings.MaxQueuedPerUser = queuedPerUser
 	must(g.Admin.Admin.Apply(t.Context(), &api.ApplyRequest{Layout: layout}))
-	log := &record{start: time.Now()}
+	log := newRecord()
 	defer func() {
 		if text := strings.Join(log.lines, "\n") + "\n"; recordPath != "" {
 			g.Write("", recordPath, []byte(text))
@@ -67,26 +91,26 @@ func checkUsers(t *testing.T, harm func(n *nemesis, goOn func() bool)) {
 	n := &nemesis{Grid: g, t: t, rand: rand.New(rand.NewPCG(seed, 0)), lease: lease, record: log, copies: t.TempDir()}
 	n.frail = map[string]string{"store": n.pick(named(g, "store")...), "matchmaker": n.pick(named(g, "matchmaker")...)}
 
-	var users []*physicist
 	var working sync.WaitGroup
-	for i, story := range []func(*physicist){
-		(*physicist).steps, (*physicist).saves, (*physicist).meddles, (*physicist).retries, (*physicist).chains,
-		(*physicist).reads, (*physicist).floods,
-	} {
+	for i, story := range tr.stories {
 		name := fmt.Sprint("user", i)
-		u := &physicist{
-			Grid: g.With(t).As(name), t: t, name: name, record: log, sums: sums, rand: rand.New(rand.NewPCG(seed, uint64(i+1))),
-			tasks: map[string]bool{}, results: map[string]map[string]string{},
-		}
+		u := newPhysicist(t, g, name, log, sums, rand.New(rand.NewPCG(seed, uint64(i+1))))
 		u.client = must(client.New(g.Config)).As(g.Token(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: name}))
 		defer u.client.Close()
-		users = append(users, u)
-		working.Go(func() {
-			for story(u); faulty.Load() && !t.Failed(); story(u) {
-			}
-		})
+		n.users = append(n.users, u)
+		if story != nil {
+			working.Go(func() {
+				for story(u); faulty.Load() && !t.Failed(); story(u) {
+				}
+			})
+		}
 	}
-	harm(n, func() bool { return time.Since(log.start) < length && !t.Failed() })
+	defer working.Wait()
+	defer faulty.Store(false)
+	harm(n, func() bool {
+		passed := time.Since(log.start)
+		return (passed < length || passed < patience && log.unseen(tr.sights) != nil) && !t.Failed()
+	})
 	faulty.Store(false)
 	if working.Wait(); t.Failed() {
 		return
@@ -100,8 +124,18 @@ func checkUsers(t *testing.T, harm func(n *nemesis, goOn func() bool)) {
 	other := n.pick(slices.DeleteFunc(named(g, "store"), func(name string) bool { return name == n.frail["store"] })...)
 	log.note("lose %s", other)
 	g.Kill(other)
-	for _, u := range users {
-		working.Go(u.audit)
+	n.everyUser((*physicist).audit)
+	t.Log("seen:", log.seen)
+	if unseen := log.unseen(tr.sights); unseen != nil {
+		t.Errorf("the check proves too little, since it saw no %q", unseen)
+	}
+}
+
+// everyUser has all users do something at once.
+func (n *nemesis) everyUser(do func(*physicist)) {
+	var working sync.WaitGroup
+	for _, u := range n.users {
+		working.Go(func() { do(u) })
 	}
 	working.Wait()
 }
@@ -121,6 +155,13 @@ type physicist struct {
 	results map[string]map[string]string // by task: the files that get must give
 }
 
+func newPhysicist(t *testing.T, g *gridtest.Grid, name string, log *record, sums []string, source *rand.Rand) *physicist {
+	return &physicist{
+		Grid: g.With(t).As(name), t: t, name: name, record: log, sums: sums, rand: source,
+		tasks: map[string]bool{}, results: map[string]map[string]string{},
+	}
+}
+
 func (u *physicist) failf(format string, args ...any) {
 	u.record.note("VIOLATION "+format, args...)
 	u.t.Errorf(u.name+": "+format, args...)
@@ -132,12 +173,22 @@ func (u *physicist) fresh(prefix string) string {
 	return fmt.Sprint(prefix, "-", u.name, "-", u.serial)
 }
 
+func (u *physicist) ask(args ...string) (stdout, stderr string, code int) {
+	u.record.note("%s > %.200q", u.name, strings.Join(args, " "))
+	stdout, stderr, code = u.Try(args...)
+	u.record.note("%s < %d %.200q %.400q", u.name, code, stdout, stderr)
+	u.record.see("answer")
+	return stdout, stderr, code
+}
+
 // exits runs a command that must exit with a code. One fault at a time never outlasts the client's patience.
 func (u *physicist) exits(want int, args ...string) string {
-	u.record.note("%s > %.200q", u.name, strings.Join(args, " "))
-	stdout, stderr, code := u.Try(args...)
-	u.record.note("%s < %d %.200q %.400q", u.name, code, stdout, stderr)
+	stdout, stderr, code := u.ask(args...)
 	if code != want {
+		if args[0] == "wait" {
+			why, _, _ := u.Try("why", args[1])
+			u.record.note("%s > why %s < %s\n%v", u.name, args[1], why, u.jobs(args[1]))
+		}
 		u.failf("tess %s exited %d, not %d: %s", strings.Join(args, " "), code, want, stderr)
 	}
 	return strings.TrimSpace(stdout)
@@ -149,6 +200,9 @@ func (u *physicist) do(args ...string) string { return u.exits(0, args...) }
 func (u *physicist) start(command string, args ...string) string {
 	args = append([]string{command, "--key", u.fresh("key")}, args...)
 	task := u.do(args...)
+	if !u.record.claim(task) {
+		u.failf("the task id %s was given twice", task)
+	}
 	if u.tasks[task] = true; u.rand.IntN(3) == 0 {
 		if again := u.do(args...); again != task {
 			u.failf("one key gave the tasks %s and %s", task, again)
@@ -164,9 +218,8 @@ func (u *physicist) remove(task string) {
 	u.exits(1, "status", task)
 }
 
-// expect fetches a task, whose files must be exactly these, apart from empty logs.
-func (u *physicist) expect(task string, want map[string]string) {
-	u.results[task] = want
+// fetch gets what there is of a task.
+func (u *physicist) fetch(task string) (got map[string]string, manifest client.Manifest) {
 	dir, got := filepath.Join(u.Work, u.fresh("out")), map[string]string{}
 	defer os.RemoveAll(dir)
 	u.do("get", "--partial", task, dir)
@@ -176,12 +229,32 @@ func (u *physicist) expect(task string, want map[string]string) {
 		}
 		return nil
 	})
+	if err := json.Unmarshal(must(os.ReadFile(filepath.Join(dir, client.ManifestName))), &manifest); err != nil {
+		u.failf("the manifest of task %s: %v", task, err)
+	}
+	return got, manifest
+}
+
+// expect fetches a task, whose files must be exactly these, apart from empty logs.
+func (u *physicist) expect(task string, want map[string]string) client.Manifest {
+	u.results[task] = want
+	got, manifest := u.fetch(task)
+	u.compare(task, got, want)
+	return manifest
+}
+
+func (u *physicist) compare(task string, got, want map[string]string) {
 	for name := range maps.Keys(want) {
 		got[name] += ""
 	}
 	for name, content := range got {
 		if content != want[name] {
-			u.failf("%s of task %s is %.300q, not %.300q", name, task, content, want[name])
+			same := 0
+			for same < min(len(content), len(want[name])) && content[same] == want[name][same] {
+				same++
+			}
+			from := max(0, same-100)
+			u.failf("%s of task %s is, from byte %d, %.300q, not %.300q", name, task, from, content[from:], want[name][from:])
 		}
 	}
 }
@@ -207,11 +280,19 @@ func (u *physicist) finish(task string) {
 		if blamed := outcomes(job, api.Outcome_OUTCOME_FAILED); len(blamed) > 0 || len(outcomes(job, api.Outcome_OUTCOME_SUCCEEDED)) != 1 {
 			u.failf("job %s.%d had the attempts %v", task, job.GetJob(), job.GetAttempts())
 		}
+		u.checkPieces(task, job)
 	}
 }
 
 // audit checks that the user has exactly the acknowledged tasks, and that their outputs are still whole.
 func (u *physicist) audit() {
+	u.checkList()
+	for task, want := range u.results {
+		u.expect(task, want)
+	}
+}
+
+func (u *physicist) checkList() {
 	listed := map[string]bool{}
 	for line := range strings.Lines(u.do("status", "--json")) {
 		var s struct{ Task uint64 }
@@ -222,8 +303,5 @@ func (u *physicist) audit() {
 	}
 	if !maps.Equal(listed, u.tasks) {
 		u.failf("the tasks are %v, and those acknowledged are %v", listed, u.tasks)
-	}
-	for task, want := range u.results {
-		u.expect(task, want)
 	}
 }
