@@ -25,6 +25,7 @@ func TestBrokenTasksCostAnotherUserNothing(t *testing.T) {
 	defer breaking.Wait()
 	for i := range user("mallory").brokenTasks() {
 		u := user([]string{"mallory", "trudy"}[i%2])
+		u.serial = 100 * i // for keys of its own
 		breaking.Go(func() { u.fails(u.brokenTasks()[i]) })
 	}
 	ended := make(chan struct{})

@@ -13,12 +13,20 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/units"
 )
 
-func pieceStories() []func(*physicist) {
-	return []func(*physicist){
+func onlyInTheLongCheck(t *testing.T) {
+	if os.Getenv("TESS_FAULT_TIME") == "" {
+		t.Skip("runs in .ci/faults")
+	}
+}
+
+func checkPiecesAndChains(t *testing.T, harm func(n *nemesis, goOn func() bool)) {
+	stories := []func(*physicist){
 		(*physicist).pieces, (*physicist).interrupts, (*physicist).ranges, (*physicist).waits, (*physicist).ships, (*physicist).breaks,
 	}
+	trial{grid: gridtest.Start(t, roomyShape()), stories: stories, sights: []string{sawCut, sawTrim, sawRegions}}.run(t, harm)
 }
 
 // roomyShape has idle slots, since only then are jobs cut.
@@ -28,9 +36,15 @@ func roomyShape() localgrid.Shape {
 	return shape
 }
 
+// smallCaches also has too little room for most parts, which then go to the stores.
+func smallCaches() localgrid.Shape {
+	shape := roomyShape()
+	shape.CacheSize = 16 * units.MiB
+	return shape
+}
+
 func TestPromisesHoldForPiecesAndChainsWhileNodesFail(t *testing.T) {
-	tr := trial{grid: gridtest.Start(t, roomyShape()), stories: pieceStories(), sights: []string{sawCut, sawTrim, sawRegions, sawStop}}
-	tr.run(t, func(n *nemesis, goOn func() bool) {
+	checkPiecesAndChains(t, func(n *nemesis, goOn func() bool) {
 		for ; goOn(); time.Sleep(n.while(0.5)) {
 			n.strikePieces()
 			n.strike()
@@ -41,12 +55,16 @@ func TestPromisesHoldForPiecesAndChainsWhileNodesFail(t *testing.T) {
 // The operator follows the guide, and goes on to the next server the moment that the check passes. Machines fail meanwhile.
 func TestPromisesHoldWhileServersAreReplaced(t *testing.T) {
 	stories := []func(*physicist){(*physicist).pieces, (*physicist).meddles, (*physicist).retries, (*physicist).chains, (*physicist).waits, (*physicist).ships}
-	trial{grid: gridtest.Start(t, roomyShape()), stories: stories}.run(t, func(n *nemesis, goOn func() bool) {
+	trial{grid: gridtest.Start(t, smallCaches()), stories: stories}.run(t, func(n *nemesis, goOn func() bool) {
 		defer n.harassPilots("kill", "pause", "stop")()
 		for again := true; again; again = goOn() {
 			for _, role := range []string{"store", "matchmaker", "cache"} {
 				for _, name := range n.shuffled(named(n.Grid, role)) {
-					n.replace(name)
+					if n.rand.IntN(4) == 0 {
+						n.retire(name)
+					} else {
+						n.replace(name)
+					}
 				}
 			}
 		}
@@ -87,10 +105,30 @@ func (n *nemesis) replace(name string) {
 		n.check(errors.Join(os.RemoveAll(dir), os.Rename(old, dir)))
 	} else {
 		n.record.note("replace the disk of %s", name)
-		n.check(errors.Join(os.RemoveAll(old), os.Rename(dir, old)))
+		n.check(errors.Join(os.RemoveAll(old), os.MkdirAll(dir, 0o700), os.Rename(dir, old)))
 	}
 	n.record.see("disk replaced")
 	n.check(n.Start(name))
+}
+
+// retire drains and removes a server, and then adds an empty one of the same name.
+func (n *nemesis) retire(name string) {
+	n.awaitCheck()
+	n.record.note("retire %s", name)
+	n.record.see("server retired")
+	p := n.Process(name)
+	was := must(n.Admin.Admin.GetDirectory(n.t.Context(), new(api.GetDirectoryRequest))).Node(name)
+	n.Run("admin", "node", "drain", name)
+	n.awaitCheck()
+	n.Run("admin", "node", "remove", name)
+	n.Kill(name)
+	n.check(errors.Join(os.RemoveAll(p.Dir), os.RemoveAll(n.copies+"/"+name)))
+	n.Run("admin", "token", "issue", p.Role, name, "--site", was.GetSite(), "--region", p.Region, "--save", localgrid.TokenPath(n.Dir, was.GetRole(), name))
+	n.check(n.Start(name))
+	// Until it has joined, the grid does not miss it.
+	n.Eventually(name+" joins", func() bool {
+		return must(n.Admin.Admin.GetDirectory(n.t.Context(), new(api.GetDirectoryRequest))).Node(name) != nil
+	})
 }
 
 // harassPilots fails one pilot after another until the returned function is called.

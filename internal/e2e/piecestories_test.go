@@ -30,7 +30,9 @@ const joinOnce = `sh -c '{ echo begin; cat {parts}; echo end; } >{output}'`
 
 // checkPieces reads a committed job's record: only a merge of pieces that cover every step, or a whole attempt, may have committed it.
 func (u *physicist) checkPieces(task string, job *api.Job) {
-	won, done := committedAttempt(job), outcomes(job, api.Outcome_OUTCOME_PIECE_DONE)
+	won := committedAttempt(job)
+	job.Attempts = slices.DeleteFunc(job.GetAttempts(), func(a *api.Attempt) bool { return a.GetId().GetTask() != won.GetId().GetTask() }) // before a retry
+	done := outcomes(job, api.Outcome_OUTCOME_PIECE_DONE)
 	if won.GetId().GetPiece() == 0 {
 		return
 	}
@@ -88,7 +90,7 @@ echo $line >&2; { echo $line; head -c %d /dev/zero; } >p`, s.tag, broken, s.padd
 }
 
 func (u *physicist) submitSliced(broken string, options ...string) sliced {
-	s := sliced{tag: u.fresh("tag"), files: 6, slices: 2 + u.rand.IntN(3), padding: []int{0, 0, 100_000}[u.rand.IntN(3)], sums: u.sums}
+	s := sliced{tag: u.fresh("tag"), files: 6, slices: 2 + u.rand.IntN(3), padding: []int{0, 0, 200_000}[u.rand.IntN(3)], sums: u.sums}
 	u.Write(u.Work, "step.sh", s.script(broken))
 	s.id = u.start("submit", slices.Concat(options, []string{
 		"--dataset", "events", "--files-per-job", fmt.Sprint(s.files), "--slices", fmt.Sprint(s.slices), "--send", "step.sh",
@@ -130,6 +132,9 @@ func (u *physicist) pieces() {
 	s := u.submitSliced("none")
 	u.finish(s.id)
 	u.checkSliced(s)
+	if log := u.do("logs", "--stdout", s.id+".1"); log+"\n" != u.results[s.id]["1/stdout"] {
+		u.failf("the log of job %s.1 is %q", s.id, log)
+	}
 }
 
 // interrupts: the same through holds, and through a cancel or a failing step that is followed by a retry.
@@ -138,6 +143,7 @@ func (u *physicist) interrupts() {
 	s := u.submitSliced(broken)
 	for range 3 {
 		u.pause(time.Second)
+		u.do([]string{"why", "show"}[u.rand.IntN(2)], s.id+".0")
 		target := []string{s.id, s.id + ".0"}[u.rand.IntN(2)]
 		u.do("hold", target)
 		if job := u.jobs(s.id)[0]; len(outcomes(job, api.Outcome_OUTCOME_UNSPECIFIED)) > 0 || job.GetState() != client.Held && job.GetState() != client.Committed {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -23,27 +22,35 @@ const roomyDisk = "size=32g"
 // TestPromisesHoldForUsersWhileFaultsPileUp has the same users, but a node of every role is failing at all times, in
 // more ways: disks fill, files are cut short, swapped or deleted, descriptors run out, the archive vanishes, and every
 // node dies at once. Each node has a file system of its own, so the test runs itself again where it may mount them.
-func TestPromisesHoldForUsersWhileFaultsPileUp(t *testing.T) {
+func TestPromisesHoldForUsersWhileFaultsPileUp(t *testing.T) { pileUp(t, checkUsers) }
+
+func TestPromisesHoldForPiecesAndChainsWhileFaultsPileUp(t *testing.T) {
+	onlyInTheLongCheck(t)
+	pileUp(t, checkPiecesAndChains)
+}
+
+func pileUp(t *testing.T, check func(t *testing.T, harm func(n *nemesis, goOn func() bool))) {
 	if os.Getenv("TESS_TEST_MOUNTS") == "" {
 		if err := exec.CommandContext(t.Context(), "unshare", "-Urm", "true").Run(); err != nil {
 			t.Skip("needs user namespaces: ", err)
 		}
-		cmd := exec.CommandContext(t.Context(), "unshare", "-Urm", must(os.Executable()), "-test.run", "^"+t.Name()+"$")
+		cmd := exec.CommandContext(t.Context(), "unshare", "-Urm", must(os.Executable()), "-test.v", "-test.run", "^"+t.Name()+"$")
 		cmd.Env, cmd.SysProcAttr = append(os.Environ(), "TESS_TEST_MOUNTS=1"), &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
-		if out, err := cmd.CombinedOutput(); err != nil {
-			t.Fatalf("%v\n%s", err, out)
+		out, err := cmd.CombinedOutput()
+		t.Logf("%s", out)
+		if err != nil {
+			t.Fatal(err)
 		}
 		return
 	}
-	checkUsers(t, func(n *nemesis, goOn func() bool) {
+	check(t, func(n *nemesis, goOn func() bool) {
 		for _, p := range n.Processes() {
 			n.ownDisk(p.Name)
 		}
 		var turn sync.RWMutex // a blackout waits for the other faults to end
 		var striking sync.WaitGroup
 		for _, role := range []string{"matchmaker", "store", "cache", "origin", "relay", "pilot"} {
-			m := *n
-			m.rand = rand.New(rand.NewPCG(n.rand.Uint64(), 0))
+			m := n.fork()
 			striking.Go(func() {
 				for ; goOn(); time.Sleep(m.while(1.5)) {
 					if role == "relay" && m.rand.IntN(8) == 0 {

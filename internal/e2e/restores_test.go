@@ -3,6 +3,7 @@ package e2e
 import (
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // matchmaker's disk is lost, and the backup is restored under running pilots, of which some fail.
 func TestPromisesHoldAcrossRestores(t *testing.T) {
 	fates := []string{"leave", "finish", "hold", "finish and remove", "cancel and remove"}
-	tr := trial{grid: gridtest.Start(t, roomyShape()), stories: make([]func(*physicist), len(fates)), sights: []string{sawCut}}
+	tr := trial{grid: gridtest.Start(t, smallCaches()), stories: make([]func(*physicist), len(fates)), sights: []string{sawCut}}
 	tr.run(t, func(n *nemesis, goOn func() bool) {
 		defer n.harassPilots("kill", "pause", "stop")()
 		work := map[*physicist]*spanning{}
@@ -56,19 +57,20 @@ type spanning struct {
 	*physicist
 	fate     string
 	sliced   sliced
-	gathered string // a task that waits for the sliced one
+	follower string // a task that waits for the sliced one
 	shipment shipment
 	known    map[string]bool // the user's tasks in the backup
 }
 
 func (w *spanning) beforeBackup() {
 	w.sliced = w.submitSliced("none")
-	w.gathered = w.start("submit", "--input-task", w.sliced.id, "--glob", "o", "--gather", "--", "cat", "{inputs}")
+	w.follower = w.start("submit", "--input-task", w.sliced.id, "--glob", "o", "--files-per-job", "2", "--slices", "3",
+		"--", "sh", "-c", "cat {input}; sleep 0.{slice}")
 	w.shipment = w.ship()
 	w.known = maps.Clone(w.tasks)
 }
 
-func (w *spanning) all() []string { return []string{w.gathered, w.sliced.id, w.shipment.task} }
+func (w *spanning) all() []string { return []string{w.follower, w.sliced.id, w.shipment.task} }
 
 func (w *spanning) removes() bool {
 	return w.fate == "finish and remove" || w.fate == "cancel and remove"
@@ -77,15 +79,15 @@ func (w *spanning) removes() bool {
 func (w *spanning) collect() {
 	w.finish(w.sliced.id)
 	w.checkSliced(w.sliced)
-	w.finish(w.gathered)
+	w.finish(w.follower)
 	made := w.results[w.sliced.id]
-	w.expect(w.gathered, map[string]string{"0/stdout": made["0/o"] + made["1/o"]})
+	w.expect(w.follower, map[string]string{"0/stdout": strings.Repeat(made["0/o"], 3) + strings.Repeat(made["1/o"], 3)})
 	w.receive(w.shipment)
 }
 
 func (w *spanning) discard() {
 	w.do(append([]string{"cancel"}, w.all()...)...)
-	w.remove(w.gathered)
+	w.remove(w.follower)
 	w.remove(w.sliced.id)
 	w.scrap(w.shipment)
 	delete(w.tasks, w.shipment.task)

@@ -15,6 +15,7 @@ import (
 // Users keep the last release's program while each node in turn gets this one, the moment that the check passes. Some divisible
 // jobs run all the while, and others are held halfway. Upgraded pilots then work beside old ones until jobs have been cut.
 func TestPromisesHoldWhileAGridIsUpgraded(t *testing.T) {
+	onlyInTheLongCheck(t)
 	const jobs, steps = 2, 12
 	old, dir, shape := buildLastRelease(t), t.TempDir(), roomyShape()
 	shape.Archive, shape.Mounts = t.TempDir(), []string{t.TempDir()}
