@@ -182,9 +182,9 @@ func (u *physicist) ranges() {
 	const files, entries = 4, 100
 	if u.serial == 0 {
 		for i := range files {
-			u.Write(u.Archive, fmt.Sprint(u.name, "/", i, ".root"), must(os.ReadFile("../site/entries/testdata/none.root")))
+			u.Write(u.Work, fmt.Sprint("trees/", i, ".root"), must(os.ReadFile("../site/entries/testdata/none.root")))
 		}
-		u.do("dataset", "add", u.name, u.name)
+		u.do("dataset", "upload", u.name, "trees")
 	}
 	const step = `{ [ $first -lt $last ] && seq -f "${input##*/} %g" $first $((last-1)); } | tee o; sleep $((last-first))e-2`
 	options, script := []string{"--save-every", "0.3s"}, `input=$1 first=$2 last=$3; `+step

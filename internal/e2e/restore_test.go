@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"strconv"
 	"testing"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
@@ -56,4 +58,25 @@ func TestARestoreOutlivesWhatFollowedItsBackup(t *testing.T) {
 	if g.Run("logs", sent+".0") != "sent" {
 		t.Errorf("job %s.0 printed %q", sent, g.Run("logs", sent+".0"))
 	}
+}
+
+// Killed stores find the bytes of removed outputs gone, and the restored log has no tombstone that says why.
+func TestTheCheckPassesAfterARestoreThatForgotARemoval(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	g.Run("admin", "backup", "b")
+	kept := g.Run("submit", "--count", "8", "--wait", "--", "echo", "this keeps the packs")
+	removed := g.Run("submit", "--count", "8", "--wait", "--", "echo", "removed")
+	page := must(g.Admin.Tasks.Jobs(t.Context(), &api.JobsRequest{Task: must(strconv.ParseUint(removed, 10, 64))}))
+	g.Run("rm", removed)
+	g.Eventually("the stores delete it", func() bool { return copies(t, g, page, 0) == 0 })
+	for _, name := range named(g, "store") {
+		g.Kill(name)
+	}
+	members := named(g, "matchmaker")
+	wipe(t, g, members...)
+	g.Run("admin", "restore", "b", "--dir", g.Process(members[0]).Dir, "--address", g.Process(members[0]).Address)
+	startNodes(t, g, append(members, named(g, "store")...)...)
+	awaitHealthy(g)
+	refuses(t, g, "no task", "status", kept)
 }

@@ -98,6 +98,9 @@ func (a *auditor) lead(ctx context.Context, directory func() *api.Directory) {
 		d := directory()
 		p := a.poll(ctx, d.Servers(api.Role_ROLE_STORE, ""))
 		if p.surveyed() {
+			if err := a.abandon(ctx, p); err != nil && ctx.Err() == nil {
+				a.node.Log.Warn("cannot look up the objects that a store has lost", "error", err)
+			}
 			due := !repeat.IsZero() && time.Now().After(repeat)
 			next, whole, err := a.round(ctx, p, last, due)
 			if err == nil {
@@ -144,17 +147,42 @@ func (a *auditor) round(ctx context.Context, p storePoll, last *audit, forceWhol
 	}
 	if whole && len(next.lost) > 0 {
 		for ids := range slices.Chunk(next.lost, storeclient.HoldsBatch) {
-			a.node.Log.Error("no store has these objects", "objects", keys(ids))
+			a.node.Log.Error("no store has these objects", "objects", storeclient.Keys(ids))
 		}
 	}
 	return next, whole, err
 }
 
-func keys(ids []storeclient.ID) (names []string) {
-	for _, id := range ids {
-		names = append(names, id.Key)
+// abandon frees the stores from missing lost objects that the log does not refer to. The bytes of those that were deleted
+// in a history which a restore has undone are gone with no tombstone to explain it, so to a store they look damaged.
+func (a *auditor) abandon(ctx context.Context, p storePoll) error {
+	for _, store := range p.stores {
+		standing := p.answers[store.GetName()].Standing
+		if standing == nil || len(standing.LostIDs) == 0 {
+			continue
+		}
+		if err := a.log.Barrier(ctx); err != nil {
+			return err
+		}
+		var orphans []storeclient.ID
+		err := a.log.View(func(r pebble.Reader) error {
+			for _, id := range standing.LostIDs {
+				if referred, err := queue.Refers(r, id.Key); err != nil {
+					return err
+				} else if !referred {
+					orphans = append(orphans, id)
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		if len(orphans) > 0 {
+			a.stores.Abandon(ctx, a.token(), store, orphans)
+		}
 	}
-	return names
+	return nil
 }
 
 func (a *auditor) countAll(ctx context.Context, p storePoll, into *audit) error {

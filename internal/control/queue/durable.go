@@ -1,7 +1,9 @@
 package queue
 
 import (
+	"fmt"
 	"math"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -38,4 +40,22 @@ func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
 			return true, nil
 		})
 	})
+}
+
+// Refers reports whether anything in the log names an object, or a live attempt may yet. A restore leaves
+// objects that nothing does, and so nothing can remove. A piece's part does not count, since it can be made again.
+func Refers(r pebble.Reader, object string) (bool, error) {
+	var task uint64
+	var job uint32
+	if _, err := fmt.Sscanf(object, "task/%d/%d/", &task, &job); err == nil {
+		h := &History{}
+		_, err := record.Get(r, jobsKey(task).U32(job), h)
+		return !h.GetRemoved() && slices.ContainsFunc(h.GetRuns(), func(run *Run) bool {
+			return api.AttemptObject(run.GetAttempt().GetId()) == object && (run.Live() || run.GetAttempt().GetStored() != nil)
+		}), err
+	}
+	if id := uploadID(object); id != 0 {
+		return record.Get(r, uploadKey(id), &Reservation{})
+	}
+	return true, nil
 }

@@ -43,6 +43,14 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 	if r.URL.Query().Has("mend") {
 		s.hint(ids)
 	}
+	if r.URL.Query().Has("abandon") {
+		for _, id := range ids {
+			if err := s.disk.Forget(id); err != nil {
+				return nil, err
+			}
+			beat.Moved()
+		}
+	}
 	for i, id := range ids {
 		var err error
 		if answer.Has[i], err = s.has(id); err != nil {
@@ -61,7 +69,7 @@ func (s *server) standing() *storeclient.Standing {
 	standing := &storeclient.Standing{}
 	d := s.damage.Load()
 	if v := s.surveyed.Load(); v != nil && d != nil && d.losses == s.disk.Losses() {
-		standing.Lost = len(d.lost)
+		standing.Lost, standing.LostIDs = len(d.lost), d.lost[:min(len(d.lost), storeclient.HoldsBatch)]
 		standing.Surveyed = storeclient.Generations{}
 		if v.draining {
 			standing.Draining = []string{s.Name}

@@ -10,13 +10,14 @@ import (
 
 	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/data/storeclient"
 )
 
 // damage is what became of the copies that this store has dropped.
 type damage struct {
 	losses uint64 // as the disk counted them beforehand
 	single int    // objects that one other store has
-	lost   []string
+	lost   []packs.ID
 	asked  int // the other stores that answered
 }
 
@@ -65,13 +66,13 @@ func (s *server) findLost(ctx context.Context) error {
 			case elsewhere == 1:
 				found.single++
 			default:
-				found.lost = append(found.lost, id.Key)
+				found.lost = append(found.lost, id)
 			}
 			err = errors.Join(err, failure)
 		}
 	}
 	if old := s.damage.Swap(found); len(found.lost) > 0 && (old == nil || !slices.Equal(old.lost, found.lost)) {
-		s.Log.Error("objects have no good copy", "objects", found.lost)
+		s.Log.Error("objects have no good copy", "objects", storeclient.Keys(found.lost))
 	}
 	return err
 }
@@ -79,7 +80,7 @@ func (s *server) findLost(ctx context.Context) error {
 func (d *damage) problem() string {
 	const named = 5
 	return fmt.Sprintf("found %d objects damaged, and none of the %d other stores that answer has them: %s. If all stores are up, remove those jobs and run them again",
-		len(d.lost), d.asked, strings.Join(d.lost[:min(len(d.lost), named)], ", "))
+		len(d.lost), d.asked, strings.Join(storeclient.Keys(d.lost[:min(len(d.lost), named)]), ", "))
 }
 
 // hint adds to the backlog those of the objects that another store has dropped and this one has.

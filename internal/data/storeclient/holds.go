@@ -28,6 +28,14 @@ type ID struct {
 	Hash parcel.Hash `json:"hash"` // of its manifest; in a question, zero stands for any
 }
 
+// Keys returns the objects' names.
+func Keys(ids []ID) (names []string) {
+	for _, id := range ids {
+		names = append(names, id.Key)
+	}
+	return names
+}
+
 // Generations gives stores' generations by their names.
 type Generations map[string]string
 
@@ -51,7 +59,8 @@ type Standing struct {
 	// when it last counted the copies of all its objects. Surveyed is nil before that, and until it has asked after a copy that it dropped.
 	Surveyed Generations `json:"surveyed"`
 	Draining []string    `json:"draining"`
-	Lost     int         `json:"lost"` // objects whose copy it dropped and that no other store has
+	Lost     int         `json:"lost"`     // objects whose copy it dropped and that no other store has
+	LostIDs  []ID        `json:"lost_ids"` // up to HoldsBatch of those
 	// Audited is what Remember last gave it.
 	Audited Generations `json:"audited"`
 }
@@ -64,6 +73,11 @@ func (c *Client) Holds(ctx context.Context, token string, stores []*api.Node, id
 // Mend is Holds from a store that has dropped its copies of the objects. Those that have one see to a second.
 func (c *Client) Mend(ctx context.Context, token string, stores []*api.Node, ids []ID) map[string]Holding {
 	return c.holds(ctx, token, stores, ids, "?mend=1")
+}
+
+// Abandon tells a store that nothing refers to these objects, so that it need not miss those of which it has only a bad copy.
+func (c *Client) Abandon(ctx context.Context, token string, store *api.Node, ids []ID) {
+	c.holds(ctx, token, []*api.Node{store}, ids, "?abandon=1")
 }
 
 // Remember leaves with the stores, for the next leader, the generations under which every object had its copies.
