@@ -37,6 +37,16 @@ The index says where each chunk lies, so it depends on what was stored before. A
 
 A file counts as untouched by its inode and change time, which `touch -r` cannot set back. Software and images are read-only, and are mounted.
 
+I took the walks to be free. With 11,000 files a step that did nothing cost the pilot 548 ms of CPU (`BenchmarkAStepWithManySentFiles`, on a loaded machine): three
+walks, of which the search for new files opened every folder of every path again. Two walks that look each name up in its own folder take 226 ms, and a task that
+names its outputs needs one. `find` takes 60 ms over as many files, so this way has little more to give; below that lies only an overlay.
+
+A 330 MB environment with uproot, sent for 8 steps on one slot, took 91 to 142 s before and 18 to 24 s after, before that last change; the same loop without tess
+took 13 to 15 s. The machine's load was 130 to 240, and jobs run at a lower priority. Three submissions stored 1.02 GB before, and 114 MB after.
+
+The first virtual environment that I tried did not run: its `python` was a link to a pyenv folder. Moving that Python into the tree would break its library
+paths, so it travels in the tree and is shown at its own path.
+
 ## From an edit to its result
 
 `internal/bench/distance/edit` puts both the user and the region 150 ms from the central servers, packet by packet. With a program that

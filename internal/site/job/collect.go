@@ -41,22 +41,19 @@ func (a *Attempt) collectAll() ([]file, error) {
 	defer work.Close()
 	g := &gathering{work: work, spool: a.spool, checkSize: a.checkSize, sent: a.sent, found: map[string]file{}}
 	state := path.Clean(a.b.GetProgram().GetCheckpoint())
-	err = fs.WalkDir(work.FS(), ".", func(at string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-			return g.unreadable(at, err)
-		case at == ".":
-		case entry.IsDir() && (at == state || entry.Name() == "__pycache__"):
-			return fs.SkipDir
-		case entry.Type().IsRegular() && at != state:
-			name := strings.ToValidUTF8(at, "?")
-			if top, _, _ := strings.Cut(name, "/"); top == "stdout" || top == "stderr" {
-				name = "_" + name
-			}
-			return g.add(name, at, 0)
+	err = walk(work.Root, "", func(at string, info fs.FileInfo) (bool, error) {
+		if !info.Mode().IsRegular() || at == state || a.sent.untouched(at, info) {
+			return at != state && info.Name() != "__pycache__", nil
 		}
-		return nil
+		name := strings.ToValidUTF8(at, "?")
+		if top, _, _ := strings.Cut(name, "/"); top == "stdout" || top == "stderr" {
+			name = "_" + name
+		}
+		return false, g.add(name, at, 0)
 	})
+	if errors.Is(err, fs.ErrPermission) {
+		err = blame("the program left a folder that cannot be read: %v", err)
+	}
 	if f, ours := errors.AsType[*failure](err); ours {
 		f.reason += " (with no --output, every new file is kept: name the ones you want, or add --discard-files)"
 	}

@@ -22,7 +22,7 @@ import (
 
 // machine is a runner whose caches and checkpoints are in memory.
 type machine struct {
-	t        *testing.T
+	t        testing.TB
 	runner   *Runner
 	settings *api.Settings
 
@@ -35,15 +35,17 @@ type machine struct {
 	onSave func(context.Context) error
 }
 
-func must(t *testing.T, err error) {
+func must(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)
 	}
 }
 
-func newMachine(t *testing.T, change ...func(*sandbox.Config, *Config)) *machine {
-	t.Parallel()
+func newMachine(t testing.TB, change ...func(*sandbox.Config, *Config)) *machine {
+	if test, ok := t.(*testing.T); ok {
+		test.Parallel()
+	}
 	m := &machine{t: t, files: map[uint64]string{}, reads: map[uint64]int{}, settings: &api.Settings{LeaseS: 60}}
 	box := sandbox.Config{Dir: t.TempDir(), MaxIdle: 4}
 	cfg := Config{Dir: t.TempDir(), Source: m, Checkpoints: m, Settings: func() *api.Settings { return m.settings }, SoftwareBytes: 1 << 20, StartTime: 2 * time.Second}
@@ -133,7 +135,7 @@ func shell(script string, args ...string) *api.Binding {
 
 type outcome struct {
 	*api.Report
-	t     *testing.T
+	t     testing.TB
 	files map[string]string
 }
 

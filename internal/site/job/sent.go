@@ -7,7 +7,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -95,17 +94,29 @@ func (s *software) stow(box *sandbox.Sandbox, user string, files sentFiles) {
 	if !files.fromTree() {
 		return
 	}
-	s.mu.Lock()
-	c := &workingCopy{user: user, dir: s.newDir(), files: make(sentFiles, len(files))}
-	s.mu.Unlock()
+	c, err := s.takeOut(box, user, files)
+	if err == nil {
+		c.files, err = prune(c.dir, files)
+	}
 	dropped := []*workingCopy{c}
-	if os.Mkdir(c.dir, 0o700) == nil && files.move(box.Work(), c.dir) == nil && prune(c.dir, ".", files, c.files) == nil { // or else the next step makes another
+	if err == nil { // or else the next job makes another
 		c.size = c.files.diskUsed()
 		dropped = s.keepCopy(c)
 	}
 	for _, old := range dropped {
 		_ = sandbox.RemoveAll(old.dir) // the pilot's exit removes what is left
 	}
+}
+
+// takeOut moves sent files to a folder of their own. After an error, that folder has only some of them.
+func (s *software) takeOut(box *sandbox.Sandbox, user string, files sentFiles) (*workingCopy, error) {
+	s.mu.Lock()
+	c := &workingCopy{user: user, dir: s.newDir(), files: files}
+	s.mu.Unlock()
+	if err := os.Mkdir(c.dir, 0o700); err != nil {
+		return c, err
+	}
+	return c, files.move(box.Work(), c.dir)
 }
 
 // keepCopy returns the copies that no longer fit. The newest always does.
@@ -146,20 +157,21 @@ func (s *software) takeCopy(user string, tree *filetree.Tree) *workingCopy {
 	return nil
 }
 
-// lend makes an empty working directory hold a tree's files, and lists them.
-func (s *software) lend(ctx context.Context, box *sandbox.Sandbox, user string, tree *filetree.Tree) (sentFiles, error) {
-	kept := sentFiles{}
-	if c := s.takeCopy(user, tree); c != nil {
-		wanted := make(sentFiles, len(tree.Files))
+// lend makes an empty working directory hold a tree's files, and lists them. It uses up the copy c, if there is one.
+func lend(ctx context.Context, box *sandbox.Sandbox, tree *filetree.Tree, c *workingCopy) (kept sentFiles, err error) {
+	wanted := make(sentFiles, len(tree.Files))
+	if c != nil {
 		for _, f := range tree.Files {
 			if had := c.files[f.Name]; had.key == f.Key {
 				wanted[f.Name] = had
 			}
 		}
-		kept = make(sentFiles, len(tree.Files))
-		if err := errors.Join(wanted.move(c.dir, box.Work()), sandbox.RemoveAll(c.dir), prune(box.Work(), ".", wanted, kept)); err != nil {
+		if err := errors.Join(wanted.move(c.dir, box.Work()), sandbox.RemoveAll(c.dir)); err != nil {
 			return nil, err
 		}
+	}
+	if kept, err = prune(box.Work(), wanted); err != nil {
+		return nil, err
 	}
 	var missing []filetree.File
 	for _, f := range tree.Files {
@@ -174,7 +186,7 @@ func (s *software) lend(ctx context.Context, box *sandbox.Sandbox, user string, 
 		}
 	}
 	made := make([]fs.FileInfo, len(missing))
-	err := filetree.InFolders(ctx, len(missing), func(i int) (err error) {
+	err = filetree.InFolders(ctx, len(missing), func(i int) (err error) {
 		name := filepath.Join(box.Work(), missing[i].Name)
 		if err := cmp.Or(copyOut(tree, missing[i], name), box.Give(name)); err != nil {
 			return err
@@ -191,29 +203,21 @@ func (s *software) lend(ctx context.Context, box *sandbox.Sandbox, user string, 
 	return kept, nil
 }
 
-// prune removes from a folder below work all but what is wanted and pristine, which it adds to kept.
-func prune(work, dir string, wanted, kept sentFiles) error {
-	entries, err := os.ReadDir(filepath.Join(work, dir))
+// prune removes from a folder all but what is wanted and pristine, and lists that.
+func prune(dir string, wanted sentFiles) (sentFiles, error) {
+	root, err := os.OpenRoot(dir)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	for _, entry := range entries {
-		name := path.Join(dir, entry.Name())
-		now, err := entry.Info()
-		switch {
-		case err != nil:
-		case !wanted.pristine(name, now):
-			err = sandbox.RemoveAll(filepath.Join(work, name))
-		case now.IsDir():
-			kept[name], err = wanted[name], prune(work, name, wanted, kept)
-		default:
-			kept[name] = wanted[name]
+	defer root.Close()
+	kept := make(sentFiles, len(wanted))
+	return kept, walk(root, "", func(name string, now fs.FileInfo) (bool, error) {
+		if !wanted.pristine(name, now) {
+			return false, sandbox.RemoveAll(filepath.Join(dir, name))
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		kept[name] = wanted[name]
+		return true, nil
+	})
 }
 
 // copyOut copies a file or link of a tree. Where the file system can, the two share their blocks.
@@ -239,12 +243,22 @@ func copyOut(tree *filetree.Tree, f filetree.File, name string) error {
 
 // putSent empties the sandbox, and puts in what was sent.
 func (a *Attempt) putSent(empty func() error) (err error) {
-	a.stow()
+	var own *workingCopy
+	if a.sent.fromTree() {
+		own, _ = a.runner.software.takeOut(a.box, a.b.GetUser(), a.sent) // what it lacks is copied again
+	}
+	a.sent = nil
 	if err := empty(); err != nil || a.bundle == nil {
+		if own != nil {
+			return errors.Join(err, sandbox.RemoveAll(own.dir))
+		}
 		return err
 	}
-	if a.bundle.tree != nil {
-		a.sent, err = a.runner.software.lend(context.Background(), a.box, a.b.GetUser(), a.bundle.tree)
+	if tree := a.bundle.tree; tree != nil {
+		if own == nil {
+			own = a.runner.software.takeCopy(a.b.GetUser(), tree)
+		}
+		a.sent, err = lend(context.Background(), a.box, tree, own)
 		if errors.Is(err, filetree.ErrDamaged) {
 			a.bundle.spoil()
 		}
