@@ -34,14 +34,17 @@ func (d Division) Runs(first, end int) bool {
 }
 
 // Reach returns where a run that starts at a step should end, at most at limit, to cover about want entries.
-// Runs come out alike, rather than leaving a short one for last.
+// It leaves no short run for last: a tenth more is taken on, and more than that is shared by two runs.
 func (d Division) Reach(step, limit int, want int64) int {
 	from := d.First(step)
 	left := d.First(limit) - from
-	if d.PerRun > 0 {
+	switch {
+	case d.PerRun > 0:
 		want = d.unit()
-	} else if want = max(want, 1); left > 0 {
-		want = divideUp(left, divideUp(left, want))
+	case left <= want+want/10:
+		want = left
+	case left < 2*want:
+		want = divideUp(left, 2)
 	}
 	beyond := func(entry int64) int {
 		return step + sort.Search(limit-step+1, func(i int) bool { return d.First(step+i) > entry })
