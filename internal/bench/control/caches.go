@@ -28,6 +28,7 @@ type cache struct {
 	leader api.WarmthClient
 	id     uint64
 	rand   *rand.Rand
+	speed  int // how many files it can fetch for each that it drops
 
 	mu      sync.Mutex
 	files   []uint64
@@ -49,6 +50,10 @@ func (r *run) startCaches(ctx context.Context, background *errgroup.Group) error
 		caches[i] = &cache{
 			leader: api.NewWarmthClient(n.Control, dial.MatchmakerURL, uncompressed()),
 			id:     rand.Uint64(), rand: rand.New(rand.NewPCG(r.Seed, uint64(100+i))), holds: map[uint64]bool{}, pinned: map[uint64]bool{},
+			speed: 1,
+		}
+		if r.Nights > 0 { // or the queue would fill with jobs that wait for the links
+			caches[i].speed = 100
 		}
 	}
 	for i, d := range r.users.datasets {
@@ -95,7 +100,7 @@ func (c *cache) next(reset bool) *api.TellRequest {
 		return req
 	}
 	for range churn {
-		if len(c.staging) > 0 {
+		for n := 0; n < c.speed && len(c.staging) > 0; n++ {
 			c.add(c.staging[0])
 			note(c.staging[0], math.MaxUint64)
 			c.staging, c.fetched = c.staging[1:], c.fetched+fileBytes
