@@ -21,8 +21,10 @@ type goPackage struct {
 	GoFiles, Imports     []string
 }
 
-// packages lists those whose path from the module's root matches, less their tests.
-func packages(t *testing.T, pattern string) (matched []goPackage) {
+// A module is every package of tess, less its tests.
+type module []goPackage
+
+func listModule(t *testing.T) (all module) {
 	out, err := exec.Command("go", "list", "-json=ImportPath,Dir,Doc,GoFiles,Imports", "./...").Output()
 	if err != nil {
 		t.Fatal(err)
@@ -32,7 +34,18 @@ func packages(t *testing.T, pattern string) (matched []goPackage) {
 		if err := list.Decode(&p); err != nil {
 			t.Fatal(err)
 		}
-		if len(p.GoFiles) > 0 && regexp.MustCompile(pattern).MatchString(p.ImportPath) {
+		if len(p.GoFiles) > 0 {
+			all = append(all, p)
+		}
+	}
+	return all
+}
+
+// packages lists those whose path from the module's root matches.
+func (m module) packages(t *testing.T, pattern string) (matched []goPackage) {
+	wanted := regexp.MustCompile(pattern)
+	for _, p := range m {
+		if wanted.MatchString(p.ImportPath) {
 			matched = append(matched, p)
 		}
 	}
@@ -45,6 +58,7 @@ func packages(t *testing.T, pattern string) (matched []goPackage) {
 // TestLayering holds the import rules of docs/architecture.md. Tests, and packages that only help them, are exempt.
 func TestLayering(t *testing.T) {
 	const servers = `^internal/data/(cache|store|origin)$`
+	all := listModule(t)
 	for _, rule := range []struct{ packages, mayNotImport, why string }{
 		{decisions, `^(net|os|crypto/rand)(/|$)|^internal/(node|dial|control/(replica|dispatch|userapi))$`, "decisions do no I/O and replay alike from a seed"},
 		{`^internal/data/`, `^internal/(control|site)/`, "the data plane knows nothing of jobs"},
@@ -59,7 +73,7 @@ func TestLayering(t *testing.T) {
 		{``, `^testing$|^internal/.*test$`, "test helpers are for tests"},
 	} {
 		banned := regexp.MustCompile(rule.mayNotImport)
-		for _, p := range packages(t, rule.packages) {
+		for _, p := range all.packages(t, rule.packages) {
 			for _, imported := range p.Imports {
 				if banned.MatchString(imported) && !strings.HasSuffix(p.ImportPath, "test") {
 					t.Errorf("%s imports %s, but %s", p.ImportPath, imported, rule.why)
@@ -72,7 +86,7 @@ func TestLayering(t *testing.T) {
 func TestDecisionsHaveNoClockOrGoroutine(t *testing.T) {
 	clock := regexp.MustCompile(`^(Now|Since|Until|Sleep|After|AfterFunc|Tick|NewTimer|NewTicker)$`)
 	files := token.NewFileSet()
-	for _, p := range packages(t, decisions) {
+	for _, p := range listModule(t).packages(t, decisions) {
 		for _, name := range p.GoFiles {
 			file, err := parser.ParseFile(files, filepath.Join(p.Dir, name), nil, parser.SkipObjectResolution)
 			if err != nil {
@@ -93,7 +107,7 @@ func TestDecisionsHaveNoClockOrGoroutine(t *testing.T) {
 }
 
 func TestEveryPackageSaysWhatItIsFor(t *testing.T) {
-	for _, p := range packages(t, ``) {
+	for _, p := range listModule(t).packages(t, ``) {
 		if p.Doc == "" {
 			t.Errorf("%s has no doc comment", p.ImportPath)
 		}
