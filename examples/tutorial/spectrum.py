@@ -11,7 +11,8 @@ import tess
 
 
 def fill(events: Any) -> np.ndarray:
-    return np.histogram(ak.flatten(events.Muon_pt).to_numpy(), bins=50, range=(0, 100))[0]
+    counts: np.ndarray = np.histogram(ak.flatten(events.Muon_pt).to_numpy(), bins=50, range=(0, 100))[0]
+    return counts
 
 
 task = tess.map(fill, dataset="signal", tree="Events", columns=["Muon_pt"])
