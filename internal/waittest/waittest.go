@@ -2,6 +2,9 @@
 package waittest
 
 import (
+	"flag"
+	"runtime"
+	"strconv"
 	"testing"
 	"time"
 )
@@ -16,12 +19,23 @@ func Until(t testing.TB, what string, done func() bool) {
 // done runs on the caller's goroutine, so it may fail the test and set the caller's variables.
 func Within(t testing.TB, limit time.Duration, what string, done func() bool) {
 	t.Helper()
-	for start := time.Now(); !done(); {
-		waited := time.Since(start)
+	start := time.Now()
+	for asked := start; !done(); asked = time.Now() {
+		waited, cost := time.Since(start), time.Since(asked)
 		if waited > limit {
 			t.Fatalf("gave up waiting until %s", what)
 		}
-		// Short waits are answered promptly, and long ones leave the cores to what they wait for.
-		time.Sleep(min(time.Millisecond+waited/20, 25*time.Millisecond))
+		// Short waits are answered promptly, and long ones leave the cores to what they wait for,
+		// the more so when asking is dear, as it is when done starts a process.
+		time.Sleep(min(time.Millisecond+waited/20, max(25*time.Millisecond, 4*cost), 250*time.Millisecond))
 	}
+}
+
+// Overlap is the TestMain of a package whose parallel tests mostly wait. It runs at least atOnce of them together,
+// where Go would run one for each core. The -parallel flag still overrides it.
+func Overlap(m *testing.M, atOnce int) {
+	if err := flag.Set("test.parallel", strconv.Itoa(max(atOnce, runtime.GOMAXPROCS(0)))); err != nil {
+		panic(err)
+	}
+	m.Run()
 }
