@@ -69,3 +69,13 @@ and makes another wait, which the dispatcher must read back.
 
 These are shares of profiles on a busy machine; the rates there varied too much to time each change by itself.
 What is left of the loop is three fifths the scheduler's, with no peak. Reading a job costs some 100 µs, a third of it in page faults while the heap first grows.
+
+With 250,000 pilots on 32 idle cores, pieces ended at 11,700 a second before the last two changes, in the one run of three that the host did not disturb.
+After them it was 18,900, 10,600 and 17,500, in runs of 5 s. **That misses the aim of 20,000.** A collection of the leader's heap may explain the slow run; that was not looked into.
+No job committed in any of those runs, since the rest of a trimmed job waited behind jobs not yet begun. So they time pieces and no merges.
+
+## Parts that were not lost
+
+In `storm` with each step's output as large as its job's, 128 finished pieces ran again, most of them long after the last fault. Half of the merges ran outside their parts' region and pulled them over full links.
+The wait for a silent cache counted from the merge's start, so one that stalled twice while sending was given up. It now starts again at each sign of life. The same folder then had 10.
+The night did not shorten, at 2.6 times its bound: what costs that is where the merges run.
