@@ -70,7 +70,7 @@ func (u *physicist) ship() (s shipment) {
 	u.Write(u.Work, "proj/tag", []byte(tag))
 	options, folders := []string{"--send", "proj"}, "proj"
 	sum := fmt.Sprintf("%x  -\n", sha256.Sum256(append(noise(2, size), tag...)))
-	if exec.CommandContext(u.t.Context(), "unshare", "-Urm", "true").Run() == nil { // software needs isolation
+	if !u.noSoftware && exec.CommandContext(u.t.Context(), "unshare", "-Urm", "true").Run() == nil { // software needs isolation
 		s.software = u.do("software", "add", u.name, "env", "--at", "/opt/env")
 		if !u.record.claim(s.software) {
 			u.failf("the version %s was given twice", s.software)

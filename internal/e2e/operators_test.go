@@ -83,7 +83,8 @@ func (n *nemesis) shuffled(names []string) []string {
 	return names
 }
 
-func (n *nemesis) awaitCheck() {
+// awaitCheck reports whether to go on, which is no use once a promise has been broken.
+func (n *nemesis) awaitCheck() bool {
 	var said string
 	n.Eventually("tess grid --check passes", func() bool {
 		stdout, _, code := n.Try("grid", "--check")
@@ -93,11 +94,14 @@ func (n *nemesis) awaitCheck() {
 		said = stdout
 		return code == 0 || n.t.Failed()
 	})
+	return !n.t.Failed()
 }
 
 // replace gives a server an empty disk, or the one that it had before its last replacement.
 func (n *nemesis) replace(name string) {
-	n.awaitCheck()
+	if !n.awaitCheck() {
+		return
+	}
 	n.Kill(name)
 	dir, old := n.Process(name).Dir, n.copies+"/"+name
 	if _, err := os.Stat(old); err == nil && n.rand.IntN(3) == 0 {
@@ -113,13 +117,17 @@ func (n *nemesis) replace(name string) {
 
 // retire drains and removes a server, and then adds an empty one of the same name.
 func (n *nemesis) retire(name string) {
-	n.awaitCheck()
+	if !n.awaitCheck() {
+		return
+	}
 	n.record.note("retire %s", name)
 	n.record.see("server retired")
 	p := n.Process(name)
 	was := must(n.Admin.Admin.GetDirectory(n.t.Context(), new(api.GetDirectoryRequest))).Node(name)
 	n.Run("admin", "node", "drain", name)
-	n.awaitCheck()
+	if !n.awaitCheck() {
+		return
+	}
 	n.Run("admin", "node", "remove", name)
 	n.Kill(name)
 	n.check(errors.Join(os.RemoveAll(p.Dir), os.RemoveAll(n.copies+"/"+name)))

@@ -151,6 +151,8 @@ type physicist struct {
 	sums   []string // of the dataset's files
 	serial int
 
+	noSoftware bool // the grid may not know it yet
+
 	tasks   map[string]bool              // acknowledged, and not removed
 	results map[string]map[string]string // by task: the files that get must give
 }

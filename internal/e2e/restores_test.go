@@ -33,7 +33,12 @@ func TestPromisesHoldAcrossRestores(t *testing.T) {
 			n.Run("admin", "backup", "backup")
 			phase((*spanning).afterBackup)
 			n.restore("backup")
+			if n.rand.IntN(3) == 0 { // the first restore is itself forgotten
+				phase((*spanning).submitInVain)
+				n.restore("backup")
+			}
 			phase((*spanning).afterRestore)
+			n.replace(n.pick(named(n.Grid, "store")...))
 			n.awaitCheck()
 		}
 	})
@@ -46,6 +51,9 @@ func (n *nemesis) restore(backup string) {
 	wipe(n.t, n.Grid, members...)
 	if n.rand.IntN(3) == 0 {
 		n.fail("wipe", 0, named(n.Grid, "cache")...)
+	}
+	if n.rand.IntN(2) == 0 {
+		n.fail("kill", 0, n.shuffled(named(n.Grid, "store"))[n.rand.IntN(3):]...)
 	}
 	first := n.Process(n.pick(members...))
 	n.Run("admin", "restore", backup, "--dir", first.Dir, "--name", first.Name, "--address", first.Address)
@@ -104,7 +112,12 @@ func (w *spanning) afterBackup() {
 	if w.removes() {
 		w.discard()
 	}
-	w.submitSliced("none") // these two may be running at the restore, which forgets them
+	w.submitInVain()
+}
+
+// submitInVain leaves tasks running for a restore to forget.
+func (w *spanning) submitInVain() {
+	w.submitSliced("none")
 	w.ship()
 }
 

@@ -12,8 +12,8 @@ import (
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
-// Users keep the last release's program while each node in turn gets this one, the moment that the check passes. Some divisible
-// jobs run all the while, and others are held halfway. Upgraded pilots then work beside old ones until jobs have been cut.
+// Each node in turn is upgraded, the moment that the check passes. Some users keep the last release's program, and others
+// have this one from the start. Some divisible jobs run all the while, and others are held halfway.
 func TestPromisesHoldWhileAGridIsUpgraded(t *testing.T) {
 	onlyInTheLongCheck(t)
 	const jobs, steps = 2, 12
@@ -26,7 +26,16 @@ func TestPromisesHoldWhileAGridIsUpgraded(t *testing.T) {
 		}
 	}
 	g, program := gridtest.Open(t, dir, shape, old), gridtest.Build(t)
-	stories := []func(*physicist){nil, (*physicist).pieces, (*physicist).steps, (*physicist).saves, (*physicist).meddles, (*physicist).retries, (*physicist).chains}
+	early := func(story func(*physicist)) func(*physicist) {
+		return func(u *physicist) {
+			u.Grid, u.noSoftware = u.Using(program), true
+			story(u)
+		}
+	}
+	stories := []func(*physicist){
+		nil, (*physicist).pieces, (*physicist).saves, (*physicist).meddles, (*physicist).retries, (*physicist).chains,
+		early((*physicist).steps), early((*physicist).ships), early((*physicist).retries), early((*physicist).chains),
+	}
 	trial{grid: g, stories: stories, sights: []string{sawCut}}.run(t, func(n *nemesis, goOn func() bool) {
 		u := n.users[0]
 		halfway := func() string {

@@ -100,6 +100,13 @@ func (g *Grid) With(t testing.TB) *Grid {
 	return &sub
 }
 
+// Using returns the same grid, with commands run by another tess binary.
+func (g *Grid) Using(program string) *Grid {
+	other := *g
+	other.program = program
+	return &other
+}
+
 // Token issues a token.
 func (g *Grid) Token(req *api.IssueTokenRequest) string {
 	g.t.Helper()

@@ -1,0 +1,48 @@
+# Checking what users and operators do while nodes fail
+
+## The problem
+
+The users' check of 0.4.0 passed while an operator who followed the guide lost a third of the outputs. It broke nodes, but nobody in it
+acted on what the grid said about itself, and no job in it had pieces. This one was written from the documents, by someone who had written none of the product.
+
+## What was built
+
+| Option | For | Against | |
+|---|---|---|---|
+| More faults in the replay | It has the P4 and P6 accounting | Its users only submit and fetch | No |
+| A scripted test for each step of the guide | Quick and exact | They existed, and waited for more than the guide says | Only for regressions |
+| Users who check every answer, with the operator as the source of faults | The guide's steps race real work | A minute or two each; a seed fixes the choices, not the timing | Kept |
+
+`.ci/faults` runs them all. Three things make it able to fail:
+
+- **The operator does not pause.** It empties the next disk the moment that `tess grid --check` exits 0.
+- **Each run of a step writes a random mark** to two outputs and both logs, and the merge adds a first and last line. Counting steps would not show a log from one run beside an output from another, or a merge applied twice.
+- **A run fails if it has seen no job cut,** and the pieces' runs if none was trimmed or ran in two regions. Jobs are cut only beside idle slots, so a busier grid tests less. A minute gives 30 to 100 cut jobs and 15 to 70 trims.
+
+## What it found
+
+**After a restore, `tess grid --check` could fail for good.** A store deletes by punching out an object's bytes, and its index has no log. After a kill
+it finds the record, with no bytes, and counts on the tombstone to explain that. A restore drops the tombstones that followed the backup, and lifts others. The store then reported
+"no good copy" for objects of no job, or for pieces' parts, and its advice to remove those jobs could not be followed. No output was harmed, but every step of the guide waits for that check.
+It took a restore, parts too large for the caches and a later kill of a store, on the second seed.
+
+| Option | |
+|---|---|
+| Mark the record as deleted in its pack | A large object's whole pack is gone, so there is nowhere to put the mark. |
+| Flush the index before freeing bytes | A flush for each batch of tombstones, a leak if killed between the two, and no help once the index is rebuilt. |
+| Take all-zero bytes for deleted | Real damage looks the same. |
+| The leader looks each lost object up in the log, and tells the store to forget those that nothing refers to | Kept. It costs nothing while nothing is lost, and also clears real damage to the outputs of tasks that a restore forgot. |
+
+Three other failures were the check's own, and were corrected in it: `get --partial` may exit 0 and list a removed output as missing; a retried job lists its
+earlier task's attempts, whose numbers repeat; and an archive with one folder left in it is not "unmounted", so a missing file rightly fails its job.
+
+## Planted faults
+
+| In the product | Caught by | As |
+|---|---|---|
+| The merge swaps two steps' outputs | Pieces and chains | Three users' outputs out of order |
+| The check ignores the stores' counts of copies | Servers are replaced | A user's committed output gone; in another run, a drained store that could not be removed |
+| A restore keeps the index of sent content | Restores | Two users' new tasks failing |
+| The fix above is switched off | Its regression test | The check never passing |
+
+Each was caught on the first seed, with 20 s of faults.
