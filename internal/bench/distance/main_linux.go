@@ -74,13 +74,18 @@ func delay(tun int, by time.Duration, loss float64, ring []byte) {
 		due  time.Time
 		data []byte
 	}
-	inFlight := make(chan packet, 1<<17)
-	go func() {
-		for p := range inFlight {
-			time.Sleep(time.Until(p.due))
-			_, _ = unix.Write(tun, p.data) // a failure is a lost packet
-		}
-	}()
+	// Writing a packet runs the receiver's TCP, so connections are spread over several writers by their ports.
+	const ports = 10 + 20 // past the device's header and IP's
+	var inFlight [16]chan packet
+	for i := range inFlight {
+		inFlight[i] = make(chan packet, 1<<15)
+		go func() {
+			for p := range inFlight[i] {
+				time.Sleep(time.Until(p.due))
+				_, _ = unix.Write(tun, p.data) // a failure is a lost packet
+			}
+		}()
+	}
 	// Packets wait in a ring, which is good for 1.7 GB/s at 150 ms. Fresh memory for each would cost more than carrying it.
 	const largest = 128 << 10
 	for free := ring; ; {
@@ -88,7 +93,7 @@ func delay(tun int, by time.Duration, loss float64, ring []byte) {
 			free = ring
 		}
 		if n, err := unix.Read(tun, free[:largest]); err == nil && rand.Float64() >= loss {
-			inFlight <- packet{time.Now().Add(by), free[:n]}
+			inFlight[int(free[ports+1]>>1+free[ports+3]>>1)%len(inFlight)] <- packet{time.Now().Add(by), free[:n]}
 			free = free[n:]
 		}
 	}
