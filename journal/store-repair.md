@@ -49,3 +49,36 @@ Checkpoints share the format and the heartbeats. They first sent the whole check
 outputs N/2 times over, and most of all at a notice. Now the cache is shown the manifest and takes the files that it has from its last
 save: in the test, 20 saves send under 1.1 times the final size. The cache still writes a whole, verified checkpoint, so none depends
 on another. Hashing on the pilot and copying on the cache's disk remain proportional to all progress so far.
+
+## Nothing may grow with uptime
+
+Three things did. Each store listed all its objects to every peer hourly and at each dropped copy. New single copies waited in the same loop. Tombstones were never trimmed.
+
+**The hourly survey** guarded against mistakes in the reasoning above, at about 100 bytes a question. Digests of key ranges would make it cheap, but stores hold different objects, so each
+would have to know which of its objects a peer should have: the record that this design avoids. Instead the survey now runs only when a peer has restarted, stayed away or changed its role, and the rest goes through a backlog with a loop of its own:
+
+- A store that drops a copy names it to its peers, and no longer changes its generation. It still gives the old kind of generation to stores of the first release.
+- A peer that misses one probe no longer causes two surveys. A survey pauses for it, and goes on from its place.
+- The count of single copies is the backlog's, so it falls as each is mended.
+
+Removing the hourly survey exposed one thing that it had hidden: a small object could enter the list of single copies before its own sync had ended, and be discarded as deleted.
+
+With 300,000 objects on three stores, in one run on a machine loaded five times over (`go test -run xxx -bench Repair -benchtime 1x ./internal/data/store -objects 300000`): no question in 61 quiet leases,
+where the hourly survey asked 1.2M. A new single copy was mended in 0.02 s, and in 0.4 s during a survey. The surveys after all three started took 41 s and 1.25M questions.
+A run with 14M objects ended when its disk filled, so at that size the survey's length is not known; its questions would be 56M.
+
+A restart still costs a survey. Telling a restart from a rollback without one needs a counter that peers remember for each receipt; that is the next step if stores reach hundreds of millions.
+
+**Tombstones.** Trimming what every store has acknowledged is the usual way, and is wrong here: a store that returns with an old disk would keep deleted objects, and repair would spread them.
+Curing that means deleting on absence. But names are hierarchical, so a removed task's tombstone covers all those of its jobs and attempts, and those can go whoever has read them.
+What is left is one for each task and upload.
+
+## The full-store test that never saw the check pass
+
+The test fills three stores of 10 MB with two copies of 25 outputs of 0.4 MB. Repeating it eight times at once on a busy machine showed two causes, both the product's:
+
+- Placement ignored room. A store that was avoided for a moment after its restart left the others with up to 22 of the 25 outputs. At 23 a store is "nearly full", objects never move,
+  and the check fails for good. The test began while stores were still starting, since the check passed on stale reports ([the check](grid-check.md)). I saw 22, and not 23 itself.
+- In 7 runs of 8, single copies were still reported 6 s after they had been mended: the count stood until the next whole survey, a lease later at best.
+
+A store now leaves an object to the others if it would pass 90% and two of them would not. With that and the backlog, 8 runs of 8 passed, with at most 20 outputs on a store. The test is unchanged.
