@@ -345,3 +345,139 @@ These jobs have no inputs, and no pilots run, so the comparison is rough.
 | Memory a queued job | 3,265 B | Under 200 B |
 | Status | 5.9 s (5.8 to 6.4) | Under 10 ms, for one task |
 | Back at work | 6.7 s (6.4 to 8.3) to answer after a restart | About 2 s to commit after the leader's death |
+
+## Nights on real processes
+
+Finish times are over the scenario's lower bound, which no scheduler can reach. The scheduler was tuned on seeds below 100.
+Links has more scenarios, the other policies and the full size, in virtual time.
+
+### Real processes
+
+`tessbench generate NAME SEED DIR && tessbench replay DIR --out OUT --work /dev/shm/w`: 1,000 slots, 12 regions, about 7,400 jobs of 18 s, and a bound of about 143 s.
+The median of seeds 301 to 305, and the worst, on commit `19f578b`. No run had a violation. The machines had 32 cores of an AMD EPYC, and were a third to a half busy on average.
+One ran `stampede` and two seeds of `reclaim-wave`, and another, on which jobs started more slowly, ran the rest.
+
+| | Aim | `night` | `stampede` | `reclaim-wave` |
+|---|---|---|---|---|
+| Finish | 1.25 | 1.20 (1.27) | **1.26** (1.34) | 1.15 (1.17) |
+| Bound slot time stalled, % | 1 | **2.6** (2.8) | 0.9 (1.05) | **1.6** (1.7) |
+| Of that, starting jobs in the first 10 s | | 1.5 (1.9) | 0.3 (0.4) | 0.9 (1.2) |
+| Of that, reading inputs | | 0.3 (0.4) | 0.1 (0.2) | 0.2 (0.3) |
+| Bytes in over bytes read, % | 3 | 2.3 (2.4) | 2.7 (2.9) | 2.4 (2.5) |
+| Worst region's refetch | 1.05 | 1.00 (1.00) | 1.00 (1.00) | 1.00 (1.01) |
+| Free slot's wait, p99, s | 0.1 | **1.8** (1.9) | **8.3** (19) | **2.0** (2.5) |
+| The same, settled | | 0.18 (0.94) | 5.3 (12) | 0.10 (0.11) |
+| Small task's extra, p99, s | 18 | 7.8 (10) | 9.3 (16) | 9.4 (18) |
+
+That commit built sandboxes without `pivot_root`, which tess uses, so the first 10 s may stall up to twice as much as shown.
+A night has 1,000 to 1,800 displacements, which lose 1 ms of work each at most on average.
+From its joining to the bound, the new link in `stampede` was 93 to 98% busy. The other regions' slots computed 97 to 99% of that time, and 96 to 98% just before.
+With `--policy warm-first --limit 385`, `night` 301 had 17 jobs left at 385 s and had stalled 47% of its bound slot time; `planned` finished it in 173 s, on the other machine.
+
+The figures in bold miss their aims:
+
+| Aim | Cause |
+|---|---|
+| `stampede` within 1.25 | The bound has the new region's 400 slots computing at once. Its link needs 40 to 60 s to fill them, and cannot keep them full to the end. |
+| Under 1% stalled | The time from a binding to the program's start counts. At time 0 one machine starts 290 pilots and 1,000 jobs at once. |
+| A free slot's wait, in `night` and `reclaim-wave` | A pilot's own start counts, and so does a job that cannot save while it is kept off a reclaimable machine. The settled figure leaves both out. |
+| The same in `stampede` | The figure adds up all of a pilot's waits until it gets a job. While the new region fills, a job is bound 0.15 to 0.3 s after its last block is sent, or about 1 s if it reads only parts of files. Each of those delays counts for every idle pilot. |
+
+### Against the last release
+
+`388c7bb` and `a0d116f` took turns on a 32-core AMD EPYC virtual machine, both under the latter's `tessbench`: `generate night SEED DIR --scale 0.5 --regions 12`, then `replay DIR --tess PATH`. No run had a violation.
+
+| Seeds 701, 702, 703 | `388c7bb` | `a0d116f` |
+|---|---|---|
+| Seconds to finish | 185, 203, 174 | 179, 213, 173 |
+| Over the bound | 1.28, 1.42, 1.22 | 1.24, 1.49, 1.21 |
+| Bound slot time stalled, % | 3.4, 1.4, 1.7 | 2.3, 10.5, 2.2 |
+| Seconds that the machine's cores waited for its host's | 342, 714, 288 | 1,081, 1,487, 236 |
+
+The difference is within the noise. Only the slowest run was warned of a saturated machine.
+
+### Against the baseline
+
+Commit `e7eefe2` and the baseline, `2405c8d`, whose policy is `warm-first`, took turns on an otherwise idle machine with 32 cores of an AMD EPYC. Each built its own `tessbench`, ran
+`generate NAME SEED DIR --scale 0.25 --regions 6 --length 0.5`, which gave both the same files, and then `replay DIR --out OUT --work /dev/shm`, both scenarios at once.
+Both had a lease of 2 s: the baseline's least lease was raised from 1 s in `internal/bench/scenario/settings.go`. Every run is shown, and none had a violation or a warning.
+
+| Seeds 311, 312, 313 | `night`, baseline | `night` | `stampede`, baseline | `stampede` |
+|---|---|---|---|---|
+| Seconds to finish | 199, 271, 175 | **89, 100, 88** | 242, 230, 247 | **93, 108, 103** |
+| Over the bound | 2.81, 3.84, 2.44 | 1.26, 1.42, 1.23 | 3.36, 3.15, 3.45 | 1.29, 1.48, 1.44 |
+| Bound slot time stalled, % | 44, 63, 38 | 1.8, 1.6, 2.0 | 63, 63, 65 | 1.8, 1.8, 1.8 |
+| Bytes in over bytes read, % | 2.2, 3.4, 2.1 | 2.5, 2.4, 2.3 | 3.8, 3.1, 3.5 | 2.7, 2.5, 2.8 |
+| Small task's extra, p99, s | 102, 97, 33 | 4.1, 18, 5.8 | 98, 147, 3.7 | 2.4, 17, 3.4 |
+| Free slot's wait, p99, s | 9.4, 3.8, 1.5 | 0.4, 3.4, 0.4 | 3.6, 0.3, 2.9 | 7.6, 8.1, 10 |
+| Machine saturated, % of the run | 3.9, 0.4, 0.3 | 0, 0, 0 | 3.2, 0.2, 0.4 | 0.6, 0.5, 0 |
+
+Seed by seed, `night` ends 2.2 times sooner (2.0 to 2.7) and `stampede` 2.4 times (2.1 to 2.6). In `stampede` a free slot waits longer, and two `night` seeds bring in a tenth more bytes.
+
+Three other differences favour the newer commit, by amounts that these runs do not separate:
+
+- Its link shaper lets a sender that was woken late make up 50 ms, against 5 ms in the baseline's. Sleepers woke 6 to 15 ms late at p99 in the baseline's runs, or 36 ms on seed 311,
+  when the virtual machine also waited for its host's cores. In the newer commit's runs they woke under 3 ms late.
+- The baseline's jobs exit and restart at each save; the newer ones save on a signal.
+- It built sandboxes without `pivot_root`, which the baseline and the current commit use, so its first jobs may have started sooner.
+
+## Nights in virtual time
+
+These are of commit `2ffddb7`, in virtual time; scheduling has those of real processes. `tessbench simulate` runs the real scheduler against
+modelled pilots, caches and links. It leaves out start-up, and faults of anything but pilots and whole regions. Finish times are over the scenario's lower bound, which
+no scheduler can reach. The planner was tuned on seeds below 100.
+
+### 1,000 slots
+
+`tessbench simulate NAME --policy planned,warm-first --seeds 301,302,303,304,305`: the median, and the worst. A run that does not finish counts as 7, and
+`blind` finishes neither `night` nor `stampede`. The last four columns are for `planned`.
+
+| Scenario | `planned` | `warm-first` | Stalled, % | Bytes in over bytes read, % | Worst refetch | Small task's extra, p99, s |
+|---|---|---|---|---|---|---|
+| `night` | 1.23 (1.30) | 3.32 (4.45) | 0.01 (0.03) | 2.3 (2.4) | 1.00 (1.00) | 8 (11) |
+| `stampede` | 1.25 (1.36) | 6.33 (6.98) | 0.02 (0.05) | 2.6 (2.9) | 1.00 (1.00) | 10 (12) |
+| `reclaim-wave` | 1.13 (1.19) | 3.35 (5.25) | 0.01 (0.04) | 2.3 (2.5) | 1.00 (1.00) | 7 (9) |
+| `deep-queue` | 1.12 (1.14) | 4.33 (4.74) | 0.01 (0.01) | 2.2 (2.3) | 1.00 (1.00) | 6 (9) |
+| `small-caches` | 1.82 (1.95) | 7.00 (7.01) | 0.07 (0.08) | 3.8 (4.0) | 1.02 (1.03) | 60 (65) |
+| `cold-work` | 1.21 (1.26) | 3.67 (4.72) | 0.01 (0.02) | 2.3 (2.7) | 1.00 (1.00) | 9 (11) |
+| `split-inputs` | 1.25 (1.39) | 3.59 (3.78) | 0.05 (0.05) | 2.4 (2.6) | 1.00 (1.00) | 12 (20) |
+| `rare-shape` | 1.12 (1.21) | 3.54 (4.52) | 0.01 (0.06) | 2.3 (2.3) | 1.00 (1.00) | 7 (10) |
+| `slow-links` | 1.20 (1.30) | 7.00 (7.01) | 0.01 (0.05) | 1.9 (1.9) | 1.00 (1.00) | 6 (8) |
+| `wrong-estimates` | 1.13 (1.20) | 3.66 (3.89) | 0.01 (0.09) | 2.3 (2.4) | 1.00 (1.00) | 8 (28) |
+| `equal-users` | 1.12 (1.16) | 2.69 (3.03) | 0.00 (0.02) | 2.3 (2.4) | 1.00 (1.00) | 0 (0) |
+
+Five seeds say little: on 24 more (501 to 524) the means are 1.16 for `night` and 1.27 for `stampede`, which misses the aim of 1.25. Its new link is 94 to 99% busy. The bound has the new region computing at once,
+but its link must bring some ten neighbouring files before most jobs can start, and needs about a minute to fill it.
+`small-caches` is held up by the links, which must also bring back what was evicted; its bound leaves that out.
+In `equal-users` the user with most slot time in the first half of the night has 6% more than the one with least, and 12% at worst.
+
+### Small caches
+
+`cmd/tessbench/testdata/late_tasks.py` draws nights for one to three regions whose caches hold 20 to 80% of the data, a few to a few dozen files each, with 30 to 90% of the tasks arriving late.
+It also runs each through a plain scheduler, the witness, which pools a region's caches and has no faults. These are seeds 5001 to 5200, which were not used in tuning, on commit `b448dac`.
+
+| Nights | The witness is within 1.3: number | Over 1.3, and the worst | The same for `388c7bb` | It is not: number | Over 1.3, and the worst | The same for `388c7bb` |
+|---|---|---|---|---|---|---|
+| Jobs read one to five files, whole or in part | 767 | **3**; 1.41 | 8; 1.49 | 33 | 9; 1.42 | 23; 1.58 |
+| Each job takes 50 to 90% of a cache | 171 | **7**; 1.52 | 5; 1.54 | 29 | 15; 2.28 | 14; 2.27 |
+
+These nights take 25% longer than on `388c7bb` with one region, 11% with two and 2% with three, mostly in waiting for a lull. `night` and `small-caches` take the same time on both.
+
+No scheduler that finishes the work can keep the bound for every workload: a user who goes round a dataset larger than all the caches, sending each task when the last has ended, forces a fetch for every round.
+
+### Full size
+
+`tessbench simulate NAME --full-size --seeds 301`, at commit `8a09788`: 250,000 slots, 12 regions of 0.5 PB behind 10 Gb/s links, and a bound of 9.9 h. One run each, side by side on
+a busy AMD EPYC. Each takes about a quarter of an hour and 6 GB.
+
+| | Jobs | Finish | 90% of the work at | Stalled | Bytes in | Worst refetch | Small task's extra, p99 | Scheduler's time | Its longest call | Heap, the model's included |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `night` | 1.86M | 1.56 | 11.0 h | under 0.01% | 2.2% | 1.00 | 6 min | 400 s | 0.16 s | 2.2 GB |
+| `stampede` | 1.90M | 1.60 | 10.1 h | under 0.01% | 1.6% | 1.00 | 6 min | 390 s | 0.12 s | 2.1 GB |
+
+The scheduler's time is about 1% of one core over the night. Both runs miss 1.25, and seeds differ much: `stampede` 1 took 1.34 on `e584f05`.
+
+- In `night`, slots move to regions whose links cannot feed them. Those links are 90 to 99% busy, and from the eighth hour over a fifth of all slots are idle.
+- In `stampede` the new link is 98% busy, and 99% of the jobs are done within 1.16 times the bound. The last 500 jobs take three more hours: they are long,
+  and start only at about the bound, because their data is in two overloaded regions. 208 of them cannot save, wait over three hours for one region's steady machines,
+  and then start over when a reclaimable one is taken back; if their task could save, the night would end at 1.40.

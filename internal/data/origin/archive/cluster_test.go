@@ -21,14 +21,7 @@ import (
 
 // TestRealXRootDCluster has three data servers. The first also has a copy of each small file of the second.
 func TestRealXRootDCluster(t *testing.T) {
-	if os.Getenv("XROOTD_PREFIX") == "" {
-		t.Skip("set XROOTD_PREFIX to where XRootD is installed")
-	}
-	const script = "../../../../peers/xcache.sh"
-	top, err := os.MkdirTemp("", "tess-xrootd-")
-	check(t, err)
-	t.Cleanup(func() { _ = os.RemoveAll(top) })
-	check(t, os.Chmod(top, 0o755)) // as root, the servers become nobody
+	top := xrootdFolder(t)
 	put := func(server uint64, name string, data []byte) string {
 		path := fmt.Sprint(top, "/data", server, "/", name)
 		check(t, errors.Join(os.MkdirAll(filepath.Dir(path), 0o755), os.WriteFile(path, data, 0o644)))
@@ -43,7 +36,7 @@ func TestRealXRootDCluster(t *testing.T) {
 	}
 	port := nodetest.FreePorts(t, 5)
 	run := func(args ...string) {
-		cmd := exec.Command("bash", append([]string{script}, args...)...)
+		cmd := exec.Command("bash", append([]string{xrootdScript}, args...)...)
 		cmd.Env = append(os.Environ(), "TLS_DIR="+top, "EXTRA=xrootd.seclib libXrdSec.so\nsec.protocol ztn -tokenlib none")
 		if out, err := cmd.CombinedOutput(); err != nil {
 			t.Fatalf("%v: %v\n%s", args, err, out)
@@ -61,8 +54,7 @@ func TestRealXRootDCluster(t *testing.T) {
 	check(t, os.WriteFile(top+"/token", []byte("eyJ0eXAiOiJKV1QifQ.e30.c2ln\n"), 0o600))
 	a := open(t, Config{Location: fmt.Sprint("https://localhost:", port), CA: top + "/cert.pem", Credentials: top + "/token"})
 	waittest.Until(t, "the cluster to form", func() bool {
-		var servers []string
-		servers, err = a.(webDAV).dataServers(t.Context(), fmt.Sprint("localhost:", port), "/", 0)
+		servers, _ := a.(webDAV).dataServers(t.Context(), fmt.Sprint("localhost:", port), "/", 0)
 		return len(servers) == 3
 	})
 	conforms(t, a)

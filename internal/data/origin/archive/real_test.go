@@ -17,20 +17,27 @@ import (
 	"example.org/tess/internal/waittest"
 )
 
-func TestRealXRootD(t *testing.T) {
+const xrootdScript = "../../../../peers/xcache.sh"
+
+// xrootdFolder returns a folder for real XRootD servers, or skips the test if there are none.
+func xrootdFolder(t *testing.T) string {
 	if os.Getenv("XROOTD_PREFIX") == "" {
 		t.Skip("set XROOTD_PREFIX to where XRootD is installed")
 	}
-	const script = "../../../../peers/xcache.sh"
 	top, err := os.MkdirTemp("", "tess-xrootd-")
 	check(t, err)
-	defer os.RemoveAll(top)
-	check(t, os.Chmod(top, 0o755)) // as root, the server becomes nobody
+	t.Cleanup(func() { _ = os.RemoveAll(top) })
+	check(t, os.Chmod(top, 0o755)) // as root, the servers become nobody
+	return top
+}
+
+func TestRealXRootD(t *testing.T) {
+	top := xrootdFolder(t)
 	port := fmt.Sprint(nodetest.FreePorts(t, 1))
-	if out, err := exec.Command("bash", script, "origin", top+"/server", writeSample(t, top+"/data"), port).CombinedOutput(); err != nil {
+	if out, err := exec.Command("bash", xrootdScript, "origin", top+"/server", writeSample(t, top+"/data"), port).CombinedOutput(); err != nil {
 		t.Fatalf("start XRootD: %v\n%s", err, out)
 	}
-	defer func() { check(t, exec.Command("bash", script, "down", top+"/server").Run()) }()
+	defer func() { check(t, exec.Command("bash", xrootdScript, "down", top+"/server").Run()) }()
 	conforms(t, open(t, Config{Location: "http://127.0.0.1:" + port}))
 	conforms(t, open(t, Config{Location: "https://127.0.0.1:" + port + "/", CA: top + "/server/cert.pem"}))
 	stampsChange(t, open(t, Config{Location: "http://127.0.0.1:" + port}), replaceIn(t, top+"/data"))
