@@ -60,15 +60,15 @@ func TestLayering(t *testing.T) {
 	const servers = `^internal/data/(cache|store|origin)$`
 	all := listModule(t)
 	for _, rule := range []struct{ packages, mayNotImport, why string }{
-		{decisions, `^(net|os|crypto/rand)(/|$)|^internal/(node|dial|control/(replica|dispatch|userapi))$`, "decisions do no I/O and replay alike from a seed"},
+		{decisions, `^(net|os|crypto/rand)(/|$)|^internal/(platform/(node|dial)|control/(replica|dispatch|userapi))$`, "decisions do no I/O and replay alike from a seed"},
 		{`^internal/data/`, `^internal/(control|site)/`, "the data plane knows nothing of jobs"},
 		{`^internal/site/`, `^internal/control/|` + servers, "a site reaches servers only through their clients"},
 		{`^internal/control/`, `^internal/site/|` + servers, "the control plane moves no data"},
 		{`^client$`, `^internal/(control|site)/|` + servers, "the client links no server"},
 		{`^api$`, `^(client|internal)`, "the wire formats stand alone"},
-		{`^internal/(auth|dial|liveness|relayconn|node|textfile|units)$`, `^client$|^internal/(control|data|site)/`, "every role builds on it"},
-		{`^internal/(control|data|site)/`, `^internal/(cli|demo|localgrid)$`, "a role does not know how it was started"},
-		{`^(api|client|cmd/tess$|internal/(auth|cli|condor|control|data|demo|dial|filelist|liveness|relayconn|localgrid|node|site|textfile|units|web))`, `^internal/bench/`, "the product does not know its benchmark"},
+		{`^internal/(platform|syntax)/`, `^client$|^internal/(control|data|site)/`, "every role builds on it"},
+		{`^internal/(control|data|site)/`, `^internal/(cli|localgrid)(/|$)`, "a role does not know how it was started"},
+		{`^(api|client|cmd/tess$|internal/(cli|control|data|localgrid|platform|site|syntax|web))`, `^internal/bench/`, "the product does not know its benchmark"},
 		{`^internal/bench/check$`, `^internal/(control|site|data)/`, "the checker reads only what clients and links saw"},
 		{``, `^testing$|^internal/.*test$`, "test helpers are for tests"},
 	} {

@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/condor"
 	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/syntax/condor"
 )
 
 // Limits on what one task sends. Every machine that runs one of its jobs fetches all of it.

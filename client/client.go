@@ -21,7 +21,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 // DefaultPatience is how long a call is retried, unless [Client.WithPatience] says otherwise.

@@ -11,7 +11,7 @@ import (
 	"github.com/google/renameio/v2"
 	"go.yaml.in/yaml/v3"
 
-	"example.org/tess/internal/textfile"
+	"example.org/tess/internal/syntax/textfile"
 )
 
 const configVersion = 1

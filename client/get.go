@@ -19,7 +19,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/glob"
+	"example.org/tess/internal/syntax/glob"
 )
 
 const (

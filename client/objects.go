@@ -13,7 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/glob"
+	"example.org/tess/internal/syntax/glob"
 )
 
 // storesAt returns the client of the stores, having told it where the grid says they are.

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/syntax/units"
 )
 
 const longestPause = 500 * time.Millisecond

@@ -13,7 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 // sending stores the trees of files that one request names.

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/cmdline"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/syntax/cmdline"
 )
 
 // States of tasks and jobs. A task whose jobs have all committed, but for those that it may skip, is Done.

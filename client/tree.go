@@ -15,7 +15,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/filetree"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // File is a file or folder to send.

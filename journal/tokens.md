@@ -13,7 +13,7 @@ must mint a capability for every input of 10,000 bindings a second. Caches stand
 | Client certificates for servers, tokens for the rest | Servers carry no bearer secret. | Two mechanisms. A follower cannot forward a call to the leader without losing the caller's identity, so every client would have to follow redirects. |
 | **HMAC, a key for each audience** | One mechanism; forwarding is a plain reverse proxy. | A cache can mint tokens for other caches and for origins. |
 
-`go test -bench . ./internal/auth`, on one core of a busy AMD EPYC:
+`go test -bench . ./internal/platform/auth`, on one core of a busy AMD EPYC:
 
 | | Sign | Verify |
 |---|---|---|

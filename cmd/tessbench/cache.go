@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/tess/internal/bench/cachebench"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 func newCacheCommand() *cobra.Command {

@@ -12,7 +12,7 @@ import (
 
 	"example.org/tess/internal/bench/control"
 	"example.org/tess/internal/bench/replay"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 func newControlCommand() *cobra.Command {

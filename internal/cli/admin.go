@@ -12,7 +12,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/control/matchmaker"
-	"example.org/tess/internal/textfile"
+	"example.org/tess/internal/syntax/textfile"
 )
 
 func newAdminCommand() *cobra.Command {

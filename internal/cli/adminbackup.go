@@ -17,7 +17,7 @@ import (
 	"example.org/tess/client"
 	"example.org/tess/internal/control/matchmaker"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 // newRecoveryCommands lists the admin's commands for when matchmakers fail.

@@ -13,7 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 const unreachable = "unreachable"

@@ -12,9 +12,9 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/matchmaker"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/syntax/units"
 )
 
 // personLife is the default life of a user's token. Others last until they are revoked: a pilot may wait long in a site's queue.

@@ -10,8 +10,8 @@ import (
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cache"
 	"example.org/tess/internal/data/checkpoint"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/syntax/units"
 )
 
 func newCacheCommand() *cobra.Command {

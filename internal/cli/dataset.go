@@ -12,8 +12,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/filelist"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/filelist"
+	"example.org/tess/internal/syntax/units"
 )
 
 func newDatasetCommand() *cobra.Command {

@@ -7,7 +7,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/demo"
+	"example.org/tess/internal/localgrid/demo"
 )
 
 func newDemoCommand() *cobra.Command {

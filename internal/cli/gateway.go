@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"example.org/tess/internal/auth"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/site/gateway"
 )
 

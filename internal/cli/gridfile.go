@@ -2,7 +2,7 @@ package cli
 
 import (
 	"example.org/tess/api"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // gridFile is grid.yaml.

@@ -15,7 +15,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/auth"
+	"example.org/tess/internal/platform/auth"
 )
 
 func newLoginCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/matchmaker"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/node"
 )
 
 func newMatchmakerCommand() *cobra.Command {

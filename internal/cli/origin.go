@@ -8,8 +8,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/origin"
 	"example.org/tess/internal/data/origin/archive"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/syntax/units"
 )
 
 func newOriginCommand() *cobra.Command {

@@ -16,10 +16,10 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/site/cloud"
 	"example.org/tess/internal/site/pilot"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // interruptNotice is what a pilot takes to hand its jobs back after Ctrl-C.

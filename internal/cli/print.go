@@ -17,7 +17,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 func jsonFlag(cmd *cobra.Command) *bool {

@@ -7,7 +7,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/node"
 )
 
 // defaultPort is where a role listens unless told otherwise: 7440 for a matchmaker, then relay, cache, origin and store.

@@ -8,7 +8,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 func newSoftwareCommand() *cobra.Command {

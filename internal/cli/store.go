@@ -7,8 +7,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/store"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/syntax/units"
 )
 
 func newStoreCommand() *cobra.Command {

@@ -13,9 +13,9 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/site/job"
-	"example.org/tess/internal/textfile"
+	"example.org/tess/internal/syntax/cmdline"
+	"example.org/tess/internal/syntax/textfile"
 )
 
 func newSubmitCommand() *cobra.Command {

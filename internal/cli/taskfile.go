@@ -16,8 +16,8 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"example.org/tess/client"
-	"example.org/tess/internal/condor"
-	"example.org/tess/internal/textfile"
+	"example.org/tess/internal/syntax/condor"
+	"example.org/tess/internal/syntax/textfile"
 )
 
 var underscoredKey = regexp.MustCompile(`(?m)^(files_per_job|size_per_job|max_jobs|keep_steps|save_every|save_signal|no_hold|input_task|skip_failed|hard_time)\b`)

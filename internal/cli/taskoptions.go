@@ -12,8 +12,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/cmdline"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/cmdline"
+	"example.org/tess/internal/syntax/units"
 )
 
 // needOptions is what one job needs. Each YAML key is also the name of a flag.

@@ -8,9 +8,9 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/syntax/cmdline"
 )
 
 const maxLocalProcesses = 2000

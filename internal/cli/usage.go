@@ -9,9 +9,9 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/auth"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/syntax/units"
 )
 
 type usageOptions struct {

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 func TestCatReadsThroughDamageAndTheLossOfTheOwner(t *testing.T) {

@@ -13,8 +13,8 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/auth"
 )
 
 // A guard is an endpoint and the only tokens that it may let in.

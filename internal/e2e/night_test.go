@@ -20,7 +20,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // addDataset registers files of uneven sizes, and returns their SHA-256 sums in name order and their total size.

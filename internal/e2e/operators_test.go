@@ -13,7 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 func onlyInTheLongCheck(t *testing.T) {

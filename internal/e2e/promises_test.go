@@ -22,7 +22,7 @@ import (
 	"example.org/tess/client"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 const queuedPerUser = 30

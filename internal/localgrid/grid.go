@@ -14,7 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/control/matchmaker"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/node"
 )
 
 // A Grid is a grid's folder and the processes that were started from it.

@@ -19,9 +19,9 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/auth"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/syntax/units"
 )
 
 const (

@@ -16,7 +16,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 	"example.org/tess/internal/web"
 )
 

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // chart is stacked areas in a box 120 wide and 100 high.

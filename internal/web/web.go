@@ -19,8 +19,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/auth"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/node"
 )
 
 // Path is where a matchmaker serves the page. All links in it are relative.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/bench/flow"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 const fillSeconds = 20 // at the link's rate, for each file

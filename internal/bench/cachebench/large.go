@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/bench/proc"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // large runs a job on one file that is ten times the cache's size, staged and then streamed, and reports each node's peak memory over all the jobs.

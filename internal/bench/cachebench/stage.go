@@ -15,7 +15,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // stage has the planner bring many short files over a long link, for jobs that take no time. The matchmaker is beyond the link too.

@@ -11,7 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/bench/flow"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 const (

@@ -13,8 +13,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/bench/flow"
 	"example.org/tess/internal/bench/proc"
-	"example.org/tess/internal/dial"
 	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/platform/dial"
 )
 
 // The ways to lose a leader.

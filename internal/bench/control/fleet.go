@@ -14,12 +14,12 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/bench/flow"
-	"example.org/tess/internal/dial"
 	"example.org/tess/internal/localgrid"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/relayconn"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/relayconn"
 )
 
 // A fleet is all the pilots, and what they have seen.

@@ -17,7 +17,7 @@ import (
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/bench/shaper"
 	"example.org/tess/internal/localgrid"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/node"
 )
 
 const cacheBytes = 500e12

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/relayconn"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/relayconn"
 )
 
 // A pilot has one slot. Like a real one it keeps a request waiting at its relay, and

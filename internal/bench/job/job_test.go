@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/bench/scenario"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // A run is the program, started from the test's own binary, and the replay's end of its socket.

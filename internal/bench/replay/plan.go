@@ -12,7 +12,7 @@ import (
 
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/localgrid"
-	"example.org/tess/internal/textfile"
+	"example.org/tess/internal/syntax/textfile"
 )
 
 const (

@@ -20,7 +20,7 @@ import (
 	"example.org/tess/internal/bench/history"
 	"example.org/tess/internal/bench/job"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/platform/auth"
 )
 
 // maxResumes is how many earlier attempts that are known to have saved a binding names. A cache keeps fewer.

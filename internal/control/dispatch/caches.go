@@ -8,10 +8,10 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/schedule"
 	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/platform/auth"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 func TestABindingIsLoggedBeforeItIsRevealedAndRepeatedUntilListed(t *testing.T) {

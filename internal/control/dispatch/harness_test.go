@@ -10,18 +10,18 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/dispatch"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/relay"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/replica/replicatest"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/node/nodetest"
-	"example.org/tess/internal/relayconn"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/node/nodetest"
+	"example.org/tess/internal/platform/relayconn"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // grid is a real log, queue, dispatcher and relay. The test plays the pilots and caches.

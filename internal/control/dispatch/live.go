@@ -7,7 +7,7 @@ import (
 	"maps"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // stuckLeases is how long jobs may be due with none computing or committing before that is a problem.

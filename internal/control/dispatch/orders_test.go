@@ -7,7 +7,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 // stagingFor starts a cache and a pilot, submits a job on the cold file 1, and returns once that is ordered.

@@ -11,7 +11,7 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
+	"example.org/tess/internal/platform/auth"
 )
 
 const (

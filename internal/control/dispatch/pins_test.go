@@ -18,9 +18,9 @@ import (
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cache"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/node/nodetest"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/node/nodetest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // teller plays a cache that holds file 1, and never takes its orders.

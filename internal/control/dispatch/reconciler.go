@@ -11,7 +11,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 // A reconciler is the dispatcher's state during one generation, which a leadership begins. One goroutine owns all of it but the inbox.

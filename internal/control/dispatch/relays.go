@@ -9,11 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/binding"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/platform/auth"
 )
 
 // contact is when a relay, or any relay of a region, was heard.

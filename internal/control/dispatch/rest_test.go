@@ -7,7 +7,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/node"
 )
 
 const restLease = 60

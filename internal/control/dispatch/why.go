@@ -8,7 +8,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // WhyWaiting says, in a user's words, what a waiting or running job is waiting for. It says nothing of other jobs.

@@ -11,12 +11,12 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/node"
 )
 
 // mostShort bounds how many objects with too few copies an audit remembers. Others are only counted.

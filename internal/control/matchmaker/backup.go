@@ -16,7 +16,7 @@ import (
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/node"
 )
 
 const backupPath = "/v1/backup"

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // A check is one kind of trouble. Each has an alert in deploy/alerts.yml.

@@ -15,9 +15,9 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/node/nodetest"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/node/nodetest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // keepAll is a machine that keeps each command under its first eight bytes.

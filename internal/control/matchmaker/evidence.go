@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
 )
 
 // askWait is how long a store or matchmaker has to answer before it is taken to be down.

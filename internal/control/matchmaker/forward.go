@@ -11,8 +11,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/node"
 )
 
 const (

@@ -9,10 +9,10 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/node"
 )
 
 // Init makes a new grid in dir, the empty folder of its first matchmaker. It returns the grid's state,

@@ -8,7 +8,6 @@ import (
 	"sync"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/dispatch"
 	"example.org/tess/internal/control/queue"
@@ -17,7 +16,8 @@ import (
 	"example.org/tess/internal/control/userapi"
 	"example.org/tess/internal/control/visits"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/web"
 )
 

@@ -12,7 +12,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/node"
 )
 
 // countWait is how long a check waits for copies to be counted. Stores notice a change within a second, and small ones are then done at once.

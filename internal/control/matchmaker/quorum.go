@@ -10,12 +10,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/syntax/units"
 )
 
 // quorum answers what must work while there is no leader.

@@ -10,7 +10,7 @@ import (
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/node"
 )
 
 // trimTombstones leaves one tombstone for each removed task, however many attempts it had, until ctx ends.

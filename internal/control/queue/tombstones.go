@@ -10,7 +10,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/record"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // tombstone logs that every object whose name starts with prefix is dead. Stores delete on nothing else.

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/platform/auth"
 )
 
 // GetDirectory implements api.AdminHandler.

@@ -16,7 +16,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/schedule"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 const (

@@ -17,7 +17,7 @@ import (
 	"github.com/coreos/go-oidc/v3/oidc"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
+	"example.org/tess/internal/platform/auth"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/node"
 )
 
 // SessionLife is how long a pilot's session lasts. It is renewed well before that, and outlives any likely control outage.

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
+	"example.org/tess/internal/platform/auth"
 )
 
 const tokenIDLength = 12

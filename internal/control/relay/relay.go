@@ -16,10 +16,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/relayconn"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/relayconn"
 )
 
 // sessionLife is how long a renewed session lasts. It is renewed when half of that is left.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"example.org/tess/internal/pebbleio"
+	"example.org/tess/internal/platform/pebbleio"
 )
 
 // damageMark is a file in the folder of a member that met damage while it ran. Opening

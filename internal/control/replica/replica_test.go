@@ -22,8 +22,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"example.org/tess/internal/control/replica/disk"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // journal is a machine that files each command under the next number.

@@ -12,7 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 
 	"example.org/tess/internal/control/replica/core"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // Messages go one way, as length-prefixed envelopes in the body of a long POST.

@@ -5,7 +5,7 @@ import (
 	"slices"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/glob"
+	"example.org/tess/internal/syntax/glob"
 )
 
 const maxAwaited = 1000

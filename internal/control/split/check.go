@@ -13,11 +13,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
-	"example.org/tess/internal/glob"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/cmdline"
+	"example.org/tess/internal/syntax/glob"
+	"example.org/tess/internal/syntax/units"
 )
 
 // Limits on one task.

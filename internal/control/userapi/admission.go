@@ -19,10 +19,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/record"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/syntax/units"
 )
 
 // Admission control bounds the leader's memory and work however many submit at once, and keeps one user from taking all of either.

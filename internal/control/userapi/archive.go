@@ -13,7 +13,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
-	"example.org/tess/internal/glob"
+	"example.org/tess/internal/syntax/glob"
 )
 
 // maxListed bounds the memory of one listing. A longer list comes from the user in parts.

@@ -16,7 +16,7 @@ import (
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
-	"example.org/tess/internal/glob"
+	"example.org/tess/internal/syntax/glob"
 )
 
 // await has the draft wait for some tasks, which the caller must be able to see. It reports whether they are done already.

@@ -13,11 +13,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
+	"example.org/tess/internal/platform/auth"
 )
 
 // A listing is some or all of the files of a new dataset, in order.

@@ -19,7 +19,7 @@ import (
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/glob"
+	"example.org/tess/internal/syntax/glob"
 )
 
 const (

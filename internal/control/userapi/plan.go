@@ -10,11 +10,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/binding"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/split"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/syntax/units"
 )
 
 // defaultSaveEvery is what a pilot takes a program's save_every_s of 0 for.

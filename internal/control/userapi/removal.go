@@ -12,10 +12,10 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/auth"
 )
 
 // taskLocks keeps the removal of a task's outputs from crossing the making of a dataset of them.

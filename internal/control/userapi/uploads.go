@@ -4,8 +4,8 @@ import (
 	"context"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/platform/auth"
 )
 
 // An upload is kept before its dataset is sealed, so that no dataset ever lacks its files.

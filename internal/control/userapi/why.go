@@ -12,7 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 const (

@@ -17,8 +17,8 @@ import (
 	"example.org/tess/internal/control/visits"
 	"example.org/tess/internal/data/store"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/node/nodetest"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/node/nodetest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func must[T any](v T, err error) T {

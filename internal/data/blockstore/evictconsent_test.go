@@ -12,7 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // fullStore holds files 1 to 3, of one segment each, and has no room for a fourth.

@@ -18,13 +18,13 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/node"
 )
 
 // Cache serves blocks on a node.

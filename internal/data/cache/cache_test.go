@@ -13,7 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func TestCrowdCostsOneFetchPerBlock(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func TestFilesThatWaitForTheirArchiveAreToldOfAndHoldUpNoOthers(t *testing.T) {

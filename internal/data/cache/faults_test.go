@@ -17,11 +17,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func must(t *testing.T, err error) {

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/blockstore"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 // A reader never evicts a bound job's blocks. It waits for room, since a job that ends frees some, and a block

@@ -4,10 +4,10 @@ import (
 	"context"
 	"fmt"
 
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
+	"example.org/tess/internal/platform/auth"
 )
 
 var errNotHeld = fmt.Errorf("%w: this cache does not hold the block", content.ErrUnavailable)

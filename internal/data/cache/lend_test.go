@@ -13,11 +13,11 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // loan is a region r0 of one cache, whose planner can have it copy from the caches of r1.

@@ -10,7 +10,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/node"
 )
 
 // formerOwners is how many of the caches after a file's owner are asked for it before an origin.

@@ -9,9 +9,9 @@ import (
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // planner is the leader's side of Warmth, for the one cache of r0. It ignores the other regions.

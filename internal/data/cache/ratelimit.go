@@ -11,8 +11,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/node"
 )
 
 const (

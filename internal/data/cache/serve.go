@@ -11,9 +11,9 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
+	"example.org/tess/internal/platform/auth"
 )
 
 // readBuffer is small enough to stay in a core's own cache between the read, the check and the send.

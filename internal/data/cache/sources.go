@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/blockstore"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // minOriginPatience allows for a few lost packets on a long link.

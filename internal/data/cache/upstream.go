@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/liveness"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/node"
 )
 
 // Breaking a transfer that is only slow wastes what it has carried, and slows the others

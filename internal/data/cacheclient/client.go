@@ -14,8 +14,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/sealed"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // maxCorrupt is how many rounds of the caches in a row may end in wrong bytes before a read fails.

@@ -7,7 +7,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/platform/node/nodetest"
 )
 
 func TestAReadThatGetsNothingEndsAfterMaxWait(t *testing.T) {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // Each checkpoint holds all of a job's progress, so most of a large one is in the last already.

@@ -13,7 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel/parceltest"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // troubled is a network on which each cache may have some trouble, which decides the fate of each request to it.

@@ -13,8 +13,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // ErrNone says that no whole checkpoint could be had, so the job starts from the beginning.

@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // server is a cache or a store.

@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/liveness"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/node"
 )
 
 const (

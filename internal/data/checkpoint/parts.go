@@ -12,8 +12,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // A part is filed by task, job, piece and attempt. All of a job's go to the same caches, in whichever region

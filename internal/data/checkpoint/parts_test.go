@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/liveness"
 )
 
 func piece(first, n uint32) *api.AttemptID { return &api.AttemptID{Task: 1, Piece: first, Attempt: n} }

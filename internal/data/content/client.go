@@ -10,7 +10,7 @@ import (
 	"strings"
 	"time"
 
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // Fetch is one request of the block protocol.

@@ -13,7 +13,7 @@ import (
 	"testing"
 	"time"
 
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/liveness"
 	"lukechampine.com/blake3"
 )
 

@@ -19,14 +19,14 @@ import (
 	"lukechampine.com/blake3"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/origin/archive"
 	"example.org/tess/internal/data/parcel/parceltest"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/node/nodetest"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/node/nodetest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // site is an origin over one file, and the catalogue's hashes.

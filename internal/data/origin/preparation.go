@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/liveness"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel/parceltest"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func TestTheArchiveSendsAFileOnceIfAChecksumVouchesForIt(t *testing.T) {

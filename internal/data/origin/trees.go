@@ -18,8 +18,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/origin/archive"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/node"
 )
 
 // mostHashings is how often a file is hashed before an archive that keeps giving other bytes is left for later.

@@ -11,8 +11,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/liveness"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"net"
 
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // conn is a client's upgraded connection.

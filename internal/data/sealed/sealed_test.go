@@ -12,9 +12,9 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/liveness"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/node/nodetest"
 )
 
 // wire sees, and may change, everything that a server writes to its sockets.

@@ -12,7 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 const minBeat = 5 * time.Millisecond

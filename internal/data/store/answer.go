@@ -7,11 +7,11 @@ import (
 	"strings"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/stripe"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 )
 
 func refuse(status int, format string, args ...any) error {

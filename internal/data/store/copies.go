@@ -9,10 +9,10 @@ import (
 	"strings"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // copyPath takes a parcel from another store, and answers with a receipt.

@@ -14,7 +14,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/node"
 )
 
 // BenchmarkDistance moves one object on new connections, beside 16 plain streams of the same bytes.

@@ -12,14 +12,14 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/liveness"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/node/nodetest"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/node/nodetest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // grid is some stores, a log of tombstones and a client.

@@ -9,11 +9,11 @@ import (
 	"net/http"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 )
 
 func (s *server) has(id packs.ID) (bool, error) {

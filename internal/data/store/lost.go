@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/auth"
 )
 
 // damage is what became of the copies that this store has dropped.

@@ -12,7 +12,7 @@ import (
 
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/store/packs"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // A crash can keep the deletion of an object's bytes and lose that of its entry in the index, with the tombstone.

@@ -12,10 +12,10 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/store/packs"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // arriving reads the manifest of an upload, and returns the rest of its body.

@@ -14,12 +14,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/liveness"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/node"
 )
 
 // filePath is for callers, such as curl, that know nothing of parcels or of which store has what.

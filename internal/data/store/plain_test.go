@@ -13,7 +13,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel/parceltest"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/liveness"
 )
 
 func TestPlainCallersSendAndFetchWholeFilesAtAnyStore(t *testing.T) {

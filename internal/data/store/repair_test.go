@@ -9,7 +9,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // The second store gives its receipt and loses its disk, all while the first is still syncing.

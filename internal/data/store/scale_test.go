@@ -12,12 +12,12 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/liveness"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/waittest"
 )
 
 var objects = flag.Int("objects", 100_000, "for BenchmarkRepair") //nolint:gochecknoglobals // a flag

@@ -11,8 +11,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/liveness"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func TestAnUploadThatStallsGivesUpItsRoom(t *testing.T) {

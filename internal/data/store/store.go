@@ -21,16 +21,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/data/stripe"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/liveness"
-	"example.org/tess/internal/node"
-	"example.org/tess/internal/pebbleio"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/node"
+	"example.org/tess/internal/platform/pebbleio"
 )
 
 // DefaultScrubRate reads a 100 TB store through in about three weeks.

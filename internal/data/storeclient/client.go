@@ -20,7 +20,7 @@ import (
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/stripe"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // The stores' routes. Each takes the query that Query makes.

@@ -12,7 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/liveness"
 )
 
 const (

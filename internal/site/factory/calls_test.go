@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/site/factory/backend"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 type cloud struct {

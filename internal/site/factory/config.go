@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/site/factory/backend"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // Config is a site's file. Its paths on this machine are relative to the file.

@@ -19,8 +19,8 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/site/factory/backend"
 )
 

@@ -15,7 +15,7 @@ import (
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
 	"example.org/tess/internal/site/factory/backend/slurmtest"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // site is a real grid with no pilots, and a real factory's folder.

@@ -16,11 +16,11 @@ import (
 	"go.yaml.in/yaml/v3"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/site/factory/backend"
-	"example.org/tess/internal/textfile"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/textfile"
+	"example.org/tess/internal/syntax/units"
 )
 
 // Load reads and checks a site's file. Its errors name the line.

@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/platform/node/nodetest"
 )
 
 func TestABadFileIsRefusedWithItsLineAndCause(t *testing.T) {

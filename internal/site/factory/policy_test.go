@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/site/factory/backend"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // world is a site and a grid on a virtual clock, in which a cycle takes a minute.

@@ -19,7 +19,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/node"
+	"example.org/tess/internal/platform/node"
 )
 
 // The worker's only wire: a port on its own loopback, carried over a Unix socket to the gateway.

@@ -13,7 +13,7 @@ import (
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // Options are what differs between the callers of an attempt.

@@ -11,7 +11,7 @@ import (
 	"syscall"
 
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/glob"
+	"example.org/tess/internal/syntax/glob"
 )
 
 // collect takes a finished program's outputs out of its sandbox.

@@ -8,8 +8,8 @@ import (
 	"strings"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/cmdline"
-	"example.org/tess/internal/glob"
+	"example.org/tess/internal/syntax/cmdline"
+	"example.org/tess/internal/syntax/glob"
 )
 
 // plan is how a job divides into steps. Steps are numbered as in the whole job, and inputs as in the binding, which may list only a piece's.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/site/entries"
+	"example.org/tess/internal/syntax/cmdline"
 )
 
 // counted is the input whose entries the attempt is working through.

@@ -3,7 +3,7 @@ package job
 import (
 	"cmp"
 	"context"
-	"example.org/tess/internal/glob"
+	"example.org/tess/internal/syntax/glob"
 	"fmt"
 	"maps"
 	"path"

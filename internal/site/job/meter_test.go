@@ -3,7 +3,7 @@ package job
 import (
 	"testing"
 
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func TestARunningProgramShowsItsCPUAndMemory(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/platform/waittest"
 	"example.org/tess/internal/site/sandbox"
-	"example.org/tess/internal/waittest"
 )
 
 func TestAProgramWaitsForCachesThatAreRestarting(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // signalSkew is how long after a job's processes the pilot may get a signal that was sent to them all.

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/liveness"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // The pilot wakes at random, up to many intervals late. The program works whenever it may and is not stalled.

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/waittest"
 	"example.org/tess/internal/site/sandbox"
-	"example.org/tess/internal/waittest"
 )
 
 func (m *machine) fetches(in *api.Input) int {

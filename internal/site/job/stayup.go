@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"example.org/tess/internal/cmdline"
 	"example.org/tess/internal/site/sandbox"
+	"example.org/tess/internal/syntax/cmdline"
 )
 
 func (a *Attempt) staysUp() bool { return a.b.GetProgram().GetStayUp() && !a.gathers() }

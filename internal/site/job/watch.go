@@ -9,7 +9,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/site/sandbox"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 const shortestNap = 5 * time.Millisecond

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/site/job"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // checkTime bounds each of a check's calls to the grid.

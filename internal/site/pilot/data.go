@@ -7,7 +7,7 @@ import (
 	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 )
 
 // dataClients reach the data plane for all of a pilot's jobs.

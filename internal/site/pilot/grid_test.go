@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/localgrid"
 	"example.org/tess/internal/localgrid/gridtest"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/syntax/units"
 )
 
 func startGrid(t *testing.T, pilots int, mounts ...string) *gridtest.Grid {

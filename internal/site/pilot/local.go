@@ -10,7 +10,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/cacheclient"
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/dial"
+	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/site/job"
 )
 

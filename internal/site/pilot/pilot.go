@@ -17,14 +17,14 @@ import (
 	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/site/cloud"
 	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/site/stream"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/units"
 )
 
 // Config is how a pilot is started.

@@ -9,10 +9,10 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/auth"
 	"example.org/tess/internal/data/store"
-	"example.org/tess/internal/node/nodetest"
-	"example.org/tess/internal/relayconn"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/node/nodetest"
+	"example.org/tess/internal/platform/relayconn"
 	"example.org/tess/internal/site/pilot"
 )
 

@@ -13,8 +13,8 @@ import (
 	"connectrpc.com/connect"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/dial"
-	"example.org/tess/internal/relayconn"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/relayconn"
 )
 
 // uplink is a pilot's session and its choice of relay. It is safe for concurrent use.

@@ -6,7 +6,7 @@ import (
 	"os"
 	"testing"
 
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func TestKilledSupervisorTakesItsProgramsWithIt(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func awaitSpare(t *testing.T, h *Host) (spare *Sandbox) {

@@ -16,7 +16,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // background starts cmd, and returns a way to steer it and to wait for its exit code.

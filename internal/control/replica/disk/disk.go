@@ -20,7 +20,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/internal/control/replica/core"
-	"example.org/tess/internal/pebbleio"
+	"example.org/tess/internal/platform/pebbleio"
 )
 
 // Keys. Those from stateStart up to stateEnd are the same on every member, and

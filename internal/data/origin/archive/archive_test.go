@@ -18,7 +18,7 @@ import (
 	"golang.org/x/net/webdav"
 
 	"example.org/tess/internal/data/parcel/parceltest"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func check(t *testing.T, err error) {

@@ -15,8 +15,8 @@ import (
 	"golang.org/x/net/webdav"
 
 	"example.org/tess/internal/data/content"
-	"example.org/tess/internal/node/nodetest"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/platform/node/nodetest"
+	"example.org/tess/internal/platform/waittest"
 )
 
 // TestRealXRootDCluster has three data servers. The first also has a copy of each small file of the second.

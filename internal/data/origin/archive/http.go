@@ -16,7 +16,7 @@ import (
 	"strings"
 	"time"
 
-	"example.org/tess/internal/liveness"
+	"example.org/tess/internal/platform/liveness"
 )
 
 // A server may take this long to find a file, or between two bytes of it. dCache gives itself 300 s to find a pool.

@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"example.org/tess/internal/textfile"
+	"example.org/tess/internal/syntax/textfile"
 )
 
 const (

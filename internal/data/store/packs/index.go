@@ -15,7 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/pebbleio"
+	"example.org/tess/internal/platform/pebbleio"
 )
 
 // The index's keys:

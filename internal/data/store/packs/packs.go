@@ -24,7 +24,7 @@ import (
 
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/pebbleio"
+	"example.org/tess/internal/platform/pebbleio"
 )
 
 // MaxKey is the longest key, in bytes.

@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"example.org/tess/internal/cmdline"
+	"example.org/tess/internal/platform/waittest"
 	"example.org/tess/internal/site/factory/backend/slurmtest"
-	"example.org/tess/internal/units"
-	"example.org/tess/internal/waittest"
+	"example.org/tess/internal/syntax/cmdline"
+	"example.org/tess/internal/syntax/units"
 )
 
 const (

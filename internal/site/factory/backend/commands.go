@@ -6,8 +6,8 @@ import (
 	"strings"
 	"time"
 
-	"example.org/tess/internal/cmdline"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/cmdline"
+	"example.org/tess/internal/syntax/units"
 )
 
 // CommandsConfig is the commands section of a site's file. Each command is run by

@@ -16,7 +16,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/ec2"
 	"github.com/aws/aws-sdk-go-v2/service/ec2/types"
 
-	"example.org/tess/internal/textfile"
+	"example.org/tess/internal/syntax/textfile"
 )
 
 const pilotTag = "tess-pilot"

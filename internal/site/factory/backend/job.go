@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"example.org/tess/internal/cmdline"
+	"example.org/tess/internal/syntax/cmdline"
 )
 
 // Job is what each of a factory's pilots is to be.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"example.org/tess/internal/cmdline"
-	"example.org/tess/internal/units"
+	"example.org/tess/internal/syntax/cmdline"
+	"example.org/tess/internal/syntax/units"
 )
 
 // SlurmConfig is the slurm section of a site's file.

@@ -9,7 +9,7 @@ import (
 	"strconv"
 	"testing"
 
-	"example.org/tess/internal/node/nodetest"
+	"example.org/tess/internal/platform/node/nodetest"
 )
 
 // Cluster has 16 CPUs and the partitions main, low and high. High preempts low with 20 s of grace.

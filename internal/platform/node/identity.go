@@ -1,0 +1,260 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io/fs"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/google/renameio/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+)
+
+const (
+	identityFile    = "identity"
+	identityVersion = 1
+	callTimeout     = 10 * time.Second
+)
+
+// SaveIdentity durably writes the file with which a server starts without asking the matchmakers.
+func SaveIdentity(dir string, identity *api.Identity) error {
+	stored := proto.CloneOf(identity)
+	stored.Version, stored.Checksum = identityVersion, 0
+	raw, err := proto.Marshal(stored)
+	if err != nil {
+		return err
+	}
+	if raw, err = (proto.MarshalOptions{}).MarshalAppend(raw, &api.Identity{Checksum: crc32.ChecksumIEEE(raw)}); err != nil {
+		return err
+	}
+	return renameio.WriteFile(filepath.Join(dir, identityFile), raw, 0o600, renameio.WithTempDir(dir))
+}
+
+// loadIdentity returns nil if there is none. A damaged one counts as none, since joining makes another.
+func (n *Node) loadIdentity() (*api.Identity, error) {
+	path := filepath.Join(n.Dir, identityFile)
+	raw, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	identity := new(api.Identity)
+	if !decodeIdentity(raw, identity) {
+		n.Log.Warn("the identity file is damaged; joining again", "path", path)
+		return nil, nil
+	}
+	if identity.Version != identityVersion {
+		return nil, fmt.Errorf("%s has format %d, and this tess reads format %d", path, identity.Version, identityVersion)
+	}
+	if identity.Grant.Role != n.Role {
+		return nil, fmt.Errorf("%s belongs to %s %s", n.Dir, identity.Grant.Role.Word(), identity.Grant.Name)
+	}
+	return identity, nil
+}
+
+// decodeIdentity reports whether raw is whole.
+func decodeIdentity(raw []byte, identity *api.Identity) bool {
+	const trailer = 1 + crc32.Size
+	if proto.Unmarshal(raw, identity) != nil || identity.Grant.GetDirectory() == nil {
+		return false
+	}
+	return identity.Checksum == 0 || identity.Checksum == crc32.ChecksumIEEE(raw[:len(raw)-trailer])
+}
+
+// establish gives the node its credentials, from disk or else by joining.
+func (n *Node) establish(ctx context.Context, o Options) error {
+	identity, err := n.loadIdentity()
+	if err != nil {
+		return err
+	}
+	switch {
+	case o.Join != "":
+		if n.invitation, err = auth.ReadInvitation(o.Join); err != nil {
+			return err
+		}
+	case identity == nil:
+		return fmt.Errorf("%s is not part of a grid yet; pass --join with a token from `tess admin token issue`", n.Dir)
+	default:
+		n.invitation = &api.Invitation{Ca: identity.Ca, Token: identity.Grant.Token}
+	}
+	invited, err := auth.Peek(n.invitation.Token)
+	if err != nil {
+		return err
+	}
+	if invited.Role != n.Role {
+		return fmt.Errorf("the join token is for a %s, not a %s", invited.Role.Word(), n.Role.Word())
+	}
+	if identity != nil && (identity.Grant.Name != invited.Name || !bytes.Equal(identity.Ca, n.invitation.Ca)) {
+		return fmt.Errorf("%s belongs to %s, and the join token is for another node or grid", n.Dir, identity.Grant.Name)
+	}
+	if n.Dialer, err = dial.New(n.invitation.Ca, o.Proxy); err != nil {
+		return err
+	}
+	n.Control = dial.WithToken(n.Dialer.Matchmakers(n.MatchmakerAddresses), n.controlToken)
+	if identity != nil {
+		return n.adopt(identity)
+	}
+	for failures := 1; ; failures++ {
+		if err := n.join(ctx); err == nil || dial.Final(err) {
+			return err
+		} else if failures%20 == 10 {
+			n.Log.Warn("waiting for the matchmakers", "addresses", n.MatchmakerAddresses(), "error", err)
+		}
+		if err := dial.Pause(ctx, failures, 500*time.Millisecond); err != nil {
+			return err
+		}
+	}
+}
+
+// controlToken prefers the token of the last grant, which outlives the invitation's key.
+func (n *Node) controlToken() string {
+	if c := n.current.Load(); c != nil {
+		return c.identity.Grant.Token
+	}
+	return n.invitation.Token
+}
+
+// join gets a new certificate and the current keys, and tells the grid this node's address and size.
+func (n *Node) join(ctx context.Context) error {
+	private, public, err := auth.NewKey()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	req := &api.JoinRequest{Role: n.Role, Address: n.Address, PublicKey: public, CapacityBytes: n.capacity}
+	grant, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Join(ctx, req)
+	if connect.CodeOf(err) == connect.CodeUnauthenticated {
+		// The saved token's key has been retired; the operator may have passed a newer invitation.
+		invited := dial.WithToken(n.Control.Transport, func() string { return n.invitation.Token })
+		grant, err = api.NewGridClient(invited, dial.MatchmakerURL).Join(ctx, req)
+	}
+	if err != nil {
+		return fmt.Errorf("join the grid: %w", err)
+	}
+	return n.keep(&api.Identity{Ca: n.invitation.Ca, PrivateKey: private, Grant: grant})
+}
+
+// Recertify has ca sign this node's certificate anew if it has run out. Call it before Serve. It is for matchmakers, which hold
+// the authority: after a long stop they could not reach each other, and so would never elect the leader that renews certificates.
+func (n *Node) Recertify(ca auth.CA) error {
+	const margin = time.Hour // to elect a leader in
+	c := n.current.Load()
+	if time.Until(c.certificate.Leaf.NotAfter) > margin {
+		return nil
+	}
+	host, _, err := net.SplitHostPort(n.Address)
+	if err != nil {
+		return err
+	}
+	identity := proto.CloneOf(c.identity)
+	if identity.Grant.Certificate, err = ca.Issue(n.Role, n.Name, host, c.certificate.Leaf.RawSubjectPublicKeyInfo); err != nil {
+		return fmt.Errorf("renew the expired certificate: %w", err)
+	}
+	return n.keep(identity)
+}
+
+// keep adopts an identity and saves it. A full disk costs only the saved copy.
+func (n *Node) keep(identity *api.Identity) error {
+	if err := SaveIdentity(n.Dir, identity); err != nil {
+		n.Log.Warn("cannot save the identity", "error", err)
+	}
+	return n.adopt(identity)
+}
+
+func (n *Node) adopt(identity *api.Identity) error {
+	key, err := x509.ParsePKCS8PrivateKey(identity.PrivateKey)
+	if err != nil {
+		return fmt.Errorf("the identity in %s is damaged; remove that file and join again: %w", n.Dir, err)
+	}
+	leaf, err := x509.ParseCertificate(identity.Grant.Certificate)
+	if err != nil {
+		return fmt.Errorf("the identity in %s is damaged; remove that file and join again: %w", n.Dir, err)
+	}
+	n.Keys.Replace(identity.Grant.Keys)
+	certificate := tls.Certificate{Certificate: [][]byte{leaf.Raw}, PrivateKey: key, Leaf: leaf}
+	if old := n.current.Swap(&credentials{identity, certificate, make(chan struct{})}); old != nil {
+		close(old.changed)
+	}
+	return nil
+}
+
+// stale reports whether the keys are not the directory's, or the certificate has used a third of its life.
+func (c *credentials) stale() bool {
+	var ids []uint32
+	for _, key := range c.identity.Grant.Keys {
+		ids = append(ids, key.Id)
+	}
+	return !slices.Equal(slices.Compact(ids), c.identity.Grant.Directory.KeyIds) ||
+		time.Until(c.certificate.Leaf.NotAfter) < auth.CertificateLife*2/3
+}
+
+// watch keeps the credentials and directory fresh. It returns an error only when the grid has put this node out.
+func (n *Node) watch(ctx context.Context) error {
+	joined := false // each start renews, which also records a new address or size
+	for failures := 0; ctx.Err() == nil; {
+		var err error
+		if !joined || n.current.Load().stale() {
+			err = n.join(ctx)
+		} else {
+			err = n.poll(ctx)
+		}
+		joined = err == nil || joined && !dial.Final(err)
+		switch {
+		case err == nil:
+			failures = 0
+		case connect.CodeOf(err) == connect.CodePermissionDenied:
+			return err
+		default:
+			failures++
+			if failures%60 == 15 {
+				n.Log.Warn("no answer from the matchmakers", "error", err)
+			}
+			_ = dial.Pause(ctx, failures, 500*time.Millisecond) // the loop checks ctx
+		}
+	}
+	return nil
+}
+
+func (n *Node) poll(ctx context.Context) error {
+	c := n.current.Load()
+	status := new(api.NodeStatus)
+	if report := n.status.Load(); report != nil {
+		status = (*report)()
+	}
+	status.CertificateExpiresMs, status.KeyId = c.certificate.Leaf.NotAfter.UnixMilli(), c.identity.Grant.Keys[0].Id
+	status.Version = api.Version()
+	hold := StatusInterval(n.Directory())
+	ctx, cancel := context.WithTimeout(ctx, hold+callTimeout)
+	defer cancel()
+	resp, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Watch(ctx,
+		&api.WatchRequest{Epoch: n.Directory().Epoch, Status: status, HoldS: hold.Seconds()})
+	if err != nil || resp.Directory == nil {
+		return err
+	}
+	// Keys come with the directory that lists them: a relay renews each pilot's session once, as it passes that on.
+	if !slices.Equal(resp.Directory.KeyIds, n.Directory().KeyIds) {
+		return n.join(ctx)
+	}
+	identity := proto.CloneOf(c.identity)
+	identity.Grant.Directory = resp.Directory
+	return n.keep(identity)
+}
+
+// StatusInterval is how often a server reports to the leader.
+func StatusInterval(d *api.Directory) time.Duration { return min(d.Lease()/3, time.Second) }

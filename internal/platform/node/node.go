@@ -1,0 +1,160 @@
+// Package node is what every server of the grid has in common: it joins, keeps its credentials and the
+// directory fresh, and serves guarded handlers over TLS beside /healthz and /metrics.
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+)
+
+// Options are the flags that all servers share.
+type Options struct {
+	Dir       string
+	Join      string // as auth.ReadInvitation takes it
+	Listen    string
+	Advertise string // the address that others use; by default Listen, with this host's name for a wildcard
+	Proxy     string
+	Capacity  int64 // a cache's size
+	Log       *slog.Logger
+}
+
+// A Node is a server that has joined the grid.
+type Node struct {
+	Name, Region, Site string
+	Role               api.Role
+	Address            string
+	Dir                string // the role's own, but for the files identity and lock
+	Log                *slog.Logger
+	Metrics            *prometheus.Registry
+	Keys               *auth.Keyring
+	Dialer             *dial.Dialer
+	// Control calls the leading matchmaker as this node, with dial.MatchmakerURL as the base URL.
+	Control *http.Client
+	// Mux takes handlers that check their callers themselves. Others go through Handle.
+	Mux *http.ServeMux
+	// Listener is what Serve accepts from. A role may wrap it first.
+	Listener net.Listener
+
+	invitation *api.Invitation
+	capacity   int64
+	lock       *os.File
+	status     atomic.Pointer[func() *api.NodeStatus]
+	current    atomic.Pointer[credentials]
+}
+
+// credentials is an immutable view; changed is closed when a newer one replaces it.
+type credentials struct {
+	identity    *api.Identity
+	certificate tls.Certificate
+	changed     chan struct{}
+}
+
+// Start joins the grid and listens, waiting for the matchmakers only if Dir has no identity yet.
+// The caller adds its handlers, calls Serve, and finally Close.
+func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
+	n := &Node{
+		Role: role, Dir: o.Dir, Log: o.Log, capacity: o.Capacity,
+		Metrics: prometheus.NewRegistry(), Keys: auth.NewKeyring(nil), Mux: http.NewServeMux(),
+	}
+	if n.Log == nil {
+		n.Log = slog.New(slog.NewTextHandler(os.Stderr, nil))
+	}
+	defer func() {
+		if err != nil {
+			n.Close()
+		}
+	}()
+	if n.lock, err = LockDir(o.Dir); err != nil {
+		return nil, err
+	}
+	if role == api.Role_ROLE_MATCHMAKER || role == api.Role_ROLE_STORE { // their databases cannot be opened without writing
+		if err := awaitRoom(ctx, o.Dir, n.Log); err != nil {
+			return nil, err
+		}
+	}
+	listen, err := net.ResolveTCPAddr("tcp", o.Listen)
+	if err != nil {
+		return nil, err
+	}
+	if n.Address, err = advertised(o.Advertise, listen); err != nil {
+		return nil, err
+	}
+	if err := n.establish(ctx, o); err != nil {
+		return nil, err
+	}
+	// Listening only now means that callers are refused at once while this node waits to join, and try another.
+	if n.Listener, err = new(net.ListenConfig).Listen(ctx, "tcp", o.Listen); err != nil {
+		return nil, err
+	}
+	grant := n.current.Load().identity.Grant
+	self := grant.Directory.Node(grant.Name)
+	n.Name, n.Region, n.Site = grant.Name, self.GetRegion(), self.GetSite()
+	n.Log = n.Log.With("node", n.Name)
+	return n, nil
+}
+
+// LockDir creates dir and keeps other tess processes out of it until the file is closed.
+func LockDir(dir string) (*os.File, error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_RDWR, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
+		f.Close()
+		return nil, fmt.Errorf("another tess process is using %s: %w", dir, err)
+	}
+	return f, nil
+}
+
+// Close releases the port and the directory.
+func (n *Node) Close() {
+	if n.Listener != nil {
+		n.Listener.Close()
+	}
+	if n.Control != nil {
+		n.Control.CloseIdleConnections()
+	}
+	n.lock.Close()
+}
+
+// Directory returns the newest directory that this node knows. The caller must not change it.
+func (n *Node) Directory() *api.Directory { return n.current.Load().identity.Grant.Directory }
+
+// Changed returns a channel that is closed when the directory may have changed. Call it before Directory.
+func (n *Node) Changed() <-chan struct{} { return n.current.Load().changed }
+
+// SetStatus names the function whose result the node reports, a few times a lease.
+func (n *Node) SetStatus(status func() *api.NodeStatus) { n.status.Store(&status) }
+
+// Token makes this node's own token for its peers in an audience whose key it holds.
+func (n *Node) Token(a auth.Audience) string {
+	return n.Keys.SignOldest(a, &api.Claims{Role: n.Role, Name: n.Name, Region: n.Region, Site: n.Site})
+}
+
+// MatchmakerAddresses lists those of the directory and of the invitation.
+func (n *Node) MatchmakerAddresses() []string {
+	addresses := slices.Clone(n.invitation.GetMatchmakers())
+	if c := n.current.Load(); c != nil {
+		addresses = append(addresses, api.Addresses(c.identity.Grant.Directory.Servers(api.Role_ROLE_MATCHMAKER, ""))...)
+	}
+	slices.Sort(addresses)
+	return slices.Compact(addresses)
+}

@@ -1,0 +1,102 @@
+package node
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+)
+
+// Handle serves a pattern to callers with a good token of the audience and one of the roles.
+// The handler finds the claims with auth.Caller.
+func (n *Node) Handle(pattern string, h http.Handler, a auth.Audience, roles ...api.Role) {
+	n.Mux.Handle(pattern, n.Guard(h, a, roles...))
+}
+
+// Guard wraps a handler as Handle does.
+func (n *Node) Guard(h http.Handler, a auth.Audience, roles ...api.Role) http.Handler {
+	refusals := connect.NewErrorWriter()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		claims, err := n.Authorize(auth.Bearer(r), a, roles...)
+		if err != nil {
+			_ = refusals.Write(w, r, err) // fails only if the caller has gone
+			return
+		}
+		h.ServeHTTP(w, r.WithContext(auth.WithCaller(r.Context(), claims)))
+	})
+}
+
+// Authorize checks a token as Handle does. Its errors are Connect errors.
+func (n *Node) Authorize(token string, a auth.Audience, roles ...api.Role) (*api.Claims, error) {
+	claims, err := n.Keys.Verify(a, token)
+	switch {
+	case errors.Is(err, auth.ErrNewerKey):
+		return nil, connect.NewError(connect.CodeUnavailable, err)
+	case err != nil:
+		return nil, connect.NewError(connect.CodeUnauthenticated, err)
+	case n.Directory().Refuses(claims):
+		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("an admin has revoked or banned %s, or this token is of a kind that is no longer taken: ask for a new one", claims.Name))
+	case !slices.Contains(roles, claims.Role):
+		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("a token of role %s may not do this", claims.Role.Word()))
+	}
+	return claims, nil
+}
+
+// TLS is the server's configuration. It follows renewals of the certificate.
+func (n *Node) TLS() *tls.Config {
+	return &tls.Config{
+		MinVersion:     tls.VersionTLS13,
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) { return &n.current.Load().certificate, nil },
+	}
+}
+
+// Serve answers requests and runs the role's loops until ctx ends or one of them fails, and waits for the loops.
+// Requests' contexts end with it.
+func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) error {
+	n.Metrics.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	n.Mux.Handle("GET /metrics", promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{}))
+	n.Mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	n.Mux.Handle("GET /debug/pprof/", profiles(pprof.Index))
+	n.Mux.Handle("GET /debug/pprof/profile", profiles(pprof.Profile))
+
+	g, running := errgroup.WithContext(ctx)
+	requests := new(inFlight)
+	server := &http.Server{
+		Handler:           requests.track(n.Mux),
+		TLSConfig:         n.TLS(),
+		BaseContext:       func(net.Listener) context.Context { return running },
+		ReadHeaderTimeout: time.Minute,
+		IdleTimeout:       5 * time.Minute,
+		HTTP2:             &http.HTTP2Config{MaxConcurrentStreams: 10000, MaxReceiveBufferPerConnection: dial.Window, MaxReceiveBufferPerStream: dial.Window},
+		ErrorLog:          slog.NewLogLogger(n.Log.Handler(), slog.LevelDebug),
+	}
+	g.Go(func() error { return server.ServeTLS(n.Listener, "", "") })
+	g.Go(func() error {
+		<-running.Done()
+		defer requests.drain()
+		return server.Close()
+	})
+	for _, loop := range append(loops, n.watch) {
+		g.Go(func() error { return loop(running) })
+	}
+	n.Log.Info("serving", "role", n.Role.Word(), "address", n.Address)
+	if err := g.Wait(); ctx.Err() == nil {
+		return err
+	}
+	return nil
+}

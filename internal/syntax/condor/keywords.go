@@ -1,0 +1,369 @@
+package condor
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"path"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode"
+
+	"example.org/tess/internal/syntax/units"
+)
+
+// Job is one queued job.
+type Job struct {
+	Cores        uint32
+	Memory, Disk units.Size
+	Time         units.Duration
+	Image        string // a local path, or one under /cvmfs
+	Arch         string // as Go names it
+
+	dir            string // initialdir, which the other local paths are relative to
+	executable     string
+	installed      bool // the executable is on the machine, and is not sent
+	shell          string
+	args, env      []string
+	stdin          string
+	stdout, stderr string
+	inputs         []string
+	outputs        []string
+	keepPaths      bool // preserve_relative_paths
+	listsOutputs   bool // otherwise every new file is kept
+	remaps         map[string]string
+	batch          string
+	notes          []string
+}
+
+type setter func(j *Job, value string) error
+
+// canonical folds the spellings that HTCondor treats as one.
+func canonical(name string) string {
+	name = strings.ToLower(name)
+	if attribute, ok := strings.CutPrefix(name, "my."); ok {
+		return "+" + attribute
+	}
+	switch name {
+	case "initial_dir", "job_iwd", "iwd":
+		return "initialdir"
+	case "jobbatchname", "+jobbatchname":
+		return "batch_name"
+	case "requestcpus", "requestmemory", "requestdisk", "requestgpus":
+		return "request_" + strings.TrimPrefix(name, "request")
+	case "+requestcpus", "+requestmemory", "+requestdisk":
+		return "request_" + strings.TrimPrefix(name, "+request")
+	case "args":
+		return "arguments"
+	case "env":
+		return "environment"
+	case "stdin":
+		return "input"
+	case "stdout":
+		return "output"
+	case "stderr":
+		return "error"
+	case "userlog":
+		return "log"
+	case "transferinputfiles", "transferoutputfiles":
+		return "transfer_" + strings.TrimSuffix(strings.TrimPrefix(name, "transfer"), "files") + "_files"
+	case "transferoutputremaps":
+		return "transfer_output_remaps"
+	case "transferexecutable":
+		return "transfer_executable"
+	case "shouldtransferfiles":
+		return "should_transfer_files"
+	case "whentotransferoutput":
+		return "when_to_transfer_output"
+	case "preserverelativepaths":
+		return "preserve_relative_paths"
+	case "containerimage":
+		return "container_image"
+	}
+	return name
+}
+
+func keywords() map[string]setter {
+	return map[string]setter{
+		"executable":  func(j *Job, v string) error { j.executable = v; return nil },
+		"shell":       func(j *Job, v string) error { j.shell = v; return nil },
+		"initialdir":  func(j *Job, v string) error { j.dir = within(j.dir, v); return nil },
+		"input":       func(j *Job, v string) error { j.stdin = v; return nil },
+		"output":      func(j *Job, v string) error { j.stdout = v; return nil },
+		"error":       func(j *Job, v string) error { j.stderr = v; return nil },
+		"batch_name":  func(j *Job, v string) error { j.batch = strings.Trim(v, `"`); return nil },
+		"log":         noted("log: no event log is written; tess show lists each attempt"),
+		"max_retries": noted("max_retries: a job that fails always gets 3 tries; tess retry gives it more"),
+		"priority":    noted("priority: jobs start in the order that the grid finds best"),
+		"notify_user": noted("notify_user: tess sends no mail; see tess wait"),
+		"arguments":   setArguments,
+		"environment": setEnvironment,
+
+		"transfer_input_files":    setInputs,
+		"transfer_output_files":   func(j *Job, v string) error { j.outputs, j.listsOutputs = splitFiles(v), true; return nil },
+		"transfer_output_remaps":  setRemaps,
+		"transfer_executable":     func(j *Job, v string) error { sent, err := parseBool(v); j.installed = !sent; return err },
+		"preserve_relative_paths": func(j *Job, v string) (err error) { j.keepPaths, err = parseBool(v); return err },
+		"stream_output":           noted(streamNote),
+		"stream_error":            noted(streamNote),
+		"accounting_group":        noted(accountNote),
+		"accounting_group_user":   noted(accountNote),
+		"+accountinggroup":        noted(accountNote),
+		"+projectname":            noted(accountNote),
+		"should_transfer_files":   oneOf("jobs share no file system with you", "yes", "if_needed"),
+		"when_to_transfer_output": oneOf("see --checkpoint for saving state", "on_exit", "on_success"),
+		"universe":                oneOf("jobs are plain programs", "vanilla", "container"),
+		"notification":            setNotification,
+		"getenv":                  oneOf("name the variables under environment, with $ENV(NAME)", "false", "no"),
+		"request_gpus":            oneOf("ask for such machines with --require TAG", "0"),
+
+		"request_cpus": func(j *Job, v string) error {
+			n, err := strconv.ParseUint(v, 10, 32)
+			j.Cores = uint32(n)
+			if err != nil {
+				return fmt.Errorf("%q is not a whole number", v)
+			}
+			return nil
+		},
+		"request_memory":           func(j *Job, v string) (err error) { j.Memory, err = parseSize(v, "M"); return err },
+		"request_disk":             func(j *Job, v string) (err error) { j.Disk, err = parseSize(v, "K"); return err },
+		"allowed_execute_duration": setSeconds,
+		"+maxruntime":              setSeconds,
+		"+jobdurationcategory":     namedTime(map[string]time.Duration{"medium": 20 * time.Hour, "long": 40 * time.Hour}),
+		"+jobflavour": namedTime(map[string]time.Duration{
+			"espresso": 20 * time.Minute, "microcentury": time.Hour, "longlunch": 2 * time.Hour, "workday": 8 * time.Hour,
+			"tomorrow": units.Day, "testmatch": 3 * units.Day, "nextweek": 7 * units.Day,
+		}),
+		"container_image":   setImage,
+		"+singularityimage": setImage,
+		"requirements":      setRequirements,
+	}
+}
+
+const (
+	streamNote  = "stream_output, stream_error: tess logs --follow shows both as they come"
+	accountNote = "accounting: usage counts under your own name and groups"
+)
+
+func setNotification(j *Job, v string) error {
+	if strings.EqualFold(v, "never") {
+		return nil
+	}
+	return noted("notification: tess sends no mail; see tess wait")(j, v)
+}
+
+// noted accepts a keyword whose purpose tess serves in another way, and says so.
+func noted(note string) setter {
+	return func(j *Job, _ string) error { j.notes = append(j.notes, note); return nil }
+}
+
+func (p *parser) addJob(known map[string]setter) error {
+	job := Job{dir: p.dir}
+	names := slices.Sorted(maps.Keys(p.macros.job))
+	names = slices.AppendSeq(names, maps.Keys(p.macros.defined))
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		set := known[name]
+		if set == nil {
+			continue
+		}
+		raw, _ := p.macros.lookup(name)
+		value, err := p.macros.expand(raw)
+		value = strings.TrimSpace(value)
+		if err == nil && value != "" {
+			err = set(&job, value)
+		}
+		if m := p.macros.defined[name]; err != nil && m != nil {
+			p.refuse(m, err)
+		} else if err != nil {
+			return fmt.Errorf("%s: %w", name, err)
+		}
+	}
+	if (job.executable == "") == (job.shell == "") && len(p.refusals) == 0 {
+		return errors.New("set either executable or shell before queue")
+	}
+	for _, note := range job.notes {
+		p.note(note)
+	}
+	p.file.Name = strings.ReplaceAll(job.batch, cluster, "")
+	p.file.Jobs = append(p.file.Jobs, job)
+	return nil
+}
+
+func oneOf(why string, values ...string) setter {
+	return func(_ *Job, v string) error {
+		if !slices.Contains(values, strings.ToLower(v)) {
+			return fmt.Errorf("%s is not supported (%s); it may be %s", v, why, strings.Join(values, " or "))
+		}
+		return nil
+	}
+}
+
+func parseBool(text string) (bool, error) {
+	switch strings.ToLower(text) {
+	case "true", "yes", "1":
+		return true, nil
+	case "false", "no", "0":
+		return false, nil
+	}
+	return false, fmt.Errorf("%q is neither true nor false", text)
+}
+
+var condorSize = regexp.MustCompile(`(?i)^([\d.]+)\s*(?:([KMGT])(?:i?B)?)?$`)
+
+// parseSize reads a size as HTCondor does: GB means GiB, and a bare number has the keyword's unit.
+func parseSize(text, unit string) (units.Size, error) {
+	m := condorSize.FindStringSubmatch(text)
+	if m == nil {
+		return 0, fmt.Errorf("%q is not a plain size such as 2GB; expressions are not supported", text)
+	}
+	if m[2] != "" {
+		unit = m[2]
+	}
+	return units.ParseSize(m[1] + unit + "iB")
+}
+
+func setSeconds(j *Job, v string) (err error) {
+	if err = j.Time.Set(v + "s"); err != nil {
+		return fmt.Errorf("%q is not a number of seconds", v)
+	}
+	return nil
+}
+
+func namedTime(times map[string]time.Duration) setter {
+	return func(j *Job, v string) error {
+		j.Time = units.Duration(times[strings.ToLower(strings.Trim(v, `"`))])
+		if j.Time == 0 {
+			return fmt.Errorf("%s is not one of %s", v, strings.Join(slices.Sorted(maps.Keys(times)), ", "))
+		}
+		return nil
+	}
+}
+
+func setImage(j *Job, v string) error {
+	j.Image = strings.Trim(v, `"`)
+	if strings.Contains(v, "://") {
+		return errors.New("images are not pulled from URLs: fetch it with apptainer pull, and name the file")
+	}
+	return nil
+}
+
+var requirement = regexp.MustCompile(`(?i)^(?:target\.)?(arch|opsys)\s*(?:==|=\?=)\s*"(\w+)"$`)
+
+func setRequirements(j *Job, v string) error {
+	for term := range strings.SplitSeq(v, "&&") {
+		term = strings.Trim(term, "() \t")
+		switch strings.ToLower(requirement.ReplaceAllString(term, "$1=$2")) {
+		case "true", "opsys=linux":
+		case "arch=x86_64":
+			j.Arch = "amd64"
+		case "arch=aarch64":
+			j.Arch = "arm64"
+		case "arch=ppc64le":
+			j.Arch = "ppc64le"
+		default:
+			return fmt.Errorf("%s is not supported: only Arch and OpSys are; use --require TAG or --image", term)
+		}
+	}
+	return nil
+}
+
+func splitFiles(list string) []string {
+	var files []string
+	for file := range strings.SplitSeq(strings.Trim(list, `"`), ",") {
+		file = strings.TrimSpace(file)
+		if file != "" {
+			files = append(files, file)
+		}
+	}
+	return files
+}
+
+func setInputs(j *Job, v string) error {
+	j.inputs = splitFiles(v)
+	for _, file := range j.inputs {
+		if strings.Contains(file, "://") {
+			return fmt.Errorf("the URL %s is not supported: download it, or make it a dataset", file)
+		}
+	}
+	return nil
+}
+
+func setRemaps(j *Job, v string) error {
+	j.remaps = map[string]string{}
+	for pair := range strings.SplitSeq(strings.Trim(v, `"`), ";") {
+		from, to, ok := strings.Cut(pair, "=")
+		if strings.TrimSpace(pair) == "" {
+			continue
+		}
+		if !ok || strings.Contains(to, "://") || strings.Contains(pair, `\`) || strings.TrimSpace(to) == "" {
+			return fmt.Errorf("%q is not supported: expected NAME = PATH", strings.TrimSpace(pair))
+		}
+		from, to = strings.TrimSpace(from), strings.TrimSpace(to)
+		if strings.HasSuffix(to, "/") {
+			to += path.Base(from)
+		}
+		j.remaps[from] = to
+	}
+	return nil
+}
+
+func setArguments(j *Job, v string) (err error) {
+	if strings.HasPrefix(v, `"`) {
+		j.args, err = splitQuoted(v)
+	} else {
+		j.args = strings.Fields(strings.ReplaceAll(v, `\"`, `"`))
+	}
+	return err
+}
+
+func setEnvironment(j *Job, v string) (err error) {
+	if strings.HasPrefix(v, `"`) {
+		j.env, err = splitQuoted(v)
+	} else {
+		for entry := range strings.SplitSeq(strings.TrimSuffix(v, ";"), ";") {
+			j.env = append(j.env, strings.TrimLeft(entry, " \t"))
+		}
+	}
+	for _, entry := range j.env {
+		if name, _, ok := strings.Cut(entry, "="); !ok || name == "" {
+			return fmt.Errorf("%q is not NAME=VALUE", entry)
+		}
+	}
+	return err
+}
+
+// splitQuoted reads HTCondor's newer word syntax: the whole in double quotes, words with spaces
+// in single quotes, and either quote doubled to mean itself.
+func splitQuoted(text string) ([]string, error) {
+	inner, closed := strings.CutSuffix(text[1:], `"`)
+	if !closed || strings.Contains(strings.ReplaceAll(inner, `""`, ""), `"`) {
+		return nil, errors.New(`the value must end with its closing ", and a " inside it must be doubled`)
+	}
+	var (
+		words          []string
+		word           []rune
+		inWord, quoted bool
+		runes          = []rune(strings.ReplaceAll(inner, `""`, `"`) + " ")
+	)
+	for i := 0; i < len(runes); i++ {
+		switch r := runes[i]; {
+		case r == '\'' && quoted && runes[i+1] == '\'':
+			word = append(word, r)
+			i++
+		case r == '\'':
+			inWord, quoted = true, !quoted
+		case quoted || !unicode.IsSpace(r):
+			word, inWord = append(word, r), true
+		case inWord:
+			words, word, inWord = append(words, string(word)), nil, false
+		}
+	}
+	if quoted {
+		return nil, errors.New("a ' is not closed")
+	}
+	return words, nil
+}
