@@ -45,6 +45,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [How a store lays objects on its disk](store-layout.md)
 - [How stores know what to repair, and which of them is frozen](store-repair.md)
 - [One detector of silence, and one list of failed servers](liveness.md)
+- [Moving bytes across 150 ms](distance.md)
 
 ## Pilots and jobs
 
@@ -56,6 +57,8 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Why tests of saves failed on two busy cores](job-priority.md)
 - [An idle pilot's memory](idle-pilot.md)
 - [How a factory keeps its limits, and how full its pilots are](factory.md)
+- [Ranges of entries](entries.md)
+- [Programs that stay up, and tess.map](stay-up.md)
 
 ## Commands and clients
 
@@ -72,6 +75,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Getting to the first night, and onto separate machines](first-night.md)
 - [Checking the promises under load](promises.md)
 - [Figures up to release 0.4](figures-0.4.md)
+- [Checking what users and operators do while nodes fail](users-check.md)
 
 ## The code
 

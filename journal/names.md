@@ -7,6 +7,7 @@ nothing to search for. And `internal/` listed 21 folders, of which 13 were small
 |---|---|
 | `reign` | `reconciler` for the leader's loop, `generation` for its number |
 | `desk`, its `gate` | `userapi`, `admission` |
+| The replicas' `gate` | `recovery` |
 | `line` | `relayconn` |
 | `shelf` | `packs` |
 | `pulse`, `shun` | `liveness` |
