@@ -35,11 +35,12 @@ func Proxy(c *client.Client) (handler http.Handler, path string) {
 		},
 		ModifyResponse: func(resp *http.Response) error {
 			// The grid's own refusal is made for programs.
-			var refusal struct{ Message string }
-			isRefusal := resp.StatusCode >= http.StatusBadRequest && !strings.HasPrefix(resp.Header.Get("Content-Type"), "text/html") &&
-				json.NewDecoder(resp.Body).Decode(&refusal) == nil
-			if !isRefusal {
+			if resp.StatusCode < http.StatusBadRequest || resp.Header.Get("Content-Type") != "application/json" {
 				return nil
+			}
+			var refusal struct{ Message string }
+			if err := json.NewDecoder(resp.Body).Decode(&refusal); err != nil {
+				return err
 			}
 			if resp.StatusCode != http.StatusUnauthorized && resp.StatusCode != http.StatusForbidden {
 				return errors.New(refusal.Message)
