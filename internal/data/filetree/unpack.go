@@ -16,6 +16,8 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 	"github.com/zeebo/blake3"
+
+	"example.org/tess/internal/platform/execfile"
 )
 
 const (
@@ -63,6 +65,9 @@ func (f File) Mode() fs.FileMode {
 	}
 	return 0o755
 }
+
+// Executable reports whether it is a file that may be run.
+func (f File) Executable() bool { return f.Kind == Entry_KIND_EXECUTABLE }
 
 // Check fails with ErrDamaged if anything has written to a file of the tree.
 func (t *Tree) Check(f File) error {
@@ -282,7 +287,7 @@ func (u *unpacking) write(w want, data []byte) error {
 		return err
 	}
 	_, err = f.WriteAt(data, w.at)
-	return errors.Join(err, f.Close())
+	return errors.Join(err, execfile.Close(f, w.file.Executable()))
 }
 
 // finish makes a link or an empty file, and gives a file its mode and date. Links come last, so that nothing is written through one.

@@ -8,6 +8,8 @@ import (
 	"path"
 
 	"lukechampine.com/blake3"
+
+	"example.org/tess/internal/platform/execfile"
 )
 
 const partPrefix = ".tess-part-"
@@ -73,7 +75,7 @@ func (f File) unpack(root *os.Root, from func(int64) io.Reader, hasher *blake3.H
 			return f.local(err)
 		}
 	}
-	if err := part.Close(); err != nil {
+	if err := execfile.Close(part, f.Executable); err != nil {
 		return f.local(err)
 	}
 	if dir := path.Dir(f.Name); dir != "." {

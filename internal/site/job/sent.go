@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/platform/execfile"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -238,7 +239,7 @@ func copyOut(tree *filetree.Tree, f filetree.File, name string) error {
 		return err
 	}
 	_, err = io.Copy(to, from)
-	return errors.Join(err, to.Chmod(f.Mode()), to.Close(), os.Chtimes(name, f.Modified, f.Modified), tree.Check(f))
+	return errors.Join(err, to.Chmod(f.Mode()), execfile.Close(to, f.Executable()), os.Chtimes(name, f.Modified, f.Modified), tree.Check(f))
 }
 
 // putSent empties the sandbox, and puts in what was sent.

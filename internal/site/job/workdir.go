@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"example.org/tess/internal/platform/execfile"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -56,7 +57,7 @@ func (w workdir) write(name string, executable bool, content io.Reader) error {
 		return err
 	}
 	_, err = io.Copy(f, content)
-	return errors.Join(err, f.Close(), w.give(name))
+	return errors.Join(err, execfile.Close(f, executable), w.give(name))
 }
 
 func mode(executable bool) fs.FileMode {
