@@ -29,7 +29,7 @@ func newRootCommand() *cobra.Command {
 
 	root.AddCommand(newCacheCommand())
 
-	root.AddCommand(newSimulateCommand())
+	root.AddCommand(newSimulateCommand(), newHuntCommand())
 
 	root.AddCommand(newJobsCommand())
 

@@ -149,7 +149,7 @@ func (w *world) obey(o schedule.Orders) {
 		r.staging = slices.DeleteFunc(r.staging, func(t transfer) bool { return t.file == int32(id) })
 	}
 	for _, st := range o.Stage {
-		r.staging = append(r.staging, transfer{int32(st.File), st.Parts, w.byName[st.From]})
+		r.staging = append(r.staging, transfer{file: int32(st.File), parts: st.Parts, from: w.byName[st.From]})
 	}
 	for _, rk := range o.Ranks {
 		id := int32(rk.File)

@@ -2,6 +2,7 @@ package virtual
 
 import (
 	"math/bits"
+	"slices"
 
 	"example.org/tess/internal/bench/scenario"
 	"example.org/tess/internal/control/schedule"
@@ -42,7 +43,6 @@ type region struct {
 	staging  []transfer
 	backlog  float64 // bytes of demand
 	parts    float64 // bytes of steps' outputs that are coming in, ahead of all else
-	credit   float64 // that the link has carried toward the next part
 	outbound float64 // when the link has sent the outputs given to it
 	spare    float64 // bytes that it can send to other regions in this step, beside those
 
@@ -54,9 +54,10 @@ type region struct {
 }
 
 type transfer struct {
-	file  int32
-	parts uint64
-	from  *region // nil is the origin
+	file   int32
+	parts  uint64
+	from   *region // nil is the origin
+	credit float64 // bytes that have come toward the next part
 }
 
 func (w *world) loadData() {
@@ -107,7 +108,7 @@ func (w *world) ask(r *region, c *replica, parts uint64) float64 {
 	bytes := w.files[c.file].bytes(parts)
 	c.asked |= parts
 	r.backlog += bytes
-	r.demand = append(r.demand, transfer{c.file, parts, nil})
+	r.demand = append(r.demand, transfer{file: c.file, parts: parts})
 	return bytes
 }
 
@@ -145,44 +146,57 @@ func (r *region) holds(id int32, parts uint64) bool {
 }
 
 // carry spends the link's budget on a queue of transfers, and returns what is left of it.
+// Orders go on past one whose source has sent all that it can, since caches stage from each source side by side.
 func (w *world) carry(r *region, queue *[]transfer, budget float64) float64 {
-	for len(*queue) > 0 {
-		t := &(*queue)[0]
+	for i := 0; i < len(*queue) && budget > 0; {
+		t := &(*queue)[i]
 		if c := r.copies[t.file]; c != nil {
 			t.parts &^= c.parts
 		}
-		if t.parts == 0 {
+		if t.parts == 0 && i == 0 {
 			*queue = (*queue)[1:]
 			continue
+		} else if t.parts == 0 {
+			*queue = slices.Delete(*queue, i, i+1)
+			continue
 		}
-		f := &w.files[t.file]
 		if queue == &r.staging && !w.mayStage(r, t.file) {
 			break
 		}
-		egress := &f.origin.budget
-		if t.from.holds(t.file, t.parts) {
-			egress = &t.from.spare
-		}
-		sent := max(0, min(budget, *egress, f.bytes(t.parts)-r.credit))
-		budget, *egress, r.credit = budget-sent, *egress-sent, r.credit+sent
-		var landed uint64
-		for part := f.bytes(1); t.parts != 0 && r.credit >= part*(1-1e-9); r.credit -= part {
-			landed |= t.parts & -t.parts
-			t.parts &= t.parts - 1
-		}
-		id, done := t.file, t.parts == 0
-		if landed != 0 {
-			r.fetched += f.bytes(landed)
-			if egress == &f.origin.budget {
-				r.fromOrigins += f.bytes(landed)
-				r.distinct += f.bytes(landed &^ r.seen[id])
-				r.seen[id] |= landed
-			}
-			w.store(r, id, landed)
-		}
-		if !done {
+		sent, done := w.send(r, t, budget)
+		budget -= sent
+		if !done && queue == &r.demand {
 			break
+		} else if !done {
+			i++
 		}
 	}
 	return budget
+}
+
+// send moves as much of a transfer as the budget and its source allow.
+func (w *world) send(r *region, t *transfer, budget float64) (sent float64, done bool) {
+	f := &w.files[t.file]
+	egress := &f.origin.budget
+	if t.from.holds(t.file, t.parts) {
+		egress = &t.from.spare
+	}
+	sent = max(0, min(budget, *egress, f.bytes(t.parts)-t.credit))
+	*egress, t.credit = *egress-sent, t.credit+sent
+	var landed uint64
+	for part := f.bytes(1); t.parts != 0 && t.credit >= part*(1-1e-9); t.credit -= part {
+		landed |= t.parts & -t.parts
+		t.parts &= t.parts - 1
+	}
+	id, done := t.file, t.parts == 0
+	if landed != 0 {
+		r.fetched += f.bytes(landed)
+		if egress == &f.origin.budget {
+			r.fromOrigins += f.bytes(landed)
+			r.distinct += f.bytes(landed &^ r.seen[id])
+			r.seen[id] |= landed
+		}
+		w.store(r, id, landed)
+	}
+	return sent, done
 }

@@ -84,8 +84,8 @@ func (w *world) trim(t schedule.Trim) {
 	})
 }
 
-// send has bytes of steps' outputs cross two regions' links, and returns when they will have.
-func (w *world) send(bytes int64, from, to *region) float64 {
+// sendPart has bytes of steps' outputs cross two regions' links, and returns when they will have.
+func (w *world) sendPart(bytes int64, from, to *region) float64 {
 	if from == to {
 		return w.now
 	}
@@ -99,7 +99,7 @@ func (w *world) send(bytes int64, from, to *region) float64 {
 func (w *world) storePart(a *attempt) {
 	u := a.job
 	steps := int(u.end - u.id.Piece)
-	w.at(w.send(int64(steps)*w.StepOutput(u.Job), a.pilot.region, u.home)+w.Latency, func() {
+	w.at(w.sendPart(int64(steps)*w.StepOutput(u.Job), a.pilot.region, u.home)+w.Latency, func() {
 		w.sched.End(a.id, w.usage(a))
 		u.stepsDone += steps
 		if u.stepsDone == u.StepCount() {
@@ -115,5 +115,5 @@ func (w *world) gather(u *unit, r *region) float64 {
 	if !u.merge() {
 		return 0
 	}
-	return w.send(int64(u.StepCount())*w.StepOutput(u.Job), u.home, r) - w.now
+	return w.sendPart(int64(u.StepCount())*w.StepOutput(u.Job), u.home, r) - w.now
 }

@@ -48,7 +48,7 @@ func (s *Scheduler) SetWarmth(cacheName string, id, parts uint64) {
 		f.held[at].count(f, 1)
 	case at >= 0:
 		if f.held[at].rank != Ordinary {
-			r.orders.Ranks = append(r.orders.Ranks, Ranked{c.name, id, Ordinary})
+			r.orders.Ranks = append(r.orders.Ranks, Ranked{Cache: c.name, File: id, Rank: Ordinary})
 		}
 		f.held[at].count(f, -1)
 		f.held = slices.Delete(f.held, at, at+1)

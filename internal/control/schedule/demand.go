@@ -42,7 +42,7 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64) int {
 	for s.fill() && len(s.state.window) < l.pilots*m.Cores {
 	}
 	s.stager.greet(s.place)
-	whole := size{m.Cores, m.Memory, m.Disk, life, s.state.life(l.shape), l.shape.bits | narrowBit}
+	whole := size{cores: m.Cores, memory: m.Memory, disk: m.Disk, time: life, life: s.state.life(l.shape), tags: l.shape.bits | narrowBit}
 	var pilots float64
 	counted := map[*user]int{}
 	for _, j := range s.state.window {

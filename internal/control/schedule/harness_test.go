@@ -59,7 +59,7 @@ func (g *rig) submit(t Task, jobs ...Job) uint64 {
 	g.nextID++
 	t.ID, t.Jobs, t.Needs, t.Submitted = g.nextID, uint32(len(jobs)), jobs[0].Needs, g.state.now
 	for n, j := range jobs {
-		j.ID = AttemptID{JobID{Task: t.ID, Job: uint32(n)}, 1}
+		j.ID = AttemptID{JobID: JobID{Task: t.ID, Job: uint32(n)}, Attempt: 1}
 		g.waiting[j.ID.JobID] = j
 	}
 	g.OpenTask(t)

@@ -149,7 +149,7 @@ func TestAnInterruptedJobWaitsBrieflyForItsCheckpointsRegion(t *testing.T) {
 		task := g.submit(Task{User: "u"}, Job{Saves: true}, Job{Saves: true})
 		g.match()
 		away := g.join(Machine{Region: "away", Cores: 1})
-		g.Offer(Job{ID: AttemptID{JobID{Task: task, Job: 1}, 2}, Saves: true, Resume: "home"})
+		g.Offer(Job{ID: AttemptID{JobID: JobID{Task: task, Job: 1}, Attempt: 2}, Saves: true, Resume: "home"})
 		g.expect()
 		if g.Due() > g.state.now+2 {
 			t.Fatalf("the wait lasts %g s", g.Due()-g.state.now)

@@ -25,6 +25,9 @@ func (m *matcher) cut(j *job, p *pilot) (first, end uint32) {
 	if pool.idle >= 0 {
 		limit = min(m.w.Trim*pool.finish(), pool.waiting/pool.free)
 	}
+	if (j.task.short || j.express) && m.w.Spread > 0 && m.light(j.task.user) {
+		limit = min(limit, max(m.w.Spread*m.length, 4*m.w.Shortest*m.start))
+	}
 	if m.w.Eager > 1 {
 		limit = float64(j.length) / float64(max(len(j.inputs), 1))
 	}

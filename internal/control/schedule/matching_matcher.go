@@ -113,16 +113,16 @@ func (m *matcher) choose(p *pilot, t tier) *job {
 		return nil
 	}
 	takes := func(j *job) bool { return (j.reserved == nil || j.need.fits(p.free)) && m.takes(p, j) }
-	first := b.first(&query{m.vacant(p), p.shape, p.only, takes})
+	first := b.first(&query{free: m.vacant(p), shape: p.shape, user: p.only, takes: takes})
 	if first == nil {
 		return nil
 	}
-	q := &query{p.free, p.shape, p.only, takes}
+	q := &query{free: p.free, shape: p.shape, user: p.only, takes: takes}
 	if j := m.overtake(r, t, q, first); j != nil {
 		return j
 	}
 	if first.need.fits(p.free) {
-		return first
+		return m.tenant(p, t, *q, first)
 	}
 	first.class.starved = cmp.Or(first.class.starved, m.now)
 	if !m.reserves(first, t) {
@@ -139,20 +139,21 @@ func (m *matcher) reserves(j *job, t tier) bool {
 	if m.planned() && t >= surplusTier {
 		return false
 	}
-	return m.now-j.class.starved >= m.w.Starve*m.forecast.Typical() || m.planned() && (t == urgentTier && m.w.UrgentRoom > 0 || m.pressure(j) > m.w.Drain || m.lag(j.task.user) > m.w.Lag)
+	return m.now-j.class.starved >= m.w.Starve*m.forecast.Typical() || m.planned() && (j.express || j.merge() || m.lag(j.task.user) > m.w.Lag)
 }
 
-// overtake changes the order of a board in two ways.
+// overtake returns a job that goes before the first of a board, if there is one.
 //
-// A user who asks for little, or lags, goes before the critical jobs of others, so that cutting the tail only reorders
-// the work of those who have most. And room for a job that few slots fit goes to one, if its user's turn has
-// about come: once other jobs have the room, it can only be had again by leaving slots idle.
+// A favoured user goes before others' jobs of an earlier tier, so that shortening the night only reorders the work of those
+// who have most. And room for a job that few slots fit goes to one, if its user's turn has about come: once other
+// jobs have the room, it can only be had again by leaving slots idle.
 func (m *matcher) overtake(r *region, t tier, q *query, first *job) *job {
-	if !m.planned() || t != criticalTier && t != normalTier {
+	if !m.planned() || t < criticalTier || t > mobileTier {
 		return nil
 	}
-	if t == criticalTier {
-		if j := r.boards[normalTier].first(q); j != nil && m.favoured(j.task.user) {
+	u := first.task.user
+	for later := t + 1; later <= mobileTier; later++ {
+		if j := r.boards[later].first(q); j != nil && j.task.user.share < u.share && m.favoured(j.task.user) {
 			return j
 		}
 	}
@@ -161,18 +162,18 @@ func (m *matcher) overtake(r *region, t tier, q *query, first *job) *job {
 	}
 	wide := *q
 	wide.free.tags &^= narrowBit
-	if j := r.boards[criticalTier].first(&wide); j != nil {
-		return j
-	}
-	if j := r.boards[normalTier].first(&wide); j != nil && j.task.user.share <= max(first.task.user.share, m.waterline)*m.w.Turn {
-		return j
+	for t := criticalTier; t <= mobileTier; t++ {
+		if j := r.boards[t].first(&wide); j != nil && (t == criticalTier || j.task.user.share <= max(u.share, m.waterline)) {
+			return j
+		}
 	}
 	return nil
 }
 
 // mostUrgent returns the most urgent job that could have p if it were empty, of those that are first on their boards.
 func (m *matcher) mostUrgent(p *pilot) (best *job) {
-	q := &query{m.vacant(p), p.shape, p.only, func(j *job) bool { return j.reserved == nil && m.takes(p, j) }}
+	takes := func(j *job) bool { return j.reserved == nil && m.takes(p, j) }
+	q := &query{free: m.vacant(p), shape: p.shape, user: p.only, takes: takes}
 	for _, t := range []tier{urgentTier, criticalTier} {
 		if j := p.shape.region.boards[t].first(q); j != nil && (best == nil || j.urgency > best.urgency) {
 			best = j

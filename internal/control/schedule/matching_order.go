@@ -49,9 +49,6 @@ func (m *matcher) post(j *job, r *region) (tier, float64) {
 			return unposted, 0
 		}
 		if !j.scattered && m.w.Eager == 0 {
-			if m.w.Partial == 0 {
-				return unposted, 0
-			}
 			return partialTier, float64(sp.absent) / float64(len(j.inputs))
 		}
 	}
@@ -60,22 +57,28 @@ func (m *matcher) post(j *job, r *region) (tier, float64) {
 	}
 	u, regret, pressure := j.task.user, m.plan.Regret(j.group, r.index), m.pressure(j)
 	switch {
-	case j.streamed == r, pressure > m.w.Critical && (regret > -m.w.Surplus || pressure > 1):
+	case j.streamed == r, pressure > m.w.Critical && (regret > -m.w.Yield || pressure > 1):
 		urgency := float64(j.urgency)
 		if j.streamed == r || m.light(u) { // or being late would put it behind longer jobs of others
 			urgency += 2 * m.remaining()
 		}
 		return criticalTier, -coarse(urgency)
-	case j.preempted > 0 || j.task.scout == j:
-		return normalTier, -never
-	case regret < -m.w.Surplus && !m.favoured(u):
-		return surplusTier, -coarse(regret)
+	case j.task.short && !m.favoured(u):
+		return criticalTier, float64(j.task.ID)
+	case j.preempted > 0 || j.share < 1 && regret > -m.w.Yield: // a job that has begun is finished first
+		return anchoredTier, -never
+	case regret < -m.w.Yield && !m.favoured(u):
+		return surplusTier, -math.Round(2 * regret)
 	}
-	return normalTier, coarse(m.w.ShortFirst*math.Log(float64(j.task.Jobs)*float64(j.whole)*float64(j.need.cores)) - min(regret, m.w.Anchor) - m.w.Long*pressure)
+	t := anchoredTier
+	if regret < m.w.Anchored {
+		t = mobileTier
+	}
+	return t, coarse(math.Log(j.taskWork())/2 - min(regret, m.w.Anchored))
 }
 
 // coarse rounds x to a few digits, so that a rank does not change with every sweep.
-func coarse(x float64) float64 { return math.Float64frombits(math.Float64bits(x) &^ (1<<44 - 1)) }
+func coarse(x float64) float64 { return math.Float64frombits(math.Float64bits(x) &^ (1<<47 - 1)) }
 
 // postPlainly is post for the policies that exist for comparison. Blind ignores the caches. WarmFirst gives a slot the warmest job
 // that fits, in quarters of its bytes; fair share chooses among users whose jobs are equally warm.
@@ -102,7 +105,7 @@ func (m *matcher) postPlainly(j *job, r *region) (tier, float64) {
 // of the grid that way. Splitting a large task into small ones therefore gains almost nothing.
 func (m *matcher) considerExpress(j *job) {
 	u, small := j.task.user, max(4, m.capacity/250)*m.length
-	if !m.planned() || !j.task.small() || float64(j.task.Jobs)*float64(j.whole)*float64(j.need.cores) > small {
+	if !m.planned() || !j.task.small() || j.taskWork() > small {
 		return
 	}
 	u.rushed, u.rushedAt = max(0, u.rushed-(m.now-u.rushedAt)*m.capacity/100), m.now
@@ -111,11 +114,18 @@ func (m *matcher) considerExpress(j *job) {
 	}
 }
 
-// review brings up to date what j needs of a machine, and whether it is its task's scout. The caller places it again.
-func (m *matcher) review(j *job) {
-	if t := j.task; m.w.Scout > 0 && t.begun < int(m.w.Scout) && j.home != nil && (t.scout == nil || t.scout.home == nil) {
-		t.scout = j
+// considerShort lets a task that would take the grid only moments go before other users' long ones, however much its user has had.
+// A user may have a fiftieth of the grid that way.
+func (m *matcher) considerShort(j *job) {
+	t, u := j.task, j.task.user
+	if work := j.taskWork(); !t.short && !j.express && j.home != nil && work < m.w.Short*m.capacity*m.length && u.shortUntil <= m.now+m.length {
+		t.short, u.shortUntil = true, max(u.shortUntil, m.now)+50*work/m.capacity
 	}
+}
+
+// review brings up to date what j needs of a machine. The caller places it again.
+func (m *matcher) review(j *job) {
+	m.considerShort(j)
 	if j.saves {
 		return
 	}

@@ -15,8 +15,8 @@ func (m *matcher) lifeNeeded(j *job) float32 {
 	length, wait := float64(j.length), never
 	for _, sh := range j.class.shapes {
 		if r := sh.region; sh.site == nil && sh.pilots > 0 && (j.spots[r.index].lack == 0 || j.streamed == r) && j.need.disk <= sh.disk && !j.spots[r.index].avoided {
-			// Half of those that find no free core there go first, on average.
-			queue := max(r.unsaved-float64(r.steadyFree)*length, 0) / 2
+			// It may be the last of those that find no free core there.
+			queue := max(r.unsaved-float64(r.steadyFree)*length, 0)
 			wait = min(wait, queue/float64(r.steady))
 		}
 	}
@@ -30,8 +30,8 @@ func (m *matcher) lifeNeeded(j *job) float32 {
 	if j.cautious == 0 {
 		j.cautious = m.now
 	}
-	wait = max(wait, (m.now-j.cautious)*m.w.Waited, 1e-6)
-	if wait > 2*m.w.Risk*length {
+	wait = max(wait, (m.now-j.cautious)/4, 1e-6)
+	if wait > m.w.Risk*length {
 		return 0
 	}
 	// In powers of four, so that few lanes are needed and they seldom change.

@@ -100,7 +100,7 @@ func TestAnInterruptedJobsInputsFollowItFromItsOldRegion(t *testing.T) {
 	g.RemovePilot(old)
 	g.End(id, nil)
 	g.join(Machine{Region: "b", Cores: 1})
-	j.ID, j.Interrupted = AttemptID{id.JobID, 2}, 1
+	j.ID, j.Interrupted = AttemptID{JobID: id.JobID, Attempt: 2}, 1
 	g.Offer(j)
 	if g.pass(3); !slices.Equal(g.sources("b"), []string{"a"}) {
 		t.Errorf("the orders were %v", g.orders)

@@ -129,7 +129,7 @@ func TestAnOfferReplacesThePiecesThatItOverlaps(t *testing.T) {
 	g := newRig(t, Config{})
 	g.join(Machine{Region: "a", Cores: 1, Pieces: true})
 	job := inSteps(4, 1)
-	job.ID = AttemptID{JobID{Task: g.submit(Task{User: "u"}, job)}, 1}
+	job.ID = AttemptID{JobID: JobID{Task: g.submit(Task{User: "u"}, job)}, Attempt: 1}
 	g.match()
 	for _, steps := range [][3]uint32{{0, 1, 1}, {1, 2, 2}, {2, 4, 3}, {1, 3, 2}} {
 		job.ID.Piece, job.End = steps[0], steps[1]

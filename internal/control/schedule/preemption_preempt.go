@@ -53,7 +53,7 @@ func (p *preempter) roomOn(pl *pilot, j *job, givesWay func(*run) bool) (leaving
 // if that is enough. Otherwise it has those that are divisible end with their present steps.
 func (p *preempter) makeRoom(pl *pilot) (leaving []*run) {
 	j := pl.reserved
-	if j == nil || pl.gone || !p.planned() || p.w.Hurry == 0 || j.need.fits(pl.free) || !p.matcher.takes(pl, j) {
+	if j == nil || pl.gone || !p.planned() || j.need.fits(pl.free) || !p.matcher.takes(pl, j) {
 		return nil
 	}
 	narrower := func(v *run) bool { return p.width(v.job) < p.width(j) }
@@ -82,17 +82,17 @@ func (p *preempter) reviewRun(v *run) (successor *job, leaving []*run) {
 				pool.add(p.grid, other)
 			}
 		}
-		if p.w.Trim > 0 && pool.idle > 0 && v.left > p.w.Trim*pool.finish() {
+		if pool.idle > 0 && v.left > p.w.Trim*pool.finish() {
 			p.trim(v, max(pool.finish(), p.shortest(j)))
 		}
 	case pl.reserved != nil:
 		return pl.reserved, p.makeRoom(pl)
-	case mayLeave(v) && p.w.Preempt > 0:
+	case mayLeave(v):
 		successor = p.matcher.mostUrgent(pl)
 		if successor == nil || float64(successor.urgency) < p.w.Preempt*max(p.remaining(), r.queued()) {
 			return nil, nil
 		}
-		limit := float64(successor.urgency) - p.w.Gap*p.length
+		limit := float64(successor.urgency) - p.length/3
 		return successor, p.roomOn(pl, successor, func(o *run) bool {
 			u := o.job.task.user
 			return p.worst(o) < limit && p.width(o.job) < p.width(successor)+0.25 && (u == successor.task.user || !p.favoured(u))
@@ -110,7 +110,7 @@ func (p *preempter) trim(v *run, keep float64) bool {
 	step := max(v.step, j.next)
 	end := j.cutAfter(step, j.part(step, j.end)*keep/v.left)
 	if end < j.end {
-		v.trimming, p.trims = true, append(p.trims, Trim{j.id, end})
+		v.trimming, p.trims = true, append(p.trims, Trim{ID: j.id, End: end})
 	}
 	return end < j.end
 }

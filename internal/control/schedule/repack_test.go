@@ -13,7 +13,7 @@ func scattered(t *testing.T, loads ...int) (g *rig, pilots []uint64) {
 		pilots = append(pilots, id)
 		for range n {
 			g.nextID++
-			attempt := AttemptID{JobID{Task: g.nextID}, 1}
+			attempt := AttemptID{JobID: JobID{Task: g.nextID}, Attempt: 1}
 			g.Adopt(id, Task{ID: attempt.Task, User: "u"}, Job{ID: attempt, Needs: Needs{Cores: 1, Memory: gib}, Saves: true, Estimate: 1e5}, 0)
 			g.SetMovable(attempt, 0)
 		}

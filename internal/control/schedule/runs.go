@@ -10,7 +10,7 @@ func (s *Scheduler) bind(j *job, p *pilot) {
 	g, r := s.state, p.shape.region
 	j.class.starved = 0
 	if p.reserved == j {
-		j.class.starved = g.now - g.w.Starve*g.forecast.Typical()*g.w.Again // the next of its class need not wait to reserve
+		j.class.starved = g.now - g.w.Starve*g.forecast.Typical() // the next of its class need not wait to reserve
 	}
 	if first, end := s.matcher.cut(j, p); first != j.id.Piece || end != j.end {
 		j = s.split(j, first, end)
@@ -57,15 +57,13 @@ func (s *Scheduler) start(j *job, p *pilot, at float64) {
 	s.runs[j.id], p.runs = v, append(p.runs, v)
 	j.spots = nil
 	j.task.begun++
-	if j.task.scout == j {
-		j.task.scout = nil
-	}
 	if !p.gone {
 		g.list(v)
 	}
 	g.count(j, 1)
 	g.waterline += (j.task.user.share - g.waterline) / 32
 	p.occupy(j, 1)
+	p.reuse(j.task.user)
 	p.spareSince = g.now
 	p.free.disk -= j.need.disk
 	if p.machine.OneUser && p.only == nil {
@@ -158,7 +156,8 @@ func (s *Scheduler) Trimmed(id AttemptID, end uint32) {
 // Release frees the cores and memory of an attempt whose program has ended.
 func (s *Scheduler) Release(id AttemptID) {
 	if r := s.runs[id]; r != nil && !r.released {
-		r.released = true
+		r.released, r.held = true, s.state.now-r.started
+		r.pilot.vacate(r.job.task.user)
 		s.state.unlist(r)
 		r.pilot.runs = without(r.pilot.runs, r)
 		if r.pilot.free.cores == 0 {
@@ -189,6 +188,9 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 	}
 	if finished != nil && finished.Computed > 0 {
 		s.learn(j, finished)
+		if j.share < 1 {
+			s.state.start += (min(max(r.held-finished.Computed, 0), s.state.cfg.Lease) - s.state.start) / 32
+		}
 	}
 }
 

@@ -25,6 +25,7 @@ type Scheduler struct {
 	supplies map[string]supply  // by factory
 	homing   []homing           // in the order in which their waits end
 	bound    []Binding          // since the last Match
+	inputs   int                // of the jobs in the window
 	sweep    sweep
 	review   float64 // when the periodic review is next due
 }

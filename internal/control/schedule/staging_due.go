@@ -73,7 +73,7 @@ func (p *stager) nextDue(r *region) (first *job, next *file, from *source) {
 			continue
 		}
 		at := slices.IndexFunc(j.inputs, func(in input) bool { return in.file.lacks(r) })
-		if at < 0 || !p.orderable(j.inputs[at].file) {
+		if at < 0 || j.task.user.delayed > 0 && !j.express && !j.inputs[at].file.copied() || !p.orderable(j.inputs[at].file) {
 			continue
 		}
 		if o := p.supplier(j.inputs[at].file, r, never); o != nil {

@@ -14,7 +14,7 @@ func (p *stager) frugal(r *region) bool {
 }
 
 // countFresh adds f to what is to come if it has yet to be fetched for the first time.
-func (p *stager) countFresh(f *file) {
+func (p *stager) countFresh(f *file, standsFor int) {
 	if f.staged || len(f.held) > 0 || p.evicting && p.fetched(f) {
 		return
 	}
@@ -22,7 +22,7 @@ func (p *stager) countFresh(f *file) {
 	for i := 0; i < len(f.readers) && share < 1; i += f.sample() {
 		share = max(share, p.ratio(f.readers[i].job))
 	}
-	p.freshSoFar += share * float64(f.size)
+	p.freshSoFar += float64(standsFor) * share * float64(f.size)
 }
 
 // leanSearch bounds the readers and inputs that one search for the leanest job visits.
@@ -48,7 +48,7 @@ func (p *stager) leanest(r *region, l *candidates) *job {
 			if search.weighed[j] || !open(j) {
 				continue
 			}
-			v := search.weigh(j) * nearness(j, r) / float64(j.spots[r.index].lack)
+			v := search.weigh(j) * p.nearness(j, r) / float64(j.spots[r.index].lack)
 			if v > most*1.01 && !slices.ContainsFunc(j.inputs, stuck) {
 				r.lean, most = j, v
 			}

@@ -2,8 +2,8 @@ package schedule
 
 import "cmp"
 
-// keep ranks each copy of f by what the queue will want of it. In a round of the sweep it counts what is stranded, too.
-func (p *stager) keep(f *file, round bool) {
+// keep ranks each copy of f by what the queue will want of it. If f is stranded, it counts as so many files toward the sweep's sum.
+func (p *stager) keep(f *file, standsFor int) {
 	var holder *region // the first that has it all
 	copies := 0
 	f.eachRegion(func(r *region, parts uint64) {
@@ -19,7 +19,7 @@ func (p *stager) keep(f *file, round bool) {
 		if f.staged && f.reads == 1 && len(f.readers) == 0 {
 			rank = ScannedOnce
 		}
-		for i := 0; i < len(f.readers); i += f.sample() {
+		for i := 0; i < len(f.readers) && rank < NeededSoon; i += f.sample() {
 			switch j := f.readers[i].job; {
 			case j.home == r && !j.spots[r.index].overflows, j.due && j == r.completing, j.scattered && r == holder:
 				rank = NeededSoon
@@ -39,8 +39,8 @@ func (p *stager) keep(f *file, round bool) {
 				rank = max(rank, NeededSoon)
 			}
 		}
-		if stranded && round {
-			r.stranded += f.bytes(parts)
+		if stranded {
+			r.stranded += int64(standsFor) * f.bytes(parts)
 		}
 		p.rank(f, r, rank)
 	})
@@ -53,7 +53,7 @@ func (p *stager) rank(f *file, r *region, rank Rank) {
 			h.count(f, -1)
 			h.rank = rank
 			h.count(f, 1)
-			r.orders.Ranks = append(r.orders.Ranks, Ranked{h.cache.name, f.id, rank})
+			r.orders.Ranks = append(r.orders.Ranks, Ranked{Cache: h.cache.name, File: f.id, Rank: rank})
 		}
 	}
 }

@@ -33,7 +33,7 @@ func (p *stager) locate(j *job) {
 		cost += float64(in.file.size) / max(float64(in.file.density), own)
 	}
 	j.density = float32(float64(j.bytes) / cost)
-	j.scattered = p.w.Scatter > 0 && p.scattered(j)
+	j.scattered = p.scattered(j)
 	p.rehome(j)
 	if p.ration(j) {
 		p.rehome(j)
@@ -91,6 +91,6 @@ func (p *stager) rehome(j *job) {
 }
 
 // nearness is 1 in the region that lacks least of a job with no home, and falls fast in the others.
-func nearness(j *job, r *region) float64 {
-	return math.Pow(float64(j.spots[j.nearest.index].lack)/float64(j.spots[r.index].lack), 6)
+func (p *stager) nearness(j *job, r *region) float64 {
+	return math.Pow(float64(j.spots[j.nearest.index].lack)/float64(j.spots[r.index].lack), p.w.Near)
 }

@@ -14,23 +14,10 @@ func (p *stager) lookahead(r *region) float64 {
 	return max(0.4, 0.2+6*r.roundTrip, min(p.length/100, p.cfg.Lease))
 }
 
-// stage keeps each link full, and returns the orders that have gathered. The regions with least work choose first.
+// stage keeps each link full, and returns the orders that have gathered.
 func (p *stager) stage() (orders []Orders) {
-	p.meterPaths()
-	var needy []*region
-	for _, r := range p.regions {
-		p.meter(r, 0)
-		p.watch(r)
-		if p.planned() && len(r.caches) > 0 && !p.full(r) {
-			needy = append(needy, r)
-		}
-	}
-	slices.SortStableFunc(needy, func(a, b *region) int {
-		return cmp.Compare(p.plan.Regions[a.index].Finish, p.plan.Regions[b.index].Finish)
-	})
-	for _, r := range needy {
-		for !p.full(r) && p.next(r) {
-		}
+	if p.now == p.metered || p.now >= p.metered+stagePeriod {
+		p.fillLinks()
 	}
 	for _, r := range p.regions {
 		if o := r.orders; p.planned() && len(o.Stage)+len(o.Unstage)+len(o.Ranks) > 0 {
@@ -40,6 +27,33 @@ func (p *stager) stage() (orders []Orders) {
 		r.orders = Orders{}
 	}
 	return orders
+}
+
+// stagePeriod is the least time between two looks at the links. The scheduler may be called far more often.
+const stagePeriod = 0.015
+
+// fillLinks gives each link its next orders. The regions with least work choose first.
+func (p *stager) fillLinks() {
+	p.meterPaths()
+	var needy []*region
+	for _, r := range p.regions {
+		p.meter(r, 0)
+		p.watch(r)
+		if p.planned() && len(r.caches) > 0 && !p.full(r) && (p.now >= r.restUntil || len(r.due) > 0) {
+			needy = append(needy, r)
+		}
+	}
+	slices.SortStableFunc(needy, func(a, b *region) int {
+		return cmp.Compare(p.plan.Regions[a.index].Finish, p.plan.Regions[b.index].Finish)
+	})
+	for _, r := range needy {
+		for !p.full(r) {
+			if !p.next(r) {
+				r.restUntil = p.now + min(p.lookahead(r)/8, 1)
+				break
+			}
+		}
+	}
 }
 
 // full reports whether r's link has enough on order. A slow source fills only the part of it that it can send.

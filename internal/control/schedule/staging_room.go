@@ -78,7 +78,7 @@ func (p *stager) setAside(f *file, r *region, share float64) {
 	st, missing := f.stake(r), f.bytes(^f.parts(r))
 	if st.cache == nil { // it must hear now: a sparse read may never bring enough of f to be told of
 		st.cache = p.owner(f, r)
-		r.orders.Ranks = append(r.orders.Ranks, Ranked{st.cache.name, f.id, Pinned})
+		r.orders.Ranks = append(r.orders.Ranks, Ranked{Cache: st.cache.name, File: f.id, Rank: Pinned})
 	}
 	st.feed(min(int64(share*float64(f.size)), missing-st.fed))
 }
@@ -93,7 +93,7 @@ func (p *stager) giveBack(f *file, r *region) {
 	st.feed(-st.fed)
 	st.cache = nil
 	if p.caches[c.name] == c && c.files[f.id] == nil {
-		r.orders.Ranks = append(r.orders.Ranks, Ranked{c.name, f.id, Ordinary})
+		r.orders.Ranks = append(r.orders.Ranks, Ranked{Cache: c.name, File: f.id, Rank: Ordinary})
 	}
 }
 

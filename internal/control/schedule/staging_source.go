@@ -1,6 +1,8 @@
 package schedule
 
-import "slices"
+import (
+	"slices"
+)
 
 func (p *stager) newSource(name string, r *region) *source {
 	o := &source{name: name, region: r, index: len(p.sources)}
@@ -65,6 +67,9 @@ const maxStuck = 8
 
 func givesUpOn(r *region, o *source) bool { return r.path(o).stuck >= maxStuck }
 
+// leastSpare is the part of a region's way out that its outputs must leave for it to send files too.
+const leastSpare = 0.4
+
 // supplier returns the source that should send f to r fastest now, or nil if none has room for a file of that value.
 // Of equals it prefers the origin, since a region's way out also carries its outputs.
 func (p *stager) supplier(f *file, r *region, value float64) (best *source) {
@@ -82,7 +87,7 @@ func (p *stager) supplier(f *file, r *region, value float64) (best *source) {
 	for _, h := range f.held {
 		if h.parts == Whole && h.cache.region != r {
 			o := p.wayOut(h.cache.region)
-			if p.egress(o) > p.w.Lend*o.region.top() || givesUpOn(r, origin) || f.evicted(r) != 0 && !p.thrifty(r) {
+			if p.egress(o) > leastSpare*o.region.top() || givesUpOn(r, origin) || f.evicted(r) != 0 && !p.thrifty(r) {
 				others = others || !givesUpOn(r, o)
 				consider(o, 1)
 			}
@@ -111,7 +116,7 @@ func (p *stager) egressFor(o *source, r *region, value float64) (share float64, 
 			}
 		}
 	}
-	return limit / (drawn + r.top()), ahead == 0 || ahead+r.top()/2 <= limit
+	return limit / (drawn + r.top()), ahead == 0 || ahead < limit-r.top()/10
 }
 
 // orderedFrom is the bytes that r awaits from o, of orders that are moving.

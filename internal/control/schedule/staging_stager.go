@@ -16,6 +16,7 @@ type stager struct {
 	active            []*file // those with readers, runs or orders, or whose ranks may be wrong
 	sources           []*source
 	metered           float64 // when the paths last were
+	round             uint64  // of the sweep
 	stamp             uint32  // marks the files that one pass has seen
 	evicting          bool    // some region may have lost a file that it had from an origin
 	fresh, freshSoFar float64 // bytes that jobs wait for and no region has had, by the last round and by this one
@@ -53,7 +54,6 @@ func (p *stager) started(j *job, r *region) {
 	}
 	for _, in := range j.inputs {
 		in.file.reads = min(in.file.reads+1, 2)
-		in.file.heat += float32(j.work() / float64(j.bytes+1))
 	}
 	p.pin(j, r)
 }
@@ -156,9 +156,15 @@ func (p *stager) activeFiles() int { return len(p.active) }
 // reviewFile values and ranks one of the active files. It may put the last in its place.
 func (p *stager) reviewFile(at int) {
 	f := p.active[at]
-	p.appraise(f)
-	p.keep(f, true)
-	p.countFresh(f)
+	// Of very many files each round takes a few of every dataset. That is enough, since ordering one proposes its neighbours,
+	// and what is urgent is ranked at once.
+	if every := min(len(p.active)/10_000+1, 7); (f.id+p.round)%uint64(every) == 0 {
+		p.appraise(f)
+		p.keep(f, every)
+		p.countFresh(f, every)
+	} else if len(f.readers) == 0 {
+		p.keep(f, 0)
+	}
 	f.stakes = slices.DeleteFunc(f.stakes, func(st stake) bool { return st.runs == 0 && st.transfer == nil })
 	if len(f.readers)+len(f.stakes) == 0 {
 		last := len(p.active) - 1
@@ -170,7 +176,7 @@ func (p *stager) reviewFile(at int) {
 
 // endRound puts what a round of the sweep has counted in place of what the last one had.
 func (p *stager) endRound() {
-	p.fresh, p.freshSoFar = p.freshSoFar, 0
+	p.fresh, p.freshSoFar, p.round = p.freshSoFar, 0, p.round+1
 	for _, r := range p.regions {
 		r.clogged, r.stranded = float64(r.stranded) > p.w.Clogged*float64(r.space), 0
 		r.rounds++
@@ -188,13 +194,18 @@ func (p *stager) catchUp(most int) bool {
 	n := min(len(p.unranked), 4*most)
 	for _, f := range p.unranked[:n] {
 		f.unranked = false
-		p.keep(f, false)
+		p.keep(f, 0)
 	}
 	p.unranked = p.unranked[n:]
 	n = min(len(p.urgent), most)
 	for _, f := range p.urgent[:n] {
 		f.hurried = false
 		p.appraise(f)
+	}
+	for _, r := range p.regions {
+		if n > 0 {
+			r.restUntil = 0
+		}
 	}
 	p.urgent = p.urgent[n:]
 	return len(p.urgent)+len(p.unranked) > 0

@@ -6,6 +6,9 @@ import "slices"
 // and those whose inputs would not fit in the caches. They are let into one region without being ready,
 // as far as the misses that they are measured to cause fit in a share of its link.
 
+// sparse is the share of its inputs' bytes that a job may fetch and still be worth feeding that way.
+const sparse = 0.6
+
 // rounding is the bytes that caches fetch for each that is read, since they take whole blocks, and a little ahead.
 const rounding = 1.5
 
@@ -17,11 +20,11 @@ func (p *stager) ratio(j *job) float64 {
 	case !j.task.Streams:
 		return 1
 	case t.lacked > 0:
-		ratio = max(t.missed/t.lacked, min(t.read/(t.of+1), p.w.Sparse)/2)
+		ratio = max(t.missed/t.lacked, min(t.read/(t.of+1), sparse)/2)
 	case t.of > 0:
 		ratio = rounding * t.read / t.of
 	}
-	if ratio >= 1 || ratio > p.w.Sparse && !j.deferred { // a refetch is held to what is read
+	if ratio >= 1 || ratio > sparse && !j.deferred { // a refetch is held to what is read
 		return 1
 	}
 	return max(ratio, 1e-3)

@@ -19,12 +19,11 @@ func (t tally) value(f *file) float64 {
 }
 
 // worth scales the plan's gain of a copy of j's inputs. The plan is indifferent to when bytes cross that must cross anyway,
-// but their jobs are not, and least of all the long ones. Nor does the plan know of fair share.
+// but their jobs are not, and least of all the long ones.
 func (p *stager) worth(j *job) float64 {
-	worth := j.work() * (1 + p.w.LagGain*p.lag(j.task.user))
+	worth := j.work()
 	if j.home == nil {
-		late := min(p.pressure(j), 2)
-		worth *= p.w.FirstCopy * (1 + p.w.Late*late*late)
+		worth *= p.w.FirstCopy * (1 + p.w.Late*min(p.pressure(j), 2))
 	}
 	return worth
 }
@@ -49,9 +48,9 @@ func (p *stager) tally(f *file, regions []*region) []tally {
 			continue
 		}
 		ratio, worth, gains := p.ratio(j), p.worth(j), p.plan.Gains(j.group)
-		homeDemand, homeHunger := -p.w.ColdDemand, 0.0
+		var homeHunger float64
 		if j.home != nil {
-			homeDemand, homeHunger = p.plan.Top(j.group), j.home.hunger
+			homeHunger = j.home.hunger
 		}
 		for k, r := range regions {
 			// The gain is 0 where the inputs may not be fetched. If the wait is short, it will have started before a copy could land.
@@ -61,14 +60,11 @@ func (p *stager) tally(f *file, regions []*region) []tally {
 				continue
 			}
 			t, held := &p.tallies[k], 1-lack/float64(j.bytes)
-			if p.w.Greedy > 0 {
-				gain += p.w.Greedy * max(0, p.plan.Regions[r.index].Demand()-homeDemand)
-			}
 			gain += p.w.Hunger * max(0, r.hunger-homeHunger)
-			v := worth * gain * p.thrift(j, r) / lack * (1 + p.w.Finishing*held)
-			if j.divisible() {
-				v *= 1 - (1-p.w.Contiguous)*held
+			if j.home == nil {
+				gain *= p.nearness(j, r)
 			}
+			v := worth * gain * p.thrift(j, r) / lack * (1 + p.w.Finishing*held)
 			if ratio < 1 {
 				t.sparse, t.sparseShare = t.sparse+v, t.sparseShare+ratio*float64(step)
 			} else {
@@ -76,9 +72,9 @@ func (p *stager) tally(f *file, regions []*region) []tally {
 			}
 		}
 	}
-	if p.w.Heat > 0 && f.density > 0 {
-		for k := range p.tallies {
-			p.tallies[k].whole *= 1 + p.w.Heat*min(float64(f.heat/f.density), 4)
+	if len(f.held) == 0 && len(f.readers) > 0 && f.readers[0].job.task.user.delayed > 0 {
+		for k := range p.tallies { // it is likely to be delayed too, so anything else goes first
+			p.tallies[k].whole *= 1e-6
 		}
 	}
 	return p.tallies
@@ -110,7 +106,7 @@ func (p *stager) propose(f *file, regions ...*region) {
 	}
 	for k, t := range p.tally(f, regions) {
 		if v := t.value(f); v > 0 {
-			regions[k].path(p.listing(f)).candidates.add(candidate{v, f})
+			regions[k].path(p.listing(f)).candidates.add(candidate{value: v, file: f})
 		}
 	}
 }
@@ -144,7 +140,8 @@ func (p *stager) best(l *candidates, r *region) (candidate, bool) {
 			w.value = now
 			return *w, true
 		}
-		if w.value = now; now > 0 {
+		w.value = now
+		if now > 0 {
 			heap.Fix(l, 0)
 		} else {
 			heap.Pop(l)

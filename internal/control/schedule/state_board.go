@@ -285,7 +285,8 @@ type tier int
 const (
 	urgentTier   tier = iota // merges, interrupted jobs and small tasks, by fair share
 	criticalTier             // jobs that would be the night's tail, most urgent first
-	normalTier               // by fair share
+	anchoredTier             // that would be dear to run elsewhere, by fair share
+	mobileTier               // by fair share
 	surplusTier              // better run elsewhere, but not worth an idle slot
 	partialTier              // of which only some steps can run here
 	tiers        tier = 7

@@ -25,7 +25,6 @@ type file struct {
 	stakes                    []stake
 	origin                    *source
 	density                   float32 // waiting core-seconds per byte
-	heat                      float32 // the same, of jobs that have started
 	stamp                     uint32
 	reads                     uint8 // jobs that have started on it, up to two
 	staged                    bool

@@ -51,6 +51,8 @@ type outlook struct {
 	work      float64 // core-seconds in the window
 	capacity  float64 // cores, with those that factories could add
 	waterline float64 // the share of the users who are being served now
+	weight    float64 // of the users who have work
+	start     float64 // what a piece has lately taken of its slot beyond its run time
 	meanClaim float64 // of the users who have work
 }
 
@@ -97,11 +99,11 @@ func (s *grid) rebalance() {
 		planned := &s.plan.Regions[i]
 		planned.Cores, planned.Running, planned.Rate = r.capacity(), max(r.running, 0), r.rate()
 		s.capacity += r.capacity()
-		r.hunger = max(0, 1-r.queued()/(s.w.Span*s.length))
+		r.hunger = max(0, 1-r.queued()/s.length)
 	}
 	s.capacity = max(s.capacity, 1)
 	for range passesPerCall {
-		s.plan.Improve(s.w.Stiffness, s.w.LinkShare, s.w.Lead*s.length)
+		s.plan.Improve(s.w.Stiffness, s.w.Convexity, s.w.LinkShare, s.length/3)
 	}
 }
 

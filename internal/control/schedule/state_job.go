@@ -15,7 +15,7 @@ type task struct {
 	feeds    []*feed // that may hold its spans
 	runTimes forecast.Task
 	appetite appetite
-	scout    *job // goes early, so that the length of the others is known
+	short    bool // it goes before other users' long tasks
 	begun    int  // attempts
 }
 
@@ -89,6 +89,11 @@ type placement struct {
 // work is the core-seconds that j is expected to take.
 func (j *job) work() float64 { return float64(j.length) * float64(j.need.cores) }
 
+// taskWork is the core-seconds of j's task, if its jobs are alike.
+func (j *job) taskWork() float64 {
+	return float64(j.task.Jobs) * float64(j.whole) * float64(j.need.cores)
+}
+
 // interrupted reports whether an attempt of j has ended by accident.
 func (j *job) interrupted() bool { return j.earlier > j.preempted }
 
@@ -122,7 +127,7 @@ func (s *grid) estimate(j *job) {
 	case !j.saves: // it may have to start twice
 		urgency += s.w.Unsaved * length
 	}
-	j.urgency = float32(urgency + s.w.Patience*s.length*min(s.width(j)-1, 1))
+	j.urgency = float32(urgency)
 }
 
 // A run is an attempt that has been given a pilot.
@@ -130,6 +135,7 @@ type run struct {
 	job      *job
 	pilot    *pilot
 	started  float64
+	held     float64 // how long it had its cores, once it has released them
 	left     float64 // how much longer it was expected to take, when it was last reviewed
 	index    int     // in grid.running, from 1; 0 if it is not there
 	step     uint32  // the first that it has not finished

@@ -16,6 +16,7 @@ type link struct {
 
 	transfers []*transfer // that are moving
 	stalled   []*transfer // that are stuck or delayed, so that the link goes on without them
+	restUntil float64     // it had nothing to order, and does not look again before this
 	watchAt   float64     // when those are next looked at
 	ordered   int64       // bytes still to come, of those that are moving
 	paths     []path      // by source

@@ -13,6 +13,7 @@ type pilot struct {
 	shape      *shape
 	free       size
 	only       *user
+	vacated    []*user     // whose jobs have left it, oldest first
 	gone       bool        // takes no more work
 	reserved   *job        // it drains until this fits
 	runs       []*run      // that have its cores
@@ -127,5 +128,20 @@ func (j *job) unpost() {
 		if l := j.spots[i].lane; l != nil {
 			l.remove(j)
 		}
+	}
+}
+
+// vacate records that a job of u's has left p. It keeps as many of those as p keeps sandboxes.
+func (p *pilot) vacate(u *user) {
+	p.vacated = append(p.vacated, u)
+	if len(p.vacated) > p.machine.Cores {
+		p.vacated = slices.Delete(p.vacated, 0, 1)
+	}
+}
+
+// reuse records that a job of u's has come to p.
+func (p *pilot) reuse(u *user) {
+	if i := slices.Index(p.vacated, u); i >= 0 {
+		p.vacated = slices.Delete(p.vacated, i, i+1)
 	}
 }

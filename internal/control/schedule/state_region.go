@@ -17,7 +17,7 @@ type region struct {
 	work       float64 // core-seconds of the waiting jobs whose home it is
 	unsaved    float64 // of those, the ones of jobs that cannot save
 	homedCores int     // of the same jobs
-	hunger     float64
+	hunger     float64 // from 0, if its own jobs will last a typical job's time, to 1, if it has none
 	running    float64 // core-seconds that its runs had left when they were last reviewed
 
 	shapes     []*shape

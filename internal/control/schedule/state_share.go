@@ -24,6 +24,7 @@ type user struct {
 	delayed          int     // transfers
 	due              int     // jobs
 	rushed, rushedAt float64 // core-seconds of small tasks that went first, and when
+	shortUntil       float64 // when the short tasks that went first will have been paid for
 	waiting          float64 // core-seconds in the window
 	linkBytes        float64 // staged because jobs were due; they decay like used
 	feeds            map[*class]*feed
@@ -109,10 +110,11 @@ func (s *grid) reweigh(u *user) {
 func (s *grid) reviewShares() {
 	clear(s.members)
 	var claims, users float64
+	s.weight = 0
 	for _, u := range s.userList {
 		if u.tasks > 0 {
 			s.members[u.group]++
-			claims, users = claims+u.claim(), users+1
+			claims, users, s.weight = claims+u.claim(), users+1, s.weight+u.weight
 		}
 	}
 	s.meanClaim = claims / max(users, 1)
@@ -148,5 +150,8 @@ func (s *grid) lag(u *user) float64 {
 // light reports whether u asks for little.
 func (s *grid) light(u *user) bool { return u.claim() < s.w.Light*s.meanClaim }
 
-// favoured reports whether u asks for little, or lags. Such a user's jobs do not give way to shorten the night.
-func (s *grid) favoured(u *user) bool { return s.light(u) || s.lag(u) > s.w.Lag }
+// favoured reports whether u asks for little, lags, or runs less than half of an equal share and is owed more.
+// Such a user's jobs do not give way to shorten the night.
+func (s *grid) favoured(u *user) bool {
+	return s.light(u) || s.lag(u) > s.w.Lag || u.share < s.waterline && float64(u.cores) < s.capacity*u.weight/s.weight/2
+}

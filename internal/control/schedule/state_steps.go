@@ -108,34 +108,35 @@ func (j *job) heldRun(r *region) (first, end uint32) {
 // piece describes the steps from first up to end of j, as a unit of their own.
 func (j *job) piece(first, end uint32) Job {
 	part := j.part(max(first, j.next), end)
-	spec := Job{
+	unit := Job{
 		ID: j.id, Estimate: j.features.Estimate, Saves: j.saves, Avoid: j.avoid,
 		Needs: Needs{Cores: j.need.cores, Memory: j.need.memory, Disk: j.need.disk - j.room, Tags: j.class.tags},
 		End:   end, Steps: j.all, Next: max(first, j.next), CutFrom: max(first+1, j.cutFrom), Share: float64(j.share) * part,
 		Interrupted: int(j.earlier), Displaced: int(j.preempted),
 	}
-	spec.ID.Piece = first
+	unit.ID.Piece = first
 	if first == j.id.Piece && j.resume != nil {
-		spec.Resume = j.resume.name
+		unit.Resume = j.resume.name
 	}
 	var bytes int64
 	for _, in := range j.inputs {
 		if in.first < end && in.end > first {
-			spec.Inputs = append(spec.Inputs, Input{File: in.file.id, Size: in.file.size, First: in.first, End: in.end})
+			unit.Inputs = append(unit.Inputs, Input{File: in.file.id, Size: in.file.size, First: in.first, End: in.end})
 			bytes += in.file.size
 		}
 	}
-	spec.Room = min(j.room, max(int64(float64(j.room)*float64(bytes)/float64(max(j.bytes, 1))), bytes))
-	spec.Needs.Disk += spec.Room
-	return spec
+	unit.Room = min(j.room, max(int64(float64(j.room)*float64(bytes)/float64(max(j.bytes, 1))), bytes))
+	unit.Needs.Disk += unit.Room
+	return unit
 }
 
-// shortest is the least run time that is worth starting a piece of j for. While its length is a mere guess, that goes by its share of the job.
+// shortest is the least run time that is worth starting a piece of j for. Someone may be waiting for a small task, and
+// its length may be a mere guess, so that goes by the job.
 func (s *grid) shortest(j *job) float64 {
-	if j.task.runTimes.Finished == 0 {
+	if j.task.small() && j.task.runTimes.Finished < int(j.task.Jobs) || j.task.Jobs == 1 {
 		return float64(j.whole) / 64
 	}
-	return max(min(s.cfg.Lease/10, s.length/20), s.w.Shortest*float64(j.whole))
+	return max(min(s.length/16, s.cfg.Lease), s.w.Shortest*s.start, float64(j.whole)/64)
 }
 
 // expectedBytes is the part of its inputs that j's own steps are for.

@@ -16,12 +16,12 @@ type sweep struct {
 }
 
 const (
-	// A round takes at least leastPeriod seconds. It makes easyRate visits a second, or more if it would otherwise come
-	// round less than roundsPerJob times in a typical job's time, but never over topRate.
+	// A round takes at least leastPeriod seconds. It makes easyRate visits a second, or more if it would otherwise come round less
+	// than roundsPerJob times in a typical job's time, or half as often if there are very many, but never over topRate.
 	leastPeriod  = 0.5
 	easyRate     = 1000
 	topRate      = 20_000
-	roundsPerJob = 12
+	roundsPerJob = 10
 	// sliceSize bounds the visits of one call.
 	sliceSize = 256
 )
@@ -32,19 +32,26 @@ func (s *Scheduler) sweepSize() float64 {
 
 func (s *Scheduler) sweepPeriod() float64 {
 	size := s.sweepSize()
-	return max(leastPeriod, min(size/easyRate, s.state.length/roundsPerJob), size/topRate)
+	usual := s.state.length / roundsPerJob
+	if size > 500_000 {
+		usual *= 2
+	}
+	return max(leastPeriod, min(size/easyRate, usual), size/topRate)
 }
 
 // rebalanceIfChanged improves the plan a few times in each round, and at once when the work or the slots have changed much.
 func (s *Scheduler) rebalanceIfChanged() {
 	w, g := &s.sweep, s.state
+	if g.now > w.balanced && g.now < w.balanced+leastPeriod/10 {
+		return
+	}
 	var capacity float64
 	for _, r := range g.regions {
 		capacity += r.capacity()
 	}
 	if math.Abs(g.work-w.work) > w.work/4+1e-3 || math.Abs(capacity-w.capacity) > w.capacity/8 {
 		w.unsettled = 8
-	} else if w.unsettled == 0 && g.now < w.balanced+s.sweepPeriod()/4 {
+	} else if w.unsettled == 0 && g.now < w.balanced+min(s.sweepPeriod(), g.length/roundsPerJob)/4 {
 		return
 	}
 	w.balanced, w.work, w.capacity, w.unsettled = g.now, max(g.work, 0), capacity, max(w.unsettled-1, 0)
@@ -54,6 +61,9 @@ func (s *Scheduler) rebalanceIfChanged() {
 // advanceSweep makes the next visits, and reports whether many more are due.
 func (s *Scheduler) advanceSweep() (behind bool) {
 	w, g, size := &s.sweep, s.state, s.sweepSize()
+	if g.now > w.at && g.now < w.at+leastPeriod/30 && w.credit < sliceSize {
+		return false
+	}
 	w.credit, w.at = min(w.credit+(g.now-w.at)*size/s.sweepPeriod(), 2*size+2), g.now
 	for n := 0; w.credit >= 1 && n < sliceSize; n, w.credit = n+1, w.credit-1 {
 		lengths := [3]int{len(g.window), s.stager.activeFiles(), len(g.running)}
@@ -80,7 +90,7 @@ func (s *Scheduler) advanceSweep() (behind bool) {
 			w.runs = append(w.runs, g.running[at])
 		}
 	}
-	return w.credit >= sliceSize || w.unsettled > 0
+	return w.credit >= sliceSize || w.unsettled > 0 && w.balanced == g.now
 }
 
 func (s *Scheduler) reviewJob(j *job) {

@@ -11,7 +11,9 @@ const (
 	// The window holds defaultWindow jobs, or windowPerCore for each core, up to maxWindow.
 	defaultWindow = 30_000
 	windowPerCore = 4
-	maxWindow     = 1_000_000
+	// It is also full when its jobs have inputsPerJob times that many inputs.
+	inputsPerJob = 12
+	maxWindow    = 1_000_000
 	// chunk is the number of jobs read at once, and chunksPerFill bounds the time of one Match.
 	chunk         = 32
 	chunksPerFill = 16
@@ -37,7 +39,7 @@ func (s *Scheduler) OpenTask(t Task) {
 		s.state.reweigh(tk.user)
 	}
 	s.tasks[t.ID] = tk
-	s.state.postpone(s.state.feed(tk.user, t.Needs), span{tk, 0, t.Jobs})
+	s.state.postpone(s.state.feed(tk.user, t.Needs), span{task: tk, from: 0, to: t.Jobs})
 }
 
 // CloseTask forgets a task's waiting jobs. Its running attempts keep their pilots until they end.
@@ -102,12 +104,13 @@ func (s *Scheduler) find(id JobID, test func(*job) bool) *job {
 // fill tops the window up from the feeds that have least in it, and reports whether more is to come.
 func (s *Scheduler) fill() (more bool) {
 	limit := max(s.state.cfg.Window, min(windowPerCore*s.state.cores, maxWindow))
+	full := func() bool { return len(s.state.window) >= limit || s.inputs >= inputsPerJob*limit }
 	for range chunksPerFill {
 		if len(s.state.feeds) == 0 {
 			return false
 		}
 		f, n := s.state.feeds[0], uint32(chunk)
-		if len(s.state.window) >= limit {
+		if full() {
 			if !f.pressing() {
 				return false
 			}
@@ -126,9 +129,9 @@ func (s *Scheduler) fill() (more bool) {
 				continue
 			}
 			own := s.state.feed(f.user, j.Needs)
-			crowded := own != f && len(s.state.window) >= limit && own.windowed >= feedFloor
+			crowded := (own != f || s.inputs >= inputsPerJob*limit) && full() && own.windowed >= feedFloor
 			if crowded || len(own.class.shapes) == 0 {
-				s.state.postpone(own, span{sp.task, j.ID.Job, j.ID.Job + 1})
+				s.state.postpone(own, span{task: sp.task, from: j.ID.Job, to: j.ID.Job + 1})
 			} else {
 				s.admit(s.newJob(sp.task, j))
 			}
@@ -192,6 +195,7 @@ func (s *Scheduler) narrow(j *job, next, end uint32) {
 
 func (s *Scheduler) countWaiting(j *job, sign int) {
 	s.state.count(j, sign)
+	s.inputs += sign * len(j.inputs)
 	s.state.work += float64(sign) * j.work()
 	j.task.user.waiting += float64(sign) * j.work()
 }
@@ -260,7 +264,7 @@ func (s *Scheduler) startHoming(j *job) {
 	}
 	h := homing{j, s.state.now + s.state.cfg.Lease/60}
 	if j.merge() { // its parts may be large
-		h.until = s.state.now + s.state.cfg.Lease/4
+		h.until += max(s.state.cfg.Lease, s.state.length) / 4
 	}
 	at, _ := slices.BinarySearchFunc(s.homing, h.until, func(o homing, until float64) int { return cmp.Or(cmp.Compare(o.until, until), -1) })
 	s.homing = slices.Insert(s.homing, at, h)

@@ -42,7 +42,6 @@ type Group struct {
 	index int
 
 	version      int // of the plan that the rest is for
-	top          float64
 	gain, regret []float32
 }
 
@@ -130,9 +129,10 @@ const (
 	tollRange = 100
 )
 
-// Improve makes one pass. A region's demand goes up by stiffness for each factor of e by which it would finish early,
-// where times count from lead before now. Links are given linkShare of the horizon.
-func (p *Plan) Improve(stiffness, linkShare, lead float64) {
+// Improve makes one pass. A region's demand is 0 if it would finish with the average, and falls by stiffness for each
+// factor of e that it is later, and ever faster with convexity. Times count from lead before now.
+// Links are given linkShare of the horizon.
+func (p *Plan) Improve(stiffness, convexity, linkShare, lead float64) {
 	work, unavoidable := p.divide()
 	var cores, rate float64
 	for i := range p.Regions {
@@ -147,7 +147,8 @@ func (p *Plan) Improve(stiffness, linkShare, lead float64) {
 	for i := range p.Regions {
 		r := &p.Regions[i]
 		r.Finish = (r.work + r.Running) / max(r.Cores, 1)
-		r.demand += (stiffness*min(max(math.Log((mean+lead)/(r.Finish+lead)), -2), 2) - r.demand) / (1 + stiffness)
+		late := math.Pow(min(max((r.Finish+lead)/(mean+lead), 0.1), 10), convexity)
+		r.demand += (max(stiffness*(1-late)/convexity, -80) - r.demand) / (1 + min(stiffness*max(late, 1), 100))
 		load := (r.bytes + 1) / (r.Rate*max(linkShare*(mean+lead), p.Fetching) + 1)
 		if r.toll == 0 {
 			r.toll = natural
@@ -201,16 +202,12 @@ func (p *Plan) evaluate(g *Group) {
 		g.gain, g.regret = make([]float32, n), make([]float32, n)
 	}
 	g.version = p.version
-	g.top = -100
 	best, heaviest := -1, -1
 	var top, second, rest float64 = math.Inf(-1), math.Inf(-1), 0
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
 		if c == Impossible {
 			continue
-		}
-		if c == Free {
-			g.top = max(g.top, r.demand)
 		}
 		if net := r.demand - r.loss(c); net > top {
 			best, top, second = i, net, top
@@ -242,7 +239,7 @@ func (p *Plan) evaluate(g *Group) {
 		if others == 0 {
 			g.gain[i] = float32(alone + 2*r.loss(c))
 		} else {
-			g.gain[i] = float32(math.Log1p(r.weight(Free) / others))
+			g.gain[i] = float32(max(math.Log1p(r.weight(Free)/others), 1e-30))
 		}
 	}
 }
@@ -261,6 +258,3 @@ func (p *Plan) Regret(g *Group, region int) float64 {
 	p.Gains(g)
 	return float64(g.regret[region])
 }
-
-func (r *Region) Demand() float64    { return r.demand }
-func (p *Plan) Top(g *Group) float64 { return g.top }
