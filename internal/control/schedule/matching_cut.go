@@ -9,10 +9,10 @@ import "math"
 func (m *matcher) cut(j *job, p *pilot) (first, end uint32) {
 	r := p.shape.region
 	first, end = j.id.Piece, j.end
-	if !j.divisible() || !p.machine.Pieces || j.spots[r.index].absent > 0 && j.streamed == r {
+	if !j.divisible() || !p.machine.Pieces || j.through > 0 {
 		return first, end
 	}
-	if j.spots[r.index].absent > 0 {
+	if j.spots[r.index].absent > 0 && j.streamed != r {
 		first, end = j.heldRun(r)
 	}
 	var pool pool

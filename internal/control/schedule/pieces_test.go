@@ -143,3 +143,15 @@ func TestAnOfferReplacesThePiecesThatItOverlaps(t *testing.T) {
 		t.Error("a piece still waits")
 	}
 }
+
+func TestPiecesThatStreamHaveNoFileStagedWhole(t *testing.T) {
+	g := newRig(t, Config{Links: links()})
+	g.hold("a")
+	g.join(Machine{Region: "a", Cores: 16, Pieces: true})
+	g.submit(Task{User: "u", Streams: true}, inSteps(10_000, 1, 2, 3, 4))
+	bound := g.pass(5)
+	if staged := g.ordered("a"); len(bound) < 12 || len(staged) > 0 {
+		t.Errorf("bound %v, and staged %v", ranges(bound), staged)
+	}
+	g.audit()
+}

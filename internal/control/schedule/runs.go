@@ -32,6 +32,7 @@ func (s *Scheduler) split(j *job, first, end uint32) (middle *job) {
 		s.admit(piece)
 		if from == first {
 			middle = piece
+			s.stager.streamLike(piece, j)
 		} else {
 			s.matcher.place(piece)
 		}

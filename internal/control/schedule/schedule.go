@@ -124,7 +124,7 @@ func (s *Scheduler) Match() (bound []Binding, more bool) {
 		more = more || len(r.fresh) > 0
 	}
 	bound, s.bound = s.bound, nil
-	return bound, more || len(bound) > 0 && len(s.state.feeds) > 0
+	return bound, more || s.stager.greeting() || len(bound) > 0 && len(s.state.feeds) > 0
 }
 
 // Trims returns those that have been decided since the last call. Call it after Match.

@@ -14,13 +14,14 @@ const (
 // considerDue makes j due if no region has or has ordered its inputs, and it is in a hurry, or has waited too long.
 func (p *stager) considerDue(j *job) {
 	u := j.task.user
-	if j.home != nil || j.due || j.nearest == nil || !j.hurried() && (u.due >= maxDuePerUser || p.now-j.entered < p.overdue()) {
+	hurried := j.hurried() && p.ratio(j) == 1 // one that reads little of its files will stream
+	if j.home != nil || j.due || j.nearest == nil || !hurried && (u.due >= maxDuePerUser || p.now-j.entered < p.overdue()) {
 		return
 	}
 	var best *region
 	var soonest float64
 	for _, r := range p.regions {
-		if !p.mayStage(j, r) || len(r.due) >= maxDue && !j.hurried() {
+		if !p.mayStage(j, r) || len(r.due) >= maxDue && !hurried {
 			continue
 		}
 		// Among regions that could have it about as soon, the one whose link has least else to do takes it.

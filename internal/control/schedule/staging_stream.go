@@ -48,15 +48,16 @@ func (p *stager) considerStreaming(j *job) {
 	if j.nearest == nil || !p.planned() || ratio == 1 && !slices.ContainsFunc(j.spots, func(sp spot) bool { return sp.overflows }) {
 		return
 	}
+	own := min(j.expectedBytes()/float64(j.bytes+1), 1) // a piece may have only a part of a file
 	staged := ratio < 1 && p.stagedAnyway(j)
 	pressed := j.home == nil && (j.express || p.pressure(j) > 1 || p.now-j.entered > p.overdue())
 	var best *region
 	var most, load float64
 	for i, r := range p.regions {
-		lack := ratio * float64(j.spots[i].lack)
+		lack := ratio * own * float64(j.spots[i].lack)
 		rate := lack / float64(j.length)
 		switch overflows := j.spots[i].overflows; {
-		case !p.mayFetch(j, r), ratio == 1 && !overflows, r.missLoad > 1 && r.missLoad+rate > p.missBudget(r):
+		case !p.mayFetch(j, r), ratio == 1 && !overflows, r.missLoad > 1 && (!j.express || overflows) && r.missLoad+rate > p.missBudget(r):
 			continue
 		case r.rounds < 2 && ratio < 1 && !j.express: // what else its link could carry is not known yet
 			continue
@@ -85,6 +86,14 @@ func (p *stager) considerStreaming(j *job) {
 		}
 		best.missLoad, best.through = best.missLoad+float64(j.load), best.through+j.through
 		p.rehome(j)
+	}
+}
+
+// streamLike lets a piece that was cut from j stream where j may.
+func (p *stager) streamLike(piece, j *job) {
+	if j.streamed != nil {
+		piece.streamed, piece.load = j.streamed, j.load
+		piece.streamed.missLoad += float64(piece.load)
 	}
 }
 

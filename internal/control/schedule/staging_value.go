@@ -48,6 +48,9 @@ func (p *stager) tally(f *file, regions []*region) []tally {
 			continue
 		}
 		ratio, worth, gains := p.ratio(j), p.worth(j), p.plan.Gains(j.group)
+		if in := j.inputs[f.readers[i].input]; ratio < 1 && j.all > 1 { // a piece may have only a part of the file
+			ratio *= min(in.overlap(j.next, j.end)/float64(f.size+1), 1)
+		}
 		var homeHunger float64
 		if j.home != nil {
 			homeHunger = j.home.hunger
