@@ -1,6 +1,9 @@
 package schedule
 
-import "math"
+import (
+	"math"
+	"slices"
+)
 
 // A job that cannot save loses all its work with its machine. These rules say which machines it keeps off.
 
@@ -31,12 +34,19 @@ func (m *matcher) lifeNeeded(j *job) float32 {
 		j.cautious = m.now
 	}
 	wait = max(wait, (m.now-j.cautious)/4, 1e-6)
-	if wait > m.w.Risk*length {
-		return 0
+	if wait <= m.w.Risk*length {
+		return rounded(m.w.Risk * exposed * length * length / wait)
 	}
-	// In powers of four, so that few lanes are needed and they seldom change.
-	return float32(math.Exp2(2 * math.Round(math.Log2(m.w.Risk*exposed*length*length/wait)/2)))
+	// It would rather start twice, but not again and again: the loss grows exponentially on machines that last less than the job.
+	life := rounded(length / 2 / math.Log1p(wait/length))
+	if slices.ContainsFunc(j.class.shapes, func(sh *shape) bool { return m.life(sh) < life }) {
+		return life
+	}
+	return 0
 }
+
+// rounded returns the nearest power of four, so that few lanes are needed and they seldom change.
+func rounded(life float64) float32 { return float32(math.Exp2(2 * math.Round(math.Log2(life)/2))) }
 
 // guessTime sets the time that j needs, unless its user has. It would be lost on a pilot that is about to end, so it needs the
 // time that it is expected to take. That is a guess and must not strand it: the pilots with most time left always fit.
