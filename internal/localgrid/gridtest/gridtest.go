@@ -5,10 +5,12 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,15 +34,25 @@ type Grid struct {
 	config  string
 }
 
+// built asks once for all of a package's tests, since Go takes a second of a core to find that nothing has changed.
+// `go tool` builds a module's command and caches the executable; -n names it.
+var built = sync.OnceValues(func() ([]byte, error) { //nolint:gochecknoglobals // see above
+	var complaints bytes.Buffer
+	cmd := exec.Command("go", "tool", "-n", "example.org/tess/cmd/tess")
+	cmd.Stderr = &complaints
+	out, err := cmd.Output()
+	if err != nil {
+		return nil, fmt.Errorf("build tess: %w\n%s", err, &complaints)
+	}
+	return out, nil
+})
+
 // Build returns the path of a tess binary built from this checkout. Go keeps it in its build cache.
 func Build(t testing.TB) string {
 	t.Helper()
-	// `go tool` builds a module's command once and caches the executable; -n names it.
-	cmd := exec.Command("go", "tool", "-n", "example.org/tess/cmd/tess")
-	cmd.Stderr = t.Output()
-	out, err := cmd.Output()
+	out, err := built()
 	if err != nil {
-		t.Fatalf("build tess: %v", err)
+		t.Fatal(err)
 	}
 	return strings.TrimSpace(string(out))
 }
