@@ -31,7 +31,7 @@ With a start of 0.3 s, 10 ms an entry and an interval of 3 s, runs took 0.4, 0.8
 - Running the whole file and cutting it only if it overran would cost quick programs nothing, but wastes a whole interval on every slow one.
 - What is learned stays on the pilot, by task, dataset and labels. A new pilot pays two or three short runs again. Sending the rate
   through the leader would spare them, but machines differ in speed, and the first run would then be the one that might overrun. Not built.
-- Making all of a piece's runs equal looked tidy, and put the typical step at 3.6 s for an interval of 5. Now only the last two are evened out.
+- Making all of a piece's runs equal looked tidy, and put the typical step at 3.6 s for an interval of 5. Evening out only the last two made it 3.8 s, in one run each. The rest is the tenth held back, trial ranges and the ends of pieces.
 
 ## Reading the count
 

@@ -30,14 +30,19 @@ start. Any other attempt ends the oldest waiting program first, so that they nev
 | glibc keeps freed memory | programs 32.1 to 28.3; on 2 GB files 73.6 to 69.1 | Kept. On a busy machine the same test had shown nothing. |
 | Sending the package compiled | a merge 240 to 174 ms, of which numpy 164 | Kept. |
 | Reading the next chunk in a thread | none: wall 2.5 to 3.0 s, against 2.6 to 2.9 | Dropped. Every core was busy anyway. Worth another try with caches far from the pilots. |
-| `gc.freeze()` after the imports | none | Dropped. |
+| `gc.freeze()` after the imports | none, on a busy machine | Dropped. |
 
 A job has up to 128 files, since the scheduler cuts it to fit the slots and each job costs a merge.
 
 The limit is the CPU. The small files' wanted bytes would take 0.21 s from disk, 0.07 s through memory and 0.13 s over loopback, and the large files' 0.64, 0.15 and 0.59 s. The plain
-processes' CPU time over 16 cores is 2.3 and 6.4 s. Streaming adds 4 to 5 CPU-seconds for each, half of them in the cache, which a real grid has on another machine.
+processes' CPU time over 16 cores is 2.3 and 6.4 s. Streaming adds 4 to 5 CPU-seconds for each, two fifths of them in the cache, which a real grid has on another machine.
 
 Without `--stream`, a machine that lacks a 2 GB file fetches all of it before any range starts, though the analysis reads a quarter: 15.6 s, against 7.2 s once it has them.
+
+**The lead over Dask is its allocator setting.** Dask starts its workers with `MALLOC_TRIM_THRESHOLD_=65536`, and as installed took 3.2 s for the small files against
+tess.map's 2.7, and 9.8 s for the large against 6.6 to 6.8. With tess.map's settings given to Dask and the plain processes too, the small files took Dask 2.4 s, them 2.7 and tess.map 3.2.
+Dask's workers have imported uproot beforehand and read local files, while each call of tess.map pays 0.6 s of imports, the streaming and a merge's start. Closing that would take
+interpreters that outlive their task.
 
 ## Wrong turns
 
