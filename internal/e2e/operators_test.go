@@ -24,7 +24,8 @@ func onlyInTheLongCheck(t *testing.T) {
 
 func checkPiecesAndChains(t *testing.T, harm func(n *nemesis, goOn func() bool)) {
 	stories := []func(*physicist){
-		(*physicist).pieces, (*physicist).interrupts, (*physicist).ranges, (*physicist).waits, (*physicist).ships, (*physicist).breaks,
+		(*physicist).pieces, (*physicist).interrupts, (*physicist).resumes, (*physicist).ranges,
+		(*physicist).waits, (*physicist).ships, (*physicist).breaks,
 	}
 	trial{grid: gridtest.Start(t, roomyShape()), stories: stories, sights: []string{sawCut, sawTrim, sawRegions}}.run(t, harm)
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"os/exec"
 	"regexp"
 	"slices"
 	"strings"
@@ -82,7 +83,7 @@ type sliced struct {
 // script is the task's program. It fails on the steps that fit the shell pattern broken, as JOB.SLICE.
 func (s sliced) script(broken string) []byte {
 	return fmt.Appendf(nil, `test ! -e o || exit 9
-line="%s $2 $(sha256sum <"$1" | cut -c-64) run=$(cat /proc/sys/kernel/random/uuid)"
+line="%s $2 $(case $1 in http:*) curl -s "$1";; *) cat "$1";; esac | sha256sum | cut -c-64) run=$(cat /proc/sys/kernel/random/uuid)"
 case $TESS_JOB.$2 in %s) exit 3;; esac
 echo $line; echo $line >o
 case $2 in *1) sleep 0.8;; *) sleep 0.15;; esac
@@ -129,7 +130,11 @@ func (u *physicist) pause(longest time.Duration) {
 
 // pieces: each step counts once and in order, wherever and however often it ran.
 func (u *physicist) pieces() {
-	s := u.submitSliced("none")
+	var options []string
+	if _, err := exec.LookPath("/usr/bin/curl"); u.rand.IntN(3) == 0 && err == nil {
+		options = []string{"--stream"}
+	}
+	s := u.submitSliced("none", options...)
 	u.finish(s.id)
 	u.checkSliced(s)
 	if log := u.do("logs", "--stdout", s.id+".1"); log+"\n" != u.results[s.id]["1/stdout"] {
@@ -175,6 +180,26 @@ func (u *physicist) interrupts() {
 			u.failf("the retry of task %s changed its committed %s", s.id, name)
 		}
 	}
+}
+
+// resumes: steps that save their own state too. No step may start from another's state, wherever the job is cut.
+func (u *physicist) resumes() {
+	const steps, counts = 8, 12
+	u.Write(u.Work, "count.sh", fmt.Appendf(nil, `trap stop=1 TERM; mkdir -p state; touch state/done
+i=0; while read -r _; do i=$((i+1)); done <state/done
+while [ $i -lt %d ]; do
+	sleep 0.05; echo $1.$i; echo $1.$i >>state/done; i=$((i+1))
+	[ -n "$stop" ] && exit 85
+done
+cp state/done o`, counts))
+	task := u.start("submit", "--slices", fmt.Sprint(steps), "--send", "count.sh", "--output", "o", "--merge", joinOnce,
+		"--checkpoint", "state", "--save-every", "0.4s", "--", "sh", "count.sh", "{slice}")
+	var all string
+	for i := range steps * counts {
+		all += fmt.Sprintf("%d.%d\n", i/counts, i%counts)
+	}
+	u.finish(task)
+	u.expect(task, map[string]string{"0/stdout": all, "0/o": "begin\n" + all + "end\n"})
 }
 
 // ranges: every entry of every file counts once and in order, however the ranges are chosen.
