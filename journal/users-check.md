@@ -33,6 +33,11 @@ It took a restore, parts too large for the caches and a later kill of a store, o
 | Take all-zero bytes for deleted | Real damage looks the same. |
 | The leader looks each lost object up in the log, and tells the store to forget those that nothing refers to | Kept. It costs nothing while nothing is lost, and also clears real damage to the outputs of tasks that a restore forgot. |
 
+**It failed for good a second way.** A restore keeps each unused upload by counting a use of it, and the leader's comparison took every upload with a use as one that the stores must have.
+A reservation whose reply was lost has no object, so the check named uploads that nobody could remove. It showed only once two stores had restarted, since only then is the whole list read.
+The comparison now takes uploads from the tasks, software and datasets that name them. Changing what a restore logs would have left grids restored by 0.4.0 failing. Such a reservation
+still counts against its user's quota.
+
 Three other failures were the check's own, and were corrected in it: `get --partial` may exit 0 and list a removed output as missing; a retried job lists its
 earlier task's attempts, whose numbers repeat; and an archive with one folder left in it is not "unmounted", so a missing file rightly fails its job.
 

@@ -14,8 +14,12 @@ import (
 // EachPromised calls fn with every object that the stores must have: the uploads in use, of which only
 // the name is known, the archives of visits, and the committed outputs that have not been removed.
 func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
-	err := record.Each(r, uploadKey(0), uploadKey(math.MaxUint64), func(key record.Key, upload *Reservation) (bool, error) {
-		if upload.GetUses() == 0 {
+	claimed, err := claimedUploads(r)
+	if err != nil {
+		return err
+	}
+	err = record.Each(r, uploadKey(0), uploadKey(math.MaxUint64), func(key record.Key, upload *Reservation) (bool, error) {
+		if !claimed[key.LastU64()] && len(upload.GetKeepers()) == 0 {
 			return true, nil
 		}
 		return true, fn(&api.Stored{Object: api.UploadObject(key.LastU64())})
@@ -39,6 +43,28 @@ func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
 			}
 			return true, nil
 		})
+	})
+}
+
+// claimedUploads finds the uploads of tasks and software. A reservation's count of uses would not do: a
+// restore adds one to each that is unused, though nothing may ever have been sent under it.
+func claimedUploads(r pebble.Reader) (map[uint64]bool, error) {
+	claimed := map[uint64]bool{}
+	claim := func(uploads ...*api.Upload) {
+		for _, u := range uploads {
+			for _, object := range objects(u) {
+				claimed[uploadID(object)] = true
+			}
+		}
+	}
+	if err := EachSoftware(r, func(s *Software) { claim(s.GetTree()) }); err != nil {
+		return nil, err
+	}
+	return claimed, List(r, "", 0, func(task uint64, _ *Progress) (bool, error) {
+		info := &Info{}
+		_, err := record.Get(r, infoKey(task), info)
+		claim(info.uploads()...)
+		return true, err
 	})
 }
 

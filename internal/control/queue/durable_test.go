@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"slices"
 	"testing"
 
 	"example.org/tess/api"
@@ -20,5 +21,25 @@ func TestTheLogRefersToWhatIsStoredOrMayYetBe(t *testing.T) {
 		if got, err := Refers(m.db, object); got != want || err != nil {
 			t.Errorf("%s: %v, %v", object, got, err)
 		}
+	}
+}
+
+func TestARestorePromisesNoUploadThatNothingUses(t *testing.T) {
+	m := newMember(t)
+	reserve := func() uint64 { return m.do(&Command{Kind: &Command_Reserve{&Reserve{User: "ada", Size: 1}}}).ID }
+	sent, kept := reserve(), reserve()
+	reserve() // its reply was lost
+	info := newInfo("ada", 1)
+	info.Spec.Bundle = upload(sent)
+	m.check(m.do(submitCommand(&Submit{Info: info, Seal: &Seal{}})).Err)
+	m.check(m.do(&Command{Kind: &Command_Keep{&Keep{User: "ada", Object: api.UploadObject(kept), Keeper: "dataset"}}}).Err)
+	m.do(&Command{Kind: &Command_Restored{&Restored{Thorough: true}}})
+	var promised []string
+	m.check(EachPromised(m.db, func(s *api.Stored) error {
+		promised = append(promised, s.GetObject())
+		return nil
+	}))
+	if !slices.Equal(promised, []string{api.UploadObject(sent), api.UploadObject(kept)}) {
+		t.Errorf("the stores must have %v", promised)
 	}
 }
