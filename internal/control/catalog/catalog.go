@@ -78,8 +78,8 @@ func (*Catalog) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	switch {
 	case c.GetVersion() == version && c.GetAppend() != nil:
 		result.Dataset, result.Err = appendFiles(tx, now, c.GetAppend(), false)
-	case c.GetVersion() == version && c.GetWaryAppend() != nil:
-		result.Dataset, result.Err = appendFiles(tx, now, c.GetWaryAppend(), true)
+	case c.GetVersion() == version && c.GetStrictAppend() != nil:
+		result.Dataset, result.Err = appendFiles(tx, now, c.GetStrictAppend(), true)
 	case c.GetVersion() == version && c.GetSetHash() != nil:
 		result.Hash, result.Err = setHash(tx, c.GetSetHash())
 	case c.GetVersion() == version && c.GetForget() != nil:
@@ -122,7 +122,7 @@ func VersionFloor(r pebble.Reader) (uint32, error) {
 	return c.GetVersionFloor(), err
 }
 
-func appendFiles(tx *record.Txn, now time.Time, a *Append, wary bool) (*api.Dataset, error) {
+func appendFiles(tx *record.Txn, now time.Time, a *Append, strict bool) (*api.Dataset, error) {
 	h := &Header{Dataset: &api.Dataset{Name: a.GetName(), Owner: a.GetOwner()}}
 	known := tx.Get(draftKey(a.GetOwner(), a.GetKey()), h)
 	d := h.GetDataset()
@@ -167,10 +167,10 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append, wary bool) (*api.Data
 	}
 	if len(a.GetFiles()) > 0 {
 		claimant := ""
-		if a.GetHearsay() {
+		if a.GetUntrusted() {
 			claimant = a.GetOwner()
 		}
-		page := &Page{Files: register(tx, claimant, wary, a.GetFiles()), Names: a.GetNames(), Variants: a.GetVariants()}
+		page := &Page{Files: register(tx, claimant, strict, a.GetFiles()), Names: a.GetNames(), Variants: a.GetVariants()}
 		for _, f := range a.GetFiles() {
 			page.Sizes = append(page.Sizes, f.GetSize())
 			d.Bytes += f.GetSize()

@@ -31,7 +31,7 @@ type Command struct {
 	//
 	//	*Command_Append
 	//	*Command_SetHash
-	//	*Command_WaryAppend
+	//	*Command_StrictAppend
 	//	*Command_Forget
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -100,10 +100,10 @@ func (x *Command) GetSetHash() *api.SetHashRequest {
 	return nil
 }
 
-func (x *Command) GetWaryAppend() *Append {
+func (x *Command) GetStrictAppend() *Append {
 	if x != nil {
-		if x, ok := x.Kind.(*Command_WaryAppend); ok {
-			return x.WaryAppend
+		if x, ok := x.Kind.(*Command_StrictAppend); ok {
+			return x.StrictAppend
 		}
 	}
 	return nil
@@ -130,8 +130,8 @@ type Command_SetHash struct {
 	SetHash *api.SetHashRequest `protobuf:"bytes,3,opt,name=set_hash,json=setHash,proto3,oneof"`
 }
 
-type Command_WaryAppend struct {
-	WaryAppend *Append `protobuf:"bytes,4,opt,name=wary_append,json=waryAppend,proto3,oneof"` // gives each file that is Unproven an entry of its own
+type Command_StrictAppend struct {
+	StrictAppend *Append `protobuf:"bytes,4,opt,name=strict_append,json=strictAppend,proto3,oneof"` // gives each file that is Unproven an entry of its own
 }
 
 type Command_Forget struct {
@@ -142,7 +142,7 @@ func (*Command_Append) isCommand_Kind() {}
 
 func (*Command_SetHash) isCommand_Kind() {}
 
-func (*Command_WaryAppend) isCommand_Kind() {}
+func (*Command_StrictAppend) isCommand_Kind() {}
 
 func (*Command_Forget) isCommand_Kind() {}
 
@@ -255,7 +255,7 @@ type Append struct {
 	Names         []string               `protobuf:"bytes,6,rep,name=names,proto3" json:"names,omitempty"`               // for each file; if empty, its path
 	Variants      []uint32               `protobuf:"varint,7,rep,packed,name=variants,proto3" json:"variants,omitempty"` // for each file, an index into Seal.variants; if empty, 0
 	Seal          *Seal                  `protobuf:"bytes,8,opt,name=seal,proto3" json:"seal,omitempty"`                 // set on the last
-	Hearsay       bool                   `protobuf:"varint,9,opt,name=hearsay,proto3" json:"hearsay,omitempty"`          // the files are the word of an ordinary user alone
+	Untrusted     bool                   `protobuf:"varint,9,opt,name=untrusted,proto3" json:"untrusted,omitempty"`      // the files are the word of an ordinary user alone
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -346,9 +346,9 @@ func (x *Append) GetSeal() *Seal {
 	return nil
 }
 
-func (x *Append) GetHearsay() bool {
+func (x *Append) GetUntrusted() bool {
 	if x != nil {
-		return x.Hearsay
+		return x.Untrusted
 	}
 	return false
 }
@@ -602,7 +602,7 @@ func (x *Header) GetRemovalKey() string {
 // Place lists the entries that a path may mean, oldest first.
 type Place struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Sightings     []*Sighting            `protobuf:"bytes,1,rep,name=sightings,proto3" json:"sightings,omitempty"`
+	Registrations []*Registration        `protobuf:"bytes,1,rep,name=registrations,proto3" json:"registrations,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -637,14 +637,14 @@ func (*Place) Descriptor() ([]byte, []int) {
 	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Place) GetSightings() []*Sighting {
+func (x *Place) GetRegistrations() []*Registration {
 	if x != nil {
-		return x.Sightings
+		return x.Registrations
 	}
 	return nil
 }
 
-type Sighting struct {
+type Registration struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
 	Claimant      string                 `protobuf:"bytes,2,opt,name=claimant,proto3" json:"claimant,omitempty"` // set while only this user says that the path holds such a file
@@ -653,20 +653,20 @@ type Sighting struct {
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Sighting) Reset() {
-	*x = Sighting{}
+func (x *Registration) Reset() {
+	*x = Registration{}
 	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Sighting) String() string {
+func (x *Registration) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Sighting) ProtoMessage() {}
+func (*Registration) ProtoMessage() {}
 
-func (x *Sighting) ProtoReflect() protoreflect.Message {
+func (x *Registration) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_control_catalog_catalog_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -678,26 +678,26 @@ func (x *Sighting) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Sighting.ProtoReflect.Descriptor instead.
-func (*Sighting) Descriptor() ([]byte, []int) {
+// Deprecated: Use Registration.ProtoReflect.Descriptor instead.
+func (*Registration) Descriptor() ([]byte, []int) {
 	return file_internal_control_catalog_catalog_proto_rawDescGZIP(), []int{8}
 }
 
-func (x *Sighting) GetFile() uint64 {
+func (x *Registration) GetFile() uint64 {
 	if x != nil {
 		return x.File
 	}
 	return 0
 }
 
-func (x *Sighting) GetClaimant() string {
+func (x *Registration) GetClaimant() string {
 	if x != nil {
 		return x.Claimant
 	}
 	return ""
 }
 
-func (x *Sighting) GetStamps() map[string]uint64 {
+func (x *Registration) GetStamps() map[string]uint64 {
 	if x != nil {
 		return x.Stamps
 	}
@@ -845,13 +845,12 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\x83\x02\n" +
+	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\x87\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\x06append\x124\n" +
-	"\bset_hash\x18\x03 \x01(\v2\x17.tess.v1.SetHashRequestH\x00R\asetHash\x12:\n" +
-	"\vwary_append\x18\x04 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\n" +
-	"waryAppend\x121\n" +
+	"\bset_hash\x18\x03 \x01(\v2\x17.tess.v1.SetHashRequestH\x00R\asetHash\x12>\n" +
+	"\rstrict_append\x18\x04 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\fstrictAppend\x121\n" +
 	"\x06forget\x18\x05 \x01(\v2\x17.tess.catalog.v1.ForgetH\x00R\x06forgetB\x06\n" +
 	"\x04kind\"\"\n" +
 	"\x06Forget\x12\x18\n" +
@@ -859,7 +858,7 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
 	"Tombstoned\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\tR\aobjects\x12\x16\n" +
-	"\x06source\x18\x02 \x01(\x04R\x06source\"\xf8\x01\n" +
+	"\x06source\x18\x02 \x01(\x04R\x06source\"\xfc\x01\n" +
 	"\x06Append\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\tR\x05owner\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x12\n" +
@@ -868,8 +867,8 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\x05files\x18\x05 \x03(\v2\r.tess.v1.FileR\x05files\x12\x14\n" +
 	"\x05names\x18\x06 \x03(\tR\x05names\x12\x1a\n" +
 	"\bvariants\x18\a \x03(\rR\bvariants\x12)\n" +
-	"\x04seal\x18\b \x01(\v2\x15.tess.catalog.v1.SealR\x04seal\x12\x18\n" +
-	"\ahearsay\x18\t \x01(\bR\ahearsay\"\xa1\x02\n" +
+	"\x04seal\x18\b \x01(\v2\x15.tess.catalog.v1.SealR\x04seal\x12\x1c\n" +
+	"\tuntrusted\x18\t \x01(\bR\tuntrusted\"\xa1\x02\n" +
 	"\x04Seal\x12\x14\n" +
 	"\x05admin\x18\x01 \x01(\bR\x05admin\x12\x1e\n" +
 	"\n" +
@@ -897,13 +896,13 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\tlast_name\x18\x04 \x01(\tR\blastName\x12\x18\n" +
 	"\aremoved\x18\x05 \x01(\bR\aremoved\x12\x1f\n" +
 	"\vremoval_key\x18\x06 \x01(\tR\n" +
-	"removalKey\"@\n" +
-	"\x05Place\x127\n" +
-	"\tsightings\x18\x01 \x03(\v2\x19.tess.catalog.v1.SightingR\tsightings\"\xb4\x01\n" +
-	"\bSighting\x12\x12\n" +
+	"removalKey\"L\n" +
+	"\x05Place\x12C\n" +
+	"\rregistrations\x18\x01 \x03(\v2\x1d.tess.catalog.v1.RegistrationR\rregistrations\"\xbc\x01\n" +
+	"\fRegistration\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1a\n" +
-	"\bclaimant\x18\x02 \x01(\tR\bclaimant\x12=\n" +
-	"\x06stamps\x18\x03 \x03(\v2%.tess.catalog.v1.Sighting.StampsEntryR\x06stamps\x1a9\n" +
+	"\bclaimant\x18\x02 \x01(\tR\bclaimant\x12A\n" +
+	"\x06stamps\x18\x03 \x03(\v2).tess.catalog.v1.Registration.StampsEntryR\x06stamps\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"d\n" +
@@ -940,11 +939,11 @@ var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Variant)(nil),            // 5: tess.catalog.v1.Variant
 	(*Header)(nil),             // 6: tess.catalog.v1.Header
 	(*Place)(nil),              // 7: tess.catalog.v1.Place
-	(*Sighting)(nil),           // 8: tess.catalog.v1.Sighting
+	(*Registration)(nil),       // 8: tess.catalog.v1.Registration
 	(*Page)(nil),               // 9: tess.catalog.v1.Page
 	(*Counters)(nil),           // 10: tess.catalog.v1.Counters
 	nil,                        // 11: tess.catalog.v1.Variant.LabelsEntry
-	nil,                        // 12: tess.catalog.v1.Sighting.StampsEntry
+	nil,                        // 12: tess.catalog.v1.Registration.StampsEntry
 	(*api.SetHashRequest)(nil), // 13: tess.v1.SetHashRequest
 	(*api.File)(nil),           // 14: tess.v1.File
 	(*api.Dataset)(nil),        // 15: tess.v1.Dataset
@@ -952,7 +951,7 @@ var file_internal_control_catalog_catalog_proto_goTypes = []any{
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
 	3,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
 	13, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
-	3,  // 2: tess.catalog.v1.Command.wary_append:type_name -> tess.catalog.v1.Append
+	3,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
 	1,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
 	14, // 4: tess.catalog.v1.Append.files:type_name -> tess.v1.File
 	4,  // 5: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
@@ -960,8 +959,8 @@ var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
 	11, // 7: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
 	15, // 8: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
 	4,  // 9: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
-	8,  // 10: tess.catalog.v1.Place.sightings:type_name -> tess.catalog.v1.Sighting
-	12, // 11: tess.catalog.v1.Sighting.stamps:type_name -> tess.catalog.v1.Sighting.StampsEntry
+	8,  // 10: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
+	12, // 11: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
 	12, // [12:12] is the sub-list for method output_type
 	12, // [12:12] is the sub-list for method input_type
 	12, // [12:12] is the sub-list for extension type_name
@@ -977,7 +976,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 	file_internal_control_catalog_catalog_proto_msgTypes[0].OneofWrappers = []any{
 		(*Command_Append)(nil),
 		(*Command_SetHash)(nil),
-		(*Command_WaryAppend)(nil),
+		(*Command_StrictAppend)(nil),
 		(*Command_Forget)(nil),
 	}
 	type x struct{}

@@ -181,7 +181,7 @@ func TestWhichListingsShareAnEntry(t *testing.T) {
 				file.Stamps = map[string]uint64{"o": s.stamp}
 			}
 			dataset := fmt.Sprint("d", i)
-			f.append(&Append{Owner: s.user, Hearsay: s.user != "", Key: dataset, Name: dataset, Files: []*api.File{file}, Seal: &Seal{}}, nil)
+			f.append(&Append{Owner: s.user, Untrusted: s.user != "", Key: dataset, Name: dataset, Files: []*api.File{file}, Seal: &Seal{}}, nil)
 			entry := f.ids(dataset, 0)[0]
 			if s.read {
 				f.apply(&Command{Kind: &Command_SetHash{&api.SetHashRequest{File: entry, Hash: []byte("h"), Stamps: map[string]uint64{"o": 1}}}})
@@ -195,7 +195,7 @@ func TestWhichListingsShareAnEntry(t *testing.T) {
 	}
 }
 
-func TestAWaryListingSharesWhatWasReadOnlyOnProof(t *testing.T) {
+func TestAStrictListingSharesWhatWasReadOnlyOnProof(t *testing.T) {
 	for name, c := range map[string]struct {
 		read             bool
 		adler            *uint32
@@ -217,7 +217,7 @@ func TestAWaryListingSharesWhatWasReadOnlyOnProof(t *testing.T) {
 		again := &api.File{Path: "p", Size: 10, Adler32: c.adler, Stamps: c.stamps}
 		unproven, err := Unproven(f.db, again)
 		f.check(err)
-		f.check(f.apply(&Command{Kind: &Command_WaryAppend{&Append{Key: "2", Name: "d", Files: []*api.File{again}, Seal: &Seal{}}}}).Err)
+		f.check(f.apply(&Command{Kind: &Command_StrictAppend{&Append{Key: "2", Name: "d", Files: []*api.File{again}, Seal: &Seal{}}}}).Err)
 		if shared := f.ids("d", 0)[0] == 1; unproven != c.unproven || shared != c.shared {
 			t.Errorf("%s: unproven %v and shared %v, want %v and %v", name, unproven, shared, c.unproven, c.shared)
 		}

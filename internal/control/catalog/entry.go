@@ -14,8 +14,8 @@ import (
 // listing says may make an entry harder to read: its size and adler32 never change, and a listing that might be
 // of other bytes, or might be wrong, gets an entry of its own.
 
-// maxSightings bounds the work of registering a path that users disagree about.
-const maxSightings = 8
+// maxRegistrations bounds the work of registering a path that users disagree about.
+const maxRegistrations = 8
 
 // Register returns the files' ids. A file that is already known keeps its id, and so its warmth. Tasks frozen
 // before a file got a new entry keep the old. claimant is the user on whose word alone the files exist, if any.
@@ -23,7 +23,7 @@ func Register(tx *record.Txn, claimant string, files ...*api.File) []uint64 {
 	return register(tx, claimant, false, files)
 }
 
-func register(tx *record.Txn, claimant string, wary bool, files []*api.File) []uint64 {
+func register(tx *record.Txn, claimant string, strict bool, files []*api.File) []uint64 {
 	c := counters(tx)
 	ids := make([]uint64, len(files))
 	for i, f := range files {
@@ -31,10 +31,10 @@ func register(tx *record.Txn, claimant string, wary bool, files []*api.File) []u
 		f.Stamps = nil
 		place := &Place{}
 		tx.Get(placeKey(f), place)
-		s := place.match(tx, f, stamps, wary)
+		s := place.match(tx, f, stamps, strict)
 		if s == nil {
 			c.Files++
-			f.Id, s = c.GetFiles(), &Sighting{File: c.GetFiles(), Claimant: claimant}
+			f.Id, s = c.GetFiles(), &Registration{File: c.GetFiles(), Claimant: claimant}
 			tx.Put(fileKey(f.GetId()), f)
 			place.add(s)
 		} else if s.GetClaimant() != claimant {
@@ -52,11 +52,11 @@ func register(tx *record.Txn, claimant string, wary bool, files []*api.File) []u
 }
 
 // match finds the newest entry that f can be a listing of, and adds f's origins to it.
-func (p *Place) match(tx *record.Txn, f *api.File, stamps map[string]uint64, wary bool) *Sighting {
-	for _, s := range slices.Backward(p.GetSightings()) {
+func (p *Place) match(tx *record.Txn, f *api.File, stamps map[string]uint64, strict bool) *Registration {
+	for _, s := range slices.Backward(p.GetRegistrations()) {
 		entry := &api.File{}
 		tx.Get(fileKey(s.GetFile()), entry)
-		if !s.fits(entry, f, stamps) || wary && s.unproven(entry, f, stamps) {
+		if !s.fits(entry, f, stamps) || strict && s.unproven(entry, f, stamps) {
 			continue
 		}
 		if AddOrigins(entry, f) {
@@ -67,15 +67,15 @@ func (p *Place) match(tx *record.Txn, f *api.File, stamps map[string]uint64, war
 	return nil
 }
 
-// fits reports whether nothing tells a listing from the sighting's entry.
-func (s *Sighting) fits(entry, f *api.File, stamps map[string]uint64) bool {
+// fits reports whether nothing tells a listing from the registration's entry.
+func (s *Registration) fits(entry, f *api.File, stamps map[string]uint64) bool {
 	sameSum := f.Adler32 != nil && entry.Adler32 != nil && f.GetAdler32() == entry.GetAdler32() ||
 		f.Adler32 == nil && (entry.Adler32 == nil || len(entry.GetHash()) > 0) // a hash proves the sum
 	return entry.GetSize() == f.GetSize() && sameSum && !s.replaced(stamps)
 }
 
 // unproven reports, of a listing that fits, whether only its size ties it to bytes that were read from the archive before.
-func (s *Sighting) unproven(entry, f *api.File, stamps map[string]uint64) bool {
+func (s *Registration) unproven(entry, f *api.File, stamps map[string]uint64) bool {
 	for origin := range stamps {
 		if _, known := s.GetStamps()[origin]; known {
 			return false
@@ -92,7 +92,7 @@ func Unproven(r pebble.Reader, f *api.File) (bool, error) {
 	}
 	place := &Place{}
 	_, err := record.Get(r, placeKey(f), place)
-	for _, s := range slices.Backward(place.GetSightings()) {
+	for _, s := range slices.Backward(place.GetRegistrations()) {
 		if entry, err := File(r, s.GetFile()); err != nil || s.fits(entry, f, f.GetStamps()) {
 			return s.unproven(entry, f, f.GetStamps()), err
 		}
@@ -100,24 +100,24 @@ func Unproven(r pebble.Reader, f *api.File) (bool, error) {
 	return false, err
 }
 
-// add appends a sighting, and if there are too many forgets the oldest claim, or else the oldest.
-func (p *Place) add(s *Sighting) {
-	if len(p.GetSightings()) == maxSightings {
-		i := max(slices.IndexFunc(p.GetSightings(), func(old *Sighting) bool { return old.GetClaimant() != "" }), 0)
-		p.Sightings = slices.Delete(p.Sightings, i, i+1)
+// add appends a registration, and if there are too many forgets the oldest claim, or else the oldest.
+func (p *Place) add(s *Registration) {
+	if len(p.GetRegistrations()) == maxRegistrations {
+		i := max(slices.IndexFunc(p.GetRegistrations(), func(old *Registration) bool { return old.GetClaimant() != "" }), 0)
+		p.Registrations = slices.Delete(p.Registrations, i, i+1)
 	}
-	p.Sightings = append(p.Sightings, s)
+	p.Registrations = append(p.Registrations, s)
 }
 
 // settleOn makes s the newest, and forgets entries of another size, which a later file of that size must not revive.
-func (p *Place) settleOn(tx *record.Txn, s *Sighting, size int64) {
-	p.Sightings = append(slices.DeleteFunc(p.Sightings, func(other *Sighting) bool {
+func (p *Place) settleOn(tx *record.Txn, s *Registration, size int64) {
+	p.Registrations = append(slices.DeleteFunc(p.Registrations, func(other *Registration) bool {
 		entry := &api.File{}
 		return other == s || tx.Get(fileKey(other.GetFile()), entry) && entry.GetSize() != size
 	}), s)
 }
 
-func (s *Sighting) replaced(stamps map[string]uint64) bool {
+func (s *Registration) replaced(stamps map[string]uint64) bool {
 	for origin, stamp := range stamps {
 		if old, known := s.GetStamps()[origin]; known && old != stamp {
 			return true
@@ -126,7 +126,7 @@ func (s *Sighting) replaced(stamps map[string]uint64) bool {
 	return false
 }
 
-func (s *Sighting) stamp(stamps map[string]uint64) {
+func (s *Registration) stamp(stamps map[string]uint64) {
 	for origin, stamp := range stamps {
 		if s.Stamps == nil {
 			s.Stamps = map[string]uint64{}
@@ -163,7 +163,7 @@ func setHash(tx *record.Txn, req *api.SetHashRequest) ([]byte, error) {
 	}
 	place := &Place{}
 	tx.Get(placeKey(&f), place)
-	for _, s := range place.GetSightings() {
+	for _, s := range place.GetRegistrations() {
 		if s.GetFile() == f.GetId() && bytes.Equal(f.GetHash(), req.GetHash()) {
 			s.Claimant = ""
 			s.stamp(req.GetStamps())
@@ -180,11 +180,11 @@ func Lookup(r pebble.Reader, path, user string) (*api.File, error) {
 	if found, err := record.Get(r, placeKey(&api.File{Path: path}), place); !found {
 		return nil, err
 	}
-	sightings := place.GetSightings()
-	for _, s := range slices.Backward(sightings) {
+	registrations := place.GetRegistrations()
+	for _, s := range slices.Backward(registrations) {
 		if s.GetClaimant() == "" || s.GetClaimant() == user {
 			return File(r, s.GetFile())
 		}
 	}
-	return File(r, sightings[len(sightings)-1].GetFile())
+	return File(r, registrations[len(registrations)-1].GetFile())
 }

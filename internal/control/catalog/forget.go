@@ -51,7 +51,7 @@ func forget(tx *record.Txn, objects string) (more bool) {
 	places := 0
 	tx.Check(record.Each(tx.Batch, placesKey(objects), placesKey(objects).End(), func(key record.Key, place *Place) (bool, error) {
 		keys, places = append(keys, slices.Clone(key)), places+1
-		for _, s := range place.GetSightings() {
+		for _, s := range place.GetRegistrations() {
 			keys = append(keys, fileKey(s.GetFile()))
 		}
 		return places < PageSize, nil

@@ -42,7 +42,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 	return ask(ctx, s, func(r *reconciler) *api.OfferResponse {
 		at := r.site(site.GetName())
 		key := at.loan(req.GetFactory())
-		resp := at.census(req.GetFactory())
+		resp := at.pilotStates(req.GetFactory())
 		at.factories[req.GetFactory()] = &factory{until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem(), patience: req.GetIdleS()}
 		const unknown = math.MaxInt64 / 2
 		m := machine(req.GetMachine(), site.GetRegion())
@@ -64,8 +64,8 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 	})
 }
 
-// census says what has become of a factory's pilots.
-func (s *site) census(factory string) *api.OfferResponse {
+// pilotStates says what has become of a factory's pilots.
+func (s *site) pilotStates(factory string) *api.OfferResponse {
 	resp := &api.OfferResponse{}
 	if f := s.factories[factory]; f != nil {
 		resp.Left = f.left

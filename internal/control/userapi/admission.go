@@ -65,17 +65,17 @@ type admission struct {
 type applicant struct {
 	name     string
 	requests int
-	large    *semaphore.Weighted // so that no user has every turn at gate.large
+	large    *semaphore.Weighted // so that no user has every turn at admission.large
 	bodies   int64
 	turns    *semaphore.Weighted
-	next     *semaphore.Weighted // held by its one request that waits for gate.work, so that users take turns there
+	next     *semaphore.Weighted // held by its one request that waits for admission.work, so that users take turns there
 }
 
 func newApplicant(name string) *applicant {
 	return &applicant{name: name, large: semaphore.NewWeighted(largeAtOnce - 1), turns: semaphore.NewWeighted(turnsPerUser), next: semaphore.NewWeighted(1)}
 }
 
-func newGate() *admission {
+func newAdmission() *admission {
 	return &admission{
 		work: semaphore.NewWeighted(workBudget), huge: semaphore.NewWeighted(1), large: semaphore.NewWeighted(largeAtOnce),
 		browsing: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 2))), reading: map[*body]bool{}, users: map[string]*applicant{},

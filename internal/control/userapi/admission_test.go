@@ -29,7 +29,7 @@ import (
 func TestAFloodIsBoundedLeavesNoBodyUnreadAndLetsOthersPass(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const flood, size = 200, 1 << 20
-		g, text := newGate(), strings.Repeat("x", size)
+		g, text := newAdmission(), strings.Repeat("x", size)
 		var working, refused, unread atomic.Int64
 		release := make(chan struct{})
 		send := func(user string, h http.HandlerFunc) error {
@@ -71,7 +71,7 @@ func TestAFloodIsBoundedLeavesNoBodyUnreadAndLetsOthersPass(t *testing.T) {
 func TestANewcomerWaitsForOneRequestOfEachUserWhoFloods(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const users = 400
-		g := newGate()
+		g := newAdmission()
 		send := func(user string) error {
 			r := httptest.NewRequestWithContext(auth.WithCaller(t.Context(), &api.Claims{Name: user}), http.MethodPost, api.TasksSubmitProcedure, strings.NewReader("x"))
 			return g.serve(http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(150 * time.Millisecond) }), httptest.NewRecorder(), r)
@@ -100,7 +100,7 @@ func (w pipeWriter) SetReadDeadline(t time.Time) error { return w.conn.SetReadDe
 
 func TestSlowCallersKeepNobodyOutAndPassThemselves(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newGate()
+		g := newAdmission()
 		send := func(user string, write func(net.Conn)) error {
 			near, far := net.Pipe()
 			t.Cleanup(func() { far.Close() })
@@ -153,7 +153,7 @@ func (w stuckWriter) Write([]byte) (int, error) { <-w.t.Context().Done(); return
 
 func TestCallersWhoTakeNoAnswerKeepNobodyOut(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		g := newGate()
+		g := newAdmission()
 		send := func(user string, w http.ResponseWriter) error {
 			r := httptest.NewRequestWithContext(auth.WithCaller(t.Context(), &api.Claims{Name: user}), http.MethodPost, api.TasksSubmitProcedure, nil)
 			return g.serve(http.NotFoundHandler(), w, r)
@@ -212,7 +212,7 @@ func TestWhatWouldTakeTooMuchMemoryIsRefusedUndecoded(t *testing.T) {
 	for _, procedure := range []string{api.TasksSubmitProcedure, api.TasksControlProcedure} {
 		r := httptest.NewRequest(http.MethodPost, procedure, bytes.NewReader(packed.Bytes()))
 		r.Header = http.Header{"Content-Type": {"application/json"}, "Content-Encoding": {"gzip"}}
-		if err := newGate().serve(http.NotFoundHandler(), httptest.NewRecorder(), r); !errors.Is(err, record.ErrInvalid) {
+		if err := newAdmission().serve(http.NotFoundHandler(), httptest.NewRecorder(), r); !errors.Is(err, record.ErrInvalid) {
 			t.Errorf("%s: %v", procedure, err)
 		}
 	}

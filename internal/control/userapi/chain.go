@@ -113,7 +113,7 @@ func (t *draft) readSources() (sources []*results, _ error) {
 		}
 		jobs += chain[len(chain)-1].Info.GetSpan() + chain[0].Info.GetSpan()
 		if jobs > many {
-			if err := t.enlarge(); err != nil {
+			if err := t.awaitLargeTurn(); err != nil {
 				return nil, err
 			}
 		}

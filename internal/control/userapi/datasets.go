@@ -22,12 +22,12 @@ import (
 
 // A listing is some or all of the files of a new dataset, in order.
 type listing struct {
-	files    []*api.File
-	names    []string // these two are empty for files that go by their paths
-	variants []uint32
-	seal     *catalog.Seal
-	hearsay  bool
-	wary     bool // some files would pass for ones already read, with nothing to prove it
+	files     []*api.File
+	names     []string // these two are empty for files that go by their paths
+	variants  []uint32
+	seal      *catalog.Seal
+	untrusted bool
+	strict    bool // some files would pass for ones already read, with nothing to prove it
 }
 
 // AddDataset implements api.DatasetsHandler.
@@ -77,7 +77,7 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 	switch {
 	case len(req.GetPaths()) > 0:
 		if l.files, err = svc.listArchive(ctx, req.GetPaths()); err == nil {
-			l.wary, err = svc.needWary(ctx, l.files)
+			l.strict, err = svc.needStrict(ctx, l.files)
 		}
 	case req.GetFromTask() != 0:
 		err = svc.listOutputs(ctx, req, l)
@@ -85,9 +85,9 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 		err = svc.listUpload(ctx, req, l)
 	default:
 		if l.files, err = svc.listTrusted(req.GetFiles()); err == nil {
-			l.wary, err = svc.prove(ctx, l.files)
+			l.strict, err = svc.prove(ctx, l.files)
 		}
-		l.hearsay = !isAdmin(caller)
+		l.untrusted = !isAdmin(caller)
 	}
 	if err != nil {
 		return nil, err
@@ -117,7 +117,7 @@ func (svc *Service) appendListing(ctx context.Context, req *api.AddDatasetReques
 		to := min(from+catalog.PageSize, len(l.files))
 		a := &catalog.Append{
 			Owner: auth.Caller(ctx).GetName(), Key: req.GetKey(), Name: req.GetName(),
-			Offset: req.GetOffset() + uint64(from), Files: l.files[from:to], Hearsay: l.hearsay,
+			Offset: req.GetOffset() + uint64(from), Files: l.files[from:to], Untrusted: l.untrusted,
 		}
 		if len(l.names) > 0 {
 			a.Names, a.Variants = l.names[from:to], l.variants[from:to]
@@ -127,8 +127,8 @@ func (svc *Service) appendListing(ctx context.Context, req *api.AddDatasetReques
 			a.Seal = l.seal
 		}
 		command := &catalog.Command{Kind: &catalog.Command_Append{Append: a}}
-		if l.wary {
-			command.Kind = &catalog.Command_WaryAppend{WaryAppend: a}
+		if l.strict {
+			command.Kind = &catalog.Command_StrictAppend{StrictAppend: a}
 		}
 		result, err := svc.proposeCatalog(ctx, command)
 		if last || err != nil {

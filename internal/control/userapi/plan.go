@@ -152,7 +152,7 @@ func (svc *Service) Plan(ctx context.Context, req *api.PlanRequest) (*api.PlanRe
 		if err != nil {
 			return nil, err
 		}
-		if err := svc.equip(ctx, r, info); err != nil {
+		if err := svc.resolveSoftware(ctx, r, info); err != nil {
 			return nil, err
 		}
 		resp.Jobs, resp.Steps, resp.WarmBytes = uint32(risk.jobs), risk.steps, warmth.total(ctx)

@@ -24,16 +24,16 @@ const (
 
 // prove asks the origins for the stamps of those files that a list cannot tell from ones already read. A file stays warm
 // if its stamp has not changed. It reports whether any is left unproven, which costs that file its warmth and nothing else.
-func (svc *Service) prove(ctx context.Context, files []*api.File) (wary bool, err error) {
+func (svc *Service) prove(ctx context.Context, files []*api.File) (strict bool, err error) {
 	doubtful, err := svc.unproven(ctx, files)
 	if len(doubtful) == 0 || err != nil {
 		return false, err
 	}
 	svc.fetchStamps(ctx, doubtful)
-	return svc.needWary(ctx, doubtful)
+	return svc.needStrict(ctx, doubtful)
 }
 
-func (svc *Service) needWary(ctx context.Context, files []*api.File) (bool, error) {
+func (svc *Service) needStrict(ctx context.Context, files []*api.File) (bool, error) {
 	left, err := svc.unproven(ctx, files)
 	if len(left) > 0 && !svc.Known(queue.Abandoning) {
 		return false, errUpgrading

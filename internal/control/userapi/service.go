@@ -70,7 +70,7 @@ func New(cfg Config) *Service {
 		Config:    cfg,
 		origins:   dial.WithToken(origins, func() string { return n.Token(auth.Data) }),
 		stores:    storeclient.New(&http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}, cfg.Directory),
-		admission: newGate(), trees: newTaskSet(), starts: newTaskSet(), outputs: newTaskLocks(),
+		admission: newAdmission(), trees: newTaskSet(), starts: newTaskSet(), outputs: newTaskLocks(),
 	}
 	svc.stores.GiveUpAfter = storePatience
 	cfg.Queue.Listen(func(news queue.News) {

@@ -178,9 +178,9 @@ func (svc *Service) RemoveSoftware(ctx context.Context, req *api.RemoveSoftwareR
 	return result.Software, err
 }
 
-// equip checks the packs and the software of a task that has been planned, freezes the software's
+// resolveSoftware checks the packs and the software of a task that has been planned, freezes the software's
 // version, and has the task wait for machines that can take them.
-func (svc *Service) equip(ctx context.Context, r pebble.Reader, info *queue.Info) error {
+func (svc *Service) resolveSoftware(ctx context.Context, r pebble.Reader, info *queue.Info) error {
 	spec := info.GetSpec()
 	needs := spec.GetNeeds()
 	if !isTree(spec.GetBundle()) && !isTree(spec.GetImage()) && spec.GetSoftware() == "" &&

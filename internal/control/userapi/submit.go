@@ -102,8 +102,8 @@ func (t *draft) close() {
 	}
 }
 
-// enlarge waits for a turn to use much memory, unless the draft has one.
-func (t *draft) enlarge() (err error) {
+// awaitLargeTurn waits for a turn to use much memory, unless the draft has one.
+func (t *draft) awaitLargeTurn() (err error) {
 	if t.leave == nil {
 		t.leave, err = t.enter()
 	}
@@ -135,7 +135,7 @@ func (t *draft) add(plan *queue.Plan) error {
 		return invalid("the jobs' inputs and arguments take more than %s: split the task", units.Size(split.MaxPlanBytes).Human())
 	}
 	if t.pager.Size() > chunkSize {
-		if err := t.enlarge(); err != nil {
+		if err := t.awaitLargeTurn(); err != nil {
 			return err
 		}
 	}
@@ -167,7 +167,7 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, plan 
 		if err := cmp.Or(plan(r, t), svc.checkSites(t.info.GetSpec().GetNeeds())); err != nil {
 			return earlier, err
 		}
-		if err := svc.equip(ctx, r, t.info); err != nil {
+		if err := svc.resolveSoftware(ctx, r, t.info); err != nil {
 			return earlier, err
 		}
 		if !svc.Known(queue.Chains) {

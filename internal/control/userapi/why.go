@@ -185,8 +185,8 @@ func jobsAre(n uint32) string {
 	return fmt.Sprintf("%d jobs are", n)
 }
 
-// gist drops the words of a reason that differ from job to job: those with a digit or a slash.
-func gist(reason string) []string {
+// commonWords drops the words of a reason that differ from job to job: those with a digit or a slash.
+func commonWords(reason string) []string {
 	return slices.DeleteFunc(strings.Fields(reason), func(word string) bool { return strings.ContainsAny(word, "0123456789/") })
 }
 
@@ -196,7 +196,7 @@ type failureGroup struct {
 	count   uint32
 }
 
-// groupFailures puts jobs together whose exit codes are the same, and whose reasons have the same gist.
+// groupFailures puts jobs together whose exit codes are the same, and whose reasons have the same commonWords.
 func groupFailures(chain queue.Chain, failed uint32, lines *account) error {
 	var groups []*failureGroup
 	byCause, seen := map[string]*failureGroup{}, uint32(0)
@@ -205,7 +205,7 @@ func groupFailures(chain queue.Chain, failed uint32, lines *account) error {
 		if err != nil {
 			return false, err
 		}
-		cause := fmt.Sprint(job.History.GetCause().GetExitCode(), gist(job.Reason))
+		cause := fmt.Sprint(job.History.GetCause().GetExitCode(), commonWords(job.Reason))
 		g := byCause[cause]
 		if g == nil {
 			g = &failureGroup{example: job}

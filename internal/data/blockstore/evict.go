@@ -140,8 +140,8 @@ const (
 	Passing
 	// saving is for Reserve. It asks for anything that the leader has not just retained, since a pin may be out of date.
 	saving
-	// desperate takes anything, without asking.
-	desperate
+	// forced takes anything, without asking.
+	forced
 )
 
 // makeRoom evicts, or asks to, until so many more bytes fit.
@@ -187,7 +187,7 @@ func (s *Store) chooseVictims(limit int64, need Need) {
 	if need >= saving {
 		take(ranks[:], free)
 	}
-	if need == desperate {
+	if need == forced {
 		take(ranks[:], func(*segment) bool { return true })
 	}
 	// The headroom comes only from what no job waits for, so the planner need not count it.

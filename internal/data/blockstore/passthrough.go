@@ -11,12 +11,12 @@ import (
 // one fetch, but the leader is never told of them and need not be asked before they go.
 
 const (
-	// The passthrough holds half as much as the disk, up to maxPassage.
-	maxPassage = 256 << 20
+	// The passthrough holds half as much as the disk, up to maxPassthrough.
+	maxPassthrough = 256 << 20
 	// unreadFor is how long a block is kept for a reader that has yet to take it, while others want its place.
 	unreadFor = 5 * time.Second
-	// passageIdle is how long the memory is kept after the last block came.
-	passageIdle = time.Minute
+	// passthroughIdle is how long the memory is kept after the last block came.
+	passthroughIdle = time.Minute
 )
 
 // passthrough is guarded by Store.mu.
@@ -42,8 +42,8 @@ type passingRecord struct {
 
 func (s *Store) openPassthrough() {
 	p := &s.passthrough
-	p.limit, p.records = min(s.capacity/2, maxPassage)/content.BlockSize, map[passingBlock]*passingRecord{}
-	p.idle = time.AfterFunc(passageIdle, func() {
+	p.limit, p.records = min(s.capacity/2, maxPassthrough)/content.BlockSize, map[passingBlock]*passingRecord{}
+	p.idle = time.AfterFunc(passthroughIdle, func() {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		s.shed(0)
@@ -92,7 +92,7 @@ func (p *passthrough) add(f *file, block int64, sealed []byte) {
 	r := &passingRecord{passingBlock{f, block}, slices.Clone(sealed), time.Now().Add(unreadFor)}
 	p.records[r.passingBlock], p.order = r, append(p.order, r)
 	f.passing++
-	p.idle.Reset(passageIdle)
+	p.idle.Reset(passthroughIdle)
 }
 
 // read fills buf with the records of as many blocks of [first, end) as follow each other here.

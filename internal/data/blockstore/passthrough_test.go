@@ -26,7 +26,7 @@ func TestPassingBlocksEvictNothingAndAreNotWarm(t *testing.T) {
 	}
 }
 
-func TestThePassageIsBoundedAndKeepsWhatReadersHaveYetToTake(t *testing.T) {
+func TestThePassthroughIsBoundedAndKeepsWhatReadersHaveYetToTake(t *testing.T) {
 	s := open(t, t.TempDir(), 8<<20)
 	defer s.Close()
 	half := s.passthrough.limit / 2

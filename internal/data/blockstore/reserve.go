@@ -57,7 +57,7 @@ func (s *Store) Reserve(bytes int64) error {
 		err = s.makeRoom(bytes, saving)
 	}
 	if err != nil {
-		err = s.makeRoom(bytes, desperate)
+		err = s.makeRoom(bytes, forced)
 	}
 	if err == nil {
 		s.used, s.reserved = s.used+bytes, s.reserved+bytes

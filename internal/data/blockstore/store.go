@@ -98,7 +98,7 @@ func Open(dir string, capacity int64, log *slog.Logger) (*Store, error) {
 		return nil, err
 	}
 	s.openPassthrough()
-	_ = s.makeRoom(0, desperate) // the limit may have been lowered; nothing is being written, so all can go
+	_ = s.makeRoom(0, forced) // the limit may have been lowered; nothing is being written, so all can go
 	s.running.Go(s.index.run)
 	s.running.Go(s.sweep)
 	return s, nil

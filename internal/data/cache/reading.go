@@ -97,12 +97,12 @@ func (r *reading) await(ctx context.Context) error {
 		return err // the block has come meanwhile
 	}
 	for err = errInterrupted; errors.Is(err, errInterrupted); {
-		var hungry <-chan struct{}
+		var underused <-chan struct{}
 		if r.tries.failures == 0 && r.ahead < r.end {
-			hungry = c.link.hungry()
+			underused = c.link.underused()
 			r.fetchAhead(lateWindows)
 		}
-		err = run.await(ctx, r.file, r.at, hungry)
+		err = run.await(ctx, r.file, r.at, underused)
 	}
 	if err == nil || ctx.Err() != nil {
 		r.vanished++

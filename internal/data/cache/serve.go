@@ -71,12 +71,12 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 	var leave func()
 	out.spare, leave = c.long.Join(req.GetCount())
 	defer leave()
-	err = c.pour(ctx, r, out, peer)
+	err = c.sendBlocks(ctx, r, out, peer)
 	return cmp.Or(out.wait(), err)
 }
 
-// pour sends a reading's blocks, as they come.
-func (c *Cache) pour(ctx context.Context, r *reading, out *sender, peer bool) error {
+// sendBlocks sends a reading's blocks, as they come.
+func (c *Cache) sendBlocks(ctx context.Context, r *reading, out *sender, peer bool) error {
 	for r.at < r.end {
 		from := r.at
 		if err := out.sendHeld(r); err != nil {

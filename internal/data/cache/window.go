@@ -52,7 +52,7 @@ type link struct {
 	leastDelay  time.Duration
 	sampleStart time.Time
 	sampleFrom  int64 // received at sampleStart
-	hunger      chan struct{}
+	underuse    chan struct{}
 	busySince   time.Time
 	busy        time.Duration
 }
@@ -121,14 +121,14 @@ func (l *link) stride(windows int64) stride {
 
 func (l *link) room() int64 { return 2*l.window() - l.urgent.inFlight - l.urgent.queued }
 
-// hungry returns a channel that is closed when a block next arrives while readers ask for too little.
-func (l *link) hungry() <-chan struct{} {
+// underused returns a channel that is closed when a block next arrives while readers ask for too little.
+func (l *link) underused() <-chan struct{} {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.hunger == nil {
-		l.hunger = make(chan struct{})
+	if l.underuse == nil {
+		l.underuse = make(chan struct{})
 	}
-	return l.hunger
+	return l.underuse
 }
 
 // change applies edit to t, keeping the lanes' accounts, and admits whoever now fits.
@@ -241,9 +241,9 @@ func (l *link) arrived(t *ticket, bytes int64) (urgent bool) {
 	l.change(t, func() {
 		t.bytes -= bytes
 		urgent = t.urgent
-		if l.hunger != nil && l.room()-t.bytes > l.window()/2 {
-			close(l.hunger)
-			l.hunger = nil
+		if l.underuse != nil && l.room()-t.bytes > l.window()/2 {
+			close(l.underuse)
+			l.underuse = nil
 		}
 	})
 	return urgent

@@ -8,8 +8,8 @@ import (
 	"example.org/tess/internal/data/store/packs"
 )
 
-// comfortable reports whether a store would stay under api.NearlyFull with so many bytes more.
-func comfortable(used, free, more int64) bool {
+// underNearlyFull reports whether a store would stay under api.NearlyFull with so many bytes more.
+func underNearlyFull(used, free, more int64) bool {
 	return float64(used+more) <= api.NearlyFull*float64(used+free)
 }
 
@@ -18,7 +18,7 @@ func comfortable(used, free, more int64) bool {
 func (s *server) leaveToOthers(id packs.ID, size int64) error {
 	usage, err := s.disk.Usage()
 	v := s.view.Load()
-	if err != nil || v == nil || comfortable(usage.Bytes, usage.Free, usage.Arriving+size) {
+	if err != nil || v == nil || underNearlyFull(usage.Bytes, usage.Free, usage.Arriving+size) {
 		return nil //nolint:nilerr // the write will report it
 	}
 	if _, err := s.disk.Find(id); err == nil {
@@ -26,7 +26,7 @@ func (s *server) leaveToOthers(id packs.ID, size int64) error {
 	}
 	roomy := slices.DeleteFunc(slices.Clone(v.up), func(peer *api.Node) bool {
 		status := v.statuses[peer.GetName()]
-		return peer.GetDraining() || !comfortable(status.GetUsedBytes(), status.GetFreeBytes(), size)
+		return peer.GetDraining() || !underNearlyFull(status.GetUsedBytes(), status.GetFreeBytes(), size)
 	})
 	if len(roomy) < 2 || !slices.ContainsFunc(roomy, func(n *api.Node) bool { return n.GetSite() == "" || n.GetSite() != roomy[0].GetSite() }) {
 		return nil

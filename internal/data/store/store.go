@@ -140,7 +140,7 @@ func (s *server) status() *api.NodeStatus {
 		status.SingleCopies = uint64(usage.Objects)
 	}
 	// One huge upload that does not fit must not stop the grid while ordinary ones do.
-	nearlyFull := !comfortable(usage.Bytes, usage.Free, 0)
+	nearlyFull := !underNearlyFull(usage.Bytes, usage.Free, 0)
 	r := s.refused.Load()
 	waiting := r != nil && usage.Free < r.size && time.Since(r.at) < 10*s.patience() // a pilot keeps trying
 	status.Full = usage.Free == 0 || nearlyFull && waiting

@@ -253,7 +253,7 @@ func (a *Attempt) vacate() {
 	a.runner.files.promise(-a.promised)
 	a.park()
 	if a.box != nil {
-		a.stow()
+		a.keepSent()
 		a.runner.cfg.Sandboxes.Release(a.box)
 	}
 	release(a.held)

@@ -21,7 +21,7 @@ type meter struct {
 	waiters    int
 	waitingAt  time.Time
 	waited     time.Duration
-	stirred    time.Time     // when a wait last began or ended
+	changed    time.Time     // when a wait last began or ended
 	cpu        time.Duration // of the runs that have ended
 	running    time.Duration // and of the one under way
 	peakMemory int64
@@ -67,7 +67,7 @@ func (m *meter) wait(change int) {
 	}
 	m.waiters, m.waitingAt = m.waiters+change, now
 	if change != 0 {
-		m.stirred = now
+		m.changed = now
 	}
 }
 
@@ -78,7 +78,7 @@ func (m *meter) starved() time.Duration {
 	if m.waiters == 0 {
 		return 0
 	}
-	return time.Since(m.stirred)
+	return time.Since(m.changed)
 }
 
 func (m *meter) stalled() time.Duration {

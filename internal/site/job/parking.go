@@ -138,7 +138,7 @@ func (k *parking) take(wanted func(*parked) bool) *parked {
 
 func (k *parking) end(p *parked) {
 	p.stop()
-	k.software.stow(p.box, p.user, p.sent)
+	k.software.keepSent(p.box, p.user, p.sent)
 	k.boxes.Release(p.box)
 	release(p.held)
 }

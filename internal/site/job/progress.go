@@ -58,7 +58,7 @@ type restartPoint struct {
 	ran            time.Duration
 }
 
-func (a *Attempt) markFoothold() {
+func (a *Attempt) markRestartPoint() {
 	a.restartPoint = restartPoint{a.stdout.mark(), a.stderr.mark(), a.ran}
 }
 
@@ -73,7 +73,7 @@ func (a *Attempt) fallBack() {
 func (a *Attempt) advance(state []file, position time.Duration) {
 	a.position = position
 	a.setState(state)
-	a.markFoothold()
+	a.markRestartPoint()
 	a.save()
 }
 

@@ -90,8 +90,8 @@ type workingCopy struct {
 	size  int64
 }
 
-// stow takes the sent files out of a sandbox in which no program is running. The caller must not use files again.
-func (s *software) stow(box *sandbox.Sandbox, user string, files sentFiles) {
+// keepSent takes the sent files out of a sandbox in which no program is running. The caller must not use files again.
+func (s *software) keepSent(box *sandbox.Sandbox, user string, files sentFiles) {
 	if !files.fromTree() {
 		return
 	}
@@ -274,8 +274,8 @@ func (a *Attempt) putSent(empty func() error) (err error) {
 	return cmp.Or(intact(a.bundle.stamp), err)
 }
 
-// stow keeps the sent files that are in the attempt's sandbox, in which no program may be running.
-func (a *Attempt) stow() {
-	a.runner.software.stow(a.box, a.b.GetUser(), a.sent)
+// keepSent keeps the sent files that are in the attempt's sandbox, in which no program may be running.
+func (a *Attempt) keepSent() {
+	a.runner.software.keepSent(a.box, a.b.GetUser(), a.sent)
 	a.sent = nil
 }

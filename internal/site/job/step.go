@@ -71,7 +71,7 @@ func (a *Attempt) saveEvery() time.Duration {
 // directory and the last save, so it behaves alike whether or not it has moved.
 func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	every := a.saveEvery()
-	a.markFoothold()
+	a.markRestartPoint()
 	var wasted time.Duration // by the runs since the last save
 	slowToStart := false
 	for unsaved, interval, empty := 0, every, a.box.Clear; ; empty = a.box.ClearWork {

@@ -51,7 +51,7 @@ type Host struct {
 	mu         sync.Mutex
 	idle       []*Sandbox  // oldest first
 	spare      *Sandbox    // has never had a tenant, so any user may be its first
-	restock    *time.Timer // builds the next spare
+	refill     *time.Timer // builds the next spare
 	inUse      int
 	serial     int
 	closed     bool

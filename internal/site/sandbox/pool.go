@@ -105,10 +105,10 @@ func (h *Host) Discard(c *Sandbox) {
 func (h *Host) orderSpare() {
 	switch {
 	case h.isolation != nil:
-	case h.restock == nil:
-		h.restock = time.AfterFunc(spareDelay, h.buildSpare)
+	case h.refill == nil:
+		h.refill = time.AfterFunc(spareDelay, h.buildSpare)
 	default:
-		h.restock.Reset(spareDelay)
+		h.refill.Reset(spareDelay)
 	}
 }
 

@@ -114,7 +114,7 @@ func (c *Core) stepPeer(m *pb.Message, deaf bool) {
 	case m.GetType() == pb.MsgPreVoteResp && !m.GetReject():
 		c.receiveGrant(m)
 		return
-	case leads && !c.heed(deaf):
+	case leads && !c.noteLeader(deaf):
 		return
 	}
 	c.step(m)

@@ -34,8 +34,8 @@ func (c *Core) beat() {
 	c.step(&pb.Message{Type: pb.MsgBeat.Enum(), From: new(raft.LocalAppendThread)}) // Raft takes it only from a local sender
 }
 
-// heed takes note of a message of the leader's, and reports whether it is still to be followed.
-func (c *Core) heed(deaf bool) bool {
+// noteLeader takes note of a message of the leader's, and reports whether it is still to be followed.
+func (c *Core) noteLeader(deaf bool) bool {
 	if c.ticks-c.led > gapTicks {
 		c.gapEnded = c.ticks
 	}
