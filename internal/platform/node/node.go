@@ -5,17 +5,14 @@ package node
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sys/unix"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
@@ -52,7 +49,7 @@ type Node struct {
 
 	invitation *api.Invitation
 	capacity   int64
-	lock       *os.File
+	lock       *Lock
 	status     atomic.Pointer[func() *api.NodeStatus]
 	current    atomic.Pointer[credentials]
 }
@@ -106,22 +103,6 @@ func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 	n.Name, n.Region, n.Site = grant.Name, self.GetRegion(), self.GetSite()
 	n.Log = n.Log.With("node", n.Name)
 	return n, nil
-}
-
-// LockDir creates dir and keeps other tess processes out of it until the file is closed.
-func LockDir(dir string) (*os.File, error) {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return nil, err
-	}
-	f, err := os.OpenFile(filepath.Join(dir, "lock"), os.O_CREATE|os.O_RDWR, 0o600)
-	if err != nil {
-		return nil, err
-	}
-	if err := unix.Flock(int(f.Fd()), unix.LOCK_EX|unix.LOCK_NB); err != nil {
-		f.Close()
-		return nil, fmt.Errorf("another tess process is using %s: %w", dir, err)
-	}
-	return f, nil
 }
 
 // Close releases the port and the directory.

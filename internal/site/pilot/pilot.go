@@ -109,6 +109,7 @@ func (p *Pilot) Close() {
 	if err := sandbox.RemoveAll(p.dir); err != nil {
 		p.log.Warn("could not clean up", "error", err)
 	}
+	_ = unix.Flock(int(p.lock.Fd()), unix.LOCK_UN) // a sandbox that is being started has a copy of the file
 	p.lock.Close()
 }
 
