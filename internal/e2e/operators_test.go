@@ -86,16 +86,22 @@ func (n *nemesis) shuffled(names []string) []string {
 
 // awaitCheck reports whether to go on, which is no use once a promise has been broken.
 func (n *nemesis) awaitCheck() bool {
+	passes := n.checker()
+	n.Eventually("tess grid --check passes", func() bool { return passes() || n.t.Failed() })
+	return !n.t.Failed()
+}
+
+// checker returns a function that runs `tess grid --check`, and records each new answer.
+func (n *nemesis) checker() (passes func() bool) {
 	var said string
-	n.Eventually("tess grid --check passes", func() bool {
+	return func() bool {
 		stdout, _, code := n.Try("grid", "--check")
 		if stdout != said {
 			n.record.note("operator > grid --check < %d %q", code, stdout)
 		}
 		said = stdout
-		return code == 0 || n.t.Failed()
-	})
-	return !n.t.Failed()
+		return code == 0
+	}
 }
 
 // replace gives a server an empty disk, or the one that it had before its last replacement.
