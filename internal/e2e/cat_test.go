@@ -13,6 +13,7 @@ import (
 )
 
 func TestCatReadsThroughDamageAndTheLossOfTheOwner(t *testing.T) {
+	t.Parallel()
 	shape := gridtest.Small()
 	shape.Caches, shape.Lease = 2, units.Duration(4*time.Second)
 	g := gridtest.Start(t, shape)

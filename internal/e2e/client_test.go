@@ -20,6 +20,7 @@ import (
 )
 
 func TestWaitAndGetRideOutFaults(t *testing.T) {
+	t.Parallel()
 	const jobs, size = 40, 4 << 20
 	g := gridtest.Start(t, gridtest.Small())
 	task := g.Run("submit", "--count", fmt.Sprint(jobs), "--output", "big", "--", "sh", "-c", fmt.Sprintf("yes {job} | head -c %d >big; sleep 0.1", size))
@@ -63,6 +64,7 @@ func TestWaitAndGetRideOutFaults(t *testing.T) {
 }
 
 func TestSubmissionInDoubtIsSettledByItsKey(t *testing.T) {
+	t.Parallel()
 	g := gridtest.Start(t, gridtest.Small())
 	for _, name := range named(g, "matchmaker") {
 		g.Kill(name)

@@ -51,6 +51,7 @@ func storedBytes(t *testing.T, g *gridtest.Grid, user string) int64 {
 }
 
 func TestDatasetsAndUsers(t *testing.T) {
+	t.Parallel()
 	grid := gridtest.Start(t, gridtest.Small())
 
 	t.Run("a wrong list fails only its own dataset", func(t *testing.T) {

@@ -81,6 +81,7 @@ func guards(t *testing.T) map[string]guard {
 }
 
 func TestEveryEndpointRefusesWrongTokens(t *testing.T) {
+	t.Parallel()
 	g := gridtest.Start(t, gridtest.Small())
 	identity := new(api.Identity)
 	if err := proto.Unmarshal(must(os.ReadFile(filepath.Join(g.Process("matchmaker-0").Dir, "identity"))), identity); err != nil {

@@ -40,6 +40,7 @@ func startXRootD(t *testing.T, dir string) string {
 
 // TestOperatorsGuide runs the guide's commands, with a loopback address standing for each machine.
 func TestOperatorsGuide(t *testing.T) {
+	t.Parallel()
 	archive, work := t.TempDir(), t.TempDir()
 	if err := os.Mkdir(filepath.Join(archive, "run2026"), 0o755); err != nil {
 		t.Fatal(err)

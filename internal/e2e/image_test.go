@@ -12,6 +12,7 @@ import (
 )
 
 func TestJobsRunInTheImageThatWasSubmitted(t *testing.T) {
+	t.Parallel()
 	apptainer, err := exec.LookPath("apptainer")
 	if err != nil {
 		t.Skip("needs apptainer on PATH")

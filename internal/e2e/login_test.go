@@ -55,6 +55,7 @@ func startProvider(t *testing.T, claims *atomic.Pointer[map[string]any]) string 
 }
 
 func TestLogin(t *testing.T) {
+	t.Parallel()
 	g := gridtest.Start(t, gridtest.Small())
 	var claims atomic.Pointer[map[string]any]
 	layout := fmt.Sprintf("%s\nlogin: {issuer: %q, client_id: tess, allow_groups: [/cms]}\n", g.Run("admin", "layout"), startProvider(t, &claims))

@@ -147,6 +147,7 @@ func get(t *testing.T, g *gridtest.Grid, name, path string) string {
 }
 
 func TestColdFilesCrossEachLinkOnce(t *testing.T) {
+	t.Parallel()
 	shape := localgrid.DefaultShape()
 	shape.Regions, shape.Slots = 3, 8
 	g := gridtest.Start(t, shape)
@@ -175,6 +176,7 @@ func numbers(n int) string {
 }
 
 func TestDownAndUpKeepQueueAndOutputs(t *testing.T) {
+	t.Parallel()
 	g := gridtest.Start(t, gridtest.Small())
 	sums, _ := addDataset(g, "kept", 20, 10_000)
 	done := g.Run("submit", "--dataset", "kept", "--wait", "--", "sh", "-c", hashJob, "sh", "{inputs}")
@@ -199,6 +201,7 @@ func TestDownAndUpKeepQueueAndOutputs(t *testing.T) {
 }
 
 func TestEveryNodeReturnsWithAnEmptyFolder(t *testing.T) {
+	t.Parallel()
 	g := gridtest.Start(t, gridtest.Small())
 	sums, _ := addDataset(g, "kept", 20, 10_000)
 	submit := []string{"submit", "--dataset", "kept", "--wait", "--", "sh", "-c", hashJob, "sh", "{inputs}"}

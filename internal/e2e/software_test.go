@@ -44,6 +44,7 @@ func adds(t *testing.T, g *gridtest.Grid, user string, least, most int64, do fun
 }
 
 func TestFilesAreStoredByContent(t *testing.T) {
+	t.Parallel()
 	const size, little = 3 << 20, 64 << 10
 	grid := gridtest.Start(t, gridtest.Small())
 	sum := func(seed byte) string { return fmt.Sprintf("%x  -", sha256.Sum256(noise(seed, size))) }

@@ -14,6 +14,7 @@ import (
 
 // TestTutorial runs the tutorial's commands exactly as its page prints them.
 func TestTutorial(t *testing.T) {
+	t.Parallel()
 	if err := exec.Command("python3", "-c", "import uproot, cloudpickle").Run(); err != nil {
 		t.Skip("needs a python3 with uproot and cloudpickle on PATH")
 	}
@@ -50,6 +51,7 @@ func shellBlocks(page string) string {
 }
 
 func TestHTTPExample(t *testing.T) {
+	t.Parallel()
 	if err := exec.Command("sh", "-c", "command -v curl && command -v jq").Run(); err != nil {
 		t.Skip("needs curl and jq on PATH")
 	}

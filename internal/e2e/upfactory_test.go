@@ -7,6 +7,7 @@ import (
 )
 
 func TestUpWithOnlyAFactory(t *testing.T) {
+	t.Parallel()
 	shape := gridtest.Small()
 	shape.Pilots, shape.Factory = 0, true
 	g := gridtest.Start(t, shape)
