@@ -38,6 +38,9 @@ A reservation whose reply was lost has no object, so the check named uploads tha
 The comparison now takes uploads from the tasks, software and datasets that name them. Changing what a restore logs would have left grids restored by 0.4.0 failing. Such a reservation
 still counts against its user's quota.
 
+**And a third,** which the first fix missed, on three seeds of three. A store that was not killed still has the tombstone, and so answers that it has the object. The killed ones
+counted that as one copy, and waited for a second. They now give the leader those objects too. If the log does refer to one, its task was removed after the backup, and the check names it.
+
 Three other failures were the check's own, and were corrected in it: `get --partial` may exit 0 and list a removed output as missing; a retried job lists its
 earlier task's attempts, whose numbers repeat; and an archive with one folder left in it is not "unmounted", so a missing file rightly fails its job.
 

@@ -63,6 +63,13 @@ func TestARestoreOutlivesWhatFollowedItsBackup(t *testing.T) {
 // Killed stores find the bytes of removed outputs gone, and the restored log has no tombstone that says why.
 func TestTheCheckPassesAfterARestoreThatForgotARemoval(t *testing.T) {
 	t.Parallel()
+	for _, killed := range []int{2, 3} { // one that keeps running keeps the tombstone
+		t.Run(strconv.Itoa(killed), func(t *testing.T) { restoreAfterRemoval(t, killed) })
+	}
+}
+
+func restoreAfterRemoval(t *testing.T, killed int) {
+	t.Parallel()
 	g := gridtest.Start(t, gridtest.Small())
 	g.Run("admin", "backup", "b")
 	kept := g.Run("submit", "--count", "8", "--wait", "--", "echo", "this keeps the packs")
@@ -70,13 +77,13 @@ func TestTheCheckPassesAfterARestoreThatForgotARemoval(t *testing.T) {
 	page := must(g.Admin.Tasks.Jobs(t.Context(), &api.JobsRequest{Task: must(strconv.ParseUint(removed, 10, 64))}))
 	g.Run("rm", removed)
 	g.Eventually("the stores delete it", func() bool { return copies(t, g, page, 0) == 0 })
-	for _, name := range named(g, "store") {
+	for _, name := range named(g, "store")[:killed] {
 		g.Kill(name)
 	}
 	members := named(g, "matchmaker")
 	wipe(t, g, members...)
 	g.Run("admin", "restore", "b", "--dir", g.Process(members[0]).Dir, "--address", g.Process(members[0]).Address)
-	startNodes(t, g, append(members, named(g, "store")...)...)
+	startNodes(t, g, append(members, named(g, "store")[:killed]...)...)
 	awaitHealthy(g)
 	refuses(t, g, "no task", "status", kept)
 }

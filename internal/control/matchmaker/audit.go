@@ -153,12 +153,12 @@ func (a *auditor) round(ctx context.Context, p storePoll, last *audit, forceWhol
 	return next, whole, err
 }
 
-// abandon frees the stores from missing lost objects that the log does not refer to. The bytes of those that were deleted
+// abandon frees the stores from missing objects that the log does not refer to. The bytes of those that were deleted
 // in a history which a restore has undone are gone with no tombstone to explain it, so to a store they look damaged.
 func (a *auditor) abandon(ctx context.Context, p storePoll) error {
 	for _, store := range p.stores {
 		standing := p.answers[store.GetName()].Standing
-		if standing == nil || len(standing.LostIDs) == 0 {
+		if standing == nil || len(standing.Missed) == 0 {
 			continue
 		}
 		if err := a.log.Barrier(ctx); err != nil {
@@ -166,7 +166,7 @@ func (a *auditor) abandon(ctx context.Context, p storePoll) error {
 		}
 		var orphans []storeclient.ID
 		err := a.log.View(func(r pebble.Reader) error {
-			for _, id := range standing.LostIDs {
+			for _, id := range standing.Missed {
 				if referred, err := queue.Refers(r, id.Key); err != nil {
 					return err
 				} else if !referred {

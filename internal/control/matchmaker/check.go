@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -126,8 +127,11 @@ func (e evidence) copyProblems() (problems []problem) {
 				add(checkLost, "no store has a good copy of %d objects that store %s found damaged", s.Lost, store.GetName())
 			}
 		}
-		if n := len(e.audit.single); n > 0 && e.stores.twoCopies() {
-			add(checkSingleCopy, "%d committed outputs have one copy", n)
+		if n := len(e.audit.single); n > 0 {
+			// A store that still has a tombstone from before a restore counts as a copy, and can make no other.
+			const named = 5
+			add(checkSingleCopy, "%d committed outputs have one copy, such as %s. If that lasts after a restore, they were removed after the backup: remove them again",
+				n, strings.Join(storeclient.Keys(e.audit.single[:min(n, named)]), ", "))
 		}
 		if e.audit.unlisted > 0 {
 			add(checkSingleCopy, "%d more committed outputs have one copy or none", e.audit.unlisted)

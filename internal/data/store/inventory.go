@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
@@ -69,7 +70,8 @@ func (s *server) standing() *storeclient.Standing {
 	standing := &storeclient.Standing{}
 	d := s.damage.Load()
 	if v := s.surveyed.Load(); v != nil && d != nil && d.losses == s.disk.Losses() {
-		standing.Lost, standing.LostIDs = len(d.lost), d.lost[:min(len(d.lost), storeclient.HoldsBatch)]
+		missed := slices.Concat(d.lost, d.single)
+		standing.Lost, standing.Missed = len(d.lost), missed[:min(len(missed), storeclient.HoldsBatch)]
 		standing.Surveyed = storeclient.Generations{}
 		if v.draining {
 			standing.Draining = []string{s.Name}

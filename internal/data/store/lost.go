@@ -15,8 +15,8 @@ import (
 
 // damage is what became of the copies that this store has dropped.
 type damage struct {
-	losses uint64 // as the disk counted them beforehand
-	single int    // objects that one other store has
+	losses uint64     // as the disk counted them beforehand
+	single []packs.ID // objects that one other store has
 	lost   []packs.ID
 	asked  int // the other stores that answered
 }
@@ -64,7 +64,7 @@ func (s *server) findLost(ctx context.Context) error {
 			case here || elsewhere >= 2:
 				failure = s.disk.Forget(id)
 			case elsewhere == 1:
-				found.single++
+				found.single = append(found.single, id)
 			default:
 				found.lost = append(found.lost, id)
 			}

@@ -131,7 +131,7 @@ func (s *server) status() *api.NodeStatus {
 		status.Problems = []string{"cannot measure its disk: " + err.Error()}
 	}
 	if d := s.damage.Load(); d != nil {
-		status.SingleCopies += uint64(d.single)
+		status.SingleCopies += uint64(len(d.single))
 		if len(d.lost) > 0 {
 			status.Problems = append(status.Problems, d.problem())
 		}

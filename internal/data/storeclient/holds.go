@@ -59,8 +59,8 @@ type Standing struct {
 	// when it last counted the copies of all its objects. Surveyed is nil before that, and until it has asked after a copy that it dropped.
 	Surveyed Generations `json:"surveyed"`
 	Draining []string    `json:"draining"`
-	Lost     int         `json:"lost"`     // objects whose copy it dropped and that no other store has
-	LostIDs  []ID        `json:"lost_ids"` // up to HoldsBatch of those
+	Lost     int         `json:"lost"`   // objects whose copy it dropped and that no other store has
+	Missed   []ID        `json:"missed"` // up to HoldsBatch of the objects whose copy it dropped and that are not on two others
 	// Audited is what Remember last gave it.
 	Audited Generations `json:"audited"`
 }
