@@ -129,7 +129,7 @@ func (u *physicist) brokenTasks() [][]string {
 		{"--checkpoint", "state", "--", "sh", "-c", "exit 85"},
 		{"--time", "0.2s", "--hard-time", "--", "sleep", "600"},
 		{"--memory", "8MB", "--", "sh", "-c", "{ head -c 200000000 /dev/zero; sleep 600; } | tail"},
-		{"--disk", "1MB", "--", "sh", "-c", "head -c 20000000 /dev/zero >big; sleep 600"},
+		{"--disk", "1MB", "--", "sh", "-c", "head -c 20000000 /dev/zero >big && sleep 600"},
 		{"--dataset", "events", "--max-jobs", "2", "--entries", "Events", "--", "echo", "{input}", "{first}", "{last}"},
 		{"--slices", "4", "--stay-up", "--", "sh", "-c", "exit 0 # {slice}"},
 	}
