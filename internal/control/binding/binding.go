@@ -70,6 +70,10 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 	if job.Saves {
 		binding.CheckpointCapability = b.keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id})
 		binding.Resume = b.resumes(id, piece.Earlier)
+		// In the history that a restore dropped, a job of a chain may have had other inputs.
+		if len(binding.Resume) > 0 && v.Progress.GetAttemptFloor() > 0 {
+			binding.Resume[0].Oldest = piece.Earlier[0].GetAttempt().GetId().GetAttempt()
+		}
 	}
 	return binding, nil
 }

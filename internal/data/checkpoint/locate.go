@@ -117,7 +117,7 @@ func (l *loader) list(ctx context.Context, s server, patience time.Duration) (of
 		return nil, err
 	}
 	for _, v := range versions {
-		if v.Attempt <= l.newest() {
+		if l.resume[0].GetOldest() <= v.Attempt && v.Attempt <= l.newest() {
 			offers = append(offers, offer{v, s})
 		}
 	}
