@@ -34,7 +34,7 @@ type unit struct {
 	failed             []schedule.Place
 	saved              float64 // seconds of the job's compute that are behind its checkpoint
 	savedIn            string
-	earlier, displaced int // attempts
+	earlier, preempted int // attempts
 }
 
 type pilot struct {
@@ -141,7 +141,7 @@ func (w *world) Origin(file uint64) string { return w.Files[file].Origin }
 func (w *world) spec(u *unit) schedule.Job {
 	spec := schedule.Job{
 		ID: u.id, Needs: needs(u.Job), Estimate: u.EstimateS, Saves: u.Saves(), Resume: u.savedIn, Done: u.saved, Avoid: u.failed,
-		Interrupted: u.earlier, Displaced: u.displaced, End: u.end, Steps: u.steps(), Next: u.id.Piece, CutFrom: u.id.Piece + 1, Share: 1,
+		Interrupted: u.earlier, Preempted: u.preempted, End: u.end, Steps: u.steps(), Next: u.id.Piece, CutFrom: u.id.Piece + 1, Share: 1,
 	}
 	for i, f := range u.inputs {
 		in := schedule.Input{File: uint64(f), Size: w.files[f].size, End: 1}
@@ -179,9 +179,9 @@ func (w *world) bind(b schedule.Binding) {
 		return
 	}
 	start := w.Latency
-	for _, id := range b.Displaces {
+	for _, id := range b.Preempts {
 		start = w.Latency + w.leaveS()
-		w.after(start, func() { w.displace(p, id) })
+		w.after(start, func() { w.preempt(p, id) })
 	}
 	if j.saved > 0 {
 		start += w.leaveS()
@@ -205,8 +205,8 @@ func (w *world) bind(b schedule.Binding) {
 // leaveS is the time that a job takes to save and exit, and again to resume. A notice is meant to allow for it.
 func (w *world) leaveS() float64 { return w.NoticeS }
 
-// displace has an attempt save and leave, unless it has ended meanwhile.
-func (w *world) displace(p *pilot, id schedule.AttemptID) {
+// preempt has an attempt save and leave, unless it has ended meanwhile.
+func (w *world) preempt(p *pilot, id schedule.AttemptID) {
 	at := slices.IndexFunc(p.attempts, func(a *attempt) bool { return a.id == id })
 	if at < 0 || p.attempts[at].state == over {
 		return
@@ -216,7 +216,7 @@ func (w *world) displace(p *pilot, id schedule.AttemptID) {
 	w.interrupt(a, true)
 	w.after(w.Latency, func() {
 		w.sched.End(id, nil)
-		a.job.displaced++
+		a.job.preempted++
 		w.requeue(a.job)
 	})
 }

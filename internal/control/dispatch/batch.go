@@ -73,7 +73,7 @@ func (r *reconciler) propose(b schedule.Binding) {
 	if old := r.orphans[b.ID.JobID]; old != nil {
 		r.lose(old, "its pilot fell silent")
 	}
-	for _, id := range b.Displaces {
+	for _, id := range b.Preempts {
 		r.displace(r.attempts[id])
 	}
 	a := r.track(b.ID, r.tasks[b.ID.Task], p)

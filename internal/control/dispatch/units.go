@@ -96,7 +96,7 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 			u.Resume = a.GetRegion()
 		}
 		if a.GetOutcome() == api.Outcome_OUTCOME_STOPPED {
-			u.Displaced++
+			u.Preempted++
 		}
 		if queue.CostsTry(a.GetOutcome()) || a.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT {
 			u.Avoid = append(u.Avoid, place(a.GetSite(), a.GetHost(), a.GetPilot()))

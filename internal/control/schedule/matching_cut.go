@@ -28,9 +28,6 @@ func (m *matcher) cut(j *job, p *pilot) (first, end uint32) {
 	if (j.task.short || j.express) && m.w.Spread > 0 && m.light(j.task.user) {
 		limit = min(limit, max(m.w.Spread*m.length, 4*m.w.Shortest*m.start))
 	}
-	if m.w.Eager > 1 {
-		limit = float64(j.length) / float64(max(len(j.inputs), 1))
-	}
 	limit = max(limit, m.shortest(j))
 	// Equal pieces, so that the last is no sliver.
 	length := float64(j.length) * j.part(max(first, j.next), end)

@@ -48,7 +48,7 @@ func (m *matcher) post(j *job, r *region) (tier, float64) {
 		if first, end := j.heldRun(r); first == end {
 			return unposted, 0
 		}
-		if !j.scattered && m.w.Eager == 0 {
+		if !j.scattered {
 			return partialTier, float64(sp.absent) / float64(len(j.inputs))
 		}
 	}

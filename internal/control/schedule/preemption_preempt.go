@@ -57,7 +57,8 @@ func (p *preempter) makeRoom(pl *pilot) (leaving []*run) {
 		return nil
 	}
 	narrower := func(v *run) bool { return p.width(v.job) < p.width(j) }
-	if leaving = p.roomOn(pl, j, narrower); leaving != nil {
+	leaving = p.roomOn(pl, j, narrower)
+	if leaving != nil {
 		return leaving
 	}
 	free := pl.free

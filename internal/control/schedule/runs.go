@@ -19,7 +19,7 @@ func (s *Scheduler) bind(j *job, p *pilot) {
 	s.stager.started(j, r)
 	s.drop(j)
 	s.start(j, p, g.now)
-	s.bound = append(s.bound, Binding{ID: j.id, End: j.end, Steps: j.all, Pilot: p.id, Cores: j.need.cores, Memory: j.need.memory, Disk: j.need.disk, Displaces: p.leaving})
+	s.bound = append(s.bound, Binding{ID: j.id, End: j.end, Steps: j.all, Pilot: p.id, Cores: j.need.cores, Memory: j.need.memory, Disk: j.need.disk, Preempts: p.leaving})
 	p.leaving = nil
 }
 

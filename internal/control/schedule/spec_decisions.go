@@ -10,8 +10,8 @@ type Binding struct {
 	Pilot        uint64
 	Cores        int
 	Memory, Disk int64
-	// Displaces are attempts on the pilot that must be asked to save and leave. Their cores and memory count as free already.
-	Displaces []AttemptID
+	// Preempts are attempts on the pilot that must be asked to save and leave. Their cores and memory count as free already.
+	Preempts []AttemptID
 }
 
 // A Trim asks a running attempt to give up its steps from End on.

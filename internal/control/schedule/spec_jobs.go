@@ -33,8 +33,8 @@ type Job struct {
 	Resume   string  // the region that may hold its checkpoint
 	Done     float64 // run time that the checkpoint covers
 	Avoid    []Place // where it failed
-	// Displaced counts the earlier attempts that were stopped on purpose.
-	Displaced int
+	// Preempted counts the earlier attempts that were stopped on purpose.
+	Preempted int
 	// Interrupted counts all the earlier attempts, those included.
 	Interrupted int
 

@@ -41,8 +41,6 @@ type Weights struct {
 	Trim     float64 // and the longest that is not trimmed for an idle slot
 	Shortest float64 // the shortest, over what starting one is measured to cost
 	Spread   float64 // the longest of a light user's short task
-	// Eager is 1 to run steps wherever their files are all night, and 2 to run each file's apart. It is off: see journal/pieces-planning.md.
-	Eager float64
 }
 
 // DefaultWeights returns the tuned weights.

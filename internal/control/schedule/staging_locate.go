@@ -75,7 +75,8 @@ func (p *stager) rehome(j *job) {
 			if r != j.home {
 				load += j.work()
 			}
-			if load /= max(r.capacity(), 1); home == nil || load < lowest {
+			load /= max(r.capacity(), 1)
+			if home == nil || load < lowest {
 				home, lowest = r, load
 			}
 		case p.mayFetch(j, r):

@@ -93,7 +93,8 @@ func (l *lane) remove(j *job) {
 		return
 	}
 	st := l.seat
-	if st.lanes = without(st.lanes, l); len(st.lanes) == 0 {
+	st.lanes = without(st.lanes, l)
+	if len(st.lanes) == 0 {
 		st.board.root = st.board.root.delete(st)
 	} else {
 		st.summarize()
@@ -140,7 +141,8 @@ func (b *board) first(q *query) *job {
 		return q.user.seat(b).best(q)
 	}
 	for _, st := range b.stale {
-		if st.stale = false; len(st.lanes) > 0 {
+		st.stale = false
+		if len(st.lanes) > 0 {
 			b.root = b.root.delete(st)
 			st.share = st.user.share
 			b.root = b.root.insert(st)

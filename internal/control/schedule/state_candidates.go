@@ -31,7 +31,8 @@ func (l *candidates) add(w candidate) {
 	}
 	l.files = append(l.files, w)
 	keep := max(leastCandidates, l.room)
-	if heap.Fix(l, len(l.files)-1); len(l.files) < 2*keep {
+	heap.Fix(l, len(l.files)-1)
+	if len(l.files) < 2*keep {
 		return
 	}
 	slices.SortFunc(l.files, func(a, b candidate) int {

@@ -62,7 +62,8 @@ func (f *feed) pressing() bool {
 func (s *grid) requeue(f *feed) {
 	open := len(f.spans) > 0 && len(f.class.shapes) > 0
 	s.outside -= f.counted
-	if f.counted = 0; open {
+	f.counted = 0
+	if open {
 		f.counted = f.outside
 	}
 	s.outside += f.counted

@@ -128,7 +128,8 @@ func (st *stake) feed(bytes int64) {
 
 // count adds an attempt of j, or with a sign of -1 takes it off.
 func (st *stake) count(j *job, sign int32) {
-	if st.runs += sign; !j.passes {
+	st.runs += sign
+	if !j.passes {
 		st.pins += sign
 	}
 }

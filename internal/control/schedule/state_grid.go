@@ -12,7 +12,7 @@ import (
 type grid struct {
 	cfg    Config
 	w      Weights
-	source Source
+	source Source // the queue
 	now    float64
 
 	regions []*region

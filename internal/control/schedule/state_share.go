@@ -33,7 +33,7 @@ type user struct {
 }
 
 // shareStep is the relative change of a share below which a user's seats stay where they are.
-// It spares a heavy user a move on every board for every job.
+// It saves a heavy user a move on every board for every job.
 const shareStep = 1.0 / 256
 
 func (s *grid) user(name, group string) *user {

@@ -112,7 +112,7 @@ func (j *job) piece(first, end uint32) Job {
 		ID: j.id, Estimate: j.features.Estimate, Saves: j.saves, Avoid: j.avoid,
 		Needs: Needs{Cores: j.need.cores, Memory: j.need.memory, Disk: j.need.disk - j.room, Tags: j.class.tags},
 		End:   end, Steps: j.all, Next: max(first, j.next), CutFrom: max(first+1, j.cutFrom), Share: float64(j.share) * part,
-		Interrupted: int(j.earlier), Displaced: int(j.preempted),
+		Interrupted: int(j.earlier), Preempted: int(j.preempted),
 	}
 	unit.ID.Piece = first
 	if first == j.id.Piece && j.resume != nil {

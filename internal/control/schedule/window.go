@@ -152,7 +152,7 @@ func (s *Scheduler) newJob(t *task, spec Job) *job {
 		id: spec.ID, serial: g.serial, task: t, feed: f, class: f.class, entered: g.now, inputs: make([]input, len(spec.Inputs)),
 		need:  size{cores: f.class.cores, memory: spec.Needs.Memory, disk: spec.Needs.Disk, time: spec.Needs.Time},
 		steps: steps{next: spec.ID.Piece, end: spec.End, all: spec.Steps, cutFrom: max(spec.CutFrom, spec.Next+1, spec.ID.Piece+1), share: 1, room: spec.Room},
-		done:  spec.Done, avoid: spec.Avoid, saves: spec.Saves, earlier: int32(spec.Interrupted), preempted: int32(spec.Displaced),
+		done:  spec.Done, avoid: spec.Avoid, saves: spec.Saves, earlier: int32(spec.Interrupted), preempted: int32(spec.Preempted),
 	}
 	if !g.cfg.Pieces || !g.planned() {
 		j.cutFrom = j.end

@@ -12,7 +12,7 @@ func (g *rig) allSaved() {
 	}
 }
 
-func TestAWideJobDisplacesNarrowOnesAndNoSlotIdlesMeanwhile(t *testing.T) {
+func TestAWideJobPreemptsNarrowOnesAndNoSlotIdlesMeanwhile(t *testing.T) {
 	g := newRig(t, Config{})
 	p := g.join(Machine{Region: "a", Cores: 4})
 	g.submit(Task{User: "narrow"}, many(1000, Job{Saves: true, Estimate: 100})...)
@@ -27,7 +27,7 @@ func TestAWideJobDisplacesNarrowOnesAndNoSlotIdlesMeanwhile(t *testing.T) {
 			t.Fatalf("%d cores are idle", g.state.pilots[p].free.cores)
 		}
 		if at := slices.IndexFunc(bound, func(b Binding) bool { return b.ID.Task == wide }); at >= 0 {
-			if len(bound) != 1 || len(bound[at].Displaces) != 3 {
+			if len(bound) != 1 || len(bound[at].Preempts) != 3 {
 				t.Fatalf("bound %+v, want only the wide job, in place of three", bound)
 			}
 			return
@@ -55,13 +55,13 @@ func lateLongJob(t *testing.T, running Job, saved bool) []Binding {
 
 func TestALateLongJobTakesTheSlotOfOneThatIsNearlyDone(t *testing.T) {
 	short := Job{Saves: true, Estimate: 100}
-	if then := lateLongJob(t, short, true); len(then) != 1 || len(then[0].Displaces) != 1 {
+	if then := lateLongJob(t, short, true); len(then) != 1 || len(then[0].Preempts) != 1 {
 		t.Errorf("bound %+v, want the long job in place of one", then)
 	}
 	if then := lateLongJob(t, short, false); len(then) > 0 {
 		t.Errorf("a job that had not saved gave way: %+v", then)
 	}
-	short.Displaced = maxPreempted
+	short.Preempted = maxPreempted
 	if then := lateLongJob(t, short, true); len(then) > 0 {
 		t.Errorf("a job gave way once too often: %+v", then)
 	}
