@@ -14,7 +14,7 @@ import (
 )
 
 // decisions are the packages that must give the same answers on every replica and in every replay.
-const decisions = `^internal/control/(queue|catalog|record|split|schedule|replica/core)$`
+const decisions = `^internal/control/(queue|catalog|record|split|schedule(/.*)?|replica/core)$`
 
 type goPackage struct {
 	ImportPath, Dir, Doc string
@@ -61,6 +61,8 @@ func TestLayering(t *testing.T) {
 	all := listModule(t)
 	for _, rule := range []struct{ packages, mayNotImport, why string }{
 		{decisions, `^(net|os|crypto/rand)(/|$)|^internal/(platform/(node|dial)|control/(replica|dispatch|userapi))$`, "decisions do no I/O and replay alike from a seed"},
+		{`^internal/control/schedule/(spec|forecast|balance)$`, `^internal/`, "it stands alone"},
+		{`^internal/control/schedule/state$`, `^internal/control/schedule/(staging|matching|preemption)$`, "the state decides nothing"},
 		{`^internal/data/`, `^internal/(control|site)/`, "the data plane knows nothing of jobs"},
 		{`^internal/site/`, `^internal/control/|` + servers, "a site reaches servers only through their clients"},
 		{`^internal/control/`, `^internal/site/|` + servers, "the control plane moves no data"},

@@ -68,9 +68,9 @@ func Draw(seed uint64, divisible bool) (*scenario.Scenario, Ratios) {
 	if !divisible {
 		n.Divisible = 0
 	}
-	n.Late = n.Late && n.Ratios.Regions > 1
+	n.Late = n.Late && n.Regions > 1
 	n.links = float64(n.Slots) * n.Ratios.Jobs * float64(1+n.Width) / 2 * fileBytes / n.Read
-	n.links = max(n.links, 20*fileBytes*float64(n.Ratios.Regions))
+	n.links = max(n.links, 20*fileBytes*float64(n.Regions))
 	n.LimitS = 12 * nightS
 	n.layOut()
 	n.fill()
@@ -81,15 +81,15 @@ func Draw(seed uint64, divisible bool) (*scenario.Scenario, Ratios) {
 }
 
 func (n *night) layOut() {
-	jobS, regions := nightS/n.Ratios.Jobs, float64(n.Ratios.Regions)
+	jobS, regions := nightS/n.Ratios.Jobs, float64(n.Regions)
 	n.NoticeS, n.CheckpointIntervalS, n.CheckpointBytes, n.OutputBytes, n.ControlAt = jobS/150, jobS/15, 256, 1024, "o0"
 	for _, name := range []string{"o0", "o1"} {
 		n.Origins = append(n.Origins, scenario.Origin{Name: name, EgressBytesPerS: n.Egress * n.links / nightS / min(regions, 2)})
 	}
 	cache := int64(max(n.Caches*(n.Distinct+n.Scans)*n.links/regions, 6*fileBytes*float64(n.Width)) / 2)
-	for i := range n.Ratios.Regions {
+	for i := range n.Regions {
 		r, late := fmt.Sprint("r", i), i == 0 && n.Late
-		n.Scenario.Regions = append(n.Scenario.Regions, scenario.Region{
+		n.Topology.Regions = append(n.Topology.Regions, scenario.Region{
 			Name: r, OnlineAtStart: !late, LinkBytesPerS: n.links / nightS / regions,
 			CacheNodes: []scenario.CacheNode{{Name: r + "-c0", Bytes: cache}, {Name: r + "-c1", Bytes: cache}},
 		})
@@ -140,16 +140,16 @@ func (n *night) addDataset(bytes float64) (names []string) {
 // fill makes the datasets. Yesterday's caches hold most of them, more often in the first region, and some twice.
 func (n *night) fill() {
 	const datasets = 16
-	used := make([]float64, n.Ratios.Regions)
+	used := make([]float64, n.Regions)
 	for i := range datasets {
 		files := n.addDataset(n.Distinct * n.links / datasets)
 		n.datasets = append(n.datasets, files)
-		order := n.Perm(n.Ratios.Regions)
+		order := n.Perm(n.Regions)
 		if n.chance(n.Largest / 2) {
 			order = []int{0}
 		}
 		for _, at := range order[:min(len(order), 1+n.IntN(2+2/(i+1)))] {
-			r, bytes := n.Scenario.Regions[at], float64(len(files))*fileBytes
+			r, bytes := n.Topology.Regions[at], float64(len(files))*fileBytes
 			if r.OnlineAtStart && used[at]+bytes < 0.8*float64(r.CacheBytes()) {
 				used[at] += bytes
 				for _, name := range files {

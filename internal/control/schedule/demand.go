@@ -1,11 +1,15 @@
 package schedule
 
-import "math"
+import (
+	"math"
+
+	"example.org/tess/internal/control/schedule/state"
+)
 
 // A supply is pilots that a factory could start. Jobs that fit them enter the window, and the planner
 // may stage for them, but nothing is bound to them.
 type supply struct {
-	shape  *shape
+	shape  *state.Shape
 	pilots int
 }
 
@@ -15,20 +19,20 @@ func (s *Scheduler) SetSupply(factory string, m Machine, pilots int) {
 	delete(s.supplies, factory)
 	if pilots > 0 {
 		m.Pieces = true // a factory starts pilots as new as itself
-		sh := s.state.shape(s.state.region(m.Region), m)
-		sh.potential += pilots
-		sh.factories++
-		sh.widen(limitsOf(m))
-		sh.region.potential += pilots * sh.cores
-		s.state.version++
+		sh := s.state.Shape(s.state.Region(m.Region), m)
+		sh.Potential += pilots
+		sh.Factories++
+		sh.Widen(state.LimitsOf(m))
+		sh.Region.Potential += pilots * sh.Cores
+		s.state.Version++
 		s.supplies[factory] = supply{sh, pilots}
 	}
 	if had {
-		old.shape.potential -= old.pilots
-		old.shape.factories--
-		old.shape.stale = true
-		old.shape.region.potential -= old.pilots * old.shape.cores
-		s.state.retire(old.shape)
+		old.shape.Potential -= old.pilots
+		old.shape.Factories--
+		old.shape.Stale = true
+		old.shape.Region.Potential -= old.pilots * old.shape.Cores
+		s.state.Retire(old.shape)
 	}
 }
 
@@ -39,29 +43,29 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64) int {
 	if !ok {
 		return 0
 	}
-	for s.fill() && len(s.state.window) < l.pilots*m.Cores {
+	for s.fill() && len(s.state.Window) < l.pilots*m.Cores {
 	}
-	s.stager.greet(s.place)
-	whole := size{cores: m.Cores, memory: m.Memory, disk: m.Disk, time: life, life: s.state.life(l.shape), tags: l.shape.bits | narrowBit}
+	s.stager.Greet(s.place)
+	whole := state.Size{Cores: m.Cores, Memory: m.Memory, Disk: m.Disk, Time: life, Life: s.state.Life(l.shape), Tags: l.shape.Bits | state.NarrowBit}
 	var pilots float64
-	counted := map[*user]int{}
-	for _, j := range s.state.window {
-		if j.spots[l.shape.region.index].lane == nil || !j.need.fits(whole) || !j.class.fits(l.shape) {
+	counted := map[*state.User]int{}
+	for _, j := range s.state.Window {
+		if j.Spots[l.shape.Region.Index].Lane == nil || !j.Need.Fits(whole) || !j.Class.Fits(l.shape) {
 			continue
 		}
-		if u := j.task.user; s.state.cfg.MaxRunning > 0 {
+		if u := j.Task.Owner; s.state.Config.MaxRunning > 0 {
 			counted[u]++
-			if u.running+counted[u] > s.state.cfg.MaxRunning {
+			if u.Running+counted[u] > s.state.Config.MaxRunning {
 				continue
 			}
 		}
 		factories := 0
-		for _, sh := range j.class.shapes {
-			if j.spots[sh.region.index].lane != nil {
-				factories += sh.factories
+		for _, sh := range j.Class.Shapes {
+			if j.Spots[sh.Region.Index].Lane != nil {
+				factories += sh.Factories
 			}
 		}
-		part := max(float64(j.need.cores)/float64(m.Cores), float64(j.need.memory)/float64(m.Memory+1), float64(j.need.disk)/float64(m.Disk+1))
+		part := max(float64(j.Need.Cores)/float64(m.Cores), float64(j.Need.Memory)/float64(m.Memory+1), float64(j.Need.Disk)/float64(m.Disk+1))
 		pilots += s.slotsFor(j) / math.Floor(1/part+1e-9) / float64(factories)
 		if pilots >= float64(l.pilots) {
 			return l.pilots
@@ -71,9 +75,9 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64) int {
 }
 
 // slotsFor is how many slots are worth starting for j: one, or if it is divisible, one for each ten leases of it.
-func (s *Scheduler) slotsFor(j *job) float64 {
-	if !j.divisible() {
+func (s *Scheduler) slotsFor(j *state.Job) float64 {
+	if !j.Divisible() {
 		return 1
 	}
-	return min(math.Ceil(float64(j.length)/(10*s.state.cfg.Lease)), float64(j.end-j.next), maxCuts)
+	return min(math.Ceil(float64(j.Length)/(10*s.state.Config.Lease)), float64(j.End-j.Next), state.MaxCuts)
 }

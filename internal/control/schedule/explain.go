@@ -3,6 +3,8 @@ package schedule
 import (
 	"cmp"
 	"slices"
+
+	"example.org/tess/internal/control/schedule/state"
 )
 
 // Wait is what stands between a waiting job and a slot.
@@ -48,22 +50,22 @@ const (
 
 // Explain says why a waiting job of an open task waits. It visits every pilot, so it is for people's questions only.
 func (s *Scheduler) Explain(spec Job) Wait {
-	w := Wait{Pilots: len(s.state.pilots)}
+	w := Wait{Pilots: len(s.state.Pilots)}
 	t := s.tasks[spec.ID.Task]
 	if t == nil {
 		return w
 	}
-	j := s.find(spec.ID.JobID, func(j *job) bool { return overlaps(j, spec) })
-	w.Capped, w.Draining = t.user.capped, j != nil && j.reserved != nil
-	n, tags := spec.Needs, class{tags: spec.Needs.Tags}
+	j := s.find(spec.ID.JobID, func(j *state.Job) bool { return overlaps(j, spec) })
+	w.Capped, w.Draining = t.Owner.Capped, j != nil && j.Reserved != nil
+	n, tags := spec.Needs, state.Class{Tags: spec.Needs.Tags}
 	w.Time = n.Time
 	if j != nil {
-		w.Time = j.need.time
+		w.Time = j.Need.Time
 	}
-	fitsIn := make([]bool, len(s.state.regions))
-	for _, p := range s.state.pilots {
-		switch m := p.machine; {
-		case !tags.taggedBy(p.shape):
+	fitsIn := make([]bool, len(s.state.Regions))
+	for _, p := range s.state.Pilots {
+		switch m := p.Machine; {
+		case !tags.TaggedBy(p.Shape):
 			w.LackTags++
 		case m.Cores < n.Cores:
 			w.LackCores++
@@ -71,22 +73,22 @@ func (s *Scheduler) Explain(spec Job) Wait {
 			w.LackMemory++
 		case m.Disk < n.Disk:
 			w.LackDisk++
-		case s.state.timeLeft(p) < w.Time:
+		case s.state.TimeLeft(p) < w.Time:
 			w.LackTime++
-		case p.only != nil && p.only != t.user:
+		case p.Only != nil && p.Only != t.Owner:
 			w.OtherUser++
-		case j != nil && j.need.life > s.state.life(p.shape):
+		case j != nil && j.Need.Life > s.state.Life(p.Shape):
 			w.Reclaimable++
 		default:
 			w.Fit++
-			fitsIn[p.shape.region.index] = true
-			if p.free.cores >= max(n.Cores, 1) && p.free.memory >= n.Memory && p.free.disk >= n.Disk {
+			fitsIn[p.Shape.Region.Index] = true
+			if p.Free.Cores >= max(n.Cores, 1) && p.Free.Memory >= n.Memory && p.Free.Disk >= n.Disk {
 				w.FitFree++
 			}
 		}
 	}
-	for _, u := range s.state.userList {
-		if u.tasks > 0 && u.share < t.user.share {
+	for _, u := range s.state.UserList {
+		if u.Tasks > 0 && u.Share < t.Owner.Share {
 			w.Ahead++
 		}
 	}
@@ -94,12 +96,12 @@ func (s *Scheduler) Explain(spec Job) Wait {
 		w.Bytes += in.Size
 	}
 	warm := s.Warmth(spec.Inputs)
-	for i, r := range s.state.regions {
-		if missing := w.Bytes - warm[r.name]; fitsIn[i] && (w.Region == "" || missing < w.Missing) {
-			w.Region, w.Missing, w.Reads = r.name, missing, missing
+	for i, r := range s.state.Regions {
+		if missing := w.Bytes - warm[r.Name]; fitsIn[i] && (w.Region == "" || missing < w.Missing) {
+			w.Region, w.Missing, w.Reads = r.Name, missing, missing
 		}
 	}
-	if w.Fit > 0 && s.state.planned() {
+	if w.Fit > 0 && s.state.Planned() {
 		s.explainData(j, &w)
 	}
 	return w
@@ -107,30 +109,30 @@ func (s *Scheduler) Explain(spec Job) Wait {
 
 // Runnable reports whether any waiting job fits a pilot.
 func (s *Scheduler) Runnable() bool {
-	return len(s.state.feeds) > 0 || slices.ContainsFunc(s.state.window, func(j *job) bool { return len(j.feed.class.shapes) > 0 })
+	return len(s.state.Feeds) > 0 || slices.ContainsFunc(s.state.Window, func(j *state.Job) bool { return len(j.Feed.Class.Shapes) > 0 })
 }
 
 // Unavailable takes word that no origin can supply a file, and returns the jobs in the window that read it.
 func (s *Scheduler) Unavailable(file uint64) (jobs []JobID) {
-	if f := s.state.files[file]; f != nil {
-		s.stager.unavailable(f)
-		for _, rd := range f.readers {
-			jobs = append(jobs, rd.job.id.JobID)
+	if f := s.state.Files[file]; f != nil {
+		s.stager.Unavailable(f)
+		for _, rd := range f.Readers {
+			jobs = append(jobs, rd.Job.ID.JobID)
 		}
 	}
 	return jobs
 }
 
 // explainData adds what is planned for the inputs of j, which is nil if it is not in the window.
-func (s *Scheduler) explainData(j *job, w *Wait) {
+func (s *Scheduler) explainData(j *state.Job, w *Wait) {
 	g := s.state
 	if j == nil {
-		w.Data, w.Start = DataUnplanned, g.remaining()
+		w.Data, w.Start = DataUnplanned, g.Remaining()
 		return
 	}
-	r := cmp.Or(j.home, j.nearest)
-	for _, other := range g.regions {
-		if j.due && slices.Contains(other.due, j) {
+	r := cmp.Or(j.Home, j.Nearest)
+	for _, other := range g.Regions {
+		if j.Due && slices.Contains(other.Due, j) {
 			r = other
 		}
 	}
@@ -138,33 +140,33 @@ func (s *Scheduler) explainData(j *job, w *Wait) {
 		return
 	}
 	var stuck, delayed bool
-	w.Region, w.Missing, w.Rate = r.name, 0, r.rate()
-	for _, in := range j.inputs {
-		w.Missing += in.file.bytes(^in.file.parts(r))
-		if st := in.file.find(r); st != nil && st.transfer != nil {
-			stuck = stuck || st.transfer.stuck
-			if st.transfer.delayed != nil {
-				delayed, w.Delayed = true, max(w.Delayed, g.now-st.transfer.moved)
+	w.Region, w.Missing, w.Rate = r.Name, 0, r.Rate()
+	for _, in := range j.Inputs {
+		w.Missing += in.File.Bytes(^in.File.Parts(r))
+		if st := in.File.Find(r); st != nil && st.Transfer != nil {
+			stuck = stuck || st.Transfer.Stuck
+			if st.Transfer.Delayed != nil {
+				delayed, w.Delayed = true, max(w.Delayed, g.Now-st.Transfer.Moved)
 			}
 		}
 	}
-	w.Reads = int64(s.stager.ratio(j) * float64(w.Missing))
-	own := float64(w.Reads) / r.rate()
+	w.Reads = int64(s.stager.Ratio(j) * float64(w.Missing))
+	own := float64(w.Reads) / r.Rate()
 	switch {
-	case j.streamed != nil:
+	case j.Streamed != nil:
 		w.Data = DataStreamed
-	case w.Missing == 0 || j.scattered:
+	case w.Missing == 0 || j.Scattered:
 		w.Data = DataReady
-	case delayed || j.home == nil && j.task.user.delayed > 0:
+	case delayed || j.Home == nil && j.Task.Owner.Delayed > 0:
 		w.Data = DataDelayed
 	case stuck:
 		w.Data = DataStuck
-	case j.home != nil:
-		w.Data, w.Arrival = DataOnOrder, max(own, float64(r.ordered)/r.rate())
-	case j.due:
-		w.Data, w.Arrival = DataOnOrder, 2*s.stager.dueIn(j, r)
+	case j.Home != nil:
+		w.Data, w.Arrival = DataOnOrder, max(own, float64(r.Ordered)/r.Rate())
+	case j.Due:
+		w.Data, w.Arrival = DataOnOrder, 2*s.stager.DueIn(j, r)
 	default:
-		w.Data, w.Arrival = DataQueued, own+min(g.plan.Fetching, max(0, j.entered+g.overdue()-g.now))
+		w.Data, w.Arrival = DataQueued, own+min(g.Plan.Fetching, max(0, j.Entered+g.Overdue()-g.Now))
 	}
-	w.Start = max(w.Arrival, r.queued())
+	w.Start = max(w.Arrival, r.Queued())
 }

@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"testing"
+
+	"example.org/tess/internal/control/schedule/state"
 )
 
 const (
@@ -50,14 +52,14 @@ func (g *rig) Origin(file uint64) string { return g.origin(file) }
 
 // Owner gives a region's files to its caches in turn.
 func (g *rig) Owner(file uint64, region string) string {
-	caches := g.state.region(region).caches
-	return caches[file%uint64(len(caches))].name
+	caches := g.state.Region(region).Caches
+	return caches[file%uint64(len(caches))].Name
 }
 
 // submit opens a task of jobs, which need what the first needs.
 func (g *rig) submit(t Task, jobs ...Job) uint64 {
 	g.nextID++
-	t.ID, t.Jobs, t.Needs, t.Submitted = g.nextID, uint32(len(jobs)), jobs[0].Needs, g.state.now
+	t.ID, t.Jobs, t.Needs, t.Submitted = g.nextID, uint32(len(jobs)), jobs[0].Needs, g.state.Now
 	for n, j := range jobs {
 		j.ID = AttemptID{JobID: JobID{Task: t.ID, Job: uint32(n)}, Attempt: 1}
 		g.waiting[j.ID.JobID] = j
@@ -93,7 +95,7 @@ func withHost(m Machine) Machine {
 
 // hold gives a region's one cache the whole of some files.
 func (g *rig) hold(region string, files ...uint64) {
-	if g.state.caches[region] == nil {
+	if g.state.Caches[region] == nil {
 		g.AddCache(region, region)
 		g.ranks[region] = map[uint64]Rank{}
 		g.SetTraffic(region, Traffic{Capacity: 1000 * gib})
@@ -149,117 +151,117 @@ func (g *rig) finish(after float64) Binding {
 func (g *rig) audit() {
 	g.t.Helper()
 	posted := 0
-	for _, j := range g.state.window {
-		for i, r := range g.state.regions {
+	for _, j := range g.state.Window {
+		for i, r := range g.state.Regions {
 			var absent int32
-			for _, in := range j.inputs {
-				if !in.file.heldIn(r) {
+			for _, in := range j.Inputs {
+				if !in.File.HeldIn(r) {
 					absent++
 				}
-				if g.state.files[in.file.id] != in.file || in.file.readers[in.reader].job != j {
-					g.t.Fatalf("job %v is not indexed under file %d", j.id, in.file.id)
+				if g.state.Files[in.File.ID] != in.File || in.File.Readers[in.Reader].Job != j {
+					g.t.Fatalf("job %v is not indexed under file %d", j.ID, in.File.ID)
 				}
 			}
-			sp := j.spots[i]
-			if sp.absent != absent {
-				g.t.Fatalf("job %v lacks %d inputs in %s, but the index says %d", j.id, absent, r.name, sp.absent)
+			sp := j.Spots[i]
+			if sp.Absent != absent {
+				g.t.Fatalf("job %v lacks %d inputs in %s, but the index says %d", j.ID, absent, r.Name, sp.Absent)
 			}
-			if sp.lane != nil {
-				if posted++; sp.lane.posts[sp.pos].job != j {
-					g.t.Fatalf("job %v is not where it says it is", j.id)
+			if sp.Lane != nil {
+				if posted++; sp.Lane.Posts[sp.Pos].Job != j {
+					g.t.Fatalf("job %v is not where it says it is", j.ID)
 				}
 			}
 		}
 	}
-	for _, r := range g.state.regions {
-		for t := range r.boards {
-			posted -= g.auditSeat(r.boards[t].root, math.Inf(-1), math.Inf(1))
+	for _, r := range g.state.Regions {
+		for t := range r.Boards {
+			posted -= g.auditSeat(r.Boards[t].Root, math.Inf(-1), math.Inf(1))
 		}
 	}
 	if posted != 0 {
 		g.t.Fatalf("jobs and boards differ by %d posts", posted)
 	}
 	g.auditPlanner()
-	for _, p := range g.state.pilots {
-		if p.free.cores < 0 || p.free.memory < 0 || p.free.disk < 0 {
-			g.t.Fatalf("pilot %d is overcommitted: %+v", p.id, p.free)
+	for _, p := range g.state.Pilots {
+		if p.Free.Cores < 0 || p.Free.Memory < 0 || p.Free.Disk < 0 {
+			g.t.Fatalf("pilot %d is overcommitted: %+v", p.ID, p.Free)
 		}
 	}
 }
 
-func (g *rig) auditSeat(st *seat, low, high float64) (posts int) {
+func (g *rig) auditSeat(st *state.Seat, low, high float64) (posts int) {
 	if st == nil {
 		return 0
 	}
-	if below := st.below; st.share < low || st.share > high || below != st.sum().below {
-		g.t.Fatalf("the seat of %s is out of order or has a wrong summary", st.user.name)
+	if below := st.Below; st.Share < low || st.Share > high || below != st.Sum().Below {
+		g.t.Fatalf("the seat of %s is out of order or has a wrong summary", st.User.Name)
 	}
-	for _, l := range st.lanes {
-		for i, p := range l.posts {
-			if p.before(l.posts[max(i-1, 0)/2]) || st.own.least(p.job.need) != st.own {
-				g.t.Fatalf("a lane of %s is out of order or hides job %v", st.user.name, p.job.id)
+	for _, l := range st.Lanes {
+		for i, p := range l.Posts {
+			if p.Before(l.Posts[max(i-1, 0)/2]) || st.Own.Least(p.Job.Need) != st.Own {
+				g.t.Fatalf("a lane of %s is out of order or hides job %v", st.User.Name, p.Job.ID)
 			}
 		}
-		posts += len(l.posts)
+		posts += len(l.Posts)
 	}
-	return posts + g.auditSeat(st.left, low, st.share) + g.auditSeat(st.right, st.share, high)
+	return posts + g.auditSeat(st.Left, low, st.Share) + g.auditSeat(st.Right, st.Share, high)
 }
 
 // auditPlanner recomputes the sums that the planner keeps.
 func (g *rig) auditPlanner() {
 	g.t.Helper()
-	for i, r := range g.state.regions {
+	for i, r := range g.state.Regions {
 		var work float64
 		var flying int64
-		for _, j := range g.state.window {
+		for _, j := range g.state.Window {
 			var lack int64
-			for _, in := range j.inputs {
-				if in.file.lacks(r) {
-					lack += in.file.bytes(^in.file.parts(r))
+			for _, in := range j.Inputs {
+				if in.File.Lacks(r) {
+					lack += in.File.Bytes(^in.File.Parts(r))
 				}
 			}
-			if lack != j.spots[i].lack {
-				g.t.Fatalf("job %v lacks %d bytes that %s has not ordered, but the planner says %d", j.id, lack, r.name, j.spots[i].lack)
+			if lack != j.Spots[i].Lack {
+				g.t.Fatalf("job %v lacks %d bytes that %s has not ordered, but the planner says %d", j.ID, lack, r.Name, j.Spots[i].Lack)
 			}
-			if j.home == r {
-				work += j.work()
+			if j.Home == r {
+				work += j.Work()
 			}
 		}
-		for _, fl := range r.transfers {
-			flying += fl.file.bytes(^fl.file.parts(r))
+		for _, fl := range r.Transfers {
+			flying += fl.File.Bytes(^fl.File.Parts(r))
 		}
 		g.auditRoom(r)
-		if math.Abs(work-r.work) > 1e-3 || flying != r.ordered {
-			g.t.Fatalf("%s has %g core-seconds and %d bytes on order, but the planner says %g and %d", r.name, work, flying, r.work, r.ordered)
+		if math.Abs(work-r.Work) > 1e-3 || flying != r.Ordered {
+			g.t.Fatalf("%s has %g core-seconds and %d bytes on order, but the planner says %g and %d", r.Name, work, flying, r.Work, r.Ordered)
 		}
 	}
-	if g.state.counted != len(g.state.window)+len(g.runs) {
-		g.t.Fatalf("the planner counts %d jobs of %d", g.state.counted, len(g.state.window)+len(g.runs))
+	if g.state.Counted != len(g.state.Window)+len(g.runs) {
+		g.t.Fatalf("the planner counts %d jobs of %d", g.state.Counted, len(g.state.Window)+len(g.runs))
 	}
 }
 
 // auditRoom recomputes the accounts of r's caches.
-func (g *rig) auditRoom(r *region) {
+func (g *rig) auditRoom(r *state.Region) {
 	g.t.Helper()
-	for _, c := range r.caches {
-		want := room{capacity: c.capacity, pinnable: c.pinnable}
-		for _, f := range g.state.files {
-			for _, h := range f.held {
-				if h.cache == c && h.rank >= Wanted {
-					want.ranked[h.rank] += f.bytes(h.parts) + fileOverhead
+	for _, c := range r.Caches {
+		want := state.Room{Capacity: c.Capacity, Pinnable: c.Pinnable}
+		for _, f := range g.state.Files {
+			for _, h := range f.Held {
+				if h.Cache == c && h.Rank >= Wanted {
+					want.Ranked[h.Rank] += f.Bytes(h.Parts) + state.FileOverhead
 				}
 			}
-			if st := f.find(r); st != nil && st.cache == c {
-				want.fed += st.fed
+			if st := f.Find(r); st != nil && st.Cache == c {
+				want.Fed += st.Fed
 			}
 		}
-		for _, fl := range slices.Concat(r.transfers, r.stalled) {
-			if fl.cache == c {
-				want.ordered += fl.left
+		for _, fl := range slices.Concat(r.Transfers, r.Stalled) {
+			if fl.Cache == c {
+				want.Ordered += fl.Left
 			}
 		}
-		if c.room != want {
-			g.t.Fatalf("cache %s is taken up by %+v, but the planner says %+v", c.name, want, c.room)
+		if c.Room != want {
+			g.t.Fatalf("cache %s is taken up by %+v, but the planner says %+v", c.Name, want, c.Room)
 		}
 	}
 }

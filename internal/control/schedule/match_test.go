@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"example.org/tess/internal/control/schedule/state"
 )
 
 func eachPolicy(t *testing.T, test func(t *testing.T, g *rig)) {
@@ -70,8 +72,8 @@ func TestJobsThatFitNoPilotStayOutOfTheWindow(t *testing.T) {
 			t.Errorf("read %d jobs to bind one", g.reads)
 		}
 		g.expect([2]uint64{parked, g.join(Machine{Region: "a", Cores: 1, Memory: 9 * gib})})
-		if len(g.state.window) > defaultWindow+chunk {
-			t.Errorf("the window holds %d jobs", len(g.state.window))
+		if len(g.state.Window) > defaultWindow+chunk {
+			t.Errorf("the window holds %d jobs", len(g.state.Window))
 		}
 	})
 }
@@ -133,7 +135,7 @@ func TestNarrowJobsDoNotStarveAWideOne(t *testing.T) {
 		g.match()
 		wide := g.submit(Task{User: "wide"}, Job{Saves: true, Needs: Needs{Cores: 4}})
 		for range 16 { // one slot comes free at a time
-			g.Advance(g.state.now + 25)
+			g.Advance(g.state.Now + 25)
 			g.finish(100)
 			if bound := g.match(); len(bound) > 0 && bound[0].ID.Task == wide {
 				return
@@ -151,10 +153,10 @@ func TestAnInterruptedJobWaitsBrieflyForItsCheckpointsRegion(t *testing.T) {
 		away := g.join(Machine{Region: "away", Cores: 1})
 		g.Offer(Job{ID: AttemptID{JobID: JobID{Task: task, Job: 1}, Attempt: 2}, Saves: true, Resume: "home"})
 		g.expect()
-		if g.Due() > g.state.now+2 {
-			t.Fatalf("the wait lasts %g s", g.Due()-g.state.now)
+		if g.Due() > g.state.Now+2 {
+			t.Fatalf("the wait lasts %g s", g.Due()-g.state.Now)
 		}
-		g.Advance(g.state.now + 2)
+		g.Advance(g.state.Now + 2)
 		g.expect([2]uint64{task, away})
 	})
 }
@@ -162,7 +164,7 @@ func TestAnInterruptedJobWaitsBrieflyForItsCheckpointsRegion(t *testing.T) {
 func TestAFailedJobTriesAnotherMachineIfThereIsOne(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
 		bad := g.join(Machine{Region: "a", Cores: 1})
-		failed := Job{Avoid: []Place{g.state.pilots[bad].machine.Place}}
+		failed := Job{Avoid: []Place{g.state.Pilots[bad].Machine.Place}}
 		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), bad})
 		g.finish(1)
 		other := g.join(Machine{Region: "a", Cores: 1})
@@ -175,7 +177,7 @@ func TestAFailedJobDoesNotWaitForMachinesThatDoNotFitIt(t *testing.T) {
 		only := g.join(Machine{Region: "a", Cores: 1, Disk: 10 * gib})
 		g.join(Machine{Region: "a", Cores: 1, Disk: gib})
 		g.join(Machine{Region: "a", Cores: 1, Disk: 10 * gib, OneUser: true, User: "other"})
-		failed := Job{Needs: Needs{Disk: 5 * gib}, Avoid: []Place{g.state.pilots[only].machine.Place}}
+		failed := Job{Needs: Needs{Disk: 5 * gib}, Avoid: []Place{g.state.Pilots[only].Machine.Place}}
 		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), only})
 	})
 }
@@ -186,7 +188,7 @@ func TestAFailedJobsInputsFollowItToAnotherRegionsMachine(t *testing.T) {
 	g.hold("b")
 	bad, good := g.join(Machine{Region: "a", Cores: 32}), g.join(Machine{Region: "b", Cores: 1})
 	failed := reading(1)
-	failed.Avoid = slices.Repeat([]Place{g.state.pilots[bad].machine.Place}, 2)
+	failed.Avoid = slices.Repeat([]Place{g.state.Pilots[bad].Machine.Place}, 2)
 	task := g.submit(Task{User: "u"}, failed)
 	g.expect()
 	g.pass(2)
@@ -203,10 +205,10 @@ func TestALongJobThatCannotSaveKeepsOffReclaimableMachines(t *testing.T) {
 		}
 		task := g.submit(Task{User: "u"}, many(2, Job{Estimate: 7200})...)
 		g.expect([2]uint64{task, steady})
-		g.Advance(g.state.now + lease)
+		g.Advance(g.state.Now + lease)
 		g.expect()
 		g.RemovePilot(steady)
-		g.Advance(g.state.now + lease)
+		g.Advance(g.state.Now + lease)
 		g.expect([2]uint64{task, spot})
 	})
 }
@@ -225,9 +227,9 @@ func TestFactoriesShareTheWorkThatFitsTheirPilots(t *testing.T) {
 		g.submit(Task{User: "u"}, many(99, Job{Needs: Needs{Memory: 9 * gib}})...)
 		m := Machine{Region: "a", Cores: 8, Memory: 8 * gib}
 		g.SetSupply("f", m, 100)
-		alone := g.Wanted("f", m, never)
+		alone := g.Wanted("f", m, state.Never)
 		g.SetSupply("g", m, 3)
-		if shared, capped := g.Wanted("f", m, never), g.Wanted("g", m, never); alone != 10 || shared != 5 || capped != 3 {
+		if shared, capped := g.Wanted("f", m, state.Never), g.Wanted("g", m, state.Never); alone != 10 || shared != 5 || capped != 3 {
 			t.Errorf("wanted %d pilots alone, %d beside another factory, and %d of its 3", alone, shared, capped)
 		}
 		g.expect()
@@ -277,7 +279,7 @@ func churn(t *testing.T, policy string, seed uint64) (decided []string) {
 				g.allSaved()
 			}
 		}
-		g.Advance(g.state.now + 10*rng.Float64())
+		g.Advance(g.state.Now + 10*rng.Float64())
 		decided = append(decided, fmt.Sprint(g.match()), fmt.Sprint(g.orders))
 		g.orders = nil
 		g.audit()
@@ -319,7 +321,7 @@ func BenchmarkMatch(b *testing.B) {
 	g.match()
 	b.ResetTimer()
 	for range b.N {
-		g.Advance(g.state.now + 1e-4)
+		g.Advance(g.state.Now + 1e-4)
 		g.finish(1000)
 		g.match()
 	}

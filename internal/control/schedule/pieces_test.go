@@ -134,8 +134,8 @@ func TestAnOfferReplacesThePiecesThatItOverlaps(t *testing.T) {
 	for _, steps := range [][3]uint32{{0, 1, 1}, {1, 2, 2}, {2, 4, 3}, {1, 3, 2}} {
 		job.ID.Piece, job.End = steps[0], steps[1]
 		g.Offer(job)
-		if len(g.state.window) != int(steps[2]) {
-			t.Fatalf("%d units wait after offering %v", len(g.state.window), steps[:2])
+		if len(g.state.Window) != int(steps[2]) {
+			t.Fatalf("%d units wait after offering %v", len(g.state.Window), steps[:2])
 		}
 	}
 	g.WithdrawJob(job.ID.Task, 0)

@@ -1,88 +1,90 @@
 package schedule
 
+import "example.org/tess/internal/control/schedule/state"
+
 // SetPilot lets a pilot take work, or brings its description up to date.
 func (s *Scheduler) SetPilot(id uint64, m Machine) {
-	p := s.state.pilots[id]
+	p := s.state.Pilots[id]
 	if p == nil {
-		p = &pilot{id: id, machine: m, spareSince: s.state.now}
-		p.shape = s.state.joinShape(p)
-		p.free = size{cores: m.Cores, memory: m.Memory, disk: m.Disk, tags: p.shape.bits | narrowBit}
-		s.state.pilots[id] = p
-		s.state.refresh(p)
+		p = &state.Pilot{ID: id, Machine: m, SpareSince: s.state.Now}
+		p.Shape = s.state.JoinShape(p)
+		p.Free = state.Size{Cores: m.Cores, Memory: m.Memory, Disk: m.Disk, Tags: p.Shape.Bits | state.NarrowBit}
+		s.state.Pilots[id] = p
+		s.state.Refresh(p)
 	}
-	p.machine.Deadline = m.Deadline
-	if m.OneUser && m.User != "" && p.only == nil {
-		p.only = s.state.users[m.User]
-		if p.only == nil {
-			p.only = s.state.user(m.User, "")
+	p.Machine.Deadline = m.Deadline
+	if m.OneUser && m.User != "" && p.Only == nil {
+		p.Only = s.state.Users[m.User]
+		if p.Only == nil {
+			p.Only = s.state.User(m.User, "")
 		}
-		s.state.refresh(p)
+		s.state.Refresh(p)
 	}
 }
 
 // RemovePilot stops giving a pilot work. Its attempts count as running until they are ended.
 func (s *Scheduler) RemovePilot(id uint64) {
-	p := s.state.pilots[id]
+	p := s.state.Pilots[id]
 	if p == nil {
 		return
 	}
-	p.gone = true
+	p.Gone = true
 	s.SetCongested(id, false)
-	for _, r := range p.runs {
-		s.state.unlist(r)
+	for _, r := range p.Runs {
+		s.state.Unlist(r)
 	}
-	p.shape.region.busy -= p.machine.Cores - p.free.cores
-	delete(s.state.pilots, id)
-	s.state.leaveOffer(p)
-	s.state.leaveShape(p)
-	if j := p.reserved; j != nil {
-		s.state.unreserve(j)
+	p.Shape.Region.Busy -= p.Machine.Cores - p.Free.Cores
+	delete(s.state.Pilots, id)
+	s.state.LeaveOffer(p)
+	s.state.LeaveShape(p)
+	if j := p.Reserved; j != nil {
+		s.state.Unreserve(j)
 	}
 }
 
 // Reclaimed says that a site has taken a working machine back, or that one has fallen silent there.
 func (s *Scheduler) Reclaimed(site string) {
-	if reclaims := s.state.sites[site]; reclaims != nil {
+	if reclaims := s.state.Sites[site]; reclaims != nil {
 		reclaims.Lose()
 	}
 }
 
 // SetCongested says whether a pilot's network is full of inputs that it has yet to fetch. Other pilots then get work first.
 func (s *Scheduler) SetCongested(id uint64, congested bool) {
-	p := s.state.pilots[id]
-	if p == nil || p.congested == congested {
+	p := s.state.Pilots[id]
+	if p == nil || p.Congested == congested {
 		return
 	}
-	p.congested = congested
+	p.Congested = congested
 	if congested {
-		p.shape.region.congested++
+		p.Shape.Region.Congested++
 	} else {
-		p.shape.region.congested--
+		p.Shape.Region.Congested--
 	}
-	s.state.refresh(p)
+	s.state.Refresh(p)
 }
 
 // Repack returns the pilots of a region whose jobs all fit in other pilots' free parts. patience says how
 // long a pilot may have cores to spare before it is chosen; 0 is for ever, as for one that nobody would replace.
 func (s *Scheduler) Repack(region string, patience func(pilot uint64) float64) []Dismissal {
-	return s.preempter.repack(s.state.region(region), patience)
+	return s.preempter.Repack(s.state.Region(region), patience)
 }
 
 // Recall adds to a user's account the core-seconds that they used under earlier leaders, decayed to now.
 func (s *Scheduler) Recall(name string, used float64) {
-	u := s.state.users[name]
+	u := s.state.Users[name]
 	if u == nil {
-		u = s.state.user(name, "")
+		u = s.state.User(name, "")
 	}
-	s.state.charge(u, 0, 0)
-	u.used += used
-	s.state.charge(u, 0, 0)
+	s.state.Charge(u, 0, 0)
+	u.Used += used
+	s.state.Charge(u, 0, 0)
 }
 
 // RecallRuns tells a new Scheduler that so many of an open task's jobs have finished, in so many seconds.
 func (s *Scheduler) RecallRuns(task uint64, finished int, seconds float64) {
 	if t := s.tasks[task]; t != nil {
-		s.state.forecast.Recall(&t.runTimes, finished, seconds)
-		t.begun = max(t.begun, t.runTimes.Finished)
+		s.state.Forecast.Recall(&t.RunTimes, finished, seconds)
+		t.Begun = max(t.Begun, t.RunTimes.Finished)
 	}
 }

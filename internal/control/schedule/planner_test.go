@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"testing"
+
+	"example.org/tess/internal/control/schedule/staging"
 )
 
 // links caps each region's link at a file a minute.
@@ -14,8 +16,8 @@ func links() map[string]float64 {
 
 // pass lets time go by, in steps short enough for the sweep to go round, and returns what was bound.
 func (g *rig) pass(seconds float64) (bound []Binding) {
-	for end := g.state.now + seconds; g.state.now < end; {
-		g.Advance(g.state.now + 1)
+	for end := g.state.Now + seconds; g.state.Now < end; {
+		g.Advance(g.state.Now + 1)
 		bound = append(bound, g.match()...)
 	}
 	return bound
@@ -44,10 +46,10 @@ func (g *rig) carry(region string, n int) (landed []uint64) {
 			g.t.Fatalf("region %s was told to stage only %v", region, landed)
 		}
 		for part := 1; part <= 32; part++ {
-			g.Advance(g.state.now + 1.8)
+			g.Advance(g.state.Now + 1.8)
 			g.match()
 			g.SetWarmth(region, queue[0], Whole>>(64-2*part))
-			g.SetTraffic(region, Traffic{Capacity: g.state.caches[region].capacity, Fetched: gib / 32})
+			g.SetTraffic(region, Traffic{Capacity: g.state.Caches[region].Capacity, Fetched: gib / 32})
 		}
 		landed, queue = append(landed, queue[0]), queue[1:]
 	}
@@ -235,7 +237,7 @@ func TestWhatAJobThatIsReadyNowhereHasSoFarIsKept(t *testing.T) {
 	g.join(Machine{Region: "a", Cores: 1})
 	g.submit(Task{User: "u"}, reading(1, 3, 4, 5))
 	g.pass(3)
-	if ranks := g.ranks["a"]; ranks[1] != NeededSoon || cmp.Or(ranks[2], Ordinary) != Ordinary || g.state.window[0].home != nil {
+	if ranks := g.ranks["a"]; ranks[1] != NeededSoon || cmp.Or(ranks[2], Ordinary) != Ordinary || g.state.Window[0].Home != nil {
 		t.Errorf("ranks: %v", ranks)
 	}
 }
@@ -273,7 +275,7 @@ func TestALinkGoesOnPastAnOriginThatSendsNothing(t *testing.T) {
 	}
 	g.submit(Task{User: "u"}, append(jobs, reading(100))...)
 	g.pass(10 * lease)
-	if files := g.ordered("a"); !slices.Contains(files, 100) || len(files) > 2*maxStuck {
+	if files := g.ordered("a"); !slices.Contains(files, 100) || len(files) > 2*staging.MaxStuck {
 		t.Errorf("ordered %v", files)
 	}
 }
@@ -331,7 +333,7 @@ func TestTheForecastLearnsWhatPredictsRunTimes(t *testing.T) {
 	g.match()
 	task := g.submit(Task{User: "u"}, spec(6))
 	g.match()
-	if got := float64(g.tasks[task].jobs[0].length); math.Abs(got/700-1) > 0.15 {
+	if got := float64(g.tasks[task].Waiting[0].Length); math.Abs(got/700-1) > 0.15 {
 		t.Errorf("expects %.0f s of seven files", got)
 	}
 }

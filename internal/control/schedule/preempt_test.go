@@ -3,6 +3,9 @@ package schedule
 import (
 	"slices"
 	"testing"
+
+	"example.org/tess/internal/control/schedule/preemption"
+	"example.org/tess/internal/control/schedule/state"
 )
 
 // allSaved makes every running attempt movable.
@@ -20,11 +23,11 @@ func TestAWideJobPreemptsNarrowOnesAndNoSlotIdlesMeanwhile(t *testing.T) {
 	wide := g.submit(Task{User: "wide"}, many(50, Job{Saves: true, Estimate: 100, Needs: Needs{Cores: 4}})...)
 	for range 16 {
 		g.allSaved()
-		g.Advance(g.state.now + 25)
+		g.Advance(g.state.Now + 25)
 		g.finish(100)
 		bound := g.match()
-		if g.audit(); g.state.pilots[p].free.cores != 0 {
-			t.Fatalf("%d cores are idle", g.state.pilots[p].free.cores)
+		if g.audit(); g.state.Pilots[p].Free.Cores != 0 {
+			t.Fatalf("%d cores are idle", g.state.Pilots[p].Free.Cores)
 		}
 		if at := slices.IndexFunc(bound, func(b Binding) bool { return b.ID.Task == wide }); at >= 0 {
 			if len(bound) != 1 || len(bound[at].Preempts) != 3 {
@@ -40,15 +43,15 @@ func TestAWideJobPreemptsNarrowOnesAndNoSlotIdlesMeanwhile(t *testing.T) {
 func lateLongJob(t *testing.T, running Job, saved bool) []Binding {
 	g := newRig(t, Config{})
 	g.join(Machine{Region: "a", Cores: 4})
-	g.submit(Task{User: "ada"}, many(smallTask+4, running)...)
-	for range smallTask {
+	g.submit(Task{User: "ada"}, many(state.SmallTask+4, running)...)
+	for range state.SmallTask {
 		g.match()
 		g.finish(100)
 	}
 	if g.match(); saved {
 		g.allSaved()
 	}
-	g.Advance(g.state.now + 90)
+	g.Advance(g.state.Now + 90)
 	g.submit(Task{User: "ada"}, Job{Saves: true, Estimate: 1000})
 	return g.match()
 }
@@ -61,7 +64,7 @@ func TestALateLongJobTakesTheSlotOfOneThatIsNearlyDone(t *testing.T) {
 	if then := lateLongJob(t, short, false); len(then) > 0 {
 		t.Errorf("a job that had not saved gave way: %+v", then)
 	}
-	short.Preempted = maxPreempted
+	short.Preempted = preemption.MaxPreempted
 	if then := lateLongJob(t, short, true); len(then) > 0 {
 		t.Errorf("a job gave way once too often: %+v", then)
 	}
@@ -74,7 +77,7 @@ func TestANewSchedulerRecallsSharesAndRunTimes(t *testing.T) {
 	g.RecallRuns(heavy, 40, 40*500)
 	light := g.submit(Task{User: "light"}, many(100, Job{Saves: true, Estimate: 500})...)
 	g.expect([2]uint64{light, g.join(Machine{Region: "a", Cores: 1})})
-	if got := g.tasks[heavy].jobs[0].length; got != 500 {
+	if got := g.tasks[heavy].Waiting[0].Length; got != 500 {
 		t.Errorf("jobs that have taken 500 s are expected to take %g", got)
 	}
 }
@@ -85,10 +88,10 @@ func TestALightUserIsNotStarvedByAShortQueueOfLongerJobs(t *testing.T) {
 	g.Recall("heavy", 1e8)
 	g.submit(Task{User: "heavy"}, many(150, Job{Saves: true, Estimate: 1000})...)
 	g.match()
-	light := g.submit(Task{User: "light"}, many(smallTask+5, Job{Saves: true, Estimate: 600})...)
+	light := g.submit(Task{User: "light"}, many(state.SmallTask+5, Job{Saves: true, Estimate: 600})...)
 	for range 10 { // the scouts go first in any case
 		for range 10 {
-			g.Advance(g.state.now + 1)
+			g.Advance(g.state.Now + 1)
 			g.match()
 		}
 		g.End(g.running[0].ID, nil)

@@ -3,6 +3,8 @@ package schedule
 import (
 	"slices"
 	"testing"
+
+	"example.org/tess/internal/control/schedule/state"
 )
 
 // scattered returns a region of four-core pilots with so many running jobs each, all of which have saved.
@@ -60,18 +62,18 @@ func TestRoomIsNotPromisedTwice(t *testing.T) {
 }
 
 func TestPilotsStayIfTheirJobsCannotMove(t *testing.T) {
-	for name, change := range map[string]func(g *rig, first, second *pilot){
-		"a job has not saved":   func(_ *rig, first, _ *pilot) { first.runs[1].movable = false },
-		"memory is short":       func(_ *rig, _, second *pilot) { second.free.memory = gib },
-		"the host is another's": func(g *rig, _, second *pilot) { second.only = g.state.user("other", "") },
-		"the jobs are about to end": func(_ *rig, first, _ *pilot) {
-			first.runs[0].job.length, first.runs[1].job.length = 101, 101
+	for name, change := range map[string]func(g *rig, first, second *state.Pilot){
+		"a job has not saved":   func(_ *rig, first, _ *state.Pilot) { first.Runs[1].Movable = false },
+		"memory is short":       func(_ *rig, _, second *state.Pilot) { second.Free.Memory = gib },
+		"the host is another's": func(g *rig, _, second *state.Pilot) { second.Only = g.state.User("other", "") },
+		"the jobs are about to end": func(_ *rig, first, _ *state.Pilot) {
+			first.Runs[0].Job.Length, first.Runs[1].Job.Length = 101, 101
 		},
 	} {
 		g, pilots := scattered(t, 2, 2)
 		g.Advance(100)
 		g.match()
-		change(g, g.state.pilots[pilots[0]], g.state.pilots[pilots[1]])
+		change(g, g.state.Pilots[pilots[0]], g.state.Pilots[pilots[1]])
 		if gone, _ := g.dismissed(minute); len(gone) != 0 {
 			t.Errorf("dismissed %v though %s", gone, name)
 		}

@@ -3,6 +3,8 @@ package schedule
 import (
 	"slices"
 	"testing"
+
+	"example.org/tess/internal/control/schedule/state"
 )
 
 // cramp gives a region one cache with room for so many files, which holds some.
@@ -37,7 +39,7 @@ func TestEachCacheIsSentOnlyWhatItHasRoomFor(t *testing.T) {
 		}
 		g.audit()
 	}
-	if small, large := len(g.state.caches["small"].files), len(g.state.caches["a"].files); small != 3 || large < 3 {
+	if small, large := len(g.state.Caches["small"].Files), len(g.state.Caches["a"].Files); small != 3 || large < 3 {
 		t.Errorf("staged %d files into room for 3, and %d into room for 100", small, large)
 	}
 }
@@ -149,7 +151,7 @@ func TestAFrugalLinkTakesTheJobThatLetsMostGo(t *testing.T) {
 // stream opens a task whose jobs have been seen to read a fifth of their inputs, and to miss little of that.
 func (g *rig) stream(jobs ...Job) {
 	id := g.submit(Task{User: "u", Streams: true}, jobs...)
-	g.tasks[id].appetite = appetite{read: 20, of: 100, missed: 1, lacked: 100}
+	g.tasks[id].Appetite = state.Appetite{Read: 20, Of: 100, Missed: 1, Lacked: 100}
 }
 
 func TestAStreamingJobRunsThoughWhatIsHeldOfItsInputsFillsTheCache(t *testing.T) {

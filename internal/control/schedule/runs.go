@@ -3,38 +3,41 @@ package schedule
 import (
 	"cmp"
 	"slices"
+
+	"example.org/tess/internal/control/schedule/matching"
+	"example.org/tess/internal/control/schedule/state"
 )
 
 // bind starts j on p, or the part of it that the matcher cuts out.
-func (s *Scheduler) bind(j *job, p *pilot) {
-	g, r := s.state, p.shape.region
-	j.class.starved = 0
-	if p.reserved == j {
-		j.class.starved = g.now - g.w.Starve*g.forecast.Typical() // the next of its class need not wait to reserve
+func (s *Scheduler) bind(j *state.Job, p *state.Pilot) {
+	g, r := s.state, p.Shape.Region
+	j.Class.Starved = 0
+	if p.Reserved == j {
+		j.Class.Starved = g.Now - g.Weights.Starve*g.Forecast.Typical() // the next of its class need not wait to reserve
 	}
-	if first, end := s.matcher.cut(j, p); first != j.id.Piece || end != j.end {
+	if first, end := s.matcher.Cut(j, p); first != j.ID.Piece || end != j.End {
 		j = s.split(j, first, end)
 	}
-	j.lacked, j.ranIn = j.spots[r.index].lack, r
-	s.stager.started(j, r)
+	j.Lacked, j.RanIn = j.Spots[r.Index].Lack, r
+	s.stager.Started(j, r)
 	s.drop(j)
-	s.start(j, p, g.now)
-	s.bound = append(s.bound, Binding{ID: j.id, End: j.end, Steps: j.all, Pilot: p.id, Cores: j.need.cores, Memory: j.need.memory, Disk: j.need.disk, Preempts: p.leaving})
-	p.leaving = nil
+	s.start(j, p, g.Now)
+	s.bound = append(s.bound, Binding{ID: j.ID, End: j.End, Steps: j.All, Pilot: p.ID, Cores: j.Need.Cores, Memory: j.Need.Memory, Disk: j.Need.Disk, Preempts: p.Leaving})
+	p.Leaving = nil
 }
 
 // split puts in j's place the steps from first up to end, which it returns, and those before and after.
-func (s *Scheduler) split(j *job, first, end uint32) (middle *job) {
-	cuts := slices.Compact([]uint32{j.id.Piece, first, end, j.end})
+func (s *Scheduler) split(j *state.Job, first, end uint32) (middle *state.Job) {
+	cuts := slices.Compact([]uint32{j.ID.Piece, first, end, j.End})
 	for i, from := range cuts[:len(cuts)-1] {
-		piece := s.newJob(j.task, j.piece(from, cuts[i+1]))
-		piece.entered, piece.express, piece.features = j.entered, j.express, j.features
+		piece := s.newJob(j.Task, j.Piece(from, cuts[i+1]))
+		piece.Entered, piece.Express, piece.Features = j.Entered, j.Express, j.Features
 		s.admit(piece)
 		if from == first {
 			middle = piece
-			s.stager.streamLike(piece, j)
+			s.stager.StreamLike(piece, j)
 		} else {
-			s.matcher.place(piece)
+			s.matcher.Place(piece)
 		}
 	}
 	s.drop(j)
@@ -42,68 +45,68 @@ func (s *Scheduler) split(j *job, first, end uint32) (middle *job) {
 }
 
 // preempt has some of p's runs, if there are any, leave for j.
-func (s *Scheduler) preempt(p *pilot, j *job, leaving []*run) {
+func (s *Scheduler) preempt(p *state.Pilot, j *state.Job, leaving []*state.Run) {
 	if len(leaving) == 0 {
 		return
 	}
 	for _, v := range leaving {
-		p.leaving = append(p.leaving, v.job.id)
-		s.Release(v.job.id)
+		p.Leaving = append(p.Leaving, v.Job.ID)
+		s.Release(v.Job.ID)
 	}
 	s.bind(j, p)
 }
 
-func (s *Scheduler) start(j *job, p *pilot, at float64) {
-	g, v := s.state, &run{job: j, pilot: p, started: at, step: j.next}
-	s.runs[j.id], p.runs = v, append(p.runs, v)
-	j.spots = nil
-	j.task.begun++
-	if !p.gone {
-		g.list(v)
+func (s *Scheduler) start(j *state.Job, p *state.Pilot, at float64) {
+	g, v := s.state, &state.Run{Job: j, Pilot: p, Started: at, Step: j.Next}
+	s.runs[j.ID], p.Runs = v, append(p.Runs, v)
+	j.Spots = nil
+	j.Task.Begun++
+	if !p.Gone {
+		g.List(v)
 	}
-	g.count(j, 1)
-	g.waterline += (j.task.user.share - g.waterline) / 32
-	p.occupy(j, 1)
-	p.reuse(j.task.user)
-	p.spareSince = g.now
-	p.free.disk -= j.need.disk
-	if p.machine.OneUser && p.only == nil {
-		p.only = j.task.user
+	g.Count(j, 1)
+	g.Waterline += (j.Task.Owner.Share - g.Waterline) / 32
+	p.Occupy(j, 1)
+	p.Reuse(j.Task.Owner)
+	p.SpareSince = g.Now
+	p.Free.Disk -= j.Need.Disk
+	if p.Machine.OneUser && p.Only == nil {
+		p.Only = j.Task.Owner
 	}
-	g.charge(j.task.user, 1, j.need.cores)
-	g.refresh(p)
+	g.Charge(j.Task.Owner, 1, j.Need.Cores)
+	g.Refresh(p)
 }
 
 // Counts reports whether an attempt is known, and is counted against its pilot if that takes work.
 func (s *Scheduler) Counts(id AttemptID, pilotID uint64) bool {
-	r, p := s.runs[id], s.state.pilots[pilotID]
-	return r != nil && (p == nil || r.pilot == p)
+	r, p := s.runs[id], s.state.Pilots[pilotID]
+	return r != nil && (p == nil || r.Pilot == p)
 }
 
 // Adopt records an attempt that a pilot already has, from an earlier leader or from before its
 // lease ran out. It is age seconds old. The pilot may be one that takes no work.
 func (s *Scheduler) Adopt(pilotID uint64, t Task, spec Job, age float64) {
 	s.End(spec.ID, nil)
-	p := cmp.Or(s.state.pilots[pilotID], &pilot{id: pilotID, gone: true})
-	j := s.boundJob(t, spec, func(j *job) {
-		if p.shape != nil {
-			j.ranIn = p.shape.region
-			s.stager.started(j, j.ranIn)
+	p := cmp.Or(s.state.Pilots[pilotID], &state.Pilot{ID: pilotID, Gone: true})
+	j := s.boundJob(t, spec, func(j *state.Job) {
+		if p.Shape != nil {
+			j.RanIn = p.Shape.Region
+			s.stager.Started(j, j.RanIn)
 		}
 	})
-	s.start(j, p, s.state.now-age)
+	s.start(j, p, s.state.Now-age)
 }
 
 // boundJob makes the record of a job that was bound without passing through the window. It calls tell while the job's files are known.
-func (s *Scheduler) boundJob(t Task, spec Job, tell func(*job)) *job {
+func (s *Scheduler) boundJob(t Task, spec Job, tell func(*state.Job)) *state.Job {
 	tk := s.tasks[t.ID]
 	if tk == nil {
-		tk = &task{Task: t, user: s.state.user(t.User, t.Group)}
+		tk = &state.Task{Task: t, Owner: s.state.User(t.User, t.Group)}
 	}
 	j := s.newJob(tk, spec)
 	tell(j)
-	for _, in := range j.inputs {
-		s.state.forget(in.file)
+	for _, in := range j.Inputs {
+		s.state.Forget(in.File)
 	}
 	return j
 }
@@ -111,8 +114,8 @@ func (s *Scheduler) boundJob(t Task, spec Job, tell func(*job)) *job {
 // SetMovable says that an attempt has saved, and would save again and leave if it were asked to. It has waited for its
 // inputs for stalled seconds, which a restart would cost again.
 func (s *Scheduler) SetMovable(id AttemptID, stalled float64) {
-	if v := s.runs[id]; v != nil && v.index > 0 {
-		v.movable = stalled < s.state.length/10
+	if v := s.runs[id]; v != nil && v.Index > 0 {
+		v.Movable = stalled < s.state.Length/10
 	}
 }
 
@@ -122,15 +125,15 @@ func (s *Scheduler) Observe(id AttemptID, u Usage) {
 	if v == nil {
 		return
 	}
-	j := v.job
-	v.step = max(v.step, u.Next)
-	if v.observed || !j.task.Streams {
+	j := v.Job
+	v.Step = max(v.Step, u.Next)
+	if v.Observed || !j.Task.Streams {
 		return
 	}
-	if done := u.Computed / float64(j.length); done > 0.2 || u.Computed > s.state.cfg.Lease*saveLeases {
-		v.observed = true
-		t := &j.task.appetite
-		t.read, t.of = t.read+float64(u.Read), t.of+j.expectedBytes()*min(done, 1)
+	if done := u.Computed / float64(j.Length); done > 0.2 || u.Computed > s.state.Config.Lease*matching.SaveLeases {
+		v.Observed = true
+		t := &j.Task.Appetite
+		t.Read, t.Of = t.Read+float64(u.Read), t.Of+j.ExpectedBytes()*min(done, 1)
 	}
 }
 
@@ -140,33 +143,33 @@ func (s *Scheduler) Trimmed(id AttemptID, end uint32) {
 	if v == nil {
 		return
 	}
-	j := v.job
-	v.trimming = false
-	if end >= j.end {
-		j.cutFrom = j.end // it can give up nothing, and need not be asked again
+	j := v.Job
+	v.Trimming = false
+	if end >= j.End {
+		j.CutFrom = j.End // it can give up nothing, and need not be asked again
 		return
 	}
-	s.stager.unpinFrom(j, end)
-	j.length *= float32(j.part(j.next, end))
-	s.narrow(j, j.next, end)
-	if v.index > 0 {
-		s.state.review(v)
+	s.stager.UnpinFrom(j, end)
+	j.Length *= float32(j.Part(j.Next, end))
+	s.narrow(j, j.Next, end)
+	if v.Index > 0 {
+		s.state.Review(v)
 	}
 }
 
 // Release frees the cores and memory of an attempt whose program has ended.
 func (s *Scheduler) Release(id AttemptID) {
-	if r := s.runs[id]; r != nil && !r.released {
-		r.released, r.held = true, s.state.now-r.started
-		r.pilot.vacate(r.job.task.user)
-		s.state.unlist(r)
-		r.pilot.runs = without(r.pilot.runs, r)
-		if r.pilot.free.cores == 0 {
-			r.pilot.spareSince = s.state.now
+	if r := s.runs[id]; r != nil && !r.Released {
+		r.Released, r.Held = true, s.state.Now-r.Started
+		r.Pilot.Vacate(r.Job.Task.Owner)
+		s.state.Unlist(r)
+		r.Pilot.Runs = state.Without(r.Pilot.Runs, r)
+		if r.Pilot.Free.Cores == 0 {
+			r.Pilot.SpareSince = s.state.Now
 		}
-		r.pilot.occupy(r.job, -1)
-		s.state.charge(r.job.task.user, 0, -r.job.need.cores)
-		s.state.refresh(r.pilot)
+		r.Pilot.Occupy(r.Job, -1)
+		s.state.Charge(r.Job.Task.Owner, 0, -r.Job.Need.Cores)
+		s.state.Refresh(r.Pilot)
 	}
 }
 
@@ -178,33 +181,33 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 	}
 	s.Release(id)
 	delete(s.runs, id)
-	j := r.job
-	r.ended = true
-	s.state.count(j, -1)
-	r.pilot.free.disk += j.need.disk
-	s.state.charge(j.task.user, -1, 0)
-	s.state.refresh(r.pilot)
-	if j.ranIn != nil {
-		s.stager.ended(j, j.ranIn)
+	j := r.Job
+	r.Ended = true
+	s.state.Count(j, -1)
+	r.Pilot.Free.Disk += j.Need.Disk
+	s.state.Charge(j.Task.Owner, -1, 0)
+	s.state.Refresh(r.Pilot)
+	if j.RanIn != nil {
+		s.stager.Ended(j, j.RanIn)
 	}
 	if finished != nil && finished.Computed > 0 {
 		s.learn(j, finished)
-		if j.share < 1 {
-			s.state.start += (min(max(r.held-finished.Computed, 0), s.state.cfg.Lease) - s.state.start) / 32
+		if j.Share < 1 {
+			s.state.Start += (min(max(r.Held-finished.Computed, 0), s.state.Config.Lease) - s.state.Start) / 32
 		}
 	}
 }
 
 // learn takes what a finished unit used. A small piece is mostly its start, so it counts only where nothing else is known.
-func (s *Scheduler) learn(j *job, u *Usage) {
-	t := j.task
-	if j.share > 0.25 || j.share > 0 && t.runTimes.Finished == 0 {
-		s.state.forecast.Learn(&t.runTimes, j.features, (j.done+u.Computed)/float64(j.share))
+func (s *Scheduler) learn(j *state.Job, u *Usage) {
+	t := j.Task
+	if j.Share > 0.25 || j.Share > 0 && t.RunTimes.Finished == 0 {
+		s.state.Forecast.Learn(&t.RunTimes, j.Features, (j.Done+u.Computed)/float64(j.Share))
 	}
-	if j.resume == nil {
-		t.appetite.read, t.appetite.of = t.appetite.read+float64(u.Read), t.appetite.of+j.expectedBytes()
-		if j.lacked > j.bytes/2 && u.Missed > 0 {
-			t.appetite.missed, t.appetite.lacked = t.appetite.missed+float64(u.Missed), t.appetite.lacked+float64(j.lacked)
+	if j.Resume == nil {
+		t.Appetite.Read, t.Appetite.Of = t.Appetite.Read+float64(u.Read), t.Appetite.Of+j.ExpectedBytes()
+		if j.Lacked > j.Bytes/2 && u.Missed > 0 {
+			t.Appetite.Missed, t.Appetite.Lacked = t.Appetite.Missed+float64(u.Missed), t.Appetite.Lacked+float64(j.Lacked)
 		}
 	}
 }

@@ -6,6 +6,11 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"example.org/tess/internal/control/schedule/matching"
+	"example.org/tess/internal/control/schedule/preemption"
+	"example.org/tess/internal/control/schedule/staging"
+	"example.org/tess/internal/control/schedule/state"
 )
 
 // Policies returns the names that Config.Policy accepts, the default first.
@@ -13,19 +18,19 @@ func Policies() []string { return []string{Planned, WarmFirst, Blind} }
 
 // Scheduler is the state behind the decisions. It is not safe for concurrent use.
 type Scheduler struct {
-	state     *grid
-	stager    *stager
-	matcher   *matcher
-	preempter *preempter
+	state     *state.Grid
+	stager    *staging.Stager
+	matcher   *matching.Matcher
+	preempter *preemption.Preempter
 
-	tasks    map[uint64]*task
-	jobs     map[jobNumber]*job // the first of each job's units in the window
-	runs     map[AttemptID]*run
-	pinned   map[AttemptID]*job // by Pin
-	supplies map[string]supply  // by factory
-	homing   []homing           // in the order in which their waits end
-	bound    []Binding          // since the last Match
-	inputs   int                // of the jobs in the window
+	tasks    map[uint64]*state.Task
+	jobs     map[jobNumber]*state.Job // the first of each job's units in the window
+	runs     map[AttemptID]*state.Run
+	pinned   map[AttemptID]*state.Job // by Pin
+	supplies map[string]supply        // by factory
+	homing   []homing                 // in the order in which their waits end
+	bound    []Binding                // since the last Match
+	inputs   int                      // of the jobs in the window
 	sweep    sweep
 	review   float64 // when the periodic review is next due
 }
@@ -33,13 +38,13 @@ type Scheduler struct {
 // New returns an empty Scheduler that reads waiting jobs from source.
 func New(cfg Config, source Source) (*Scheduler, error) {
 	s := &Scheduler{
-		state: newGrid(source), tasks: map[uint64]*task{}, jobs: map[jobNumber]*job{}, runs: map[AttemptID]*run{},
-		pinned: map[AttemptID]*job{}, supplies: map[string]supply{},
+		state: state.NewGrid(source), tasks: map[uint64]*state.Task{}, jobs: map[jobNumber]*state.Job{}, runs: map[AttemptID]*state.Run{},
+		pinned: map[AttemptID]*state.Job{}, supplies: map[string]supply{},
 	}
-	s.stager = newStager(s.state)
-	s.matcher = newMatcher(s.stager)
-	s.preempter = newPreempter(s.matcher)
-	s.state.length, s.state.capacity = cfg.Lease, 1
+	s.stager = staging.New(s.state)
+	s.matcher = matching.New(s.stager)
+	s.preempter = preemption.New(s.matcher)
+	s.state.Length, s.state.Capacity = cfg.Lease, 1
 	return s, s.Configure(cfg)
 }
 
@@ -54,12 +59,12 @@ func (s *Scheduler) Configure(cfg Config) error {
 		return fmt.Errorf("the lease (%g s) and the half-life (%g s) must be positive", cfg.Lease, cfg.HalfLife)
 	case !slices.Contains(Policies(), cfg.Policy):
 		return fmt.Errorf("unknown policy %q: use one of %s", cfg.Policy, strings.Join(Policies(), ", "))
-	case s.state.cfg.Policy != "" && cfg.Policy != s.state.cfg.Policy:
+	case s.state.Config.Policy != "" && cfg.Policy != s.state.Config.Policy:
 		return ErrOtherPolicy
 	}
-	s.state.cfg, s.state.w, s.state.forecast.Default, s.review = cfg, cmp.Or(cfg.Weights, DefaultWeights()), 10*cfg.Lease, s.state.now
-	for _, r := range s.state.regions {
-		r.limit = cfg.Links[r.name]
+	s.state.Config, s.state.Weights, s.state.Forecast.Default, s.review = cfg, cmp.Or(cfg.Weights, DefaultWeights()), 10*cfg.Lease, s.state.Now
+	for _, r := range s.state.Regions {
+		r.Limit = cfg.Links[r.Name]
 	}
 	return nil
 }
@@ -67,19 +72,19 @@ func (s *Scheduler) Configure(cfg Config) error {
 // Advance sets the time of the calls that follow, and does what has fallen due.
 func (s *Scheduler) Advance(now float64) {
 	g := s.state
-	g.now = max(g.now, now)
+	g.Now = max(g.Now, now)
 	s.endHoming()
-	if g.now < s.review {
+	if g.Now < s.review {
 		return
 	}
-	s.review = g.now + max(g.cfg.Lease/reviewsPerLease, min(g.length/100, g.cfg.Lease))
-	g.reviewShares()
-	g.reviewLimits()
-	for _, site := range g.sites {
-		site.Update(g.now, g.assumedLife())
+	s.review = g.Now + max(g.Config.Lease/reviewsPerLease, min(g.Length/100, g.Config.Lease))
+	g.ReviewShares()
+	g.ReviewLimits()
+	for _, site := range g.Sites {
+		site.Update(g.Now, g.AssumedLife())
 	}
-	for _, r := range g.regions {
-		r.stir()
+	for _, r := range g.Regions {
+		r.Stir()
 	}
 }
 
@@ -90,7 +95,7 @@ const reviewsPerLease = 12
 func (s *Scheduler) Due() float64 {
 	due := s.review
 	if s.sweepSize() > 0 {
-		due = min(due, s.state.now+leastPeriod/5)
+		due = min(due, s.state.Now+leastPeriod/5)
 	}
 	for _, h := range s.homing[:min(len(s.homing), 1)] {
 		due = min(due, h.until)
@@ -102,40 +107,40 @@ func (s *Scheduler) Due() float64 {
 // queue refuses them. If more is true, Match should be called again at once.
 func (s *Scheduler) Match() (bound []Binding, more bool) {
 	more = s.fill()
-	if s.stager.greeting() {
+	if s.stager.Greeting() {
 		s.rebalanceIfChanged()
-		s.stager.greet(s.place)
+		s.stager.Greet(s.place)
 	}
-	more = s.matcher.match(s.bind) || more
+	more = s.matcher.Match(s.bind) || more
 	for _, v := range s.sweep.runs {
-		if v.index > 0 {
-			successor, leaving := s.preempter.reviewRun(v)
-			s.preempt(v.pilot, successor, leaving)
+		if v.Index > 0 {
+			successor, leaving := s.preempter.ReviewRun(v)
+			s.preempt(v.Pilot, successor, leaving)
 		}
 	}
 	clear(s.sweep.runs)
 	s.sweep.runs = s.sweep.runs[:0]
-	for _, r := range s.state.regions {
-		for _, p := range r.reserving {
-			s.preempt(p, p.reserved, s.preempter.makeRoom(p))
+	for _, r := range s.state.Regions {
+		for _, p := range r.Reserving {
+			s.preempt(p, p.Reserved, s.preempter.MakeRoom(p))
 		}
-		clear(r.reserving)
-		r.reserving = r.reserving[:0]
-		more = more || len(r.fresh) > 0
+		clear(r.Reserving)
+		r.Reserving = r.Reserving[:0]
+		more = more || len(r.Fresh) > 0
 	}
 	bound, s.bound = s.bound, nil
-	return bound, more || s.stager.greeting() || len(bound) > 0 && len(s.state.feeds) > 0
+	return bound, more || s.stager.Greeting() || len(bound) > 0 && len(s.state.Feeds) > 0
 }
 
 // Trims returns those that have been decided since the last call. Call it after Match.
-func (s *Scheduler) Trims() []Trim { return s.preempter.takeTrims() }
+func (s *Scheduler) Trims() []Trim { return s.preempter.TakeTrims() }
 
 // Plan returns new orders for the caches. Call it after Match. If more is true, call both again at once.
 func (s *Scheduler) Plan() (orders []Orders, more bool) {
 	s.rebalanceIfChanged()
-	more = s.stager.catchUp(sliceSize)
+	more = s.stager.CatchUp(sliceSize)
 	more = s.advanceSweep() || more
-	orders = s.stager.stage()
-	stirred := slices.ContainsFunc(s.state.regions, func(r *region) bool { return r.stirred != [tiers]bool{} })
+	orders = s.stager.Stage()
+	stirred := slices.ContainsFunc(s.state.Regions, func(r *state.Region) bool { return r.Stirred != [state.Tiers]bool{} })
 	return orders, more || stirred || len(s.sweep.runs) > 0
 }

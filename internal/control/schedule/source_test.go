@@ -3,6 +3,8 @@ package schedule
 import (
 	"slices"
 	"testing"
+
+	"example.org/tess/internal/control/schedule/staging"
 )
 
 func TestACopyComesFromAnotherRegionWhileTheOriginIsBusy(t *testing.T) {
@@ -39,10 +41,10 @@ func (g *rig) sources(region string, slow ...string) (from []string) {
 				continue
 			}
 			if from = append(from, st.From); slices.Contains(slow, st.From) {
-				g.Advance(g.state.now + 25)
+				g.Advance(g.state.Now + 25)
 				g.match()
 				g.SetWarmth(region, st.File, 1)
-				g.Advance(g.state.now + 25)
+				g.Advance(g.state.Now + 25)
 				g.match()
 			}
 			g.hold(region, st.File)
@@ -111,7 +113,7 @@ func TestARegionWhoseOutputsFillItsLinkLendsNothing(t *testing.T) {
 	g := lending(t, 1)
 	g.pass(3)
 	first := g.sources("b")
-	g.Uploaded("a", uploadMemory*lease*gib/10)
+	g.Uploaded("a", staging.UploadMemory*lease*gib/10)
 	g.SetWarmth("b", 0, 0)
 	g.pass(3)
 	if from := append(first, g.sources("b")...); !slices.Equal(from, []string{"", ""}) {

@@ -1,13 +1,17 @@
 package schedule
 
-import "math"
+import (
+	"math"
+
+	"example.org/tess/internal/control/schedule/state"
+)
 
 // Events update only what they touch. The sweep brings the rest up to date. It goes round the window, the active files and the runs
 // together, a slice at a time, so that no call takes long however many they are. The lists are walked backwards, which tolerates removal by swapping.
 type sweep struct {
-	left, total [3]int  // in this round, of each list
-	credit      float64 // visits that are due
-	runs        []*run  // that have been visited, and that the next Match may preempt or trim
+	left, total [3]int       // in this round, of each list
+	credit      float64      // visits that are due
+	runs        []*state.Run // that have been visited, and that the next Match may preempt or trim
 	at          float64
 
 	// The plan was last improved at this time, for this much work and so many cores.
@@ -27,12 +31,12 @@ const (
 )
 
 func (s *Scheduler) sweepSize() float64 {
-	return float64(len(s.state.window) + s.stager.activeFiles() + len(s.state.running))
+	return float64(len(s.state.Window) + s.stager.ActiveFiles() + len(s.state.Running))
 }
 
 func (s *Scheduler) sweepPeriod() float64 {
 	size := s.sweepSize()
-	usual := s.state.length / roundsPerJob
+	usual := s.state.Length / roundsPerJob
 	if size > 500_000 {
 		usual *= 2
 	}
@@ -42,31 +46,31 @@ func (s *Scheduler) sweepPeriod() float64 {
 // rebalanceIfChanged improves the plan a few times in each round, and at once when the work or the slots have changed much.
 func (s *Scheduler) rebalanceIfChanged() {
 	w, g := &s.sweep, s.state
-	if g.now > w.balanced && g.now < w.balanced+leastPeriod/10 {
+	if g.Now > w.balanced && g.Now < w.balanced+leastPeriod/10 {
 		return
 	}
 	var capacity float64
-	for _, r := range g.regions {
-		capacity += r.capacity()
+	for _, r := range g.Regions {
+		capacity += r.Capacity()
 	}
-	if math.Abs(g.work-w.work) > w.work/4+1e-3 || math.Abs(capacity-w.capacity) > w.capacity/8 {
+	if math.Abs(g.Work-w.work) > w.work/4+1e-3 || math.Abs(capacity-w.capacity) > w.capacity/8 {
 		w.unsettled = 8
-	} else if w.unsettled == 0 && g.now < w.balanced+min(s.sweepPeriod(), g.length/roundsPerJob)/4 {
+	} else if w.unsettled == 0 && g.Now < w.balanced+min(s.sweepPeriod(), g.Length/roundsPerJob)/4 {
 		return
 	}
-	w.balanced, w.work, w.capacity, w.unsettled = g.now, max(g.work, 0), capacity, max(w.unsettled-1, 0)
-	g.rebalance()
+	w.balanced, w.work, w.capacity, w.unsettled = g.Now, max(g.Work, 0), capacity, max(w.unsettled-1, 0)
+	g.Rebalance()
 }
 
 // advanceSweep makes the next visits, and reports whether many more are due.
 func (s *Scheduler) advanceSweep() (behind bool) {
 	w, g, size := &s.sweep, s.state, s.sweepSize()
-	if g.now > w.at && g.now < w.at+leastPeriod/30 && w.credit < sliceSize {
+	if g.Now > w.at && g.Now < w.at+leastPeriod/30 && w.credit < sliceSize {
 		return false
 	}
-	w.credit, w.at = min(w.credit+(g.now-w.at)*size/s.sweepPeriod(), 2*size+2), g.now
+	w.credit, w.at = min(w.credit+(g.Now-w.at)*size/s.sweepPeriod(), 2*size+2), g.Now
 	for n := 0; w.credit >= 1 && n < sliceSize; n, w.credit = n+1, w.credit-1 {
-		lengths := [3]int{len(g.window), s.stager.activeFiles(), len(g.running)}
+		lengths := [3]int{len(g.Window), s.stager.ActiveFiles(), len(g.Running)}
 		next := 0 // the list that is furthest behind
 		for i := range w.left {
 			w.left[i] = min(w.left[i], lengths[i])
@@ -75,44 +79,44 @@ func (s *Scheduler) advanceSweep() (behind bool) {
 			}
 		}
 		if w.left[next] == 0 {
-			s.stager.endRound()
+			s.stager.EndRound()
 			w.left, w.total = lengths, lengths
 			continue
 		}
 		w.left[next]--
 		switch at := w.left[next]; next {
 		case 0:
-			s.reviewJob(g.window[at])
+			s.reviewJob(g.Window[at])
 		case 1:
-			s.stager.reviewFile(at)
+			s.stager.ReviewFile(at)
 		default:
-			g.review(g.running[at])
-			w.runs = append(w.runs, g.running[at])
+			g.Review(g.Running[at])
+			w.runs = append(w.runs, g.Running[at])
 		}
 	}
-	return w.credit >= sliceSize || w.unsettled > 0 && w.balanced == g.now
+	return w.credit >= sliceSize || w.unsettled > 0 && w.balanced == g.Now
 }
 
-func (s *Scheduler) reviewJob(j *job) {
-	whole := s.state.forecast.Length(&j.task.runTimes, j.features)
-	if math.Abs(whole/float64(j.whole)-1) > 0.02 {
-		home := j.home
-		j.setHome(nil)
-		j.weigh(-1)
-		j.group.Work -= j.work()
+func (s *Scheduler) reviewJob(j *state.Job) {
+	whole := s.state.Forecast.Length(&j.Task.RunTimes, j.Features)
+	if math.Abs(whole/float64(j.Whole)-1) > 0.02 {
+		home := j.Home
+		j.SetHome(nil)
+		j.Weigh(-1)
+		j.Group.Work -= j.Work()
 		s.countWaiting(j, -1)
-		s.state.estimate(j)
+		s.state.Estimate(j)
 		s.countWaiting(j, 1)
-		j.group.Work += j.work()
-		j.weigh(1)
-		j.setHome(home)
+		j.Group.Work += j.Work()
+		j.Weigh(1)
+		j.SetHome(home)
 	}
-	s.stager.reviewJob(j)
+	s.stager.ReviewJob(j)
 	s.place(j)
 }
 
 // place brings what j needs up to date, and posts it.
-func (s *Scheduler) place(j *job) {
-	s.matcher.review(j)
-	s.matcher.place(j)
+func (s *Scheduler) place(j *state.Job) {
+	s.matcher.Review(j)
+	s.matcher.Place(j)
 }

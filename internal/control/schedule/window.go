@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"example.org/tess/internal/control/schedule/forecast"
+	"example.org/tess/internal/control/schedule/state"
 )
 
 const (
@@ -32,14 +33,14 @@ func (s *Scheduler) OpenTask(t Task) {
 	if s.tasks[t.ID] != nil {
 		return
 	}
-	tk := &task{Task: t, user: s.state.user(t.User, t.Group)}
-	tk.user.tasks++
-	if tk.user.tasks == 1 {
-		s.state.members[t.Group]++
-		s.state.reweigh(tk.user)
+	tk := &state.Task{Task: t, Owner: s.state.User(t.User, t.Group)}
+	tk.Owner.Tasks++
+	if tk.Owner.Tasks == 1 {
+		s.state.Members[t.Group]++
+		s.state.Reweigh(tk.Owner)
 	}
 	s.tasks[t.ID] = tk
-	s.state.postpone(s.state.feed(tk.user, t.Needs), span{task: tk, from: 0, to: t.Jobs})
+	s.state.Postpone(s.state.Feed(tk.Owner, t.Needs), state.Span{Task: tk, From: 0, To: t.Jobs})
 }
 
 // CloseTask forgets a task's waiting jobs. Its running attempts keep their pilots until they end.
@@ -48,92 +49,92 @@ func (s *Scheduler) CloseTask(id uint64) {
 	if t == nil {
 		return
 	}
-	for len(t.jobs) > 0 {
-		s.drop(t.jobs[len(t.jobs)-1])
+	for len(t.Waiting) > 0 {
+		s.drop(t.Waiting[len(t.Waiting)-1])
 	}
-	for _, f := range t.feeds {
-		f.spans = slices.DeleteFunc(f.spans, func(sp span) bool {
-			if sp.task == t {
-				f.outside -= int(sp.to - sp.from)
+	for _, f := range t.Feeds {
+		f.Spans = slices.DeleteFunc(f.Spans, func(sp state.Span) bool {
+			if sp.Task == t {
+				f.Outside -= int(sp.To - sp.From)
 			}
-			return sp.task == t
+			return sp.Task == t
 		})
-		s.state.requeue(f)
+		s.state.Requeue(f)
 	}
-	t.user.tasks--
+	t.Owner.Tasks--
 	delete(s.tasks, id)
 }
 
 // Offer puts a unit that waits again straight into the window, in place of any older records of its steps.
 func (s *Scheduler) Offer(spec Job) {
 	if t := s.tasks[spec.ID.Task]; t != nil && s.runs[spec.ID] == nil {
-		s.withdraw(spec.ID.JobID, func(j *job) bool { return overlaps(j, spec) })
+		s.withdraw(spec.ID.JobID, func(j *state.Job) bool { return overlaps(j, spec) })
 		s.admit(s.newJob(t, spec))
 	}
 }
 
-func overlaps(j *job, spec Job) bool {
-	return j.id.Piece == spec.ID.Piece || j.id.Piece < spec.End && spec.ID.Piece < j.end
+func overlaps(j *state.Job, spec Job) bool {
+	return j.ID.Piece == spec.ID.Piece || j.ID.Piece < spec.End && spec.ID.Piece < j.End
 }
 
 // Withdraw forgets a unit that no longer waits.
 func (s *Scheduler) Withdraw(id JobID) {
-	s.withdraw(id, func(j *job) bool { return j.id.Piece == id.Piece })
+	s.withdraw(id, func(j *state.Job) bool { return j.ID.Piece == id.Piece })
 }
 
 // WithdrawJob forgets all of a job's units that wait.
 func (s *Scheduler) WithdrawJob(task uint64, number uint32) {
-	s.withdraw(JobID{Task: task, Job: number}, func(*job) bool { return true })
+	s.withdraw(JobID{Task: task, Job: number}, func(*state.Job) bool { return true })
 }
 
-func (s *Scheduler) withdraw(id JobID, which func(*job) bool) {
+func (s *Scheduler) withdraw(id JobID, which func(*state.Job) bool) {
 	for j := s.find(id, which); j != nil; j = s.find(id, which) {
 		s.drop(j)
 	}
 }
 
 // find returns one of a job's units in the window that passes a test, or nil.
-func (s *Scheduler) find(id JobID, test func(*job) bool) *job {
+func (s *Scheduler) find(id JobID, test func(*state.Job) bool) *state.Job {
 	j := s.jobs[numberOf(id)]
 	for j != nil && !test(j) {
-		j = j.sibling
+		j = j.Sibling
 	}
 	return j
 }
 
 // fill tops the window up from the feeds that have least in it, and reports whether more is to come.
 func (s *Scheduler) fill() (more bool) {
-	limit := max(s.state.cfg.Window, min(windowPerCore*s.state.cores, maxWindow))
-	full := func() bool { return len(s.state.window) >= limit || s.inputs >= inputsPerJob*limit }
+	limit := max(s.state.Config.Window, min(windowPerCore*s.state.Cores, maxWindow))
+	full := func() bool { return len(s.state.Window) >= limit || s.inputs >= inputsPerJob*limit }
 	for range chunksPerFill {
-		if len(s.state.feeds) == 0 {
+		if len(s.state.Feeds) == 0 {
 			return false
 		}
-		f, n := s.state.feeds[0], uint32(chunk)
+		f, n := s.state.Feeds[0], uint32(chunk)
 		if full() {
-			if !f.pressing() {
+			if !f.Pressing() {
 				return false
 			}
-			n = feedFloor
+			n = state.FeedFloor
 		}
-		sp := f.spans[0]
-		sp.to = min(sp.to, sp.from+n)
-		f.spans[0].from = sp.to
-		if sp.to == f.spans[0].to {
-			f.spans = f.spans[1:]
+		sp := f.Spans[0]
+		sp.To = min(sp.To, sp.From+n)
+		f.Spans[0].From = sp.To
+		if sp.To == f.Spans[0].To {
+			f.Spans = f.Spans[1:]
 		}
-		f.outside -= int(sp.to - sp.from)
-		s.state.requeue(f)
-		for _, j := range s.state.source.Waiting(sp.task.ID, sp.from, sp.to) {
-			if s.runs[j.ID] != nil || s.find(j.ID.JobID, func(o *job) bool { return overlaps(o, j) }) != nil {
+		f.Outside -= int(sp.To - sp.From)
+		s.state.Requeue(f)
+		for _, j := range s.state.Queue.Waiting(sp.Task.ID, sp.From, sp.To) {
+			if s.runs[j.ID] != nil || s.find(j.ID.JobID, func(o *state.Job) bool { return overlaps(o, j) }) != nil {
 				continue
 			}
-			own := s.state.feed(f.user, j.Needs)
-			crowded := (own != f || s.inputs >= inputsPerJob*limit) && full() && own.windowed >= feedFloor
-			if crowded || len(own.class.shapes) == 0 {
-				s.state.postpone(own, span{task: sp.task, from: j.ID.Job, to: j.ID.Job + 1})
+			own := s.state.Feed(f.User, j.Needs)
+			crowded := (own != f || s.inputs >= inputsPerJob*limit) && full() && own.Windowed >= state.FeedFloor
+			if crowded || len(own.Class.Shapes) == 0 {
+				s.state.Postpone(own, state.Span{Task: sp.Task, From: j.ID.Job, To: j.ID.Job + 1})
 			} else {
-				s.admit(s.newJob(sp.task, j))
+				s.admit(s.newJob(sp.Task, j))
 			}
 		}
 	}
@@ -141,140 +142,140 @@ func (s *Scheduler) fill() (more bool) {
 }
 
 // newJob makes the record of a unit. Steps that are saved count for nothing, and nor do their inputs.
-func (s *Scheduler) newJob(t *task, spec Job) *job {
+func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 	g, piece := s.state, spec.ID.Piece > 0 || spec.End < spec.Steps
-	if piece && !slices.Contains(spec.Needs.Tags, piecesTag) {
-		spec.Needs.Tags = append(slices.Clip(spec.Needs.Tags), piecesTag)
+	if piece && !slices.Contains(spec.Needs.Tags, state.PiecesTag) {
+		spec.Needs.Tags = append(slices.Clip(spec.Needs.Tags), state.PiecesTag)
 	}
-	f := g.feed(t.user, spec.Needs)
-	g.serial++
-	j := &job{
-		id: spec.ID, serial: g.serial, task: t, feed: f, class: f.class, entered: g.now, inputs: make([]input, len(spec.Inputs)),
-		need:  size{cores: f.class.cores, memory: spec.Needs.Memory, disk: spec.Needs.Disk, time: spec.Needs.Time},
-		steps: steps{next: spec.ID.Piece, end: spec.End, all: spec.Steps, cutFrom: max(spec.CutFrom, spec.Next+1, spec.ID.Piece+1), share: 1, room: spec.Room},
-		done:  spec.Done, avoid: spec.Avoid, saves: spec.Saves, earlier: int32(spec.Interrupted), preempted: int32(spec.Preempted),
+	f := g.Feed(t.Owner, spec.Needs)
+	g.Serial++
+	j := &state.Job{
+		ID: spec.ID, Serial: g.Serial, Task: t, Feed: f, Class: f.Class, Entered: g.Now, Inputs: make([]state.Input, len(spec.Inputs)),
+		Need:  state.Size{Cores: f.Class.Cores, Memory: spec.Needs.Memory, Disk: spec.Needs.Disk, Time: spec.Needs.Time},
+		Steps: state.Steps{Next: spec.ID.Piece, End: spec.End, All: spec.Steps, CutFrom: max(spec.CutFrom, spec.Next+1, spec.ID.Piece+1), Share: 1, Room: spec.Room},
+		Done:  spec.Done, Avoid: spec.Avoid, Saves: spec.Saves, Earlier: int32(spec.Interrupted), Preempted: int32(spec.Preempted),
 	}
-	if !g.cfg.Pieces || !g.planned() {
-		j.cutFrom = j.end
+	if !g.Config.Pieces || !g.Planned() {
+		j.CutFrom = j.End
 	}
 	for i, in := range spec.Inputs {
-		j.inputs[i] = input{file: g.file(in.File), first: in.First, end: in.End}
-		j.inputs[i].file.size = in.Size
-		j.bytes += in.Size
+		j.Inputs[i] = state.Input{File: g.File(in.File), First: in.First, End: in.End}
+		j.Inputs[i].File.Size = in.Size
+		j.Bytes += in.Size
 	}
-	j.features = forecast.Job{Estimate: spec.Estimate, Bytes: j.bytes, Cores: j.need.cores}
+	j.Features = forecast.Job{Estimate: spec.Estimate, Bytes: j.Bytes, Cores: j.Need.Cores}
 	if piece {
-		j.share = float32(spec.Share)
-		if len(j.inputs) > 0 && spec.Share > 0 {
-			j.features.Bytes = int64(j.bytesOf(j.next, j.end) / spec.Share)
+		j.Share = float32(spec.Share)
+		if len(j.Inputs) > 0 && spec.Share > 0 {
+			j.Features.Bytes = int64(j.BytesOf(j.Next, j.End) / spec.Share)
 		}
 	}
-	if spec.Steps > 1 && spec.Next > j.next {
-		s.narrow(j, min(spec.Next, j.end), j.end)
-		j.done = 0
+	if spec.Steps > 1 && spec.Next > j.Next {
+		s.narrow(j, min(spec.Next, j.End), j.End)
+		j.Done = 0
 	}
 	if spec.Resume != "" {
-		j.resume = g.region(spec.Resume)
+		j.Resume = g.Region(spec.Resume)
 	}
-	s.matcher.label(j)
-	g.estimate(j)
+	s.matcher.Label(j)
+	g.Estimate(j)
 	return j
 }
 
 // narrow leaves j, which is not in the window, with the share and the inputs of the steps from next up to end.
-func (s *Scheduler) narrow(j *job, next, end uint32) {
-	j.share, j.next, j.end = j.share*float32(j.part(next, end)), next, end
-	j.inputs = slices.DeleteFunc(j.inputs, func(in input) bool {
-		unread := in.end <= next || in.first >= end
+func (s *Scheduler) narrow(j *state.Job, next, end uint32) {
+	j.Share, j.Next, j.End = j.Share*float32(j.Part(next, end)), next, end
+	j.Inputs = slices.DeleteFunc(j.Inputs, func(in state.Input) bool {
+		unread := in.End <= next || in.First >= end
 		if unread {
-			j.bytes -= in.file.size
+			j.Bytes -= in.File.Size
 		}
 		return unread
 	})
 }
 
-func (s *Scheduler) countWaiting(j *job, sign int) {
-	s.state.count(j, sign)
-	s.inputs += sign * len(j.inputs)
-	s.state.work += float64(sign) * j.work()
-	j.task.user.waiting += float64(sign) * j.work()
+func (s *Scheduler) countWaiting(j *state.Job, sign int) {
+	s.state.Count(j, sign)
+	s.inputs += sign * len(j.Inputs)
+	s.state.Work += float64(sign) * j.Work()
+	j.Task.Owner.Waiting += float64(sign) * j.Work()
 }
 
 // admit puts a job in the window. It is posted once it has been greeted, at the next Match.
-func (s *Scheduler) admit(j *job) {
-	g, t, number := s.state, j.task, numberOf(j.id.JobID)
-	j.waiting, j.inWindow, j.inTask = true, int32(len(g.window)), int32(len(t.jobs))
-	g.window, t.jobs = append(g.window, j), append(t.jobs, j)
-	j.sibling, s.jobs[number] = s.jobs[number], j
-	j.feed.windowed++
-	g.requeue(j.feed)
-	g.index(j)
+func (s *Scheduler) admit(j *state.Job) {
+	g, t, number := s.state, j.Task, numberOf(j.ID.JobID)
+	j.Waiting, j.InWindow, j.InTask = true, int32(len(g.Window)), int32(len(t.Waiting))
+	g.Window, t.Waiting = append(g.Window, j), append(t.Waiting, j)
+	j.Sibling, s.jobs[number] = s.jobs[number], j
+	j.Feed.Windowed++
+	g.Requeue(j.Feed)
+	g.Index(j)
 	s.countWaiting(j, 1)
-	if g.counted == 1 {
-		g.length = float64(j.whole)
+	if g.Counted == 1 {
+		g.Length = float64(j.Whole)
 	}
 	s.startHoming(j)
-	if !j.express {
-		s.matcher.considerExpress(j)
+	if !j.Express {
+		s.matcher.ConsiderExpress(j)
 	}
-	s.stager.admitted(j)
+	s.stager.Admitted(j)
 }
 
 // drop takes a job out of the window.
-func (s *Scheduler) drop(j *job) {
-	g, t, number := s.state, j.task, numberOf(j.id.JobID)
-	g.unreserve(j)
-	j.unpost()
-	s.stager.dropped(j)
+func (s *Scheduler) drop(j *state.Job) {
+	g, t, number := s.state, j.Task, numberOf(j.ID.JobID)
+	g.Unreserve(j)
+	j.Unpost()
+	s.stager.Dropped(j)
 	s.countWaiting(j, -1)
-	g.unindex(j)
-	j.homing, j.waiting = false, false
+	g.Unindex(j)
+	j.Homing, j.Waiting = false, false
 
-	last := g.window[len(g.window)-1]
-	g.window[j.inWindow], last.inWindow = last, j.inWindow
-	g.window = slices.Delete(g.window, len(g.window)-1, len(g.window))
+	last := g.Window[len(g.Window)-1]
+	g.Window[j.InWindow], last.InWindow = last, j.InWindow
+	g.Window = slices.Delete(g.Window, len(g.Window)-1, len(g.Window))
 
-	last = t.jobs[len(t.jobs)-1]
-	t.jobs[j.inTask], last.inTask = last, j.inTask
-	t.jobs = slices.Delete(t.jobs, len(t.jobs)-1, len(t.jobs))
+	last = t.Waiting[len(t.Waiting)-1]
+	t.Waiting[j.InTask], last.InTask = last, j.InTask
+	t.Waiting = slices.Delete(t.Waiting, len(t.Waiting)-1, len(t.Waiting))
 
-	switch before := s.find(j.id.JobID, func(o *job) bool { return o.sibling == j }); {
+	switch before := s.find(j.ID.JobID, func(o *state.Job) bool { return o.Sibling == j }); {
 	case before != nil:
-		before.sibling = j.sibling
-	case j.sibling != nil:
-		s.jobs[number] = j.sibling
+		before.Sibling = j.Sibling
+	case j.Sibling != nil:
+		s.jobs[number] = j.Sibling
 	default:
 		delete(s.jobs, number)
 	}
-	j.sibling = nil
-	j.feed.windowed--
-	g.requeue(j.feed)
+	j.Sibling = nil
+	j.Feed.Windowed--
+	g.Requeue(j.Feed)
 }
 
 // homing is a job's wait for a slot in the region that holds its checkpoint or its parts. After it those may follow the job over a link.
 type homing struct {
-	job   *job
+	job   *state.Job
 	until float64
 }
 
-func (s *Scheduler) startHoming(j *job) {
-	j.homing = j.resume != nil && j.class.fitsIn(j.resume)
-	if !j.homing {
+func (s *Scheduler) startHoming(j *state.Job) {
+	j.Homing = j.Resume != nil && j.Class.FitsIn(j.Resume)
+	if !j.Homing {
 		return
 	}
-	h := homing{j, s.state.now + s.state.cfg.Lease/60}
-	if j.merge() { // its parts may be large
-		h.until += max(s.state.cfg.Lease, s.state.length) / 4
+	h := homing{j, s.state.Now + s.state.Config.Lease/60}
+	if j.Merge() { // its parts may be large
+		h.until += max(s.state.Config.Lease, s.state.Length) / 4
 	}
 	at, _ := slices.BinarySearchFunc(s.homing, h.until, func(o homing, until float64) int { return cmp.Or(cmp.Compare(o.until, until), -1) })
 	s.homing = slices.Insert(s.homing, at, h)
 }
 
 func (s *Scheduler) endHoming() {
-	for len(s.homing) > 0 && s.homing[0].until <= s.state.now {
-		if j := s.homing[0].job; j.homing {
-			j.homing = false
-			s.matcher.place(j)
+	for len(s.homing) > 0 && s.homing[0].until <= s.state.Now {
+		if j := s.homing[0].job; j.Homing {
+			j.Homing = false
+			s.matcher.Place(j)
 		}
 		s.homing[0] = homing{}
 		s.homing = s.homing[1:]

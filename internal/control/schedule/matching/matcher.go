@@ -1,0 +1,186 @@
+package matching
+
+import (
+	"cmp"
+	"slices"
+
+	"example.org/tess/internal/control/schedule/staging"
+	"example.org/tess/internal/control/schedule/state"
+)
+
+// Matcher decides which job a free slot gets, and how much of it.
+type Matcher struct {
+	*state.Grid
+	stager *staging.Stager
+}
+
+// New returns a matcher that binds only what a stager admits.
+func New(p *staging.Stager) *Matcher { return &Matcher{p.Grid, p} }
+
+// Match calls bind for each job that a free pilot should start, and reports whether it should be called again at once.
+//
+// Every region is served at one tier before any is served at the next, so a job that is warm in one
+// region does not go to a free slot in another. Pilots whose network is full are served after all that.
+func (m *Matcher) Match(bind func(*state.Job, *state.Pilot)) (more bool) {
+	for t := range state.Tiers {
+		for _, r := range m.Regions {
+			m.matchBoard(r, t, bind)
+		}
+	}
+	for _, r := range m.Regions {
+		for _, p := range r.Fresh {
+			p.IsFresh = false
+			if !p.Gone && p.Free.Cores > 0 && p.Reserved == nil {
+				m.JoinOffer(p)
+			}
+		}
+		clear(r.Fresh)
+		r.Fresh = r.Fresh[:0]
+	}
+	for _, r := range m.Regions {
+		for t := range state.Tiers {
+			m.matchOffers(r, t, true, bind)
+		}
+		more = more || len(r.Fresh) > 0 || slices.Contains(r.Stirred[:], true)
+	}
+	return more
+}
+
+func (m *Matcher) matchBoard(r *state.Region, t state.Tier, bind func(*state.Job, *state.Pilot)) {
+	for i := 0; i < len(r.Fresh); i++ {
+		if p := r.Fresh[i]; !p.Congested || p.Reserved != nil {
+			m.serve(p, t, bind)
+		}
+	}
+	if r.Stirred[t] {
+		r.Stirred[t] = false
+		m.matchOffers(r, t, false, bind)
+	}
+}
+
+// matchOffers serves r's idle pilots whose network is full, or the others.
+func (m *Matcher) matchOffers(r *state.Region, t state.Tier, congested bool, bind func(*state.Job, *state.Pilot)) {
+	b := &r.Boards[t]
+	if b.Root == nil || congested && r.Congested == 0 {
+		return
+	}
+	r.PruneOffers()
+	for _, o := range r.Offers {
+		for misses := 0; o.Congested == congested && misses < min(len(o.Pilots), 2) && b.Root != nil; {
+			o.Turn++
+			p := o.Pilots[o.Turn%len(o.Pilots)]
+			m.serve(p, t, bind)
+			if p.Offer != nil {
+				misses++
+			}
+		}
+	}
+}
+
+// serve gives p as many jobs from one board as fit.
+func (m *Matcher) serve(p *state.Pilot, t state.Tier, bind func(*state.Job, *state.Pilot)) {
+	for !p.Gone && p.Free.Cores > 0 {
+		j := m.choose(p, t)
+		if j == nil {
+			return
+		}
+		bind(j, p)
+	}
+}
+
+// Takes reports whether p may start j now, if j fits.
+func (m *Matcher) Takes(p *state.Pilot, j *state.Job) bool {
+	u, r := j.Task.Owner, p.Shape.Region
+	whole := j.Spots[r.Index].Absent == 0 || j.Streamed == r || !m.Planned()
+	return !u.Capped && (p.Only == nil || p.Only == u) && (whole || p.Machine.Pieces) && !m.Avoids(j, p) && m.stager.Admits(j, r)
+}
+
+// choose returns the job that p should start now, if any.
+//
+// Narrow jobs would fill every gap and keep a wide one waiting for ever. So when the job that is first
+// in line for the whole machine does not fit its free part, and its class has been overtaken like that
+// for a while, the pilot is reserved for it and takes nothing else. Any other pilot may still take the job.
+func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
+	r := p.Shape.Region
+	p.Free.Time, p.Free.Life = m.TimeLeft(p), m.Life(p.Shape)
+	if j := p.Reserved; j != nil {
+		if j.Need.Time > p.Free.Time || j.Need.Life > p.Free.Life {
+			m.Unreserve(j)
+		} else if j.Need.Fits(p.Free) && m.Takes(p, j) {
+			return j
+		}
+		return nil
+	}
+	b := &r.Boards[t]
+	if b.Root == nil || t == state.PartialTier && m.Planned() && !p.Machine.Pieces {
+		return nil
+	}
+	takes := func(j *state.Job) bool { return (j.Reserved == nil || j.Need.Fits(p.Free)) && m.Takes(p, j) }
+	first := b.First(&state.Query{Free: m.Vacant(p), Shape: p.Shape, User: p.Only, Takes: takes})
+	if first == nil {
+		return nil
+	}
+	q := &state.Query{Free: p.Free, Shape: p.Shape, User: p.Only, Takes: takes}
+	if j := m.overtake(r, t, q, first); j != nil {
+		return j
+	}
+	if first.Need.Fits(p.Free) {
+		return m.tenant(p, t, *q, first)
+	}
+	first.Class.Starved = cmp.Or(first.Class.Starved, m.Now)
+	if !m.reserves(first, t) {
+		return b.First(q)
+	}
+	p.Reserved, first.Reserved, r.Reserving = first, p, append(r.Reserving, p)
+	m.Charge(first.Task.Owner, 0, first.Need.Cores)
+	m.LeaveOffer(p)
+	return nil
+}
+
+// reserves reports whether a pilot should make room for j, which is first in line on a board.
+func (m *Matcher) reserves(j *state.Job, t state.Tier) bool {
+	if m.Planned() && t >= state.SurplusTier {
+		return false
+	}
+	return m.Now-j.Class.Starved >= m.Weights.Starve*m.Forecast.Typical() || m.Planned() && (j.Express || j.Merge() || m.Lag(j.Task.Owner) > m.Weights.Lag)
+}
+
+// overtake returns a job that goes before the first of a board, if there is one.
+//
+// A favoured user goes before others' jobs of an earlier tier, so that shortening the night only reorders the work of those
+// who have most. And room for a job that few slots fit goes to one, if its user's turn has about come: once other
+// jobs have the room, it can only be had again by leaving slots idle.
+func (m *Matcher) overtake(r *state.Region, t state.Tier, q *state.Query, first *state.Job) *state.Job {
+	if !m.Planned() || t < state.CriticalTier || t > state.MobileTier {
+		return nil
+	}
+	u := first.Task.Owner
+	for later := t + 1; later <= state.MobileTier; later++ {
+		if j := r.Boards[later].First(q); j != nil && j.Task.Owner.Share < u.Share && m.Favoured(j.Task.Owner) {
+			return j
+		}
+	}
+	if (first.Need.Tags&state.NarrowBit == 0 || first.Task.Small()) && first.Need.Fits(q.Free) {
+		return nil
+	}
+	wide := *q
+	wide.Free.Tags &^= state.NarrowBit
+	for t := state.CriticalTier; t <= state.MobileTier; t++ {
+		if j := r.Boards[t].First(&wide); j != nil && (t == state.CriticalTier || j.Task.Owner.Share <= max(u.Share, m.Waterline)) {
+			return j
+		}
+	}
+	return nil
+}
+
+// MostUrgent returns the most urgent job that could have p if it were empty, of those that are first on their boards.
+func (m *Matcher) MostUrgent(p *state.Pilot) (best *state.Job) {
+	takes := func(j *state.Job) bool { return j.Reserved == nil && m.Takes(p, j) }
+	q := &state.Query{Free: m.Vacant(p), Shape: p.Shape, User: p.Only, Takes: takes}
+	for _, t := range []state.Tier{state.UrgentTier, state.CriticalTier} {
+		if j := p.Shape.Region.Boards[t].First(q); j != nil && (best == nil || j.Urgency > best.Urgency) {
+			best = j
+		}
+	}
+	return best
+}

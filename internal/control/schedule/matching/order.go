@@ -1,0 +1,153 @@
+package matching
+
+import (
+	"math"
+
+	"example.org/tess/internal/control/schedule/spec"
+	"example.org/tess/internal/control/schedule/state"
+)
+
+// Place posts j where it belongs, in every region.
+func (m *Matcher) Place(j *state.Job) {
+	for _, r := range m.Regions {
+		m.PlaceIn(j, r)
+	}
+}
+
+// PlaceIn posts j where it belongs in r.
+func (m *Matcher) PlaceIn(j *state.Job, r *state.Region) {
+	t, rank := state.Unposted, 0.0
+	switch {
+	case j.Homing && r != j.Resume:
+	case m.Planned():
+		t, rank = m.post(j, r)
+	default:
+		t, rank = m.postPlainly(j, r)
+	}
+	sp := &j.Spots[r.Index]
+	if l := sp.Lane; l != nil {
+		if t != state.Unposted && l.Seat.Board == &r.Boards[t] {
+			l.Rerank(j, rank)
+			return
+		}
+		l.Remove(j)
+		if p := j.Reserved; p != nil && p.Shape.Region == r && t == state.Unposted {
+			m.Unreserve(j)
+		}
+	}
+	if t != state.Unposted {
+		r.Boards[t].Add(j, r.Index, rank)
+		r.Stirred[t] = true
+	}
+}
+
+// post returns the board of r on which j belongs, and its rank there, lowest first.
+//
+// Of a user's jobs, a region runs first those that it would be hardest to run elsewhere, and those of short tasks.
+// What is easy to move is kept for the end, to fill whichever region then runs dry.
+func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
+	if sp := &j.Spots[r.Index]; sp.Absent > 0 && !m.stager.MayRun(j, r) {
+		if !j.Divisible() || int(sp.Absent) == len(j.Inputs) || sp.Overflows || j.Streamed != nil {
+			return state.Unposted, 0
+		}
+		if first, end := j.HeldRun(r); first == end {
+			return state.Unposted, 0
+		}
+		if !j.Scattered {
+			return state.PartialTier, float64(sp.Absent) / float64(len(j.Inputs))
+		}
+	}
+	if j.Express || j.Interrupted() || j.Merge() {
+		return state.UrgentTier, float64(j.Task.ID) + 1e12*float64(j.Spots[r.Index].Absent)
+	}
+	u, regret, pressure := j.Task.Owner, m.Plan.Regret(j.Group, r.Index), m.Pressure(j)
+	switch {
+	case j.Streamed == r, pressure > m.Weights.Critical && (regret > -m.Weights.Yield || pressure > 1):
+		urgency := float64(j.Urgency)
+		if j.Streamed == r || m.Light(u) { // or being late would put it behind longer jobs of others
+			urgency += 2 * m.Remaining()
+		}
+		return state.CriticalTier, -coarse(urgency)
+	case j.Task.Short && !m.Favoured(u):
+		return state.CriticalTier, float64(j.Task.ID)
+	case j.Preempted > 0 || j.Share < 1 && regret > -m.Weights.Yield: // a job that has begun is finished first
+		return state.AnchoredTier, -state.Never
+	case regret < -m.Weights.Yield && !m.Favoured(u):
+		return state.SurplusTier, -math.Round(2 * regret)
+	}
+	t := state.AnchoredTier
+	if regret < m.Weights.Anchored {
+		t = state.MobileTier
+	}
+	return t, coarse(math.Log(j.TaskWork())/2 - min(regret, m.Weights.Anchored))
+}
+
+// coarse rounds x to a few digits, so that a rank does not change with every sweep.
+func coarse(x float64) float64 { return math.Float64frombits(math.Float64bits(x) &^ (1<<47 - 1)) }
+
+// postPlainly is post for the policies that exist for comparison. Blind ignores the caches. WarmFirst gives a slot the warmest job
+// that fits, in quarters of its bytes; fair share chooses among users whose jobs are equally warm.
+func (m *Matcher) postPlainly(j *state.Job, r *state.Region) (state.Tier, float64) {
+	rank, lack := float64(j.Task.ID), j.Spots[r.Index].Lack
+	if j.Earlier > 0 {
+		rank = -2
+	} else if j.Task.Small() {
+		rank = -1
+	}
+	switch {
+	case j.Resume == r:
+		return 0, rank
+	case lack == 0 || m.Config.Policy == spec.Blind:
+		return 1, rank
+	case lack == j.Bytes:
+		return 6, rank
+	}
+	cold := float64(lack) / float64(j.Bytes)
+	return 2 + state.Tier(min(cold*4, 3)), cold
+}
+
+// ConsiderExpress lets a small task go before everything else, out of an allowance that gives a user about a hundredth
+// of the grid that way. Splitting a large task into small ones therefore gains almost nothing.
+func (m *Matcher) ConsiderExpress(j *state.Job) {
+	u, small := j.Task.Owner, max(4, m.Capacity/250)*m.Length
+	if !m.Planned() || !j.Task.Small() || j.TaskWork() > small {
+		return
+	}
+	u.Rushed, u.RushedAt = max(0, u.Rushed-(m.Now-u.RushedAt)*m.Capacity/100), m.Now
+	if u.Rushed <= 2*small {
+		u.Rushed, j.Express = u.Rushed+j.Work(), true
+	}
+}
+
+// considerShort lets a task that would take the grid only moments go before other users' long ones, however much its user has had.
+// A user may have a fiftieth of the grid that way.
+func (m *Matcher) considerShort(j *state.Job) {
+	t, u := j.Task, j.Task.Owner
+	if work := j.TaskWork(); !t.Short && !j.Express && j.Home != nil && work < m.Weights.Short*m.Capacity*m.Length && u.ShortUntil <= m.Now+m.Length {
+		t.Short, u.ShortUntil = true, max(u.ShortUntil, m.Now)+50*work/m.Capacity
+	}
+}
+
+// Review brings up to date what j needs of a machine. The caller places it again.
+func (m *Matcher) Review(j *state.Job) {
+	m.considerShort(j)
+	if j.Saves {
+		return
+	}
+	before := j.Need
+	j.Need.Life = m.lifeNeeded(j)
+	m.Label(j)
+	m.guessTime(j)
+	if j.Need != before {
+		m.Unreserve(j)
+		j.Unpost()
+	}
+}
+
+// Label sets the tags that j needs.
+func (m *Matcher) Label(j *state.Job) {
+	j.Need.Tags = j.Class.Bits
+	if m.Width(j) < 1.25 && j.Need.Life == 0 {
+		j.Need.Tags |= state.NarrowBit
+	}
+}

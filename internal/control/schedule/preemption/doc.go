@@ -1,0 +1,2 @@
+// Package preemption decides which running jobs give up their slots or their unstarted steps, and which pilots are given back.
+package preemption

@@ -1,0 +1,127 @@
+package preemption
+
+import (
+	"cmp"
+	"slices"
+
+	"example.org/tess/internal/control/schedule/matching"
+	"example.org/tess/internal/control/schedule/spec"
+	"example.org/tess/internal/control/schedule/state"
+)
+
+// Preempter decides which running jobs give up their slots, or their unstarted steps.
+type Preempter struct {
+	*state.Grid
+	matcher *matching.Matcher
+	trims   []spec.Trim
+}
+
+// New returns a preempter that makes room for the jobs that a matcher has posted.
+func New(m *matching.Matcher) *Preempter { return &Preempter{Grid: m.Grid, matcher: m} }
+
+// MaxPreempted is how often one job may have to give way.
+const MaxPreempted = 4
+
+// mayLeave reports whether v could save and leave for little. One that streams would have to win its share of the link again.
+func mayLeave(v *state.Run) bool {
+	j := v.Job
+	return v.Movable && !j.Express && j.Streamed == nil && j.Preempted < MaxPreempted
+}
+
+// worst is how long v may have left.
+func (p *Preempter) worst(v *state.Run) float64 {
+	j := v.Job
+	return p.Forecast.Worst(&j.Task.RunTimes, p.Forecast.Length(&j.Task.RunTimes, j.Features)*float64(j.Share), j.Done+p.Now-v.Started)
+}
+
+// roomOn returns the runs, least urgent first, whose leaving would let j start on pl, if there are such.
+func (p *Preempter) roomOn(pl *state.Pilot, j *state.Job, givesWay func(*state.Run) bool) (leaving []*state.Run) {
+	for _, v := range pl.Runs {
+		if mayLeave(v) && givesWay(v) {
+			leaving = append(leaving, v)
+		}
+	}
+	slices.SortStableFunc(leaving, func(a, b *state.Run) int { return cmp.Compare(p.worst(a), p.worst(b)) })
+	free := pl.Free
+	free.Time, free.Life = p.TimeLeft(pl), p.Life(pl.Shape)
+	for i, v := range leaving {
+		free.Cores, free.Memory = free.Cores+v.Job.Need.Cores, free.Memory+v.Job.Need.Memory
+		if j.Need.Fits(free) {
+			return leaving[:i+1]
+		}
+	}
+	return nil
+}
+
+// MakeRoom shortens the wait of a pilot that is reserved for a wide job. It returns narrower runs that should leave at once,
+// if that is enough. Otherwise it has those that are divisible end with their present steps.
+func (p *Preempter) MakeRoom(pl *state.Pilot) (leaving []*state.Run) {
+	j := pl.Reserved
+	if j == nil || pl.Gone || !p.Planned() || j.Need.Fits(pl.Free) || !p.matcher.Takes(pl, j) {
+		return nil
+	}
+	narrower := func(v *state.Run) bool { return p.Width(v.Job) < p.Width(j) }
+	leaving = p.roomOn(pl, j, narrower)
+	if leaving != nil {
+		return leaving
+	}
+	free := pl.Free
+	for _, v := range pl.Runs {
+		if !j.Need.Fits(free) && narrower(v) && !v.Job.Express && v.Left > p.Length/5 && p.trim(v, 0) {
+			free.Cores, free.Memory = free.Cores+v.Job.Need.Cores, free.Memory+v.Job.Need.Memory
+		}
+	}
+	return nil
+}
+
+// ReviewRun has v give up steps if it would end well after the other work of the regions that could take them.
+// If v can leave, it returns a waiting job that would otherwise end the night, and the runs that should give way to that.
+func (p *Preempter) ReviewRun(v *state.Run) (successor *state.Job, leaving []*state.Run) {
+	j, pl, r := v.Job, v.Pilot, v.Pilot.Shape.Region
+	switch {
+	case !p.Planned():
+	case j.Divisible() && v.Left > 2*p.Shortest(j):
+		var pool state.Pool
+		for _, other := range p.Regions {
+			if other == r || len(j.Inputs) == 0 || j.Inputs[len(j.Inputs)-1].File.HeldIn(other) {
+				pool.Add(p.Grid, other)
+			}
+		}
+		if pool.Idle > 0 && v.Left > p.Weights.Trim*pool.Finish() {
+			p.trim(v, max(pool.Finish(), p.Shortest(j)))
+		}
+	case pl.Reserved != nil:
+		return pl.Reserved, p.MakeRoom(pl)
+	case mayLeave(v):
+		successor = p.matcher.MostUrgent(pl)
+		if successor == nil || float64(successor.Urgency) < p.Weights.Preempt*max(p.Remaining(), r.Queued()) {
+			return nil, nil
+		}
+		limit := float64(successor.Urgency) - p.Length/3
+		return successor, p.roomOn(pl, successor, func(o *state.Run) bool {
+			u := o.Job.Task.Owner
+			return p.worst(o) < limit && p.Width(o.Job) < p.Width(successor)+0.25 && (u == successor.Task.Owner || !p.Favoured(u))
+		})
+	}
+	return nil, nil
+}
+
+// trim asks v to give up the steps that it would not reach in so many seconds, and reports whether there are any.
+func (p *Preempter) trim(v *state.Run, keep float64) bool {
+	j := v.Job
+	if !j.Divisible() || v.Trimming || !v.Pilot.Machine.Pieces || v.Left <= 0 {
+		return false
+	}
+	step := max(v.Step, j.Next)
+	end := j.CutAfter(step, j.Part(step, j.End)*keep/v.Left)
+	if end < j.End {
+		v.Trimming, p.trims = true, append(p.trims, spec.Trim{ID: j.ID, End: end})
+	}
+	return end < j.End
+}
+
+// TakeTrims returns those that have been decided since the last call.
+func (p *Preempter) TakeTrims() (trims []spec.Trim) {
+	trims, p.trims = p.trims, nil
+	return trims
+}

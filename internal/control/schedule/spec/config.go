@@ -1,0 +1,23 @@
+package spec
+
+// Config holds a Scheduler's settings.
+type Config struct {
+	Policy     string  // one of Policies; empty is the default
+	Lease      float64 // the pilots' lease, from which short timers derive
+	HalfLife   float64 // of fair-share usage
+	MaxRunning int     // jobs per user; 0 is no limit
+	Pieces     bool    // jobs may be cut into pieces
+	Window     int     // least number of waiting jobs to look at; 0 is the default
+	Weights    Weights // the zero value is DefaultWeights
+	// GroupWeights gives groups their shares, which their users divide. Any other user weighs 1.
+	GroupWeights map[string]float64
+	// Links and Egress are the operator's caps, in bytes a second, by region and by origin.
+	Links, Egress map[string]float64
+}
+
+// The policies. The last two exist for comparison: they stage nothing, and neither cut nor preempt.
+const (
+	Planned   = "planned"
+	WarmFirst = "warm-first"
+	Blind     = "blind"
+)

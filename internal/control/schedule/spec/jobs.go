@@ -1,0 +1,98 @@
+package spec
+
+// JobID names a job, or one of its pieces.
+type JobID struct {
+	Task  uint64
+	Job   uint32
+	Piece uint32 // its first step
+}
+
+// AttemptID names one run of a job.
+type AttemptID struct {
+	JobID
+	Attempt uint32
+}
+
+// Task is a task whose jobs may run.
+type Task struct {
+	ID          uint64
+	User, Group string
+	Jobs        uint32
+	Needs       Needs // what every one of its jobs needs at least
+	Streams     bool  // its jobs read only what they ask for
+	Submitted   float64
+}
+
+// Job is a job that waits for its next attempt.
+type Job struct {
+	ID       AttemptID
+	Needs    Needs
+	Estimate float64 // the user's idea of its run time; 0 is unknown
+	Saves    bool    // a reclaim costs it one save at most
+	Inputs   []Input
+	Resume   string  // the region that may hold its checkpoint
+	Done     float64 // run time that the checkpoint covers
+	Avoid    []Place // where it failed
+	// Preempted counts the earlier attempts that were stopped on purpose.
+	Preempted int
+	// Interrupted counts all the earlier attempts, those included.
+	Interrupted int
+
+	// The unit is steps ID.Piece to End-1 of the job's Steps. A merge has none, and begins at Steps.
+	End, Steps uint32
+	Next       uint32  // the first step that is not known to be saved
+	CutFrom    uint32  // the first step at which it may be cut
+	Share      float64 // its part of the job. Estimate is the whole job's, and Done the unit's.
+	Room       int64   // the part of Needs.Disk that is for Inputs
+}
+
+// Place names a pilot and its machine.
+type Place struct{ Host, Pilot string }
+
+// Input is a file that a job reads.
+type Input struct {
+	File       uint64
+	Size       int64
+	First, End uint32 // the steps that read it
+}
+
+// Source is the queue, as the Scheduler reads it.
+type Source interface {
+	// Waiting returns the waiting jobs among a task's numbers from to to-1.
+	Waiting(task uint64, from, to uint32) []Job
+	// Origin names the origin that a file comes from, or is empty if several have it.
+	Origin(file uint64) string
+	// Owner names the cache of a region that would fetch a file.
+	Owner(file uint64, region string) string
+}
+
+// Needs is what a job asks of a machine.
+type Needs struct {
+	Cores  int
+	Memory int64
+	Disk   int64
+	Time   float64 // that the pilot must have left; 0 is any
+	Tags   []string
+}
+
+// Usage is what an attempt was measured to do.
+type Usage struct {
+	Computed     float64 // run time, without waits for input
+	Read, Missed int64
+	Next         uint32 // the first step that it has not finished
+}
+
+// Machine describes a pilot. Only Deadline and User may change while it lives.
+type Machine struct {
+	Place
+	Region       string
+	Cores        int
+	Memory, Disk int64
+	Tags         []string
+	Reclaimable  bool
+	Pieces       bool    // it can run a piece of a job, and give up steps
+	Site         string  // whose machines are taken back at one rate
+	Deadline     float64 // when its time ends; 0 is never
+	OneUser      bool    // serves only the user of its first job
+	User         string  // that user, if it has had one
+}

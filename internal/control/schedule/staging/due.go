@@ -1,0 +1,120 @@
+package staging
+
+import (
+	"slices"
+
+	"example.org/tess/internal/control/schedule/spec"
+	"example.org/tess/internal/control/schedule/state"
+)
+
+// Value alone would leave small tasks, and work on data that little else reads, until last. Such jobs
+// fall due instead: each is given to one region, whose link completes it with up to half its bytes.
+
+// maxDue bounds the jobs that are due in one region, and maxDuePerUser those of one user in all.
+const (
+	maxDue        = 64
+	maxDuePerUser = 12
+)
+
+// considerDue makes j due if no region has or has ordered its inputs, and it is in a hurry, or has waited too long.
+func (p *Stager) considerDue(j *state.Job) {
+	u := j.Task.Owner
+	hurried := j.Hurried() && p.Ratio(j) == 1 // one that reads little of its files will stream
+	if j.Home != nil || j.Due || j.Nearest == nil || !hurried && (u.Due >= maxDuePerUser || p.Now-j.Entered < p.Overdue()) {
+		return
+	}
+	var best *state.Region
+	var soonest float64
+	for _, r := range p.Regions {
+		if !p.mayStage(j, r) || len(r.Due) >= maxDue && !hurried {
+			continue
+		}
+		// Among regions that could have it about as soon, the one whose link has least else to do takes it.
+		t := p.DueIn(j, r) * (1 + p.Plan.Regions[r.Index].Incoming/(r.Capacity()*p.Length+1))
+		if r.Cores == 0 {
+			t += p.Overdue()
+		}
+		if best == nil || t < soonest {
+			best, soonest = r, t
+		}
+	}
+	if best != nil {
+		j.Due = true
+		u.Due++
+		best.Due = append(best.Due, j)
+	}
+}
+
+// DueIn estimates how soon r could have j's inputs, were j due there.
+func (p *Stager) DueIn(j *state.Job, r *state.Region) float64 {
+	bytes := j.Spots[r.Index].Lack
+	for _, other := range r.Due[:min(len(r.Due), maxDue)] {
+		if other.Due && other != j && (other.Express || !j.Express) {
+			bytes += other.Spots[r.Index].Lack
+		}
+	}
+	return float64(bytes+r.Ordered) / r.Rate()
+}
+
+func (p *Stager) undue(j *state.Job) {
+	if j.Due {
+		j.Due = false
+		j.Task.Owner.Due--
+	}
+}
+
+// nextDue returns a file that r lacks for one of the jobs that are due there: small tasks first, and then
+// the user who has had the fewest bytes this way.
+func (p *Stager) nextDue(r *state.Region) (first *state.Job, next *state.File, from *state.Source) {
+	r.Due = slices.DeleteFunc(r.Due, func(j *state.Job) bool {
+		if j.Due && (j.Home != nil || !p.mayStage(j, r)) {
+			p.undue(j)
+		}
+		return !j.Due
+	})
+	var least float64
+	for _, j := range r.Due {
+		cost := j.Task.Owner.LinkBytes + float64(j.Spots[r.Index].Lack)
+		if first != nil && (first.Express && !j.Express || first.Express == j.Express && cost >= least) {
+			continue
+		}
+		at := slices.IndexFunc(j.Inputs, func(in state.Input) bool { return in.File.Lacks(r) })
+		if at < 0 || j.Task.Owner.Delayed > 0 && !j.Express && !j.Inputs[at].File.Copied() || !p.orderable(j.Inputs[at].File) {
+			continue
+		}
+		if o := p.supplier(j.Inputs[at].File, r, state.Never); o != nil {
+			first, least, next, from = j, cost, j.Inputs[at].File, o
+		}
+	}
+	return first, next, from
+}
+
+// creditDue lets due jobs have as many bytes of r's link as others have just had.
+func (p *Stager) creditDue(r *state.Region, bytes int64) {
+	r.DueCredit = min(r.DueCredit+float64(bytes), r.Rate()*p.Length/4)
+}
+
+// orderDue orders f for j, which is due, once there is room for all of j.
+func (p *Stager) orderDue(j *state.Job, f *state.File, r *state.Region, from *state.Source) bool {
+	bytes := f.Size
+	if p.roomFor(r, j.Inputs, j.Bytes, 1, p.protected(r)) {
+		if r.Completing != j { // or f could push out the rest
+			r.Completing = j
+			for _, in := range j.Inputs {
+				p.promote(in.File, r, spec.NeededSoon)
+			}
+		}
+		p.order(f, r, from)
+	} else {
+		bytes = j.Spots[r.Index].Lack
+		if !p.force(j, r) {
+			return false
+		}
+	}
+	j.Task.Owner.LinkBytes += float64(bytes)
+	if !j.Express && (p.thrift(j, r) < 1 || p.frugal(r)) {
+		bytes *= 8 // completing jobs one by one is what causes refetches
+	}
+	r.DueCredit, r.Drawing = max(r.DueCredit, 0)-float64(bytes), state.Never
+	return true
+}

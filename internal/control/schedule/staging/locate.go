@@ -1,0 +1,99 @@
+package staging
+
+import (
+	"math"
+	"slices"
+
+	"example.org/tess/internal/control/schedule/balance"
+	"example.org/tess/internal/control/schedule/spec"
+	"example.org/tess/internal/control/schedule/state"
+)
+
+// mayFetch reports whether r may fetch what it lacks of j's inputs, by any means.
+func (p *Stager) mayFetch(j *state.Job, r *state.Region) bool {
+	sp := &j.Spots[r.Index]
+	return sp.Lack > 0 && !sp.Barred && len(r.Caches) > 0 && p.Fits(j, r)
+}
+
+// mayStage reports whether r may make j ready by ordering what it lacks.
+func (p *Stager) mayStage(j *state.Job, r *state.Region) bool {
+	return j.Streamed == nil && !j.Spots[r.Index].Overflows && p.mayFetch(j, r)
+}
+
+// locate works out afresh where j can run, and at what cost.
+func (p *Stager) locate(j *state.Job) {
+	var newest state.Novelty
+	if len(j.Avoid) > 0 {
+		newest = p.Newest(j, nil)
+	}
+	for i, r := range p.Regions {
+		sp := &j.Spots[i]
+		sp.Overflows, sp.Avoided = p.overflows(j, r), newest > state.SamePilot && p.Newest(j, r) < newest
+	}
+	own, cost := j.Work()/float64(j.Bytes+1), 1e-9
+	for _, in := range j.Inputs {
+		cost += float64(in.File.Size) / max(float64(in.File.Density), own)
+	}
+	j.Density = float32(float64(j.Bytes) / cost)
+	j.Scattered = p.scattered(j)
+	p.rehome(j)
+	if p.ration(j) {
+		p.rehome(j)
+	}
+}
+
+// scattered reports whether j could be run in pieces with no copying, but not whole.
+func (p *Stager) scattered(j *state.Job) bool {
+	if !j.Divisible() || len(j.Inputs) < 2 || j.Stride() > j.Inputs[0].End-j.Inputs[0].First || j.Inputs[0].End == j.Inputs[1].End || j.CutFrom > j.Inputs[0].End {
+		return false
+	}
+	runs := func(r *state.Region) bool { return r.Cores > 0 && p.Fits(j, r) && !j.Spots[r.Index].Overflows }
+	return !slices.ContainsFunc(p.Regions, func(r *state.Region) bool { return j.Spots[r.Index].Lack == 0 && runs(r) }) &&
+		!slices.ContainsFunc(j.Inputs, func(in state.Input) bool {
+			return !slices.ContainsFunc(in.File.Held, func(h state.Holding) bool { return h.Parts == spec.Whole && runs(h.Cache.Region) })
+		})
+}
+
+// relack changes what r has neither got nor ordered of f, for all its readers.
+func (p *Stager) relack(f *state.File, r *state.Region, change int64) {
+	for _, rd := range f.Readers {
+		rd.Job.Spots[r.Index].Lack += change
+		p.rehome(rd.Job)
+	}
+}
+
+// rehome gives j its group in the plan, and counts it toward the least loaded region where it is placed.
+func (p *Stager) rehome(j *state.Job) {
+	var home *state.Region
+	var lowest float64
+	j.Nearest, p.costs = nil, p.costs[:0]
+	perByte := min(1/float64(j.Density+1e-20), p.Ratio(j)*float64(j.Bytes)/j.Work()) / float64(j.Bytes+1)
+	for i, r := range p.Regions {
+		sp, cost := &j.Spots[i], balance.Impossible
+		switch {
+		case p.Fits(j, r) && (sp.Lack == 0 || j.Streamed == r || j.Scattered && int(sp.Absent) < len(j.Inputs)):
+			cost = balance.Free
+			load := r.Work
+			if r != j.Home {
+				load += j.Work()
+			}
+			load /= max(r.Capacity(), 1)
+			if home == nil || load < lowest {
+				home, lowest = r, load
+			}
+		case p.mayFetch(j, r):
+			cost = balance.CostOf(float64(sp.Lack) * perByte)
+			if j.Nearest == nil || sp.Lack < j.Spots[j.Nearest.Index].Lack {
+				j.Nearest = r
+			}
+		}
+		p.costs = append(p.costs, cost)
+	}
+	j.SetHome(home)
+	j.Group = p.Plan.Move(j.Group, p.costs, j.Work())
+}
+
+// nearness is 1 in the region that lacks least of a job with no home, and falls fast in the others.
+func (p *Stager) nearness(j *state.Job, r *state.Region) float64 {
+	return math.Pow(float64(j.Spots[j.Nearest.Index].Lack)/float64(j.Spots[r.Index].Lack), p.Weights.Near)
+}

@@ -1,0 +1,118 @@
+package staging
+
+import (
+	"slices"
+
+	"example.org/tess/internal/control/schedule/spec"
+	"example.org/tess/internal/control/schedule/state"
+)
+
+// owner returns the cache of r that would fetch f.
+func (p *Stager) owner(f *state.File, r *state.Region) *state.Cache {
+	if len(r.Caches) > 1 {
+		if c := p.Caches[p.Queue.Owner(f.ID, r.Name)]; c != nil && c.Region == r {
+			return c
+		}
+	}
+	return r.Caches[0]
+}
+
+// A roomOf says how much room a cache has for a job that asks for so many bytes of it.
+type roomOf func(c *state.Cache, asked int64) int64
+
+// holds reports whether each of r's caches has the room that it is said to have for its part of some inputs.
+func (p *Stager) holds(r *state.Region, inputs []state.Input, bytes func(*state.File) int64, room roomOf) bool {
+	p.stamp++
+	for _, in := range inputs {
+		if f := in.File; f.Stamp != p.stamp && f.Size > 0 {
+			f.Stamp = p.stamp
+			if n := bytes(f); n > 0 {
+				p.owner(f, r).Asked += n + state.FileOverhead
+			}
+		}
+	}
+	fits := true
+	for _, c := range r.Caches {
+		fits = fits && (c.Asked == 0 || c.Asked <= room(c, c.Asked))
+		c.Asked = 0
+	}
+	return fits
+}
+
+// footprint is the room that f takes in r once a job has read a share of it, all of which may be new.
+func footprint(f *state.File, r *state.Region, share float64) int64 {
+	return min(f.Bytes(f.Parts(r))+int64(share*float64(f.Size)), f.Size)
+}
+
+// roomFor reports whether r can hold what it has of some inputs, and a further share of each, beside all that ranks keep or higher.
+// The inputs have so many bytes in all.
+func (p *Stager) roomFor(r *state.Region, inputs []state.Input, bytes int64, share float64, keep spec.Rank) bool {
+	return p.within(r, inputs, bytes, share, keep, func(c *state.Cache, _ int64) int64 { return c.Spare(keep) })
+}
+
+func (p *Stager) within(r *state.Region, inputs []state.Input, bytes int64, share float64, keep spec.Rank, room roomOf) bool {
+	uncounted := func(f *state.File) int64 {
+		if st := f.Find(r); st != nil && st.Transfer != nil {
+			return 0
+		}
+		var counted uint64
+		for _, h := range f.Held {
+			if h.Cache.Region == r && h.Rank >= keep {
+				counted |= h.Parts
+			}
+		}
+		return footprint(f, r, share) - f.Bytes(counted)
+	}
+	bytes += int64(len(inputs)) * state.FileOverhead
+	return !slices.ContainsFunc(r.Caches, func(c *state.Cache) bool { return room(c, 0) < bytes }) || p.holds(r, inputs, uncounted, room)
+}
+
+// Admits holds j back while pinning its inputs would overbook a cache, and a running job will free some of it.
+func (p *Stager) Admits(j *state.Job, r *state.Region) bool {
+	fits := !p.Planned() || r.Busy == 0 || j.Spots[r.Index].Overflows && r.HasRoom(0, spec.Pinned) ||
+		!j.Spots[r.Index].Overflows && p.within(r, j.Inputs, j.Bytes, p.appetite(j), spec.Pinned, (*state.Cache).Unpinned)
+	r.Refused = r.Refused || !fits
+	return fits
+}
+
+// setAside takes room for the share of f that a job which starts in r will fetch as it runs.
+func (p *Stager) setAside(f *state.File, r *state.Region, share float64) {
+	if len(r.Caches) == 0 || !f.Lacks(r) {
+		return
+	}
+	st, missing := f.Stake(r), f.Bytes(^f.Parts(r))
+	if st.Cache == nil { // it must hear now: a sparse read may never bring enough of f to be told of
+		st.Cache = p.owner(f, r)
+		r.Orders.Ranks = append(r.Orders.Ranks, spec.Ranked{Cache: st.Cache.Name, File: f.ID, Rank: spec.Pinned})
+	}
+	st.Feed(min(int64(share*float64(f.Size)), missing-st.Fed))
+}
+
+// giveBack undoes setAside, once no job that runs in r needs f kept.
+func (p *Stager) giveBack(f *state.File, r *state.Region) {
+	st := f.Stake(r)
+	c := st.Cache
+	if st.Pins > 0 || c == nil {
+		return
+	}
+	st.Feed(-st.Fed)
+	st.Cache = nil
+	if p.Caches[c.Name] == c && c.Files[f.ID] == nil {
+		r.Orders.Ranks = append(r.Orders.Ranks, spec.Ranked{Cache: c.Name, File: f.ID, Rank: spec.Ordinary})
+	}
+}
+
+// largestJob is the part of a cache that a job's inputs may take. A larger job passes through.
+const largestJob = 0.95
+
+// mayOverflow reports whether j's inputs would overflow r's smallest cache, were they all its to hold.
+func mayOverflow(j *state.Job, r *state.Region) bool {
+	return float64(j.Bytes) > largestJob*float64(r.Smallest)
+}
+
+// overflows reports whether r's caches could not hold j's inputs, or would hold little else.
+func (p *Stager) overflows(j *state.Job, r *state.Region) bool {
+	most := func(c *state.Cache, _ int64) int64 { return int64(largestJob * float64(c.Capacity)) }
+	return len(r.Caches) > 0 && mayOverflow(j, r) &&
+		!p.holds(r, j.Inputs, func(f *state.File) int64 { return footprint(f, r, p.Ratio(j)) }, most)
+}

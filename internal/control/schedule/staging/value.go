@@ -1,0 +1,183 @@
+package staging
+
+import (
+	"container/heap"
+	"slices"
+
+	"example.org/tess/internal/control/schedule/state"
+)
+
+// A tally is a file's value to one region, while its readers are being added up.
+type tally struct {
+	whole, sparse float64 // the gains per byte of readers that need all of it, and of those that could do with a part
+	sparseShare   float64 // how many times the latter would fetch it
+}
+
+func (t tally) value(f *state.File) float64 {
+	if t.whole > 0 || t.sparseShare > 2 {
+		return (t.whole + t.sparse) * float64(f.Sample())
+	}
+	return 0
+}
+
+// worth scales the plan's gain of a copy of j's inputs. The plan is indifferent to when bytes cross that must cross anyway,
+// but their jobs are not, and least of all the long ones.
+func (p *Stager) worth(j *state.Job) float64 {
+	worth := j.Work()
+	if j.Home == nil {
+		worth *= p.Weights.FirstCopy * (1 + p.Weights.Late*min(p.Pressure(j), 2))
+	}
+	return worth
+}
+
+// tally adds up what a byte of f is worth to some regions, all at once since most of the cost is in visiting the readers.
+//
+// A reader spreads its gain over all that it lacks there, so a file is worth more the nearer it brings jobs to being
+// ready, and staging grows along a dataset.
+func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
+	p.tallies = append(p.tallies[:0], make([]tally, len(regions))...)
+	step := f.Sample()
+	for i := 0; i < len(f.Readers); i += step {
+		j := f.Readers[i].Job
+		if j.Streamed != nil || j.Nearest == nil {
+			continue
+		}
+		wait := state.Never
+		if j.Home != nil && j.Home.Cores > 0 && p.Now-j.Entered < p.Overdue() {
+			wait = j.Home.Queued()
+		}
+		if wait == 0 {
+			continue
+		}
+		ratio, worth, gains := p.Ratio(j), p.worth(j), p.Plan.Gains(j.Group)
+		if in := j.Inputs[f.Readers[i].Input]; ratio < 1 && j.All > 1 { // a piece may have only a part of the file
+			ratio *= min(in.Overlap(j.Next, j.End)/float64(f.Size+1), 1)
+		}
+		var homeHunger float64
+		if j.Home != nil {
+			homeHunger = j.Home.Hunger
+		}
+		for k, r := range regions {
+			// The gain is 0 where the inputs may not be fetched. If the wait is short, it will have started before a copy could land.
+			sp, gain := &j.Spots[r.Index], float64(gains[r.Index])
+			lack := float64(sp.Lack)
+			if gain == 0 || lack == 0 || sp.Overflows || wait*r.Top() <= lack {
+				continue
+			}
+			t, held := &p.tallies[k], 1-lack/float64(j.Bytes)
+			gain += p.Weights.Hunger * max(0, r.Hunger-homeHunger)
+			if j.Home == nil {
+				gain *= p.nearness(j, r)
+			}
+			v := worth * gain * p.thrift(j, r) / lack * (1 + p.Weights.Finishing*held)
+			if ratio < 1 {
+				t.sparse, t.sparseShare = t.sparse+v, t.sparseShare+ratio*float64(step)
+			} else {
+				t.whole += v
+			}
+		}
+	}
+	if len(f.Held) == 0 && len(f.Readers) > 0 && f.Readers[0].Job.Task.Owner.Delayed > 0 {
+		for k := range p.tallies { // it is likely to be delayed too, so anything else goes first
+			p.tallies[k].whole *= 1e-6
+		}
+	}
+	return p.tallies
+}
+
+// value is what a byte of f is worth to r.
+func (p *Stager) value(f *state.File, r *state.Region) float64 {
+	return p.tally(f, p.Regions[r.Index:r.Index+1])[0].value(f)
+}
+
+// appraise offers f to each link that lacks it.
+func (p *Stager) appraise(f *state.File) {
+	if len(f.Readers) == 0 || !p.Planned() {
+		return
+	}
+	var few [16]*state.Region
+	lacking := few[:0]
+	for _, r := range p.Regions {
+		if r.Capacity() > 0 && f.Lacks(r) {
+			lacking = append(lacking, r)
+		}
+	}
+	p.propose(f, lacking...)
+}
+
+func (p *Stager) propose(f *state.File, regions ...*state.Region) {
+	if len(regions) == 0 {
+		return
+	}
+	for k, t := range p.tally(f, regions) {
+		if v := t.value(f); v > 0 {
+			regions[k].Path(p.listing(f)).Candidates.Add(state.Candidate{Value: v, File: f})
+		}
+	}
+}
+
+// proposeNeighbours values again the other inputs of f's readers, which are worth more now that r has ordered f.
+func (p *Stager) proposeNeighbours(f *state.File, r *state.Region) {
+	const most = 24
+	p.stamp++
+	valued := 0
+	for i := 0; i < len(f.Readers); i += f.Sample() {
+		j, at := f.Readers[i].Job, int(f.Readers[i].Input)
+		for _, in := range j.Inputs[max(0, at-most):min(len(j.Inputs), at+most)] {
+			if next := in.File; next.Stamp != p.stamp && valued < most && next.Lacks(r) {
+				next.Stamp = p.stamp
+				valued++
+				p.propose(next, r)
+			}
+		}
+	}
+}
+
+// best returns the list's most valuable file at its present value, and leaves it at the head.
+func (p *Stager) best(l *state.Candidates, r *state.Region) (state.Candidate, bool) {
+	for len(l.Files) > 0 {
+		w := &l.Files[0]
+		now := 0.0
+		if w.File.Lacks(r) && p.orderable(w.File) {
+			now = p.value(w.File, r)
+		}
+		if now >= w.Value*0.95 {
+			w.Value = now
+			return *w, true
+		}
+		w.Value = now
+		if now > 0 {
+			heap.Fix(l, 0)
+		} else {
+			heap.Pop(l)
+		}
+	}
+	l.Floor = 0
+	return state.Candidate{}, false
+}
+
+// tried is how many of a list's best files are tried for room.
+const tried = 6
+
+// bestThatFits returns the best of the list's first few files that r has room for, and the best that it has not.
+func (p *Stager) bestThatFits(l *state.Candidates, r *state.Region) (fit, unfit state.Candidate) {
+	var passed []state.Candidate
+	for len(passed) < tried {
+		w, ok := p.best(l, r)
+		if !ok || p.roomFor(r, []state.Input{{File: w.File}}, w.File.Size, 1, p.protected(r)) {
+			fit = w
+			break
+		}
+		if !slices.ContainsFunc(passed, func(o state.Candidate) bool { return o.File == w.File }) {
+			passed = append(passed, w)
+		}
+		heap.Pop(l)
+	}
+	for _, w := range passed {
+		heap.Push(l, w)
+	}
+	if len(passed) > 0 {
+		unfit = passed[0]
+	}
+	return fit, unfit
+}

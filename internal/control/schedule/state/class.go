@@ -1,0 +1,108 @@
+package state
+
+import (
+	"hash/fnv"
+	"math"
+	"slices"
+	"strings"
+)
+
+// Size is a demand or an offer in a form that is quick to compare.
+type Size struct {
+	Cores        int
+	Memory, Disk int64
+	Time         float64
+	Life         float32 // the mean time until the machine is reclaimed
+	Tags         uint64  // a Bloom filter, good for ruling out; the class has the tags themselves
+}
+
+// NarrowBit marks jobs that fit any slot; an offer without it asks for a more demanding one. No tag hashes to it.
+const NarrowBit = 1 << 62
+
+// PiecesTag is on machines that can run pieces, and on the classes of pieces.
+const PiecesTag = "\x01pieces"
+
+// nothing returns the size that fits no offer, which is the identity of least.
+func nothing() Size {
+	return Size{math.MaxInt, math.MaxInt64, math.MaxInt64, Never, math.MaxFloat32, math.MaxUint64}
+}
+
+// Fits reports whether an offer covers n.
+func (n Size) Fits(offer Size) bool {
+	return n.Cores <= offer.Cores && n.Memory <= offer.Memory && n.Disk <= offer.Disk &&
+		n.Time <= offer.Time && n.Life <= offer.Life && n.Tags&^offer.Tags == 0
+}
+
+// Least returns a size that fits every offer that n or m fits.
+func (n Size) Least(m Size) Size {
+	return Size{min(n.Cores, m.Cores), min(n.Memory, m.Memory), min(n.Disk, m.Disk), min(n.Time, m.Time), min(n.Life, m.Life), n.Tags & m.Tags}
+}
+
+func tagBits(tags []string) (bits uint64) {
+	for _, tag := range tags {
+		h := fnv.New64a()
+		_, _ = h.Write([]byte(tag)) // a hash never fails
+		bits |= 1 << (h.Sum64() % 62)
+	}
+	return bits
+}
+
+// A class is the jobs that need the same cores, memory and tags. Disk and time vary with each job's
+// inputs, so they are checked job by job instead of splitting classes.
+type Class struct {
+	classKey
+	Tags    []string
+	Bits    uint64
+	Shapes  []*Shape // that it fits
+	feeds   []*feed
+	reach   reach
+	Starved float64 // since when narrower jobs have been overtaking it; 0 if they have not
+}
+
+type classKey struct {
+	Cores  int
+	memory int64
+	tagKey string
+}
+
+func tagKey(tags []string) string {
+	return strings.Join(slices.Sorted(slices.Values(tags)), "\x00")
+}
+
+func (s *Grid) class(cores int, memory int64, tags []string) *Class {
+	key := classKey{max(cores, 1), memory, tagKey(tags)}
+	c := s.classes[key]
+	if c == nil {
+		c = &Class{classKey: key, Tags: tags, Bits: tagBits(tags)}
+		s.classes[key] = c
+		s.classList = append(s.classList, c)
+		for _, r := range s.Regions {
+			for _, sh := range r.shapes {
+				if c.Fits(sh) {
+					c.Shapes = append(c.Shapes, sh)
+				}
+			}
+		}
+	}
+	return c
+}
+
+// Fits reports whether an empty pilot of a shape could run the class.
+func (c *Class) Fits(sh *Shape) bool {
+	return c.Cores <= sh.Cores && c.memory <= sh.memory && c.Bits&^sh.Bits == 0 && c.TaggedBy(sh)
+}
+
+// TaggedBy reports whether a shape has all the class's tags.
+func (c *Class) TaggedBy(sh *Shape) bool {
+	for _, tag := range c.Tags {
+		if !slices.Contains(sh.tags, tag) {
+			return false
+		}
+	}
+	return true
+}
+
+// FitsIn reports whether some pilot of r could run the class.
+func (c *Class) FitsIn(r *Region) bool {
+	return slices.ContainsFunc(c.Shapes, func(sh *Shape) bool { return sh.Region == r && sh.Pilots > 0 })
+}

@@ -1,0 +1,116 @@
+package state
+
+import (
+	"container/heap"
+	"slices"
+
+	"example.org/tess/internal/control/schedule/spec"
+)
+
+// A feed is one user's jobs of one class. Those outside the window cost only their spans.
+type feed struct {
+	User     *User
+	Class    *Class
+	Spans    []Span
+	Outside  int
+	counted  int // in Scheduler.outside
+	Windowed int
+	pos      int // in Scheduler.feeds, or -1
+}
+
+// A Span is some consecutive jobs of a task.
+type Span struct {
+	Task     *Task
+	From, To uint32
+}
+
+// Feed returns u's feed for some needs, and makes it if it is new.
+func (s *Grid) Feed(u *User, n spec.Needs) *feed {
+	c := s.class(n.Cores, n.Memory, n.Tags)
+	f := u.feeds[c]
+	if f == nil {
+		f = &feed{User: u, Class: c, pos: -1}
+		u.feeds[c] = f
+		c.feeds = append(c.feeds, f)
+	}
+	return f
+}
+
+// Postpone leaves jobs outside the window until f's turn comes.
+func (s *Grid) Postpone(f *feed, sp Span) {
+	if !slices.Contains(sp.Task.Feeds, f) {
+		sp.Task.Feeds = append(sp.Task.Feeds, f)
+	}
+	switch last := len(f.Spans) - 1; {
+	case last >= 0 && f.Spans[last].Task == sp.Task && f.Spans[last].To == sp.From:
+		f.Spans[last].To = sp.To
+	case sp.Task.Small():
+		at := slices.IndexFunc(f.Spans, func(o Span) bool { return !o.Task.Small() })
+		if at < 0 {
+			at = len(f.Spans)
+		}
+		f.Spans = slices.Insert(f.Spans, at, sp)
+	default:
+		f.Spans = append(f.Spans, sp)
+	}
+	f.Outside += int(sp.To - sp.From)
+	s.Requeue(f)
+}
+
+// Pressing reports whether f has jobs that must enter the window even if it is full.
+func (f *feed) Pressing() bool {
+	return f.Windowed < FeedFloor || f.Windowed < maxSmall && f.Spans[0].Task.Small()
+}
+
+// Requeue keeps f in the heap of feeds exactly when it has jobs to give that fit some pilot.
+func (s *Grid) Requeue(f *feed) {
+	open := len(f.Spans) > 0 && len(f.Class.Shapes) > 0
+	s.outside -= f.counted
+	f.counted = 0
+	if open {
+		f.counted = f.Outside
+	}
+	s.outside += f.counted
+	switch {
+	case open && f.pos < 0:
+		heap.Push(&s.Feeds, f)
+	case open:
+		heap.Fix(&s.Feeds, f.pos)
+	case f.pos >= 0:
+		heap.Remove(&s.Feeds, f.pos)
+	}
+}
+
+type feedHeap []*feed
+
+func (h feedHeap) Len() int { return len(h) }
+
+func (h feedHeap) Less(a, b int) bool {
+	if p, q := h[a].Pressing(), h[b].Pressing(); p != q {
+		return p
+	}
+	return h[a].Windowed < h[b].Windowed
+}
+
+func (h feedHeap) Swap(a, b int) {
+	h[a], h[b] = h[b], h[a]
+	h[a].pos, h[b].pos = a, b
+}
+
+func (h *feedHeap) Push(x any) {
+	f := x.(*feed)
+	f.pos = len(*h)
+	*h = append(*h, f)
+}
+
+func (h *feedHeap) Pop() any {
+	f := (*h)[len(*h)-1]
+	*h, f.pos = (*h)[:len(*h)-1], -1
+	return f
+}
+
+// Even a full window takes feedFloor jobs of each user and class, so no user hides another's work, and up to maxSmall of small tasks.
+const (
+	FeedFloor = 8
+	maxSmall  = 100_000
+)

@@ -1,0 +1,222 @@
+package state
+
+import (
+	"math/bits"
+	"slices"
+
+	"example.org/tess/internal/control/schedule/spec"
+)
+
+// A cache is one of a region's cache servers.
+type Cache struct {
+	Name   string
+	Region *Region
+	Files  map[uint64]*File
+
+	Room
+	Backlog int64
+}
+
+// A file is known while a cache holds part of it or a job in the window reads it.
+type File struct {
+	ID      uint64
+	Size    int64 // 0 until a job has named it
+	Held    []Holding
+	Readers []Reader
+
+	Stakes                    []Stake
+	Origin                    *Source
+	Density                   float32 // waiting core-seconds per byte
+	Stamp                     uint32
+	Reads                     uint8 // jobs that have started on it, up to two
+	Staged                    bool
+	Active, Hurried, Unranked bool
+}
+
+// A holding is what one cache has of a file.
+type Holding struct {
+	Cache *Cache
+	Parts uint64
+	Rank  spec.Rank // as the cache was last told
+}
+
+// Reader and input point at each other, so that a job leaves a popular file's list in constant time.
+type Reader struct {
+	Job   *Job
+	Input int32
+}
+
+// An input is a file that a job reads.
+type Input struct {
+	File       *File
+	Reader     int32
+	First, End uint32 // the steps that read it
+}
+
+// File returns the file with that id, and makes it if it is new.
+func (s *Grid) File(id uint64) *File {
+	f := s.Files[id]
+	if f == nil {
+		f = &File{ID: id}
+		s.Files[id] = f
+	}
+	return f
+}
+
+// Forget drops f if nothing refers to it.
+func (s *Grid) Forget(f *File) {
+	if len(f.Held) == 0 && len(f.Readers) == 0 && !f.Active {
+		delete(s.Files, f.ID)
+	}
+}
+
+// Parts returns the 64ths of f that r holds.
+func (f *File) Parts(r *Region) (parts uint64) {
+	for _, h := range f.Held {
+		if h.Cache.Region == r {
+			parts |= h.Parts
+		}
+	}
+	return parts
+}
+
+// Bytes returns the size of the given 64ths of f, rounded up so that no part counts as nothing.
+func (f *File) Bytes(parts uint64) int64 {
+	n := int64(bits.OnesCount64(parts))
+	return f.Size/64*n + (f.Size%64*n+63)/64
+}
+
+// EachRegion calls fn once for each region that holds some of f.
+func (f *File) EachRegion(fn func(r *Region, parts uint64)) {
+	for i, h := range f.Held {
+		r := h.Cache.Region
+		if !slices.ContainsFunc(f.Held[:i], func(o Holding) bool { return o.Cache.Region == r }) {
+			fn(r, f.Parts(r))
+		}
+	}
+}
+
+// Unindex undoes index.
+func (s *Grid) Unindex(j *Job) {
+	j.Weigh(-1)
+	for i := range j.Inputs {
+		f, at := j.Inputs[i].File, j.Inputs[i].Reader
+		n := len(f.Readers) - 1
+		last := f.Readers[n]
+		f.Readers[at], last.Job.Inputs[last.Input].Reader = last, at
+		f.Readers = slices.Delete(f.Readers, n, n+1)
+		s.Forget(f)
+	}
+}
+
+// A stake is a region's interest in a file, beyond holding it.
+type Stake struct {
+	Region   *Region
+	Runs     int32 // attempts there that read it
+	Pins     int32 // of those, the ones whose inputs the caches can keep
+	Transfer *Transfer
+	// Fed is the bytes of it that those are expected to fetch yet, which are set aside in cache.
+	Fed   int64
+	Cache *Cache
+}
+
+// Feed changes what is set aside.
+func (st *Stake) Feed(bytes int64) {
+	if bytes != 0 {
+		st.Fed += bytes
+		st.Cache.Fed += bytes
+	}
+}
+
+// Count adds an attempt of j, or with a sign of -1 takes it off.
+func (st *Stake) Count(j *Job, sign int32) {
+	st.Runs += sign
+	if !j.Passes {
+		st.Pins += sign
+	}
+}
+
+// Least is the lowest rank that the file may have in the region.
+func (st *Stake) Least() spec.Rank {
+	switch {
+	case st == nil:
+	case st.Pins > 0:
+		return spec.Pinned
+	case st.Transfer != nil:
+		return spec.NeededSoon
+	}
+	return 0
+}
+
+// Find returns r's stake in f, or nil.
+func (f *File) Find(r *Region) *Stake {
+	for i := range f.Stakes {
+		if f.Stakes[i].Region == r {
+			return &f.Stakes[i]
+		}
+	}
+	return nil
+}
+
+// Stake is like find, but makes one.
+func (f *File) Stake(r *Region) *Stake {
+	if st := f.Find(r); st != nil {
+		return st
+	}
+	f.Stakes = append(f.Stakes, Stake{Region: r})
+	return &f.Stakes[len(f.Stakes)-1]
+}
+
+// Lacks reports whether r neither holds all of f nor has ordered it.
+func (f *File) Lacks(r *Region) bool {
+	st := f.Find(r)
+	return f.Size > 0 && f.Parts(r) != spec.Whole && (st == nil || st.Transfer == nil)
+}
+
+// maxSample is how many of a file's readers stand for all of them.
+const maxSample = 32
+
+// Sample returns the step at which to go through f's readers.
+func (f *File) Sample() int { return len(f.Readers)/maxSample + 1 }
+
+// Copied reports whether some cache holds all of f.
+func (f *File) Copied() bool {
+	return slices.ContainsFunc(f.Held, func(h Holding) bool { return h.Parts == spec.Whole })
+}
+
+// Index lists j under its inputs, and works out what each region lacks of them.
+func (s *Grid) Index(j *Job) {
+	j.Spots = make([]Spot, len(s.Regions))
+	fresh := Spot{Lack: j.Bytes, Absent: j.sized()}
+	for i := range j.Spots {
+		j.Spots[i] = fresh
+	}
+	for i := range j.Inputs {
+		f := j.Inputs[i].File
+		j.Inputs[i].Reader = int32(len(f.Readers))
+		f.Readers = append(f.Readers, Reader{j, int32(i)})
+		f.EachRegion(func(r *Region, parts uint64) {
+			j.Spots[r.Index].Lack -= f.Size - f.Bytes(^parts)
+			if parts == spec.Whole && f.Size > 0 {
+				j.Spots[r.Index].Absent--
+			}
+		})
+		for _, st := range f.Stakes {
+			if st.Transfer != nil {
+				j.Spots[st.Region.Index].Lack -= f.Bytes(^f.Parts(st.Region))
+			}
+		}
+	}
+	j.Weigh(1)
+}
+
+// Weigh adds j's work to the density of its inputs, or with a sign of -1 takes it off.
+func (j *Job) Weigh(sign float64) {
+	density := float32(sign * j.Work() / float64(j.Bytes+1))
+	for _, in := range j.Inputs {
+		in.File.Density += density
+	}
+}
+
+// HeldIn reports whether r holds all of f.
+func (f *File) HeldIn(r *Region) bool { return f.Size == 0 || f.Parts(r) == spec.Whole }

@@ -1,0 +1,117 @@
+package state
+
+import (
+	"math"
+	"slices"
+
+	"example.org/tess/internal/control/schedule/balance"
+	"example.org/tess/internal/control/schedule/forecast"
+	"example.org/tess/internal/control/schedule/spec"
+)
+
+// Grid is all that the scheduler knows.
+type Grid struct {
+	Config  spec.Config
+	Weights spec.Weights
+	Queue   spec.Source // the queue
+	Now     float64
+
+	Regions []*Region
+	Caches  map[string]*Cache
+	Files   map[uint64]*File
+
+	classes   map[classKey]*Class
+	classList []*Class
+	Users     map[string]*User
+	UserList  []*User
+	Members   map[string]float64 // by group, its users that have work
+	anyone    *User              // has the seats on boards that go by rank alone
+	Version   int                // counts changes to the shapes
+	Serial    uint64             // orders users and jobs by arrival
+
+	Window  []*Job   // the waiting jobs that are planned for, in no particular but a repeatable order
+	Feeds   feedHeap // feeds that have jobs outside the window and fit some pilot
+	outside int      // jobs in those feeds
+
+	Pilots  map[uint64]*Pilot
+	Sites   map[string]*forecast.Reclaims
+	Running []*Run  // that have their cores, on pilots that take work
+	memory  float64 // of pilots that take work
+	Cores   int     // of the same
+
+	Forecast forecast.Model
+	Plan     balance.Plan
+	outlook
+}
+
+// outlook sums up the jobs that wait or run.
+type outlook struct {
+	lengths   float64 // the expected run times of their whole jobs
+	Counted   int
+	Length    float64 // of a typical whole job
+	Work      float64 // core-seconds in the window
+	Capacity  float64 // cores, with those that factories could add
+	Waterline float64 // the share of the users who are being served now
+	weight    float64 // of the users who have work
+	Start     float64 // what a piece has lately taken of its slot beyond its run time
+	meanClaim float64 // of the users who have work
+}
+
+// NewGrid returns an empty grid.
+func NewGrid(source spec.Source) *Grid {
+	return &Grid{
+		Queue: source, anyone: &User{}, Caches: map[string]*Cache{}, Files: map[uint64]*File{}, classes: map[classKey]*Class{},
+		Users: map[string]*User{}, Members: map[string]float64{}, Pilots: map[uint64]*Pilot{}, Sites: map[string]*forecast.Reclaims{},
+	}
+}
+
+// Never is a time that does not come.
+const Never = math.MaxFloat64
+
+// Planned reports whether the policy is the planner's, and not one of those for comparison.
+func (s *Grid) Planned() bool { return s.Config.Policy == spec.Planned }
+
+// Remaining is how long all the work that waits or runs will take.
+func (s *Grid) Remaining() float64 {
+	return s.Plan.Horizon + float64(s.outside)*s.Length/s.Capacity + s.Length/100
+}
+
+// Overdue is the wait after which a job's data is fetched whatever it is worth.
+func (s *Grid) Overdue() float64 { return min(s.Weights.Overdue*s.Length, 240*s.Config.Lease) }
+
+// Pressure is the time that j needs before the queue's end, over the time that is left.
+func (s *Grid) Pressure(j *Job) float64 { return float64(j.Urgency) / s.Remaining() }
+
+// Count adds j to the jobs whose mean length is the typical one, or with a sign of -1 takes it off.
+func (s *Grid) Count(j *Job, sign int) {
+	s.lengths, s.Counted = s.lengths+float64(sign)*float64(j.Whole), s.Counted+sign
+}
+
+// passesPerCall bounds the time of rebalance.
+const passesPerCall = 4
+
+// Rebalance brings the outlook up to date, and improves the plan.
+func (s *Grid) Rebalance() {
+	if s.Counted > 0 {
+		s.Length = max(s.lengths/float64(s.Counted), 1e-3)
+	}
+	s.Capacity = 0
+	for i, r := range s.Regions {
+		planned := &s.Plan.Regions[i]
+		planned.Cores, planned.Running, planned.Rate = r.Capacity(), max(r.running, 0), r.Rate()
+		s.Capacity += r.Capacity()
+		r.Hunger = max(0, 1-r.Queued()/s.Length)
+	}
+	s.Capacity = max(s.Capacity, 1)
+	for range passesPerCall {
+		s.Plan.Improve(s.Weights.Stiffness, s.Weights.Convexity, s.Weights.LinkShare, s.Length/3)
+	}
+}
+
+// Without removes x from list, if it is there.
+func Without[T comparable](list []T, x T) []T {
+	if i := slices.Index(list, x); i >= 0 {
+		return slices.Delete(list, i, i+1)
+	}
+	return list
+}

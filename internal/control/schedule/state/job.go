@@ -1,0 +1,185 @@
+package state
+
+import (
+	"slices"
+
+	"example.org/tess/internal/control/schedule/balance"
+	"example.org/tess/internal/control/schedule/forecast"
+	"example.org/tess/internal/control/schedule/spec"
+)
+
+// A task is one whose jobs may run.
+type Task struct {
+	spec.Task
+	Owner    *User
+	Waiting  []*Job  // those in the window
+	Feeds    []*feed // that may hold its spans
+	RunTimes forecast.Task
+	Appetite Appetite
+	Short    bool // it goes before other users' long tasks
+	Begun    int  // attempts
+}
+
+// SmallTask is the most jobs that a small task has.
+const SmallTask = 20
+
+// Small reports whether t has so few jobs that it goes before its user's larger tasks.
+func (t *Task) Small() bool { return t.Jobs <= SmallTask }
+
+// Appetite is what a streaming task's jobs have been seen to do.
+type Appetite struct {
+	Read, Of       float64 // bytes that they read, and that their inputs had for the same stretch of their runs
+	Missed, Lacked float64 // bytes that crossed the link for finished jobs, and that their regions lacked
+}
+
+// A job is a unit of work that waits or runs: a whole job, a piece of one, or its merge.
+type Job struct {
+	ID     spec.AttemptID
+	Serial uint64
+	Task   *Task
+	Feed   *feed
+	Class  *Class
+	Need   Size
+	Inputs []Input
+	Bytes  int64
+	Steps
+
+	Features forecast.Job // of the whole job
+	Whole    float32      // the whole job's expected run time
+	Length   float32      // the part of that which is left to this unit
+	Urgency  float32      // the time that it needs before the queue's end
+	Done     float64      // run time that its save covers, beyond whole steps
+
+	Saves     bool
+	Guessed   bool  // need.time is what it is expected to take, and not its user's limit
+	Express   bool  // it is of a small task, and within its user's allowance
+	Earlier   int32 // attempts, and
+	Preempted int32 // those of them that were stopped on purpose
+	Avoid     []spec.Place
+	Resume    *Region // where its checkpoint or its parts are
+	Homing    bool    // only that region may take it yet
+
+	Waiting          bool
+	Cautious         float64 // since when it has been ready for a machine that is never reclaimed
+	Entered          float64
+	Spots            []Spot // by region
+	Reserved         *Pilot // which is making room for it
+	Sibling          *Job   // the next waiting unit of the same job
+	InWindow, InTask int32
+	placement
+
+	RanIn  *Region
+	Lacked int64 // bytes, there, when it started
+	Passes bool  // it runs where its inputs cannot be kept
+}
+
+// placement is where a job's inputs are, or are to go.
+type placement struct {
+	Group     *balance.Group
+	Home      *Region // the least loaded that holds or has ordered them all; nil if there is none
+	Nearest   *Region // where it lacks least, of the others
+	Streamed  *Region // where it may run though it is not ready, and fetch what it reads
+	Load      float32 // on that region's link, in bytes a second
+	Density   float32 // waiting core-seconds per byte of its inputs
+	Through   int64   // bytes of that region's caches that are set aside for it to pass through
+	Scattered bool    // no region holds all its inputs, but each step could run somewhere
+	Due       bool
+	Deferred  bool // every region would have to fetch some of its inputs again, and none can afford that
+}
+
+// Work is the core-seconds that j is expected to take.
+func (j *Job) Work() float64 { return float64(j.Length) * float64(j.Need.Cores) }
+
+// TaskWork is the core-seconds of j's task, if its jobs are alike.
+func (j *Job) TaskWork() float64 {
+	return float64(j.Task.Jobs) * float64(j.Whole) * float64(j.Need.Cores)
+}
+
+// Interrupted reports whether an attempt of j has ended by accident.
+func (j *Job) Interrupted() bool { return j.Earlier > j.Preempted }
+
+// Hurried reports whether j is of a small task, or has run before.
+func (j *Job) Hurried() bool { return j.Express || j.Earlier > 0 }
+
+// sized counts j's inputs that are not empty.
+func (j *Job) sized() (n int32) {
+	for _, in := range j.Inputs {
+		if in.File.Size > 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// Width is how many average slots j takes.
+func (s *Grid) Width(j *Job) float64 {
+	return max(float64(j.Need.Cores), min(float64(j.Need.Memory)*float64(s.Cores)/max(s.memory, 1), 4))
+}
+
+// Estimate works out j's lengths and urgency afresh. The caller keeps the sums that they are part of.
+func (s *Grid) Estimate(j *Job) {
+	whole := s.Forecast.Length(&j.Task.RunTimes, j.Features)
+	length := whole * float64(j.Share)
+	j.Whole, j.Length = float32(whole), float32(max(forecast.Left(length, j.Done), 1e-3))
+	urgency := s.Forecast.Worst(&j.Task.RunTimes, max(length, 1e-3), j.Done)
+	switch {
+	case j.Divisible():
+		urgency /= float64(j.End - j.Next)
+	case !j.Saves: // it may have to start twice
+		urgency += s.Weights.Unsaved * length
+	}
+	j.Urgency = float32(urgency)
+}
+
+// A run is an attempt that has been given a pilot.
+type Run struct {
+	Job      *Job
+	Pilot    *Pilot
+	Started  float64
+	Held     float64 // how long it had its cores, once it has released them
+	Left     float64 // how much longer it was expected to take, when it was last reviewed
+	Index    int     // in grid.running, from 1; 0 if it is not there
+	Step     uint32  // the first that it has not finished
+	Observed bool    // its reading has been learned from
+	Trimming bool    // it has been asked to give up steps, and has not answered
+	Movable  bool    // it has saved, and would leave if it were asked to
+	Ended    bool
+	Released bool // its cores and memory are free again
+}
+
+// List counts v among the runs that hold cores.
+func (s *Grid) List(v *Run) {
+	s.Running = append(s.Running, v)
+	v.Index = len(s.Running)
+	s.Review(v)
+}
+
+// Unlist undoes list, if it was called.
+func (s *Grid) Unlist(v *Run) {
+	if v.Index == 0 {
+		return
+	}
+	v.setLeft(0)
+	n := len(s.Running) - 1
+	s.Running[v.Index-1], s.Running[n].Index = s.Running[n], v.Index
+	s.Running, v.Index, v.Movable = slices.Delete(s.Running, n, n+1), 0, false
+}
+
+// Review brings what a listed run has left up to date.
+func (s *Grid) Review(v *Run) {
+	j, ran := v.Job, s.Now-v.Started
+	length := s.Forecast.Length(&j.Task.RunTimes, j.Features) * float64(j.Share)
+	if !j.Divisible() || v.Step >= j.End || v.Step <= j.Next {
+		v.setLeft(forecast.Left(length, j.Done+ran))
+		return
+	}
+	// Its own pace counts for more than the forecast, the more of its steps it has finished.
+	done, current := j.Part(j.Next, v.Step), j.Part(v.Step, v.Step+1)
+	length += done * (ran/(done+current) - length)
+	v.setLeft(length * max(1-done-current/2, 0))
+}
+
+func (v *Run) setLeft(left float64) {
+	v.Pilot.Shape.Region.running += (left - v.Left) * float64(v.Job.Need.Cores)
+	v.Left = left
+}

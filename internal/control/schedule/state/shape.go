@@ -1,0 +1,205 @@
+package state
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"example.org/tess/internal/control/schedule/forecast"
+	"example.org/tess/internal/control/schedule/spec"
+)
+
+// A shape is the pilots of one region that have the same cores, memory and tags.
+type Shape struct {
+	shapeKey
+	tags []string
+	Bits uint64
+	limits
+	Pilots    int
+	Potential int  // pilots that factories could start
+	Factories int  // those factories
+	Stale     bool // a pilot has left since its limits were worked out
+	members   map[*Pilot]struct{}
+	hosts     map[string]int
+}
+
+// limits are the most disk and the latest deadline among some pilots.
+type limits struct {
+	Disk     int64
+	Deadline float64
+}
+
+// Widen raises l to cover o.
+func (l *limits) Widen(o limits) {
+	l.Disk, l.Deadline = max(l.Disk, o.Disk), max(l.Deadline, o.Deadline)
+}
+
+// LimitsOf returns those of one machine.
+func LimitsOf(m spec.Machine) limits { return limits{m.Disk, cmp.Or(m.Deadline, Never)} }
+
+// ReviewLimits narrows the limits of shapes to those of the pilots that are left.
+func (s *Grid) ReviewLimits() {
+	for _, r := range s.Regions {
+		for _, sh := range r.shapes {
+			if sh.Stale && sh.Potential == 0 && len(sh.members) <= maxReviewed {
+				sh.limits, sh.Stale = limits{}, false
+				for p := range sh.members {
+					sh.Widen(LimitsOf(p.Machine))
+				}
+				s.Version++
+			}
+		}
+	}
+}
+
+// maxReviewed is the most pilots that a shape may have for its limits to be narrowed. Among more, some will be fresh.
+const maxReviewed = 1000
+
+type shapeKey struct {
+	Region *Region
+	Site   *forecast.Reclaims // nil if they are never reclaimed
+	classKey
+}
+
+// Shape returns that of a machine, and makes it if it is new.
+func (s *Grid) Shape(r *Region, m spec.Machine) *Shape {
+	if m.Pieces {
+		m.Tags = append(slices.Clip(m.Tags), PiecesTag)
+	}
+	key := shapeKey{r, nil, classKey{m.Cores, m.Memory, tagKey(m.Tags)}}
+	if m.Reclaimable {
+		if s.Sites[m.Site] == nil {
+			s.Sites[m.Site] = &forecast.Reclaims{}
+		}
+		key.Site = s.Sites[m.Site]
+	}
+	sh := r.shapeByKey[key]
+	if sh == nil {
+		sh = &Shape{shapeKey: key, tags: m.Tags, Bits: tagBits(m.Tags), hosts: map[string]int{}, members: map[*Pilot]struct{}{}}
+		r.shapeByKey[key] = sh
+		r.shapes = append(r.shapes, sh)
+		for _, c := range s.classList {
+			if c.Fits(sh) {
+				c.Shapes = append(c.Shapes, sh)
+				s.refit(c)
+			}
+		}
+	}
+	return sh
+}
+
+// JoinShape counts a new pilot toward its shape, its region and the grid.
+func (s *Grid) JoinShape(p *Pilot) *Shape {
+	m := p.Machine
+	r := s.Region(m.Region)
+	sh := s.Shape(r, m)
+	sh.members[p] = struct{}{}
+	sh.Widen(LimitsOf(m))
+	sh.Pilots++
+	s.Version++
+	sh.hosts[m.Host]++
+	s.countShape(sh, 1)
+	sh.free(sh.Cores)
+	return sh
+}
+
+// LeaveShape undoes JoinShape.
+func (s *Grid) LeaveShape(p *Pilot) {
+	sh, host := p.Shape, p.Machine.Host
+	delete(sh.members, p)
+	sh.Stale = true
+	s.countShape(sh, -1)
+	sh.free(-p.Free.Cores)
+	sh.hosts[host]--
+	if sh.hosts[host] == 0 {
+		delete(sh.hosts, host)
+	}
+	sh.Pilots--
+	s.Retire(sh)
+}
+
+// Retire forgets a shape if it has no pilots and none could be started.
+func (s *Grid) Retire(sh *Shape) {
+	s.Version++
+	if sh.Pilots+sh.Potential > 0 {
+		return
+	}
+	r := sh.Region
+	delete(r.shapeByKey, sh.shapeKey)
+	r.shapes = Without(r.shapes, sh)
+	for _, c := range s.classList {
+		if c.Fits(sh) {
+			c.Shapes = Without(c.Shapes, sh)
+			s.refit(c)
+		}
+	}
+}
+
+// refit opens or closes a class's feeds when it gains its first shape or loses its last.
+func (s *Grid) refit(c *Class) {
+	if len(c.Shapes) <= 1 {
+		for _, f := range c.feeds {
+			s.Requeue(f)
+		}
+	}
+}
+
+func (s *Grid) countShape(sh *Shape, sign int) {
+	sh.Region.Cores += sign * sh.Cores
+	s.Cores += sign * sh.Cores
+	s.memory += float64(sign) * float64(sh.memory)
+	if sh.Site == nil {
+		sh.Region.Steady += sign * sh.Cores
+	} else {
+		sh.Site.Update(s.Now, s.AssumedLife())
+		sh.Site.Machines += sign
+	}
+}
+
+// AssumedLife is how long a site's machines are taken to last until that has been measured: ten hours by default.
+func (s *Grid) AssumedLife() float64 { return 600 * s.Config.Lease }
+
+// Life is the mean time until one of a shape's machines is reclaimed.
+func (s *Grid) Life(sh *Shape) float32 {
+	if sh.Site == nil {
+		return math.MaxFloat32
+	}
+	return float32(sh.Site.Life(s.AssumedLife()))
+}
+
+// A reach says where a class can run.
+type reach struct {
+	version int
+	cores   float64
+	most    []limits // by region, over the shapes that it fits; negative if there are none
+}
+
+// reach returns c's, which is worked out again when the shapes have changed.
+func (s *Grid) reach(c *Class) *reach {
+	if c.reach.version != s.Version || len(c.reach.most) != len(s.Regions) {
+		c.reach = reach{version: s.Version, most: c.reach.most[:0]}
+		for range s.Regions {
+			c.reach.most = append(c.reach.most, limits{Disk: -1})
+		}
+		for _, sh := range c.Shapes {
+			c.reach.most[sh.Region.Index].Widen(sh.limits)
+			c.reach.cores += float64(sh.Cores) * (float64(sh.Pilots) + float64(sh.Potential)/2)
+		}
+	}
+	return &c.reach
+}
+
+// Fits reports whether r has, or a factory could start, a pilot for j.
+func (s *Grid) Fits(j *Job, r *Region) bool { return s.reach(j.Class).fits(j, r, s.Now) }
+
+func (c *reach) fits(j *Job, r *Region, now float64) bool {
+	most := &c.most[r.Index]
+	return !j.Spots[r.Index].Avoided && j.Need.Disk <= most.Disk && (j.Need.Time == 0 || j.Need.Time <= most.Deadline-now)
+}
+
+// free counts so many more of the shape's cores as running nothing.
+func (sh *Shape) free(cores int) {
+	if sh.Site == nil {
+		sh.Region.SteadyFree += cores
+	}
+}

@@ -1,0 +1,159 @@
+package state
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+)
+
+// A user's share orders the boards: the lowest goes first. It is their decayed core-seconds, plus an
+// advance on what they have running, over their weight. The advance is the same for every core,
+// so a user's own estimates cannot move their share.
+type User struct {
+	Name, group      string
+	serial           uint64
+	priority         uint64 // in the treaps
+	Weight           float64
+	Used             float64 // decayed core-seconds, as of settled
+	settled          float64
+	cores            int
+	Running          int
+	Capped           bool // has as many jobs running as a user may
+	Tasks            int
+	Share            float64
+	Delayed          int     // transfers
+	Due              int     // jobs
+	Rushed, RushedAt float64 // core-seconds of small tasks that went first, and when
+	ShortUntil       float64 // when the short tasks that went first will have been paid for
+	Waiting          float64 // core-seconds in the window
+	LinkBytes        float64 // staged because jobs were due; they decay like used
+	feeds            map[*Class]*feed
+	seats            []*Seat // by board index; nil where it never had a job
+	seated           []*Seat // the same, without the gaps
+}
+
+// shareStep is the relative change of a share below which a user's seats stay where they are.
+// It saves a heavy user a move on every board for every job.
+const shareStep = 1.0 / 256
+
+// User returns the user of that name, and makes them if they are new.
+func (s *Grid) User(name, group string) *User {
+	u := s.Users[name]
+	if u == nil {
+		s.Serial++
+		u = &User{
+			Name: name, serial: s.Serial, priority: rand.NewPCG(s.Serial, 0).Uint64(),
+			Weight: 1, settled: s.Now, feeds: map[*Class]*feed{},
+		}
+		s.Users[name] = u
+		s.UserList = append(s.UserList, u)
+	}
+	u.group = group
+	return u
+}
+
+// Claim is what u's share would be once its jobs in the window have run.
+func (u *User) Claim() float64 { return u.Share + u.Waiting/u.Weight }
+
+func (u *User) seat(b *board) *Seat {
+	if b.index >= len(u.seats) {
+		u.seats = append(u.seats, make([]*Seat, b.index+1-len(u.seats))...)
+	}
+	if u.seats[b.index] == nil {
+		u.seats[b.index] = &Seat{User: u, Board: b}
+		u.seated = append(u.seated, u.seats[b.index])
+	}
+	return u.seats[b.index]
+}
+
+// Charge brings u's usage up to now, and then changes what it has running.
+func (s *Grid) Charge(u *User, jobs, cores int) {
+	if dt := s.Now - u.settled; dt > 0 {
+		rate := math.Ln2 / s.Config.HalfLife
+		gone := -math.Expm1(-rate * dt)
+		u.Used += (float64(u.cores)/rate - u.Used) * gone
+		u.LinkBytes -= u.LinkBytes * gone
+		u.settled = s.Now
+	}
+	u.Running += jobs
+	u.cores += cores
+	capped := s.Config.MaxRunning > 0 && u.Running >= s.Config.MaxRunning
+	if u.Capped && !capped {
+		for _, r := range s.Regions {
+			r.Stir()
+		}
+	}
+	u.Capped = capped
+
+	share := (u.Used + float64(u.cores)*s.Forecast.Typical()/2) / u.Weight
+	if math.Abs(share-u.Share) <= shareStep*u.Share {
+		return
+	}
+	u.Share = share
+	for _, st := range u.seated {
+		if len(st.Lanes) > 0 && !st.stale {
+			st.stale = true
+			st.Board.stale = append(st.Board.stale, st)
+		}
+	}
+}
+
+// Reweigh brings u's weight and share up to date.
+func (s *Grid) Reweigh(u *User) {
+	u.Weight = 1
+	if w := s.Config.GroupWeights[u.group]; w > 0 {
+		u.Weight = w / max(s.Members[u.group], 1)
+	}
+	s.Charge(u, 0, 0)
+}
+
+// ReviewShares divides each group's weight among its users that have work, settles every account,
+// and forgets users and classes that no longer matter. A user outside any group weighs 1.
+func (s *Grid) ReviewShares() {
+	clear(s.Members)
+	var claims, users float64
+	s.weight = 0
+	for _, u := range s.UserList {
+		if u.Tasks > 0 {
+			s.Members[u.group]++
+			claims, users, s.weight = claims+u.Claim(), users+1, s.weight+u.Weight
+		}
+	}
+	s.meanClaim = claims / max(users, 1)
+	s.UserList = slices.DeleteFunc(s.UserList, func(u *User) bool {
+		s.Reweigh(u)
+		if u.Tasks > 0 || u.Running > 0 {
+			return false
+		}
+		for c, f := range u.feeds {
+			c.feeds = Without(c.feeds, f)
+		}
+		clear(u.feeds)
+		if u.Used > s.Config.Lease/1000 {
+			return false
+		}
+		delete(s.Users, u.Name)
+		return true
+	})
+	s.classList = slices.DeleteFunc(s.classList, func(c *Class) bool {
+		if len(c.feeds) > 0 {
+			return false
+		}
+		delete(s.classes, c.classKey)
+		return true
+	})
+}
+
+// Lag is the part of its due that u has not had, if u has so much work that one region could not make that up.
+func (s *Grid) Lag(u *User) float64 {
+	return max(0, 1-u.Share/(s.Waterline+1e-9)) * min(1, max(0, 8*u.Waiting/(s.Work+1)-0.5))
+}
+
+// Light reports whether u asks for little.
+func (s *Grid) Light(u *User) bool { return u.Claim() < s.Weights.Light*s.meanClaim }
+
+// Favoured reports whether u asks for little, lags, or runs less than half of an equal share and is owed more.
+// Such a user's jobs do not give way to shorten the night.
+func (s *Grid) Favoured(u *User) bool {
+	return s.Light(u) || s.Lag(u) > s.Weights.Lag || u.Share < s.Waterline && float64(u.cores) < s.Capacity*u.Weight/s.weight/2
+}

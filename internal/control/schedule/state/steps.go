@@ -1,0 +1,152 @@
+package state
+
+import (
+	"math"
+
+	"example.org/tess/internal/control/schedule/spec"
+)
+
+// Steps is the part of a job that a unit is. Its first step is in its id.
+type Steps struct {
+	Next    uint32 // the first that is not saved; the unit's inputs and share are of those from here
+	End     uint32
+	All     uint32  // of the whole job
+	CutFrom uint32  // the first at which it may be cut
+	Share   float32 // of the whole job's run time
+	Room    int64   // the part of its disk that is for its inputs
+}
+
+// MaxCuts bounds the cuts of a job that are between inputs, and those that are not. Together they are within api.MaxPieces.
+const MaxCuts = 127
+
+// Divisible reports whether j may be cut.
+func (j *Job) Divisible() bool { return j.CutFrom < j.End }
+
+// Merge reports whether j joins the parts of a job's pieces.
+func (j *Job) Merge() bool { return j.All > 0 && j.ID.Piece == j.All }
+
+// Overlap is the bytes of an input that the steps from first up to end read.
+func (in Input) Overlap(first, end uint32) float64 {
+	first, end = max(first, in.First), min(end, in.End)
+	if first >= end {
+		return 0
+	}
+	return float64(in.File.Size+1) * float64(end-first) / float64(in.End-in.First)
+}
+
+// BytesOf is what the steps from first up to end read, or their number if there are no inputs.
+func (j *Job) BytesOf(first, end uint32) (bytes float64) {
+	if len(j.Inputs) == 0 {
+		return float64(end - first)
+	}
+	for _, in := range j.Inputs {
+		bytes += in.Overlap(first, end)
+	}
+	return bytes
+}
+
+// Part is the share of j's run time that the steps from first up to end are expected to take.
+func (j *Job) Part(first, end uint32) float64 {
+	return j.BytesOf(first, end) / max(j.BytesOf(j.Next, j.End), 1e-9)
+}
+
+// Stride is the distance between the cuts within an input.
+func (j *Job) Stride() uint32 { return (j.All + MaxCuts - 1) / MaxCuts }
+
+// CutAfter returns where to end a piece that begins at first, so that it is about a part of j. It has at least one step that is not saved.
+func (j *Job) CutAfter(first uint32, part float64) uint32 {
+	first = max(first, j.Next)
+	want, stride := part*j.BytesOf(j.Next, j.End), j.Stride()
+	at := first + uint32(min(math.Round(want), float64(j.End)))
+	switch n := len(j.Inputs); {
+	case n > 0 && j.Inputs[0].End == j.Inputs[n-1].End: // all its steps are alike
+		at = first + uint32(math.Round(min(part, 1)*float64(j.End-j.Next)))
+	case n > 0:
+		at = j.End
+		for _, in := range j.Inputs {
+			bytes, from := in.Overlap(first, j.End), max(first, in.First)
+			if want < bytes {
+				at = from + uint32(math.Round(want/bytes*float64(min(in.End, j.End)-from)))
+				break
+			}
+			want -= bytes
+		}
+	}
+	at = max(at-min(at, stride/2), first+1, j.CutFrom)
+	return min((at+stride-1)/stride*stride, j.End)
+}
+
+// HeldRun returns the first run of j's steps that r holds the inputs of, and that may be cut out. It is empty if there is none.
+func (j *Job) HeldRun(r *Region) (first, end uint32) {
+	stride := j.Stride()
+	for at := 0; at < len(j.Inputs); at++ {
+		from := at
+		for at < len(j.Inputs) && j.Inputs[at].File.HeldIn(r) {
+			at++
+		}
+		if at == from {
+			continue
+		}
+		first, end = j.ID.Piece, j.End
+		if from > 0 {
+			before := j.Inputs[from-1]
+			first = max(before.End, j.CutFrom)
+			if before.End-before.First < stride {
+				first = (first + stride - 1) / stride * stride
+			}
+		}
+		if at < len(j.Inputs) {
+			after := j.Inputs[at]
+			end = after.First
+			if after.End-after.First < stride {
+				end = end / stride * stride
+			}
+		}
+		if first < end && end >= j.CutFrom {
+			return first, end
+		}
+	}
+	return 0, 0
+}
+
+// Piece describes the steps from first up to end of j, as a unit of their own.
+func (j *Job) Piece(first, end uint32) spec.Job {
+	part := j.Part(max(first, j.Next), end)
+	unit := spec.Job{
+		ID: j.ID, Estimate: j.Features.Estimate, Saves: j.Saves, Avoid: j.Avoid,
+		Needs: spec.Needs{Cores: j.Need.Cores, Memory: j.Need.Memory, Disk: j.Need.Disk - j.Room, Tags: j.Class.Tags},
+		End:   end, Steps: j.All, Next: max(first, j.Next), CutFrom: max(first+1, j.CutFrom), Share: float64(j.Share) * part,
+		Interrupted: int(j.Earlier), Preempted: int(j.Preempted),
+	}
+	unit.ID.Piece = first
+	if first == j.ID.Piece && j.Resume != nil {
+		unit.Resume = j.Resume.Name
+	}
+	var bytes int64
+	for _, in := range j.Inputs {
+		if in.First < end && in.End > first {
+			unit.Inputs = append(unit.Inputs, spec.Input{File: in.File.ID, Size: in.File.Size, First: in.First, End: in.End})
+			bytes += in.File.Size
+		}
+	}
+	unit.Room = min(j.Room, max(int64(float64(j.Room)*float64(bytes)/float64(max(j.Bytes, 1))), bytes))
+	unit.Needs.Disk += unit.Room
+	return unit
+}
+
+// Shortest is the least run time that is worth starting a piece of j for. Someone may be waiting for a small task, and
+// its length may be a mere guess, so that goes by the job.
+func (s *Grid) Shortest(j *Job) float64 {
+	if j.Task.Small() && j.Task.RunTimes.Finished < int(j.Task.Jobs) || j.Task.Jobs == 1 {
+		return float64(j.Whole) / 64
+	}
+	return max(min(s.Length/16, s.Config.Lease), s.Weights.Shortest*s.Start, float64(j.Whole)/64)
+}
+
+// ExpectedBytes is the part of its inputs that j's own steps are for.
+func (j *Job) ExpectedBytes() float64 {
+	if j.All <= 1 || len(j.Inputs) == 0 {
+		return float64(j.Bytes)
+	}
+	return j.BytesOf(j.Next, j.End)
+}
