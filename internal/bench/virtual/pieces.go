@@ -100,7 +100,9 @@ func (w *world) storePart(a *attempt) {
 	u := a.job
 	steps := int(u.end - u.id.Piece)
 	w.at(w.sendPart(int64(steps)*w.StepOutput(u.Job), a.pilot.region, u.home)+w.Latency, func() {
-		w.sched.End(a.id, w.usage(a))
+		usage := w.usage(a)
+		usage.Part = int64(steps) * w.StepOutput(u.Job)
+		w.sched.End(a.id, usage)
 		u.stepsDone += steps
 		if u.stepsDone == u.StepCount() {
 			merge := &unit{job: u.job, id: schedule.AttemptID{JobID: u.id.JobID, Attempt: 1}, end: u.steps(), waiting: true, savedIn: u.home.name}

@@ -116,6 +116,7 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 	var finished *schedule.Usage
 	if queue.Finished(report.GetOutcome()) {
 		finished = new(usage(report.GetUsage()))
+		finished.Part = report.GetPart().GetSize()
 	}
 	sent := report.GetStored().GetSize()
 	if part := report.GetPart(); part.GetRegion() != a.pilot.region {

@@ -16,7 +16,7 @@ func (s *Scheduler) bind(j *state.Job, p *state.Pilot) {
 		j.Class.Starved = g.Now - g.Weights.Starve*g.Forecast.Typical() // the next of its class need not wait to reserve
 	}
 	if first, end := s.matcher.Cut(j, p); first != j.ID.Piece || end != j.End {
-		j = s.split(j, first, end)
+		j = s.split(j, first, end, r)
 	}
 	j.Lacked, j.RanIn = j.Spots[r.Index].Lack, r
 	s.stager.Started(j, r)
@@ -26,12 +26,15 @@ func (s *Scheduler) bind(j *state.Job, p *state.Pilot) {
 	p.Leaving = nil
 }
 
-// split puts in j's place the steps from first up to end, which it returns, and those before and after.
-func (s *Scheduler) split(j *state.Job, first, end uint32) (middle *state.Job) {
+// split puts in j's place the steps from first up to end, which it returns and r is to run, and those before and after.
+func (s *Scheduler) split(j *state.Job, first, end uint32, r *state.Region) (middle *state.Job) {
 	cuts := slices.Compact([]uint32{j.ID.Piece, first, end, j.End})
 	for i, from := range cuts[:len(cuts)-1] {
 		piece := s.newJob(j.Task, j.Piece(from, cuts[i+1]))
 		piece.Entered, piece.Express, piece.Features = j.Entered, j.Express, j.Features
+		if s.state.Bulky(j) && j.Spots[r.Index].Absent == 0 {
+			piece.Resume = cmp.Or(piece.Resume, r)
+		}
 		s.admit(piece)
 		if from == first {
 			middle = piece
@@ -201,6 +204,10 @@ func (s *Scheduler) End(id AttemptID, finished *Usage) {
 // learn takes what a finished unit used. A small piece is mostly its start, so it counts only where nothing else is known.
 func (s *Scheduler) learn(j *state.Job, u *Usage) {
 	t := j.Task
+	if u.Part > 0 {
+		t.Parts = float64(u.Part) / u.Computed / float64(j.Need.Cores)
+		s.state.Parts += (t.Parts - s.state.Parts) / 8
+	}
 	if j.Share > 0.25 || j.Share > 0 && t.RunTimes.Finished == 0 {
 		s.state.Forecast.Learn(&t.RunTimes, j.Features, (j.Done+u.Computed)/float64(j.Share))
 	}

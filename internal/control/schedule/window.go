@@ -264,7 +264,7 @@ func (s *Scheduler) startHoming(j *state.Job) {
 		return
 	}
 	h := homing{j, s.state.Now + s.state.Config.Lease/60}
-	if j.Merge() { // its parts may be large
+	if j.Merge() || j.Share < 1 && s.state.Bulky(j) { // parts would have to cross the links
 		h.until += max(s.state.Config.Lease, s.state.Length) / 4
 	}
 	at, _ := slices.BinarySearchFunc(s.homing, h.until, func(o homing, until float64) int { return cmp.Or(cmp.Compare(o.until, until), -1) })

@@ -21,7 +21,7 @@ func (m *Matcher) Cut(j *state.Job, p *state.Pilot) (first, end uint32) {
 	}
 	var pool state.Pool
 	for i, other := range m.Regions {
-		if other == r || j.Spots[i].Absent == 0 && j.Spots[i].Lane != nil {
+		if other == r || !m.Bulky(j) && j.Spots[i].Absent == 0 && j.Spots[i].Lane != nil {
 			pool.Add(m.Grid, other)
 		}
 	}

@@ -54,6 +54,9 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 			return state.Unposted, 0
 		}
 		if !j.Scattered {
+			if m.Bulky(j) {
+				return state.Unposted, 0
+			}
 			return state.PartialTier, float64(sp.Absent) / float64(len(j.Inputs))
 		}
 	}

@@ -79,6 +79,7 @@ type Needs struct {
 type Usage struct {
 	Computed     float64 // run time, without waits for input
 	Read, Missed int64
+	Part         int64  // the bytes of a finished piece's outputs
 	Next         uint32 // the first step that it has not finished
 }
 

@@ -78,6 +78,7 @@ func (p *Stager) full(r *state.Region) bool {
 func (p *Stager) next(r *state.Region) bool {
 	var best, blocked state.Candidate
 	var from *state.Source
+	var marginal float64 // also of a file whose source is busy, or streaming jobs would crowd in there
 	var list, blockedList *state.Candidates
 	for i := range r.Paths {
 		l := &r.Paths[i].Candidates
@@ -88,6 +89,7 @@ func (p *Stager) next(r *state.Region) bool {
 		if unfit.Value > blocked.Value {
 			blocked, blockedList = unfit, l
 		}
+		marginal = max(marginal, c.Value)
 		if c.Value > best.Value {
 			if o := p.supplier(c.File, r, c.Value); o != nil {
 				best, from, list = c, o, l
@@ -97,7 +99,7 @@ func (p *Stager) next(r *state.Region) bool {
 	if blocked.Value > 4*best.Value { // what fits would only take the room that it waits for
 		best = state.Candidate{}
 	}
-	r.Marginal = best.Value
+	r.Marginal = marginal
 	if best.File == nil && blocked.File == nil || r.DueCredit >= 0 {
 		if j, f, from := p.nextDue(r); j != nil {
 			return p.orderDue(j, f, r, from)

@@ -56,6 +56,10 @@ func (p *Stager) considerStreaming(j *state.Job) {
 	own := min(j.ExpectedBytes()/float64(j.Bytes+1), 1) // a piece may have only a part of a file
 	staged := ratio < 1 && p.stagedAnyway(j)
 	pressed := j.Home == nil && (j.Express || p.Pressure(j) > 1 || p.Now-j.Entered > p.Overdue())
+	origin := p.originOf(j.Inputs[0].File)
+	if limit := p.egress(origin); limit > 0 && origin.MissLoad > limit/2 && !j.Express { // misses go before all staging, on every link
+		return
+	}
 	var best *state.Region
 	var most, load float64
 	for i, r := range p.Regions {
@@ -85,7 +89,8 @@ func (p *Stager) considerStreaming(j *state.Job) {
 		}
 	}
 	if best != nil {
-		j.Streamed, j.Load = best, float32(load)
+		j.Streamed, j.Origin, j.Load = best, origin, float32(load)
+		origin.MissLoad += float64(j.Load)
 		if j.Spots[best.Index].Overflows {
 			j.Through = best.Space / 4
 		}
@@ -97,7 +102,8 @@ func (p *Stager) considerStreaming(j *state.Job) {
 // StreamLike lets a piece that was cut from j stream where j may.
 func (p *Stager) StreamLike(piece, j *state.Job) {
 	if j.Streamed != nil {
-		piece.Streamed, piece.Load = j.Streamed, j.Load
+		piece.Streamed, piece.Origin, piece.Load = j.Streamed, j.Origin, j.Load
+		piece.Origin.MissLoad += float64(piece.Load)
 		piece.Streamed.MissLoad += float64(piece.Load)
 	}
 }
@@ -130,6 +136,7 @@ func (p *Stager) stagedAnyway(j *state.Job) bool {
 func (p *Stager) unstream(j *state.Job) {
 	if j.Streamed != nil {
 		j.Streamed.MissLoad -= float64(j.Load)
+		j.Origin.MissLoad -= float64(j.Load)
 		j.Streamed.Through -= j.Through
 		j.Streamed, j.Through = nil, 0
 	}

@@ -46,10 +46,12 @@ type Grid struct {
 
 // outlook sums up the jobs that wait or run.
 type outlook struct {
+	Parts     float64 // as in Task, of all recent pieces
 	lengths   float64 // the expected run times of their whole jobs
 	Counted   int
 	Length    float64 // of a typical whole job
 	Work      float64 // core-seconds in the window
+	rate      float64 // of all the links
 	Capacity  float64 // cores, with those that factories could add
 	Waterline float64 // the share of the users who are being served now
 	weight    float64 // of the users who have work
@@ -95,11 +97,11 @@ func (s *Grid) Rebalance() {
 	if s.Counted > 0 {
 		s.Length = max(s.lengths/float64(s.Counted), 1e-3)
 	}
-	s.Capacity = 0
+	s.Capacity, s.rate = 0, 0
 	for i, r := range s.Regions {
 		planned := &s.Plan.Regions[i]
 		planned.Cores, planned.Running, planned.Rate = r.Capacity(), max(r.running, 0), r.Rate()
-		s.Capacity += r.Capacity()
+		s.Capacity, s.rate = s.Capacity+r.Capacity(), s.rate+r.Rate()
 		r.Hunger = max(0, 1-r.Queued()/s.Length)
 	}
 	s.Capacity = max(s.Capacity, 1)

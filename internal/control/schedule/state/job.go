@@ -15,6 +15,7 @@ type Task struct {
 	Waiting  []*Job  // those in the window
 	Feeds    []*feed // that may hold its spans
 	RunTimes forecast.Task
+	Parts    float64 // the bytes of outputs for each core-second of its last piece; 0 is unknown
 	Appetite Appetite
 	Short    bool // it goes before other users' long tasks
 	Begun    int  // attempts
@@ -79,6 +80,7 @@ type placement struct {
 	Home      *Region // the least loaded that holds or has ordered them all; nil if there is none
 	Nearest   *Region // where it lacks least, of the others
 	Streamed  *Region // where it may run though it is not ready, and fetch what it reads
+	Origin    *Source // that its misses go to
 	Load      float32 // on that region's link, in bytes a second
 	Density   float32 // waiting core-seconds per byte of its inputs
 	Through   int64   // bytes of that region's caches that are set aside for it to pass through

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 
 	"example.org/tess/internal/control/schedule/spec"
@@ -150,3 +151,7 @@ func (j *Job) ExpectedBytes() float64 {
 	}
 	return j.BytesOf(j.Next, j.End)
 }
+
+// Bulky reports whether the outputs of j's steps are so large that the links could not carry those of half the slots.
+// Its pieces should then run in one region.
+func (s *Grid) Bulky(j *Job) bool { return cmp.Or(j.Task.Parts, s.Parts)*s.Capacity/2 > s.rate }
