@@ -152,6 +152,6 @@ func (j *Job) ExpectedBytes() float64 {
 	return j.BytesOf(j.Next, j.End)
 }
 
-// Bulky reports whether the outputs of j's steps are so large that the links could not carry those of half the slots.
+// Bulky reports whether the outputs of j's steps are so large that those of all the slots would take over half of the links.
 // Its pieces should then run in one region.
-func (s *Grid) Bulky(j *Job) bool { return cmp.Or(j.Task.Parts, s.Parts)*s.Capacity/2 > s.rate }
+func (s *Grid) Bulky(j *Job) bool { return cmp.Or(j.Task.Parts, s.Parts)*s.Capacity > s.rate/2 }
