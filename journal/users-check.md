@@ -41,6 +41,10 @@ still counts against its user's quota.
 **And a third,** which the first fix missed, on three seeds of three. A store that was not killed still has the tombstone, and so answers that it has the object. The killed ones
 counted that as one copy, and waited for a second. They now give the leader those objects too. If the log does refer to one, its task was removed after the backup, and the check names it.
 
+**A wrong answer, once in 21 runs of the restores.** The first task of a chain ran again after the restore, and the second committed a result made from its earlier output. A job
+resumed any save of an earlier attempt, even one of the history that the restore had dropped. A binding now names the oldest attempt on record. Only the random marks could show it:
+with steps that always give the same bytes, both results are alike.
+
 Four other failures were the check's own, and were corrected in it: `get --partial` may exit 0 and list a removed output as missing; a retried job lists its
 earlier task's attempts, whose numbers repeat; and an archive with one folder left in it is not "unmounted", so a missing file rightly fails its job.
 And a program meant to overrun its disk met a full one, wrote nothing and slept on, as it may.
