@@ -176,7 +176,8 @@ func (n *nemesis) fail(fault string, length time.Duration, names ...string) {
 			n.Signal(name, syscall.SIGCONT)
 			continue
 		}
-		if n.Kill(name); fault == "wipe" && !slices.Contains(named(n.Grid, "pilot"), name) {
+		n.Kill(name)
+		if fault == "wipe" && !slices.Contains(named(n.Grid, "pilot"), name) {
 			n.check(errors.Join(os.RemoveAll(n.Process(name).Dir), os.Mkdir(n.Process(name).Dir, 0o700)))
 		}
 		n.check(n.Start(name))

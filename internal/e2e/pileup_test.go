@@ -102,7 +102,8 @@ func (n *nemesis) strikeRole(role string) {
 	switch fault {
 	case "fill", "fill and restart":
 		n.fill(p.Dir)
-		if time.Sleep(length / 2); fault != "fill" {
+		time.Sleep(length / 2)
+		if fault != "fill" {
 			n.Kill(name)
 			n.check(n.Start(name))
 		}

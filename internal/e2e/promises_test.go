@@ -112,7 +112,8 @@ func (tr trial) run(t *testing.T, harm func(n *nemesis, goOn func() bool)) {
 		return (passed < length || passed < patience && log.unseen(tr.sights) != nil) && !t.Failed()
 	})
 	faulty.Store(false)
-	if working.Wait(); t.Failed() {
+	working.Wait()
+	if t.Failed() {
 		return
 	}
 
@@ -206,7 +207,8 @@ func (u *physicist) start(command string, args ...string) string {
 	if !u.record.claim(task) {
 		u.failf("the task id %s was given twice", task)
 	}
-	if u.tasks[task] = true; u.rand.IntN(3) == 0 {
+	u.tasks[task] = true
+	if u.rand.IntN(3) == 0 {
 		if again := u.do(args...); again != task {
 			u.failf("one key gave the tasks %s and %s", task, again)
 		}

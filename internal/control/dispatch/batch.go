@@ -108,7 +108,7 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 		return
 	}
 	a.ending = true
-	r.reprieve(a)
+	r.withdrawOffer(a)
 	report := op.GetReport()
 	if r.logTrim(a, report.GetUsage()) {
 		r.sched.Trimmed(a.id, a.end)

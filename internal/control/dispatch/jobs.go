@@ -105,7 +105,7 @@ func (r *reconciler) untrack(a *attempt) {
 	a.pilot.attempts = slices.DeleteFunc(a.pilot.attempts, func(other *attempt) bool { return other == a })
 	r.sched.End(a.id, nil)
 	r.sched.Unpin(a.id)
-	r.reprieve(a)
+	r.withdrawOffer(a)
 }
 
 func (r *reconciler) ended(run *queue.Run, blamed []*queue.Run) {

@@ -126,8 +126,8 @@ func (r *reconciler) orphan(p *pilot) {
 	}
 }
 
-// reprieve takes back the offer of an orphan's job.
-func (r *reconciler) reprieve(a *attempt) {
+// withdrawOffer takes back the offer of an orphan's job.
+func (r *reconciler) withdrawOffer(a *attempt) {
 	if r.orphans[a.id.JobID] == a {
 		delete(r.orphans, a.id.JobID)
 		r.sched.Withdraw(a.id.JobID)

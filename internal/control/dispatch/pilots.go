@@ -296,7 +296,7 @@ func (r *reconciler) enrol(p *pilot) {
 		if known || a.ending || r.sched.Counts(a.id, p.id) {
 			continue
 		}
-		r.reprieve(a)
+		r.withdrawOffer(a)
 		if j == nil {
 			j = r.job(a.id.JobID)
 		}
