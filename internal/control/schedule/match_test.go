@@ -326,3 +326,26 @@ func BenchmarkMatch(b *testing.B) {
 		g.match()
 	}
 }
+
+func TestAMachineWhoseNetworkIsFullGetsWorkLast(t *testing.T) {
+	g := newRig(t, Config{})
+	full, free := g.join(Machine{Region: "a", Cores: 1}), g.join(Machine{Region: "a", Cores: 1})
+	g.SetCongested(full, true)
+	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), free})
+	g.expect([2]uint64{g.submit(Task{User: "u"}, Job{}), full})
+}
+
+func TestTheWindowIsBoundedByInputsToo(t *testing.T) {
+	g := newRig(t, Config{Window: 100})
+	g.hold("a")
+	g.join(Machine{Region: "a", Cores: 1})
+	files := make([]uint64, 500)
+	for i := range files {
+		files[i] = uint64(i)
+	}
+	g.submit(Task{User: "u"}, many(100, reading(files...))...)
+	g.match()
+	if n := len(g.state.Window); n == 0 || n > 10 {
+		t.Errorf("the window holds %d jobs of 500 inputs", n)
+	}
+}

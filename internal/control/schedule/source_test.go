@@ -128,3 +128,24 @@ func TestAnOrderThatItsOriginDoesNotAnswerGoesToARegion(t *testing.T) {
 		t.Errorf("ordered from %q", from)
 	}
 }
+
+func TestFilesOnTapeHoldUpNoOtherUser(t *testing.T) {
+	g := newRig(t, Config{Links: links()})
+	g.hold("a")
+	g.join(Machine{Region: "a", Cores: 10})
+	var jobs []Job
+	for f := range uint64(50) {
+		jobs = append(jobs, many(10, reading(f))...)
+	}
+	task := g.submit(Task{User: "tape"}, jobs...)
+	g.pass(2)
+	g.submit(Task{User: "disk"}, many(30, Job{Saves: true, Estimate: 1, Inputs: []Input{{File: 100, Size: gib}}})...)
+	g.SetDelayed("a", g.ordered("a"))
+	g.pass(3)
+	if ordered := g.ordered("a"); len(ordered) == 0 || ordered[0] != 100 {
+		t.Errorf("ordered %v", ordered)
+	}
+	if w := g.Explain(g.waiting[JobID{Task: task, Job: 499}]); w.Data != DataDelayed {
+		t.Errorf("explained as %+v", w)
+	}
+}

@@ -130,6 +130,9 @@ func (p *Stager) SetDelayed(c *state.Cache, files []uint64) {
 		if f := p.Files[id]; f != nil && len(f.Readers) > 0 && f.Find(r) != nil && f.Find(r).Transfer != nil {
 			t := f.Find(r).Transfer
 			delayed[t] = true
+			if t.Delayed == nil { // the files that kept others off the list may be worth nothing now
+				r.Path(p.originOf(f)).Candidates.Floor = 0
+			}
 			p.setState(t, false, cmp.Or(t.Delayed, f.Readers[0].Job.Task.Owner))
 		}
 	}
