@@ -9,6 +9,8 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Matching without scans](matching.md)
 - [Displacing jobs that save](displacing.md)
 - [Planning the links](planner.md)
+- [A planner built on one plan](planner-rewrite.md)
+- [When to cut a job](pieces-planning.md)
 - [Where a link gets its bytes](sources.md)
 - [Refetching less: whole jobs, and waiting for a lull](frugal.md)
 - [Keeping P4 when the caches are too small](refetch.md)
