@@ -113,7 +113,9 @@ func (n *Node) Close() {
 	if n.Control != nil {
 		n.Control.CloseIdleConnections()
 	}
-	n.lock.Close()
+	if n.lock != nil {
+		n.lock.Close()
+	}
 }
 
 // Directory returns the newest directory that this node knows. The caller must not change it.
