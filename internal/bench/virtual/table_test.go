@@ -2,7 +2,10 @@ package virtual
 
 import (
 	"fmt"
+	"os"
 	"runtime"
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/datadriven"
@@ -28,4 +31,20 @@ func TestNightsTakeAsLongAsTheTableSays(t *testing.T) {
 		}
 		return table
 	})
+}
+
+func TestScenariosOutsideTheTableFinishToo(t *testing.T) {
+	t.Parallel()
+	table, err := os.ReadFile("testdata/nights")
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, name := range generate.Names() {
+		if slices.Contains(strings.Split(string(table), "\n"), name) {
+			continue
+		}
+		if r := run(t, name, generate.Options{Scale: 0.25}, ""); !r.Finished {
+			t.Errorf("%s: only %d jobs committed", name, r.Committed)
+		}
+	}
 }
