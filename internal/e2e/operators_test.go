@@ -27,7 +27,11 @@ func checkPiecesAndChains(t *testing.T, harm func(n *nemesis, goOn func() bool))
 		(*physicist).pieces, (*physicist).interrupts, (*physicist).resumes, (*physicist).ranges,
 		(*physicist).waits, (*physicist).ships, (*physicist).breaks,
 	}
-	trial{grid: gridtest.Start(t, roomyShape()), stories: stories, sights: []string{sawCut, sawTrim, sawRegions}}.run(t, harm)
+	sights := []string{sawCut, sawTrim, sawRegions}
+	if os.Getenv("TESS_FAULT_TIME") != "" { // few holds meet a running piece in a short run
+		sights = append(sights, sawStop)
+	}
+	trial{grid: gridtest.Start(t, roomyShape()), stories: stories, sights: sights}.run(t, harm)
 }
 
 // roomyShape has idle slots, since only then are jobs cut.

@@ -12,6 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/localgrid/gridtest"
 )
 
 // What users can see happen to a job in pieces.
@@ -32,8 +33,8 @@ const joinOnce = `sh -c '{ echo begin; cat {parts}; echo end; } >{output}'`
 // checkPieces reads a committed job's record: only a merge of pieces that cover every step, or a whole attempt, may have committed it.
 func (u *physicist) checkPieces(task string, job *api.Job) {
 	won := committedAttempt(job)
-	job.Attempts = slices.DeleteFunc(job.GetAttempts(), func(a *api.Attempt) bool { return a.GetId().GetTask() != won.GetId().GetTask() }) // before a retry
-	done := outcomes(job, api.Outcome_OUTCOME_PIECE_DONE)
+	beforeRetry := func(a *api.Attempt) bool { return a.GetId().GetTask() != won.GetId().GetTask() }
+	done := slices.DeleteFunc(outcomes(job, api.Outcome_OUTCOME_PIECE_DONE), beforeRetry)
 	if won.GetId().GetPiece() == 0 {
 		return
 	}
@@ -53,9 +54,9 @@ func (u *physicist) checkPieces(task string, job *api.Job) {
 	if !reached[won.GetSteps()] || won.GetId().GetPiece() != won.GetSteps() {
 		u.failf("the finished pieces of job %s.%d do not cover its steps: %v", task, job.GetJob(), job.GetAttempts())
 	}
-	ids := map[[2]uint32]bool{}
+	ids := map[[3]uint64]bool{}
 	for _, a := range job.GetAttempts() {
-		id := [2]uint32{a.GetId().GetPiece(), a.GetId().GetAttempt()}
+		id := [3]uint64{a.GetId().GetTask(), uint64(a.GetId().GetPiece()), uint64(a.GetId().GetAttempt())}
 		if ids[id] || a.GetOutcome() == api.Outcome_OUTCOME_UNSPECIFIED {
 			u.failf("job %s.%d has committed, with an attempt that runs or is listed twice: %v", task, job.GetJob(), job.GetAttempts())
 		}
@@ -64,7 +65,7 @@ func (u *physicist) checkPieces(task string, job *api.Job) {
 			u.record.see(sawTrim)
 		}
 		sights := map[api.Outcome]string{api.Outcome_OUTCOME_RECLAIMED: sawReclaim, api.Outcome_OUTCOME_LOST: sawLoss, api.Outcome_OUTCOME_STOPPED: sawStop}
-		if sight := sights[a.GetOutcome()]; sight != "" && a.GetEndStep() > id[0] {
+		if sight := sights[a.GetOutcome()]; sight != "" && a.GetEndStep() > a.GetId().GetPiece() {
 			u.record.see(sight)
 		}
 	}
@@ -202,15 +203,22 @@ cp state/done o`, counts))
 	u.expect(task, map[string]string{"0/stdout": all, "0/o": "begin\n" + all + "end\n"})
 }
 
+const treeFiles = 4
+
+func writeTrees(g *gridtest.Grid, root, folder string) {
+	for i := range treeFiles {
+		g.Write(root, fmt.Sprint(folder, "/", i, ".root"), must(os.ReadFile("../site/entries/testdata/none.root")))
+	}
+}
+
 // ranges: every entry of every file counts once and in order, however the ranges are chosen.
 func (u *physicist) ranges() {
-	const files, entries = 4, 100
+	const files, entries = treeFiles, 100
 	if u.serial == 0 {
-		for i := range files {
-			u.Write(u.Work, fmt.Sprint("trees/", i, ".root"), must(os.ReadFile("../site/entries/testdata/none.root")))
-		}
+		writeTrees(u.Grid, u.Work, "trees")
 		u.do("dataset", "upload", u.name, "trees")
 	}
+	dataset := []string{u.name, "trees"}[u.rand.IntN(2)] // in the stores, or in the archive
 	const step = `{ [ $first -lt $last ] && seq -f "${input##*/} %g" $first $((last-1)); } | tee o; sleep $((last-first))e-2`
 	options, script := []string{"--save-every", "0.3s"}, `input=$1 first=$2 last=$3; `+step
 	if u.rand.IntN(3) == 0 {
@@ -220,7 +228,7 @@ func (u *physicist) ranges() {
 		options, script = append(options, "--stay-up"), `while echo >"$TESS_ASK" && read -r job slice first last input <"$TESS_STEP"; do `+step+`; done`
 	}
 	u.Write(u.Work, "range.sh", []byte(script))
-	task := u.start("submit", append(options, "--dataset", u.name, "--files-per-job", "2", "--entries", "Events", "--send", "range.sh",
+	task := u.start("submit", append(options, "--dataset", dataset, "--files-per-job", "2", "--entries", "Events", "--send", "range.sh",
 		"--output", "o", "--merge", joinOnce, "--", "sh", "range.sh", "{input}", "{first}", "{last}")...)
 	want := map[string]string{}
 	for i := range files * entries {

@@ -71,6 +71,8 @@ func (tr trial) run(t *testing.T, harm func(n *nemesis, goOn func() bool)) {
 	length, recordPath := must(time.ParseDuration(cmp.Or(os.Getenv("TESS_FAULT_TIME"), "10s"))), os.Getenv("TESS_FAULT_RECORD")
 	g := tr.grid
 	sums, _ := addDataset(g, "events", 12, 200_000)
+	writeTrees(g, g.Archive, "events/trees") // in the one folder that an unmount takes away
+	g.Run("dataset", "add", "trees", "events/trees")
 	layout := must(g.Admin.Admin.GetDirectory(t.Context(), new(api.GetDirectoryRequest))).GetLayout()
 	layout.Settings.MaxQueuedPerUser = queuedPerUser
 	must(g.Admin.Admin.Apply(t.Context(), &api.ApplyRequest{Layout: layout}))
