@@ -59,3 +59,18 @@ And a program meant to overrun its disk met a full one, wrote nothing and slept 
 | The fix above is switched off | Its regression test | The check never passing |
 
 Each was caught on the first seed, with 20 s of faults.
+
+## Final runs
+
+Each on 32 cores with a load of 450 to 650, with 90 s of faults in each test. Neither was repeated.
+
+| `.ci/faults` | Commit | Result |
+|---|---|---|
+| 11 | `0e83c99` | All eight tests pass |
+| 12 | `e507c70` | All eight tests pass |
+
+Between them, a second reading of the check's own corrections found that three had made it weaker. It ignored a retried job's earlier attempts, read entry ranges only from the stores,
+and no longer had to see a piece stopped. All three are checked again, the last only in the long form.
+
+On the planner of `1914826`, `late_tasks.py` 9001 to 9040 has none of the 186 nights that the witness runs within P4's 1.3 over it, and the worst is 1.21. Of the other 14, eight are over,
+the worst at 2.06 beside the witness's 2.64.
