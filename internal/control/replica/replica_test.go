@@ -217,6 +217,7 @@ func TestOldDiskWaitsForTheMemberThatHasTheEntry(t *testing.T) {
 	g := newGroup(t, 3, nil)
 	forgetful, absent := g.followers()[0], g.followers()[1]
 	image := t.TempDir()
+	waittest.Until(t, "it knows that it was admitted", func() bool { return forgetful.Status().Waiting == "" })
 	forgetful.halt()
 	check(t, os.CopyFS(image, os.DirFS(forgetful.cfg.Dir)))
 	forgetful.begin()
