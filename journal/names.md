@@ -30,3 +30,9 @@ the import rules name folders and not lists, so a new library is covered without
 
 **`if effect; condition`** was unfolded by a program over the syntax tree, in some 270 places. That is safe where the statement declares nothing and the `if` follows no `else`.
 Assignments to an error that the condition then checks are Go's idiom, and stay.
+
+## A new reader
+
+A reader who had seen only the README and `architecture.md` looked for five behaviours by file name, and found three: a cloud's reclaim, the mending of a single copy, and a login's account.
+`matching/cut.go` drew the guess for trimming a running job, and `cache/fill.go` that for checking a block. Two files named `trim.go` were about tombstones. They are now `piecesize.go`,
+`content/verify.go` and `oldtombstones.go`.
