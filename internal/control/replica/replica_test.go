@@ -216,13 +216,17 @@ func TestOldDiskWaitsForTheMemberThatHasTheEntry(t *testing.T) {
 	t.Parallel()
 	g := newGroup(t, 3, nil)
 	forgetful, absent := g.followers()[0], g.followers()[1]
-	image := t.TempDir()
-	waittest.Until(t, "it knows that it was admitted", func() bool { return forgetful.Status().Waiting == "" })
-	forgetful.halt()
-	check(t, os.CopyFS(image, os.DirFS(forgetful.cfg.Dir)))
-	forgetful.begin()
-	g.awaitVoters(3)
-	waittest.Until(t, "it votes", func() bool { return forgetful.Status().Waiting == "" })
+	var image string
+	waittest.Until(t, "it restarts under the same id", func() bool { // a slow restart joins anew, which retires the image's id
+		id := forgetful.Status().ID
+		image = t.TempDir()
+		forgetful.halt()
+		check(t, os.CopyFS(image, os.DirFS(forgetful.cfg.Dir)))
+		forgetful.begin()
+		g.awaitVoters(3)
+		waittest.Until(t, "it votes", func() bool { return forgetful.Status().Waiting == "" })
+		return forgetful.Status().ID == id
+	})
 	absent.halt()
 	length := g.append(5)
 
