@@ -75,6 +75,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [The replay: judging the grid from outside](replay.md)
 - [Replaying steps](replaying-steps.md)
 - [Getting to the first night, and onto separate machines](first-night.md)
+- [Separate machines against virtual time](machines.md)
 - [Checking the promises under load](promises.md)
 - [Figures up to release 0.4](figures-0.4.md)
 - [Checking what users and operators do while nodes fail](users-check.md)

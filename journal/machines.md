@@ -1,0 +1,78 @@
+# Separate machines against virtual time
+
+**Problem.** On 449 machines, release 0.4 took 1.41 times its bound where virtual time said 1.18. The aim was to find that gap and halve it. **It was not halved:** on 1,000 machines, with pieces, the night took 1.48
+against 1.24 (`0e83c99`; the method is in [the manual](../docs/machines.md)). The two runs differ in size, seed and faults, so this is not a comparison of the releases.
+
+Two causes were known and were mended beforehand: staging that left half of a 150 ms link idle, and a slow source that held a whole link ([the link's window](link-window.md)). Links were now 67 to 80% busy over the night.
+
+| Where the 70 s went | Slot-seconds | About, over 5,200 slots |
+|---|---|---|
+| The last 13 jobs, one of which ended 15 s or more after all the others. Not traced. Virtual time has a tail too, so this is an upper bound | | 35 s |
+| Bound and waiting for data, which is 0.01% in virtual time | 52,000 | 10 s |
+| Starting and ending a binding, which virtual time does not model | 38,000 | 7 s |
+| Work done again | 17,000 | 3 s |
+| The rest: the servers' faults and the region's partition, which the model leaves out, are the likely cause. Not separated | | 15 s |
+
+A rehearsal on 50 one-core machines, with an earlier planner, had no violation in 1,677 commits and 3,895 pieces, and took 1.35 against 1.26. A binding cost about 0.8 s there, and a job had 3.35 of them.
+Pieces multiply that cost, and a replay exaggerates it: its jobs are a hundred times shorter than real ones, and its round trips are not.
+
+**Wrong guess:** that the two weaknesses of the links were most of the gap. Mending them left it as large.
+
+**Not tried:** fetching the next job's input while a slot computes, and charging a binding's round trips in the model, so that the planner cuts less where they matter.
+
+## Earlier runs, of release 0.4
+
+One run of each size, with nothing divisible. Paths between regions were shaped to 6.9 Mb/s, and single pilots were not cut off.
+
+| Machines | 79 | 227 | 449 |
+|---|---|---|---|
+| Commit | `af142a0` | `dae6f1b` | `ecff71d` |
+| Seed; `--scale`, `--length`, `--data` | 401; 0.5, 1.5, 1 | 402; 1, 2, 0.5 | 403; 2.2, 2, 0.5 |
+| Slots; a region's link to the centre | 500; 6.9 Mb/s | 1,006; 6.9 Mb/s | 2,200; 15 Mb/s |
+| **Violations of P1 to P6** | **0** | **0** | **0** |
+| Jobs committed once, with the right result; broken programs failed | 3,535; 18 | 6,855; 39 | 15,777; 102 |
+| Interruptions; stale results rejected; tries used | 307; 2; 0 | 527; 20; 0 | 1,153; 101; 0 |
+| Time to finish; over the lower bound | 310 s; 1.44 | 395 s; 1.39 | 405 s; 1.41 |
+| The same folder in virtual time, without the servers' faults | 1.28 | 1.23 | 1.18 |
+| Bound slot time stalled | 3.7% | 3.0% | 2.0% |
+| Worst region's origin bytes over distinct bytes, with its cache's fault | 1.10 | 1.23 | 1.17 |
+| Save intervals redone per interruption: mean, p99 | 0.13, 0.85 | 0.19, 0.92 | 0.20, 0.94 |
+| From a program's end to its pilot's next binding: median, p90 | 0.08, 6.7 s | 0.14, 6.6 s | 0.14, 0.41 s |
+| The same at p99, which is the new region waiting for data | 18 s | 25 s | 17 s |
+| Longest gap in commits after losing a leader | 0.9 s | 1.8 s | 0.9 s |
+
+| Role, on 449 machines | CPU seconds, all nodes | Largest resident memory |
+|---|---|---|
+| matchmakers | 690 | 283 MB |
+| relays | 320 | 64 MB |
+| caches | 1,060 | 195 MB |
+| origins | 58 | 76 MB |
+| stores | 140 | 124 MB |
+| pilots, with their jobs | 2,790 | 49 MB |
+
+CPU includes warming the caches. It lacks the time before their power cuts of one store, one cache and one origin, and that of the first leader afterwards.
+
+### A power cut on all the matchmakers
+
+Commit `44c70ed` ran once on 27 two-core machines (seed 701, `--scale 0.25 --length 1.5 --regions 4`, round trips of 20 to 100 ms). **All five matchmakers lost power together for 15 s**; so, at other times,
+did a store, a cache with a relay, and an origin. A leader was killed, a cache lost its disk, a region was cut off, and two matchmakers and a store could send nothing for 10 s.
+There was no violation of P1 to P6 in 1,592 commits and 144 interruptions, and no try was used. Commits paused for 17 s across the power cut, and the night took 1.46 times its bound.
+
+### Wrong clocks, slow disks, and power cuts on filling caches
+
+Commit `fc16a66` ran once on 27 two-core machines (seed 9101, `--scale 0.25 --length 2.5 --regions 4`, round trips of 20 to 100 ms, a lease of 2 s). There was **no violation of P1 to P6** in 1,850 commits and 185
+interruptions, and no try was used. All 24 stale results were rejected. The night took 1.52 times its bound. The checker was told of the power cuts and partitions, and not of the clocks or disks, so those excused nothing.
+
+| Fault | What it cost |
+|---|---|
+| Four power cuts on the caches of a region that was filling at its link's full rate. One took all three caches and both relays. | That region's origin bytes were 1.21 times its distinct bytes, against 1.00 to 1.01 elsewhere. No wrong result. |
+| The leader's disk at 20 operations a second for 50 s; later all five matchmakers' for 30 s | No election. From a program's end to its commit took a median of 0.5 s, against 0.2 to 0.3, and 1.9 s at worst. |
+| Clocks 3 hours ahead or behind, on the leader, on caches with relays, and on pilots, for 15 to 30 s | Nothing seen. |
+| Clocks 2 days ahead or behind on caches, with and without relays; 2 days behind on pilots; 100 days ahead on the leader, and on a cache with a relay; each for 20 to 25 s | Nothing seen. Connections that were open stayed so; a longer fault or a restart would meet expired sessions and certificates. |
+| The leader's clock 2 days behind, for 25 s | It issued sessions that had already expired. Four pilots that started meanwhile got no work until it was right. |
+| One machine's pilots 100 days ahead, for 25 s | They refused the certificates of new connections. About 100 saves failed, and their busy slots fell from 29 to 16. |
+| A power cut of 8 s on all five matchmakers | No commit for 9.4 s. |
+| A killed leader, a wiped cache, a region cut off for 18 s, a power cut on a store with an origin, and two matchmakers and a store unable to send for 10 s | 56 attempts in the region that was cut off were lost. Three downloads timed out while the store could not send; those outputs were whole at the end. |
+
+Sessions have since been dated by the voters' median clock, and a running process no longer refuses certificates because its clock jumped. Neither has been tried here.
+
