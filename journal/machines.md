@@ -7,7 +7,7 @@ Two causes were known and were mended beforehand: staging that left half of a 15
 
 | Where the 70 s went | Slot-seconds | About, over 5,200 slots |
 |---|---|---|
-| The last 13 jobs, one of which ended 15 s or more after all the others. Not traced. Virtual time has a tail too, so this is an upper bound | | 35 s |
+| The last 13 jobs. The very last could not be cut and computes for 91 s, a third of the bound; it was submitted at 50 s and first bound at 325 s. Virtual time has a tail too, so this is an upper bound | | 35 s |
 | Bound and waiting for data, which is 0.01% in virtual time | 52,000 | 10 s |
 | Starting and ending a binding, which virtual time does not model | 38,000 | 7 s |
 | Work done again | 17,000 | 3 s |
@@ -18,7 +18,7 @@ Pieces multiply that cost, and a replay exaggerates it: its jobs are a hundred t
 
 **Wrong guess:** that the two weaknesses of the links were most of the gap. Mending them left it as large.
 
-**Not tried:** fetching the next job's input while a slot computes, and charging a binding's round trips in the model, so that the planner cuts less where they matter.
+**Not tried:** finding why that long job was not started earlier, fetching the next job's input while a slot computes, and charging a binding's round trips in the model, so that the planner cuts less where they matter.
 
 ## Earlier runs, of release 0.4
 

@@ -233,8 +233,9 @@ func (n *Night) measureFairness(r *Report) {
 // describeRun notes what a reader needs in order to trust the figures.
 func (n *Night) describeRun(r *Report) {
 	warn := func(format string, args ...any) {
-		if len(r.Warnings) < 40 {
-			r.Warnings = append(r.Warnings, fmt.Sprintf(format, args...))
+		// Many machines report the same fault, and must not crowd out the other warnings.
+		if w := fmt.Sprintf(format, args...); len(r.Warnings) < 40 && !slices.Contains(r.Warnings, w) {
+			r.Warnings = append(r.Warnings, w)
 		}
 	}
 	for _, m := range n.machines {
