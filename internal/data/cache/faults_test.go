@@ -388,3 +388,31 @@ func TestCachesThatDisagreeOnMembers(t *testing.T) {
 	}
 	r.wantSent(0, f)
 }
+
+// On a busy link a run waits long for its turn. The owner, back meanwhile, fetches the same blocks for its own readers.
+func TestAStandInHandsItsQueuedRunsBackToTheOwner(t *testing.T) {
+	r := newRegion(t, shortLease, 1, 2, 64<<20)
+	f := r.add(8 * block)
+	owner, standIn := r.owners(f)[0], r.owners(f)[1]
+	full := &ticket{urgent: true}
+	_, err := standIn.link.enter(t.Context(), full, "another", maxWindow)
+	must(t, err)
+	owner.stop()
+	var reader sync.WaitGroup
+	reader.Go(func() { r.readWith(r.clientOfOnly(standIn), f) })
+	waittest.Until(t, "the stand-in's run to queue", func() bool {
+		standIn.link.mu.Lock()
+		defer standIn.link.mu.Unlock()
+		return len(standIn.link.urgent.waiting) > 0
+	})
+	owner = r.restart(owner)
+	r.settle()
+	waittest.Until(t, "the stand-in to hear the owner", func() bool {
+		other, _ := standIn.members.around(f.entry.GetId())
+		return other != nil
+	})
+	r.readWith(r.clientOfOnly(owner), f)
+	standIn.link.leave(full)
+	reader.Wait()
+	r.wantSent(0, f)
+}

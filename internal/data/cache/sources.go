@@ -19,12 +19,24 @@ import (
 // minOriginPatience allows for a few lost packets on a long link.
 const minOriginPatience = 3 * time.Second
 
-var errPassedOver = errors.New("it failed while this run waited for the link")
+var (
+	errPassedOver = errors.New("it failed while this run waited for the link")
+	errNotOwner   = errors.New("another cache came to own the file while this run waited for the link")
+)
 
 type deliverFunc = func(content.File, content.Block) error
 
 // fetch gets a run's blocks from the file's owner or, if that is this cache, from whoever else has them.
 func (c *Cache) fetch(r *run, deliver deliverFunc) error {
+	for {
+		if err := c.fetchAsOwned(r, deliver); !errors.Is(err, errNotOwner) {
+			return err
+		}
+	}
+}
+
+// fetchAsOwned goes by who owns the file now.
+func (c *Cache) fetchAsOwned(r *run, deliver deliverFunc) error {
 	view := c.members.current()
 	owner, earlier := c.members.aroundIn(view, r.entry.GetId())
 	if owner != nil {
@@ -89,7 +101,9 @@ func (c *Cache) borrow(f content.Fetch, r *run, deliver deliverFunc) error {
 }
 
 // local reports whether err arose in this cache, so that another source would not help.
-func local(err error) bool { return errors.Is(err, errDisk) || errors.Is(err, blockstore.ErrReplaced) }
+func local(err error) bool {
+	return errors.Is(err, errDisk) || errors.Is(err, blockstore.ErrReplaced) || errors.Is(err, errNotOwner)
+}
 
 // sources lists the servers that may have a file, best first.
 func (c *Cache) sources(entry *api.File) (u *upstream, servers []*api.Node) {
@@ -194,6 +208,10 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 	urgent, err := c.link.enter(c.life, &r.ticket, sourceOf(server), due)
 	if err != nil {
 		return err
+	}
+	// The new owner may have the same blocks in its own queue, since this cache had none to lend when it asked.
+	if owner, _ := c.members.around(r.entry.GetId()); owner != nil {
+		return errNotOwner
 	}
 	if trusted && !last && u.failed.Avoided(server.GetAddress()) {
 		return errPassedOver // or every run in the queue would sit out the same silence in turn
