@@ -92,7 +92,8 @@ func TestStagingFromAnotherRegionSparesTheOrigin(t *testing.T) {
 
 func TestOriginSuppliesWhatTheLenderLacks(t *testing.T) {
 	l := newLoan(t, longLease, "l0", "l1")
-	half, cold, unhashed := l.held(40*block, 20), l.add(10*block), l.held(5*block, 5)
+	// The last has one block, since the origin's first answer gives the hash against which later runs may borrow.
+	half, cold, unhashed := l.held(40*block, 20), l.add(10*block), l.held(block, 1)
 	unhashed.entry.Hash = nil
 	before := l.lenders[0].stats().GetOriginBytes() + l.lenders[1].stats().GetOriginBytes()
 	for _, f := range []*file{half, cold, unhashed} {
