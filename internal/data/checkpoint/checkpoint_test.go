@@ -105,6 +105,21 @@ func (r *region) save(id *api.AttemptID, serial uint64, on ...*testCache) {
 	}
 }
 
+// plant puts a checkpoint on just the given caches, for tests of loading. Save is a single try, which a starved cache can fail by a second's silence.
+func (r *region) plant(id *api.AttemptID, serial uint64, on ...*testCache) {
+	r.t.Helper()
+	p := state(id, serial).Parcel(r.t)
+	for _, c := range on {
+		req := liveness.Request{Address: c.Address, Path: Version{id.Attempt, serial, p.Hash}.path(id) + "?", Token: r.capability(id)}
+		err := liveness.ErrSilent
+		waittest.Until(r.t, "an answer from "+c.Name, func() bool {
+			err = r.client.send(r.t.Context(), req, p)
+			return !errors.Is(err, liveness.ErrSilent)
+		})
+		r.check(err)
+	}
+}
+
 // mustResume loads from the attempts, newest first, and wants the given save; attempt 0 wants none.
 func (r *region) mustResume(job uint32, from []uint32, wantAttempt uint32, wantSerial uint64) {
 	r.t.Helper()

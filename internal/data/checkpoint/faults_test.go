@@ -145,17 +145,27 @@ func TestALoadWaitsFiveLeasesForTheOnlyCache(t *testing.T) {
 func TestALoadWaitsFiveLeasesForASaveThatItKnowsOf(t *testing.T) {
 	t.Parallel()
 	r := newRegion(t, 2)
-	r.save(attempt(0, 1), 1, r.keeper(0, 0), r.keeper(0, 1))
+	r.plant(attempt(0, 1), 1, r.keeper(0, 0), r.keeper(0, 1))
+	r.plant(attempt(0, 1), 2, r.keeper(0, 1))
 	pilot, network := r.troubled()
-	network.troubles.Store(r.keeper(0, 0).Address, down)
-	pilot.save(attempt(0, 1), 2)
-	network.troubles.Clear()
 	network.troubles.Store(r.keeper(0, 1).Address, down)
 	defer time.AfterFunc(3*r.Directory().Lease(), network.troubles.Clear).Stop()
 	id, resume := attempt(0, 2), []*api.Resume{{Attempt: 1, Serial: 2, Caches: r.Directory().Servers(api.Role_ROLE_CACHE, "r0")}}
 	if loaded, err := pilot.client.Load(t.Context(), r.capability(id), id, resume, t.TempDir()); err != nil || loaded.Serial != 2 {
 		t.Errorf("loaded %+v (%v)", loaded, err)
 	}
+}
+
+// No pilot has reported the save, but the damaged copy shows that it was stored.
+func TestALoadWaitsFiveLeasesForTheOtherCopyOfADamagedSave(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 2)
+	r.plant(attempt(0, 1), 1, r.keeper(0, 0), r.keeper(0, 1))
+	parceltest.Flip(t, r.keeper(0, 0).Dir, state(attempt(0, 1), 1)["state"])
+	pilot, network := r.troubled()
+	network.troubles.Store(r.keeper(0, 1).Address, down)
+	defer time.AfterFunc(3*r.Directory().Lease(), network.troubles.Clear).Stop()
+	pilot.mustResume(0, []uint32{1}, 1, 1)
 }
 
 func TestALoadOutlastsAStaleAttemptBesideADeadCache(t *testing.T) {

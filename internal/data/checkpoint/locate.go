@@ -80,12 +80,17 @@ func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) 
 	return s
 }
 
-// lacksKnownSave reports whether some attempt has told of a save that is newer than the best offer.
-// The caches that answered then missed it, so it has no copy but on the others.
+// lacksKnownSave reports whether a save that is newer than the best offer has been told of by its attempt, or listed
+// and found bad. The caches that answered then lack it, so it has no copy but on the others.
 func (l *loader) lacksKnownSave(offers []offer) bool {
 	var best Version
 	if len(offers) > 0 {
 		best = offers[0].Version
+	}
+	for failed := range l.tried {
+		if failed.compare(best) > 0 {
+			return true
+		}
 	}
 	return slices.ContainsFunc(l.resume, func(r *api.Resume) bool {
 		return r.GetSerial() > 0 && Version{Attempt: r.GetAttempt(), Serial: r.GetSerial()}.compare(best) > 0
