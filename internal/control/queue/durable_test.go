@@ -1,10 +1,14 @@
 package queue
 
 import (
+	"errors"
 	"slices"
 	"testing"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
 )
 
 func TestTheLogRefersToWhatIsStoredOrMayYetBe(t *testing.T) {
@@ -41,5 +45,39 @@ func TestARestorePromisesNoUploadThatNothingUses(t *testing.T) {
 	}))
 	if !slices.Equal(promised, []string{api.UploadObject(sent), api.UploadObject(kept)}) {
 		t.Errorf("the stores must have %v", promised)
+	}
+}
+
+func TestARestoreChargesForNoUploadThatNothingUses(t *testing.T) {
+	m := newMember(t)
+	reserve := func(size int64) uint64 {
+		return m.do(&Command{Kind: &Command_Reserve{&Reserve{User: "ada", Size: size}}}).ID
+	}
+	submit := func(bundle uint64) error {
+		info := newInfo("ada", 1)
+		info.Spec.Bundle = upload(bundle)
+		return m.do(submitCommand(&Submit{Info: info, Seal: &Seal{}})).Err
+	}
+	used, unused := reserve(1), reserve(100)
+	m.check(submit(used))
+	encoded, err := EncodeRestored()
+	m.check(err)
+	restored := &Command{}
+	m.check(proto.Unmarshal(encoded, restored))
+	m.do(restored)
+	for range 2 { // the second acts on the time that the first adds
+		m.do(&Command{Kind: &Command_Sweep{&Sweep{ElapsedMs: 2 * UploadLife.Milliseconds()}}})
+	}
+	if charged := m.q.user("ada").account.GetStoredBytes(); charged != 1 {
+		t.Errorf("ada is charged %d bytes, and uses 1", charged)
+	}
+	// What followed the backup may have used the upload, or removed it.
+	tombstones, err := Tombstones(m.db, 0, 100)
+	m.check(err)
+	if slices.Contains(tombstones.GetPrefixes(), api.UploadObject(unused)) {
+		t.Error("the upload was tombstoned")
+	}
+	if err := submit(unused); !errors.Is(err, record.ErrTooEarly) {
+		t.Errorf("a task that names the upload got %v", err)
 	}
 }

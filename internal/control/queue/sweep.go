@@ -109,7 +109,11 @@ func (s *step) restored(c *Restored) {
 	}
 
 	for _, id := range s.timers(uploadTimer, uploadTimer.keys().End(), math.MaxInt) {
-		s.use(api.UploadObject(id), +1)
+		if c.GetThorough() {
+			s.forgetUnused(id)
+		} else {
+			s.use(api.UploadObject(id), +1)
+		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(s.open)) {
 		t := s.open[id]
@@ -140,6 +144,16 @@ func (s *step) restored(c *Restored) {
 			s.settle(t, job, h, waiting)
 		}
 	}
+}
+
+// forgetUnused treats a reservation like one made after the backup: unknown, so neither charged nor tombstoned.
+// The lost history may have used its upload, or removed it.
+func (s *step) forgetUnused(id uint64) {
+	r := &Reservation{}
+	s.Get(uploadKey(id), r)
+	s.Delete(uploadKey(id))
+	s.Delete(uploadTimer.key(r.GetMadeAge(), id))
+	s.charge(s.user(r.GetUser()), -r.GetSize())
 }
 
 // EncodeRestored marshals the command that must be the first after a backup is restored.
