@@ -30,7 +30,8 @@ type Reclaims struct {
 	// Excused counts those that lost more than that, but no more than faults of their caches or network explain.
 	Excused int `json:"over_one_save_excused"`
 	// TriesUsed counts the attempts of any sound job that were charged to it.
-	TriesUsed int `json:"tries_used"`
+	TriesUsed   int      `json:"tries_used"`
+	TryExamples []string `json:"tries_used_examples,omitempty"`
 	// StaleResults counts the attempts that wrote a result and were not the one committed.
 	StaleResults int `json:"stale_results"`
 	// Exposed is the part of the slot time of jobs that cannot save that was on reclaimable
@@ -51,6 +52,9 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 		e := j.execution(a.ID)
 		if a.UsedTry {
 			r.TriesUsed++
+			if r.TriesUsed <= 10*examples {
+				r.TryExamples = append(r.TryExamples, fmt.Sprintf("%s on %s at %.2f s: %s", a.ID, a.Pilot, a.EndedS, a.Reason))
+			}
 		}
 		if e == nil && a.Outcome == history.PieceDone { // it found all its steps saved
 			e = &history.Execution{Attempt: a.ID, FromS: a.EndedS, ToS: a.EndedS}
@@ -83,8 +87,8 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 			default:
 				r.OverOneSave++
 				if r.OverOneSave <= 10*examples {
-					r.Examples = append(r.Examples, fmt.Sprintf("%s was %s at %.2f s, and %s in %s at %.2f s lacked %.2f s of its %.2f",
-						before.Attempt, outcome, before.ToS, a.ID, a.Region, e.FromS, lost, before.ReachedS))
+					r.Examples = append(r.Examples, fmt.Sprintf("%s ran in %s from %.2f s and was %s at %.2f s; %s was bound in %s at %.2f s, and at %.2f s lacked %.2f s of its %.2f",
+						before.Attempt, attempts[beforeAt].Region, before.FromS, outcome, before.ToS, a.ID, a.Region, a.BoundS, e.FromS, lost, before.ReachedS))
 				}
 			}
 		}

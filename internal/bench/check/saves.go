@@ -24,12 +24,12 @@ func (n *Night) saveWindow(j *job) float64 {
 }
 
 // allowedLoss is the work that P6 lets a job lose between an execution and the next, which the attempt `next` starts at resumedS.
-// The execution counts as far as endS. If it ended before it could store a save, the job's progress is still only in
-// the save that it began from, and a fault that takes that one excuses what it would have excused then.
+// The execution counts as far as endS. If it ended before it could store a save, or faults may have taken all that it stored, the job's
+// progress is only in the save that it began from, and a fault that takes that one excuses what it would have excused then.
 func (n *Night) allowedLoss(j *job, e *history.Execution, endS float64, next history.Attempt, resumedS float64) float64 {
-	allowed, window := n.sinceSureSave(j, e, endS, next, resumedS), n.saveWindow(j)
-	warned := slices.Contains([]string{"reclaimed", "stopped"}, j.attempt(e).Outcome)
-	if scenario.Length(scenario.Span{From: e.FromS, To: endS}.Clip(e.Busy)) >= window || warned && e.Saves > 0 {
+	allowed, sure := n.sinceSureSave(j, e, endS, next, resumedS)
+	window, warned := n.saveWindow(j), slices.Contains([]string{"reclaimed", "stopped"}, j.attempt(e).Outcome)
+	if sure && (scenario.Length(scenario.Span{From: e.FromS, To: endS}.Clip(e.Busy)) >= window || warned && e.Saves > 0) {
 		return allowed
 	}
 	for _, a := range slices.Backward(j.last().Attempts) {
@@ -44,17 +44,18 @@ func (n *Night) allowedLoss(j *job, e *history.Execution, endS float64, next his
 }
 
 // sinceSureSave is one save, plus what an execution did after the last moment at which a save in its region was sure to be stored and found again.
-func (n *Night) sinceSureSave(j *job, e *history.Execution, endS float64, next history.Attempt, resumedS float64) float64 {
+// If there was no such moment while it ran, that is all it did.
+func (n *Night) sinceSureSave(j *job, e *history.Execution, endS float64, next history.Attempt, resumedS float64) (allowed float64, sure bool) {
 	a, window := j.attempt(e), n.saveWindow(j)
 	i := slices.IndexFunc(n.Regions, func(r scenario.Region) bool { return r.Name == a.Region })
 	if i < 0 {
-		return window
+		return window, true
 	}
 	// A pause moves the end of an execution but not of its work.
 	if busy := (scenario.Span{From: e.FromS, To: endS}).Clip(e.Busy); len(busy) > 0 {
 		endS = busy[len(busy)-1].To
 	}
-	for at := min(endS, e.ToS); at > 0; at -= window / 10 {
+	for at := min(endS, e.ToS); at >= e.FromS; at -= window / 10 {
 		saving, loading := scenario.Span{From: at - window, To: at}, scenario.Span{From: next.BoundS, To: resumedS}
 		var sound, lost int
 		for _, c := range n.Regions[i].CacheNodes {
@@ -68,10 +69,10 @@ func (n *Night) sinceSureSave(j *job, e *history.Execution, endS float64, next h
 			}
 		}
 		if sound > 0 && lost < 2 { // a save has two copies
-			return window + scenario.Length(scenario.Span{From: at, To: endS}.Clip(e.Busy))
+			return window + scenario.Length(scenario.Span{From: at, To: endS}.Clip(e.Busy)), true
 		}
 	}
-	return math.Inf(1)
+	return window + scenario.Length(scenario.Span{From: e.FromS, To: endS}.Clip(e.Busy)), false
 }
 
 // missed reports whether a pilot that was loading a save could give up on a cache. It waits for one at least three

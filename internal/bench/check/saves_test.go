@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -23,6 +24,18 @@ func interrupted(caches int, lost float64) *story {
 	st.add(30, history.Entry{Execution: &history.Execution{Job: "a", Attempt: first.ID, FromS: 10, ToS: 20, ReachedS: 10, Busy: []scenario.Span{{From: 10, To: 20}}}})
 	st.add(40, history.Entry{Execution: &history.Execution{Job: "a", Attempt: second.ID, FromS: 26, ToS: 40, ResumedS: 10 - lost}})
 	return st
+}
+
+// inject adds faults, each given as its action, nodes, time and duration.
+func (st *story) inject(faults string) {
+	for text := range strings.SplitSeq(faults, ";") {
+		var f history.Fault
+		var nodes string
+		if _, err := fmt.Sscan(text, &f.Action, &nodes, &f.TimeS, &f.DurationS); err == nil {
+			f.Nodes = strings.Split(nodes, ",")
+			st.add(f.TimeS, history.Entry{Fault: &f})
+		}
+	}
 }
 
 func TestAFaultExcusesOnlyTheSavesThatItCost(t *testing.T) {
@@ -64,14 +77,7 @@ func TestAFaultExcusesOnlyTheSavesThatItCost(t *testing.T) {
 				continue
 			}
 			st := interrupted(c.caches, lost)
-			for text := range strings.SplitSeq(c.faults, ";") {
-				var f history.Fault
-				var nodes string
-				if _, err := fmt.Sscan(text, &f.Action, &nodes, &f.TimeS, &f.DurationS); err == nil {
-					f.Nodes = strings.Split(nodes, ",")
-					st.add(f.TimeS, history.Entry{Fault: &f})
-				}
-			}
+			st.inject(c.faults)
 			if got := st.judge().Reclaims.OverOneSave; got != want {
 				t.Errorf("%s: losing %g s counts as %d overruns, not %d", c.name, lost, got, want)
 			}
@@ -104,6 +110,32 @@ func TestAnOlderSaveIsExcusedOnlyWhileItIsTheOnlyOne(t *testing.T) {
 		if c.cut {
 			st.add(26, history.Entry{Fault: &history.Fault{Event: scenario.Event{Action: scenario.Partition, DurationS: 100}, Nodes: []string{"0", "1", "p"}}})
 		}
+		if got := st.judge().Reclaims.OverOneSave; got != c.overruns {
+			t.Errorf("%s: %d overruns, not %d", c.name, got, c.overruns)
+		}
+	}
+}
+
+// The second attempt's saves are wiped. Whether the job may go back to its start depends on where the first one's went.
+func TestASaveIsSureOnlyWhereAndWhileTheJobRan(t *testing.T) {
+	for _, c := range []struct {
+		name, second, faults string
+		overruns             int
+	}{
+		{"the first's saves were wiped too", "", "wipe 0,1 31 0", 0},
+		{"saves went round a keeper before the job ran", "", "kill 0 1 0; join 0 5 0; wipe 0,1 31 0", 0},
+		{"saves went round a keeper while the first ran", "", "kill 0 12 0; join 0 16 0; wipe 0,1 31 0", 1},
+		{"saves went round a keeper between the two", "", "kill 0 21 0; join 0 24 0; wipe 0,1 31 0", 0},
+		{"the first's saves are in another region", "far", "wipe f 31 0", 1},
+	} {
+		st := interrupted(3, 0)
+		st.s.Regions = append(st.s.Regions, scenario.Region{Name: "far", CacheNodes: []scenario.CacheNode{{Name: "f"}}})
+		second := st.entries[len(st.entries)-1].Execution
+		second.ToS, second.ReachedS, second.Saves, second.Busy = 30, 14, 4, []scenario.Span{{From: 26, To: 30}}
+		st.a.Attempts[1].Region, st.a.Attempts[1].Outcome = cmp.Or(c.second, st.a.Attempts[0].Region), "lost"
+		st.a.Attempts = append(st.a.Attempts, history.Attempt{ID: "1.0.3", Pilot: "q", Region: "far", BoundS: 32, EndedS: 50, Outcome: history.Succeeded})
+		st.add(51, history.Entry{Execution: &history.Execution{Job: "a", Attempt: "1.0.3", FromS: 33, ToS: 50}})
+		st.inject(c.faults)
 		if got := st.judge().Reclaims.OverOneSave; got != c.overruns {
 			t.Errorf("%s: %d overruns, not %d", c.name, got, c.overruns)
 		}
