@@ -8,13 +8,13 @@ import (
 	"sync"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/accounting"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/dispatch"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/userapi"
-	"example.org/tess/internal/control/visits"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
@@ -80,10 +80,11 @@ func Run(ctx context.Context, n *node.Node) error {
 	toStores := n.Dialer.Bulk(api.Role_ROLE_STORE)
 	defer toStores.CloseIdleConnections()
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
-	archive := &visits.Archive{Node: n, Log: log, Stores: stores, Batch: visits.Batch}
+	archive := &accounting.Archive{Node: n, Log: log, Stores: stores, Batch: accounting.Batch}
+	known := func(addition uint32) bool { return queue.Known(members.Nodes(), addition) }
 	users := userapi.New(userapi.Config{
 		Node: n, Log: log, Queue: m.queue, Live: dispatcher, Archive: archive,
-		Known:     func(addition uint32) bool { return queue.Known(members.Nodes(), addition) },
+		Known:     known,
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	users.Mount(handle)
@@ -109,12 +110,10 @@ func Run(ctx context.Context, n *node.Node) error {
 				defer loops.Wait()
 				loops.Go(func() { users.Lead(ctx) })
 				loops.Go(func() { auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() }) })
-				loops.Go(func() { archive.Lead(ctx, func() bool { return queue.Known(members.Nodes(), queue.Pieces) }) })
+				loops.Go(func() { archive.Lead(ctx, known) })
 				loops.Go(func() { spaceCollections(ctx) })
 				loops.Go(func() { handOverWhenDrained(ctx, n.Name, log, m.registry) })
-				loops.Go(func() {
-					trimTombstones(ctx, n, log, func() bool { return queue.Known(members.Nodes(), queue.Trimming) })
-				})
+				loops.Go(func() { trimTombstones(ctx, n, log, func() bool { return known(queue.Trimming) }) })
 				dispatcher.Lead(ctx)
 			})
 			return nil

@@ -12,7 +12,7 @@ import (
 )
 
 // EachPromised calls fn with every object that the stores must have: the uploads in use, of which only
-// the name is known, the archives of visits, and the committed outputs that have not been removed.
+// the name is known, the archives of visits and usage, and the committed outputs that have not been removed.
 func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
 	claimed, err := claimedUploads(r)
 	if err != nil {
@@ -30,6 +30,9 @@ func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
 	archives, err := VisitArchives(r, math.MinInt64, math.MaxInt64)
 	for i := 0; i < len(archives) && err == nil; i++ {
 		err = fn(archives[i])
+	}
+	if err == nil {
+		err = eachUsageArchive(r, func(a *UsageArchive) error { return fn(a.GetStored()) })
 	}
 	if err != nil {
 		return err

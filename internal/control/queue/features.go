@@ -15,9 +15,10 @@ const (
 	Chains                // Command.start and register, the other fields numbered from 40, and the catalogue's Command.forget and Seal.version_floor
 	Packs                 // Command.add_pack, add_software and remove_software, and the other fields numbered from 50
 	Trimming              // Command.trim_tombstones
+	OldUsage              // Command.archive_usage
 
 	// Vocabulary is this build's.
-	Vocabulary = Trimming
+	Vocabulary = OldUsage
 )
 
 // Known reports whether no matchmaker is known to lack an addition.

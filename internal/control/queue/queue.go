@@ -125,6 +125,8 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		s.unblock(kind.Unblock)
 	case *Command_ArchiveVisits:
 		s.archiveVisits(kind.ArchiveVisits)
+	case *Command_ArchiveUsage:
+		s.archiveUsage(kind.ArchiveUsage)
 	case *Command_TrimTombstones:
 		s.trimTombstones(kind.TrimTombstones)
 	case *Command_Sweep:

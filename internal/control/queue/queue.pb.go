@@ -102,6 +102,7 @@ type Command struct {
 	//	*Command_Register
 	//	*Command_ArchiveVisits
 	//	*Command_TrimTombstones
+	//	*Command_ArchiveUsage
 	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -305,6 +306,15 @@ func (x *Command) GetTrimTombstones() *TrimTombstones {
 	return nil
 }
 
+func (x *Command) GetArchiveUsage() *ArchiveUsage {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ArchiveUsage); ok {
+			return x.ArchiveUsage
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Keep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -386,6 +396,10 @@ type Command_TrimTombstones struct {
 	TrimTombstones *TrimTombstones `protobuf:"bytes,60,opt,name=trim_tombstones,json=trimTombstones,proto3,oneof"`
 }
 
+type Command_ArchiveUsage struct {
+	ArchiveUsage *ArchiveUsage `protobuf:"bytes,70,opt,name=archive_usage,json=archiveUsage,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
 }
@@ -423,6 +437,8 @@ func (*Command_Register) isCommand_Kind() {}
 func (*Command_ArchiveVisits) isCommand_Kind() {}
 
 func (*Command_TrimTombstones) isCommand_Kind() {}
+
+func (*Command_ArchiveUsage) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
@@ -3142,6 +3158,188 @@ func (x *VisitArchive) GetMadeAge() int64 {
 	return 0
 }
 
+// ArchiveUsage drops the oldest past days of one kind of account, up to `last`, which are now in the stores.
+type ArchiveUsage struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Number        uint64                 `protobuf:"varint,1,opt,name=number,proto3" json:"number,omitempty"` // of the next archive
+	Last          []byte                 `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`      // a day and a name
+	Rows          uint64                 `protobuf:"varint,3,opt,name=rows,proto3" json:"rows,omitempty"`     // that were copied
+	Archive       *UsageArchive          `protobuf:"bytes,4,opt,name=archive,proto3" json:"archive,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ArchiveUsage) Reset() {
+	*x = ArchiveUsage{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ArchiveUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ArchiveUsage) ProtoMessage() {}
+
+func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ArchiveUsage.ProtoReflect.Descriptor instead.
+func (*ArchiveUsage) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ArchiveUsage) GetNumber() uint64 {
+	if x != nil {
+		return x.Number
+	}
+	return 0
+}
+
+func (x *ArchiveUsage) GetLast() []byte {
+	if x != nil {
+		return x.Last
+	}
+	return nil
+}
+
+func (x *ArchiveUsage) GetRows() uint64 {
+	if x != nil {
+		return x.Rows
+	}
+	return 0
+}
+
+func (x *ArchiveUsage) GetArchive() *UsageArchive {
+	if x != nil {
+		return x.Archive
+	}
+	return nil
+}
+
+type UsageArchive struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Stored        *api.Stored            `protobuf:"bytes,1,opt,name=stored,proto3" json:"stored,omitempty"`
+	By            uint32                 `protobuf:"varint,2,opt,name=by,proto3" json:"by,omitempty"` // a queue.By
+	FirstDay      uint32                 `protobuf:"varint,3,opt,name=first_day,json=firstDay,proto3" json:"first_day,omitempty"`
+	LastDay       uint32                 `protobuf:"varint,4,opt,name=last_day,json=lastDay,proto3" json:"last_day,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UsageArchive) Reset() {
+	*x = UsageArchive{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UsageArchive) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UsageArchive) ProtoMessage() {}
+
+func (x *UsageArchive) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UsageArchive.ProtoReflect.Descriptor instead.
+func (*UsageArchive) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *UsageArchive) GetStored() *api.Stored {
+	if x != nil {
+		return x.Stored
+	}
+	return nil
+}
+
+func (x *UsageArchive) GetBy() uint32 {
+	if x != nil {
+		return x.By
+	}
+	return 0
+}
+
+func (x *UsageArchive) GetFirstDay() uint32 {
+	if x != nil {
+		return x.FirstDay
+	}
+	return 0
+}
+
+func (x *UsageArchive) GetLastDay() uint32 {
+	if x != nil {
+		return x.LastDay
+	}
+	return 0
+}
+
+// Accounts is a member of a UsageArchive's object, once unzipped.
+type Accounts struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Accounts      []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Accounts) Reset() {
+	*x = Accounts{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Accounts) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Accounts) ProtoMessage() {}
+
+func (x *Accounts) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
+func (*Accounts) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
+}
+
+func (x *Accounts) GetAccounts() []*Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
 type Counters struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Version      uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -3155,13 +3353,14 @@ type Counters struct {
 	Weeks           []uint32 `protobuf:"varint,7,rep,packed,name=weeks,proto3" json:"weeks,omitempty"` // for which there are visits, oldest first
 	VisitArchives   uint64   `protobuf:"varint,30,opt,name=visit_archives,json=visitArchives,proto3" json:"visit_archives,omitempty"`
 	VisitsClosedAge int64    `protobuf:"varint,31,opt,name=visits_closed_age,json=visitsClosedAge,proto3" json:"visits_closed_age,omitempty"`
+	UsageArchives   uint64   `protobuf:"varint,70,opt,name=usage_archives,json=usageArchives,proto3" json:"usage_archives,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3173,7 +3372,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3186,7 +3385,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -3252,6 +3451,13 @@ func (x *Counters) GetVisitsClosedAge() int64 {
 	return 0
 }
 
+func (x *Counters) GetUsageArchives() uint64 {
+	if x != nil {
+		return x.UsageArchives
+	}
+	return 0
+}
+
 type Keyed struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -3263,7 +3469,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3275,7 +3481,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3288,7 +3494,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -3329,7 +3535,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3341,7 +3547,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3354,7 +3560,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Account) GetName() string {
@@ -3417,7 +3623,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/tasks.proto\"\x9c\b\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/tasks.proto\"\xe0\b\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -3438,7 +3644,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x0fremove_software\x184 \x01(\v2\x1c.tess.queue.v1.RemoveDatasetH\x00R\x0eremoveSoftware\x125\n" +
 	"\bregister\x18) \x01(\v2\x17.tess.queue.v1.RegisterH\x00R\bregister\x12E\n" +
 	"\x0earchive_visits\x18\x1f \x01(\v2\x1c.tess.queue.v1.ArchiveVisitsH\x00R\rarchiveVisits\x12H\n" +
-	"\x0ftrim_tombstones\x18< \x01(\v2\x1d.tess.queue.v1.TrimTombstonesH\x00R\x0etrimTombstones\x12/\n" +
+	"\x0ftrim_tombstones\x18< \x01(\v2\x1d.tess.queue.v1.TrimTombstonesH\x00R\x0etrimTombstones\x12B\n" +
+	"\rarchive_usage\x18F \x01(\v2\x1b.tess.queue.v1.ArchiveUsageH\x00R\farchiveUsage\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
 	"\x04kind\"{\n" +
 	"\x05Batch\x12#\n" +
@@ -3694,7 +3901,19 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x06stored\x18\x01 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x17\n" +
 	"\afrom_ms\x18\x02 \x01(\x03R\x06fromMs\x12\x13\n" +
 	"\x05to_ms\x18\x03 \x01(\x03R\x04toMs\x12\x19\n" +
-	"\bmade_age\x18\x04 \x01(\x03R\amadeAge\"\x90\x02\n" +
+	"\bmade_age\x18\x04 \x01(\x03R\amadeAge\"\x85\x01\n" +
+	"\fArchiveUsage\x12\x16\n" +
+	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\fR\x04last\x12\x12\n" +
+	"\x04rows\x18\x03 \x01(\x04R\x04rows\x125\n" +
+	"\aarchive\x18\x04 \x01(\v2\x1b.tess.queue.v1.UsageArchiveR\aarchive\"\x7f\n" +
+	"\fUsageArchive\x12'\n" +
+	"\x06stored\x18\x01 \x01(\v2\x0f.tess.v1.StoredR\x06stored\x12\x0e\n" +
+	"\x02by\x18\x02 \x01(\rR\x02by\x12\x1b\n" +
+	"\tfirst_day\x18\x03 \x01(\rR\bfirstDay\x12\x19\n" +
+	"\blast_day\x18\x04 \x01(\rR\alastDay\">\n" +
+	"\bAccounts\x122\n" +
+	"\baccounts\x18\x01 \x03(\v2\x16.tess.queue.v1.AccountR\baccounts\"\xb7\x02\n" +
 	"\bCounters\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12\x14\n" +
 	"\x05tasks\x18\x02 \x01(\x04R\x05tasks\x12\"\n" +
@@ -3706,7 +3925,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x03age\x18\x06 \x01(\x03R\x03age\x12\x14\n" +
 	"\x05weeks\x18\a \x03(\rR\x05weeks\x12%\n" +
 	"\x0evisit_archives\x18\x1e \x01(\x04R\rvisitArchives\x12*\n" +
-	"\x11visits_closed_age\x18\x1f \x01(\x03R\x0fvisitsClosedAge\"I\n" +
+	"\x11visits_closed_age\x18\x1f \x01(\x03R\x0fvisitsClosedAge\x12%\n" +
+	"\x0eusage_archives\x18F \x01(\x04R\rusageArchives\"I\n" +
 	"\x05Keyed\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
@@ -3734,7 +3954,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
@@ -3770,26 +3990,29 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*Restored)(nil),         // 31: tess.queue.v1.Restored
 	(*ArchiveVisits)(nil),    // 32: tess.queue.v1.ArchiveVisits
 	(*VisitArchive)(nil),     // 33: tess.queue.v1.VisitArchive
-	(*Counters)(nil),         // 34: tess.queue.v1.Counters
-	(*Keyed)(nil),            // 35: tess.queue.v1.Keyed
-	(*Account)(nil),          // 36: tess.queue.v1.Account
-	nil,                      // 37: tess.queue.v1.Plan.LabelsEntry
-	nil,                      // 38: tess.queue.v1.Plan.EnvEntry
-	nil,                      // 39: tess.queue.v1.Info.SourceRemovalsEntry
-	(*api.Report)(nil),       // 40: tess.v1.Report
-	(*api.AttemptID)(nil),    // 41: tess.v1.AttemptID
-	(*api.Attempt)(nil),      // 42: tess.v1.Attempt
-	(*api.Resources)(nil),    // 43: tess.v1.Resources
-	(*api.Lineage)(nil),      // 44: tess.v1.Lineage
-	(*api.File)(nil),         // 45: tess.v1.File
-	(*api.Needs)(nil),        // 46: tess.v1.Needs
-	(*api.TaskSpec)(nil),     // 47: tess.v1.TaskSpec
-	(api.Outcome)(0),         // 48: tess.v1.Outcome
-	(*api.Omission)(nil),     // 49: tess.v1.Omission
-	(*api.Part)(nil),         // 50: tess.v1.Part
-	(*api.Stored)(nil),       // 51: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 52: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 53: tess.v1.Upload
+	(*ArchiveUsage)(nil),     // 34: tess.queue.v1.ArchiveUsage
+	(*UsageArchive)(nil),     // 35: tess.queue.v1.UsageArchive
+	(*Accounts)(nil),         // 36: tess.queue.v1.Accounts
+	(*Counters)(nil),         // 37: tess.queue.v1.Counters
+	(*Keyed)(nil),            // 38: tess.queue.v1.Keyed
+	(*Account)(nil),          // 39: tess.queue.v1.Account
+	nil,                      // 40: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 41: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 42: tess.queue.v1.Info.SourceRemovalsEntry
+	(*api.Report)(nil),       // 43: tess.v1.Report
+	(*api.AttemptID)(nil),    // 44: tess.v1.AttemptID
+	(*api.Attempt)(nil),      // 45: tess.v1.Attempt
+	(*api.Resources)(nil),    // 46: tess.v1.Resources
+	(*api.Lineage)(nil),      // 47: tess.v1.Lineage
+	(*api.File)(nil),         // 48: tess.v1.File
+	(*api.Needs)(nil),        // 49: tess.v1.Needs
+	(*api.TaskSpec)(nil),     // 50: tess.v1.TaskSpec
+	(api.Outcome)(0),         // 51: tess.v1.Outcome
+	(*api.Omission)(nil),     // 52: tess.v1.Omission
+	(*api.Part)(nil),         // 53: tess.v1.Part
+	(*api.Stored)(nil),       // 54: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 55: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 56: tess.v1.Upload
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	2,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
@@ -3809,54 +4032,58 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	10, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
 	32, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
 	30, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
-	26, // 17: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,  // 18: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	7,  // 19: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	40, // 20: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	41, // 21: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	5,  // 22: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	6,  // 23: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	4,  // 24: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	41, // 25: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	42, // 26: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	43, // 27: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	14, // 28: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	11, // 29: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	12, // 30: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	44, // 31: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	11, // 32: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	12, // 33: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	14, // 34: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	44, // 35: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	45, // 36: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	46, // 37: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	37, // 38: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	38, // 39: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	47, // 40: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	39, // 41: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	16, // 42: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	48, // 43: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	7,  // 44: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	16, // 45: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	49, // 46: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	18, // 47: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	50, // 48: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	17, // 49: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 50: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	51, // 51: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	22, // 52: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	45, // 53: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	52, // 54: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	53, // 55: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	24, // 56: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	45, // 57: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	33, // 58: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	51, // 59: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	34, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
+	26, // 18: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,  // 19: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	7,  // 20: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	43, // 21: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	44, // 22: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	5,  // 23: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	6,  // 24: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	4,  // 25: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	44, // 26: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	45, // 27: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	46, // 28: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	14, // 29: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	11, // 30: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	12, // 31: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	47, // 32: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	11, // 33: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	12, // 34: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	14, // 35: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	47, // 36: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	48, // 37: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	49, // 38: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	40, // 39: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	41, // 40: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	50, // 41: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	42, // 42: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	16, // 43: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	51, // 44: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	7,  // 45: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	16, // 46: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	52, // 47: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	18, // 48: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	53, // 49: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	17, // 50: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 51: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	54, // 52: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	22, // 53: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	48, // 54: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	55, // 55: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	56, // 56: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	24, // 57: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	48, // 58: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	33, // 59: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	54, // 60: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	35, // 61: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	54, // 62: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	39, // 63: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	64, // [64:64] is the sub-list for method output_type
+	64, // [64:64] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -3882,6 +4109,7 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_Register)(nil),
 		(*Command_ArchiveVisits)(nil),
 		(*Command_TrimTombstones)(nil),
+		(*Command_ArchiveUsage)(nil),
 		(*Command_Abandon)(nil),
 	}
 	type x struct{}
@@ -3890,7 +4118,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   39,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -105,36 +105,60 @@ func wallSeconds(a *api.Attempt) float64 {
 	return float64(a.GetEndedMs()-a.GetStartedMs()) / 1000
 }
 
-// Usage adds up the days in which two times fall, and those between.
-func Usage(r pebble.Reader, by By, fromMs, toMs int64) ([]*api.UsageRow, error) {
-	sums := map[string]*Account{}
-	sum := func(name string) *Account {
-		sums[name] = cmp.Or(sums[name], &Account{})
-		return sums[name]
+// A Period is the days in which two times fall, and those between.
+type Period struct{ FromMs, ToMs int64 }
+
+// Has reports whether a day, counted from 1970, is in the period.
+func (p Period) Has(d uint32) bool { return day(p.FromMs) <= d && d <= day(p.ToMs) }
+
+// Sums holds accounts, of any number of days each, by name.
+type Sums map[string]*Account
+
+func (s Sums) of(name string) *Account {
+	if s[name] == nil {
+		s[name] = &Account{Name: name}
 	}
+	return s[name]
+}
+
+// Add counts an account's use.
+func (s Sums) Add(a *Account) { s.of(a.GetName()).add(a) }
+
+// AddLogged counts the days of a period that have not been archived, and notes what each user stores.
+func (s Sums) AddLogged(r pebble.Reader, by By, p Period) error {
 	count := func(_ record.Key, a *Account) (bool, error) {
-		if a.used() && day(fromMs) <= a.GetDay() && a.GetDay() <= day(toMs) {
-			sum(a.GetName()).add(a)
+		if a.used() && p.Has(a.GetDay()) {
+			s.Add(a)
 		}
 		return true, nil
 	}
-	err := cmp.Or(
-		record.Each(r, pastKeys(by).U32(day(fromMs)), pastKeys(by).U32(day(toMs)).End(), count),
+	return cmp.Or(
+		record.Each(r, pastKeys(by).U32(day(p.FromMs)), pastKeys(by).U32(day(p.ToMs)).End(), count),
 		record.Each(r, accountKeys(by), accountKeys(by).End(), func(key record.Key, a *Account) (bool, error) {
 			if a.GetStoredBytes() > 0 {
-				sum(a.GetName()).StoredBytes = a.GetStoredBytes()
+				s.of(a.GetName()).StoredBytes = a.GetStoredBytes()
 			}
 			return count(key, a)
 		}))
-	var rows []*api.UsageRow
-	for _, name := range slices.Sorted(maps.Keys(sums)) {
-		s := sums[name]
+}
+
+// Rows lists the sums in name order.
+func (s Sums) Rows() (rows []*api.UsageRow) {
+	for _, name := range slices.Sorted(maps.Keys(s)) {
+		a := s[name]
 		rows = append(rows, &api.UsageRow{
-			Name: name, UsefulS: s.GetUsefulS(), LostS: s.GetLostS(), IdleS: max(s.GetLentS()-s.GetUsefulS()-s.GetLostS(), 0),
-			Attempts: s.GetAttempts(), Committed: s.GetCommitted(), StoredBytes: s.GetStoredBytes(),
+			Name: name, UsefulS: a.GetUsefulS(), LostS: a.GetLostS(), IdleS: max(a.GetLentS()-a.GetUsefulS()-a.GetLostS(), 0),
+			Attempts: a.GetAttempts(), Committed: a.GetCommitted(), StoredBytes: a.GetStoredBytes(),
 		})
 	}
-	return rows, err
+	return rows
+}
+
+// Usage adds up the days in which two times fall, and those between. It leaves out the archives, which lack the last recentDays.
+func Usage(r pebble.Reader, by By, fromMs, toMs int64) ([]*api.UsageRow, error) {
+	sums := Sums{}
+	err := sums.AddLogged(r, by, Period{fromMs, toMs})
+	return sums.Rows(), err
 }
 
 // HasUser reports whether anything has been submitted or stored under a name.

@@ -25,7 +25,7 @@ func (svc *Service) Usage(ctx context.Context, req *api.UsageRequest) (*api.Usag
 		return nil, invalid("the period ends before it begins")
 	}
 	return browse(ctx, svc, func(r pebble.Reader) (*api.UsageResponse, error) {
-		rows, err := queue.Usage(r, by, req.GetFromMs(), to)
+		rows, err := svc.Archive.Usage(ctx, r, by, queue.Period{FromMs: req.GetFromMs(), ToMs: to})
 		return &api.UsageResponse{Rows: rows}, err
 	})
 }
@@ -43,7 +43,7 @@ func (svc *Service) Visits(ctx context.Context, req *api.VisitsRequest) (*api.Vi
 	// Live ones first: one that ends in between is then found twice, rather than missed.
 	live := svc.Queue.LiveVisits(req)
 	return browse(ctx, svc, func(r pebble.Reader) (*api.VisitsResponse, error) {
-		ended, err := svc.Archive.Find(ctx, r, req, largestPage)
+		ended, err := svc.Archive.Visits(ctx, r, req, largestPage)
 		visits := slices.Concat(ended, live)
 		order := func(a, b *api.Visit) int {
 			return cmp.Or(cmp.Compare(a.GetStartedMs(), b.GetStartedMs()), cmp.Compare(api.AttemptObject(a.GetId()), api.AttemptObject(b.GetId())))

@@ -14,11 +14,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/accounting"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
-	"example.org/tess/internal/control/visits"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
@@ -44,7 +44,7 @@ type Config struct {
 	Queue     *queue.Queue
 	Directory func() *api.Directory // the logged one, which may be newer than the node's
 	Live      Live
-	Archive   *visits.Archive
+	Archive   *accounting.Archive
 	Known     func(addition uint32) bool // as queue.Known
 }
 
