@@ -13,7 +13,8 @@ const backlogLimit = 100_000
 type backlog struct {
 	mu      sync.Mutex
 	entries map[packs.ID]*entry
-	singles int // entries that are
+	singles int               // entries that are
+	taken   map[packs.ID]bool // by a repair that has yet to settle them
 	// Of what did not fit: since the last survey began, and during the one before, whose count stands until this one ends.
 	missed, missedBefore int
 }
@@ -38,10 +39,11 @@ func (b *backlog) add(e entry) {
 	b.put(e.id, &e)
 }
 
-// settle replaces an entry with what its repair found, which is nil if it needs no more.
+// settle replaces an entry that was taken with what its repair found, which is nil if it needs no more.
 func (b *backlog) settle(tried, found *entry) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	delete(b.taken, tried.id)
 	if b.entries[tried.id] == tried {
 		b.put(tried.id, found)
 	}
@@ -56,7 +58,7 @@ func (b *backlog) put(id packs.ID, e *entry) {
 		return
 	}
 	if b.entries == nil {
-		b.entries = map[packs.ID]*entry{}
+		b.entries, b.taken = map[packs.ID]*entry{}, map[packs.ID]bool{}
 	}
 	b.entries[id] = e
 	if e.single {
@@ -64,26 +66,33 @@ func (b *backlog) put(id packs.ID, e *entry) {
 	}
 }
 
-// due returns up to limit entries: those that have not been tried or, if there are none, those to be tried again.
-func (b *backlog) due(limit int) []*entry {
+// take returns up to limit entries: those that have not been tried or, if there are none, those to be tried again.
+// The caller must settle each.
+func (b *backlog) take(limit int) []*entry {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	var fresh, again []*entry
 	now := time.Now()
 	for _, e := range b.entries {
-		if e.due.IsZero() {
+		switch {
+		case b.taken[e.id]:
+		case e.due.IsZero():
 			fresh = append(fresh, e)
-		} else if len(again) < limit && e.due.Before(now) {
+		case len(again) < limit && e.due.Before(now):
 			again = append(again, e)
 		}
 		if len(fresh) == limit {
 			break
 		}
 	}
-	if len(fresh) > 0 {
-		return fresh
+	due := fresh
+	if len(due) == 0 {
+		due = again
 	}
-	return again
+	for _, e := range due {
+		b.taken[e.id] = true
+	}
+	return due
 }
 
 func (b *backlog) surveyBegins() {

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -42,6 +43,7 @@ type testStore struct {
 	*node.Node
 	stop   func()
 	frozen sync.RWMutex // held for writing while no byte may move
+	moved  atomic.Int64 // bytes of requests to it, and of its answers
 }
 
 func newGrid(t testing.TB, cfg Config, sites ...string) *grid {
@@ -69,7 +71,7 @@ func newGridOn(t testing.TB, settings *api.Settings, address func(testing.TB) st
 
 func (g *grid) start(s *testStore) {
 	n := g.Join(&api.Node{Name: s.Name, Role: api.Role_ROLE_STORE, Site: s.Site, Address: s.Address}, s.Dir)
-	n.Listener = freezer{n.Listener, &s.frozen}
+	n.Listener = freezer{n.Listener, s}
 	s.Node, s.stop = n, g.Run(n, func(ctx context.Context) error { return Run(ctx, n, g.cfg) })
 }
 
@@ -80,23 +82,30 @@ func (g *grid) wipe(s *testStore) {
 
 type freezer struct {
 	net.Listener
-	frozen *sync.RWMutex
+	store *testStore
 }
 
 func (f freezer) Accept() (net.Conn, error) {
 	conn, err := f.Listener.Accept()
-	return freezingConn{conn, f.frozen}, err
+	return freezingConn{conn, f.store}, err
 }
 
 type freezingConn struct {
 	net.Conn
-	frozen *sync.RWMutex
+	store *testStore
 }
 
 func (c freezingConn) Write(p []byte) (int, error) {
-	c.frozen.RLock()
-	defer c.frozen.RUnlock()
+	c.store.frozen.RLock()
+	defer c.store.frozen.RUnlock()
+	c.store.moved.Add(int64(len(p)))
 	return c.Conn.Write(p)
+}
+
+func (c freezingConn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	c.store.moved.Add(int64(n))
+	return n, err
 }
 
 func (g *grid) Tombstones(ctx context.Context, req *api.TombstonesRequest) (*api.TombstonesResponse, error) {

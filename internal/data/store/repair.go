@@ -62,7 +62,7 @@ func (s *server) survey(ctx context.Context) error {
 }
 
 func (s *server) surveyObjects(ctx context.Context, v *view, objects []packs.Object) error {
-	r := s.newRepair(v)
+	r := repair{s, v, newCopies()}
 	var batches errgroup.Group
 	for batch := range slices.Chunk(objects, surveyBatch) {
 		ids := make([]packs.ID, len(batch))
@@ -77,17 +77,23 @@ func (s *server) surveyObjects(ctx context.Context, v *view, objects []packs.Obj
 			})
 		})
 	}
-	return r.wait(batches.Wait())
+	return errors.Join(batches.Wait(), r.copies.Wait())
 }
 
 // repairBacklog runs beside the survey, which may take hours when a whole disk is to be copied.
+// It does not wait for its copies either, since one may be of 100 GB.
 func (s *server) repairBacklog(ctx context.Context) error {
-	return s.every(ctx, func() bool {
-		v, entries := s.view.Load(), s.backlog.due(surveyBatch)
-		if v == nil || len(entries) == 0 {
+	copies := newCopies()
+	err := s.every(ctx, func() bool {
+		v := s.view.Load()
+		if v == nil {
 			return false
 		}
 		var ids []packs.ID
+		entries := s.backlog.take(surveyBatch)
+		if len(entries) == 0 {
+			return false
+		}
 		entries = slices.DeleteFunc(entries, func(e *entry) bool {
 			if _, err := s.disk.Find(e.id); errors.Is(err, packs.ErrNotFound) {
 				s.backlog.settle(e, nil)
@@ -96,40 +102,38 @@ func (s *server) repairBacklog(ctx context.Context) error {
 			ids = append(ids, e.id)
 			return false
 		})
-		r := s.newRepair(v)
-		return r.wait(r.batch(ctx, ids, func(i int, left *entry) {
+		err := repair{s, v, copies}.batch(ctx, ids, func(i int, left *entry) {
 			if left != nil {
 				left.tries = entries[i].tries + 1
 				left.due = time.Now().Add(min(retryAfter<<min(left.tries, 16), s.Directory().Lease()/2))
 			}
 			s.backlog.settle(entries[i], left)
-		})) == nil
+		})
+		if err != nil {
+			for _, e := range entries {
+				s.backlog.settle(e, e)
+			}
+		}
+		return err == nil
 	})
+	return errors.Join(err, copies.Wait())
 }
 
 // A repair gives objects the copies that they lack.
 type repair struct {
 	*server
 	view   *view
-	copies errgroup.Group
+	copies *errgroup.Group // those that fail go to the backlog, so it has no error
 }
 
-func (s *server) newRepair(v *view) *repair {
-	r := &repair{server: s, view: v}
-	r.copies.SetLimit(copiers)
-	return r
+func newCopies() *errgroup.Group {
+	copies := new(errgroup.Group)
+	copies.SetLimit(copiers)
+	return copies
 }
 
-// wait waits for the copies, and returns err. Those that fail are in the backlog.
-func (r *repair) wait(err error) error {
-	if failure := r.copies.Wait(); failure != nil && !errors.Is(failure, context.Canceled) {
-		r.Log.Warn("repair is incomplete, and will be tried again", "error", failure)
-	}
-	return err
-}
-
-// batch starts the copies that some objects need. It calls done for each, with what is left to do for it or nil.
-func (r *repair) batch(ctx context.Context, ids []packs.ID, done func(i int, left *entry)) error {
+// batch starts the copies that some objects need. Unless it fails, it calls done for each, with what is left to do for it or nil.
+func (r repair) batch(ctx context.Context, ids []packs.ID, done func(i int, left *entry)) error {
 	r.asked.Add(float64(len(ids) * len(r.view.up)))
 	answers := r.ask(ctx, r.view.up, ids)
 	for _, peer := range r.view.up {
@@ -157,9 +161,8 @@ func (r *repair) batch(ctx context.Context, ids []packs.ID, done func(i int, lef
 			continue
 		}
 		r.copies.Go(func() error {
-			left, err := r.mend(ctx, id, sites, lacking)
-			done(i, left)
-			return err
+			done(i, r.mend(ctx, id, sites, lacking))
+			return nil
 		})
 	}
 	return nil
@@ -171,7 +174,7 @@ func adds(sites []string, peer *api.Node) bool {
 }
 
 // mend copies an object until it is on two stores that are staying, at two sites if that can be.
-func (r *repair) mend(ctx context.Context, id packs.ID, sites []string, lacking []*api.Node) (*entry, error) {
+func (r repair) mend(ctx context.Context, id packs.ID, sites []string, lacking []*api.Node) *entry {
 	var failure error
 	for _, peer := range r.partners(id.Key) {
 		if !slices.ContainsFunc(lacking, func(n *api.Node) bool { return n.GetName() == peer.GetName() }) || !adds(sites, peer) {
@@ -179,7 +182,7 @@ func (r *repair) mend(ctx context.Context, id packs.ID, sites []string, lacking 
 		}
 		_, err := r.send(ctx, peer, id, packs.Beside, r.opener(id, unpaced))
 		if errors.Is(err, packs.ErrNotFound) || liveness.Status(err) == http.StatusGone {
-			return nil, nil //nolint:nilnil // deleted or dropped meanwhile
+			return nil // deleted or dropped meanwhile
 		}
 		if err != nil {
 			failure = fmt.Errorf("copy %s to %s: %w", id.Key, peer.GetName(), err)
@@ -188,11 +191,14 @@ func (r *repair) mend(ctx context.Context, id packs.ID, sites []string, lacking 
 		r.repairs.Inc()
 		sites = append(sites, peer.GetSite())
 	}
-	return r.left(id, sites, failure), failure
+	if failure != nil && ctx.Err() == nil {
+		r.repairWarnings.Do(func() { r.Log.Warn("repair is incomplete, and will be tried again", "error", failure) })
+	}
+	return r.left(id, sites, failure)
 }
 
 // left returns an object's entry for the backlog, or nil if only a change of view could give it better copies.
-func (r *repair) left(id packs.ID, sites []string, failure error) *entry {
+func (r repair) left(id packs.ID, sites []string, failure error) *entry {
 	oneSite := !slices.ContainsFunc(sites, func(site string) bool { return site != sites[0] })
 	if len(sites) >= 2 && (!oneSite || failure == nil && !r.view.inGrace) {
 		return nil

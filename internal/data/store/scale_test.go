@@ -1,34 +1,27 @@
 package store
 
 import (
-	"bytes"
-	"flag"
-	"fmt"
 	"net/http"
-	"os"
-	"path/filepath"
-	"sync"
 	"testing"
 	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel/parceltest"
-	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/waittest"
 )
 
-var objects = flag.Int("objects", 100_000, "for BenchmarkRepair") //nolint:gochecknoglobals // a flag
-
 // questions is how often the stores have asked each other about an object since they started.
-func (g *grid) questions() (total float64) {
+func (g *grid) questions() float64 { return g.count("tess_store_repair_questions_total") }
+
+func (g *grid) count(counter string) (total float64) {
 	for _, s := range g.stores {
 		families, err := s.Metrics.Gather()
 		check(g.t, err)
 		for _, f := range families {
-			if f.GetName() == "tess_store_repair_questions_total" {
+			if f.GetName() == counter {
 				total += f.GetMetric()[0].GetCounter().GetValue()
 			}
 		}
@@ -82,56 +75,4 @@ func TestRepairAsksOnlyAboutWhatHasChanged(t *testing.T) {
 	if asked := g.questions() - before; asked == 0 || asked >= float64(len(all)) {
 		t.Errorf("one bad copy among %d objects took %v questions", len(all), asked)
 	}
-}
-
-// BenchmarkRepair starts three stores that hold two copies of many objects. Its lease is 2 s, so 60 leases stand for an hour.
-func BenchmarkRepair(b *testing.B) {
-	const lease = 2 * time.Second
-	g := newGridOn(b, &api.Settings{LeaseS: lease.Seconds()}, anyAddress, Config{}, "s0", "s1", "s2")
-	var filling sync.WaitGroup
-	for i, s := range g.stores {
-		s.stop()
-		filling.Go(func() { fillDisk(b, s, func(n int) bool { return n%3 != i }) })
-	}
-	filling.Wait()
-	mend := func(object string) float64 {
-		stored, began := g.singleCopy(object), time.Now()
-		g.awaitSites(2, []*api.Stored{stored})
-		return time.Since(began).Seconds()
-	}
-	for b.Loop() {
-		for _, s := range g.stores {
-			s.stop()
-			g.start(s)
-		}
-		began := time.Now()
-		waittest.Within(b, time.Hour, "the surveys to begin", func() bool { return g.questions() > 0 })
-		b.ReportMetric(mend("task/0/1/1/"), "s-to-mend-in-survey")
-		waittest.Within(b, time.Hour, "the surveys", g.surveyed)
-		b.ReportMetric(time.Since(began).Seconds(), "s-to-survey")
-		asked := g.questions()
-		b.ReportMetric(asked, "questions-at-start")
-		time.Sleep(61 * lease)
-		b.ReportMetric(g.questions()-asked, "questions-in-quiet-hour")
-		b.ReportMetric(mend("task/0/2/1/"), "s-to-mend")
-	}
-}
-
-func fillDisk(b *testing.B, s *testStore, holds func(int) bool) {
-	disk, err := packs.Open(packs.Config{Dir: filepath.Join(s.Dir, "objects"), Log: s.Log, Sync: func(*os.File) error { return nil }})
-	check(b, err)
-	defer disk.Close()
-	p := parceltest.Files{"o": nil}.Parcel(b)
-	const writers, jobs = 16, 10_000
-	var wg sync.WaitGroup
-	for w := range writers {
-		wg.Go(func() {
-			for n := w; n < *objects; n += writers {
-				if holds(n) {
-					check(b, disk.Put(fmt.Sprintf("task/%d/%d/1/", 1000+n/jobs, n%jobs), p.Manifest, bytes.NewReader(nil), packs.Once))
-				}
-			}
-		})
-	}
-	wg.Wait()
 }

@@ -19,6 +19,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/time/rate"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/checkpoint"
@@ -61,6 +62,8 @@ type server struct {
 	caughtUp atomic.Bool                             // it has had every tombstone up to some time since it started
 	refused  atomic.Pointer[refusal]                 // the last upload that found no room, until one does
 
+	repairWarnings rate.Sometimes
+
 	uploads, uploadedBytes, repairs, asked, scrubbedBytes prometheus.Counter
 }
 
@@ -74,6 +77,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	transport := n.Dialer.Bulk(api.Role_ROLE_STORE)
 	defer transport.CloseIdleConnections()
 	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
+	s.repairWarnings.Interval = 10 * time.Second
 	s.trees.members = map[string]member{}
 	if err := s.open(ctx); pebbleio.Passing(err) {
 		return n.Restart(ctx, err)

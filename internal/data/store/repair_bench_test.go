@@ -1,0 +1,182 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"hash/crc32"
+	"os"
+	"path/filepath"
+	"runtime/debug"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"lukechampine.com/blake3"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/waittest"
+)
+
+//nolint:gochecknoglobals // flags
+var (
+	objects = flag.Int("objects", 100_000, "for BenchmarkRepair")
+	disks   = flag.String("disks", "", "a `folder` in which BenchmarkRepair keeps the disks that it fills, so that its next run only copies them")
+)
+
+// BenchmarkRepair takes three stores that hold two copies of many objects through a start, a quiet hour, a restart and a
+// lost disk. Its lease is 2 s, so 60 leases stand for the hour. Bytes include TLS, and memory is that of all three.
+func BenchmarkRepair(b *testing.B) {
+	const lease = 2 * time.Second
+	g := newGridOn(b, &api.Settings{LeaseS: lease.Seconds()}, anyAddress, Config{}, "s0", "s1", "s2")
+	g.fillDisks(cmp.Or(*disks, b.TempDir()))
+	r := repairRun{grid: g}
+	for b.Loop() {
+		r.phase("all start", func() { r.restart(time.Hour, g.stores...) })
+		r.phase("a quiet hour", func() { time.Sleep(61 * lease) })
+		r.phase("20 new single copies", func() { r.mendWhile(func(done int) bool { return done < 20 }) })
+		r.phase("one restarts", func() { r.restart(time.Hour, g.stores[2]) })
+		r.phase("one loses its disk, for up to 2 minutes of the copying", func() {
+			g.wipe(g.stores[2])
+			r.restart(2*time.Minute, g.stores[2])
+		})
+	}
+}
+
+type repairRun struct {
+	*grid
+	mended int
+	// Counters start again with their store.
+	questionsBefore, copiesBefore float64
+}
+
+func (r *repairRun) totals() (questions, copies, megabytes float64) {
+	for _, s := range r.stores {
+		megabytes += float64(s.moved.Load()) / 1e6
+	}
+	return r.questions(), r.count("tess_store_repairs_total"), megabytes
+}
+
+func (r *repairRun) phase(name string, run func()) {
+	fmt.Println(name)
+	debug.FreeOSMemory()
+	check(r.t, os.WriteFile("/proc/self/clear_refs", []byte("5"), 0)) // forgets the highest resident size
+	began := time.Now()
+	var movedBefore float64
+	r.questionsBefore, r.copiesBefore, movedBefore = r.totals()
+	run()
+	questions, copies, moved := r.totals()
+	self, err := procfs.Self()
+	check(r.t, err)
+	status, err := self.NewStatus()
+	check(r.t, err)
+	fmt.Printf("  %.1f s, %.0f questions, %.0f copies, %.2f MB moved, %d MB of memory at most\n",
+		time.Since(began).Seconds(), questions-r.questionsBefore, copies-r.copiesBefore, moved-movedBefore, status.VmHWM/1e6)
+}
+
+// restart waits for the surveys too, up to a limit, and makes new single copies all through them.
+func (r *repairRun) restart(limit time.Duration, stores ...*testStore) {
+	questions, copies, _ := r.totals()
+	for _, s := range stores {
+		s.stop()
+	}
+	began := time.Now()
+	for _, s := range stores {
+		r.start(s)
+	}
+	questionsLeft, copiesLeft, _ := r.totals()
+	r.questionsBefore -= questions - questionsLeft
+	r.copiesBefore -= copies - copiesLeft
+	waittest.Within(r.t, time.Hour, "the stores to answer", func() bool {
+		return len(r.client.Holds(r.t.Context(), r.stores[0].Token(auth.Store), r.Directory().Servers(api.Role_ROLE_STORE, ""), nil)) == len(r.stores)
+	})
+	fmt.Printf("  answering after %.1f s\n", time.Since(began).Seconds())
+	r.mendWhile(func(done int) bool {
+		// Making one freezes two stores for 2 s, so they are spaced out.
+		for next := time.Now().Add(20 * time.Second); done > 0 && time.Now().Before(next) && !r.surveyed(); {
+			time.Sleep(time.Second)
+		}
+		return !r.surveyed() && time.Since(began) < limit
+	})
+}
+
+func (r *repairRun) mendWhile(more func(done int) bool) {
+	var slowest time.Duration
+	done := 0
+	for ; more(done); done++ {
+		r.mended++
+		stored, began := r.singleCopy(fmt.Sprintf("task/0/%d/1/", r.mended)), time.Now()
+		r.awaitSites(2, []*api.Stored{stored})
+		slowest = max(slowest, time.Since(began))
+	}
+	fmt.Printf("  %d new single copies, the slowest mended in %.3f s\n", done, slowest.Seconds())
+}
+
+func (g *grid) fillDisks(dir string) {
+	var filling sync.WaitGroup
+	for i, s := range g.stores {
+		s.stop()
+		filling.Go(func() {
+			filled := filepath.Join(dir, fmt.Sprint(s.Name, "-of-", *objects))
+			if _, err := os.Stat(filled); err != nil {
+				check(g.t, os.RemoveAll(filled+".part"))
+				fillDisk(g.t, packs.Config{Dir: filled + ".part", Log: s.Log}, func(n int) bool { return n%3 != i })
+				check(g.t, os.Rename(filled+".part", filled))
+			}
+			check(g.t, os.RemoveAll(filepath.Join(s.Dir, "objects")))
+			check(g.t, os.CopyFS(filepath.Join(s.Dir, "objects"), os.DirFS(filled)))
+		})
+	}
+	filling.Wait()
+}
+
+// fillDisk writes packs in the format of packs/record.go, several times faster than uploads would, and has the store index them.
+func fillDisk(t testing.TB, cfg packs.Config, holds func(int) bool) {
+	const jobs, packSize = 10_000, 64 << 20
+	dir := filepath.Join(cfg.Dir, "packs", "00000000")
+	check(t, os.MkdirAll(dir, 0o700))
+	var pack []byte
+	for n, number := 0, 0; n < *objects; n++ {
+		if holds(n) {
+			// Equal hashes would compress, and make the index too small.
+			pack = appendRecord(t, pack, fmt.Sprintf("task/%d/%d/1/", 1000+n/jobs, n%jobs), binary.BigEndian.AppendUint64(nil, uint64(n)))
+		}
+		if len(pack) >= packSize || n == *objects-1 {
+			check(t, os.WriteFile(filepath.Join(dir, fmt.Sprintf("%011x", number)), pack, 0o600))
+			pack, number = pack[:0], number+1
+		}
+	}
+	began := time.Now()
+	disk, err := packs.Open(cfg)
+	check(t, err)
+	defer disk.Close()
+	usage, err := disk.Usage()
+	check(t, err)
+	fmt.Printf("a store indexed %d objects in %.0f s\n", usage.Objects, time.Since(began).Seconds())
+	if usage.Objects < int64(*objects)/3*2 {
+		t.Fatal("some were not recognised")
+	}
+}
+
+func appendRecord(t testing.TB, pack []byte, key string, data []byte) []byte {
+	output := parcel.Source{Name: "o", Known: &parcel.File{Name: "o", Size: int64(len(data)), Hash: blake3.Sum256(data)}}
+	p, err := parcel.New([]parcel.Source{output}, nil)
+	if err != nil {
+		t.Fatal(err)
+	}
+	start := len(pack)
+	pack = binary.BigEndian.AppendUint16(append(pack, "tessobj\x01"...), uint16(len(key)))
+	pack = append(append(binary.BigEndian.AppendUint64(pack, uint64(p.Size)), p.Hash[:]...), key...)
+	sum := crc32.Update(crc32.ChecksumIEEE(pack[start:]), crc32.IEEETable, binary.BigEndian.AppendUint64(nil, uint64(start)))
+	record := bytes.NewBuffer(binary.BigEndian.AppendUint32(pack, sum))
+	if err := p.Copy(record, bytes.NewReader(data)); err != nil {
+		t.Fatal(err)
+	}
+	return record.Bytes()
+}
