@@ -100,11 +100,7 @@ func (s *sending) sendBundle(ctx context.Context, t *tree, base *storedTree) (*a
 	if base != nil || t.bytes > filetree.MaxInline || len(t.entries) > few {
 		return s.sendTree(ctx, "bundle"+filetree.Suffix, t, base)
 	}
-	sources, err := t.sources()
-	if err != nil {
-		return nil, err
-	}
-	draft, err := filetree.Scan(ctx, sources)
+	sources, draft, err := t.scan(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -117,11 +113,7 @@ func (s *sending) sendBundle(ctx context.Context, t *tree, base *storedTree) (*a
 
 // sendTree stores the chunks of a tree that the user has not stored before, and then its index.
 func (s *sending) sendTree(ctx context.Context, name string, t *tree, base *storedTree) (*api.Upload, error) {
-	sources, err := t.sources()
-	if err != nil {
-		return nil, err
-	}
-	draft, err := filetree.Scan(ctx, sources)
+	sources, draft, err := t.scan(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package client
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -213,6 +214,16 @@ func (t *tree) sources() ([]filetree.Source, error) {
 		sources = append(sources, e.Source)
 	}
 	return sources, nil
+}
+
+// scan reads and hashes the tree's sources.
+func (t *tree) scan(ctx context.Context) ([]filetree.Source, *filetree.Draft, error) {
+	sources, err := t.sources()
+	if err != nil {
+		return nil, nil, err
+	}
+	draft, err := filetree.Scan(ctx, sources)
+	return sources, draft, err
 }
 
 // covers reports whether the tree has something at a name or at a folder above it.

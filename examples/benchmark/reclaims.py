@@ -95,9 +95,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1, help="chooses the pilots")
     args = parser.parse_args()
     dataset = Dataset("large", args.large, int(args.gigabytes * 1e9 / BYTES_PER_EVENT))
-    args.work.mkdir(parents=True, exist_ok=True)
-    os.chdir(args.work)
-    prepare([dataset])
+    prepare(args.work, [dataset])
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: args.cores])
 
     calls: dict[str, list[tuple[float, float]]] = {}

@@ -44,8 +44,10 @@ class Dataset:
             yield [(path, max(a, 0), min(b, self.events)) for path, a, b in ranges if a < self.events and b > 0]
 
 
-def prepare(datasets: Sequence[Dataset]) -> None:
-    """Build the programs and write the files in the working directory, unless an earlier run has."""
+def prepare(work: Path, datasets: Sequence[Dataset]) -> None:
+    """Enter a folder, and build the programs and write the files there, unless an earlier run has."""
+    work.mkdir(parents=True, exist_ok=True)
+    os.chdir(work)
     compiler, *flags = shlex.split(run("root-config", "--cxx", "--cflags", "--libs"))
     sources = [HERE / "generate.cxx", HERE.parent / "rdataframe/dimuon.cxx"]
     run_all([[compiler, "-O2", path, "-o", path.stem, *flags] for path in sources if not Path(path.stem).exists()])

@@ -142,9 +142,7 @@ def main() -> None:
     args = parser.parse_args()
     sizes = {"small": (args.small, 20e6), "large": (args.large, 2e9)}
     datasets = [Dataset(name, n, int(size / BYTES_PER_EVENT)) for name, (n, size) in sizes.items() if n]
-    args.work.mkdir(parents=True, exist_ok=True)
-    os.chdir(args.work)
-    prepare(datasets)
+    prepare(args.work, datasets)
     for name in ("dimuon.py", "add.py"):
         shutil.copy(HERE / name, name)
     os.sched_setaffinity(0, sorted(os.sched_getaffinity(0))[: args.cores])

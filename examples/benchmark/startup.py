@@ -37,10 +37,8 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("work", metavar="WORK", type=Path)
     work = parser.parse_args().work
-    work.mkdir(parents=True, exist_ok=True)
-    os.chdir(work)
     dataset = Dataset("ten", 10, int(20e6 / BYTES_PER_EVENT))
-    prepare([dataset])
+    prepare(work, [dataset])
     Path("analyse.py").write_text(SCRIPT)
     for _ in range(2):  # the first fills the page cache
         start = time.monotonic()

@@ -123,10 +123,7 @@ func newDatasetListCommand() *cobra.Command {
 			return err
 		}
 		if *asJSON {
-			for _, d := range list.GetDatasets() {
-				err = errors.Join(err, printJSON(cmd.OutOrStdout(), d))
-			}
-			return err
+			return printEach(cmd, list.GetDatasets())
 		}
 		out := newTable(cmd.OutOrStdout(), "DATASET", "FILES", "SIZE", "ADDED", "OWNER")
 		for _, d := range list.GetDatasets() {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -19,16 +20,24 @@ Uploaded files are deleted, which is refused while an unfinished task reads them
 		ValidArgsFunction: completeDatasets,
 	}
 	return onGrid(cmd, func(c *client.Client, names []string) error {
-		var failures []error
-		for _, name := range names {
+		return removeEach(cmd, names, func(name string) (string, error) {
 			d, err := c.Datasets.RemoveDataset(cmd.Context(), &api.RemoveDatasetRequest{Name: name, Key: client.NewKey()})
-			failures = append(failures, err)
-			if exitCode(err) == exitLater {
-				break
-			} else if err == nil {
-				note(cmd, "Removed %s (%s).", client.Versioned(d), counted(d.GetFiles(), "file"))
-			}
-		}
-		return errors.Join(failures...)
+			return fmt.Sprintf("%s (%s)", client.Versioned(d), counted(d.GetFiles(), "file")), err
+		})
 	})
+}
+
+// removeEach goes on after a refusal, but not once the grid is out of reach.
+func removeEach(cmd *cobra.Command, names []string, remove func(name string) (removed string, err error)) error {
+	var failures []error
+	for _, name := range names {
+		removed, err := remove(name)
+		failures = append(failures, err)
+		if exitCode(err) == exitLater {
+			break
+		} else if err == nil {
+			note(cmd, "Removed %s.", removed)
+		}
+	}
+	return errors.Join(failures...)
 }

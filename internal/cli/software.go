@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -64,10 +63,7 @@ func newSoftwareListCommand() *cobra.Command {
 			return err
 		}
 		if *asJSON {
-			for _, s := range list.GetSoftware() {
-				err = errors.Join(err, printJSON(cmd.OutOrStdout(), s))
-			}
-			return err
+			return printEach(cmd, list.GetSoftware())
 		}
 		out := newTable(cmd.OutOrStdout(), "SOFTWARE", "FILES", "SIZE", "ADDED", "OWNER", "PATH")
 		for _, s := range list.GetSoftware() {
@@ -87,16 +83,9 @@ This is refused while an unfinished task uses it. Bytes that your other software
 		ValidArgsFunction: completeSoftware,
 	}
 	return onGrid(cmd, func(c *client.Client, names []string) error {
-		var failures []error
-		for _, name := range names {
+		return removeEach(cmd, names, func(name string) (string, error) {
 			s, err := c.Software.RemoveSoftware(cmd.Context(), &api.RemoveSoftwareRequest{Name: name, Key: client.NewKey()})
-			failures = append(failures, err)
-			if exitCode(err) == exitLater {
-				break
-			} else if err == nil {
-				note(cmd, "Removed %s.", s.Ref())
-			}
-		}
-		return errors.Join(failures...)
+			return s.Ref(), err
+		})
 	})
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"sync"
 	"time"
 
@@ -174,12 +173,5 @@ func (s *Service) Nodes() []*api.NodeState {
 // AwaitReports waits until every server has reported to this member, or has had the time to since it began to lead.
 func (s *Service) AwaitReports(ctx context.Context, leadingSince time.Time) error {
 	silence := Silence(s.machine.State().Directory)
-	for time.Since(leadingSince) < silence && slices.ContainsFunc(s.Nodes(), func(n *api.NodeState) bool { return !n.Up }) {
-		select {
-		case <-time.After(20 * time.Millisecond):
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-	}
-	return nil
+	return s.awaitNone(ctx, func(n *api.NodeState) bool { return !n.Up && time.Since(leadingSince) < silence })
 }
