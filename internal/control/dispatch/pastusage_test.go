@@ -6,6 +6,7 @@ import (
 	"example.org/tess/api"
 )
 
+// The same pilot asks again. A relay may bring an old request of its to the new leader, and a second pilot would then get the second job.
 func TestFairShareSurvivesAnElection(t *testing.T) {
 	g := start(t, &api.Settings{Policy: "blind"}) // the planner orders so short a queue by length
 	g.submitAs("heavy", 1)
@@ -19,7 +20,7 @@ func TestFairShareSurvivesAnElection(t *testing.T) {
 	g.submitAs("heavy", 1) // among equals, the earlier user goes first
 	light := g.submitAs("light", 1)
 	g.elect()
-	if b := g.pilot("q").take(); b.Id.Task != light {
+	if b := p.take(); b.Id.Task != light {
 		t.Errorf("%s went first after using an hour", b.User)
 	}
 }
