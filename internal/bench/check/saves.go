@@ -72,7 +72,7 @@ func (n *Night) sinceSureSave(j *job, e *history.Execution, endS float64, next h
 			return window + scenario.Length(scenario.Span{From: at, To: endS}.Clip(e.Busy)), true
 		}
 	}
-	return window + scenario.Length(scenario.Span{From: e.FromS, To: endS}.Clip(e.Busy)), false
+	return window + e.ReachedS - e.ResumedS, false
 }
 
 // missed reports whether a pilot that was loading a save could give up on a cache. It waits for one at least three
