@@ -85,6 +85,7 @@ func (a *Attempt) park() {
 	if r == nil {
 		return
 	}
+	r.runUntil(time.Time{})
 	p := &parked{resident: r, key: a.residentKey(), task: a.b.GetId().GetTask(), user: a.b.GetUser(), sent: a.aside, held: a.held}
 	a.held = nil
 	if a.box == r.box {

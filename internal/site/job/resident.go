@@ -28,6 +28,8 @@ type resident struct {
 	asks, steps    *os.File
 	stdout, stderr outputSwitch
 	kill           context.CancelFunc
+	steering       chan sandbox.Steer
+	until          time.Time // as last steered
 
 	asked   chan struct{}
 	ended   chan struct{} // closed once result and err are set, and all its processes are gone
@@ -39,7 +41,7 @@ type resident struct {
 
 // startResident runs cmd in the sandbox until it ends or is stopped.
 func startResident(box *sandbox.Sandbox, cmd sandbox.Command, inImage func(sandbox.Command) sandbox.Command) (*resident, error) {
-	r := &resident{box: box, asked: make(chan struct{}), ended: make(chan struct{})}
+	r := &resident{box: box, steering: make(chan sandbox.Steer), asked: make(chan struct{}), ended: make(chan struct{})}
 	dir := filepath.Join(box.Inputs(), pipesDir)
 	if err := cmp.Or(os.RemoveAll(dir), sandbox.MkdirAll(dir)); err != nil {
 		return nil, err
@@ -54,7 +56,7 @@ func startResident(box *sandbox.Sandbox, cmd sandbox.Command, inImage func(sandb
 	r.stdout.set(cmd.Stdout)
 	r.stderr.set(cmd.Stderr)
 	cmd = inImage(sandbox.Command{
-		Args: cmd.Args, Memory: cmd.Memory, Stdout: &r.stdout, Stderr: &r.stderr,
+		Args: cmd.Args, Memory: cmd.Memory, Stdout: &r.stdout, Stderr: &r.stderr, Steering: r.steering,
 		Env: append(slices.Clip(cmd.Env), "TESS_ASK="+box.Inside(r.asks.Name()), "TESS_STEP="+box.Inside(r.steps.Name())),
 	})
 	ctx, kill := context.WithCancel(context.Background())
@@ -106,13 +108,28 @@ func (r *resident) up() bool {
 }
 
 // await reports whether the program has asked for a step. Otherwise it has ended, as it does with ctx.
-func (r *resident) await(ctx context.Context) bool {
+func (r *resident) await(ctx context.Context, steering <-chan sandbox.Steer) bool {
 	defer context.AfterFunc(ctx, r.kill)()
+	for {
+		select {
+		case s := <-steering:
+			r.runUntil(s.Until)
+		case <-r.asked:
+			return true
+		case <-r.ended:
+			return false
+		}
+	}
+}
+
+func (r *resident) runUntil(until time.Time) {
+	if until.Equal(r.until) {
+		return
+	}
+	r.until = until
 	select {
-	case <-r.asked:
-		return true
+	case r.steering <- sandbox.Steer{Until: until}:
 	case <-r.ended:
-		return false
 	}
 }
 
@@ -120,17 +137,18 @@ func (r *resident) await(ctx context.Context) bool {
 var errLeft = errors.New("the program left without taking its step")
 
 // serve gives the program a step, and returns when it has asked for the next or has ended, as if it had run for this one alone.
-func (r *resident) serve(ctx context.Context, step string, stdout, stderr io.Writer) (result sandbox.Result, err error) {
-	r.stdout.set(stdout)
-	r.stderr.set(stderr)
+func (r *resident) serve(ctx context.Context, step string, cmd sandbox.Command) (result sandbox.Result, err error) {
+	r.stdout.set(cmd.Stdout)
+	r.stderr.set(cmd.Stderr)
 	defer r.stdout.set(nil)
 	defer r.stderr.set(nil)
-	given := r.waiting || r.await(ctx)
+	r.runUntil(cmd.Until)
+	given := r.waiting || r.await(ctx, cmd.Steering)
 	if given {
 		if _, err := r.steps.WriteString(step + "\n"); err != nil {
 			return result, err
 		}
-		r.waiting = r.await(ctx)
+		r.waiting = r.await(ctx, cmd.Steering)
 	}
 	if r.waiting {
 		r.box.Flush()

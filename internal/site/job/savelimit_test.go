@@ -198,3 +198,44 @@ func TestAnAttemptTellsTheNumberOfItsLastSave(t *testing.T) {
 		t.Errorf("it told of save %d, and stored %d", o.GetUsage().GetSaveSerial(), m.version.Serial)
 	}
 }
+
+// Three steps, or thirty, take 60 ticks of at least 10 ms in all. The first one's save takes long.
+func TestStepsWaitForASlowSave(t *testing.T) {
+	for _, steps := range []int{3, 30} {
+		for _, staysUp := range []bool{false, true} {
+			t.Run(fmt.Sprint(steps, " steps, staying up ", staysUp), func(t *testing.T) {
+				m := newMachine(t)
+				m.settings.LeaseS = 0.4
+				body := fmt.Sprintf(`for i in $(seq %d); do sleep 0.01; printf . >&2; done; echo >out`, 60/steps)
+				b := staying(m, body)
+				if !staysUp {
+					b.Program.StayUp, b.Program.Command[2] = false, body
+				}
+				for len(b.Inputs) < steps {
+					b.Inputs = append(b.Inputs, m.input("more", "M"))
+				}
+				var ticks, saves, reached atomic.Int64
+				m.onSave = func(context.Context) error {
+					if saves.Add(1) == 1 {
+						time.Sleep(1500 * time.Millisecond)
+						reached.Store(ticks.Load())
+					}
+					return nil
+				}
+				m.runWith(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+					ticks.Add(int64(strings.Count(string(p), ".")))
+					return len(p), nil
+				})}).gives(map[string]string{"out": strings.Repeat("\n", steps)})
+				if ahead := reached.Load() - int64(60/steps); ahead > 15 || saves.Load() < 2 {
+					t.Errorf("it ran %d ticks past the first of %d saves before that was stored", ahead, saves.Load())
+				}
+			})
+		}
+	}
+}
+
+func TestStepsGoOnWhenTheirCachesAreGone(t *testing.T) {
+	m := newMachine(t)
+	m.settings.LeaseS, m.onSave = 0.1, func(context.Context) error { return liveness.ErrSilent }
+	m.run(staying(m, "sleep 0.1; echo $n >out")).gives(map[string]string{"out": "1\n2\n"})
+}

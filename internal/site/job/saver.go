@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -29,9 +30,11 @@ type saver struct {
 	idle    chan struct{} // nil before the first save; closed while nothing is being sent
 	serial  uint64
 	cutOff  bool // the caches take no saves, so the job does not wait for them
+	// When the oldest progress that is not stored was offered, of that being sent and that waiting; zero if there is none.
+	sentSince, waitingSince time.Time
 
 	settled time.Duration // see stored
-	news    chan struct{} // told when that rises
+	news    chan struct{} // told when a save is stored or given up
 	failing time.Time     // since when no cache has taken a save
 }
 
@@ -61,6 +64,9 @@ func (s *saver) offer(next *save) {
 	if s.waiting != nil {
 		next.stale = append(next.stale, s.waiting.stale...)
 	}
+	if s.waitingSince.IsZero() && next.copyOf == nil {
+		s.waitingSince = time.Now()
+	}
 	s.waiting = next
 	if s.cutOff {
 		s.settle(next.position)
@@ -83,6 +89,7 @@ func (s *saver) next(unsent *save) *save {
 	defer s.mu.Unlock()
 	if s.waiting != nil {
 		unsent, s.waiting = s.waiting, nil
+		s.sentSince, s.waitingSince = cmp.Or(s.sentSince, s.waitingSince), time.Time{}
 	}
 	if unsent == nil || s.ctx.Err() != nil {
 		close(s.idle)
@@ -151,7 +158,7 @@ func (s *saver) judge(sent *save, err error, hopeless bool, began time.Time) (aw
 		return true
 	}
 	s.a.meter.noteUnsaved(err)
-	s.cutOff = err != nil
+	s.cutOff, s.sentSince = err != nil, time.Time{}
 	if s.cutOff && s.waiting != nil {
 		sent = s.waiting
 	}

@@ -82,7 +82,7 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 				return sandbox.Result{}, err
 			}
 		}
-		return a.resident.serve(ctx, line, cmd.Stdout, cmd.Stderr)
+		return a.resident.serve(ctx, line, cmd)
 	})
 	if err != nil {
 		return err

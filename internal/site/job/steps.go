@@ -11,6 +11,9 @@ import (
 func (a *Attempt) runSteps(ctx context.Context) error {
 	var took time.Duration
 	for step := a.next(); a.span.claim(step+1) > step; step = a.next() {
+		if err := a.catchUp(ctx); err != nil {
+			return err
+		}
 		// After a notice a step starts only if, going by the last one, it can end in time.
 		if n := a.opts.Notice; n.given() && (took == 0 || took > time.Until(n.Deadline())/2 || a.b.GetProgram().GetCheckpoint() != "") {
 			return reclaimed()

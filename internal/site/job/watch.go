@@ -44,6 +44,8 @@ func (a *Attempt) newWatch(interval time.Duration) (w *watch, err error) {
 		w.until, w.margin = w.advanced, a.runner.late.margin(0, interval, w.advanced)
 		w.grant(a.saver.stored(), false)
 		w.live, err = a.openLiveSaves()
+	} else {
+		w.until = a.saver.due()
 	}
 	return w, err
 }
@@ -83,7 +85,7 @@ func (w *watch) measure() {
 func (w *watch) nap(limit time.Duration) time.Duration {
 	nap := min(max(time.Until(w.a.nextDiskCheck), time.Second), 2*time.Second)
 	switch {
-	case w.until.IsZero():
+	case w.until.IsZero(), w.interval == 0:
 	case !w.until.After(w.advanced):
 		return nap // it is stopped until the saver has news
 	case w.lastChance > 0:
@@ -102,6 +104,7 @@ func (w *watch) nap(limit time.Duration) time.Duration {
 // steer takes a save that has come, asks for one that is due, and says how long the program may go on.
 func (w *watch) steer(ctx context.Context) error {
 	if w.interval == 0 {
+		w.followSaves()
 		return nil
 	}
 	if w.awaiting {
@@ -190,18 +193,15 @@ func (w *watch) send(signal syscall.Signal) {
 
 // sleep waits for nap, a notice, a stored save or the run's end, and counts the time that the program could use.
 func (w *watch) sleep(nap time.Duration) (over bool) {
-	var notice, stored <-chan struct{}
-	if w.interval > 0 {
-		stored = w.a.saver.news
-		if w.lastChance == 0 {
-			notice = w.a.opts.Notice.Given
-		}
+	var notice <-chan struct{}
+	if w.interval > 0 && w.lastChance == 0 {
+		notice = w.a.opts.Notice.Given
 	}
 	due := time.Now().Add(nap)
 	select {
 	case <-time.After(nap):
 	case <-notice:
-	case <-stored:
+	case <-w.a.saver.news:
 	case <-w.done:
 		over = true
 	}
