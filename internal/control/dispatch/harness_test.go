@@ -95,6 +95,10 @@ func (g *grid) submit(memory int64, files ...uint64) uint64 {
 }
 
 func (g *grid) submitAs(user string, memory int64, files ...uint64) uint64 {
+	return g.submitProgram(&api.Program{Command: []string{"true"}, Checkpoint: "state"}, user, memory, files...)
+}
+
+func (g *grid) submitProgram(program *api.Program, user string, memory int64, files ...uint64) uint64 {
 	plan := &queue.Plan{Files: files}
 	for range files {
 		plan.Sizes = append(plan.Sizes, fileSize)
@@ -104,7 +108,7 @@ func (g *grid) submitAs(user string, memory int64, files ...uint64) uint64 {
 		g.t.Fatal(err)
 	}
 	spec := &api.TaskSpec{
-		Program: &api.Program{Command: []string{"true"}, Checkpoint: "state"},
+		Program: program,
 		Needs:   &api.Needs{Resources: &api.Resources{Cores: 1, MemoryBytes: memory}},
 	}
 	return g.command(&queue.Command{Kind: &queue.Command_Submit{Submit: &queue.Submit{

@@ -20,6 +20,7 @@ type attempt struct {
 	cores      uint32
 	end, steps uint32  // the step before which it ends, which may be allSteps, and how many its job has, if that is known
 	trimTo     uint32  // where its pilot is being asked to end it
+	redoesTo   uint32  // if set, the inputs of earlier steps are pinned, in case it has to do them again
 	bound      float64 // when
 	logged     bool
 	ending     bool // its end is on its way to the log
@@ -86,6 +87,8 @@ func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
 		a = r.track(id, t, p)
 		a.bound = float64(at.GetStartedMs()-r.began.UnixMilli()) / 1000
 		r.inherited[p.region] = append(r.inherited[p.region], id)
+	} else {
+		r.pinRedone(a)
 	}
 	if at := run.GetAttempt(); at.GetEndStep() > 0 {
 		a.end, a.steps = min(a.end, at.GetEndStep()), at.GetSteps()

@@ -254,6 +254,7 @@ func (r *reconciler) takeRequest(p *pilot) {
 		}
 		a.seen, a.listed, a.phase, a.usage = true, true, h.GetPhase(), h.GetUsage()
 		r.sched.Observe(a.id, usage(a.usage))
+		r.unpinRedone(a)
 		r.hearTrim(a, h)
 		if h.GetMovable() && !a.displaced {
 			r.sched.SetMovable(a.id, a.usage.GetStalledS())

@@ -34,7 +34,7 @@ func (r *reconciler) judgeEvictions(c *cache, files []uint64, remains map[uint64
 func (r *reconciler) pinInherited(region string) bool {
 	ids := r.inherited[region]
 	for ; len(ids) > 0 && r.pinsLeft > 0; ids = ids[1:] {
-		if a := r.attempts[ids[0]]; a != nil && !r.sched.Pins(a.id) {
+		if a := r.attempts[ids[0]]; a != nil && (!r.sched.Pins(a.id) || a.id.Attempt > 1) { // see pinRedone
 			r.pinsLeft--
 			r.pin(a, r.job(a.id.JobID))
 		}
@@ -55,9 +55,35 @@ func (r *reconciler) sizesKnown(region string) bool {
 	})
 }
 
-// pin keeps the inputs of a, whose job is j, until the log has ended it.
+// pin keeps the inputs that a, whose job is j, may still read, until the log has ended it.
 func (r *reconciler) pin(a *attempt, j *queue.Job) {
-	if j != nil {
-		r.sched.Pin(a.pilot.region, r.taskSpec(a.task), a.unit(j))
+	if j == nil {
+		return
+	}
+	u := a.unit(j)
+	if reached := max(a.id.Piece, a.usage.GetNextStep()); reached < u.Next {
+		a.redoesTo, u.Next = u.Next, reached
+	}
+	r.sched.Pin(a.pilot.region, r.taskSpec(a.task), u)
+}
+
+// pinRedone keeps the inputs of the steps that earlier attempts finished. The scheduler counts on their save, which may not be found.
+func (r *reconciler) pinRedone(a *attempt) {
+	if a.id.Attempt > 1 && a.steps > 1 {
+		if j := r.job(a.id.JobID); j != nil && a.unit(j).Next > a.id.Piece {
+			r.pin(a, j)
+		}
+	}
+}
+
+// unpinRedone lets those inputs go once a has got as far as the earlier attempts.
+func (r *reconciler) unpinRedone(a *attempt) {
+	if a.redoesTo == 0 || a.usage.GetNextStep() < a.redoesTo {
+		return
+	}
+	a.redoesTo = 0
+	r.sched.Unpin(a.id)
+	if !r.sched.Pins(a.id) {
+		r.pin(a, r.job(a.id.JobID))
 	}
 }

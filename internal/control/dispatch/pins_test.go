@@ -3,6 +3,7 @@ package dispatch_test
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -76,6 +77,43 @@ func TestABoundJobsFileIsRetainedAndStaysWarm(t *testing.T) {
 	}
 	if !c.mayEvict() || g.holdsFile() {
 		t.Error("the file must stay, or counts as warm, after its job has ended")
+	}
+}
+
+// The first attempt finished the step that reads file 1, but its save may never have been stored, or be lost.
+func TestAFinishedStepsFileIsRetainedUntilTheNextAttemptIsPastIt(t *testing.T) {
+	for _, election := range []bool{false, true} {
+		t.Run(fmt.Sprint("election ", election), func(t *testing.T) {
+			g := start(t, nil)
+			g.register("first", "second")
+			c, p := &teller{g: g, client: g.cache()}, g.pilot("p")
+			c.tell(&api.TellRequest{Reset_: true, Files: []uint64{1, 2}, Parts: []uint64{content.AllParts, content.AllParts}})
+			g.submitProgram(&api.Program{Command: []string{"true", "{input}"}}, "ada", 1, 1, 2)
+			reclaimed := &api.SyncRequest{Reports: []*api.Report{{Id: p.take().Id, Outcome: api.Outcome_OUTCOME_RECLAIMED, Usage: &api.Usage{NextStep: 1}}}}
+			p.until("the report is settled", reclaimed, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
+			next := holding(p.take())
+			if election {
+				g.depose()
+				g.elect()
+			}
+			reach := func(step uint32) {
+				next.Held[0].Usage = &api.Usage{NextStep: step, ReadBytes: 1 + int64(step)}
+				g.eventually("the leader hears the pilot", func() bool {
+					p.sync(next)
+					seen := []*api.Attempt{{Id: next.Held[0].Id}}
+					g.AddUsage(t.Context(), seen)
+					return seen[0].GetUsage().GetReadBytes() == 1+int64(step)
+				})
+			}
+			reach(0)
+			if c.mayEvict() {
+				t.Fatal("the file of a step that runs again may go")
+			}
+			reach(1)
+			if !c.mayEvict() {
+				t.Error("the file must stay though the job is past it")
+			}
+		})
 	}
 }
 
