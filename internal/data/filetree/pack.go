@@ -19,9 +19,10 @@ const (
 	// MaxInline is the most new bytes that travel in the index. An edit then costs one upload, and no pack is tiny.
 	MaxInline = 256 << 10
 
-	// A pack takes minPack of new bytes, or more if there would be over mostNewPacks: every binding lists them all.
-	minPack      = 16 << 20
-	mostNewPacks = 24
+	smallPack    = 16 << 20
+	largePack    = 128 << 20
+	fewPacks     = 3       // whose uploads have all of a process's lanes; with more, each connection is too short to leave slow start
+	mostNewPacks = 24      // every binding lists them all
 	spoolBytes   = 1 << 30 // of packs on the local disk at once, before compression
 	packSample   = 8
 )
@@ -78,6 +79,12 @@ type Pack struct {
 	Bytes   int64    // of its chunks, before compression
 }
 
+// packCount divides new bytes into small packs up to a few of them, and beyond that into large ones.
+func packCount(bytes int64) int64 {
+	small, large := (bytes+smallPack-1)/smallPack, (bytes+largePack-1)/largePack
+	return min(max(min(small, fewPacks), large), mostNewPacks)
+}
+
 // Store gives a place to every chunk that has none. It calls put, several at once, to store a pack and name its object.
 func (d *Draft) Store(ctx context.Context, put func(context.Context, Pack) (object string, err error)) error {
 	all, total := d.missing(), d.Missing()
@@ -102,7 +109,7 @@ func (d *Draft) Store(ctx context.Context, put func(context.Context, Pack) (obje
 	var packs []*stored
 	g, ctx := errgroup.WithContext(ctx)
 	room := semaphore.NewWeighted(spoolBytes)
-	for count := min((total+minPack-1)/minPack, mostNewPacks); len(all) > 0; count-- {
+	for count := packCount(total); len(all) > 0; count-- {
 		n, size := 0, int64(0)
 		for ; n < len(all) && size*count < total; n++ {
 			size += int64(all[n].GetSize())

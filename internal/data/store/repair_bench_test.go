@@ -30,8 +30,8 @@ var (
 	disks   = flag.String("disks", "", "a `folder` in which BenchmarkRepair keeps the disks that it fills, so that its next run only copies them")
 )
 
-// BenchmarkRepair takes three stores that hold two copies of many objects through a start, a quiet hour, a restart and a
-// lost disk. Its lease is 2 s, so 60 leases stand for the hour. Bytes include TLS, and memory is that of all three.
+// BenchmarkRepair takes three stores that hold two copies of many objects through a start, two hours, a restart and a
+// lost disk. Its lease is 2 s, so 60 leases stand for an hour. Bytes include TLS, and memory is that of all three.
 func BenchmarkRepair(b *testing.B) {
 	const lease = 2 * time.Second
 	g := newGridOn(b, &api.Settings{LeaseS: lease.Seconds()}, anyAddress, Config{}, "s0", "s1", "s2")
@@ -40,7 +40,11 @@ func BenchmarkRepair(b *testing.B) {
 	for b.Loop() {
 		r.phase("all start", func() { r.restart(time.Hour, g.stores...) })
 		r.phase("a quiet hour", func() { time.Sleep(61 * lease) })
-		r.phase("20 new single copies", func() { r.mendWhile(func(done int) bool { return done < 20 }) })
+		r.phase("an hour with 1,000 uploads", func() {
+			end := time.Now().Add(61 * lease)
+			g.putMany(1, 1000)
+			r.mendUntil(func() bool { return time.Now().After(end) })
+		})
 		r.phase("one restarts", func() { r.restart(time.Hour, g.stores[2]) })
 		r.phase("one loses its disk, for up to 2 minutes of the copying", func() {
 			g.wipe(g.stores[2])
@@ -97,23 +101,21 @@ func (r *repairRun) restart(limit time.Duration, stores ...*testStore) {
 		return len(r.client.Holds(r.t.Context(), r.stores[0].Token(auth.Store), r.Directory().Servers(api.Role_ROLE_STORE, ""), nil)) == len(r.stores)
 	})
 	fmt.Printf("  answering after %.1f s\n", time.Since(began).Seconds())
-	r.mendWhile(func(done int) bool {
-		// Making one freezes two stores for 2 s, so they are spaced out.
-		for next := time.Now().Add(20 * time.Second); done > 0 && time.Now().Before(next) && !r.surveyed(); {
-			time.Sleep(time.Second)
-		}
-		return !r.surveyed() && time.Since(began) < limit
-	})
+	r.mendUntil(func() bool { return r.surveyed() || time.Since(began) > limit })
 }
 
-func (r *repairRun) mendWhile(more func(done int) bool) {
+// mendUntil makes a new single copy every 20 s. Each freezes two stores for a lease, and much more of that would start a survey.
+func (r *repairRun) mendUntil(over func() bool) {
 	var slowest time.Duration
 	done := 0
-	for ; more(done); done++ {
+	for next := time.Now(); !over(); time.Sleep(time.Second) {
+		if time.Now().Before(next) {
+			continue
+		}
 		r.mended++
 		stored, began := r.singleCopy(fmt.Sprintf("task/0/%d/1/", r.mended)), time.Now()
 		r.awaitSites(2, []*api.Stored{stored})
-		slowest = max(slowest, time.Since(began))
+		slowest, done, next = max(slowest, time.Since(began)), done+1, time.Now().Add(20*time.Second)
 	}
 	fmt.Printf("  %d new single copies, the slowest mended in %.3f s\n", done, slowest.Seconds())
 }
