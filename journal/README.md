@@ -76,7 +76,9 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Replaying steps](replaying-steps.md)
 - [Getting to the first night, and onto separate machines](first-night.md)
 - [Separate machines against virtual time](machines.md)
+- [From one job's exit to the next one's start](turnover.md)
 - [Checking the promises under load](promises.md)
+- [What the checker's warnings were](warnings.md)
 - [Figures up to release 0.4](figures-0.4.md)
 - [Checking what users and operators do while nodes fail](users-check.md)
 - [The test suite on two cores, and the faults that overlap found](test-suite.md)
