@@ -50,7 +50,7 @@ func EachPromised(r pebble.Reader, fn func(*api.Stored) error) error {
 }
 
 // claimedUploads finds the uploads of tasks and software. A reservation's count of uses would not do: a
-// restore adds one to each that is unused, though nothing may ever have been sent under it.
+// restore by release 0.4 added one to each that was unused, though nothing may ever have been sent under it.
 func claimedUploads(r pebble.Reader) (map[uint64]bool, error) {
 	claimed := map[uint64]bool{}
 	claim := func(uploads ...*api.Upload) {

@@ -2978,7 +2978,7 @@ func (x *TrimTombstones) GetNumbers() []uint64 {
 // Restored is the first command after a backup is restored.
 type Restored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Thorough      bool                   `protobuf:"varint,1,opt,name=thorough,proto3" json:"thorough,omitempty"` // also skips dataset versions, and lifts tombstones of the lost history
+	Thorough      bool                   `protobuf:"varint,1,opt,name=thorough,proto3" json:"thorough,omitempty"` // also skips dataset versions, lifts tombstones of the lost history, and forgets unused reservations
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
