@@ -12,6 +12,9 @@ import (
 func (s *Scheduler) bind(j *state.Job, p *state.Pilot) {
 	g, r := s.state, p.Shape.Region
 	j.Class.Starved = 0
+	if l := j.Spots[r.Index].Lane; l != nil && p.Reserved != j && g.Weights.J > 0 {
+		l.Starved = 0
+	}
 	if p.Reserved == j {
 		j.Class.Starved = g.Now - g.Weights.Starve*g.Forecast.Typical() // the next of its class need not wait to reserve
 	}
@@ -129,7 +132,7 @@ func (s *Scheduler) Observe(id AttemptID, u Usage) {
 		return
 	}
 	j := v.Job
-	v.Step = max(v.Step, u.Next)
+	v.Step, v.Computed = max(v.Step, u.Next), u.Computed
 	if v.Observed || !j.Task.Streams {
 		return
 	}

@@ -10,6 +10,7 @@
 package balance
 
 import (
+	"cmp"
 	"math"
 	"slices"
 )
@@ -54,9 +55,10 @@ type Region struct {
 	Finish   float64 // when it will have done its part
 	Incoming float64 // the core-seconds of that whose inputs it lacks
 
-	demand, toll float64
-	work, bytes  float64
-	weights      [256]float64 // by cost; 0 until it is needed
+	demand, toll         float64
+	work, bytes          float64
+	demandStep, tollStep stride
+	appeal               float64 // its demand, and the logarithm of its cores
 }
 
 // Plan is the division of the work.
@@ -70,6 +72,7 @@ type Plan struct {
 	groups  []*Group
 	byCosts map[string]*Group
 	version int
+	parts   []float64 // of one group
 }
 
 // Move takes a job's work from one group, which may be nil, to that of its costs.
@@ -104,35 +107,61 @@ func (p *Plan) Leave(g *Group, work float64) {
 	}
 }
 
-// loss is what the link's toll takes off the region's demand for a job. It grows slowly past 300, where exp would soon underflow.
+// loss is what the link's toll takes off the region's demand for a job.
 func (r *Region) loss(c Cost) float64 {
-	if c == Free {
+	switch c {
+	case Free:
 		return 0
+	case Impossible:
+		return math.Inf(1)
 	}
-	loss := r.toll * bytesOf(c)
-	if loss > 300 {
-		return min(300+20*math.Log(loss/300), 600)
-	}
-	return loss
+	return r.toll * bytesOf(c)
 }
 
-func (r *Region) weight(c Cost) float64 {
-	if r.weights[c] == 0 && c != Impossible {
-		r.weights[c] = max(r.Cores, 1e-3) * math.Exp(r.demand-r.loss(c))
+// share sets p.parts to the part of g that each region gets, and returns the least of its costs.
+// Work whose bytes must cross some link is spread more evenly, or it would all follow the least difference in tolls.
+func (p *Plan) share(g *Group) (least Cost) {
+	least, p.parts = Impossible, p.parts[:0]
+	top, spread := math.Inf(-1), 1.0
+	for i, c := range []byte(g.costs) {
+		r := &p.Regions[i]
+		net := r.appeal - r.loss(c)
+		if net > top {
+			top, spread = net, 1+r.loss(c)/8
+		}
+		least, p.parts = min(least, c), append(p.parts, net)
 	}
-	return r.weights[c]
+	var sum float64
+	for i, net := range p.parts {
+		p.parts[i] = 0
+		if x := (net - top) / spread; x > -12 {
+			p.parts[i] = math.Exp(x)
+			sum += p.parts[i]
+		}
+	}
+	for i := range p.parts {
+		p.parts[i] /= sum
+	}
+	return least
 }
 
 // maxGroups is how many groups stand for all of them in one pass, and tollRange how far a toll may go from its natural size.
 const (
 	maxGroups = 8192
-	tollRange = 100
+	tollRange = 1000
 )
 
-// Improve makes one pass. A region's demand is 0 if it would finish with the average, and falls by stiffness for each
-// factor of e that it is later, and ever faster with convexity. Times count from lead before now.
-// Links are given linkShare of the horizon.
-func (p *Plan) Improve(stiffness, convexity, linkShare, lead float64) {
+// Shape is the plan's weights.
+type Shape struct {
+	Stiffness float64 // how fast a region's demand falls as it would finish later than the average
+	Convexity float64 // how much faster it falls for the latest
+	LinkShare float64 // the part of the horizon that links are expected to need
+	Toll      float64 // of a link that needs that part, for the bytes that would feed an average region, over the stiffness
+	Steep     float64
+}
+
+// Improve makes one pass. Times count from lead before now.
+func (p *Plan) Improve(s Shape, lead float64) {
 	work, unavoidable := p.divide()
 	var cores, rate float64
 	for i := range p.Regions {
@@ -143,20 +172,32 @@ func (p *Plan) Improve(stiffness, convexity, linkShare, lead float64) {
 	mean := work / max(cores, 1)
 	p.Fetching = unavoidable / max(rate, 1)
 	p.Horizon = max(mean, p.Fetching)
-	natural := max(cores, 1) / max(rate, 1) // the work that a byte must bring for the links to feed all the slots
+	usual := s.Toll * s.Stiffness * max(cores, 1) / max(rate, 1)
 	for i := range p.Regions {
 		r := &p.Regions[i]
 		r.Finish = (r.work + r.Running) / max(r.Cores, 1)
-		late := math.Pow(min(max((r.Finish+lead)/(mean+lead), 0.1), 10), convexity)
-		r.demand += (max(stiffness*(1-late)/convexity, -80) - r.demand) / (1 + min(stiffness*max(late, 1), 100))
-		load := (r.bytes + 1) / (r.Rate*max(linkShare*(mean+lead), p.Fetching) + 1)
-		if r.toll == 0 {
-			r.toll = natural
-		}
-		r.toll = min(max(r.toll*math.Pow(min(max(load, 0.5), 2), 0.2), natural/tollRange), natural*tollRange)
-		clear(r.weights[:])
+		late := math.Pow(min((r.Finish+lead)/(mean+lead), 4), s.Convexity)
+		r.demand += r.demandStep.toward(s.Stiffness*(1-late)/s.Convexity-r.demand, 0.05, s.Stiffness/4)
+		r.appeal = r.demand + math.Log(max(r.Cores, 1e-3))
+		load := r.bytes / (r.Rate*max(s.LinkShare*(mean+lead), p.Fetching) + 1)
+		r.toll = cmp.Or(r.toll, usual)
+		r.toll *= math.Exp(r.tollStep.toward(math.Log(usual/r.toll)+s.Steep*math.Log(min(max(load, 0.2), 4)), 0.002, 0.3))
 	}
 	p.version++
+}
+
+// A stride is a price's last change. It grows while the price moves one way and halves when it turns, since the
+// work may answer to a price hardly at all, or all at once.
+type stride float64
+
+// toward returns the next change of a price that is so far from where the last pass would put it.
+func (s *stride) toward(gap, least, most float64) float64 {
+	size := math.Abs(float64(*s)) / 2
+	if gap*float64(*s) > 0 {
+		size *= 2.5
+	}
+	*s = stride(math.Copysign(min(max(size, least), most, math.Abs(gap)), gap))
+	return float64(*s)
 }
 
 // divide adds up each region's part of the work and of the bytes. It returns all the work, and the bytes that no plan avoids.
@@ -168,10 +209,7 @@ func (p *Plan) divide() (work, unavoidable float64) {
 	stride := len(p.groups)/maxGroups + 1
 	for at := p.version % stride; at < len(p.groups); at += stride {
 		g := p.groups[at]
-		sum, least := 0.0, Impossible
-		for i, c := range []byte(g.costs) {
-			sum, least = sum+p.Regions[i].weight(c), min(least, c)
-		}
+		least := p.share(g)
 		if least == Impossible {
 			continue
 		}
@@ -182,7 +220,7 @@ func (p *Plan) divide() (work, unavoidable float64) {
 		}
 		for i, c := range []byte(g.costs) {
 			r := &p.Regions[i]
-			part := r.weights[c] / sum * w
+			part := p.parts[i] * w
 			r.work += part
 			if c != Free && part > 0 {
 				r.Incoming, r.bytes = r.Incoming+part, r.bytes+part*bytesOf(c)
@@ -193,7 +231,7 @@ func (p *Plan) divide() (work, unavoidable float64) {
 }
 
 // alone stands for the gain and the regret of a job that can run in only one region.
-const alone = 10
+const alone = 1000
 
 // evaluate compares each region with all the others, for the jobs of g.
 func (p *Plan) evaluate(g *Group) {
@@ -202,46 +240,57 @@ func (p *Plan) evaluate(g *Group) {
 		g.gain, g.regret = make([]float32, n), make([]float32, n)
 	}
 	g.version = p.version
-	best, heaviest := -1, -1
-	var top, second, rest float64 = math.Inf(-1), math.Inf(-1), 0
+	var demand, appeal rivals
+	demand.reset()
+	appeal.reset()
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
-		if c == Impossible {
-			continue
-		}
-		if net := r.demand - r.loss(c); net > top {
-			best, top, second = i, net, top
-		} else {
-			second = max(second, net)
-		}
-		// The heaviest is left out of the sum, which it could swamp.
-		if heaviest < 0 {
-			heaviest = i
-		} else if w := p.Regions[heaviest].weight(g.costs[heaviest]); r.weight(c) > w {
-			heaviest, rest = i, rest+w
-		} else {
-			rest += r.weight(c)
-		}
+		demand.add(i, r.demand-r.loss(c))
+		appeal.add(i, r.appeal-r.loss(c))
 	}
 	for i, c := range []byte(g.costs) {
-		r, other, others := &p.Regions[i], top, rest
-		if c == Impossible {
+		r := &p.Regions[i]
+		switch other := appeal.best(i); {
+		case c == Impossible:
 			g.gain[i], g.regret[i] = 0, 0
-			continue
-		}
-		if i == best {
-			other = second
-		}
-		if i != heaviest {
-			others = max(rest-r.weight(c), 0) + p.Regions[heaviest].weight(g.costs[heaviest])
-		}
-		g.regret[i] = float32(min(r.demand-other, alone))
-		if others == 0 {
-			g.gain[i] = float32(alone + 2*r.loss(c))
-		} else {
-			g.gain[i] = float32(max(math.Log1p(r.weight(Free)/others), 1e-30))
+		case math.IsInf(other, -1):
+			g.gain[i], g.regret[i] = float32(alone+2*r.loss(c)), alone
+		default:
+			g.gain[i], g.regret[i] = float32(softPlus(r.appeal-other)), float32(r.demand-demand.best(i))
 		}
 	}
+}
+
+// softPlus is about x if that is large, and falls toward 0 but never to it.
+func softPlus(x float64) float64 {
+	if x > 16 {
+		return x
+	}
+	return math.Log1p(math.Exp(max(x, -60)))
+}
+
+// rivals are the two highest of the regions' bids.
+type rivals struct {
+	leader        int
+	first, second float64
+}
+
+func (v *rivals) reset() { *v = rivals{-1, math.Inf(-1), math.Inf(-1)} }
+
+func (v *rivals) add(region int, bid float64) {
+	if bid > v.first {
+		*v = rivals{region, bid, v.first}
+	} else {
+		v.second = max(v.second, bid)
+	}
+}
+
+// best returns the highest bid of the other regions.
+func (v *rivals) best(region int) float64 {
+	if region == v.leader {
+		return v.second
+	}
+	return v.first
 }
 
 // Gains says, for each region, what it is worth for each core-second of g that the region have its inputs.

@@ -128,7 +128,9 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 		return m.tenant(p, t, *q, first)
 	}
 	first.Class.Starved = cmp.Or(first.Class.Starved, m.Now)
-	if !m.reserves(first, t) {
+	l := first.Spots[r.Index].Lane
+	l.Starved = cmp.Or(l.Starved, m.Now)
+	if !m.reserves(first, t) && !(m.Weights.G > 0 && t < state.SurplusTier && m.Now-l.Starved >= m.Weights.G*m.Forecast.Typical()) {
 		return b.First(q)
 	}
 	p.Reserved, first.Reserved, r.Reserving = first, p, append(r.Reserving, p)
@@ -166,7 +168,7 @@ func (m *Matcher) overtake(r *state.Region, t state.Tier, q *state.Query, first 
 	wide := *q
 	wide.Free.Tags &^= state.NarrowBit
 	for t := state.CriticalTier; t <= state.MobileTier; t++ {
-		if j := r.Boards[t].First(&wide); j != nil && (t == state.CriticalTier || j.Task.Owner.Share <= max(u.Share, m.Waterline)) {
+		if j := r.Boards[t].First(&wide); j != nil && (t == state.CriticalTier || m.Weights.H > 0 && !m.Favoured(u) || j.Task.Owner.Share <= max(u.Share, m.Waterline)) {
 			return j
 		}
 	}
@@ -184,3 +186,5 @@ func (m *Matcher) MostUrgent(p *state.Pilot) (best *state.Job) {
 	}
 	return best
 }
+
+func (m *Matcher) Travels(j *state.Job) bool { return m.stager.Ratio(j) < 1 }

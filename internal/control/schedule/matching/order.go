@@ -64,13 +64,20 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 		return state.UrgentTier, float64(j.Task.ID) + 1e12*float64(j.Spots[r.Index].Absent)
 	}
 	u, regret, pressure := j.Task.Owner, m.Plan.Regret(j.Group, r.Index), m.Pressure(j)
+	if !j.Divisible() {
+		pressure += m.Weights.X * max(min(r.Whole, r.Work-r.Whole), 0) / max(r.Capacity(), 1) / m.Remaining()
+	}
 	switch {
+	case m.Weights.Z > 0 && j.Task.Short && j.Streamed != r && !m.Favoured(u):
+		return state.CriticalTier, -coarse(max(float64(j.Urgency), m.Weights.Z*m.Remaining()))
 	case j.Streamed == r, pressure > m.Weights.Critical && (regret > -m.Weights.Yield || pressure > 1):
 		urgency := float64(j.Urgency)
 		if j.Streamed == r || m.Light(u) { // or being late would put it behind longer jobs of others
 			urgency += 2 * m.Remaining()
 		}
 		return state.CriticalTier, -coarse(urgency)
+	case m.Weights.D > 0 && j.Task.RunTimes.Finished == 0 && j.Task.Jobs > 20 && j.Share == 1 && j.ID.Job%(j.Task.Jobs/uint32(m.Weights.D)+1) == 0:
+		return state.CriticalTier, -coarse(2 * m.Remaining())
 	case j.Task.Short && !m.Favoured(u):
 		return state.CriticalTier, float64(j.Task.ID)
 	case j.Preempted > 0 || j.Share < 1 && regret > -m.Weights.Yield: // a job that has begun is finished first
@@ -82,7 +89,14 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 	if regret < m.Weights.Anchored {
 		t = state.MobileTier
 	}
-	return t, coarse(math.Log(j.TaskWork())/2 - min(regret, m.Weights.Anchored))
+	rank := m.Weights.F*math.Log(j.TaskWork()) - min(regret, m.Weights.Anchored) - m.Weights.A*math.Log(max(regret/m.Weights.Anchored, 1))
+	if !j.Divisible() {
+		rank -= m.Weights.C + m.Weights.I*math.Log(float64(j.Urgency)/m.Length)
+		if m.Weights.E > 0 && regret > -m.Weights.Yield {
+			t = state.AnchoredTier
+		}
+	}
+	return t, coarse(rank)
 }
 
 // coarse rounds x to a few digits, so that a rank does not change with every sweep.

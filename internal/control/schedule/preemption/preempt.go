@@ -31,7 +31,7 @@ func mayLeave(v *state.Run) bool {
 // worst is how long v may have left.
 func (p *Preempter) worst(v *state.Run) float64 {
 	j := v.Job
-	return p.Forecast.Worst(&j.Task.RunTimes, p.Forecast.Length(&j.Task.RunTimes, j.Features)*float64(j.Share), j.Done+p.Now-v.Started)
+	return p.Forecast.Worst(&j.Task.RunTimes, p.Deviations(j.Task), p.Forecast.Length(&j.Task.RunTimes, j.Features)*float64(j.Share), j.Done+p.Now-v.Started)
 }
 
 // roomOn returns the runs, least urgent first, whose leaving would let j start on pl, if there are such.
@@ -83,12 +83,17 @@ func (p *Preempter) ReviewRun(v *state.Run) (successor *state.Job, leaving []*st
 	case j.Divisible() && v.Left > 2*p.Shortest(j):
 		var pool state.Pool
 		for _, other := range p.Regions {
-			if other == r || !p.Bulky(j) && (len(j.Inputs) == 0 || j.Inputs[len(j.Inputs)-1].File.HeldIn(other)) {
+			if other == r || !p.Bulky(j) && (len(j.Inputs) == 0 || p.Weights.M > 0 && p.matcher.Travels(j) || j.Inputs[len(j.Inputs)-1].File.HeldIn(other)) {
 				pool.Add(p.Grid, other)
 			}
 		}
 		if pool.Idle > 0 && v.Left > p.Weights.Trim*pool.Finish() {
 			p.trim(v, max(pool.Finish(), p.Shortest(j)))
+		} else if p.Weights.V > 0 && pl.Reserved == nil && v.Left > p.Length/4 && !j.Express {
+			next := p.matcher.MostUrgent(pl)
+			if next != nil && !next.Divisible() && p.Pressure(next) > p.Weights.V && (j.Task.Owner == next.Task.Owner || !p.Favoured(j.Task.Owner)) && p.Width(j) > p.Width(next)-0.25 {
+				p.trim(v, 0)
+			}
 		}
 	case pl.Reserved != nil:
 		return pl.Reserved, p.MakeRoom(pl)

@@ -40,6 +40,9 @@ func (p *Stager) considerDue(j *state.Job) {
 	}
 	if best != nil {
 		j.Due = true
+		if p.Weights.P > 0 {
+			j.Claimed, j.ClaimedUntil = best, p.Now+2*soonest
+		}
 		u.Due++
 		best.Due = append(best.Due, j)
 	}

@@ -109,6 +109,13 @@ func (p *Stager) next(r *state.Region) bool {
 	if l := cmp.Or(list, blockedList); l != nil && p.frugal(r) {
 		whole = p.leanest(r, l)
 	}
+	if whole == nil && best.File != nil && p.Weights.L > 0 {
+		if j := p.closest(best.File, r); j != nil && (j.Home == nil && !j.Divisible() || p.Weights.L > 1 && !j.Divisible()) {
+			whole = j
+			list.Taken++
+			r.Drawing = best.Value
+		}
+	}
 	switch {
 	case whole != nil:
 	case best.File != nil:

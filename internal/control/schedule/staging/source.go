@@ -96,8 +96,12 @@ func (p *Stager) supplier(f *state.File, r *state.Region, value float64) (best *
 			}
 		}
 	}
-	if !others || !secondHand(f, r) {
-		consider(origin, 1/goodPace)
+	if !others || !secondHand(f, r) && !(p.Weights.Strain > 0 && p.strain(origin) > p.Weights.Strain) {
+		if p.Weights.Q > 0 && p.egress(origin) > 0 {
+			consider(origin, 0.01)
+		} else {
+			consider(origin, 1/goodPace)
+		}
 	}
 	return best
 }
@@ -175,4 +179,12 @@ func (p *Stager) meterPaths() {
 			r.Path(t.From).Asked += r.Top() * dt / float64(len(r.Transfers))
 		}
 	}
+}
+
+// strain is the part of the time that is left which an origin needs for the files that only it has.
+func (p *Stager) strain(o *state.Source) float64 {
+	if limit := p.egress(o); limit > 0 {
+		return o.Fresh / limit / p.Remaining()
+	}
+	return 0
 }

@@ -2,6 +2,7 @@ package staging
 
 import (
 	"container/heap"
+	"math"
 	"slices"
 
 	"example.org/tess/internal/control/schedule/state"
@@ -69,12 +70,21 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 			if j.Home == nil {
 				gain *= p.nearness(j, r)
 			}
+			if j.Claimed != r && p.Now < j.ClaimedUntil && (j.Home == nil || p.Weights.ClaimAll > 0) {
+				gain *= 0.01
+			}
 			v := worth * gain * p.thrift(j, r) / lack * (1 + p.Weights.Finishing*held)
 			if ratio < 1 {
 				t.sparse, t.sparseShare = t.sparse+v, t.sparseShare+ratio*float64(step)
 			} else {
 				t.whole += v
 			}
+		}
+	}
+	if len(f.Held) == 0 && p.Weights.R > 0 {
+		boost := 1 + p.Weights.R*math.Pow(p.strain(p.originOf(f)), 2)
+		for k := range p.tallies {
+			p.tallies[k].whole *= boost
 		}
 	}
 	if len(f.Held) == 0 && len(f.Readers) > 0 && f.Readers[0].Job.Task.Owner.Delayed > 0 {
@@ -111,7 +121,7 @@ func (p *Stager) propose(f *state.File, regions ...*state.Region) {
 	}
 	for k, t := range p.tally(f, regions) {
 		if v := t.value(f); v > 0 {
-			regions[k].Path(p.listing(f)).Candidates.Add(state.Candidate{Value: v, File: f})
+			regions[k].Path(p.listing(f)).Candidates.Add(state.Candidate{Value: v, File: f}, int(p.Weights.O))
 		}
 	}
 }
@@ -143,6 +153,9 @@ func (p *Stager) best(l *state.Candidates, r *state.Region) (state.Candidate, bo
 		}
 		if now >= w.Value*0.95 {
 			w.Value = now
+			if p.Weights.N > 0 {
+				l.Floor = min(l.Floor, now*p.Weights.N)
+			}
 			return *w, true
 		}
 		w.Value = now

@@ -28,12 +28,13 @@ type Seat struct {
 
 // A lane is a seat's jobs of one class, in a heap by rank.
 type lane struct {
-	Seat   *Seat
-	class  *Class
-	life   float32 // that they need
-	region int
-	least  Size // may be less than any job's need, since removals do not raise it
-	Posts  []post
+	Seat    *Seat
+	class   *Class
+	life    float32 // that they need
+	region  int
+	least   Size // may be less than any job's need, since removals do not raise it
+	Posts   []post
+	Starved float64
 }
 
 // A post is a job in a lane.

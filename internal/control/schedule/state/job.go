@@ -1,6 +1,7 @@
 package state
 
 import (
+	"math"
 	"slices"
 
 	"example.org/tess/internal/control/schedule/balance"
@@ -18,6 +19,7 @@ type Task struct {
 	Parts    float64 // the bytes of outputs for each core-second of its last piece; 0 is unknown
 	Appetite Appetite
 	Short    bool // it goes before other users' long tasks
+	Shown    bool // its runs have been shown to the forecast, or it has yet to forget them
 	Begun    int  // attempts
 }
 
@@ -76,17 +78,19 @@ type Job struct {
 
 // placement is where a job's inputs are, or are to go.
 type placement struct {
-	Group     *balance.Group
-	Home      *Region // the least loaded that holds or has ordered them all; nil if there is none
-	Nearest   *Region // where it lacks least, of the others
-	Streamed  *Region // where it may run though it is not ready, and fetch what it reads
-	Origin    *Source // that its misses go to
-	Load      float32 // on that region's link, in bytes a second
-	Density   float32 // waiting core-seconds per byte of its inputs
-	Through   int64   // bytes of that region's caches that are set aside for it to pass through
-	Scattered bool    // no region holds all its inputs, but each step could run somewhere
-	Due       bool
-	Deferred  bool // every region would have to fetch some of its inputs again, and none can afford that
+	Group        *balance.Group
+	Home         *Region // the least loaded that holds or has ordered them all; nil if there is none
+	Nearest      *Region // where it lacks least, of the others
+	Streamed     *Region // where it may run though it is not ready, and fetch what it reads
+	Origin       *Source // that its misses go to
+	Load         float32 // on that region's link, in bytes a second
+	Density      float32 // waiting core-seconds per byte of its inputs
+	Through      int64   // bytes of that region's caches that are set aside for it to pass through
+	Claimed      *Region // that is ordering its inputs now, so that others should not
+	ClaimedUntil float64
+	Scattered    bool // no region holds all its inputs, but each step could run somewhere
+	Due          bool
+	Deferred     bool // every region would have to fetch some of its inputs again, and none can afford that
 }
 
 // Work is the core-seconds that j is expected to take.
@@ -123,7 +127,7 @@ func (s *Grid) Estimate(j *Job) {
 	whole := s.Forecast.Length(&j.Task.RunTimes, j.Features)
 	length := whole * float64(j.Share)
 	j.Whole, j.Length = float32(whole), float32(max(forecast.Left(length, j.Done), 1e-3))
-	urgency := s.Forecast.Worst(&j.Task.RunTimes, max(length, 1e-3), j.Done)
+	urgency := s.Forecast.Worst(&j.Task.RunTimes, s.Deviations(j.Task), max(length, 1e-3), j.Done)
 	switch {
 	case j.Divisible():
 		urgency /= float64(j.End - j.Next)
@@ -141,6 +145,7 @@ type Run struct {
 	Held     float64 // how long it had its cores, once it has released them
 	Left     float64 // how much longer it was expected to take, when it was last reviewed
 	Index    int     // in grid.running, from 1; 0 if it is not there
+	Computed float64 // its run time, when it said how far it had come
 	Step     uint32  // the first that it has not finished
 	Observed bool    // its reading has been learned from
 	Trimming bool    // it has been asked to give up steps, and has not answered
@@ -183,5 +188,42 @@ func (s *Grid) Review(v *Run) {
 
 func (v *Run) setLeft(left float64) {
 	v.Pilot.Shape.Region.running += (left - v.Left) * float64(v.Job.Need.Cores)
+	if sh := v.Pilot.Shape; sh.Site == nil && !v.Job.Saves {
+		sh.Region.SteadyHeld += (left - v.Left) * float64(v.Job.Need.Cores)
+	}
 	v.Left = left
+}
+
+// Deviations is how far above the mean the longest of t's jobs is expected to be.
+func (s *Grid) Deviations(t *Task) float64 {
+	if s.Weights.S == 0 {
+		return 2
+	}
+	return max(2, s.Weights.S*math.Sqrt(2*math.Log(float64(t.Jobs))))
+}
+
+// Show tells the forecast how far v has come.
+func (s *Grid) Show(v *Run) {
+	j, t := v.Job, &v.Job.Task.RunTimes
+	length := s.Forecast.Length(t, j.Features) * float64(j.Share)
+	switch {
+	case j.All <= 1 && s.Weights.T > 0:
+		s.Forecast.Lasts(t, (j.Done+s.Now-v.Started)/length)
+	case v.Step > j.Next && v.Step < j.End && v.Computed > 0 && s.Weights.U > 0:
+		part := j.Part(j.Next, v.Step) + j.Part(v.Step, v.Step+1)/2
+		t.Paces(part*float64(j.Share), v.Computed/(part*length))
+	default:
+		return
+	}
+	if !j.Task.Shown {
+		j.Task.Shown, s.shown = true, append(s.shown, j.Task)
+	}
+}
+
+// ReviseForecasts has the forecast learn from the runs that it has been shown.
+func (s *Grid) ReviseForecasts() {
+	s.shown = slices.DeleteFunc(s.shown, func(t *Task) bool {
+		t.Shown = s.Forecast.Revise(&t.RunTimes)
+		return !t.Shown
+	})
 }

@@ -15,6 +15,8 @@ type Region struct {
 	Steady     int // cores that are never reclaimed
 
 	Work       float64 // core-seconds of the waiting jobs whose home it is
+	Whole      float64 // of those, the ones of jobs that cannot be cut
+	SteadyHeld float64 // core-seconds for which runs that cannot save will yet hold steady cores
 	Unsaved    float64 // of those, the ones of jobs that cannot save
 	HomedCores int     // of the same jobs
 	Hunger     float64 // from 0, if its own jobs will last a typical job's time, to 1, if it has none
@@ -44,7 +46,7 @@ func (s *Grid) Region(name string) *Region {
 	r := &Region{Name: name, Index: len(s.Regions), shapeByKey: map[shapeKey]*Shape{}, offerByKey: map[offerKey]*offer{}}
 	for t := range Tiers {
 		r.Boards[t].index = r.Index*int(Tiers) + int(t)
-		if s.Planned() && t.byRankAlone() {
+		if s.Planned() && (t.byRankAlone() || s.Weights.B > 0 && t > UrgentTier) {
 			r.Boards[t].anyone = s.anyone
 		}
 	}
@@ -86,6 +88,9 @@ func (r *Region) count(j *Job, sign int) {
 		return
 	}
 	r.Work, r.HomedCores = r.Work+float64(sign)*j.Work(), r.HomedCores+sign*j.Need.Cores
+	if !j.Divisible() {
+		r.Whole += float64(sign) * j.Work()
+	}
 	if !j.Saves {
 		r.Unsaved += float64(sign) * j.Work()
 	}
