@@ -132,7 +132,7 @@ func (s *Scheduler) explainData(j *state.Job, w *Wait) {
 	}
 	r := cmp.Or(j.Home, j.Nearest)
 	for _, other := range g.Regions {
-		if j.Due && slices.Contains(other.Due, j) {
+		if j.Due == other {
 			r = other
 		}
 	}
@@ -163,7 +163,7 @@ func (s *Scheduler) explainData(j *state.Job, w *Wait) {
 		w.Data = DataStuck
 	case j.Home != nil:
 		w.Data, w.Arrival = DataOnOrder, max(own, float64(r.Ordered)/r.Rate())
-	case j.Due:
+	case j.Due != nil:
 		w.Data, w.Arrival = DataOnOrder, 2*s.stager.DueIn(j, r)
 	default:
 		w.Data, w.Arrival = DataQueued, own+min(g.Plan.Fetching, max(0, j.Entered+g.Overdue()-g.Now))

@@ -11,12 +11,8 @@ import (
 // bind starts j on p, or the part of it that the matcher cuts out.
 func (s *Scheduler) bind(j *state.Job, p *state.Pilot) {
 	g, r := s.state, p.Shape.Region
-	j.Class.Starved = 0
-	if l := j.Spots[r.Index].Lane; l != nil && p.Reserved != j && g.Weights.J > 0 {
+	if l := j.Spots[r.Index].Lane; l != nil && p.Reserved != j { // after a reservation, the next in the lane need not wait for its own
 		l.Starved = 0
-	}
-	if p.Reserved == j {
-		j.Class.Starved = g.Now - g.Weights.Starve*g.Forecast.Typical() // the next of its class need not wait to reserve
 	}
 	if first, end := s.matcher.Cut(j, p); first != j.ID.Piece || end != j.End {
 		j = s.split(j, first, end, r)

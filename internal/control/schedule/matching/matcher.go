@@ -98,7 +98,7 @@ func (m *Matcher) Takes(p *state.Pilot, j *state.Job) bool {
 // choose returns the job that p should start now, if any.
 //
 // Narrow jobs would fill every gap and keep a wide one waiting for ever. So when the job that is first
-// in line for the whole machine does not fit its free part, and its class has been overtaken like that
+// in line for the whole machine does not fit its free part, and its lane has been overtaken like that
 // for a while, the pilot is reserved for it and takes nothing else. Any other pilot may still take the job.
 func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	r := p.Shape.Region
@@ -127,10 +127,9 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	if first.Need.Fits(p.Free) {
 		return m.tenant(p, t, *q, first)
 	}
-	first.Class.Starved = cmp.Or(first.Class.Starved, m.Now)
 	l := first.Spots[r.Index].Lane
 	l.Starved = cmp.Or(l.Starved, m.Now)
-	if !m.reserves(first, t) && !(m.Weights.G > 0 && t < state.SurplusTier && m.Now-l.Starved >= m.Weights.G*m.Forecast.Typical()) {
+	if !m.reserves(first, t, m.Now-l.Starved) {
 		return b.First(q)
 	}
 	p.Reserved, first.Reserved, r.Reserving = first, p, append(r.Reserving, p)
@@ -139,12 +138,12 @@ func (m *Matcher) choose(p *state.Pilot, t state.Tier) *state.Job {
 	return nil
 }
 
-// reserves reports whether a pilot should make room for j, which is first in line on a board.
-func (m *Matcher) reserves(j *state.Job, t state.Tier) bool {
+// reserves reports whether a pilot should make room for j, which is first in line on a board. Its lane has been overtaken for so long.
+func (m *Matcher) reserves(j *state.Job, t state.Tier, starved float64) bool {
 	if m.Planned() && t >= state.SurplusTier {
 		return false
 	}
-	return m.Now-j.Class.Starved >= m.Weights.Starve*m.Forecast.Typical() || m.Planned() && (j.Express || j.Merge() || m.Lag(j.Task.Owner) > m.Weights.Lag)
+	return starved >= m.Weights.Starve*m.Forecast.Typical() || m.Planned() && (j.Express || j.Merge() || m.Lag(j.Task.Owner) > m.Weights.Lag)
 }
 
 // overtake returns a job that goes before the first of a board, if there is one.
@@ -168,7 +167,7 @@ func (m *Matcher) overtake(r *state.Region, t state.Tier, q *state.Query, first 
 	wide := *q
 	wide.Free.Tags &^= state.NarrowBit
 	for t := state.CriticalTier; t <= state.MobileTier; t++ {
-		if j := r.Boards[t].First(&wide); j != nil && (t == state.CriticalTier || m.Weights.H > 0 && !m.Favoured(u) || j.Task.Owner.Share <= max(u.Share, m.Waterline)) {
+		if j := r.Boards[t].First(&wide); j != nil && (t == state.CriticalTier || j.Task.Owner.Share <= max(u.Share, m.Waterline)) {
 			return j
 		}
 	}
@@ -186,5 +185,3 @@ func (m *Matcher) MostUrgent(p *state.Pilot) (best *state.Job) {
 	}
 	return best
 }
-
-func (m *Matcher) Travels(j *state.Job) bool { return m.stager.Ratio(j) < 1 }

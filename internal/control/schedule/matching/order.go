@@ -64,9 +64,6 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 		return state.UrgentTier, float64(j.Task.ID) + 1e12*float64(j.Spots[r.Index].Absent)
 	}
 	u, regret, pressure := j.Task.Owner, m.Plan.Regret(j.Group, r.Index), m.Pressure(j)
-	if !j.Divisible() {
-		pressure += m.Weights.X * max(min(r.Whole, r.Work-r.Whole), 0) / max(r.Capacity(), 1) / m.Remaining()
-	}
 	switch {
 	case m.Weights.Z > 0 && j.Task.Short && j.Streamed != r && !m.Favoured(u):
 		return state.CriticalTier, -coarse(max(float64(j.Urgency), m.Weights.Z*m.Remaining()))
@@ -83,19 +80,13 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 	case j.Preempted > 0 || j.Share < 1 && regret > -m.Weights.Yield: // a job that has begun is finished first
 		return state.AnchoredTier, -state.Never
 	case regret < -m.Weights.Yield && !m.Favoured(u):
-		return state.SurplusTier, -math.Round(2 * regret)
+		return state.SurplusTier, coarse(-regret)
 	}
 	t := state.AnchoredTier
 	if regret < m.Weights.Anchored {
 		t = state.MobileTier
 	}
-	rank := m.Weights.F*math.Log(j.TaskWork()) - min(regret, m.Weights.Anchored) - m.Weights.A*math.Log(max(regret/m.Weights.Anchored, 1))
-	if !j.Divisible() {
-		rank -= m.Weights.C + m.Weights.I*math.Log(float64(j.Urgency)/m.Length)
-		if m.Weights.E > 0 && regret > -m.Weights.Yield {
-			t = state.AnchoredTier
-		}
-	}
+	rank := m.Weights.F*math.Log(j.TaskWork()) - m.Weights.A*math.Asinh(regret)
 	return t, coarse(rank)
 }
 
@@ -136,12 +127,15 @@ func (m *Matcher) ConsiderExpress(j *state.Job) {
 	}
 }
 
-// considerShort lets a task that would take the grid only moments go before other users' long ones, however much its user has had.
+// short reports whether j's task would take the grid only moments.
+func (m *Matcher) short(j *state.Job) bool { return j.TaskWork() < m.Weights.Short*m.Capacity*m.Length }
+
+// considerShort lets a short task go before other users' long ones, however much its user has had.
 // A user may have a fiftieth of the grid that way.
 func (m *Matcher) considerShort(j *state.Job) {
 	t, u := j.Task, j.Task.Owner
-	if work := j.TaskWork(); !t.Short && !j.Express && j.Home != nil && work < m.Weights.Short*m.Capacity*m.Length && u.ShortUntil <= m.Now+m.Length {
-		t.Short, u.ShortUntil = true, max(u.ShortUntil, m.Now)+50*work/m.Capacity
+	if !t.Short && !j.Express && j.Home != nil && m.short(j) && u.ShortUntil <= m.Now+m.Length {
+		t.Short, u.ShortUntil = true, max(u.ShortUntil, m.Now)+50*j.TaskWork()/m.Capacity
 	}
 }
 

@@ -21,7 +21,7 @@ func (m *Matcher) Cut(j *state.Job, p *state.Pilot) (first, end uint32) {
 	}
 	var pool state.Pool
 	for i, other := range m.Regions {
-		if other == r || !m.Bulky(j) && (j.Spots[i].Absent == 0 && j.Spots[i].Lane != nil || m.Weights.M > 1 && m.Travels(j)) {
+		if other == r || !m.Bulky(j) && j.Spots[i].Absent == 0 && j.Spots[i].Lane != nil {
 			pool.Add(m.Grid, other)
 		}
 	}
@@ -29,7 +29,7 @@ func (m *Matcher) Cut(j *state.Job, p *state.Pilot) (first, end uint32) {
 	if pool.Idle >= 0 {
 		limit = min(m.Weights.Trim*pool.Finish(), pool.Waiting/pool.Free)
 	}
-	if (j.Task.Short || j.Express) && m.Weights.Spread > 0 && (m.Weights.Y > 0 || m.Light(j.Task.Owner)) {
+	if (j.Task.Short || j.Express) && m.short(j) {
 		limit = min(limit, max(m.Weights.Spread*m.Length, 4*m.Weights.Shortest*m.Start))
 	}
 	limit = max(limit, m.Shortest(j))

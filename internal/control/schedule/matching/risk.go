@@ -22,9 +22,6 @@ func (m *Matcher) lifeNeeded(j *state.Job) float32 {
 		if r := sh.Region; sh.Site == nil && sh.Pilots > 0 && (j.Spots[r.Index].Lack == 0 || j.Streamed == r) && j.Need.Disk <= sh.Disk && !j.Spots[r.Index].Avoided {
 			// It may be the last of those that find no free core there.
 			queue := max(r.Unsaved-float64(r.SteadyFree)*length, 0)
-			if queue > 0 {
-				queue += m.Weights.Held * r.SteadyHeld
-			}
 			wait = min(wait, queue/float64(r.Steady))
 		}
 	}
@@ -32,14 +29,14 @@ func (m *Matcher) lifeNeeded(j *state.Job) float32 {
 		return 0
 	}
 	exposed := 1.0
-	if m.Pressure(j) > m.Weights.Exposed {
+	if m.Pressure(j) > 1 {
 		exposed = float64(len(j.Task.Waiting) + j.Task.Begun)
 	}
 	if j.Cautious == 0 {
 		j.Cautious = m.Now
 	}
 	wait = max(wait, (m.Now-j.Cautious)/4, 1e-6)
-	if wait <= m.Weights.Risk*length || exposed > 1 && wait <= m.Weights.W*length {
+	if wait <= m.Weights.Risk*length {
 		return rounded(m.Weights.Risk * exposed * length * length / wait)
 	}
 	// It would rather start twice, but not again and again: the loss grows exponentially on machines that last less than the job.

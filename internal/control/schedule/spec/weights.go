@@ -3,8 +3,7 @@ package spec
 // Weights are the numbers that the planner was tuned by. None has a unit: times are in typical jobs' lengths, unless said otherwise.
 // journal/planner.md has what each mechanism gains, and `tessbench simulate --weights` tries other values.
 type Weights struct {
-	X, Y, Z, Held, W, Exposed, Strain, Q, R, S, T, U, V, Toll, Steep, Claim, ClaimAll float64
-	A, B, C, D, E, F, G, H, I, J, K, L, M, N, O, P                                    float64
+	Kw, Ku, A, F, G, H, J, N, Q, S, T, U, V, D, Y, Z, Wide, LateAll, Strain, Toll, Steep float64
 	// The plan.
 	Stiffness float64 // how fast a region's demand for work falls as it would finish later
 	Convexity float64 // how much faster it falls for the latest
@@ -48,10 +47,11 @@ type Weights struct {
 // DefaultWeights returns the tuned weights.
 func DefaultWeights() Weights {
 	return Weights{
-		T: 1, U: 1, D: 4, S: 1, V: 1.1, Held: 1, Exposed: 1, Strain: 0.2, Q: 1, N: 0.3, O: 200, Toll: 0.1, Steep: 3, Claim: 0, A: 2, G: 0.3, H: 1, J: 1, M: 2, F: 0.5, Stiffness: 100, Convexity: 3, LinkShare: 0.45,
-		FirstCopy: 2, Finishing: 1.5, Near: 6, Hunger: 20, Late: 1, Turns: 3, Overdue: 16, Misses: 0.27,
+		LateAll: 2, A: 2, F: 0.5, G: 0.4, J: 1, N: 0.3, Q: 1, V: 1.1, Y: 1, Strain: 0.2, Toll: 0.2, Steep: 3,
+		Stiffness: 50, Convexity: 3, LinkShare: 0.4,
+		FirstCopy: 2, Finishing: 1.5, Near: 3, Hunger: 15, Late: 1.5, Turns: 3, Overdue: 16, Misses: 0.27,
 		Frugal: 0.04, Refetch: 0.1, Clogged: 0.1, Blocked: 8,
-		Critical: 0.8, Preempt: 1.1, Unsaved: 1, Anchored: 4, Yield: 1, Short: 0.025, Light: 0.35, Lag: 0.05, Starve: 1, Risk: 0.7,
-		Piece: 0.9, Trim: 1.3, Shortest: 4, Spread: 0.3,
+		Critical: 0.6, Preempt: 1.1, Unsaved: 1, Anchored: 4, Yield: 1, Short: 0.025, Light: 0.25, Lag: 0.05, Starve: 0.4, Risk: 1,
+		Piece: 0.9, Trim: 1.3, Shortest: 4, Spread: 0.35,
 	}
 }

@@ -20,7 +20,7 @@ const (
 func (p *Stager) considerDue(j *state.Job) {
 	u := j.Task.Owner
 	hurried := j.Hurried() && p.Ratio(j) == 1 // one that reads little of its files will stream
-	if j.Home != nil || j.Due || j.Nearest == nil || !hurried && (u.Due >= maxDuePerUser || p.Now-j.Entered < p.Overdue()) {
+	if j.Home != nil || j.Due != nil || j.Nearest == nil || !hurried && (u.Due >= maxDuePerUser || p.Now-j.Entered < p.Overdue()) {
 		return
 	}
 	var best *state.Region
@@ -39,10 +39,7 @@ func (p *Stager) considerDue(j *state.Job) {
 		}
 	}
 	if best != nil {
-		j.Due = true
-		if p.Weights.P > 0 {
-			j.Claimed, j.ClaimedUntil = best, p.Now+2*soonest
-		}
+		j.Due = best
 		u.Due++
 		best.Due = append(best.Due, j)
 	}
@@ -52,16 +49,21 @@ func (p *Stager) considerDue(j *state.Job) {
 func (p *Stager) DueIn(j *state.Job, r *state.Region) float64 {
 	bytes := j.Spots[r.Index].Lack
 	for _, other := range r.Due[:min(len(r.Due), maxDue)] {
-		if other.Due && other != j && (other.Express || !j.Express) {
+		if other.Due == r && other != j && (other.Express || !j.Express) {
 			bytes += other.Spots[r.Index].Lack
 		}
 	}
 	return float64(bytes+r.Ordered) / r.Rate()
 }
 
+// dueElsewhere reports whether r should leave j to the region where it is due, whose link is moving.
+func dueElsewhere(j *state.Job, r *state.Region) bool {
+	return j.Due != nil && j.Due != r && len(j.Due.Stalled) == 0
+}
+
 func (p *Stager) undue(j *state.Job) {
-	if j.Due {
-		j.Due = false
+	if j.Due != nil {
+		j.Due = nil
 		j.Task.Owner.Due--
 	}
 }
@@ -70,10 +72,10 @@ func (p *Stager) undue(j *state.Job) {
 // the user who has had the fewest bytes this way.
 func (p *Stager) nextDue(r *state.Region) (first *state.Job, next *state.File, from *state.Source) {
 	r.Due = slices.DeleteFunc(r.Due, func(j *state.Job) bool {
-		if j.Due && (j.Home != nil || !p.mayStage(j, r)) {
+		if j.Due == r && (j.Home != nil || !p.mayStage(j, r)) {
 			p.undue(j)
 		}
-		return !j.Due
+		return j.Due != r
 	})
 	var least float64
 	for _, j := range r.Due {

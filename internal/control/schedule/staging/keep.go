@@ -26,7 +26,7 @@ func (p *Stager) keep(f *state.File, standsFor int) {
 		}
 		for i := 0; i < len(f.Readers) && rank < spec.NeededSoon; i += f.Sample() {
 			switch j := f.Readers[i].Job; {
-			case j.Home == r && !j.Spots[r.Index].Overflows, j.Due && j == r.Completing, j.Scattered && r == holder:
+			case j.Home == r && !j.Spots[r.Index].Overflows, j.Due == r && j == r.Completing, j.Scattered && r == holder:
 				rank = spec.NeededSoon
 			case j.Spots[r.Index].Overflows && f.Size > r.Space/int64(2*len(r.Caches)):
 			case j.Home == nil && j.Nearest == r:

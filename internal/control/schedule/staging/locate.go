@@ -97,12 +97,3 @@ func (p *Stager) rehome(j *state.Job) {
 func (p *Stager) nearness(j *state.Job, r *state.Region) float64 {
 	return math.Pow(float64(j.Spots[j.Nearest.Index].Lack)/float64(j.Spots[r.Index].Lack), p.Weights.Near)
 }
-
-// claim keeps other regions off the readers of f that r, which has ordered it, is nearest to completing. The claim lapses if r does not go on.
-func (p *Stager) claim(f *state.File, r *state.Region) {
-	for _, rd := range f.Readers {
-		if j := rd.Job; j.Nearest == r && !j.Divisible() && (!j.Due || p.Weights.P == 0) {
-			j.Claimed, j.ClaimedUntil = r, p.Now+p.Weights.Claim*(p.lookahead(r)+float64(f.Size)/r.Rate())
-		}
-	}
-}

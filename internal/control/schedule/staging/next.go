@@ -47,7 +47,7 @@ func (p *Stager) fillLinks() {
 		}
 	}
 	slices.SortStableFunc(needy, func(a, b *state.Region) int {
-		return cmp.Compare(p.Plan.Regions[a.Index].Finish, p.Plan.Regions[b.Index].Finish)
+		return cmp.Compare(a.Queued(), b.Queued())
 	})
 	for _, r := range needy {
 		for !p.full(r) {
@@ -108,13 +108,6 @@ func (p *Stager) next(r *state.Region) bool {
 	var whole *state.Job // to be ordered at once
 	if l := cmp.Or(list, blockedList); l != nil && p.frugal(r) {
 		whole = p.leanest(r, l)
-	}
-	if whole == nil && best.File != nil && p.Weights.L > 0 {
-		if j := p.closest(best.File, r); j != nil && (j.Home == nil && !j.Divisible() || p.Weights.L > 1 && !j.Divisible()) {
-			whole = j
-			list.Taken++
-			r.Drawing = best.Value
-		}
 	}
 	switch {
 	case whole != nil:

@@ -70,7 +70,7 @@ func (p *Stager) considerStreaming(j *state.Job) {
 			continue
 		case r.Rounds < 2 && ratio < 1 && !j.Express: // what else its link could carry is not known yet
 			continue
-		case j.Home != nil && (r.Idle() <= 0 && (p.Weights.K == 0 || r.Marginal == 0 || float64(p.Plan.Gains(j.Group)[i]) < p.Weights.K) || j.Home.Queued() <= r.Queued()): // a stall is only better than an idle slot
+		case j.Home != nil && (r.Idle() <= 0 || j.Home.Queued() <= r.Queued()): // a stall is only better than an idle slot
 			continue
 		case overflows && r.Through > 0 && !r.HasRoom(0, spec.Wanted): // one at a time may wait for room to gather
 			continue

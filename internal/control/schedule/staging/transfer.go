@@ -25,7 +25,6 @@ func (p *Stager) order(f *state.File, r *state.Region, from *state.Source) {
 	}
 	r.Orders.Stage = append(r.Orders.Stage, order)
 	p.relack(f, r, -t.Left)
-	p.claim(f, r)
 	p.proposeNeighbours(f, r)
 }
 

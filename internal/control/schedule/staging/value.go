@@ -2,7 +2,6 @@ package staging
 
 import (
 	"container/heap"
-	"math"
 	"slices"
 
 	"example.org/tess/internal/control/schedule/state"
@@ -27,6 +26,9 @@ func (p *Stager) worth(j *state.Job) float64 {
 	worth := j.Work()
 	if j.Home == nil {
 		worth *= p.Weights.FirstCopy * (1 + p.Weights.Late*min(p.Pressure(j), 2))
+	}
+	if j.Home != nil {
+		worth *= 1 + p.Weights.LateAll*min(p.Pressure(j), 2)
 	}
 	return worth
 }
@@ -62,16 +64,18 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 			// The gain is 0 where the inputs may not be fetched. If the wait is short, it will have started before a copy could land.
 			sp, gain := &j.Spots[r.Index], float64(gains[r.Index])
 			lack := float64(sp.Lack)
-			if gain == 0 || lack == 0 || sp.Overflows || wait*r.Top() <= lack {
+			if gain == 0 || lack == 0 || sp.Overflows || wait*r.Top() <= lack || dueElsewhere(j, r) {
 				continue
 			}
 			t, held := &p.tallies[k], 1-lack/float64(j.Bytes)
 			gain += p.Weights.Hunger * max(0, r.Hunger-homeHunger)
 			if j.Home == nil {
 				gain *= p.nearness(j, r)
-			}
-			if j.Claimed != r && p.Now < j.ClaimedUntil && (j.Home == nil || p.Weights.ClaimAll > 0) {
-				gain *= 0.01
+			} else if h := j.Home; !j.Divisible() && p.Pressure(j) > p.Weights.Critical {
+				gain += p.Weights.Kw * min(max(h.Whole/(h.Capacity()+1)-r.Whole/(r.Capacity()+1), 0)/p.Remaining(), 1)
+				if !j.Saves {
+					gain += p.Weights.Ku * min(max(h.Unsaved/float64(h.Steady+1)-r.Unsaved/float64(r.Steady+1), 0)/p.Remaining(), 1)
+				}
 			}
 			v := worth * gain * p.thrift(j, r) / lack * (1 + p.Weights.Finishing*held)
 			if ratio < 1 {
@@ -79,12 +83,6 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 			} else {
 				t.whole += v
 			}
-		}
-	}
-	if len(f.Held) == 0 && p.Weights.R > 0 {
-		boost := 1 + p.Weights.R*math.Pow(p.strain(p.originOf(f)), 2)
-		for k := range p.tallies {
-			p.tallies[k].whole *= boost
 		}
 	}
 	if len(f.Held) == 0 && len(f.Readers) > 0 && f.Readers[0].Job.Task.Owner.Delayed > 0 {
@@ -121,7 +119,7 @@ func (p *Stager) propose(f *state.File, regions ...*state.Region) {
 	}
 	for k, t := range p.tally(f, regions) {
 		if v := t.value(f); v > 0 {
-			regions[k].Path(p.listing(f)).Candidates.Add(state.Candidate{Value: v, File: f}, int(p.Weights.O))
+			regions[k].Path(p.listing(f)).Candidates.Add(state.Candidate{Value: v, File: f})
 		}
 	}
 }

@@ -28,12 +28,13 @@ type Seat struct {
 
 // A lane is a seat's jobs of one class, in a heap by rank.
 type lane struct {
-	Seat    *Seat
-	class   *Class
-	life    float32 // that they need
-	region  int
-	least   Size // may be less than any job's need, since removals do not raise it
-	Posts   []post
+	Seat   *Seat
+	class  *Class
+	life   float32 // that they need
+	region int
+	least  Size // may be less than any job's need, since removals do not raise it
+	Posts  []post
+	// Starved is since when narrower jobs have been overtaking it; 0 if they have not.
 	Starved float64
 }
 

@@ -25,12 +25,12 @@ type Candidate struct {
 const leastCandidates = 48
 
 // Add offers a file to the list.
-func (l *Candidates) Add(w Candidate, least int) {
+func (l *Candidates) Add(w Candidate) {
 	if w.Value <= l.Floor {
 		return
 	}
 	l.Files = append(l.Files, w)
-	keep := max(leastCandidates, least, l.room)
+	keep := max(leastCandidates, l.room)
 	heap.Fix(l, len(l.Files)-1)
 	if len(l.Files) < 2*keep {
 		return

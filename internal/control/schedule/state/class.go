@@ -51,12 +51,11 @@ func tagBits(tags []string) (bits uint64) {
 // inputs, so they are checked job by job instead of splitting classes.
 type Class struct {
 	classKey
-	Tags    []string
-	Bits    uint64
-	Shapes  []*Shape // that it fits
-	feeds   []*feed
-	reach   reach
-	Starved float64 // since when narrower jobs have been overtaking it; 0 if they have not
+	Tags   []string
+	Bits   uint64
+	Shapes []*Shape // that it fits
+	feeds  []*feed
+	reach  reach
 }
 
 type classKey struct {

@@ -80,7 +80,7 @@ func (s *Grid) Remaining() float64 {
 }
 
 // Overdue is the wait after which a job's data is fetched whatever it is worth.
-func (s *Grid) Overdue() float64 { return min(s.Weights.Overdue*s.Length, 240*s.Config.Lease) }
+func (s *Grid) Overdue() float64 { return min(s.Weights.Overdue*s.Length, 720*s.Config.Lease) }
 
 // Pressure is the time that j needs before the queue's end, over the time that is left.
 func (s *Grid) Pressure(j *Job) float64 { return float64(j.Urgency) / s.Remaining() }

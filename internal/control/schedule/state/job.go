@@ -78,19 +78,17 @@ type Job struct {
 
 // placement is where a job's inputs are, or are to go.
 type placement struct {
-	Group        *balance.Group
-	Home         *Region // the least loaded that holds or has ordered them all; nil if there is none
-	Nearest      *Region // where it lacks least, of the others
-	Streamed     *Region // where it may run though it is not ready, and fetch what it reads
-	Origin       *Source // that its misses go to
-	Load         float32 // on that region's link, in bytes a second
-	Density      float32 // waiting core-seconds per byte of its inputs
-	Through      int64   // bytes of that region's caches that are set aside for it to pass through
-	Claimed      *Region // that is ordering its inputs now, so that others should not
-	ClaimedUntil float64
-	Scattered    bool // no region holds all its inputs, but each step could run somewhere
-	Due          bool
-	Deferred     bool // every region would have to fetch some of its inputs again, and none can afford that
+	Group     *balance.Group
+	Home      *Region // the least loaded that holds or has ordered them all; nil if there is none
+	Nearest   *Region // where it lacks least, of the others
+	Streamed  *Region // where it may run though it is not ready, and fetch what it reads
+	Origin    *Source // that its misses go to
+	Load      float32 // on that region's link, in bytes a second
+	Density   float32 // waiting core-seconds per byte of its inputs
+	Through   int64   // bytes of that region's caches that are set aside for it to pass through
+	Scattered bool    // no region holds all its inputs, but each step could run somewhere
+	Due       *Region // whose link is to complete its inputs, whatever they are worth
+	Deferred  bool    // every region would have to fetch some of its inputs again, and none can afford that
 }
 
 // Work is the core-seconds that j is expected to take.
@@ -133,6 +131,9 @@ func (s *Grid) Estimate(j *Job) {
 		urgency /= float64(j.End - j.Next)
 	case !j.Saves: // it may have to start twice
 		urgency += s.Weights.Unsaved * length
+	}
+	if !j.Divisible() {
+		urgency += s.Weights.Wide * min(s.Width(j)-1, 1) * length
 	}
 	j.Urgency = float32(urgency)
 }
@@ -188,9 +189,6 @@ func (s *Grid) Review(v *Run) {
 
 func (v *Run) setLeft(left float64) {
 	v.Pilot.Shape.Region.running += (left - v.Left) * float64(v.Job.Need.Cores)
-	if sh := v.Pilot.Shape; sh.Site == nil && !v.Job.Saves {
-		sh.Region.SteadyHeld += (left - v.Left) * float64(v.Job.Need.Cores)
-	}
 	v.Left = left
 }
 

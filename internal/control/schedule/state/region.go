@@ -16,7 +16,6 @@ type Region struct {
 
 	Work       float64 // core-seconds of the waiting jobs whose home it is
 	Whole      float64 // of those, the ones of jobs that cannot be cut
-	SteadyHeld float64 // core-seconds for which runs that cannot save will yet hold steady cores
 	Unsaved    float64 // of those, the ones of jobs that cannot save
 	HomedCores int     // of the same jobs
 	Hunger     float64 // from 0, if its own jobs will last a typical job's time, to 1, if it has none
@@ -46,7 +45,7 @@ func (s *Grid) Region(name string) *Region {
 	r := &Region{Name: name, Index: len(s.Regions), shapeByKey: map[shapeKey]*Shape{}, offerByKey: map[offerKey]*offer{}}
 	for t := range Tiers {
 		r.Boards[t].index = r.Index*int(Tiers) + int(t)
-		if s.Planned() && (t.byRankAlone() || s.Weights.B > 0 && t > UrgentTier) {
+		if s.Planned() && t.byRankAlone() {
 			r.Boards[t].anyone = s.anyone
 		}
 	}
