@@ -349,3 +349,45 @@ func TestTheWindowIsBoundedByInputsToo(t *testing.T) {
 		t.Errorf("the window holds %d jobs of 500 inputs", n)
 	}
 }
+
+func TestALargeTaskSendsScoutsBeforeItsTurn(t *testing.T) {
+	g := newRig(t, Config{})
+	g.join(Machine{Region: "a", Cores: 1})
+	g.submit(Task{User: "heavy"}, Job{Saves: true, Estimate: 5000})
+	g.match()
+	g.Advance(5000)
+	g.End(g.running[0].ID, nil)
+	g.submit(Task{User: "other"}, many(20, Job{Saves: true, Estimate: 100})...)
+	large := g.submit(Task{User: "heavy"}, many(400, Job{Saves: true, Estimate: 100})...)
+	g.join(Machine{Region: "a", Cores: 9})
+	scouts := 0
+	for _, b := range g.match() {
+		if b.ID.Task == large {
+			scouts++
+		}
+	}
+	if scouts != 4 {
+		t.Errorf("%d of its jobs have started", scouts)
+	}
+}
+
+func TestWideJobsThatStartElsewhereDoNotKeepOneWaiting(t *testing.T) {
+	g := newRig(t, Config{Links: map[string]float64{"a": 1, "b": 1}})
+	g.hold("a", 1)
+	g.hold("b", 2)
+	g.join(Machine{Region: "a", Cores: 2})
+	g.join(Machine{Region: "b", Cores: 2})
+	narrow, wideA, wideB := reading(1), reading(1), reading(2)
+	narrow.Estimate, wideA.Estimate, wideB.Estimate, wideA.Needs.Cores, wideB.Needs.Cores = 10, 10, 10, 2, 2
+	g.submit(Task{User: "u"}, many(3000, narrow)...)
+	g.submit(Task{User: "v"}, many(1500, wideB)...)
+	g.match()
+	wide := g.submit(Task{User: "w"}, many(1500, wideA)...)
+	for range 60 {
+		g.finish(10)
+		if slices.ContainsFunc(g.pass(3), func(b Binding) bool { return b.ID.Task == wide }) {
+			return
+		}
+	}
+	t.Error("none of the wide jobs in region a has started")
+}

@@ -155,3 +155,22 @@ func TestPiecesThatStreamHaveNoFileStagedWhole(t *testing.T) {
 	}
 	g.audit()
 }
+
+func TestAJobInStepsGivesItsSlotToALongJobThatCannotBeCut(t *testing.T) {
+	for estimate, want := range map[float64]int{1: 0, 100_000: 1} {
+		g := newRig(t, Config{})
+		g.hold("a", 1)
+		g.join(Machine{Region: "a", Cores: 1, Pieces: true})
+		job := inSteps(20, 1)
+		job.Estimate = 100_000
+		g.submit(Task{User: "u"}, job)
+		first := g.match()[0]
+		g.Observe(first.ID, Usage{Computed: 1, Next: 0})
+		g.submit(Task{User: "u"}, Job{Saves: true, Estimate: estimate})
+		g.join(Machine{Region: "b", Cores: 50, Memory: -1})
+		g.pass(3)
+		if trims := g.Trims(); len(trims) != want || want == 1 && trims[0].End != 1 {
+			t.Errorf("for a job of %g s, trimmed as %v", estimate, trims)
+		}
+	}
+}

@@ -175,8 +175,8 @@ func TestWorkOfLittleValueIsStagedAfterTheStatedWait(t *testing.T) {
 	g.submit(Task{User: "light"}, lone...)
 	g.submit(Task{User: "heavy"}, hot...)
 	landed := g.carry("a", 12)
-	if first := slices.IndexFunc(landed, func(f uint64) bool { return f >= 100 }); first < 3 || first > 7 {
-		t.Errorf("staged %v, though the stated wait is four files' time", landed)
+	if first := slices.IndexFunc(landed, func(f uint64) bool { return f >= 100 }); first < 7 || first > 11 {
+		t.Errorf("staged %v, though the stated wait is eight files' time", landed)
 	}
 }
 
@@ -284,13 +284,15 @@ func TestLinksTakeTurnsAtAnOriginAndTheHungriestGoesFirst(t *testing.T) {
 	g := newRig(t, Config{Links: links(), Egress: map[string]float64{"": gib / 60}})
 	g.hold("a", 99)
 	g.hold("b")
-	g.join(Machine{Region: "a", Cores: 10})
+	g.join(Machine{Region: "a", Cores: 10, Memory: 10})
 	g.join(Machine{Region: "b", Cores: 10})
 	var jobs []Job
 	for f := range uint64(20) {
 		jobs = append(jobs, many(10, reading(f))...)
 	}
-	g.submit(Task{User: "u"}, many(200, reading(99))...)
+	own := reading(99)
+	own.Needs.Memory = 1 // or b would copy its file from a, and leave the origin free
+	g.submit(Task{User: "u"}, many(200, own)...)
 	g.match()
 	g.submit(Task{User: "u"}, jobs...)
 	if g.pass(5); len(g.ordered("a")) > 0 || len(g.ordered("b")) == 0 {

@@ -128,7 +128,7 @@ func (s *Scheduler) Observe(id AttemptID, u Usage) {
 		return
 	}
 	j := v.Job
-	v.Step, v.Computed = max(v.Step, u.Next), u.Computed
+	v.Step = max(v.Step, u.Next)
 	if v.Observed || !j.Task.Streams {
 		return
 	}

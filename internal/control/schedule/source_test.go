@@ -7,8 +7,8 @@ import (
 	"example.org/tess/internal/control/schedule/staging"
 )
 
-func TestACopyComesFromAnotherRegionWhileTheOriginIsBusy(t *testing.T) {
-	for egress, from := range map[float64]string{gib / 60: "a", gib: ""} {
+func TestACopyComesFromAnotherRegionIfTheOriginHasACap(t *testing.T) {
+	for egress, from := range map[float64]string{gib / 60: "a", gib: "a", 0: ""} {
 		g := newRig(t, Config{Links: links(), Egress: map[string]float64{"": egress}})
 		g.hold("a", 99)
 		g.hold("b")

@@ -80,7 +80,6 @@ func (s *Scheduler) advanceSweep() (behind bool) {
 		}
 		if w.left[next] == 0 {
 			s.stager.EndRound()
-			g.ReviseForecasts()
 			w.left, w.total = lengths, lengths
 			continue
 		}
@@ -92,7 +91,6 @@ func (s *Scheduler) advanceSweep() (behind bool) {
 			s.stager.ReviewFile(at)
 		default:
 			g.Review(g.Running[at])
-			g.Show(g.Running[at])
 			w.runs = append(w.runs, g.Running[at])
 		}
 	}

@@ -1,8 +1,8 @@
 // Package balance divides the waiting work among regions, so that their slots finish together and their links keep up.
 //
-// That is a linear program: each core-second runs somewhere, and costs link bytes wherever its inputs are not. This
+// That is nearly a linear program: each core-second runs somewhere, and costs link bytes wherever its inputs are not. This
 // package follows its dual. A region has a demand for work, which is higher the sooner it would finish, and its link
-// has a toll, which rises until the bytes that the plan sends over it fit in the time that is left. Work goes to the regions
+// has a toll, which is higher the longer it would need for the bytes that the plan sends over it. Work goes to the regions
 // in proportion to cores × exp(demand − toll × bytes). Being smooth, the plan converges in a few passes from the
 // last one, and a second copy is always worth a little, since slots move.
 //
@@ -145,11 +145,8 @@ func (p *Plan) share(g *Group) (least Cost) {
 	return least
 }
 
-// maxGroups is how many groups stand for all of them in one pass, and tollRange how far a toll may go from its natural size.
-const (
-	maxGroups = 8192
-	tollRange = 1000
-)
+// maxGroups is how many groups stand for all of them in one pass.
+const maxGroups = 8192
 
 // Shape is the plan's weights.
 type Shape struct {
@@ -157,7 +154,6 @@ type Shape struct {
 	Convexity float64 // how much faster it falls for the latest
 	LinkShare float64 // the part of the horizon that links are expected to need
 	Toll      float64 // of a link that needs that part, for the bytes that would feed an average region, over the stiffness
-	Steep     float64
 }
 
 // Improve makes one pass. Times count from lead before now.
@@ -181,7 +177,7 @@ func (p *Plan) Improve(s Shape, lead float64) {
 		r.appeal = r.demand + math.Log(max(r.Cores, 1e-3))
 		load := r.bytes / (r.Rate*max(s.LinkShare*(mean+lead), p.Fetching) + 1)
 		r.toll = cmp.Or(r.toll, usual)
-		r.toll *= math.Exp(r.tollStep.toward(math.Log(usual/r.toll)+s.Steep*math.Log(min(max(load, 0.2), 4)), 0.002, 0.3))
+		r.toll *= math.Exp(r.tollStep.toward(math.Log(usual/r.toll)+s.Convexity*math.Log(min(max(load, 0.2), 4)), 0.002, 0.3))
 	}
 	p.version++
 }
@@ -206,14 +202,14 @@ func (p *Plan) divide() (work, unavoidable float64) {
 		r := &p.Regions[i]
 		r.work, r.bytes, r.Incoming = 0, 0, 0
 	}
-	stride := len(p.groups)/maxGroups + 1
-	for at := p.version % stride; at < len(p.groups); at += stride {
+	every := len(p.groups)/maxGroups + 1
+	for at := p.version % every; at < len(p.groups); at += every {
 		g := p.groups[at]
 		least := p.share(g)
 		if least == Impossible {
 			continue
 		}
-		w := max(g.Work, 0) * float64(stride)
+		w := max(g.Work, 0) * float64(every)
 		work += w
 		if least != Free {
 			unavoidable += w * bytesOf(least)
@@ -240,9 +236,8 @@ func (p *Plan) evaluate(g *Group) {
 		g.gain, g.regret = make([]float32, n), make([]float32, n)
 	}
 	g.version = p.version
-	var demand, appeal rivals
-	demand.reset()
-	appeal.reset()
+	none := rivals{-1, math.Inf(-1), math.Inf(-1)}
+	demand, appeal := none, none
 	for i, c := range []byte(g.costs) {
 		r := &p.Regions[i]
 		demand.add(i, r.demand-r.loss(c))
@@ -274,8 +269,6 @@ type rivals struct {
 	leader        int
 	first, second float64
 }
-
-func (v *rivals) reset() { *v = rivals{-1, math.Inf(-1), math.Inf(-1)} }
 
 func (v *rivals) add(region int, bid float64) {
 	if bid > v.first {

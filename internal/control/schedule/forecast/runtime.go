@@ -16,7 +16,6 @@ type Task struct {
 	ran      float64 // their total run time
 	foretold float64 // their total basis
 	misses   float64 // squares of the logarithms of their run times over what was expected
-	unfinished
 }
 
 // Model is what all tasks' finished jobs have shown. The zero Model trusts estimates.
@@ -51,8 +50,7 @@ func (m *Model) regression(j Job) *regression {
 // Learn takes the run time of a job from start to end.
 func (m *Model) Learn(t *Task, j Job, seconds float64) {
 	m.typical.add(seconds)
-	expected := m.Length(t, j)
-	miss := math.Log(seconds/expected) + t.correction
+	miss := math.Log(seconds / m.Length(t, j))
 	if n := float64(t.Finished); n == 0 {
 		m.firstMiss.add(miss * miss)
 	} else {
@@ -63,11 +61,6 @@ func (m *Model) Learn(t *Task, j Job, seconds float64) {
 	t.Finished++
 	if t.Finished <= samples {
 		m.regression(j).learn(j.features(), math.Log(seconds))
-	}
-	if t.heard { // the others still run, so this one says little by itself
-		t.correction += math.Log(expected / m.Length(t, j))
-	} else {
-		t.correction = 0
 	}
 }
 
@@ -95,9 +88,6 @@ func (m *Model) Length(t *Task, j Job) float64 {
 	case j.Estimate > 0:
 		length = j.Estimate
 	}
-	if t.correction != 0 {
-		length *= math.Exp(t.correction)
-	}
 	return max(length, 1e-2)
 }
 
@@ -112,26 +102,24 @@ func Left(length, done float64) float64 {
 	return max((length-done+math.Hypot(length-done, length/3))/2, length/8)
 }
 
-// variances returns that of the logarithm of t's run times, and that of the error in their mean.
-func (m *Model) variances(t *Task) (own, mean float64) {
+// Worst is like Left, should the job prove one of the longest few of its task's so many: at least two deviations above the mean,
+// and more once it has overrun that. Run times are taken to be log-normal.
+func (m *Model) Worst(t *Task, jobs uint32, length, done float64) float64 {
+	const few = 32
 	usual := m.laterMiss.or(0.1)
-	n := float64(t.Finished)
-	if n == 0 {
-		return usual + 1e-3, max(m.firstMiss.or(0.25)-usual, usual, 1e-3)
+	variance := max(m.firstMiss.or(0.25), 2*usual)
+	if n := float64(t.Finished); n > 0 {
+		variance = (t.misses + samples*usual) / (n - 1 + samples) * (1 + 1/n)
 	}
-	own = (t.misses+samples*usual)/(n-1+samples) + 1e-3
-	return own, own / n
-}
-
-// Worst is like Left, should the job prove one of the longest of its task: so many deviations above the mean, and more
-// once it has overrun that. Run times are taken to be log-normal.
-func (m *Model) Worst(t *Task, deviations, length, done float64) float64 {
-	own, mean := m.variances(t)
 	var over float64
 	if done > length {
 		over = math.Log(done / length)
 	}
-	return length*math.Exp(math.Sqrt(deviations*deviations*own+4*mean+3*over*over)) - done
+	squares := 4.0 // of the deviations
+	if t.Finished > 0 && jobs > few {
+		squares = max(squares, 2*math.Log(float64(jobs)/few))
+	}
+	return length*math.Exp(math.Sqrt(squares*variance+3*over*over+1e-3)) - done
 }
 
 // mean is an average that forgets: it weighs the last hundred or so samples.

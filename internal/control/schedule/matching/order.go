@@ -65,16 +65,14 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 	}
 	u, regret, pressure := j.Task.Owner, m.Plan.Regret(j.Group, r.Index), m.Pressure(j)
 	switch {
-	case m.Weights.Z > 0 && j.Task.Short && j.Streamed != r && !m.Favoured(u):
-		return state.CriticalTier, -coarse(max(float64(j.Urgency), m.Weights.Z*m.Remaining()))
 	case j.Streamed == r, pressure > m.Weights.Critical && (regret > -m.Weights.Yield || pressure > 1):
 		urgency := float64(j.Urgency)
 		if j.Streamed == r || m.Light(u) { // or being late would put it behind longer jobs of others
 			urgency += 2 * m.Remaining()
 		}
 		return state.CriticalTier, -coarse(urgency)
-	case m.Weights.D > 0 && j.Task.RunTimes.Finished == 0 && j.Task.Jobs > 20 && j.Share == 1 && j.ID.Job%(j.Task.Jobs/uint32(m.Weights.D)+1) == 0:
-		return state.CriticalTier, -coarse(2 * m.Remaining())
+	case scout(j):
+		return state.CriticalTier, -coarse(m.Weights.Critical * m.Remaining())
 	case j.Task.Short && !m.Favoured(u):
 		return state.CriticalTier, float64(j.Task.ID)
 	case j.Preempted > 0 || j.Share < 1 && regret > -m.Weights.Yield: // a job that has begun is finished first
@@ -86,8 +84,13 @@ func (m *Matcher) post(j *state.Job, r *state.Region) (state.Tier, float64) {
 	if regret < m.Weights.Anchored {
 		t = state.MobileTier
 	}
-	rank := m.Weights.F*math.Log(j.TaskWork()) - m.Weights.A*math.Asinh(regret)
-	return t, coarse(rank)
+	return t, coarse(math.Log(j.TaskWork())/2 - 2*math.Asinh(regret))
+}
+
+// scout reports whether j is one of the four of its task that run early, to show how long the others take.
+func scout(j *state.Job) bool {
+	t := j.Task
+	return t.RunTimes.Finished == 0 && !t.Small() && j.Share == 1 && j.ID.Job%(t.Jobs/4+1) == 0
 }
 
 // coarse rounds x to a few digits, so that a rank does not change with every sweep.

@@ -36,8 +36,8 @@ func (m *Matcher) lifeNeeded(j *state.Job) float32 {
 		j.Cautious = m.Now
 	}
 	wait = max(wait, (m.Now-j.Cautious)/4, 1e-6)
-	if wait <= m.Weights.Risk*length {
-		return rounded(m.Weights.Risk * exposed * length * length / wait)
+	if wait <= length {
+		return rounded(exposed * length * length / wait)
 	}
 	// It would rather start twice, but not again and again: the loss grows exponentially on machines that last less than the job.
 	life := rounded(length / 2 / math.Log1p(wait/length))

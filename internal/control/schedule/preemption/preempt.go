@@ -31,7 +31,7 @@ func mayLeave(v *state.Run) bool {
 // worst is how long v may have left.
 func (p *Preempter) worst(v *state.Run) float64 {
 	j := v.Job
-	return p.Forecast.Worst(&j.Task.RunTimes, p.Deviations(j.Task), p.Forecast.Length(&j.Task.RunTimes, j.Features)*float64(j.Share), j.Done+p.Now-v.Started)
+	return p.Forecast.Worst(&j.Task.RunTimes, j.Task.Jobs, p.Forecast.Length(&j.Task.RunTimes, j.Features)*float64(j.Share), j.Done+p.Now-v.Started)
 }
 
 // roomOn returns the runs, least urgent first, whose leaving would let j start on pl, if there are such.
@@ -74,7 +74,7 @@ func (p *Preempter) MakeRoom(pl *state.Pilot) (leaving []*state.Run) {
 	return nil
 }
 
-// ReviewRun has v give up steps if it would end well after the other work of the regions that could take them.
+// ReviewRun has v give up steps if it would end well after the other work of the regions that could take them, or holds up a long job.
 // If v can leave, it returns a waiting job that would otherwise end the night, and the runs that should give way to that.
 func (p *Preempter) ReviewRun(v *state.Run) (successor *state.Job, leaving []*state.Run) {
 	j, pl, r := v.Job, v.Pilot, v.Pilot.Shape.Region
@@ -89,11 +89,8 @@ func (p *Preempter) ReviewRun(v *state.Run) (successor *state.Job, leaving []*st
 		}
 		if pool.Idle > 0 && v.Left > p.Weights.Trim*pool.Finish() {
 			p.trim(v, max(pool.Finish(), p.Shortest(j)))
-		} else if p.Weights.V > 0 && pl.Reserved == nil && v.Left > p.Length/4 && !j.Express {
-			next := p.matcher.MostUrgent(pl)
-			if next != nil && !next.Divisible() && p.Pressure(next) > p.Weights.V && (j.Task.Owner == next.Task.Owner || !p.Favoured(j.Task.Owner)) && p.Width(j) > p.Width(next)-0.25 {
-				p.trim(v, 0)
-			}
+		} else if pl.Reserved == nil && !j.Express && v.Left > p.Length/4 && p.holdsUp(v, p.matcher.MostUrgent(pl)) {
+			p.trim(v, 0)
 		}
 	case pl.Reserved != nil:
 		return pl.Reserved, p.MakeRoom(pl)
@@ -104,11 +101,21 @@ func (p *Preempter) ReviewRun(v *state.Run) (successor *state.Job, leaving []*st
 		}
 		limit := float64(successor.Urgency) - p.Length/3
 		return successor, p.roomOn(pl, successor, func(o *state.Run) bool {
-			u := o.Job.Task.Owner
-			return p.worst(o) < limit && p.Width(o.Job) < p.Width(successor)+0.25 && (u == successor.Task.Owner || !p.Favoured(u))
+			return p.worst(o) < limit && p.Width(o.Job) < p.Width(successor)+0.25 && p.yields(o, successor)
 		})
 	}
 	return nil, nil
+}
+
+// yields reports whether fair share lets v give way to j.
+func (p *Preempter) yields(v *state.Run, j *state.Job) bool {
+	u := v.Job.Task.Owner
+	return u == j.Task.Owner || !p.Favoured(u)
+}
+
+// holdsUp reports whether v has the room that next, which may be nil, needs now if it is not to end the night.
+func (p *Preempter) holdsUp(v *state.Run, next *state.Job) bool {
+	return next != nil && !next.Divisible() && p.Pressure(next) > p.Weights.Preempt && p.Width(v.Job) > p.Width(next)-0.25 && p.yields(v, next)
 }
 
 // trim asks v to give up the steps that it would not reach in so many seconds, and reports whether there are any.

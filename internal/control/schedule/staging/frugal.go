@@ -27,9 +27,6 @@ func (p *Stager) countFresh(f *state.File, standsFor int) {
 		share = max(share, p.Ratio(f.Readers[i].Job))
 	}
 	p.freshSoFar += float64(standsFor) * share * float64(f.Size)
-	if share > 0 {
-		p.originOf(f).FreshSoFar += float64(standsFor) * share * float64(f.Size)
-	}
 }
 
 // leanSearch bounds the readers and inputs that one search for the leanest job visits.

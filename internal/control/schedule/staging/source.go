@@ -74,7 +74,7 @@ func givesUpOn(r *state.Region, o *state.Source) bool { return r.Path(o).Stuck >
 const leastSpare = 0.4
 
 // supplier returns the source that should send f to r fastest now, or nil if none has room for a file of that value.
-// Of equals it prefers the origin, since a region's way out also carries its outputs.
+// An origin with a cap comes last, since only it has the first copies. One with none is preferred, since a region's way out also carries its outputs.
 func (p *Stager) supplier(f *state.File, r *state.Region, value float64) (best *state.Source) {
 	var most float64
 	consider := func(o *state.Source, preference float64) {
@@ -96,12 +96,12 @@ func (p *Stager) supplier(f *state.File, r *state.Region, value float64) (best *
 			}
 		}
 	}
-	if !others || !secondHand(f, r) && !(p.Weights.Strain > 0 && p.strain(origin) > p.Weights.Strain) {
-		if p.Weights.Q > 0 && p.egress(origin) > 0 {
-			consider(origin, 0.01)
-		} else {
-			consider(origin, 1/goodPace)
+	if !others || !secondHand(f, r) {
+		preference := 1 / goodPace
+		if p.egress(origin) > 0 {
+			preference = 0.01
 		}
+		consider(origin, preference)
 	}
 	return best
 }
@@ -179,12 +179,4 @@ func (p *Stager) meterPaths() {
 			r.Path(t.From).Asked += r.Top() * dt / float64(len(r.Transfers))
 		}
 	}
-}
-
-// strain is the part of the time that is left which an origin needs for the files that only it has.
-func (p *Stager) strain(o *state.Source) float64 {
-	if limit := p.egress(o); limit > 0 {
-		return o.Fresh / limit / p.Remaining()
-	}
-	return 0
 }

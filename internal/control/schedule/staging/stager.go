@@ -178,9 +178,6 @@ func (p *Stager) ReviewFile(at int) {
 // EndRound puts what a round of the sweep has counted in place of what the last one had.
 func (p *Stager) EndRound() {
 	p.fresh, p.freshSoFar, p.round = p.freshSoFar, 0, p.round+1
-	for _, o := range p.sources {
-		o.Fresh, o.FreshSoFar = o.FreshSoFar, 0
-	}
 	for _, r := range p.Regions {
 		r.Clogged, r.Stranded = float64(r.Stranded) > p.Weights.Clogged*float64(r.Space), 0
 		r.Rounds++

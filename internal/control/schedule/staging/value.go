@@ -20,15 +20,12 @@ func (t tally) value(f *state.File) float64 {
 	return 0
 }
 
-// worth scales the plan's gain of a copy of j's inputs. The plan is indifferent to when bytes cross that must cross anyway,
-// but their jobs are not, and least of all the long ones.
+// worth scales the plan's gain of a copy of j's inputs. The plan has no time in it: it is indifferent to when bytes cross,
+// but jobs are not, and least of all those that are long or ready nowhere.
 func (p *Stager) worth(j *state.Job) float64 {
-	worth := j.Work()
+	worth := j.Work() * (1 + p.Weights.Late*min(p.Pressure(j), 2))
 	if j.Home == nil {
-		worth *= p.Weights.FirstCopy * (1 + p.Weights.Late*min(p.Pressure(j), 2))
-	}
-	if j.Home != nil {
-		worth *= 1 + p.Weights.LateAll*min(p.Pressure(j), 2)
+		worth *= p.Weights.FirstCopy
 	}
 	return worth
 }
@@ -71,11 +68,6 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 			gain += p.Weights.Hunger * max(0, r.Hunger-homeHunger)
 			if j.Home == nil {
 				gain *= p.nearness(j, r)
-			} else if h := j.Home; !j.Divisible() && p.Pressure(j) > p.Weights.Critical {
-				gain += p.Weights.Kw * min(max(h.Whole/(h.Capacity()+1)-r.Whole/(r.Capacity()+1), 0)/p.Remaining(), 1)
-				if !j.Saves {
-					gain += p.Weights.Ku * min(max(h.Unsaved/float64(h.Steady+1)-r.Unsaved/float64(r.Steady+1), 0)/p.Remaining(), 1)
-				}
 			}
 			v := worth * gain * p.thrift(j, r) / lack * (1 + p.Weights.Finishing*held)
 			if ratio < 1 {
@@ -150,10 +142,8 @@ func (p *Stager) best(l *state.Candidates, r *state.Region) (state.Candidate, bo
 			now = p.value(w.File, r)
 		}
 		if now >= w.Value*0.95 {
-			w.Value = now
-			if p.Weights.N > 0 {
-				l.Floor = min(l.Floor, now*p.Weights.N)
-			}
+			// The files that set the floor may have been ordered since, and the next best must be able to get in.
+			w.Value, l.Floor = now, min(l.Floor, now/3)
 			return *w, true
 		}
 		w.Value = now

@@ -40,7 +40,6 @@ type Grid struct {
 	Cores   int     // of the same
 
 	Forecast forecast.Model
-	shown    []*Task // whose running jobs correct their forecasts
 	Plan     balance.Plan
 	outlook
 }
@@ -107,7 +106,7 @@ func (s *Grid) Rebalance() {
 	}
 	s.Capacity = max(s.Capacity, 1)
 	for range passesPerCall {
-		s.Plan.Improve(balance.Shape{Stiffness: s.Weights.Stiffness, Convexity: s.Weights.Convexity, LinkShare: s.Weights.LinkShare, Toll: s.Weights.Toll, Steep: s.Weights.Steep}, s.Length/3)
+		s.Plan.Improve(balance.Shape{Stiffness: s.Weights.Stiffness, Convexity: s.Weights.Convexity, LinkShare: s.Weights.LinkShare, Toll: s.Weights.Toll}, s.Length/3)
 	}
 }
 

@@ -1,7 +1,6 @@
 package state
 
 import (
-	"math"
 	"slices"
 
 	"example.org/tess/internal/control/schedule/balance"
@@ -19,7 +18,6 @@ type Task struct {
 	Parts    float64 // the bytes of outputs for each core-second of its last piece; 0 is unknown
 	Appetite Appetite
 	Short    bool // it goes before other users' long tasks
-	Shown    bool // its runs have been shown to the forecast, or it has yet to forget them
 	Begun    int  // attempts
 }
 
@@ -125,15 +123,12 @@ func (s *Grid) Estimate(j *Job) {
 	whole := s.Forecast.Length(&j.Task.RunTimes, j.Features)
 	length := whole * float64(j.Share)
 	j.Whole, j.Length = float32(whole), float32(max(forecast.Left(length, j.Done), 1e-3))
-	urgency := s.Forecast.Worst(&j.Task.RunTimes, s.Deviations(j.Task), max(length, 1e-3), j.Done)
+	urgency := s.Forecast.Worst(&j.Task.RunTimes, j.Task.Jobs, max(length, 1e-3), j.Done)
 	switch {
 	case j.Divisible():
 		urgency /= float64(j.End - j.Next)
 	case !j.Saves: // it may have to start twice
 		urgency += s.Weights.Unsaved * length
-	}
-	if !j.Divisible() {
-		urgency += s.Weights.Wide * min(s.Width(j)-1, 1) * length
 	}
 	j.Urgency = float32(urgency)
 }
@@ -146,7 +141,6 @@ type Run struct {
 	Held     float64 // how long it had its cores, once it has released them
 	Left     float64 // how much longer it was expected to take, when it was last reviewed
 	Index    int     // in grid.running, from 1; 0 if it is not there
-	Computed float64 // its run time, when it said how far it had come
 	Step     uint32  // the first that it has not finished
 	Observed bool    // its reading has been learned from
 	Trimming bool    // it has been asked to give up steps, and has not answered
@@ -190,38 +184,4 @@ func (s *Grid) Review(v *Run) {
 func (v *Run) setLeft(left float64) {
 	v.Pilot.Shape.Region.running += (left - v.Left) * float64(v.Job.Need.Cores)
 	v.Left = left
-}
-
-// Deviations is how far above the mean the longest of t's jobs is expected to be.
-func (s *Grid) Deviations(t *Task) float64 {
-	if s.Weights.S == 0 {
-		return 2
-	}
-	return max(2, s.Weights.S*math.Sqrt(2*math.Log(float64(t.Jobs))))
-}
-
-// Show tells the forecast how far v has come.
-func (s *Grid) Show(v *Run) {
-	j, t := v.Job, &v.Job.Task.RunTimes
-	length := s.Forecast.Length(t, j.Features) * float64(j.Share)
-	switch {
-	case j.All <= 1 && s.Weights.T > 0:
-		s.Forecast.Lasts(t, (j.Done+s.Now-v.Started)/length)
-	case v.Step > j.Next && v.Step < j.End && v.Computed > 0 && s.Weights.U > 0:
-		part := j.Part(j.Next, v.Step) + j.Part(v.Step, v.Step+1)/2
-		t.Paces(part*float64(j.Share), v.Computed/(part*length))
-	default:
-		return
-	}
-	if !j.Task.Shown {
-		j.Task.Shown, s.shown = true, append(s.shown, j.Task)
-	}
-}
-
-// ReviseForecasts has the forecast learn from the runs that it has been shown.
-func (s *Grid) ReviseForecasts() {
-	s.shown = slices.DeleteFunc(s.shown, func(t *Task) bool {
-		t.Shown = s.Forecast.Revise(&t.RunTimes)
-		return !t.Shown
-	})
 }

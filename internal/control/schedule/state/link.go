@@ -39,11 +39,10 @@ type link struct {
 
 // A source is where staged bytes come from: an origin, or a region whose caches hold them. All links share its egress.
 type Source struct {
-	Name              string
-	Region            *Region // nil for an origin
-	MissLoad          float64 // bytes a second that streaming jobs will ask of it
-	Fresh, FreshSoFar float64 // bytes that jobs wait for and only it has, by the last round of the sweep and by this one
-	Index             int     // of its path in each link
+	Name     string
+	Region   *Region // nil for an origin
+	MissLoad float64 // bytes a second that streaming jobs will ask of it
+	Index    int     // of its path in each link
 }
 
 // A path is one source, as one link sees it.

@@ -15,7 +15,6 @@ type Region struct {
 	Steady     int // cores that are never reclaimed
 
 	Work       float64 // core-seconds of the waiting jobs whose home it is
-	Whole      float64 // of those, the ones of jobs that cannot be cut
 	Unsaved    float64 // of those, the ones of jobs that cannot save
 	HomedCores int     // of the same jobs
 	Hunger     float64 // from 0, if its own jobs will last a typical job's time, to 1, if it has none
@@ -87,9 +86,6 @@ func (r *Region) count(j *Job, sign int) {
 		return
 	}
 	r.Work, r.HomedCores = r.Work+float64(sign)*j.Work(), r.HomedCores+sign*j.Need.Cores
-	if !j.Divisible() {
-		r.Whole += float64(sign) * j.Work()
-	}
 	if !j.Saves {
 		r.Unsaved += float64(sign) * j.Work()
 	}
