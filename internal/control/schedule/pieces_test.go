@@ -163,9 +163,8 @@ func TestAJobInStepsGivesItsSlotToALongJobThatCannotBeCut(t *testing.T) {
 		g.join(Machine{Region: "a", Cores: 1, Pieces: true})
 		job := inSteps(20, 1)
 		job.Estimate = 100_000
-		g.submit(Task{User: "u"}, job)
-		first := g.match()[0]
-		g.Observe(first.ID, Usage{Computed: 1, Next: 0})
+		g.submit(Task{User: "u"}, many(30, job)...)
+		g.match()
 		g.submit(Task{User: "u"}, Job{Saves: true, Estimate: estimate})
 		g.join(Machine{Region: "b", Cores: 50, Memory: -1})
 		g.pass(3)
