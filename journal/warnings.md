@@ -59,13 +59,16 @@ That was shown by a test, and not on those machines.
 One run each. Builds and tests shared the cores during the first, so the load differs, and the changes were not run one at a time. Each has a test that fails without it. Of the last 0.3 MB, four blocks had passed through memory,
 and one had been evicted while no job was bound.
 
+Two more nights on the mended code, `storm` 77105 and `faults` 77117, had sleepers 0.48 and 0.54 s late and no violation. One of their 1,040 interruptions, of a program with `--checkpoint`, cost 1.6 intervals.
+The second fetched 0.7 MB again while its caches were passing blocks through memory; those were not traced one by one.
+
 **What it costs.** On `night` 4101 (`--scale 0.12 --divisible 0.7`, cores to spare), two runs each, the time between steps stayed at 13 ms, and slot time stalled was 450 and 514 s before, 409 and 467 after.
 The night took 1.30 and 1.30 times its bound before, and **1.40 and 1.34** after. In both later runs the last to finish was a job that cannot be cut, of 43 or 45 s, first bound over 100 s after its submission;
 the jobs of steps ended at about 183 s, against 186 before. Two runs cannot show that this is chance. `short-steps` at `--length 0.4`, which saturated the cores, took 1.79 and 1.44 before, and 1.52 and 1.32 after.
 
 ## The try
 
-It did not come back in those eight nights, with 4,600 interruptions, and reading every path to a failure found none. The report had only a count; it now names the attempt and its reason.
+It did not come back in those ten nights, with 5,600 interruptions, and reading every path to a failure found none. The report had only a count; it now names the attempt and its reason.
 One candidate: seven replays shared 32,768 process ids with other work, and a Go program that cannot start a thread exits 2. A pilot cannot tell that from the program's own failure.
 
 ## Tests that failed once
