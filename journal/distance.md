@@ -39,9 +39,25 @@ An earlier set of three had one upload of 101. With the stores apart the bytes c
 A real `tess get` of 300 MB takes 2.3 s. With no distance, four uploads of 64 MiB at once went from 758 MB/s (435 to 786) to 1,280 (765 to 1,346), since the copies overlap.
 Uploads of 200 bytes went from 15,300 a second to 13,600. The hashing library changed between the two builds as well, and the causes were not separated.
 
-**Not reached: `--send`.** 300 MB of new bytes, with the stores apart too, took 10.4 s (10.0 to 10.7). They go as 19 objects of 16 MB at once, on some 170 connections that all stay in
+**`--send` at first.** 300 MB of new bytes, with the stores apart too, took 10.4 s (10.0 to 10.7). They go as 19 objects of 16 MB at once, on some 170 connections that all stay in
 slow start and send small packets. The delaying tool then had one writer, and on a busy machine its round trip rose to 400 ms, so part of that time may be the tool's. It now has 16; the figure has not been taken again on an idle machine.
 I also built a second copy that follows the upload on the disk, so that it never holds it up, with no late lanes for uploads under 64 MB. On a very busy machine that gave 11.1 and 12.8 s against 12.7 and 12.4, and it was not kept.
+
+**Most of that gap was the measurement.** The 10.4 s were a whole command, and the 2.4 s a call inside a benchmark, delayed in both directions. I had no script for the first, so I wrote `internal/bench/distance/send`, which delays
+one user's packets as `edit` does. In it a plain `dataset upload` took 5 to 12 s too, and with one pack `--send` got slower. `ss` showed why: the way back was the loopback device, whose 64 KB packet size seems to make the kernel
+give a new connection its whole send buffer. Each lane took 3.6 MB of frames at once, the slowest held up the reordering, and the others' receive windows never opened. With 1,500 bytes both ways that went. 300 MB on 4 cores, in seconds:
+
+| | `dataset upload` | `--send` | Both, with the stores apart |
+|---|---|---|---|
+| 19 packs, unequal packet sizes | 5.3 to 11.6 | 5.4 to 5.7 | |
+| 19 packs | 3.3, 3.3, 3.4 | 4.7, 4.8, 5.1 | 3.9 to 4.3; 6.7, 6.8, 6.8 |
+| 1 pack, which is compressed on one core before any byte leaves | 3.3, 3.3 | 4.2, 4.5 | 3.7, 3.9; 5.1, 5.2 |
+| **3 packs** (kept), which have all 64 lanes between them | 3.3, 3.4, 3.4 | 4.0, 4.4, 4.5 | 3.7 to 3.9; 5.2, 5.9, 6.4 |
+
+So fewer packs gain 0.4 s, and 0.9 s with the stores apart. Packs now grow to 128 MB before there are more than three, which is the size that an environment of 3 GB already had. Of the second that is left, 0.6 s is four round trips:
+finding packs, logging them, and reserving and storing the index. The rest is cutting, compressing and hashing. Only random bytes were timed, and not a pilot's fetch of the larger packs.
+
+`tcp_notsent_lowat` of 512 KB also cured the unequal sizes (3.4 s for the upload). It was not kept, since the real cases that I feared did not need it: without it, 9,000-byte packets gave 3.5 s, and a `tcp_wmem` of 64 MB 3.5 and 3.6 s.
 
 ## What was tried
 
