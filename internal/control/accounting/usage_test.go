@@ -150,7 +150,7 @@ func BenchmarkYearsOfUsage(b *testing.B) {
 					seconds[task] = 1e5 * rand.Float64()
 				}
 				g.runDay(day, seconds)
-				if day%7 == 0 {
+				if day%7 == 0 && batch == accounting.Batch || day == life-1 {
 					_, bytes := g.held()
 					most = max(most, bytes)
 					must(0, g.MoveUsage(b.Context()))

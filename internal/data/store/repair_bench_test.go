@@ -7,10 +7,14 @@ import (
 	"flag"
 	"fmt"
 	"hash/crc32"
+	"net/http"
 	"os"
 	"path/filepath"
 	"runtime/debug"
+	"strings"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -20,7 +24,9 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/store/packs"
+	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -34,9 +40,10 @@ var (
 // lost disk. Its lease is 2 s, so 60 leases stand for an hour. Bytes include TLS, and memory is that of all three.
 func BenchmarkRepair(b *testing.B) {
 	const lease = 2 * time.Second
-	g := newGridOn(b, &api.Settings{LeaseS: lease.Seconds()}, anyAddress, Config{}, "s0", "s1", "s2")
+	r := &repairRun{}
+	g := newGridOn(b, &api.Settings{LeaseS: lease.Seconds()}, anyAddress, Config{Sync: r.sync}, "s0", "s1", "s2")
 	g.fillDisks(cmp.Or(*disks, b.TempDir()))
-	r := repairRun{grid: g}
+	r.grid = g
 	for b.Loop() {
 		r.phase("all start", func() { r.restart(time.Hour, g.stores...) })
 		r.phase("a quiet hour", func() { time.Sleep(61 * lease) })
@@ -55,7 +62,8 @@ func BenchmarkRepair(b *testing.B) {
 
 type repairRun struct {
 	*grid
-	mended int
+	mended   int
+	onlyDisk atomic.Pointer[string] // while it is set, the other stores cannot sync
 	// Counters start again with their store.
 	questionsBefore, copiesBefore float64
 }
@@ -104,7 +112,28 @@ func (r *repairRun) restart(limit time.Duration, stores ...*testStore) {
 	r.mendUntil(func() bool { return r.surveyed() || time.Since(began) > limit })
 }
 
-// mendUntil makes a new single copy every 20 s. Each freezes two stores for a lease, and much more of that would start a survey.
+func (r *repairRun) sync(f *os.File) error {
+	if dir := r.onlyDisk.Load(); dir != nil && !strings.HasPrefix(f.Name(), *dir) {
+		return syscall.EIO
+	}
+	return f.Sync()
+}
+
+// singleCopy uploads an object that only the first store can keep. Freezing the others would not do: they keep it when they wake.
+func (r *repairRun) singleCopy(object string) *api.Stored {
+	r.onlyDisk.Store(new(r.stores[0].Dir))
+	defer r.onlyDisk.Store(nil)
+	p := output(object).Parcel(r.t)
+	_, err := r.raw.Fetch(r.t.Context(), liveness.Request{Method: http.MethodPut, Address: r.stores[0].Address, Body: p.Open(), Size: p.Size,
+		Path: storeclient.ObjectPath + storeclient.Query(object, p.Hash), Token: r.capability(&api.Claims{WriteObject: object})}, time.Minute)
+	stored := &api.Stored{Object: object, ManifestHash: p.Hash[:]}
+	if copies := len(r.holders(stored)); copies != 1 {
+		r.t.Fatalf("an upload with one sound disk made %d copies: %v", copies, err)
+	}
+	return stored
+}
+
+// mendUntil makes a new single copy every 10 s.
 func (r *repairRun) mendUntil(over func() bool) {
 	var slowest time.Duration
 	done := 0
@@ -115,7 +144,7 @@ func (r *repairRun) mendUntil(over func() bool) {
 		r.mended++
 		stored, began := r.singleCopy(fmt.Sprintf("task/0/%d/1/", r.mended)), time.Now()
 		r.awaitSites(2, []*api.Stored{stored})
-		slowest, done, next = max(slowest, time.Since(began)), done+1, time.Now().Add(20*time.Second)
+		slowest, done, next = max(slowest, time.Since(began)), done+1, time.Now().Add(10*time.Second)
 	}
 	fmt.Printf("  %d new single copies, the slowest mended in %.3f s\n", done, slowest.Seconds())
 }

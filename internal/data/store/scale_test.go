@@ -43,21 +43,6 @@ func (g *grid) surveyed() bool {
 	return len(answers) == len(stores)
 }
 
-// singleCopy uploads an object to the first store while the others are frozen.
-func (g *grid) singleCopy(object string) *api.Stored {
-	for _, s := range g.stores[1:] {
-		s.frozen.Lock()
-		defer s.frozen.Unlock()
-	}
-	p := output(object).Parcel(g.t)
-	_, err := g.raw.Fetch(g.t.Context(), liveness.Request{Method: http.MethodPut, Address: g.stores[0].Address, Body: p.Open(), Size: p.Size,
-		Path: storeclient.ObjectPath + storeclient.Query(object, p.Hash), Token: g.capability(&api.Claims{WriteObject: object})}, time.Minute)
-	if liveness.Status(err) != http.StatusServiceUnavailable {
-		g.t.Fatalf("an upload with one store up: %v", err)
-	}
-	return &api.Stored{Object: object, ManifestHash: p.Hash[:]}
-}
-
 func TestRepairAsksOnlyAboutWhatHasChanged(t *testing.T) {
 	t.Parallel()
 	g := newGridOn(t, &api.Settings{LeaseS: 60}, anyAddress, Config{ScrubRate: 1}, "s0", "s1", "s2")
