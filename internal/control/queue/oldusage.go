@@ -59,7 +59,7 @@ func (s *step) archiveUsage(c *ArchiveUsage) {
 		return // a repeat
 	}
 	prefix := pastKeys(By(c.GetArchive().GetBy()))
-	end := record.Key(slices.Concat(prefix, c.GetLast())).End()
+	end := slices.Concat(prefix, c.GetLast()).End()
 	rows, err := countRows(s.Batch, prefix, end, int(c.GetRows())+1)
 	s.Check(err)
 	if c.GetNumber() != s.counters.GetUsageArchives()+1 || uint64(rows) != c.GetRows() {
