@@ -24,7 +24,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Chains that wait on the grid](chains.md)
 - [A merge is one task whose jobs wait for each other](merge-trees.md)
 - [When two listings are the same file](shared-entries.md)
-- [Who ran where, for 54 weeks](visits.md)
+- [Who ran where, and usage, outside the log](visits.md)
 - [Overload: read a request at once, or refuse it](overload.md)
 - [What one caller can cost the leader](request-memory.md)
 - [250,000 pilots on one loop](control-plane.md)

@@ -1,4 +1,4 @@
-# Who ran where, for 54 weeks
+# Who ran where, and usage, outside the log
 
 **Problem.** Raft's state kept a row for each attempt for 54 weeks: some 750M rows at 2M jobs a night, and several times that with pieces.
 Every snapshot, backup and replaced member carried them. This was found by reading the code.
@@ -20,4 +20,23 @@ One mistake was caught in review: the deletion first ended at "all keys that sta
 its job's first piece.
 
 **Over a month of nights** (`c3c0dbd`; [figures](../docs/performance.md#a-month-of-nights)) the leader's memory and disk were level after the first week. The time to replace a member looked as if it grew, 23 s after night 8
-and 40 s after night 15, but the machine's load had grown to over 500 meanwhile. On a quiet machine after night 22 it was 18 s. What is left to grow in the log's state is a row of usage for each user and day.
+and 40 s after night 15, but the machine's load had grown to over 500 meanwhile. On a quiet machine after night 22 it was 18 s. What was left to grow in the log's state was a row of usage for each user and day.
+
+## Usage
+
+The manual promises usage by day, for good. With 4,000 users active daily that was 63 MB of rows a year, in every snapshot and backup, and a question about all time read them all: 1.9 s after three years.
+
+| Option | Why not, or why |
+|---|---|
+| Drop rows after a year, or add old days up into months | Breaks the promise, and months still grow. |
+| One record for each day, with all users in it | Saves only the keys. |
+| **Archives in the stores, as for visits** (kept) | 18 MB at most. Each archive also holds its sums by name, so all three years take 0.22 s. |
+
+Sites, users and groups are archived apart, and by count, so the usual question, by site, needs no store for 17 years at 40 sites. The last 35 days always stay, for a new leader's fair share.
+
+The trap is that a day's row is filed only when its account is next used. A user who returns after months adds a row inside the range that the leader has just copied, and a range deletion would lose it.
+Listing the keys would make a command of 4 MB. Instead the command carries the number of rows, and members count them before they delete: a scan of 250,000 keys in the apply loop, every two months at that size.
+
+**The search for other members** read each table of the queue, catalogue and registry, and the maps and growing slices of the servers, for where entries leave. In memory, what never leaves is keyed by a server's name
+or address, a site, a user or a group. In the log's state these stay for good, each small and made by one request of a person's: a removed task's key and tombstones, a removed dataset's or software's header, a token that an admin
+issued or revoked, and the pages of a `dataset add` that was never finished. One row stays for each archive of usage, six a year at that size. None of those was changed.
