@@ -65,9 +65,16 @@ Removing the hourly survey exposed one thing that it had hidden: a small object 
 
 With 300,000 objects on three stores, in one run on a machine loaded five times over (`go test -run xxx -bench Repair -benchtime 1x ./internal/data/store -objects 300000`): no question in 61 quiet leases,
 where the hourly survey asked 1.2M. A new single copy was mended in 0.02 s, and in 0.4 s during a survey. The surveys after all three started took 41 s and 1.25M questions.
-A run with 14M objects ended when its disk filled, so at that size the survey's length is not known; its questions would be 56M.
+Those two times to mend were not repair's, as the run at full size showed.
 
-A restart still costs a survey. Telling a restart from a rollback without one needs a counter that peers remember for each receipt; that is the next step if stores reach hundreds of millions.
+**With 14M objects** ([figures](../docs/performance.md#repair-among-14m-objects)) a quiet hour asked nothing, an hour with 12 new single copies asked 24 questions, and the slowest was mended in 1.2 s, during a survey. On the way:
+
+- Filling the disks by `Put` would have taken 20 to 30 minutes on 4 cores, with no one cost over a fifth. Writing packs and letting each store index them takes 7, and times a rebuild too.
+- The first runs mended in 0.01 s, with the counter of copies at 0. The benchmark froze the other stores during an upload, and they kept the object when they woke. It now makes their disks fail, and checks that there is one copy.
+- Freezing them 20 times in a row counted as being away for two leases, which started a survey and 8,500 needless copies.
+- By reading, not from the run, whose objects are tiny: the backlog's loop waited for a batch's copies, so one copy of 100 GB held up every new single copy. A test with one stalled copy showed it. Entries are now taken until their own copy ends.
+
+A restart still costs a survey: 56M questions, 6 GB and three minutes at that size. Telling a restart from a rollback without one needs a counter that peers remember for each receipt; that is the next step if stores reach hundreds of millions.
 
 **Tombstones.** Trimming what every store has acknowledged is the usual way, and is wrong here: a store that returns with an old disk would keep deleted objects, and repair would spread them.
 Curing that means deleting on absence. But names are hierarchical, so a removed task's tombstone covers all those of its jobs and attempts, and those can go whoever has read them.
