@@ -68,6 +68,8 @@ type Plan struct {
 	Horizon float64
 	// Fetching is the links' part of that.
 	Fetching float64
+	// UsualToll is that of a link which needs its share of the horizon.
+	UsualToll float64
 
 	groups  []*Group
 	byCosts map[string]*Group
@@ -168,7 +170,7 @@ func (p *Plan) Improve(s Shape, lead float64) {
 	mean := work / max(cores, 1)
 	p.Fetching = unavoidable / max(rate, 1)
 	p.Horizon = max(mean, p.Fetching)
-	usual := s.Toll * s.Stiffness * max(cores, 1) / max(rate, 1)
+	p.UsualToll = s.Toll * s.Stiffness * max(cores, 1) / max(rate, 1)
 	for i := range p.Regions {
 		r := &p.Regions[i]
 		r.Finish = (r.work + r.Running) / max(r.Cores, 1)
@@ -176,8 +178,8 @@ func (p *Plan) Improve(s Shape, lead float64) {
 		r.demand += r.demandStep.toward(s.Stiffness*(1-late)/s.Convexity-r.demand, 0.05, s.Stiffness/4)
 		r.appeal = r.demand + math.Log(max(r.Cores, 1e-3))
 		load := r.bytes / (r.Rate*max(s.LinkShare*(mean+lead), p.Fetching) + 1)
-		r.toll = cmp.Or(r.toll, usual)
-		r.toll *= math.Exp(r.tollStep.toward(math.Log(usual/r.toll)+s.Convexity*math.Log(min(max(load, 0.2), 4)), 0.002, 0.3))
+		r.toll = cmp.Or(r.toll, p.UsualToll)
+		r.toll *= math.Exp(r.tollStep.toward(math.Log(p.UsualToll/r.toll)+s.Convexity*math.Log(min(max(load, 0.2), 4)), 0.002, 0.3))
 	}
 	p.version++
 }

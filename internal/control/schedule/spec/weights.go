@@ -10,14 +10,15 @@ type Weights struct {
 	Toll      float64 // of a link that needs that part, over the stiffness
 
 	// Staging.
-	FirstCopy float64 // how many times the plan's gain it is worth to complete a job that is ready nowhere
-	Finishing float64 // how much more a job counts where nearly all its inputs are
-	Near      float64 // the power by which it counts less in a region that lacks more of it than another
-	Hunger    float64 // the gain that a region with no work adds to any copy
-	Late      float64 // how much more a job counts, for the part of the time that is left which it needs
-	Turns     float64 // a link takes another's place at a busy source if its file is worth this many times more
-	Overdue   float64 // the wait after which a job's inputs are fetched whatever they are worth
-	Misses    float64 // the part of a busy link that streaming jobs may use
+	FirstCopy  float64 // how many times the plan's gain it is worth to complete a job that is ready nowhere
+	Finishing  float64 // how much more a job counts where nearly all its inputs are
+	Near       float64 // the power by which it counts less in a region that lacks more of it than another
+	Hunger     float64 // the gain that a region with no work adds to any copy
+	Late       float64 // how much more a job counts, for the part of the time that is left which it needs
+	Impatience float64 // the part of the usual toll that any link gains by a job which is ready nowhere and would end the night
+	Turns      float64 // a link takes another's place at a busy source if its file is worth this many times more
+	Overdue    float64 // the wait after which a job's inputs are fetched whatever they are worth
+	Misses     float64 // the part of a busy link that streaming jobs may use
 
 	// Caches that are too small.
 	Frugal  float64 // the part of its bytes that a region may fetch again before its link takes only whole jobs
@@ -47,7 +48,7 @@ type Weights struct {
 func DefaultWeights() Weights {
 	return Weights{
 		Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25,
-		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Turns: 3, Overdue: 16, Misses: 0.35,
+		FirstCopy: 2, Finishing: 2, Near: 3, Hunger: 20, Late: 1.1, Impatience: 0.05, Turns: 3, Overdue: 16, Misses: 0.35,
 		Frugal: 0.04, Refetch: 0.1, Clogged: 0.1, Blocked: 8,
 		Critical: 0.65, Preempt: 1.1, Unsaved: 0.9, Anchored: 4, Yield: 0.6, Short: 0.022, Light: 0.3, Lag: 0.05, Starve: 0.4,
 		Piece: 0.9, Trim: 1.3, Shortest: 4, Spread: 0.35,

@@ -30,6 +30,16 @@ func (p *Stager) worth(j *state.Job) float64 {
 	return worth
 }
 
+// impatience is the gain that any region has from completing j, which is ready nowhere, once j can no longer end with the night.
+// The plan may mean its files for a link that will come to them last, and then gives the other links no reason to help.
+func (p *Stager) impatience(j *state.Job) float64 {
+	if j.Divisible() {
+		return 0
+	}
+	late := min(max(p.Pressure(j)-p.Weights.Preempt, 0), 1)
+	return p.Weights.Impatience * late * p.Plan.UsualToll * float64(j.Spots[j.Nearest.Index].Lack) / j.Work()
+}
+
 // tally adds up what a byte of f is worth to some regions, all at once since most of the cost is in visiting the readers.
 //
 // A reader spreads its gain over all that it lacks there, so a file is worth more the nearer it brings jobs to being
@@ -67,7 +77,7 @@ func (p *Stager) tally(f *state.File, regions []*state.Region) []tally {
 			t, held := &p.tallies[k], 1-lack/float64(j.Bytes)
 			gain += p.Weights.Hunger * max(0, r.Hunger-homeHunger)
 			if j.Home == nil {
-				gain *= p.nearness(j, r)
+				gain = (gain + p.impatience(j)) * p.nearness(j, r)
 			}
 			v := worth * gain * p.thrift(j, r) / lack * (1 + p.Weights.Finishing*held)
 			if ratio < 1 {
