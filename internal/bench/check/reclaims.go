@@ -3,7 +3,6 @@ package check
 import (
 	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	"example.org/tess/internal/bench/history"
@@ -77,8 +76,7 @@ func (n *Night) judgePiece(j *job, attempts []history.Attempt, r *Reclaims, l *l
 		if before != nil && j.Saves() && (a.Piece == 0 || a.Piece < len(j.steps)) {
 			// A stale attempt may run on after the next is bound, even one that is passed over here; that is not lost to the reclaim.
 			staleS := n.staleFrom(j, before, attempts[beforeAt+1].BoundS)
-			ranOn := scenario.Length(scenario.Span{From: staleS, To: math.Inf(1)}.Clip(before.Busy))
-			lost := max(0, before.ReachedS-ranOn-e.ResumedS)
+			lost := max(0, reachedBy(before, staleS)-e.ResumedS)
 			l.add(outcome, lost, e.FromS-before.ToS)
 			switch {
 			case lost <= n.saveWindow(j):

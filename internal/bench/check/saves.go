@@ -35,7 +35,7 @@ func (n *Night) allowedLoss(j *job, e *history.Execution, endS float64, next his
 	for _, a := range slices.Backward(j.last().Attempts) {
 		if source := j.execution(a.ID); source != nil && a.Piece == next.Piece && source.FromS < e.FromS && source.ResumedS < e.ResumedS && e.ResumedS <= source.ReachedS {
 			if earlier := n.allowedLoss(j, source, source.ToS, next, resumedS); earlier > window {
-				return max(allowed, e.ReachedS-source.ReachedS+earlier)
+				return max(allowed, reachedBy(e, endS)-source.ReachedS+earlier)
 			}
 			break
 		}
@@ -72,7 +72,12 @@ func (n *Night) sinceSureSave(j *job, e *history.Execution, endS float64, next h
 			return window + scenario.Length(scenario.Span{From: at, To: endS}.Clip(e.Busy)), true
 		}
 	}
-	return window + e.ReachedS - e.ResumedS, false
+	return window + max(0, reachedBy(e, endS)-e.ResumedS), false
+}
+
+// reachedBy is an execution's progress at a time. What a stale attempt does later is neither lost to the reclaim nor an excuse.
+func reachedBy(e *history.Execution, t float64) float64 {
+	return e.ReachedS - scenario.Length(scenario.Span{From: t, To: math.Inf(1)}.Clip(e.Busy))
 }
 
 // missed reports whether a pilot that was loading a save could give up on a cache. It waits for one at least three

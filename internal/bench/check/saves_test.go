@@ -142,6 +142,23 @@ func TestASaveIsSureOnlyWhereAndWhileTheJobRan(t *testing.T) {
 	}
 }
 
+// The second attempt's saves are wiped, and it works on for 8 s after it is replaced. The first one's are safe in another region.
+func TestWorkAfterAnAttemptIsReplacedExcusesNoLoss(t *testing.T) {
+	for resumed, overruns := range map[float64]int{10: 0, 5: 1} {
+		st := interrupted(3, 0)
+		st.s.Regions = append(st.s.Regions, scenario.Region{Name: "far", CacheNodes: []scenario.CacheNode{{Name: "f"}}})
+		second := st.entries[len(st.entries)-1].Execution
+		second.ReachedS, second.Saves, second.Busy = 24, 4, []scenario.Span{{From: 26, To: 40}}
+		st.a.Attempts[1].Region, st.a.Attempts[1].Outcome = "far", "lost"
+		st.a.Attempts = append(st.a.Attempts, history.Attempt{ID: "1.0.3", Pilot: "q", Region: "far", BoundS: 32, EndedS: 50, Outcome: history.Succeeded})
+		st.add(51, history.Entry{Execution: &history.Execution{Job: "a", Attempt: "1.0.3", FromS: 33, ToS: 50, ResumedS: resumed}})
+		st.inject("wipe f 31 0")
+		if got := st.judge().Reclaims.OverOneSave; got != overruns {
+			t.Errorf("going back to %g s counts as %d overruns, not %d", resumed, got, overruns)
+		}
+	}
+}
+
 func TestEachBreachOfP6IsReported(t *testing.T) {
 	charged, preempted := interrupted(3, 1), interrupted(3, 2)
 	charged.a.Attempts[0].UsedTry, preempted.a.Attempts[0].Outcome = true, "stopped"
