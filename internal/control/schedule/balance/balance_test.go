@@ -14,7 +14,7 @@ func TestCostsRoundToWithinAQuarterOctave(t *testing.T) {
 }
 
 func TestTheDensestWorkGoesToAnEmptyRegionAsFarAsItsLinkAllows(t *testing.T) {
-	for rate, least := range map[float64]float64{1e6: 450, 500: 20} {
+	for rate, want := range map[float64]struct{ work, linkShare float64 }{1e6: {450, 0.45}, 500: {150, 0.8}} {
 		p := &Plan{Regions: []Region{{Cores: 10, Rate: rate}, {Cores: 10, Rate: rate}}}
 		dense := p.Move(nil, []Cost{Free, CostOf(100)}, 600)
 		sparse := p.Move(nil, []Cost{Free, CostOf(1e6)}, 400)
@@ -22,7 +22,7 @@ func TestTheDensestWorkGoesToAnEmptyRegionAsFarAsItsLinkAllows(t *testing.T) {
 			p.Improve(Shape{Stiffness: 80, Convexity: 3, LinkShare: 0.4, Toll: 0.25}, 1)
 		}
 		empty := &p.Regions[1]
-		if empty.Incoming < least || empty.bytes > rate*empty.Finish+rate*p.Horizon/2 {
+		if empty.Incoming < want.work || empty.bytes > want.linkShare*rate*p.Horizon {
 			t.Errorf("at %g bytes a second, the empty region gets %g core-seconds for %g bytes", rate, empty.Incoming, empty.bytes)
 		}
 		if p.Regret(sparse, 0) <= p.Regret(dense, 0) || p.Gains(dense)[1] <= 0 {
