@@ -27,3 +27,21 @@ func Known(nodes []*api.NodeState, addition uint32) bool {
 		return n.GetNode().GetRole() == api.Role_ROLE_MATCHMAKER && n.GetStatus() != nil && n.GetStatus().GetVocabulary() < addition
 	})
 }
+
+// NeedsChains reports whether a member that lacks Chains would run the task wrongly.
+func (i *Info) NeedsChains() bool {
+	return len(i.GetAwaits()) > 0 || i.GetMaySkip()+i.GetRerunsCancelled() > 0 || i.GetSpec().GetHardTime()
+}
+
+// past04 reports whether release 0.4 would misread what c leaves. Holding c back is not enough: a leader may never have
+// heard such a member, and a snapshot or a backup takes it past the command at which it would have stopped.
+func (c *Command) past04() bool {
+	switch c.GetKind().(type) {
+	case *Command_Batch, *Command_Control, *Command_Reserve, *Command_Keep, *Command_Abandon, *Command_Unblock,
+		*Command_Sweep, *Command_Restored, *Command_RemoveDataset:
+		return false
+	case *Command_Submit:
+		return c.GetSubmit().GetInfo().NeedsChains()
+	}
+	return true
+}

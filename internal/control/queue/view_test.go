@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
 )
 
 func TestPlansReadBackInAnyOrder(t *testing.T) {
@@ -110,16 +111,39 @@ func TestVisitsAreKeptForAYearOfWork(t *testing.T) {
 
 func TestUnknownFormatsAreRefused(t *testing.T) {
 	m := newMember(t)
-	cmd, err := proto.Marshal(&Command{Version: formatWithPieces + 1, Kind: &Command_Restored{&Restored{}}})
+	cmd, err := proto.Marshal(&Command{Version: formatPast04 + 1, Kind: &Command_Restored{&Restored{}}})
 	m.check(err)
 	if _, err := m.q.Apply(nil, m.now, cmd); err == nil || !strings.Contains(err.Error(), "upgrade tess") {
 		t.Errorf("a newer command gave %v", err)
 	}
-	counters, err := proto.Marshal(&Counters{Version: formatWithPieces + 1})
+	counters, err := proto.Marshal(&Counters{Version: formatPast04 + 1})
 	m.check(err)
 	m.check(m.db.Set(countersKey(), counters, nil))
 	if err := New().Restore(m.db); err == nil || !strings.Contains(err.Error(), "upgrade tess") {
 		t.Errorf("a newer disk gave %v", err)
+	}
+}
+
+func TestWhatRelease04WouldMisreadChangesTheFormat(t *testing.T) {
+	chained := newInfo("ada", 1)
+	chained.Awaits = []uint64{1}
+	for name, c := range map[string]*Command{
+		"a chain":    submitCommand(&Submit{Info: chained, Seal: &Seal{}}),
+		"old usage":  {Kind: &Command_ArchiveUsage{&ArchiveUsage{Number: 1, Last: []byte{0}, Archive: &UsageArchive{Stored: &api.Stored{Object: "usage/a/"}}}}},
+		"old visits": {Kind: &Command_ArchiveVisits{&ArchiveVisits{}}},
+	} {
+		m := newMember(t)
+		format := func() uint32 {
+			var counters Counters
+			_, err := record.Get(m.db, countersKey(), &counters)
+			m.check(err)
+			return counters.GetVersion()
+		}
+		m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}}))
+		before := format()
+		if m.check(m.do(c).Err); before != version || format() != formatPast04 {
+			t.Errorf("%s took the format from %d to %d", name, before, format())
+		}
 	}
 }
 

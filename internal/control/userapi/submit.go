@@ -171,7 +171,7 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, plan 
 			return earlier, err
 		}
 		if !svc.Known(queue.Chains) {
-			if i := t.info; len(i.GetAwaits()) > 0 || i.GetMaySkip()+i.GetRerunsCancelled() > 0 || i.GetSpec().GetHardTime() {
+			if t.info.NeedsChains() {
 				return earlier, errUpgrading
 			}
 			t.inherited, t.info.SourceRemovals = nil, nil
