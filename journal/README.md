@@ -10,6 +10,7 @@ as it was then; [names](names.md) says what has been renamed since. The [manual]
 - [Displacing jobs that save](displacing.md)
 - [Planning the links](planner.md)
 - [A planner built on one plan](planner-rewrite.md)
+- [Three factorial trials of the planner](planner-trials.md)
 - [When to cut a job](pieces-planning.md)
 - [Where a link gets its bytes](sources.md)
 - [Refetching less: whole jobs, and waiting for a lull](frugal.md)

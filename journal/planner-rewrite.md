@@ -88,4 +88,4 @@ The slowest that were read have half their slots behind one link that cannot fee
 - **Boundaries.** A job that cannot be cut needs up to 16 neighbouring files, so a cold dataset shared among regions is fetched about 1.5 times. `cold-work` is slower than on the release for this reason, as far as it was traced.
 - **The tail of jobs that cannot be cut**, whose lengths are unknown by 20%.
 
-A periodic plan with time in it, steering factories and placing data by day were not tried.
+[The trials](planner-trials.md) go on from here.
