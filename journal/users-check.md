@@ -74,3 +74,19 @@ and no longer had to see a piece stopped. All three are checked again, the last 
 
 On the planner of `1914826`, `late_tasks.py` 9001 to 9040 has none of the 186 nights that the witness runs within P4's 1.3 over it, and the worst is 1.21. Of the other 14, eight are over,
 the worst at 2.06 beside the witness's 2.64.
+
+## Old usage, and the tuned planner
+
+**A wrong answer.** `e2e.TestPromisesHoldForOldUsage` gives a grid of 0.4 three years of usage, 549,000 rows, and upgrades it. The sums stayed exact through elections, lost disks and restores.
+But a matchmaker of 0.4 that joined after the move got the state by a snapshot, led, and reported 9% of the attempts with no error. Only a cut raised the state's format, and holding a command back
+does not protect a member that never applies it. Now every command that 0.4 would misread raises it. Raising it for usage alone would have left chains, software and visits open to the same.
+
+**Replaced tests.** A planted fault failed each of the tests of fair share across an election, the wait for a known save, the unhashed loan, the stated wait, turns at an origin and the choice of a source.
+The balance test's new bound let a link need 1.47 nights; it now allows 0.45 for the fast link, as before, and 0.8 for the slow one, of which the tuned plan uses 0.74.
+The replay's checker, before and after its change, let a replaced attempt's later work excuse the loss of an older, safe save. It no longer does.
+
+| On `9385348` | Result |
+|---|---|
+| `.ci/faults` 84311 and 84312 | 9 of 9 tests, both times |
+| `faults`, `storm` and `small-caches`, 84401 to 84403 with `--divisible 0.7` and 84404 to 84406 without | No violation. Of 549 interruptions, 25 cost over a save where faults explain it, and none otherwise. No try used. Worst refetch 1.17. |
+| `late_tasks.py` 84501 to 84540 | **Misses the aim of 1.3** on 5 of the 190 nights that the witness runs within it, at worst 1.38. The planner before the tuning misses 4, at worst 1.40. |
