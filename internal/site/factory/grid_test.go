@@ -220,7 +220,7 @@ func TestScatteredJobsAreGatheredAndTheSparePilotsLeave(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, t.TempDir(), "backend: local\nmax_pilots: 3\npilot: {cores: 4, memory: 4GB, idle: 2s, args: [--any-user]}", plain)
 	running := func(task string, n int) {
-		s.Eventually("jobs to run", func() bool { return strings.Count(s.Run("jobs", task, "--state", "running"), task+".") == n })
+		s.Eventually("jobs to run", func() bool { return strings.Count(s.Run("jobs", task, "--state", "running"), "\n"+task+".") == n })
 	}
 	s.start()
 	// Each wide job has a pilot started and leaves one core of it, which a job that saves then gets.
