@@ -1,7 +1,10 @@
 # Separate machines against virtual time
 
 **Problem.** On 449 machines, release 0.4 took 1.41 times its bound where virtual time said 1.18. The aim was to find that gap and halve it. **It was not halved:** on 1,000 machines, with pieces, the night took 1.48
-against 1.24 (`0e83c99`; the method is in [the manual](../docs/machines.md)). The two runs differ in size, seed and faults, so this is not a comparison of the releases.
+against 1.24 (`0e83c99`; the method is in [the manual](../docs/machines.md)). On 256, with the present planner, it took 1.255 against 1.122 (`ba1afbb`): a gap of 0.13, where the aim was 0.115.
+Each ran once, and they differ in size, seed, data per slot and faults, so this is not a comparison of the builds.
+
+## On 1,000 machines, with an earlier planner
 
 Two causes were known and were mended beforehand: staging that left half of a 150 ms link idle, and a slow source that held a whole link ([the link's window](link-window.md)). Links were now 67 to 80% busy over the night.
 
@@ -19,6 +22,39 @@ Pieces multiply that cost, and a replay exaggerates it: its jobs are a hundred t
 **Wrong guess:** that the two weaknesses of the links were most of the gap. Mending them left it as large.
 
 **Not tried:** finding why that long job was not started earlier, fetching the next job's input while a slot computes, and charging a binding's round trips in the model, so that the planner cuts less where they matter.
+
+## On 256 machines, with the present planner
+
+The night took 362 s, against 324 s in virtual time. Links were 74 to 93% busy, and no machine was a bottleneck. `--data` was 0.5 and not 0.15, which at this size would have left links of 2.3 Mb/s.
+
+| Where the 38 s went | Slot-seconds: real; virtual | About, over 1,090 slots |
+|---|---|---|
+| Bound and waiting to start or to read | 12,600; 60 | 11.5 s |
+| Starting and ending a binding, of which there were 20,570 against 16,541. An upper bound, since it counts uploads, which [cost the slot nothing](turnover.md) | 9,300; 0 | 8.5 s |
+| The last ten jobs, which took 7.6 s against 2.8 | | 5 s |
+| Work done again | 4,900; 2,300 | 2.5 s |
+| The rest is idle slots. The region that was cut off, 100 slots for 42 s, explains 4 s at most. The remainder was not separated | | 11 s |
+
+**Nearly half of the waiting, 5,900 slot-seconds, was in the region whose cache lost power for 13 s.** Its link carried 9 to 10 MB every 10 s, which is its full rate, until the end of the night. Waits that began there
+within 4 s of the cut lasted up to 121 s, and some that began a minute later still lasted 76 to 92 s. One file of 27 blocks took 87 s to arrive, at first a block every 9 s. Why jobs were still bound there ahead of their data
+was not traced. The region whose cache lost its disk waited 1,850 slot-seconds. Jobs that resumed from the region that was cut off waited 1,150, many of them 20 s each, for saves that they could not reach.
+
+| The last jobs | Ended | Why |
+|---|---|---|
+| 32 s of steps, submitted at 78 s | 362 s | First bound at 328 s. Its pilot was killed, and the remaining 20 s ran from 341 s in one piece, though slots were idle from about 350 s. |
+| 40 s of steps, submitted at 0 | 362 s | Bound at 246 s in the region with the full link, and waited from 262 to 338 s for its second input, the file above. Its pilot was killed meanwhile, and it was bound in that region again. Its last 24 s ran in one piece too. |
+| 83 s that cannot be cut, estimated at 60 | 359 s | Submitted at 130 s and bound at 275 s. |
+| All others | By 355.5 s | The next five were each cut into five or more pieces. |
+
+The last run's tail of 35 s did not recur. Both of the last two jobs were second attempts that were never cut; whether that is a rule or chance was not looked into.
+
+**One run cannot settle a gap of this size.** Virtual time is itself sensitive: with the model's latency at 49, 50, 51 and 52 ms, this folder takes 1.19, 1.12, 1.11 and 1.13. The gap is quoted against the default, 50 ms.
+With the cache's 13 s outage and the partition of the region's pilots added to the folder, the four take 1.24, 1.14, 1.12 and 1.13, and stalls stay under 0.05%. So the model does not reproduce the waiting even when given those faults.
+
+**The checker must be told a partition's real times.** The scenario cuts the region off for 14 s from 202 s; the real cut lasted from 205 to 247 s. Given only the former, it found no violation, and warned that 18
+interruptions cost more than one save. All were in that region, and were bound elsewhere during the cut. Given the real times as well, it excused them.
+
+**Next to try:** finding why a region with a queue on its link gets jobs whose inputs are not there, and moving a job that has waited longer than a restart elsewhere would take. The real analysis was not repeated.
 
 ## Earlier runs, of release 0.4
 
