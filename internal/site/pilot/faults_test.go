@@ -66,12 +66,17 @@ func TestFrozenRelayCostsNoLease(t *testing.T) {
 func TestRegionThatIsCutOffKeepsItsWork(t *testing.T) {
 	t.Parallel()
 	g := startGrid(t, 2)
-	mark := "3.00" + strconv.Itoa(os.Getpid())
+	mark := "807.00" + strconv.Itoa(os.Getpid())
 	task := g.Run("submit", "--count", "8", "--", "sh", "-c", "sleep "+mark+"; echo {job}")
-	g.Eventually("all jobs run", func() bool { return len(attempts(t, g, task, 7)) > 0 && sleeping(mark) })
+	g.Eventually("all jobs run", func() bool { return len(sleepers(mark)) == 8 })
 	g.Kill("r0-relay-0")
 	g.Kill("r0-relay-1")
-	time.Sleep(9 * time.Second) // the outage: a lease and a half
+	// The outage lasts a lease and a half, and the jobs end a third of the way through it.
+	time.Sleep(3 * time.Second)
+	for _, id := range sleepers(mark) {
+		must(t, syscall.Kill(id, syscall.SIGKILL))
+	}
+	time.Sleep(6 * time.Second)
 	must(t, g.Start("r0-relay-1"))
 	checkEach(t, g, task, 8, once)
 }

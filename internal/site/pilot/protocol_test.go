@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 	"time"
@@ -49,14 +50,18 @@ func TestOutputsAreHeldUntilThereAreStores(t *testing.T) {
 }
 
 // sleeping reports whether a process sleeps for the given, unusual time.
-func sleeping(seconds string) bool {
+func sleeping(seconds string) bool { return len(sleepers(seconds)) > 0 }
+
+// sleepers returns the ids of the processes that do.
+func sleepers(seconds string) (ids []int) {
 	files, _ := filepath.Glob("/proc/[0-9]*/cmdline")
 	for _, file := range files {
 		if args, _ := os.ReadFile(file); string(args) == "sleep\x00"+seconds+"\x00" {
-			return true
+			id, _ := strconv.Atoi(filepath.Base(filepath.Dir(file)))
+			ids = append(ids, id)
 		}
 	}
-	return false
+	return ids
 }
 
 func TestStoppedAttemptIsKilledAndCanBeWatchedUntilThen(t *testing.T) {
