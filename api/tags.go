@@ -14,13 +14,18 @@ const (
 	EntriesTag = ownTag + "entries"
 	// PacksTag is on those that can unpack a tree that is stored by content.
 	PacksTag = ownTag + "packs"
-	// SoftwareTag is on those that can also show one at any path, which takes isolation.
+	// SafeguardsTag is on those of release 0.6 and later. A task that an older pilot would run differently asks for it.
+	SafeguardsTag = ownTag + "safeguards"
+	// SoftwareTag is on those that can show a stored tree at any path, which takes isolation.
 	SoftwareTag = ownTag + "software"
 
 	ownTag = "tess="
 	// The matchmaker gives a sitesTag to the pilots that have one of its sites' tokens, and takes no pilot's word for it.
 	sitesTag = ownTag + "site:"
 )
+
+// BuildTags are on every pilot of this build, whatever its machine.
+func BuildTags() []string { return []string{EntriesTag, PacksTag, SafeguardsTag} }
 
 // SitesTag limits a task to any of the named sites.
 func SitesTag(sites []string) string {
@@ -42,5 +47,5 @@ func TagOutlasts(tag string, others []string) bool {
 			return !slices.ContainsFunc(others, func(other string) bool { return strings.HasPrefix(other, oneOf) })
 		}
 	}
-	return !slices.Contains(others, tag) && (slices.Contains([]string{ApptainerTag, EntriesTag, PacksTag, SoftwareTag}, tag) || strings.HasPrefix(tag, CVMFSTag))
+	return !slices.Contains(others, tag) && (slices.Contains([]string{ApptainerTag, EntriesTag, PacksTag, SafeguardsTag, SoftwareTag}, tag) || strings.HasPrefix(tag, CVMFSTag))
 }

@@ -6,7 +6,7 @@ import (
 )
 
 // Release is the number of the release that this build is, or leads up to.
-const Release = "0.5.0"
+const Release = "0.6.0"
 
 // Version is the release and, if the build recorded it, the commit.
 func Version() string {

@@ -16,9 +16,10 @@ const (
 	Packs                 // Command.add_pack, add_software and remove_software, and the other fields numbered from 50
 	Trimming              // Command.trim_tombstones
 	OldUsage              // Command.archive_usage
+	Safeguards            // all that past05 names, and what the catalogue and the registry have gained since release 0.5
 
 	// Vocabulary is this build's.
-	Vocabulary = OldUsage
+	Vocabulary = Safeguards
 )
 
 // Known reports whether no matchmaker is known to lack an addition.
@@ -44,4 +45,20 @@ func (c *Command) past04() bool {
 		return c.GetSubmit().GetInfo().NeedsChains()
 	}
 	return true
+}
+
+// past05 reports whether release 0.5 would misread what c leaves.
+func (c *Command) past05() bool {
+	return false
+}
+
+// format is the oldest format of the records that can hold what c leaves.
+func (c *Command) format() uint32 {
+	switch {
+	case c.past05():
+		return formatPast05
+	case c.past04():
+		return formatPast04
+	}
+	return version
 }

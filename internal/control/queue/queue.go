@@ -25,6 +25,7 @@ const (
 	version = 1
 	// formatPast04 is that of the records once a command has been applied that release 0.4 would not have. That release refuses them.
 	formatPast04 = 2
+	formatPast05 = 3 // likewise for release 0.5
 )
 
 // A Queue is the machine.
@@ -135,9 +136,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		s.restored(kind.Restored)
 	}
 	if result.Err == nil {
-		if c.past04() {
-			s.counters.Version = formatPast04
-		}
+		s.counters.Version = max(s.counters.Version, c.format())
 		s.flush()
 	}
 	return result, s.Err()
@@ -165,8 +164,8 @@ func (q *Queue) Restore(r pebble.Reader) error {
 	if _, err := record.Get(r, countersKey(), q.counters); err != nil {
 		return err
 	}
-	if v := q.counters.GetVersion(); v < version || v > formatPast04 {
-		return fmt.Errorf("the queue on disk has format %d, and this build reads up to %d: upgrade tess", v, formatPast04)
+	if v := q.counters.GetVersion(); v < version || v > formatPast05 {
+		return fmt.Errorf("the queue on disk has format %d, and this build reads up to %d: upgrade tess", v, formatPast05)
 	}
 	for _, by := range []By{BySite, ByUser, ByGroup} {
 		err := record.Each(r, accountKeys(by), accountKeys(by).End(), func(_ record.Key, a *Account) (bool, error) {

@@ -153,7 +153,7 @@ func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api
 // joined: if it stayed open, a job that fits none of them would have pilots started for ever.
 func (f *Factory) machine() *api.Machine {
 	p, seen := f.cfg.Pilot, f.largest.GetTotal()
-	tags := append([]string{api.EntriesTag, api.PacksTag}, f.cfg.tags...)
+	tags := append(api.BuildTags(), f.cfg.tags...)
 	if seen == nil { // until a pilot has shown whether it can isolate its jobs
 		tags = append(tags, api.SoftwareTag)
 	}

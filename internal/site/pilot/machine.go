@@ -35,7 +35,7 @@ func (p *Pilot) inspect() error {
 		return err
 	}
 
-	tags := append(slices.Clone(cfg.Tags), api.ArchTag+runtime.GOARCH, api.EntriesTag, api.PacksTag)
+	tags := slices.Concat(cfg.Tags, []string{api.ArchTag + runtime.GOARCH}, api.BuildTags())
 	if p.cvmfs, err = findRepositories(cfg.CVMFS, p.boxes.Isolation() == nil); err != nil {
 		return err
 	}
