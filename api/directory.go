@@ -79,7 +79,7 @@ func (d *Directory) ForRegion(region string) *Directory {
 // Refuses reports whether the token has been revoked, its user banned, or its login's name given to a robot. It also refuses
 // a user's token that lasts for ever and does not say whether it is a person's or a robot's, which no release issues.
 func (d *Directory) Refuses(c *Claims) bool {
-	return slices.Contains(d.GetRevoked(), c.GetId()) ||
+	return c.GetId() != "" && slices.Contains(d.GetRevoked(), c.GetId()) || // capabilities have no id
 		c.GetRole() == Role_ROLE_USER && slices.Contains(d.GetBanned(), c.GetName()) ||
 		c.GetRole() == Role_ROLE_USER && c.GetHolder() == Claims_HOLDER_UNSPECIFIED && c.GetExpiresMs() == 0 ||
 		c.GetHolder() == Claims_HOLDER_LOGIN && slices.Contains(d.GetRobots(), c.GetName())

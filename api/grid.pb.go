@@ -978,6 +978,7 @@ type JoinRequest struct {
 	Address       string                 `protobuf:"bytes,2,opt,name=address,proto3" json:"address,omitempty"`
 	PublicKey     []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // PKIX
 	CapacityBytes int64                  `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
+	Vocabulary    uint32                 `protobuf:"varint,5,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"` // as in NodeStatus
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1036,6 +1037,13 @@ func (x *JoinRequest) GetPublicKey() []byte {
 func (x *JoinRequest) GetCapacityBytes() int64 {
 	if x != nil {
 		return x.CapacityBytes
+	}
+	return 0
+}
+
+func (x *JoinRequest) GetVocabulary() uint32 {
+	if x != nil {
+		return x.Vocabulary
 	}
 	return 0
 }
@@ -2517,13 +2525,16 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x03Key\x12\x1a\n" +
 	"\baudience\x18\x01 \x01(\tR\baudience\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x16\n" +
-	"\x06secret\x18\x03 \x01(\fR\x06secret\"\x90\x01\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\"\xb0\x01\n" +
 	"\vJoinRequest\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
 	"\n" +
 	"public_key\x18\x03 \x01(\fR\tpublicKey\x12%\n" +
-	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes\"\xca\x01\n" +
+	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes\x12\x1e\n" +
+	"\n" +
+	"vocabulary\x18\x05 \x01(\rR\n" +
+	"vocabulary\"\xca\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +

@@ -8,6 +8,9 @@ import (
 // Release is the number of the release that this build is, or leads up to.
 const Release = "0.6.0"
 
+// Vocabulary is the last addition to the matchmakers' log that this build knows. Package queue names them.
+const Vocabulary = 8
+
 // Version is the release and, if the build recorded it, the commit.
 func Version() string {
 	info, _ := debug.ReadBuildInfo()

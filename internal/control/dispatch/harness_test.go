@@ -47,7 +47,7 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 	q := queue.New()
 	g := &grid{Grid: nodetest.New(t, settings), t: t}
 	g.log = replicatest.Start(t, map[byte]replica.Machine{queue.Tag: q, catalog.Tag: catalog.New()})
-	g.Service = dispatch.New(dispatch.Config{Node: g.Matchmaker, Log: g.log, Queue: q, Nodes: func() []*api.NodeState {
+	g.Service = dispatch.New(dispatch.Config{Node: g.Matchmaker, Log: g.log, Queue: q, Known: func(uint32) bool { return true }, Nodes: func() []*api.NodeState {
 		return []*api.NodeState{{Node: &api.Node{Role: api.Role_ROLE_STORE}, Status: &api.NodeStatus{Full: g.storesFull.Load()}}}
 	}})
 	g.Mount(func(pattern string, h http.Handler, roles ...api.Role) {

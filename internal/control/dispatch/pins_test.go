@@ -151,7 +151,7 @@ func TestALeaderThatHasBeenDeposedUnawaresAllowsNoEviction(t *testing.T) {
 	q := queue.New()
 	log := must(replica.Start(replica.Config{Dir: t.TempDir(), Name: "old", Address: "127.0.0.1:0", Machines: map[byte]replica.Machine{queue.Tag: q}}))
 	defer log.Close() // it is in no group, so no quorum confirms it
-	s := dispatch.New(dispatch.Config{Node: nodetest.New(t, nil).Matchmaker, Log: log, Queue: q, Nodes: func() []*api.NodeState { return nil }})
+	s := dispatch.New(dispatch.Config{Node: nodetest.New(t, nil).Matchmaker, Log: log, Queue: q, Known: func(uint32) bool { return true }, Nodes: func() []*api.NodeState { return nil }})
 	ctx, depose := context.WithCancel(t.Context())
 	var leading sync.WaitGroup
 	leading.Go(func() { s.Lead(ctx) })

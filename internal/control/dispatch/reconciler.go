@@ -241,8 +241,8 @@ func (r *reconciler) sweep() {
 	r.sweepCaches()
 	stores, full := 0, 0
 	nodes := r.Nodes()
-	r.keepUntold = queue.Known(nodes, queue.KeepUntold)
-	if known := queue.Known(nodes, queue.Pieces); known && !r.pieces {
+	r.keepUntold = r.Known(queue.KeepUntold)
+	if r.Known(queue.Pieces) && !r.pieces {
 		r.pieces = true
 		r.redirect(r.dir)
 	}

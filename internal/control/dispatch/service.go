@@ -25,7 +25,8 @@ type Config struct {
 	Node  *node.Node
 	Log   *replica.Replica
 	Queue *queue.Queue
-	Nodes func() []*api.NodeState // what the servers last said of themselves
+	Nodes func() []*api.NodeState    // what the servers last said of themselves
+	Known func(addition uint32) bool // whether every matchmaker knows an addition to the log
 }
 
 // Service implements the Dispatch, Warmth and Demand services.

@@ -67,7 +67,7 @@ func Run(ctx context.Context, n *node.Node) error {
 
 	forward := newForwarder(n, log)
 	defer forward.transport.CloseIdleConnections()
-	members := registry.NewService(m.registry, log)
+	members := registry.NewService(m.registry, log, m.queue)
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {
 		n.Mux.Handle(pattern, forward.leaderOnly(n.Guard(h, auth.Control, roles...)))
 	}
@@ -75,13 +75,13 @@ func Run(ctx context.Context, n *node.Node) error {
 	quorum{n, log, m.registry}.mount(forward, members)
 	path, h := members.Login()
 	n.Mux.Handle(path, forward.leaderOnly(h))
-	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes})
+	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Known: members.Known})
 	dispatcher.Mount(handle)
 	toStores := n.Dialer.Bulk(api.Role_ROLE_STORE)
 	defer toStores.CloseIdleConnections()
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
 	archive := &accounting.Archive{Node: n, Log: log, Stores: stores, Batch: accounting.Batch}
-	known := func(addition uint32) bool { return queue.Known(members.Nodes(), addition) }
+	known := members.Known
 	users := userapi.New(userapi.Config{
 		Node: n, Log: log, Queue: m.queue, Live: dispatcher, Archive: archive,
 		Known:     known,

@@ -10,7 +10,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
@@ -30,7 +29,7 @@ func (q quorum) mount(forward *forwarder, members *registry.Service) {
 	n := q.node
 	n.SetStatus(func() *api.NodeStatus {
 		status := q.diskStatus()
-		status.Vocabulary = queue.Vocabulary
+		status.Vocabulary = api.Vocabulary
 		return status
 	})
 	path, h := api.NewQuorumHandler(q)

@@ -1,13 +1,7 @@
 package queue
 
-import (
-	"slices"
-
-	"example.org/tess/api"
-)
-
 // What each release since the first has added to the log. A member stops at a command that it does not know, and ignores
-// such a field. Members are upgraded one at a time, so a leader holds the new ones back until they are Known.
+// such a field. Members are upgraded one at a time, so a leader holds the new ones back until all know them.
 const (
 	Abandoning = 1 + iota // Command.abandon, and the catalogue's commands of that release
 	KeepUntold            // Batch.keep_untold
@@ -17,16 +11,19 @@ const (
 	Trimming              // Command.trim_tombstones
 	OldUsage              // Command.archive_usage
 	Safeguards            // all that past05 names, and what the catalogue and the registry have gained since release 0.5
-
-	// Vocabulary is this build's.
-	Vocabulary = Safeguards
 )
 
-// Known reports whether no matchmaker is known to lack an addition.
-func Known(nodes []*api.NodeState, addition uint32) bool {
-	return !slices.ContainsFunc(nodes, func(n *api.NodeState) bool {
-		return n.GetNode().GetRole() == api.Role_ROLE_MATCHMAKER && n.GetStatus() != nil && n.GetStatus().GetVocabulary() < addition
-	})
+// Needed is the last addition that a member must know to open the records at all.
+func (q *Queue) Needed() uint32 {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	switch q.counters.GetVersion() {
+	case formatPast05:
+		return Safeguards
+	case formatPast04:
+		return OldUsage
+	}
+	return 0
 }
 
 // NeedsChains reports whether a member that lacks Chains would run the task wrongly.
@@ -34,8 +31,8 @@ func (i *Info) NeedsChains() bool {
 	return len(i.GetAwaits()) > 0 || i.GetMaySkip()+i.GetRerunsCancelled() > 0 || i.GetSpec().GetHardTime()
 }
 
-// past04 reports whether release 0.4 would misread what c leaves. Holding c back is not enough: a leader may never have
-// heard such a member, and a snapshot or a backup takes it past the command at which it would have stopped.
+// past04 reports whether release 0.4 would misread what c leaves. Holding c back is not enough: a snapshot or a backup
+// takes such a member past the command at which it would have stopped.
 func (c *Command) past04() bool {
 	switch c.GetKind().(type) {
 	case *Command_Batch, *Command_Control, *Command_Reserve, *Command_Keep, *Command_Abandon, *Command_Unblock,
@@ -47,7 +44,7 @@ func (c *Command) past04() bool {
 	return true
 }
 
-// past05 reports whether release 0.5 would misread what c leaves.
+// past05 reports whether release 0.5 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past05() bool {
 	return false
 }

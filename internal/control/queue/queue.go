@@ -59,6 +59,9 @@ type Result struct {
 // Encode marshals a command for the log.
 func Encode(c *Command) ([]byte, error) {
 	c.Version = version
+	if c.past05() {
+		c.Version = formatPast05
+	}
 	return proto.Marshal(c)
 }
 
@@ -87,7 +90,7 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	if err := proto.Unmarshal(cmd, &c); err != nil {
 		return nil, fmt.Errorf("decode queue command: %w", err)
 	}
-	if c.GetVersion() != version || c.GetKind() == nil {
+	if c.GetVersion() != version && c.GetVersion() != formatPast05 || c.GetKind() == nil {
 		return nil, fmt.Errorf("the log has a queue command of format %d that this build does not know: upgrade tess", c.GetVersion())
 	}
 	q.mu.Lock()

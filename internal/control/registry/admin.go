@@ -87,7 +87,7 @@ func (s *Service) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.Revo
 			if len(what.TokenId) != tokenIDLength {
 				return fmt.Errorf("%q is not a token's id, which has %d letters and digits", what.TokenId, tokenIDLength)
 			}
-			d.Revoked = with(d.Revoked, what.TokenId)
+			s.revoke(what.TokenId)
 		case *api.RevokeRequest_Ban:
 			d.Banned = with(d.Banned, what.Ban)
 			return checkName(what.Ban)
@@ -121,6 +121,13 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 		}
 	}
 	_, err = s.change(ctx, func(next *State) error {
+		// Another request may have come first, and a new server may even have taken the name.
+		if target = next.Directory.Node(req.Name); target == nil || next.NodeTokens[req.Name] != state.NodeTokens[req.Name] {
+			if removing && target == nil {
+				return nil
+			}
+			return fmt.Errorf("%s was removed or replaced meanwhile: see `tess grid`", req.Name)
+		}
 		if target.Role == api.Role_ROLE_STORE && req.State != api.SetNodeStateRequest_STATE_ACTIVE {
 			if err := s.storeMayLeave(next.Directory, target, removing); err != nil {
 				return err
@@ -131,8 +138,8 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 		}
 		if removing {
 			next.remove(req.Name)
-		} else if n := next.Directory.Node(req.Name); n != nil {
-			n.Draining = req.State == api.SetNodeStateRequest_STATE_DRAINING
+		} else {
+			target.Draining = req.State == api.SetNodeStateRequest_STATE_DRAINING
 		}
 		return nil
 	})

@@ -34,7 +34,7 @@ func (s *State) Enrol(dir, name, address string) (token string, err error) {
 	if err != nil {
 		return "", err
 	}
-	req := &api.JoinRequest{Role: claims.Role, Address: address, PublicKey: public}
+	req := &api.JoinRequest{Role: claims.Role, Address: address, PublicKey: public, Vocabulary: api.Vocabulary}
 	if err := s.Admit(claims, req); err != nil {
 		return "", err
 	}

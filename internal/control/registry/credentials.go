@@ -56,7 +56,7 @@ func (Credentials) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error
 }
 
 // keepsCredentials is false while an older matchmaker, which has no such machine, is a member.
-func (s *Service) keepsCredentials() bool { return queue.Known(s.Nodes(), queue.Pieces) }
+func (s *Service) keepsCredentials() bool { return s.Known(queue.Pieces) }
 
 func (s *Service) logCredential(ctx context.Context, c *Credential) error {
 	cmd, err := proto.Marshal(c)

@@ -34,6 +34,7 @@ type State struct {
 	Masters       map[uint32][]byte      `protobuf:"bytes,5,rep,name=masters,proto3" json:"masters,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`                        // by key id
 	NodeTokens    map[string]string      `protobuf:"bytes,6,rep,name=node_tokens,json=nodeTokens,proto3" json:"node_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the id of the token with which each server last joined
 	Removed       []string               `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`                                                                                                   // names of servers that have ever been removed, sorted
+	Vocabularies  map[string]uint32      `protobuf:"bytes,9,rep,name=vocabularies,proto3" json:"vocabularies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`              // of each matchmaker, as it last joined or reported
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -117,6 +118,13 @@ func (x *State) GetRemoved() []string {
 	return nil
 }
 
+func (x *State) GetVocabularies() map[string]uint32 {
+	if x != nil {
+		return x.Vocabularies
+	}
+	return nil
+}
+
 // Credential is a command of the Credentials machine. It has one field.
 type Credential struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -182,7 +190,7 @@ var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\xb6\x03\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\xc6\x04\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -191,13 +199,17 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\amasters\x18\x05 \x03(\v2$.tess.registry.v1.State.MastersEntryR\amasters\x12H\n" +
 	"\vnode_tokens\x18\x06 \x03(\v2'.tess.registry.v1.State.NodeTokensEntryR\n" +
 	"nodeTokens\x12\x18\n" +
-	"\aremoved\x18\b \x03(\tR\aremoved\x1a:\n" +
+	"\aremoved\x18\b \x03(\tR\aremoved\x12M\n" +
+	"\fvocabularies\x18\t \x03(\v2).tess.registry.v1.State.VocabulariesEntryR\fvocabularies\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a=\n" +
 	"\x0fNodeTokensEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01J\x04\b\a\x10\b\"\x84\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
+	"\x11VocabulariesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\a\x10\b\"\x84\x01\n" +
 	"\n" +
 	"Credential\x12*\n" +
 	"\x05token\x18\x01 \x01(\v2\x14.tess.v1.IssuedTokenR\x05token\x12%\n" +
@@ -216,28 +228,30 @@ func file_internal_control_registry_registry_proto_rawDescGZIP() []byte {
 	return file_internal_control_registry_registry_proto_rawDescData
 }
 
-var file_internal_control_registry_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_control_registry_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_control_registry_registry_proto_goTypes = []any{
 	(*State)(nil),           // 0: tess.registry.v1.State
 	(*Credential)(nil),      // 1: tess.registry.v1.Credential
 	nil,                     // 2: tess.registry.v1.State.MastersEntry
 	nil,                     // 3: tess.registry.v1.State.NodeTokensEntry
-	(*api.Directory)(nil),   // 4: tess.v1.Directory
-	(*api.IssuedToken)(nil), // 5: tess.v1.IssuedToken
-	(*api.Person)(nil),      // 6: tess.v1.Person
+	nil,                     // 4: tess.registry.v1.State.VocabulariesEntry
+	(*api.Directory)(nil),   // 5: tess.v1.Directory
+	(*api.IssuedToken)(nil), // 6: tess.v1.IssuedToken
+	(*api.Person)(nil),      // 7: tess.v1.Person
 }
 var file_internal_control_registry_registry_proto_depIdxs = []int32{
-	4, // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
+	5, // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
 	2, // 1: tess.registry.v1.State.masters:type_name -> tess.registry.v1.State.MastersEntry
 	3, // 2: tess.registry.v1.State.node_tokens:type_name -> tess.registry.v1.State.NodeTokensEntry
-	5, // 3: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
-	6, // 4: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
-	6, // 5: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
-	6, // [6:6] is the sub-list for method output_type
-	6, // [6:6] is the sub-list for method input_type
-	6, // [6:6] is the sub-list for extension type_name
-	6, // [6:6] is the sub-list for extension extendee
-	0, // [0:6] is the sub-list for field type_name
+	4, // 3: tess.registry.v1.State.vocabularies:type_name -> tess.registry.v1.State.VocabulariesEntry
+	6, // 4: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
+	7, // 5: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
+	7, // 6: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
+	7, // [7:7] is the sub-list for method output_type
+	7, // [7:7] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_registry_registry_proto_init() }
@@ -251,7 +265,7 @@ func file_internal_control_registry_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_registry_registry_proto_rawDesc), len(file_internal_control_registry_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

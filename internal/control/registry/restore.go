@@ -23,6 +23,7 @@ func (r Restorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
 	if next.GetDirectory() == nil {
 		return nil, errors.New("the backup describes no grid")
 	}
+	next.mend()
 	// Running nodes may hold directories newer than the backup, and the higher epoch wins.
 	next.Directory.Epoch = max(next.Directory.Epoch+1, uint64(now.UnixMilli()))
 	if _, err := next.Enrol(r.Dir, r.Name, r.Address); err != nil {

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
@@ -25,6 +26,7 @@ const maxHold = time.Minute
 type Service struct {
 	machine *Machine
 	log     *replica.Replica
+	queue   *queue.Queue
 
 	changing sync.Mutex // one change to the state at a time
 
@@ -40,8 +42,8 @@ type report struct {
 }
 
 // NewService serves the machine, which must be registered with log under Tag.
-func NewService(machine *Machine, log *replica.Replica) *Service {
-	return &Service{machine: machine, log: log, heard: map[string]report{}}
+func NewService(machine *Machine, log *replica.Replica, q *queue.Queue) *Service {
+	return &Service{machine: machine, log: log, queue: q, heard: map[string]report{}}
 }
 
 // Servers are the roles that may call Join and Watch.
@@ -72,6 +74,7 @@ func (s *Service) change(ctx context.Context, edit func(*State) error) (*State, 
 		return nil, err
 	}
 	next := proto.CloneOf(old)
+	next.mend()
 	if err := edit(next); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
@@ -118,6 +121,11 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchR
 	s.mu.Lock()
 	s.heard[name] = report{time.Now(), req.Epoch, req.Status}
 	s.mu.Unlock()
+	if state.revokesAll() || state.misjudges(name, req.Status) {
+		if state, err = s.change(ctx, func(next *State) error { next.learn(name, req.Status); return nil }); err != nil {
+			return nil, err
+		}
+	}
 	// The caller's epoch is the higher one only after a restore, and then the leader's stands all the same.
 	if req.Epoch != state.Directory.Epoch {
 		return &api.WatchResponse{Directory: state.Directory}, nil

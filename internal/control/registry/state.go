@@ -139,8 +139,11 @@ func (s *State) Admit(claims *api.Claims, req *api.JoinRequest) error {
 		slices.SortFunc(d.Nodes, func(a, b *api.Node) int { return cmp.Compare(a.Name, b.Name) })
 	}
 	n.Region, n.Site, n.Address, n.CapacityBytes = claims.Region, claims.Site, req.Address, req.CapacityBytes
-	if old := s.NodeTokens[n.Name]; old != "" && old != claims.Id {
-		d.Revoked = with(d.Revoked, old)
+	if old := s.NodeTokens[n.Name]; old != claims.Id {
+		s.revoke(old)
+	}
+	if n.Role == api.Role_ROLE_MATCHMAKER {
+		s.setVocabulary(n.Name, req.Vocabulary)
 	}
 	if s.NodeTokens == nil {
 		s.NodeTokens = map[string]string{}
@@ -170,9 +173,24 @@ func (s *State) Grant(claims *api.Claims, req *api.JoinRequest) (*api.Grant, err
 func (s *State) remove(name string) {
 	d := s.Directory
 	d.Nodes = slices.DeleteFunc(d.Nodes, func(n *api.Node) bool { return n.Name == name })
-	d.Revoked = with(d.Revoked, s.NodeTokens[name])
+	s.revoke(s.NodeTokens[name])
 	delete(s.NodeTokens, name)
+	delete(s.Vocabularies, name)
 	s.Removed = with(s.Removed, name)
+}
+
+// revoke refuses a token from now on. The empty id names no token, and servers of release 0.5 would take it for every capability's.
+func (s *State) revoke(id string) {
+	if id != "" {
+		s.Directory.Revoked = with(s.Directory.Revoked, id)
+	}
+}
+
+// revokesAll reports whether the state has the empty id, which release 0.5 could log. mend takes it out.
+func (s *State) revokesAll() bool { return slices.Contains(s.Directory.Revoked, "") }
+
+func (s *State) mend() {
+	s.Directory.Revoked = slices.DeleteFunc(s.Directory.Revoked, func(id string) bool { return id == "" })
 }
 
 // with adds a word to a sorted set.

@@ -45,7 +45,7 @@ type Config struct {
 	Directory func() *api.Directory // the logged one, which may be newer than the node's
 	Live      Live
 	Archive   *accounting.Archive
-	Known     func(addition uint32) bool // as queue.Known
+	Known     func(addition uint32) bool // whether every matchmaker knows an addition to the log
 }
 
 // A Service serves the API.

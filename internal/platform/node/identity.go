@@ -137,7 +137,7 @@ func (n *Node) join(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	req := &api.JoinRequest{Role: n.Role, Address: n.Address, PublicKey: public, CapacityBytes: n.capacity}
+	req := &api.JoinRequest{Role: n.Role, Address: n.Address, PublicKey: public, CapacityBytes: n.capacity, Vocabulary: api.Vocabulary}
 	grant, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Join(ctx, req)
 	if connect.CodeOf(err) == connect.CodeUnauthenticated {
 		// The saved token's key has been retired; the operator may have passed a newer invitation.

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/replica/replicatest"
@@ -52,7 +53,7 @@ func New(t testing.TB, settings *api.Settings) *Grid {
 	_, err = log.Propose(t.Context(), cmd.Tag, cmd.Data)
 	g.must(err)
 	g.Matchmaker = g.start(api.Role_ROLE_MATCHMAKER, node.Options{Dir: dir, Listen: addresses[0]})
-	g.Registry = registry.NewService(g.machine, log)
+	g.Registry = registry.NewService(g.machine, log, queue.New())
 	g.Registry.Mount(func(pattern string, h http.Handler, roles ...api.Role) {
 		g.Matchmaker.Handle(pattern, h, auth.Control, roles...)
 	})
