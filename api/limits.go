@@ -2,3 +2,6 @@ package api
 
 // MaxRequest is the size of the largest request that a matchmaker reads from a user.
 const MaxRequest = 64 << 20
+
+// CallHeader tells one call from another with the same key and content. A refusal is final for all the copies of a call.
+const CallHeader = "Tess-Call"

@@ -40,6 +40,10 @@ func retrying(patience time.Duration) connect.UnaryInterceptorFunc {
 				return nil, connect.NewWireError(connect.CodeInvalidArgument, fmt.Errorf(
 					"the request takes %s, and the limit is %s: split it into several", units.Size(size).Human(), units.Size(api.MaxRequest)))
 			}
+			switch request.(type) {
+			case *api.SubmitRequest, *api.MergeRequest: // a person's key may come again, once the cause of a refusal is mended
+				req.Header().Set(api.CallHeader, NewKey())
+			}
 			poll, work := allowance(request, size)
 			var giveUp time.Time
 			var answer error // the last that a server gave

@@ -27,6 +27,9 @@ func keyedKey(user, key string) record.Key { return record.Key("qk").Text(user).
 // controlKeys is followed by the digest of a Control that has a key, and holds a Keyed with the number of jobs that it changed.
 func controlKeys(task uint64) record.Key { return record.Key("qd").U64(task) }
 
+func refusalKey(request []byte) record.Key { return append(record.Key("qfr"), request...) } // Refusal
+func refusedKeys(user string) record.Key   { return record.Key("qfu").Text(user) }          // + complement of a serial number: a request
+
 // A timer is filed under the age at which it started, so that a changed limit applies to it too.
 type timer byte
 

@@ -133,6 +133,8 @@ func (q *Queue) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 		s.archiveUsage(kind.ArchiveUsage)
 	case *Command_TrimTombstones:
 		s.trimTombstones(kind.TrimTombstones)
+	case *Command_Refusal:
+		s.keepRefusal(kind.Refusal)
 	case *Command_Sweep:
 		result.More = s.sweep(kind.Sweep)
 	case *Command_Restored:

@@ -103,6 +103,7 @@ type Command struct {
 	//	*Command_ArchiveVisits
 	//	*Command_TrimTombstones
 	//	*Command_ArchiveUsage
+	//	*Command_Refusal
 	//	*Command_Abandon
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
@@ -315,6 +316,15 @@ func (x *Command) GetArchiveUsage() *ArchiveUsage {
 	return nil
 }
 
+func (x *Command) GetRefusal() *Refusal {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_Refusal); ok {
+			return x.Refusal
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetAbandon() *Keep {
 	if x != nil {
 		if x, ok := x.Kind.(*Command_Abandon); ok {
@@ -400,6 +410,10 @@ type Command_ArchiveUsage struct {
 	ArchiveUsage *ArchiveUsage `protobuf:"bytes,70,opt,name=archive_usage,json=archiveUsage,proto3,oneof"`
 }
 
+type Command_Refusal struct {
+	Refusal *Refusal `protobuf:"bytes,80,opt,name=refusal,proto3,oneof"`
+}
+
 type Command_Abandon struct {
 	Abandon *Keep `protobuf:"bytes,20,opt,name=abandon,proto3,oneof"` // undoes a Keep, or the Reserve before it, unless its dataset has been sealed
 }
@@ -439,6 +453,8 @@ func (*Command_ArchiveVisits) isCommand_Kind() {}
 func (*Command_TrimTombstones) isCommand_Kind() {}
 
 func (*Command_ArchiveUsage) isCommand_Kind() {}
+
+func (*Command_Refusal) isCommand_Kind() {}
 
 func (*Command_Abandon) isCommand_Kind() {}
 
@@ -3518,6 +3534,75 @@ func (x *Keyed) GetTotal() uint32 {
 	return 0
 }
 
+// Refusal is the final answer to a request that had a key. It is both the command and the record.
+type Refusal struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	User          string                 `protobuf:"bytes,1,opt,name=user,proto3" json:"user,omitempty"`
+	Request       []byte                 `protobuf:"bytes,2,opt,name=request,proto3" json:"request,omitempty"` // a digest
+	Code          uint32                 `protobuf:"varint,3,opt,name=code,proto3" json:"code,omitempty"`      // Connect's
+	Message       string                 `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Refusal) Reset() {
+	*x = Refusal{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Refusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Refusal) ProtoMessage() {}
+
+func (x *Refusal) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
+func (*Refusal) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
+}
+
+func (x *Refusal) GetUser() string {
+	if x != nil {
+		return x.User
+	}
+	return ""
+}
+
+func (x *Refusal) GetRequest() []byte {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Refusal) GetCode() uint32 {
+	if x != nil {
+		return x.Code
+	}
+	return 0
+}
+
+func (x *Refusal) GetMessage() string {
+	if x != nil {
+		return x.Message
+	}
+	return ""
+}
+
 // Account is a site's, user's or group's use, in core-seconds, on the last day that it had any.
 type Account struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3535,7 +3620,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3547,7 +3632,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3560,7 +3645,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Account) GetName() string {
@@ -3623,7 +3708,7 @@ var File_internal_control_queue_queue_proto protoreflect.FileDescriptor
 
 const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/tasks.proto\"\xe0\b\n" +
+	"\"internal/control/queue/queue.proto\x12\rtess.queue.v1\x1a\x10api/common.proto\x1a\x0fapi/pilot.proto\x1a\x12api/software.proto\x1a\x0fapi/tasks.proto\"\x94\t\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12,\n" +
 	"\x05batch\x18\x02 \x01(\v2\x14.tess.queue.v1.BatchH\x00R\x05batch\x12/\n" +
@@ -3645,7 +3730,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\bregister\x18) \x01(\v2\x17.tess.queue.v1.RegisterH\x00R\bregister\x12E\n" +
 	"\x0earchive_visits\x18\x1f \x01(\v2\x1c.tess.queue.v1.ArchiveVisitsH\x00R\rarchiveVisits\x12H\n" +
 	"\x0ftrim_tombstones\x18< \x01(\v2\x1d.tess.queue.v1.TrimTombstonesH\x00R\x0etrimTombstones\x12B\n" +
-	"\rarchive_usage\x18F \x01(\v2\x1b.tess.queue.v1.ArchiveUsageH\x00R\farchiveUsage\x12/\n" +
+	"\rarchive_usage\x18F \x01(\v2\x1b.tess.queue.v1.ArchiveUsageH\x00R\farchiveUsage\x122\n" +
+	"\arefusal\x18P \x01(\v2\x16.tess.queue.v1.RefusalH\x00R\arefusal\x12/\n" +
 	"\aabandon\x18\x14 \x01(\v2\x13.tess.queue.v1.KeepH\x00R\aabandonB\x06\n" +
 	"\x04kind\"{\n" +
 	"\x05Batch\x12#\n" +
@@ -3930,7 +4016,12 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05Keyed\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
-	"\x05total\x18\x03 \x01(\rR\x05total\"\xd5\x01\n" +
+	"\x05total\x18\x03 \x01(\rR\x05total\"e\n" +
+	"\aRefusal\x12\x12\n" +
+	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
+	"\arequest\x18\x02 \x01(\fR\arequest\x12\x12\n" +
+	"\x04code\x18\x03 \x01(\rR\x04code\x12\x18\n" +
+	"\amessage\x18\x04 \x01(\tR\amessage\"\xd5\x01\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\fstored_bytes\x18\x02 \x01(\x03R\vstoredBytes\x12\x10\n" +
@@ -3954,7 +4045,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
@@ -3995,24 +4086,25 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*Accounts)(nil),         // 36: tess.queue.v1.Accounts
 	(*Counters)(nil),         // 37: tess.queue.v1.Counters
 	(*Keyed)(nil),            // 38: tess.queue.v1.Keyed
-	(*Account)(nil),          // 39: tess.queue.v1.Account
-	nil,                      // 40: tess.queue.v1.Plan.LabelsEntry
-	nil,                      // 41: tess.queue.v1.Plan.EnvEntry
-	nil,                      // 42: tess.queue.v1.Info.SourceRemovalsEntry
-	(*api.Report)(nil),       // 43: tess.v1.Report
-	(*api.AttemptID)(nil),    // 44: tess.v1.AttemptID
-	(*api.Attempt)(nil),      // 45: tess.v1.Attempt
-	(*api.Resources)(nil),    // 46: tess.v1.Resources
-	(*api.Lineage)(nil),      // 47: tess.v1.Lineage
-	(*api.File)(nil),         // 48: tess.v1.File
-	(*api.Needs)(nil),        // 49: tess.v1.Needs
-	(*api.TaskSpec)(nil),     // 50: tess.v1.TaskSpec
-	(api.Outcome)(0),         // 51: tess.v1.Outcome
-	(*api.Omission)(nil),     // 52: tess.v1.Omission
-	(*api.Part)(nil),         // 53: tess.v1.Part
-	(*api.Stored)(nil),       // 54: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 55: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 56: tess.v1.Upload
+	(*Refusal)(nil),          // 39: tess.queue.v1.Refusal
+	(*Account)(nil),          // 40: tess.queue.v1.Account
+	nil,                      // 41: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 42: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 43: tess.queue.v1.Info.SourceRemovalsEntry
+	(*api.Report)(nil),       // 44: tess.v1.Report
+	(*api.AttemptID)(nil),    // 45: tess.v1.AttemptID
+	(*api.Attempt)(nil),      // 46: tess.v1.Attempt
+	(*api.Resources)(nil),    // 47: tess.v1.Resources
+	(*api.Lineage)(nil),      // 48: tess.v1.Lineage
+	(*api.File)(nil),         // 49: tess.v1.File
+	(*api.Needs)(nil),        // 50: tess.v1.Needs
+	(*api.TaskSpec)(nil),     // 51: tess.v1.TaskSpec
+	(api.Outcome)(0),         // 52: tess.v1.Outcome
+	(*api.Omission)(nil),     // 53: tess.v1.Omission
+	(*api.Part)(nil),         // 54: tess.v1.Part
+	(*api.Stored)(nil),       // 55: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 56: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 57: tess.v1.Upload
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	2,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
@@ -4033,57 +4125,58 @@ var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	32, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
 	30, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
 	34, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
-	26, // 18: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
-	3,  // 19: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	7,  // 20: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	43, // 21: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	44, // 22: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
-	5,  // 23: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	6,  // 24: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
-	4,  // 25: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	44, // 26: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	45, // 27: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	46, // 28: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	14, // 29: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	11, // 30: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	12, // 31: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	47, // 32: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	11, // 33: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	12, // 34: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	14, // 35: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	47, // 36: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	48, // 37: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	49, // 38: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	40, // 39: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	41, // 40: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	50, // 41: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	42, // 42: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	16, // 43: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	51, // 44: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	7,  // 45: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	16, // 46: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	52, // 47: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	18, // 48: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	53, // 49: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	17, // 50: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 51: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	54, // 52: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	22, // 53: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	48, // 54: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	55, // 55: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	56, // 56: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	24, // 57: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	48, // 58: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	33, // 59: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	54, // 60: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	35, // 61: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	54, // 62: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	39, // 63: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	64, // [64:64] is the sub-list for method output_type
-	64, // [64:64] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	39, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
+	26, // 19: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	3,  // 20: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
+	7,  // 21: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	44, // 22: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	45, // 23: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	5,  // 24: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
+	6,  // 25: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	4,  // 26: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
+	45, // 27: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	46, // 28: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	47, // 29: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	14, // 30: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	11, // 31: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	12, // 32: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	48, // 33: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	11, // 34: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	12, // 35: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	14, // 36: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	48, // 37: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	49, // 38: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	50, // 39: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	41, // 40: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	42, // 41: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	51, // 42: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	43, // 43: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	16, // 44: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	52, // 45: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	7,  // 46: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	16, // 47: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	53, // 48: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	18, // 49: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	54, // 50: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	17, // 51: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 52: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	55, // 53: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	22, // 54: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	49, // 55: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	56, // 56: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	57, // 57: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	24, // 58: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	49, // 59: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	33, // 60: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	55, // 61: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	35, // 62: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	55, // 63: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	40, // 64: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	65, // [65:65] is the sub-list for method output_type
+	65, // [65:65] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -4110,6 +4203,7 @@ func file_internal_control_queue_queue_proto_init() {
 		(*Command_ArchiveVisits)(nil),
 		(*Command_TrimTombstones)(nil),
 		(*Command_ArchiveUsage)(nil),
+		(*Command_Refusal)(nil),
 		(*Command_Abandon)(nil),
 	}
 	type x struct{}
@@ -4118,7 +4212,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   42,
+			NumMessages:   43,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

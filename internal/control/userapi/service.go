@@ -54,6 +54,7 @@ type Service struct {
 	origins    *http.Client
 	stores     *storeclient.Client
 	admission  *admission
+	copies     copyTurns
 	settled    wakeups // by task
 	tombstoned wakeups
 	trees      *taskSet
@@ -90,7 +91,7 @@ func (svc *Service) Mount(handle func(pattern string, h http.Handler, roles ...a
 	options := connect.WithHandlerOptions(
 		connect.WithReadMaxBytes(api.MaxRequest), connect.WithCompressMinBytes(4<<10),
 		connect.WithCodec(strictJSON("json")), connect.WithCodec(strictJSON("json; charset=utf-8")),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(svc.wordErrors)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(svc.keepRefusals), connect.UnaryInterceptorFunc(svc.wordErrors)),
 	)
 	path, tasks := api.NewTasksHandler(svc, options)
 	handle(path, svc.admit(tasks), people...)
@@ -163,13 +164,18 @@ func browse[T any](ctx context.Context, svc *Service, fn func(pebble.Reader) (T,
 	})
 }
 
+// settle waits for a command's outcome even if the caller hangs up, so that a lock held around it covers the command.
+func (svc *Service) settle(ctx context.Context, tag byte, cmd []byte) (any, error) {
+	return svc.Log.Submit(ctx, tag, cmd).Wait(context.WithoutCancel(ctx))
+}
+
 // propose logs a command of the queue. A refusal is an error.
 func (svc *Service) propose(ctx context.Context, c *queue.Command) (queue.Result, error) {
 	cmd, err := queue.Encode(c)
 	if err != nil {
 		return queue.Result{}, err
 	}
-	applied, err := svc.Log.Propose(ctx, queue.Tag, cmd)
+	applied, err := svc.settle(ctx, queue.Tag, cmd)
 	result, _ := applied.(queue.Result)
 	return result, errors.Join(err, result.Err)
 }
@@ -179,7 +185,7 @@ func (svc *Service) proposeCatalog(ctx context.Context, c *catalog.Command) (cat
 	if err != nil {
 		return catalog.Result{}, err
 	}
-	applied, err := svc.Log.Propose(ctx, catalog.Tag, cmd)
+	applied, err := svc.settle(ctx, catalog.Tag, cmd)
 	result, _ := applied.(catalog.Result)
 	return result, errors.Join(err, result.Err)
 }
