@@ -39,7 +39,7 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 	if json.Unmarshal([]byte(r.URL.Query().Get("audited")), &audited) == nil {
 		s.audited.Store(&audited)
 	}
-	answer := storeclient.Holding{Name: s.Name, Has: make([]bool, len(ids)),
+	answer := storeclient.Holding{Name: s.Name, Has: make([]bool, len(ids)), Uploading: s.uploading.among(ids),
 		Generation: fmt.Sprintf("%s.%d", s.boot, s.disk.Rebuilds()), OldGeneration: fmt.Sprintf("%s.%d", s.boot, s.disk.Losses())}
 	if r.URL.Query().Has("mend") {
 		s.hint(ids)

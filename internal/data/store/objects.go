@@ -61,6 +61,7 @@ func (s *server) upload(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 	}
 	surveys := s.surveys.Load()
 	defer s.recheck(id, surveys)
+	defer s.uploading.begin(id)()
 	keep := s.keepSmall
 	if m.Size > packs.SmallObject {
 		keep = s.keepLarge

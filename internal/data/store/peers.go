@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"example.org/tess/api"
@@ -28,6 +29,14 @@ type peerView struct {
 
 func (v *view) equal(other *view) bool {
 	return other != nil && v.draining == other.draining && maps.Equal(v.peers, other.peers)
+}
+
+// outdated reports whether a store has joined since v was taken. It may hold copies that v would have made again.
+func (s *server) outdated(v *view) bool {
+	return slices.ContainsFunc(s.partners(""), func(peer *api.Node) bool {
+		_, known := v.peers[peer.GetName()]
+		return !known
+	})
 }
 
 // every calls step a few times a lease and at each change of the directory, and at once while it returns true.

@@ -23,7 +23,7 @@ const (
 	retryAfter    = 250 * time.Millisecond // doubles, up to half a lease
 )
 
-var errPeerChanged = errors.New("a store has stopped or started again")
+var errPeerChanged = errors.New("a store has joined, stopped or started again")
 
 // survey asks about every object whenever the view has changed. A store that is away for a moment only interrupts it.
 func (s *server) survey(ctx context.Context) error {
@@ -32,7 +32,7 @@ func (s *server) survey(ctx context.Context) error {
 	done := false
 	return s.every(ctx, func() bool {
 		now := s.view.Load()
-		if now == nil || now.inGrace {
+		if now == nil || now.inGrace || s.outdated(now) {
 			return false
 		}
 		if !now.equal(target) || done && s.backlog.needsSurvey() {
@@ -135,13 +135,22 @@ func newCopies() *errgroup.Group {
 // batch starts the copies that some objects need. Unless it fails, it calls done for each, with what is left to do for it or nil.
 func (r repair) batch(ctx context.Context, ids []packs.ID, done func(i int, left *entry)) error {
 	r.asked.Add(float64(len(ids) * len(r.view.up)))
+	if r.outdated(r.view) {
+		return errPeerChanged
+	}
+	uploading := r.uploading.among(ids)
 	answers := r.ask(ctx, r.view.up, ids)
 	for _, peer := range r.view.up {
 		if answers[peer.GetName()].Generation != r.view.peers[peer.GetName()].generation {
 			return errPeerChanged
 		}
+		uploading = append(uploading, answers[peer.GetName()].Uploading...)
 	}
 	for i, id := range ids {
+		if slices.Contains(uploading, i) {
+			done(i, &entry{id: id, due: time.Now().Add(retryAfter)})
+			continue
+		}
 		var sites []string // of the copies that are staying
 		if !r.view.draining {
 			sites = append(sites, r.Site)

@@ -53,14 +53,15 @@ type server struct {
 	trees  memberTrees
 	boot   string // random, so that peers notice each start
 
-	view     atomic.Pointer[view]
-	surveyed atomic.Pointer[view] // of the last survey to end
-	surveys  atomic.Uint64        // begun
-	backlog  backlog
-	damage   atomic.Pointer[damage]
-	audited  atomic.Pointer[storeclient.Generations] // kept for the matchmakers
-	caughtUp atomic.Bool                             // it has had every tombstone up to some time since it started
-	refused  atomic.Pointer[refusal]                 // the last upload that found no room, until one does
+	view      atomic.Pointer[view]
+	surveyed  atomic.Pointer[view] // of the last survey to end
+	surveys   atomic.Uint64        // begun
+	backlog   backlog
+	uploading uploading
+	damage    atomic.Pointer[damage]
+	audited   atomic.Pointer[storeclient.Generations] // kept for the matchmakers
+	caughtUp  atomic.Bool                             // it has had every tombstone up to some time since it started
+	refused   atomic.Pointer[refusal]                 // the last upload that found no room, until one does
 
 	repairWarnings rate.Sometimes
 

@@ -48,6 +48,8 @@ type Holding struct {
 	// OldGeneration changes for each bad copy too. It is all that the first release gives or reads, which cannot Mend.
 	OldGeneration string `json:"generation"`
 	Has           []bool `json:"has"` // true too for an object that it knows is deleted
+	// Uploading is the places in the list of the objects that a client was storing through it, just before it looked.
+	Uploading []int `json:"uploading,omitempty"`
 	// Standing answers an empty list. The first release gives none.
 	Standing *Standing `json:"standing,omitempty"`
 }

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/waittest"
+)
+
+// The second store has its copy and surveys it, all while the first is still syncing.
+func TestASurveyMakesNoCopyOfWhatIsBeingUploaded(t *testing.T) {
+	t.Parallel()
+	var slow atomic.Pointer[string]
+	released := make(chan struct{})
+	release := sync.OnceFunc(func() { close(released) })
+	g := newGridOn(t, &api.Settings{LeaseS: 3600}, anyAddress, Config{Sync: func(f *os.File) error {
+		if dir := slow.Load(); dir != nil && strings.HasPrefix(f.Name(), *dir) && strings.Contains(f.Name(), "packs") {
+			<-released
+		}
+		return f.Sync()
+	}}, "s0", "s0", "s1")
+	defer release()
+	first, third := g.stores[0], g.stores[1]
+	var object string
+	for job := 0; object == "" || storeclient.Order(g.Directory(), object)[0].GetName() != first.Name; job++ {
+		object = fmt.Sprintf("task/1/%d/1/", job)
+	}
+	slow.Store(new(first.Dir))
+	p, uploaded := output(object).Parcel(t), make(chan error, 1)
+	go func() {
+		_, err := g.put(object, p)
+		uploaded <- err
+	}()
+	stored := &api.Stored{Object: object, ManifestHash: p.Hash[:]}
+	waittest.Until(t, "the second store has it", func() bool { return len(g.holders(stored)) > 0 })
+	third.stop()
+	g.start(third)
+	waittest.Until(t, "the surveys", g.surveyed)
+	release()
+	check(t, <-uploaded)
+	if n := len(g.holders(stored)); n != 2 {
+		t.Errorf("it is on %d stores", n)
+	}
+}

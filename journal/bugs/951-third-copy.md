@@ -1,0 +1,13 @@
+# A store that had just started made a needless third copy
+
+**Found by** an independent model tester, as a test that failed about once in 200 runs on two cores.
+
+**How it showed.** `TestAnUploadIsAtTwoSitesWhenItReturns` found its first object on three stores. In all of 8 repeats the receipts were from two sites, so nothing was at risk.
+
+**Cause.** The store was wrong, not the test. Its first survey ran beside the upload, with a list of peers from before the last store had joined, and copied what it took for a single copy. A survey could also see one copy of an upload whose other was not yet synced.
+
+**Fix.** No repair runs on a list of peers that lacks a store of the directory. Stores say which objects are being uploaded through them, and repair looks at those again afterwards.
+
+**Test.** `TestASurveyMakesNoCopyOfWhatIsBeingUploaded`, and the old test, unchanged.
+
+**Cost.** One optional field in the stores' answers to each other. Speed is not measured.
