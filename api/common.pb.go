@@ -895,6 +895,7 @@ type Claims struct {
 	MaxBytes      int64                  `protobuf:"varint,11,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`            // of that object; 0 is no limit
 	ReadPrefix    string                 `protobuf:"bytes,12,opt,name=read_prefix,json=readPrefix,proto3" json:"read_prefix,omitempty"`       // store capability: may read objects whose names start so
 	StoredDigest  []byte                 `protobuf:"bytes,13,opt,name=stored_digest,json=storedDigest,proto3" json:"stored_digest,omitempty"` // receipt: Stored.Digest of what store `name` has synced
+	Holdings      string                 `protobuf:"bytes,40,opt,name=holdings,proto3" json:"holdings,omitempty"`                             // receipt: the store's NodeStatus.holdings, from before it last saw the object
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1034,6 +1035,13 @@ func (x *Claims) GetStoredDigest() []byte {
 	return nil
 }
 
+func (x *Claims) GetHoldings() string {
+	if x != nil {
+		return x.Holdings
+	}
+	return ""
+}
+
 var File_api_common_proto protoreflect.FileDescriptor
 
 const file_api_common_proto_rawDesc = "" +
@@ -1116,7 +1124,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x04\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1136,7 +1144,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\tmax_bytes\x18\v \x01(\x03R\bmaxBytes\x12\x1f\n" +
 	"\vread_prefix\x18\f \x01(\tR\n" +
 	"readPrefix\x12#\n" +
-	"\rstored_digest\x18\r \x01(\fR\fstoredDigest\"W\n" +
+	"\rstored_digest\x18\r \x01(\fR\fstoredDigest\x12\x1a\n" +
+	"\bholdings\x18( \x01(\tR\bholdings\"W\n" +
 	"\x06Holder\x12\x16\n" +
 	"\x12HOLDER_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rHOLDER_PERSON\x10\x01\x12\x10\n" +

@@ -1221,6 +1221,7 @@ type NodeStatus struct {
 	KeyId                uint32                 `protobuf:"varint,7,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"` // the newest key it holds
 	Vocabulary           uint32                 `protobuf:"varint,8,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"`    // of a matchmaker: rises with each release that adds commands to the log
 	Version              string                 `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`          // as `tess version` prints it
+	Holdings             string                 `protobuf:"bytes,40,opt,name=holdings,proto3" json:"holdings,omitempty"`        // of a store: changes whenever it may have lost a copy
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1314,6 +1315,13 @@ func (x *NodeStatus) GetVocabulary() uint32 {
 func (x *NodeStatus) GetVersion() string {
 	if x != nil {
 		return x.Version
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetHoldings() string {
+	if x != nil {
+		return x.Holdings
 	}
 	return ""
 }
@@ -2548,7 +2556,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
 	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xa6\x02\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xc2\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2563,7 +2571,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"\n" +
 	"vocabulary\x18\b \x01(\rR\n" +
 	"vocabulary\x12\x18\n" +
-	"\aversion\x18\x1e \x01(\tR\aversion\"h\n" +
+	"\aversion\x18\x1e \x01(\tR\aversion\x12\x1a\n" +
+	"\bholdings\x18( \x01(\tR\bholdings\"h\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.tess.v1.NodeStatusR\x06status\x12\x15\n" +

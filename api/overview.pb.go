@@ -25,7 +25,9 @@ const (
 
 type GridRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Check         bool                   `protobuf:"varint,1,opt,name=check,proto3" json:"check,omitempty"` // if all seems well, also wait for a new report from each relay, cache and origin, which takes up to a second
+	Check         bool                   `protobuf:"varint,1,opt,name=check,proto3" json:"check,omitempty"`  // if all seems well, also wait for a new report from each relay, cache and origin, which takes up to a second
+	Deep          bool                   `protobuf:"varint,2,opt,name=deep,proto3" json:"deep,omitempty"`    // with check: large stores too read all their copies, and not only small ones
+	Ticket        string                 `protobuf:"bytes,3,opt,name=ticket,proto3" json:"ticket,omitempty"` // with check: requests with the same one share one reading of the copies
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -67,13 +69,29 @@ func (x *GridRequest) GetCheck() bool {
 	return false
 }
 
+func (x *GridRequest) GetDeep() bool {
+	if x != nil {
+		return x.Deep
+	}
+	return false
+}
+
+func (x *GridRequest) GetTicket() string {
+	if x != nil {
+		return x.Ticket
+	}
+	return ""
+}
+
 type GridState struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Leader        string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	Regions       []*RegionState         `protobuf:"bytes,2,rep,name=regions,proto3" json:"regions,omitempty"`
 	Sites         []*SiteState           `protobuf:"bytes,3,rep,name=sites,proto3" json:"sites,omitempty"`
 	Nodes         []*NodeState           `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Problems      []string               `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"` // what `tess grid --check` prints; empty when all is well
+	Problems      []string               `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`  // what `tess grid --check` prints; empty when all is well
+	Reading       bool                   `protobuf:"varint,6,opt,name=reading,proto3" json:"reading,omitempty"`   // the only problem is that stores are still reading their copies: ask again with the same ticket
+	Verifies      bool                   `protobuf:"varint,7,opt,name=verifies,proto3" json:"verifies,omitempty"` // the leader has the stores read their copies, as those of release 0.5 and before do not
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -141,6 +159,20 @@ func (x *GridState) GetProblems() []string {
 		return x.Problems
 	}
 	return nil
+}
+
+func (x *GridState) GetReading() bool {
+	if x != nil {
+		return x.Reading
+	}
+	return false
+}
+
+func (x *GridState) GetVerifies() bool {
+	if x != nil {
+		return x.Verifies
+	}
+	return false
 }
 
 type RegionState struct {
@@ -500,15 +532,19 @@ var File_api_overview_proto protoreflect.FileDescriptor
 
 const file_api_overview_proto_rawDesc = "" +
 	"\n" +
-	"\x12api/overview.proto\x12\atess.v1\x1a\x0eapi/grid.proto\"#\n" +
+	"\x12api/overview.proto\x12\atess.v1\x1a\x0eapi/grid.proto\"O\n" +
 	"\vGridRequest\x12\x14\n" +
-	"\x05check\x18\x01 \x01(\bR\x05check\"\xc3\x01\n" +
+	"\x05check\x18\x01 \x01(\bR\x05check\x12\x12\n" +
+	"\x04deep\x18\x02 \x01(\bR\x04deep\x12\x16\n" +
+	"\x06ticket\x18\x03 \x01(\tR\x06ticket\"\xf9\x01\n" +
 	"\tGridState\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12.\n" +
 	"\aregions\x18\x02 \x03(\v2\x14.tess.v1.RegionStateR\aregions\x12(\n" +
 	"\x05sites\x18\x03 \x03(\v2\x12.tess.v1.SiteStateR\x05sites\x12(\n" +
 	"\x05nodes\x18\x04 \x03(\v2\x12.tess.v1.NodeStateR\x05nodes\x12\x1a\n" +
-	"\bproblems\x18\x05 \x03(\tR\bproblems\"\x98\x04\n" +
+	"\bproblems\x18\x05 \x03(\tR\bproblems\x12\x18\n" +
+	"\areading\x18\x06 \x01(\bR\areading\x12\x1a\n" +
+	"\bverifies\x18\a \x01(\bR\bverifies\"\x98\x04\n" +
 	"\vRegionState\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\forigin_bytes\x18\x02 \x01(\x03R\voriginBytes\x12!\n" +
