@@ -48,6 +48,7 @@ type TaskSpec struct {
 	SkipFailed        uint32                 `protobuf:"varint,44,opt,name=skip_failed,json=skipFailed,proto3" json:"skip_failed,omitempty"`                         // so many of its steps may fail for good and be left out
 	SkipFailedPercent float64                `protobuf:"fixed64,45,opt,name=skip_failed_percent,json=skipFailedPercent,proto3" json:"skip_failed_percent,omitempty"` // or this share of them, rounded down
 	Software          string                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`                                                // NAME or NAME@VERSION; frozen to the latter
+	Text              []string               `protobuf:"bytes,60,rep,name=text,proto3" json:"text,omitempty"`                                                        // names that stay as they are in braces, though they look like placeholders
 	HardTime          bool                   `protobuf:"varint,46,opt,name=hard_time,json=hardTime,proto3" json:"hard_time,omitempty"`                               // a job that runs out of time fails, instead of trying again with twice as much
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -228,6 +229,13 @@ func (x *TaskSpec) GetSoftware() string {
 		return x.Software
 	}
 	return ""
+}
+
+func (x *TaskSpec) GetText() []string {
+	if x != nil {
+		return x.Text
+	}
+	return nil
 }
 
 func (x *TaskSpec) GetHardTime() bool {
@@ -922,6 +930,8 @@ type MergeRequest struct {
 	SkipFailed        uint32                 `protobuf:"varint,40,opt,name=skip_failed,json=skipFailed,proto3" json:"skip_failed,omitempty"`                                          // `task` may have failed, if no more of its steps are left out than this
 	SkipFailedPercent float64                `protobuf:"fixed64,41,opt,name=skip_failed_percent,json=skipFailedPercent,proto3" json:"skip_failed_percent,omitempty"`                  // or than this share of them
 	Software          string                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`                                                                 // defaults to that of `task`
+	Text              []string               `protobuf:"bytes,60,rep,name=text,proto3" json:"text,omitempty"`                                                                         // as in TaskSpec
+	LaidOver          *string                `protobuf:"bytes,61,opt,name=laid_over,json=laidOver,proto3,oneof" json:"laid_over,omitempty"`                                           // as in ControlRequest
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -1043,6 +1053,20 @@ func (x *MergeRequest) GetSkipFailedPercent() float64 {
 func (x *MergeRequest) GetSoftware() string {
 	if x != nil {
 		return x.Software
+	}
+	return ""
+}
+
+func (x *MergeRequest) GetText() []string {
+	if x != nil {
+		return x.Text
+	}
+	return nil
+}
+
+func (x *MergeRequest) GetLaidOver() string {
+	if x != nil && x.LaidOver != nil {
+		return *x.LaidOver
 	}
 	return ""
 }
@@ -2438,12 +2462,14 @@ type ControlRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Action        string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"` // cancel, hold, release, retry or rm
 	Task          uint64                 `protobuf:"varint,2,opt,name=task,proto3" json:"task,omitempty"`
-	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`     // empty is the whole task
-	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`               // a repeat changes nothing, and gets the first answer
-	Needs         *Needs                 `protobuf:"bytes,5,opt,name=needs,proto3" json:"needs,omitempty"`           // retry: non-zero fields replace those of the task and of each job
-	Bundle        *Upload                `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`         // retry: replaces what was sent
-	Cancelled     bool                   `protobuf:"varint,40,opt,name=cancelled,proto3" json:"cancelled,omitempty"` // retry: cancelled jobs too
-	Force         bool                   `protobuf:"varint,41,opt,name=force,proto3" json:"force,omitempty"`         // rm: even outputs that a dataset is made of
+	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`                        // empty is the whole task
+	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`                                  // a repeat changes nothing, and gets the first answer
+	Needs         *Needs                 `protobuf:"bytes,5,opt,name=needs,proto3" json:"needs,omitempty"`                              // retry: non-zero fields replace those of the task and of each job
+	Bundle        *Upload                `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`                            // retry: replaces what was sent
+	Cancelled     bool                   `protobuf:"varint,40,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                    // retry: cancelled jobs too
+	Force         bool                   `protobuf:"varint,41,opt,name=force,proto3" json:"force,omitempty"`                            // rm: even outputs that a dataset is made of
+	LaidOver      *string                `protobuf:"bytes,61,opt,name=laid_over,json=laidOver,proto3,oneof" json:"laid_over,omitempty"` // retry: the object of the bundle that `bundle` was made from, or "". It is refused if that has been replaced.
+	Follows       uint64                 `protobuf:"varint,62,opt,name=follows,proto3" json:"follows,omitempty"`                        // retry of a merge: the merged task's retry whose files `bundle` passes on. It is refused if a later one has others.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2534,10 +2560,25 @@ func (x *ControlRequest) GetForce() bool {
 	return false
 }
 
+func (x *ControlRequest) GetLaidOver() string {
+	if x != nil && x.LaidOver != nil {
+		return *x.LaidOver
+	}
+	return ""
+}
+
+func (x *ControlRequest) GetFollows() uint64 {
+	if x != nil {
+		return x.Follows
+	}
+	return 0
+}
+
 type ControlResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Changed       uint32                 `protobuf:"varint,1,opt,name=changed,proto3" json:"changed,omitempty"`
 	RetryTask     uint64                 `protobuf:"varint,2,opt,name=retry_task,json=retryTask,proto3" json:"retry_task,omitempty"`
+	Merges        []uint64               `protobuf:"varint,60,rep,packed,name=merges,proto3" json:"merges,omitempty"` // retry: the caller's merges that wait for the task, and need its new files too
 	Warnings      []string               `protobuf:"bytes,40,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2585,6 +2626,13 @@ func (x *ControlResponse) GetRetryTask() uint64 {
 		return x.RetryTask
 	}
 	return 0
+}
+
+func (x *ControlResponse) GetMerges() []uint64 {
+	if x != nil {
+		return x.Merges
+	}
+	return nil
 }
 
 func (x *ControlResponse) GetWarnings() []string {
@@ -3861,7 +3909,7 @@ var File_api_tasks_proto protoreflect.FileDescriptor
 
 const file_api_tasks_proto_rawDesc = "" +
 	"\n" +
-	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xbd\x05\n" +
+	"\x0fapi/tasks.proto\x12\atess.v1\x1a\x10api/common.proto\x1a\x0eapi/grid.proto\x1a\x0fapi/pilot.proto\"\xd1\x05\n" +
 	"\bTaskSpec\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12*\n" +
 	"\aprogram\x18\x02 \x01(\v2\x10.tess.v1.ProgramR\aprogram\x12$\n" +
@@ -3887,7 +3935,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\vskip_failed\x18, \x01(\rR\n" +
 	"skipFailed\x12.\n" +
 	"\x13skip_failed_percent\x18- \x01(\x01R\x11skipFailedPercent\x12\x1a\n" +
-	"\bsoftware\x182 \x01(\tR\bsoftware\x12\x1b\n" +
+	"\bsoftware\x182 \x01(\tR\bsoftware\x12\x12\n" +
+	"\x04text\x18< \x03(\tR\x04text\x12\x1b\n" +
 	"\thard_time\x18. \x01(\bR\bhardTime\"3\n" +
 	"\x05Sweep\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -3948,7 +3997,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x1a<\n" +
 	"\x0eWarmBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xde\x03\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa2\x04\n" +
 	"\fMergeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x16\n" +
@@ -3964,10 +4013,14 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\vskip_failed\x18( \x01(\rR\n" +
 	"skipFailed\x12.\n" +
 	"\x13skip_failed_percent\x18) \x01(\x01R\x11skipFailedPercent\x12\x1a\n" +
-	"\bsoftware\x182 \x01(\tR\bsoftware\x1a6\n" +
+	"\bsoftware\x182 \x01(\tR\bsoftware\x12\x12\n" +
+	"\x04text\x18< \x03(\tR\x04text\x12 \n" +
+	"\tlaid_over\x18= \x01(\tH\x00R\blaidOver\x88\x01\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"O\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
+	"\n" +
+	"_laid_over\"O\n" +
 	"\x0fRehearseRequest\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x16\n" +
@@ -4097,7 +4150,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x03job\x18\x02 \x01(\rH\x00R\x03job\x88\x01\x01B\x06\n" +
 	"\x04_job\"#\n" +
 	"\vWhyResponse\x12\x14\n" +
-	"\x05lines\x18\x01 \x03(\tR\x05lines\"\xe5\x01\n" +
+	"\x05lines\x18\x01 \x03(\tR\x05lines\"\xaf\x02\n" +
 	"\x0eControlRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -4106,11 +4159,16 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05needs\x18\x05 \x01(\v2\x0e.tess.v1.NeedsR\x05needs\x12'\n" +
 	"\x06bundle\x18\x06 \x01(\v2\x0f.tess.v1.UploadR\x06bundle\x12\x1c\n" +
 	"\tcancelled\x18( \x01(\bR\tcancelled\x12\x14\n" +
-	"\x05force\x18) \x01(\bR\x05force\"f\n" +
+	"\x05force\x18) \x01(\bR\x05force\x12 \n" +
+	"\tlaid_over\x18= \x01(\tH\x00R\blaidOver\x88\x01\x01\x12\x18\n" +
+	"\afollows\x18> \x01(\x04R\afollowsB\f\n" +
+	"\n" +
+	"_laid_over\"~\n" +
 	"\x0fControlResponse\x12\x18\n" +
 	"\achanged\x18\x01 \x01(\rR\achanged\x12\x1d\n" +
 	"\n" +
-	"retry_task\x18\x02 \x01(\x04R\tretryTask\x12\x1a\n" +
+	"retry_task\x18\x02 \x01(\x04R\tretryTask\x12\x16\n" +
+	"\x06merges\x18< \x03(\x04R\x06merges\x12\x1a\n" +
 	"\bwarnings\x18( \x03(\tR\bwarnings\"L\n" +
 	"\fUsageRequest\x12\x0e\n" +
 	"\x02by\x18\x01 \x01(\tR\x02by\x12\x17\n" +
@@ -4437,9 +4495,11 @@ func file_api_tasks_proto_init() {
 	file_api_common_proto_init()
 	file_api_grid_proto_init()
 	file_api_pilot_proto_init()
+	file_api_tasks_proto_msgTypes[12].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[20].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[27].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[28].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
