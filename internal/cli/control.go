@@ -30,8 +30,8 @@ func newRemoveCommand() *cobra.Command {
 	})
 	cmd.Long = `Remove ended tasks or jobs with their outputs, for good.
 
-It is refused while an unfinished task reads the outputs, and if it would empty a dataset or spoil another user's.
-Single jobs may be removed from under a dataset of your own, over which no task can then run.`
+It is refused while an unfinished task reads the outputs, and without --force if a dataset has any of them.
+No task can run over a dataset that has lost a file.`
 	cmd.Flags().BoolVar(&force, "force", false, "remove even outputs that a dataset is made of")
 	return cmd
 }

@@ -57,7 +57,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 			}
 		}
 		if action == queue.Control_ACTION_REMOVE {
-			warnings, err = checkRemoval(ctx, r, v, req)
+			warnings, err = checkRemoval(r, v, req)
 		}
 		return nil, err
 	})

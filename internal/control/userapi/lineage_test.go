@@ -103,7 +103,8 @@ func TestTheRecordSaysWhatResultsAreMadeOf(t *testing.T) {
 		bob.Run("dataset", "add", "bobs", "--from-task", task)
 		g.refuses("bobs@1", "rm", task+".1")
 		bob.Run("dataset", "rm", "bobs")
-		g.says("skim@1 has lost 1 of its 3 files", "rm", task+".1")
+		g.refuses("skim@1", "rm", task+".1")
+		g.says("skim@1 has lost 1 of its 3 files", "rm", "--force", task+".1")
 		g.says("1 of its files", "dataset", "show", "skim")
 		for _, args := range [][]string{
 			{"submit", "--dataset", "skim", "--", "true"},

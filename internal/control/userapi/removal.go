@@ -15,7 +15,6 @@ import (
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
-	"example.org/tess/internal/platform/auth"
 )
 
 // taskLocks keeps the removal of a task's outputs from crossing the making of a dataset of them.
@@ -34,9 +33,9 @@ func (locks *taskLocks) lock(ctx context.Context, task uint64) (unlock func(), e
 	return func() { l.Release(1) }, l.Acquire(ctx, 1)
 }
 
-// checkRemoval refuses to remove outputs that a dataset is made of, unless the request is forced, or picks
-// some jobs out of a dataset of the caller's own. It then says which datasets that spoils.
-func checkRemoval(ctx context.Context, r pebble.Reader, task *queue.View, req *api.ControlRequest) (warnings []string, err error) {
+// checkRemoval refuses to remove outputs that a dataset is made of, unless the request is forced.
+// It then says which datasets that spoils.
+func checkRemoval(r pebble.Reader, task *queue.View, req *api.ControlRequest) (warnings []string, err error) {
 	var datasets []*catalog.Header
 	err = catalog.List(r, func(h *catalog.Header) {
 		if h.GetSeal().GetSourceTask() == task.ID {
@@ -55,7 +54,7 @@ func checkRemoval(ctx context.Context, r pebble.Reader, task *queue.View, req *a
 		owner, all := h.GetDataset().GetOwner(), h.GetDataset().GetFiles()
 		switch {
 		case lost == 0:
-		case !req.GetForce() && (lost == all || owner != auth.Caller(ctx).GetName()):
+		case !req.GetForce():
 			return nil, record.Refuse(record.ErrTooEarly, "the dataset %s, of %s, is made of outputs of task %d: remove it first with `tess dataset rm %[1]s`, or add --force",
 				h.Ref(), owner, task.ID)
 		default:
