@@ -62,9 +62,12 @@ func waitFor(cmd *cobra.Command, c *client.Client, task uint64, timeout units.Du
 		}
 	case cmd.Context().Err() != nil:
 		err = fmt.Errorf("stopped waiting; task %d carries on", task)
-	case limited && time.Until(deadline) < 50*time.Millisecond && status != nil: // the grid may notice the deadline first
-		err = connect.NewError(connect.CodeDeadlineExceeded,
-			fmt.Errorf("timed out after %s: task %d is %s, with %s", timeout, task, status.GetState(), client.Summary(status)))
+	case limited && time.Until(deadline) < 50*time.Millisecond: // the grid may notice the deadline first
+		seen := "the grid has not answered"
+		if status != nil {
+			seen = fmt.Sprintf("task %d is %s, with %s", task, status.GetState(), client.Summary(status))
+		}
+		err = connect.NewError(connect.CodeDeadlineExceeded, fmt.Errorf("timed out after %s: %s", timeout, seen))
 	}
 	return err
 }
