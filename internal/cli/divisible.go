@@ -85,10 +85,14 @@ func typedFlags(flags *pflag.FlagSet) (typed []string) {
 		if slices.Contains([]string{"key", "dry-run", "json", "slices"}, f.Name) {
 			return
 		}
-		switch value := f.Value.(type) {
+		switch value := valueOf(f).(type) {
 		case *list:
 			for _, item := range *value {
 				typed = append(typed, "--"+f.Name, item)
+			}
+		case *sweeps:
+			for _, sweep := range *value {
+				typed = append(typed, "--"+f.Name, sweep.GetName()+"="+strings.Join(sweep.GetValues(), ","))
 			}
 		case *words:
 			typed = append(typed, "--"+f.Name, client.CommandLine(*value))

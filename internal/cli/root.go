@@ -49,6 +49,7 @@ Exit codes: 0 done, 1 a job or the request failed, 2 wrong usage, 75 refused or 
 	add(groupOperate, newUpCommand(), newDownCommand(), newAdminCommand(), newUsageCommand(), newVersionCommand())
 	add(groupRoles, newMatchmakerCommand(), newRelayCommand(), newCacheCommand(), newOriginCommand(), newStoreCommand(),
 		newPilotCommand(), newFactoryCommand(), newGatewayCommand())
+	guardFlags(root)
 	return root
 }
 

@@ -69,10 +69,13 @@ A task has at most 10000000 jobs, and a job at most 10000 inputs, 10000 slices a
 
 // gatherTask combines the flags with the file, if one is named.
 func gatherTask(cmd *cobra.Command, given *taskOptions, taskFile, condorFile string) (_ client.Submission, err error) {
-	for _, name := range []string{"count", "files-per-job", "size-per-job", "max-jobs", "slices", "entries-per-step", "cores", "save-every"} {
+	for _, name := range positiveOptions() {
 		if flag := cmd.Flag(name); flag.Changed && flag.Value.String() == "0" {
 			return client.Submission{}, fmt.Errorf("--%s must be more than 0", name)
 		}
+	}
+	if err := given.Env.checkOnce(); err != nil {
+		return client.Submission{}, err
 	}
 	options := given
 	var notes []string
@@ -243,7 +246,7 @@ for each dataset and variation, and tess get fetches only those. The jobs have t
 	return onTarget(cmd, false, func(c *client.Client, t target, command []string) error {
 		o.Command = command
 		s, err := o.submission()
-		if err != nil {
+		if err = cmp.Or(err, o.Env.checkOnce()); err != nil {
 			return usageError{err}
 		}
 		if s.Spec.GetProgram().GetImagePath() != "" {

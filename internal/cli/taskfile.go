@@ -39,6 +39,9 @@ func readTaskFile(path string) (*taskOptions, error) {
 	if file.Version > 1 {
 		return nil, fmt.Errorf("%s has format version %d and this tess reads version 1: upgrade tess", path, file.Version)
 	}
+	if err := checkTaskYAML(text); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
 	o := &file.taskOptions
 	if o.Jobs != nil && len(o.Jobs) == 0 {
 		return nil, fmt.Errorf("%s: the list of jobs is empty", path)
@@ -66,7 +69,7 @@ func (o *taskOptions) overlay(from *taskOptions, flags *pflag.FlagSet) {
 			continue
 		}
 		value := source.FieldByIndex(field.Index)
-		if flag.Value.Type() == "stringArray" {
+		if repeats(flag) {
 			value = reflect.AppendSlice(to.FieldByIndex(field.Index), value)
 		}
 		to.FieldByIndex(field.Index).Set(value)
@@ -138,7 +141,10 @@ func (s *sweeps) UnmarshalYAML(node *yaml.Node) error {
 
 func (s *settings) UnmarshalYAML(node *yaml.Node) error {
 	if node.Kind != yaml.MappingNode {
-		return (*list)(s).UnmarshalYAML(node)
+		if err := (*list)(s).UnmarshalYAML(node); err != nil {
+			return err
+		}
+		return s.checkOnce()
 	}
 	seen := map[string]bool{}
 	for pair := range slices.Chunk(node.Content, 2) {
@@ -146,6 +152,10 @@ func (s *settings) UnmarshalYAML(node *yaml.Node) error {
 			return fmt.Errorf("line %d: %s is given twice", pair[0].Line, pair[0].Value)
 		}
 		seen[pair[0].Value] = true
+		if node.Style&yaml.FlowStyle != 0 && pair[1].Tag == "!!null" && pair[1].Value == "" {
+			return fmt.Errorf(`line %d: %s has no value: in braces a comma ends a value, so quote one that has commas, and write an empty one as ""`,
+				pair[0].Line, pair[0].Value)
+		}
 		var values list
 		if err := values.UnmarshalYAML(pair[1]); err != nil {
 			return err

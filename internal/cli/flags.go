@@ -1,0 +1,75 @@
+package cli
+
+import (
+	"errors"
+	"fmt"
+	"regexp"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// repeats reports whether a flag collects all the values that it is given.
+func repeats(flag *pflag.Flag) bool { return flag.Value.Type() == "stringArray" }
+
+// guardFlags makes a single of every flag that does not repeat, in a command and those below it.
+func guardFlags(c *cobra.Command) {
+	guard := func(flag *pflag.Flag) {
+		if _, guarded := flag.Value.(*single); !guarded && !repeats(flag) {
+			flag.Value = &single{Value: flag.Value, flag: flag, lastWins: c.Name() == "pilot"}
+		}
+	}
+	c.Flags().VisitAll(guard)
+	c.PersistentFlags().VisitAll(guard)
+	for _, sub := range c.Commands() {
+		guardFlags(sub)
+	}
+}
+
+// A single is a flag with one value. By itself pflag would keep the last of several, and read 010 as eight.
+type single struct {
+	pflag.Value
+	flag  *pflag.Flag
+	typed string
+	// lastWins is for a pilot, whose factory puts the site's own arguments after its defaults.
+	lastWins bool
+}
+
+var decimal = regexp.MustCompile(`^\+?(-?)[0_]*(\d[\d_]*)$`)
+
+// checkOnce refuses two values for one name.
+func (s settings) checkOnce() error {
+	values := map[string]string{}
+	for _, setting := range s {
+		name, value, _ := strings.Cut(setting, "=")
+		if first, seen := values[name]; seen && first != value {
+			return fmt.Errorf("%s is given twice, as %q and %q", name, first, value)
+		}
+		values[name] = value
+	}
+	return nil
+}
+
+// valueOf is a flag's value without its guard.
+func valueOf(flag *pflag.Flag) pflag.Value {
+	if s, guarded := flag.Value.(*single); guarded {
+		return s.Value
+	}
+	return flag.Value
+}
+
+func (s *single) Set(text string) error {
+	if s.flag.Changed && text != s.typed && !s.lastWins {
+		return fmt.Errorf("it was already given as %q, and takes only one value", s.typed)
+	}
+	s.typed = text
+	if strings.HasPrefix(strings.TrimPrefix(s.Type(), "u"), "int") {
+		m := decimal.FindStringSubmatch(strings.TrimSpace(text))
+		if m == nil {
+			return errors.New("it is not a whole decimal number")
+		}
+		text = m[1] + m[2]
+	}
+	return s.Value.Set(text)
+}

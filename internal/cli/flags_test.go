@@ -1,0 +1,37 @@
+package cli
+
+import (
+	"io"
+	"strings"
+	"testing"
+)
+
+func TestNoFlagIsDroppedOrReadAsOctal(t *testing.T) {
+	for line, want := range map[string]string{
+		"submit --glob a --glob b":                  `already given as "a"`,
+		"submit --merge a --merge b":                "already given",
+		"submit --stream --stream=false":            "already given",
+		"merge --output a --output b":               "already given",
+		"dataset add --from-task 1 --from-task 2":   "already given",
+		"dataset list --config a --config b":        "already given",
+		"submit --count 0x10":                       "not a whole decimal number",
+		"submit --count 0020":                       "--count 20",
+		"submit --slices 09 --cores 08 --cores 08":  "--cores 8",
+		"dataset add --from-task 010":               "--from-task 10",
+		"submit --output a --output b --merge=c\td": "--output a --output b --merge c d",
+		"pilot --slots 1 --slots 010":               "--slots 10",
+	} {
+		cmd, args, err := newRootCommand().Find(strings.Split(line, " "))
+		if err != nil {
+			t.Fatal(err)
+		}
+		err = cmd.ParseFlags(args)
+		if got := strings.Join(typedFlags(cmd.Flags()), " "); err == nil && got != want || err != nil && !strings.Contains(err.Error(), want) {
+			t.Errorf("%s gave %q, %v; want %s", line, got, err, want)
+		}
+	}
+	var said strings.Builder
+	if code := Main(strings.Fields("submit --env A=1 --env A=2 -- true"), io.Discard, &said); code != exitUsage || !strings.Contains(said.String(), "A is given twice") {
+		t.Errorf("two values of a variable: exit %d, %s", code, &said)
+	}
+}

@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"cmp"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+
+	"go.yaml.in/yaml/v3"
+
+	"example.org/tess/internal/syntax/cmdline"
+)
+
+// positiveOptions take 0 to mean that they were not given, so nobody may give it.
+func positiveOptions() []string {
+	return []string{"count", "files-per-job", "size-per-job", "max-jobs", "slices", "entries-per-step", "cores", "save-every"}
+}
+
+var zero = regexp.MustCompile(`^\s*[-+]?(0[xob])?[0_.]+\s*[a-zA-Z]*\s*$`)
+
+// checkTaskYAML refuses a task file that decodes, but not to what its author will have meant.
+func checkTaskYAML(text []byte) error {
+	var file struct {
+		Options map[string]yaml.Node   `yaml:",inline"`
+		Jobs    []map[string]yaml.Node `yaml:"jobs"`
+	}
+	if err := yaml.Unmarshal(text, &file); err != nil {
+		return err
+	}
+	lines := strings.Split(string(text), "\n")
+	for _, options := range append(file.Jobs, file.Options) {
+		for _, name := range positiveOptions() {
+			if node, given := options[name]; given && zero.MatchString(cmp.Or(node.Alias, &node).Value) {
+				return fmt.Errorf("line %d: %s must be more than 0", node.Line, name)
+			}
+		}
+		for _, name := range []string{"command", "merge", "args"} {
+			if node, given := options[name]; given {
+				if err := checkFolds(&node, lines); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+var commentStart = regexp.MustCompile(`(^|\s)#`)
+
+// checkFolds refuses a command in which YAML has made a space of a line's end that means something to a shell:
+// one after a backslash, or one that ends a comment.
+func checkFolds(node *yaml.Node, lines []string) error {
+	node = cmp.Or(node.Alias, node)
+	for _, word := range node.Content {
+		if err := checkFolds(word, lines); err != nil {
+			return err
+		}
+	}
+	if node.Kind != yaml.ScalarNode || node.Style&yaml.LiteralStyle != 0 {
+		return nil
+	}
+	const advice = "YAML joins these lines into one: take it out, or write the command under a | instead"
+	// Each line's text is sought in the value, until one is not there or ends it.
+	for n, at := firstLine(node), 0; n < len(lines); n++ {
+		line := lineText(node, lines[n], n == node.Line-1)
+		if line == "" {
+			continue
+		}
+		at = len(node.Value) - len(strings.TrimLeft(node.Value[at:], " \t\n"))
+		if !strings.HasPrefix(node.Value[at:], line) {
+			break
+		}
+		start := at
+		at += len(line)
+		if !strings.HasPrefix(node.Value[at:], " ") || strings.TrimSpace(node.Value[at:]) == "" {
+			continue
+		}
+		if (len(line)-len(strings.TrimRight(line, `\`)))%2 == 1 {
+			return fmt.Errorf(`line %d ends in \, which would put a space into an argument, since %s`, n+1, advice)
+		}
+		if slices.ContainsFunc(commentStart.FindAllStringIndex(line, -1), func(m []int) bool { return isComment(node.Value, start+m[1]-1, m[1] == 1) }) {
+			return fmt.Errorf("line %d has a comment, which would hide the lines after it, since %s", n+1, advice)
+		}
+	}
+	return nil
+}
+
+// firstLine is the index of the line on which a scalar's text starts.
+func firstLine(node *yaml.Node) int {
+	if node.Style&yaml.FoldedStyle != 0 {
+		return node.Line
+	}
+	return node.Line - 1
+}
+
+var scalarLead = regexp.MustCompile(`^([&!]\S*\s*)*['"]?`)
+
+// lineText is what one line of the file adds to a scalar.
+func lineText(node *yaml.Node, line string, first bool) string {
+	if first {
+		letters := []rune(line)
+		line = scalarLead.ReplaceAllString(string(letters[min(node.Column-1, len(letters)):]), "")
+	}
+	switch {
+	case node.Style&yaml.SingleQuotedStyle != 0:
+		line = strings.ReplaceAll(line, "''", "'")
+	case node.Style&yaml.DoubleQuotedStyle != 0:
+		line = strings.NewReplacer(`\\`, `\`, `\"`, `"`).Replace(line)
+	}
+	return strings.TrimSpace(line)
+}
+
+// isComment judges the # at command[at]. In quotes it may be text, such as ROOT's #mu, or a comment in a script.
+func isComment(command string, at int, startsLine bool) bool {
+	_, unfinished := cmdline.Split(command[:at])
+	return unfinished == nil || startsLine || strings.HasPrefix(command[at:], "# ")
+}
