@@ -11,7 +11,7 @@ import (
 	"syscall"
 
 	"example.org/tess/internal/data/parcel"
-	"example.org/tess/internal/syntax/glob"
+	"example.org/tess/internal/site/sandbox"
 )
 
 // collect takes a finished program's outputs out of its sandbox.
@@ -19,7 +19,7 @@ func (a *Attempt) collect(patterns []string) ([]file, error) {
 	if len(patterns) == 0 {
 		return a.collectAll()
 	}
-	outputs, err := a.gather(patterns, true)
+	outputs, err := a.gather(patterns)
 	for _, f := range outputs {
 		if top, _, _ := strings.Cut(f.name, "/"); top == "stdout" || top == "stderr" {
 			return nil, blame("an output may not be named %s: that name is kept for what the program prints", top)
@@ -34,21 +34,24 @@ func (a *Attempt) collectAll() ([]file, error) {
 	if a.b.GetProgram().GetDiscardFiles() {
 		return nil, nil
 	}
-	work, err := openWork(a.box)
+	g, err := a.newGathering()
 	if err != nil {
 		return nil, err
 	}
-	defer work.Close()
-	g := &gathering{work: work, spool: a.spool, checkSize: a.checkSize, sent: a.sent, found: map[string]file{}}
-	state := path.Clean(a.b.GetProgram().GetCheckpoint())
-	err = walk(work.Root, "", func(at string, info fs.FileInfo) (bool, error) {
-		if !info.Mode().IsRegular() || at == state || a.sent.untouched(at, info) {
-			return at != state && info.Name() != "__pycache__", nil
+	defer g.close()
+	sources := map[string]string{} // of each name that is kept
+	err = walk(g.work.Root, "", func(at string, info fs.FileInfo) (bool, error) {
+		if !info.Mode().IsRegular() || a.sent.untouched(at, info) {
+			return info.Name() != "__pycache__", nil
 		}
 		name := strings.ToValidUTF8(at, "?")
 		if top, _, _ := strings.Cut(name, "/"); top == "stdout" || top == "stderr" {
 			name = "_" + name
 		}
+		if other, taken := sources[name]; taken {
+			return false, blame("the files %q and %q would both be kept as %s: rename one", min(at, other), max(at, other), name)
+		}
+		sources[name] = at
 		return false, g.add(name, at, 0)
 	})
 	if errors.Is(err, fs.ErrPermission) {
@@ -62,46 +65,73 @@ func (a *Attempt) collectAll() ([]file, error) {
 
 // gather takes the files that the patterns match, and all that is in the folders they match, in name order.
 // An output must be there, and be the program's work: a sent file of its name may be left from a trial run.
-func (a *Attempt) gather(patterns []string, outputs bool) ([]file, error) {
-	work, err := openWork(a.box)
+func (a *Attempt) gather(patterns []string) ([]file, error) {
+	g, err := a.newGathering()
 	if err != nil {
 		return nil, err
 	}
-	defer work.Close()
-	g := &gathering{work: work, spool: a.spool, checkSize: a.checkSize, found: map[string]file{}}
-	if outputs {
-		g.sent = a.sent
-	}
+	defer g.close()
 	for _, pattern := range patterns {
-		names := []string{path.Clean(pattern)}
-		if _, err := work.Lstat(names[0]); err != nil && leaves(err) {
-			return nil, errOutside(names[0])
+		names, err := find(g.view, path.Clean(pattern))
+		if machineFault(err) {
+			return nil, err
 		} else if err != nil {
-			if names, err = glob.Find(work.FS(), names[0]); machineFault(err) {
-				return nil, err
-			} else if err != nil {
-				return nil, blame("cannot look for %s: %v", pattern, err)
-			}
+			return nil, blame("cannot look for %s: %v", pattern, err)
 		}
 		g.matched = 0
 		for _, name := range names {
-			if err := g.add(name, name, 0); err != nil {
+			if err := g.addFound(name); err != nil {
 				return nil, err
 			}
 		}
-		switch {
-		case !outputs || g.matched > 0:
+		switch _, err := g.work.Lstat(path.Clean(pattern)); {
+		case g.matched > 0:
+		case leaves(err):
+			return nil, errOutside(pattern)
 		case len(names) > 0 && a.sent.has(names[0]):
 			return nil, blame("the program wrote no output %s: %s was sent, and is untouched", pattern, names[0])
 		default:
-			return nil, blame("the program wrote no output %s%s", pattern, wroteInstead(work, a.sent))
+			return nil, blame("the program wrote no output %s%s", pattern, wroteInstead(g.work, a.sent))
 		}
 	}
 	return g.sorted(), nil
 }
 
+// newGathering starts taking files out of the attempt's sandbox. The caller must close it.
+func (a *Attempt) newGathering() (*gathering, error) {
+	work, err := openWork(a.box)
+	if err != nil {
+		return nil, err
+	}
+	view, err := a.box.View()
+	if err != nil {
+		work.Close()
+		return nil, err
+	}
+	return &gathering{work: work, view: view, spool: a.spool, sent: a.sent, checkSize: a.checkSize, found: map[string]file{}}, nil
+}
+
+func (g *gathering) close() {
+	g.work.Close()
+	g.view.Close()
+}
+
+// addFound takes what the program knows by a name, whose folder may be reached through links.
+func (g *gathering) addFound(name string) error {
+	dir, _, err := g.view.Resolve(path.Dir(name), nil)
+	if err != nil {
+		return g.unreadable(name, err)
+	}
+	dir, inWork := g.view.InWork(dir)
+	if !inWork {
+		return errOutside(name)
+	}
+	return g.add(name, path.Join(dir, path.Base(name)), 0)
+}
+
 type gathering struct {
 	work      workdir
+	view      *sandbox.View
 	spool     *spool
 	sent      sentFiles // left out if untouched
 	found     map[string]file
@@ -132,7 +162,7 @@ func (g *gathering) add(name, at string, links int) error {
 			return g.unreadable(name, err)
 		}
 		if now, err := g.work.Stat(target); g.sent.untouched(name, info) && (err != nil || now.IsDir()) {
-			return nil // a sent link counts only for a file that the program wrote through it
+			return nil //nolint:nilerr // a sent link counts only for a file that the program wrote through it
 		}
 		return g.add(name, target, links+1)
 	case info.IsDir():
@@ -149,14 +179,24 @@ func (g *gathering) add(name, at string, links int) error {
 			}
 		}
 		return nil
+	}
+	g.matched++
+	return g.keep(name, at, info, links == 0)
+}
+
+func errTooManyFiles() error {
+	return blame("there are more than %d files to keep: put them in an archive", parcel.MaxFiles)
+}
+
+// keep takes a file, unless it has been. See spool.keep for link.
+func (g *gathering) keep(name, at string, info fs.FileInfo, link bool) error {
+	switch _, taken := g.found[name]; {
+	case taken:
+		return nil
 	case !info.Mode().IsRegular():
 		return blame("%s is not a regular file", name)
 	case len(g.found) >= parcel.MaxFiles:
-		return blame("there are more than %d files to keep: put them in an archive", parcel.MaxFiles)
-	}
-	g.matched++
-	if _, ok := g.found[name]; ok {
-		return nil
+		return errTooManyFiles()
 	}
 	g.bytes += info.Size()
 	if err := g.checkSize(g.bytes); err != nil {
@@ -168,7 +208,7 @@ func (g *gathering) add(name, at string, links int) error {
 		return g.unreadable(name, err)
 	}
 	defer f.Close()
-	g.found[name], err = g.spool.keep(name, f, info, links == 0)
+	g.found[name], err = g.spool.keep(name, f, info, link)
 	return err
 }
 

@@ -26,3 +26,36 @@ func TestASentFileMovedOverAnotherIsAnOutput(t *testing.T) {
 	b.Bundle, b.Program.Outputs = m.bundle(map[string]string{"a": "1", "b": "2"}), []string{"b"}
 	m.run(b).gives(map[string]string{"b": "1", "stdout": "", "stderr": ""})
 }
+
+func TestWithoutOutputsTheCheckpointIsKeptToo(t *testing.T) {
+	b := saving(`[ -e ckpt/n/1 ] || { mkdir ckpt/n; echo 1 >ckpt/n/1; exit 85; }; echo 2 >ckpt/n/2`, 600)
+	b.Program.Outputs = nil
+	newMachine(t).run(b).gives(map[string]string{"ckpt/n/1": "1\n", "ckpt/n/2": "2\n"})
+}
+
+func TestTwoFilesAreNeverKeptAsOne(t *testing.T) {
+	m := newMachine(t)
+	m.run(shell(`touch stdout _stdout`)).ends(failed, `"_stdout" and "stdout" would both be kept`)
+	m.run(shell(`touch $(printf 'r\351s r\350s')`)).ends(failed, `"r\xe8s" and "r\xe9s" would both be kept`)
+}
+
+func TestNothingThatFitsAPatternIsPassedOver(t *testing.T) {
+	m := newMachine(t)
+	run := func(script, pattern string) outcome {
+		b := shell("mkdir -p p/data; echo >p/data/h; " + script)
+		b.Program.Outputs = []string{pattern}
+		return m.run(b)
+	}
+	run(`touch a.root '*.root'`, "*.root").gives(map[string]string{"a.root": "", "*.root": ""})
+	for _, pattern := range []string{"p/*/h", "p/**/h", "p/{data,mc}/h", "p/*/?"} {
+		for _, elsewhere := range []string{"$TMPDIR", "$HOME"} {
+			run(`mkdir `+elsewhere+`/mc; ln -s `+elsewhere+`/mc p/mc; echo >p/mc/h`, pattern).ends(failed, "p/mc/h is a symbolic link out of")
+		}
+		for _, target := range []string{"../mc", "$PWD/mc"} {
+			run(`mkdir mc; ln -s `+target+` p/mc; echo >mc/h`, pattern).gives(map[string]string{"p/data/h": "\n", "p/mc/h": "\n"})
+		}
+		// Links behind which nothing fits do no harm.
+		run(`ln -s /usr/lib p/lib; ln -s /etc/passwd p/file; ln -s $TMPDIR p/mc; touch p/mc/other p/plain; ln -s none p/none; ln -s loop p/loop`, pattern).
+			gives(map[string]string{"p/data/h": "\n"})
+	}
+}

@@ -87,6 +87,7 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 	if err := cmp.Or(err, intact(l.a.shown...)); err != nil {
 		return false, err
 	}
+	state.shape = shapeOf(info)
 	f, l.last, l.lastInfo = l.last, f, info
 	l.taken++
 	l.a.advance([]file{state}, position)

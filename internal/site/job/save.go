@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"path"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -33,6 +34,7 @@ type save struct {
 const (
 	oneStepARun = 1 // the runs start at step 0, cover a step each, and none is skipped; Runs may be missing
 	anyRuns     = 2
+	anyState    = 3 // the state has links or empty folders, which its files alone would not bring back
 )
 
 // note is the part of a save that is not files.
@@ -42,6 +44,29 @@ type note struct {
 	Ran     time.Duration `json:"ran_ns"`
 	First   int           `json:"first,omitempty"`
 	Runs    []finished    `json:"runs,omitempty"`
+	State   []shaped      `json:"state,omitempty"`
+}
+
+// shaped is a piece of state in a note. Its name need not be text.
+type shaped struct {
+	Name []byte `json:"name"`
+	shape
+}
+
+// describe lists the shapes of a state, and reports whether its files alone would give all its names.
+func describe(state []file) (list []shaped, filesSuffice bool) {
+	filesSuffice = true
+	parents := map[string]bool{}
+	for _, f := range state {
+		parents[path.Dir(f.name)] = true
+	}
+	for _, f := range state {
+		if f.shape != nil {
+			list = append(list, shaped{[]byte(f.name), *f.shape})
+			filesSuffice = filesSuffice && len(f.shape.Target) == 0 && (f.shape.hasBytes() || parents[f.name])
+		}
+	}
+	return list, filesSuffice
 }
 
 // parcel packs the save. Finished runs' outputs never change, so those in the attempt's earlier parcel, if any, are not hashed again.
@@ -60,6 +85,10 @@ func (s *save) parcel(earlier *parcel.Parcel) (*parcel.Parcel, error) {
 	if s.next() == len(s.done) && len(s.skipped()) == 0 {
 		n.Version = oneStepARun
 	}
+	var filesSuffice bool
+	if n.State, filesSuffice = describe(s.state); !filesSuffice {
+		n.Version = anyState
+	}
 	text, err := json.Marshal(n)
 	if err != nil {
 		return nil, err
@@ -72,12 +101,15 @@ func readNote(text []byte) (*save, error) {
 	if err := json.Unmarshal(text, &n); err != nil {
 		return nil, fmt.Errorf("read the checkpoint's note: %w", err)
 	}
-	if n.Version != oneStepARun && n.Version != anyRuns {
-		return nil, fmt.Errorf("the checkpoint has format version %d and this pilot reads up to version %d", n.Version, anyRuns)
+	if n.Version < oneStepARun || n.Version > anyState {
+		return nil, fmt.Errorf("the checkpoint has format version %d and this pilot reads up to version %d", n.Version, anyState)
 	}
 	s := &save{progress: progress{first: n.First, done: n.Runs, ran: n.Ran}}
 	for len(s.done) < n.Count {
 		s.done = append(s.done, finished{End: s.next() + 1, Printed: [2]int64{unknown, unknown}})
+	}
+	for _, piece := range n.State {
+		s.state = append(s.state, file{name: string(piece.Name), shape: &piece.shape})
 	}
 	return s, nil
 }
@@ -102,7 +134,13 @@ func readSave(manifest *parcel.Manifest, dir string) (*save, error) {
 		switch kind, rest, _ := strings.Cut(member.Name, "/"); kind {
 		case "state":
 			f.name = rest
-			s.state = append(s.state, f)
+			at, listed := slices.BinarySearchFunc(s.state, rest, func(f file, name string) int { return strings.Compare(f.name, name) })
+			if listed {
+				f.shape = s.state[at].shape
+				s.state[at] = f
+			} else {
+				s.state = slices.Insert(s.state, at, f)
+			}
 		case "steps":
 			var number string
 			number, f.name, _ = strings.Cut(rest, "/")

@@ -27,6 +27,7 @@ const (
 type file struct {
 	name       string
 	executable bool
+	shape      *shape // only for state
 	data       []byte
 	stamp      // if its path is set, the bytes are there and not in data
 }
@@ -62,20 +63,22 @@ func (f file) place(path string) (placed stamp, err error) {
 }
 
 func sources(prefix string, files []file) []parcel.Source {
-	list := make([]parcel.Source, len(files))
-	for i, f := range files {
-		list[i] = parcel.Source{Name: prefix + f.name, Executable: f.executable, Open: f.open}
+	list := make([]parcel.Source, 0, len(files))
+	for _, f := range files {
+		if f.shape.hasBytes() {
+			list = append(list, parcel.Source{Name: prefix + f.name, Executable: f.executable, Open: f.open})
+		}
 	}
 	return list
 }
 
-// differ reports whether two lists of files differ in any name or byte.
+// differ reports whether two lists of files differ in any name, shape or byte.
 func differ(a, b []file) (bool, error) {
 	if len(a) != len(b) {
 		return true, nil
 	}
 	for i := range a {
-		if a[i].name != b[i].name || a[i].size != b[i].size {
+		if a[i].name != b[i].name || a[i].size != b[i].size || a[i].shape.differs(b[i].shape) {
 			return true, nil
 		}
 		if same, err := sameBytes(a[i], b[i]); !same {

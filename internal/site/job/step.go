@@ -131,7 +131,7 @@ func (e ending) didNotSave(path string) error {
 
 // keepState takes the state that a program has just written and saves it. It reports whether the run got anywhere.
 func (a *Attempt) keepState(end ending) (bool, error) {
-	state, err := a.gather([]string{a.b.GetProgram().GetCheckpoint()}, false)
+	state, err := a.listState()
 	if err != nil {
 		return false, fmt.Errorf("checkpoint: %w", err)
 	}

@@ -120,29 +120,3 @@ func (w workdir) unpackEntry(h *tar.Header, content io.Reader) error {
 		return errors.New(name + " is not a file, folder or symbolic link")
 	}
 }
-
-// restore puts a program's saved state at the path where it keeps it, in place of any that was sent.
-func (w workdir) restore(at string, state []file) error {
-	if at == "" {
-		return nil
-	}
-	if len(state) == 0 {
-		return badName("--checkpoint", at, w.mkdirs(path.Dir(path.Clean(at))))
-	}
-	at = path.Clean(at)
-	if at != "." {
-		if err := w.RemoveAll(at); err != nil {
-			return badName("--checkpoint", at, err)
-		}
-	}
-	for _, f := range state {
-		content, err := f.open()
-		if err != nil {
-			return err
-		}
-		if err := errors.Join(w.write(f.name, f.executable, content), content.Close()); err != nil {
-			return err
-		}
-	}
-	return nil
-}

@@ -152,10 +152,7 @@ func (c *Sandbox) makeDirs(plan []mount) ([]mount, error) {
 		}
 	}
 	own := []mount{{Source: c.Inputs(), Target: jobRoot + "/in"}}
-	for name, target := range map[string]string{
-		"work": jobRoot + "/work", "home": jobRoot + "/home", "tmp": jobRoot + "/tmp",
-		"systmp": "/tmp", "vartmp": "/var/tmp", "shm": "/dev/shm",
-	} {
+	for name, target := range scratchMounts() {
 		dir := filepath.Join(c.dir, name)
 		if err := errors.Join(MkdirAll(dir), c.Give(dir)); err != nil {
 			return nil, err

@@ -51,11 +51,13 @@ func Base(pattern string) string {
 }
 
 // Find returns the names that fit a pattern. As in a shell, ** does not lead through symbolic links.
+// A folder that cannot be read is an error, since it may hold some.
 func Find(files fs.FS, pattern string) ([]string, error) {
+	options := []doublestar.GlobOption{doublestar.WithFailOnIOErrors()}
 	if strings.Contains(pattern, "**") {
-		return doublestar.Glob(files, pattern, doublestar.WithNoFollow(), doublestar.WithFailOnIOErrors())
+		options = append(options, doublestar.WithNoFollow())
 	}
-	return doublestar.Glob(files, pattern)
+	return doublestar.Glob(files, pattern, options...)
 }
 
 // Escape returns the pattern that only text fits.

@@ -1,0 +1,247 @@
+package job
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"maps"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/site/sandbox"
+)
+
+// A program may note its place with an empty folder, a link, a mode or a date, so its state comes back as it was left.
+
+// shape is what a piece of state is, besides a file's bytes.
+type shape struct {
+	Mode fs.FileMode `json:"mode"` // with the type
+	Date int64       `json:"date_ns"`
+	// Target is where a symbolic link leads, or the earlier name of a file that has several.
+	Target []byte `json:"target,omitempty"`
+	// InWork is set if Target follows the full path of the working directory, which differs between machines.
+	InWork bool `json:"in_work,omitempty"`
+}
+
+func shapeOf(info fs.FileInfo) *shape {
+	return &shape{Mode: info.Mode() & (fs.ModeType | fs.ModePerm | fs.ModeSticky), Date: info.ModTime().UnixNano()}
+}
+
+// hasBytes is false for a folder or a symbolic link.
+func (s *shape) hasBytes() bool { return s == nil || s.Mode.IsRegular() }
+
+// differs leaves dates aside, since a program that writes the same state again has not got anywhere.
+func (s *shape) differs(o *shape) bool {
+	return s != nil && o != nil && (s.Mode != o.Mode || string(s.Target) != string(o.Target))
+}
+
+// stateLister takes a program's state out of its sandbox.
+type stateLister struct {
+	*gathering
+	whole  map[string]bool   // the folders of which everything is taken
+	inodes map[uint64]string // the first name of each file that has several
+	links  []string          // that have yet to be followed
+}
+
+// listState takes what is at the checkpoint's path, in name order. What its links lead to in the working directory comes with it.
+func (a *Attempt) listState() ([]file, error) {
+	g, err := a.newGathering()
+	if err != nil {
+		return nil, err
+	}
+	defer g.close()
+	l := &stateLister{gathering: g, whole: map[string]bool{}, inodes: map[uint64]string{}}
+	at := path.Clean(a.b.GetProgram().GetCheckpoint())
+	if _, err := l.view.Stat(at); errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	for err = l.reach(at, false); err == nil && len(l.links) > 0; l.links = l.links[1:] {
+		err = l.reach(l.links[0], true)
+	}
+	return l.sorted(), err
+}
+
+// reach takes the folders and links on the way to a name, and all that is there. Behind a link, that leaves out what was sent and is untouched.
+func (l *stateLister) reach(name string, behindLink bool) error {
+	way := map[string]fs.FileInfo{}
+	end, info, err := l.view.Resolve(name, func(at string, info fs.FileInfo) {
+		if at, ok := l.view.InWork(at); ok && at != "." {
+			way[at] = info
+		}
+	})
+	at, inWork := l.view.InWork(end)
+	switch {
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ENOTDIR), errors.Is(err, syscall.ELOOP), errors.Is(err, syscall.ENAMETOOLONG):
+		info = nil // a link may be no more than a note
+	case errors.Is(err, sandbox.ErrReadOnly), err == nil && !inWork:
+		return errOutside(name)
+	case err != nil:
+		return l.unreadable(name, err)
+	}
+	for _, passed := range slices.Sorted(maps.Keys(way)) {
+		if !way[passed].Mode().IsRegular() {
+			if err := l.take(passed, way[passed]); err != nil {
+				return err
+			}
+		}
+	}
+	if info == nil {
+		return nil
+	}
+	return l.takeAll(at, info, behindLink)
+}
+
+func (l *stateLister) takeAll(at string, info fs.FileInfo, behindLink bool) error {
+	switch {
+	case info.Mode()&fs.ModeSymlink != 0:
+		l.links = append(l.links, at)
+		return nil
+	case behindLink && l.sent.untouched(at, info), l.whole[at]:
+		return nil
+	}
+	if err := l.take(at, info); err != nil || !info.IsDir() {
+		return err
+	}
+	l.whole[at] = true
+	entries, err := l.view.ReadDir(at)
+	if err != nil {
+		return l.unreadable(at, err)
+	}
+	slices.SortFunc(entries, func(a, b fs.DirEntry) int { return strings.Compare(a.Name(), b.Name()) })
+	for _, entry := range entries {
+		name := path.Join(at, entry.Name())
+		info, err := l.work.Lstat(name)
+		if err != nil {
+			return l.unreadable(name, err)
+		}
+		if err := l.takeAll(name, info, behindLink); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// take keeps one file, link or folder, without what the folder holds.
+func (l *stateLister) take(at string, info fs.FileInfo) error {
+	if _, ok := l.found[at]; ok || at == "." {
+		return nil
+	}
+	s := shapeOf(info)
+	switch {
+	case len(l.found) >= parcel.MaxFiles:
+		return errTooManyFiles()
+	case info.IsDir():
+	case info.Mode()&fs.ModeSymlink != 0:
+		target, err := l.work.Readlink(at)
+		if err != nil {
+			return l.unreadable(at, err)
+		}
+		rest, inWork := strings.CutPrefix(target+"/", l.work.box.Inside(l.work.Name())+"/")
+		if s.Target, s.InWork = []byte(target), inWork; inWork {
+			s.Target = []byte(strings.TrimSuffix("/"+rest, "/"))
+		}
+	default:
+		if err := l.keep(at, at, info, true); err != nil {
+			return err
+		}
+		inode := info.Sys().(*syscall.Stat_t).Ino
+		s.Target = []byte(l.inodes[inode])
+		l.inodes[inode] = cmp.Or(l.inodes[inode], at)
+	}
+	f := l.found[at]
+	f.name, f.shape = at, s
+	l.found[at] = f
+	return nil
+}
+
+// restore puts a program's saved state at the path where it keeps it, in place of any that was sent.
+func (w workdir) restore(at string, state []file) error {
+	at = path.Clean(at)
+	if len(state) == 0 {
+		return badName("--checkpoint", at, w.mkdirs(path.Dir(at)))
+	}
+	var err error
+	if at == "." {
+		err = w.box.ClearWork()
+	} else if err = w.RemoveAll(at); errors.Is(err, syscall.ENOTDIR) {
+		err = nil // what is in the way goes below
+	}
+	if err != nil {
+		return badName("--checkpoint", at, err)
+	}
+	// In name order a folder is there before what it holds, and nothing is written through a link of the state's.
+	for _, f := range state {
+		if err := w.put(f); err != nil {
+			return err
+		}
+	}
+	for _, f := range state {
+		if s := f.shape; s != nil && s.Mode.IsRegular() && len(s.Target) > 0 {
+			if err := cmp.Or(w.Remove(f.name), w.Link(string(s.Target), f.name)); err != nil {
+				return err
+			}
+		}
+	}
+	// A folder gets its mode and date once all in it is done.
+	for _, f := range slices.Backward(state) {
+		if err := w.reshape(f.name, f.shape); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// put makes one piece of state, in place of whatever else has its name.
+func (w workdir) put(f file) error {
+	folder := f.shape != nil && f.shape.Mode.IsDir()
+	if old, err := w.Lstat(f.name); err == nil && (!folder || !old.IsDir()) {
+		if err := w.RemoveAll(f.name); err != nil {
+			return err
+		}
+	}
+	switch {
+	case folder:
+		return w.mkdirs(f.name)
+	case !f.shape.hasBytes():
+		target := string(f.shape.Target)
+		if f.shape.InWork {
+			target = w.box.Inside(w.Name()) + target
+		}
+		if err := w.Symlink(target, f.name); err != nil {
+			return err
+		}
+		return w.give(f.name)
+	}
+	content, err := f.open()
+	if err != nil {
+		return err
+	}
+	return errors.Join(w.write(f.name, f.executable, content), content.Close())
+}
+
+// reshape gives a piece of state its mode and date. An earlier release's save has neither.
+func (w workdir) reshape(name string, s *shape) error {
+	if s == nil {
+		return nil
+	}
+	dir, err := w.OpenFile(path.Dir(name), os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	date, err := unix.TimeToTimespec(time.Unix(0, s.Date))
+	if err == nil {
+		err = unix.UtimesNanoAt(int(dir.Fd()), path.Base(name), []unix.Timespec{date, date}, unix.AT_SYMLINK_NOFOLLOW)
+	}
+	if err != nil || s.Mode&fs.ModeSymlink != 0 {
+		return err
+	}
+	return w.Chmod(name, s.Mode&(fs.ModePerm|fs.ModeSticky))
+}
