@@ -27,6 +27,9 @@ const (
 // BuildTags are on every pilot of this build, whatever its machine.
 func BuildTags() []string { return []string{EntriesTag, PacksTag, SafeguardsTag} }
 
+// IsBuildTag reports whether a tag is one of those.
+func IsBuildTag(tag string) bool { return slices.Contains(BuildTags(), tag) }
+
 // SitesTag limits a task to any of the named sites.
 func SitesTag(sites []string) string {
 	return sitesTag + strings.Join(slices.Compact(slices.Sorted(slices.Values(sites))), ",")

@@ -135,7 +135,7 @@ func describeNeeds(n *api.Needs) string {
 	if n.GetTimeS() > 0 {
 		text += ", at most " + humanSeconds(n.GetTimeS())
 	}
-	return strings.Join(append([]string{text}, n.GetTags()...), ", ")
+	return strings.Join(slices.DeleteFunc(append([]string{text}, n.GetTags()...), api.IsBuildTag), ", ")
 }
 
 // roundSize prints a size as it was typed, if it looks typed.

@@ -82,7 +82,7 @@ func newFleet(ctx context.Context, o Options, g *grid, background *errgroup.Grou
 		name := fmt.Sprint("pilot-", i)
 		f.pilots = append(f.pilots, &pilot{
 			fleet: f, site: i % o.Regions, name: name, incarnation: rand.Uint64() | 1,
-			machine: &api.Machine{Host: name, Pieces: true, Total: &api.Resources{Cores: 1, MemoryBytes: 8 << 30, DiskBytes: int64(40+o.Shapes/25) << 30}},
+			machine: &api.Machine{Host: name, Pieces: true, Tags: api.BuildTags(), Total: &api.Resources{Cores: 1, MemoryBytes: 8 << 30, DiskBytes: int64(40+o.Shapes/25) << 30}},
 		})
 	}
 	f.idle.Store(int64(o.Pilots))

@@ -146,6 +146,7 @@ type pilot struct {
 	client relayClient
 	id     uint64
 	seq    uint64
+	tags   []string
 }
 
 func (g *grid) pilot(name string) *pilot {
@@ -169,7 +170,7 @@ func (p *pilot) request(req *api.SyncRequest) *api.SyncRequest {
 	p.seq++
 	return &api.SyncRequest{
 		Incarnation: p.id, Seq: p.seq, HoldS: 0.05, DirectoryEpoch: p.g.Directory().GetEpoch(),
-		Machine: &api.Machine{Total: &api.Resources{Cores: 1, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}},
+		Machine: &api.Machine{Tags: p.tags, Total: &api.Resources{Cores: 1, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}},
 		Held:    req.GetHeld(), Reports: req.GetReports(), Leaving: req.GetLeaving(),
 	}
 }

@@ -62,6 +62,7 @@ func (r *reconciler) follow(changes []queue.Change, jobs []*queue.Job) {
 		case queue.TaskStopped, queue.TaskEnded:
 			delete(r.tasks, id.Task)
 			delete(r.skipped, id.Task)
+			delete(r.holding, id.Task)
 			r.forgetSites(c.Task)
 			r.sched.CloseTask(id.Task)
 		case queue.JobWaiting:

@@ -34,7 +34,8 @@ type reconciler struct {
 	sched    *schedule.Scheduler
 	db       pebble.Reader // this turn's snapshot, which is at least as new as the feed
 	views    map[uint64]*queue.View
-	broken   error // what ends the generation: a failure to read the database, or another policy
+	holding  map[uint64]bool // tasks whose hold is on its way to the log
+	broken   error           // what ends the generation: a failure to read the database, or another policy
 
 	tasks    map[uint64]*queue.Task     // those whose jobs may be bound
 	skipped  map[uint64]map[uint64]bool // by task: files that no origin has, and that its jobs go on without
@@ -72,7 +73,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 	r := &reconciler{
 		Config: cfg, ctx: ctx, metrics: m, id: rand.Uint64() | 1, began: time.Now(),
 		wake: make(chan struct{}, 1), heavy: make(chan struct{}, 1), dir: cfg.Node.Directory(), inFlight: make(chan batch, maxInFlight),
-		views: map[uint64]*queue.View{}, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
+		views: map[uint64]*queue.View{}, holding: map[uint64]bool{}, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
 		attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
 		contact: map[string]*contact{}, inherited: map[string][]schedule.AttemptID{},
 		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, caches: map[string]*cache{}, sites: map[string]*site{},

@@ -20,7 +20,7 @@ func (r *reconciler) Waiting(task uint64, from, to uint32) (units []schedule.Job
 	v := r.view(task)
 	for n := from; v != nil && n < to; n++ {
 		if may, err := v.MayWait(n); r.check(err) && may {
-			if j, err := v.Job(n); r.check(err) {
+			if j, err := v.Job(n); r.check(err) && !r.holdForRules(j) {
 				for _, p := range j.WaitingPieces(0, allSteps) {
 					units = append(units, r.waitingUnit(task, p))
 				}
@@ -38,7 +38,7 @@ func (r *reconciler) offerFrom(j *queue.Job, id schedule.JobID, end uint32) {
 	if j == nil {
 		j = r.job(id)
 	}
-	if j != nil {
+	if j != nil && !r.holdForRules(j) {
 		for _, p := range j.WaitingPieces(id.Piece, end) {
 			r.sched.Offer(r.waitingUnit(id.Task, p))
 		}

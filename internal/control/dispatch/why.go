@@ -3,6 +3,7 @@ package dispatch
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"example.org/tess/api"
@@ -83,7 +84,7 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		pilots     int
 		what, help string
 	}{
-		{w.LackTags, "lack a tag (it requires " + strings.Join(n.Tags, ", ") + ")", "check --require and --site"},
+		{w.LackTags, lackTags(n.Tags), "check --require and --site"},
 		{w.LackCores, fmt.Sprintf("have too few cores (it needs %d)", n.Cores), "ask for fewer --cores"},
 		{w.LackMemory, "lack memory (it needs " + units.Size(n.Memory).Human() + ")", "ask for less --memory"},
 		{w.LackDisk, "lack disk (it needs " + units.Size(n.Disk).Human() + " with its inputs)", lessDisk},
@@ -150,4 +151,17 @@ func whyData(w schedule.Wait) string {
 		return lacks + "; they will be fetched when your earlier jobs have started"
 	}
 	return "it is closest to ready where " + lacks
+}
+
+// lackTags leaves out the tags that every pilot of this release has.
+func lackTags(tags []string) string {
+	asked := slices.DeleteFunc(slices.Clone(tags), api.IsBuildTag)
+	if len(asked) == 0 {
+		return "run too old a release of tess"
+	}
+	text := "lack a tag (it requires " + strings.Join(asked, ", ") + ")"
+	if len(asked) < len(tags) {
+		text += " or run too old a release of tess"
+	}
+	return text
 }

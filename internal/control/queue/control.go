@@ -92,6 +92,9 @@ func (s *step) controlJob(t *task, job uint32, at phase, c *Control) bool {
 // controlTask writes no record for a job that is not running, so a task of millions takes milliseconds.
 func (s *step) controlTask(t *task, c *Control) (changed uint32) {
 	if c.GetAction() == Control_ACTION_RELEASE {
+		if c.GetSettlesRules() && t.progress.HeldForRules() {
+			s.settleRules(t)
+		}
 		changed = s.moveAll(t, waiting, held)
 		if changed > 0 || t.progress.GetHold() != "" {
 			changed += t.progress.awaiting()

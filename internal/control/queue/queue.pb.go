@@ -2198,7 +2198,8 @@ type Control struct {
 	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"` // empty is all
 	By            string                 `protobuf:"bytes,4,opt,name=by,proto3" json:"by,omitempty"`             // whose right to it has been checked
 	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
-	Recorded      bool                   `protobuf:"varint,40,opt,name=recorded,proto3" json:"recorded,omitempty"` // its key is kept even if it changes nothing, and a removal of jobs is counted
+	Recorded      bool                   `protobuf:"varint,40,opt,name=recorded,proto3" json:"recorded,omitempty"`                             // its key is kept even if it changes nothing, and a removal of jobs is counted
+	SettlesRules  bool                   `protobuf:"varint,80,opt,name=settles_rules,json=settlesRules,proto3" json:"settles_rules,omitempty"` // a release of a task that is held with UnknownRules gives it today's rules
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2271,6 +2272,13 @@ func (x *Control) GetKey() string {
 func (x *Control) GetRecorded() bool {
 	if x != nil {
 		return x.Recorded
+	}
+	return false
+}
+
+func (x *Control) GetSettlesRules() bool {
+	if x != nil {
+		return x.SettlesRules
 	}
 	return false
 }
@@ -3910,14 +3918,15 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\x04part\x18\x03 \x01(\v2\r.tess.v1.PartR\x04part\x12.\n" +
-	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\x93\x02\n" +
+	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xb8\x02\n" +
 	"\aControl\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tess.queue.v1.Control.ActionR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04jobs\x18\x03 \x03(\rR\x04jobs\x12\x0e\n" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12\x1a\n" +
-	"\brecorded\x18( \x01(\bR\brecorded\"k\n" +
+	"\brecorded\x18( \x01(\bR\brecorded\x12#\n" +
+	"\rsettles_rules\x18P \x01(\bR\fsettlesRules\"k\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x0f\n" +

@@ -69,6 +69,9 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 	if p := spec.GetProgram(); (p.GetEntries() != "" || p.GetStayUp()) && !slices.Contains(frozen.GetNeeds().GetTags(), api.EntriesTag) {
 		frozen.Needs.Tags = append(frozen.Needs.Tags, api.EntriesTag)
 	}
+	if misreadBy04(spec) && !slices.Contains(frozen.GetNeeds().GetTags(), api.PacksTag) {
+		frozen.Needs.Tags = append(frozen.Needs.Tags, api.PacksTag)
+	}
 	return frozen, err
 }
 

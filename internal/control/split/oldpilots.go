@@ -1,0 +1,20 @@
+package split
+
+import (
+	"slices"
+	"strings"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/syntax/cmdline"
+)
+
+// misreadBy04 reports whether a pilot of release 0.4 might run another command for a task, or keep other files.
+func misreadBy04(spec *api.TaskSpec) bool {
+	p := spec.GetProgram()
+	return len(p.GetOutputs()) == 0 && !p.GetDiscardFiles() ||
+		slices.ContainsFunc(p.GetOutputs(), func(pattern string) bool { return strings.Contains(pattern, "**") || strings.Contains(pattern, "{") }) ||
+		cmdline.ScriptMayTakeValues(p.GetCommand()) || cmdline.ScriptMayTakeValues(p.GetMerge()) ||
+		slices.ContainsFunc(spec.GetJobs(), func(j *api.JobSpec) bool {
+			return len(j.GetArgs()) > 0 && cmdline.ScriptMayTakeValues(slices.Concat(p.GetCommand(), j.GetArgs()))
+		})
+}
