@@ -31,6 +31,7 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	}
 	caller := auth.Caller(ctx)
 	c := &queue.Control{Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(), Key: req.GetKey(), Recorded: svc.Known(queue.Chains)}
+	c.SettlesRules = action == queue.Control_ACTION_RELEASE && svc.Known(queue.Safeguards)
 	if action == queue.Control_ACTION_REMOVE {
 		unlock, err := svc.outputs.lock(ctx, req.GetTask())
 		if err != nil {
