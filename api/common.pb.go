@@ -888,7 +888,8 @@ type Claims struct {
 	Id            string                 `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`                                 // for revocation; a session carries its site token's
 	ExpiresMs     int64                  `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"` // 0 is never
 	Holder        Claims_Holder          `protobuf:"varint,14,opt,name=holder,proto3,enum=tess.v1.Claims_Holder" json:"holder,omitempty"`
-	OnlyUser      string                 `protobuf:"bytes,30,opt,name=only_user,json=onlyUser,proto3" json:"only_user,omitempty"`             // of a site's token and its sessions: its pilots get no other user's jobs
+	OnlyUser      string                 `protobuf:"bytes,30,opt,name=only_user,json=onlyUser,proto3" json:"only_user,omitempty"` // of a site's token and its sessions: its pilots get no other user's jobs
+	IssuedAt      *Mark                  `protobuf:"bytes,31,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
 	Attempt       *AttemptID             `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`                                // data capability: may read this job's checkpoints and write this attempt's
 	FileDigest    []byte                 `protobuf:"bytes,9,opt,name=file_digest,json=fileDigest,proto3" json:"file_digest,omitempty"`        // data capability: may read the file with this File.Digest
 	WriteObject   string                 `protobuf:"bytes,10,opt,name=write_object,json=writeObject,proto3" json:"write_object,omitempty"`    // store capability: may create this object
@@ -993,6 +994,13 @@ func (x *Claims) GetOnlyUser() string {
 	return ""
 }
 
+func (x *Claims) GetIssuedAt() *Mark {
+	if x != nil {
+		return x.IssuedAt
+	}
+	return nil
+}
+
 func (x *Claims) GetAttempt() *AttemptID {
 	if x != nil {
 		return x.Attempt
@@ -1038,6 +1046,136 @@ func (x *Claims) GetStoredDigest() []byte {
 func (x *Claims) GetHoldings() string {
 	if x != nil {
 		return x.Holdings
+	}
+	return ""
+}
+
+// Mark is a committed point in the matchmakers' history.
+type Mark struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Group         uint64                 `protobuf:"fixed64,1,opt,name=group,proto3" json:"group,omitempty"` // new after a restore
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	Index         uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	Run           uint64                 `protobuf:"fixed64,4,opt,name=run,proto3" json:"run,omitempty"` // random for each start of the leader
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Mark) Reset() {
+	*x = Mark{}
+	mi := &file_api_common_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Mark) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Mark) ProtoMessage() {}
+
+func (x *Mark) ProtoReflect() protoreflect.Message {
+	mi := &file_api_common_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Mark.ProtoReflect.Descriptor instead.
+func (*Mark) Descriptor() ([]byte, []int) {
+	return file_api_common_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *Mark) GetGroup() uint64 {
+	if x != nil {
+		return x.Group
+	}
+	return 0
+}
+
+func (x *Mark) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *Mark) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *Mark) GetRun() uint64 {
+	if x != nil {
+		return x.Run
+	}
+	return 0
+}
+
+// History is what a server has seen of the matchmakers.
+type History struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Newest        *Mark                  `protobuf:"bytes,1,opt,name=newest,proto3" json:"newest,omitempty"`                                    // of a matchmaker, only the group of its disk
+	LeftGroups    []uint64               `protobuf:"fixed64,2,rep,packed,name=left_groups,json=leftGroups,proto3" json:"left_groups,omitempty"` // those that it has followed before, latest first
+	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`                                  // of a matchmaker
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *History) Reset() {
+	*x = History{}
+	mi := &file_api_common_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *History) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*History) ProtoMessage() {}
+
+func (x *History) ProtoReflect() protoreflect.Message {
+	mi := &file_api_common_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use History.ProtoReflect.Descriptor instead.
+func (*History) Descriptor() ([]byte, []int) {
+	return file_api_common_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *History) GetNewest() *Mark {
+	if x != nil {
+		return x.Newest
+	}
+	return nil
+}
+
+func (x *History) GetLeftGroups() []uint64 {
+	if x != nil {
+		return x.LeftGroups
+	}
+	return nil
+}
+
+func (x *History) GetAddress() string {
+	if x != nil {
+		return x.Address
 	}
 	return ""
 }
@@ -1124,7 +1262,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc9\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf5\x04\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1135,7 +1273,8 @@ const file_api_common_proto_rawDesc = "" +
 	"\n" +
 	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12.\n" +
 	"\x06holder\x18\x0e \x01(\x0e2\x16.tess.v1.Claims.HolderR\x06holder\x12\x1b\n" +
-	"\tonly_user\x18\x1e \x01(\tR\bonlyUser\x12,\n" +
+	"\tonly_user\x18\x1e \x01(\tR\bonlyUser\x12*\n" +
+	"\tissued_at\x18\x1f \x01(\v2\r.tess.v1.MarkR\bissuedAt\x12,\n" +
 	"\aattempt\x18\b \x01(\v2\x12.tess.v1.AttemptIDR\aattempt\x12\x1f\n" +
 	"\vfile_digest\x18\t \x01(\fR\n" +
 	"fileDigest\x12!\n" +
@@ -1150,7 +1289,17 @@ const file_api_common_proto_rawDesc = "" +
 	"\x12HOLDER_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rHOLDER_PERSON\x10\x01\x12\x10\n" +
 	"\fHOLDER_LOGIN\x10\x02\x12\x10\n" +
-	"\fHOLDER_ROBOT\x10\x03*\xd7\x01\n" +
+	"\fHOLDER_ROBOT\x10\x03\"X\n" +
+	"\x04Mark\x12\x14\n" +
+	"\x05group\x18\x01 \x01(\x06R\x05group\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12\x10\n" +
+	"\x03run\x18\x04 \x01(\x06R\x03run\"k\n" +
+	"\aHistory\x12%\n" +
+	"\x06newest\x18\x01 \x01(\v2\r.tess.v1.MarkR\x06newest\x12\x1f\n" +
+	"\vleft_groups\x18\x02 \x03(\x06R\n" +
+	"leftGroups\x12\x18\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress*\xd7\x01\n" +
 	"\x04Role\x12\x14\n" +
 	"\x10ROLE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +
@@ -1184,7 +1333,7 @@ func file_api_common_proto_rawDescGZIP() []byte {
 }
 
 var file_api_common_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_api_common_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_common_proto_goTypes = []any{
 	(Role)(0),          // 0: tess.v1.Role
 	(Claims_Holder)(0), // 1: tess.v1.Claims.Holder
@@ -1198,24 +1347,28 @@ var file_api_common_proto_goTypes = []any{
 	(*Stored)(nil),     // 9: tess.v1.Stored
 	(*Program)(nil),    // 10: tess.v1.Program
 	(*Claims)(nil),     // 11: tess.v1.Claims
-	nil,                // 12: tess.v1.File.StampsEntry
-	nil,                // 13: tess.v1.Program.EnvEntry
+	(*Mark)(nil),       // 12: tess.v1.Mark
+	(*History)(nil),    // 13: tess.v1.History
+	nil,                // 14: tess.v1.File.StampsEntry
+	nil,                // 15: tess.v1.Program.EnvEntry
 }
 var file_api_common_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.Needs.resources:type_name -> tess.v1.Resources
-	12, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
+	14, // 1: tess.v1.File.stamps:type_name -> tess.v1.File.StampsEntry
 	5,  // 2: tess.v1.Input.file:type_name -> tess.v1.File
 	6,  // 3: tess.v1.Input.packs:type_name -> tess.v1.Input
 	8,  // 4: tess.v1.Manifest.members:type_name -> tess.v1.Member
-	13, // 5: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
+	15, // 5: tess.v1.Program.env:type_name -> tess.v1.Program.EnvEntry
 	0,  // 6: tess.v1.Claims.role:type_name -> tess.v1.Role
 	1,  // 7: tess.v1.Claims.holder:type_name -> tess.v1.Claims.Holder
-	4,  // 8: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
-	9,  // [9:9] is the sub-list for method output_type
-	9,  // [9:9] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	12, // 8: tess.v1.Claims.issued_at:type_name -> tess.v1.Mark
+	4,  // 9: tess.v1.Claims.attempt:type_name -> tess.v1.AttemptID
+	12, // 10: tess.v1.History.newest:type_name -> tess.v1.Mark
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_api_common_proto_init() }
@@ -1230,7 +1383,7 @@ func file_api_common_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_common_proto_rawDesc), len(file_api_common_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

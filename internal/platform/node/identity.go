@@ -105,7 +105,8 @@ func (n *Node) establish(ctx context.Context, o Options) error {
 	if n.Dialer, err = dial.New(n.invitation.Ca, o.Proxy); err != nil {
 		return err
 	}
-	n.Control = dial.WithToken(n.Dialer.Matchmakers(n.MatchmakerAddresses), n.controlToken)
+	n.witness = &witness{next: n.Dialer.Matchmakers(n.MatchmakerAddresses), seen: n.loadHistory()}
+	n.Control = dial.WithToken(n.witness, n.controlToken)
 	if identity != nil {
 		return n.adopt(identity)
 	}

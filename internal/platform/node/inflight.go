@@ -1,8 +1,11 @@
 package node
 
 import (
+	"errors"
+	"log/slog"
 	"net/http"
 	"os"
+	"runtime/debug"
 	"sync"
 )
 
@@ -24,6 +27,23 @@ func (f *inFlight) track(h http.Handler) http.Handler {
 
 // drain waits for running handlers and turns away all later ones.
 func (f *inFlight) drain() { f.mu.Lock() }
+
+// logPanics logs as an error what the server would recover from and log among broken connections.
+func logPanics(log *slog.Logger, h http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		defer func() {
+			p := recover()
+			if p == nil {
+				return
+			}
+			if err, _ := p.(error); !errors.Is(err, http.ErrAbortHandler) {
+				log.Error("a request has caused a panic", "path", r.URL.Path, "panic", p, "stack", string(debug.Stack()))
+			}
+			panic(http.ErrAbortHandler)
+		}()
+		h.ServeHTTP(w, r)
+	})
+}
 
 // profiles serves Go's profiles only if the operator has set TESS_PROFILE, since they take no token.
 func profiles(h http.HandlerFunc) http.Handler {

@@ -35,7 +35,7 @@ type Node struct {
 	Name, Region, Site string
 	Role               api.Role
 	Address            string
-	Dir                string // the role's own, but for the files identity and lock
+	Dir                string // the role's own, but for the files identity, history and lock
 	Log                *slog.Logger
 	Metrics            *prometheus.Registry
 	Keys               *auth.Keyring
@@ -48,6 +48,7 @@ type Node struct {
 	Listener net.Listener
 
 	invitation *api.Invitation
+	witness    *witness
 	capacity   int64
 	lock       *Lock
 	status     atomic.Pointer[func() *api.NodeStatus]

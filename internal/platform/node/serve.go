@@ -77,7 +77,7 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 	g, running := errgroup.WithContext(ctx)
 	requests := new(inFlight)
 	server := &http.Server{
-		Handler:           requests.track(n.Mux),
+		Handler:           requests.track(logPanics(n.Log, n.Mux)),
 		TLSConfig:         n.TLS(),
 		BaseContext:       func(net.Listener) context.Context { return running },
 		ReadHeaderTimeout: time.Minute,
@@ -91,7 +91,7 @@ func (n *Node) Serve(ctx context.Context, loops ...func(context.Context) error) 
 		defer requests.drain()
 		return server.Close()
 	})
-	for _, loop := range append(loops, n.watch) {
+	for _, loop := range append(loops, n.watch, n.keepHistory) {
 		g.Go(func() error { return loop(running) })
 	}
 	n.Log.Info("serving", "role", n.Role.Word(), "address", n.Address)
