@@ -25,6 +25,7 @@ const (
 type forwarder struct {
 	log       *replica.Replica
 	transport *http.Transport
+	history   *historyGuard
 	refusals  *connect.ErrorWriter
 }
 
@@ -32,7 +33,7 @@ func newForwarder(n *node.Node, log *replica.Replica) *forwarder {
 	transport := n.Dialer.Control(api.Role_ROLE_MATCHMAKER, peerSilence)
 	// Or every request that finds no connection yet would dial its own, and a crowd would bury a new leader in handshakes.
 	transport.MaxConnsPerHost = 4
-	return &forwarder{log, transport, connect.NewErrorWriter()}
+	return &forwarder{log, transport, newHistoryGuard(n, log), connect.NewErrorWriter()}
 }
 
 func (f *forwarder) leaderOnly(h http.Handler) http.Handler {
@@ -42,7 +43,11 @@ func (f *forwarder) leaderOnly(h http.Handler) http.Handler {
 		cancel()
 		switch {
 		case err == nil && self:
-			h.ServeHTTP(w, r)
+			if answer, err := f.history.admit(w, r); err != nil {
+				f.refuse(w, r, err)
+			} else {
+				h.ServeHTTP(answer, r)
+			}
 		case err != nil || r.Header.Get(forwardedHeader) != "":
 			f.refuse(w, r, noLeader(f.log.Status()))
 		default:

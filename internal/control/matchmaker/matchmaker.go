@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/accounting"
@@ -47,6 +48,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	defer peers.close()
 	cfg := peers.configure(m.config(n.Dir, n.Name, n.Address))
 	cfg.Seeds, cfg.Logger = n.MatchmakerAddresses, n.Log
+	cfg.VerifyEvery = func() time.Duration { return n.Directory().Lease() }
 	failed := func(err error) error {
 		if replica.Curable(err) {
 			return n.Restart(ctx, err)

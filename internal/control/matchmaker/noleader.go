@@ -11,7 +11,7 @@ import (
 // noLeader says whom an election lacks, as far as this member knows, and what an admin can do.
 func noLeader(s replica.Status) error {
 	var missing, names []string
-	voters, answering, restarted := 0, 0, false
+	voters, answering, emptied, restarted := 0, 0, 0, false
 	for _, m := range s.Members {
 		if m.Voter {
 			voters++
@@ -21,12 +21,20 @@ func noLeader(s replica.Status) error {
 			missing, names = append(missing, m.Name+" at "+m.Address), append(names, m.Name)
 		case m.Voter:
 			answering++
+			if m.Empty {
+				emptied++
+			}
 			restarted = restarted || m.Behind
 		}
 	}
 	const none = "the matchmakers have no leader"
 	silent := strings.Join(missing, " and ")
 	switch {
+	case s.Barred:
+		return errors.New("this matchmaker takes no part, because " + s.Waiting)
+	case 2*emptied > voters:
+		return fmt.Errorf("%s: %d of the %d have lost their state, or set it aside as damaged. An admin must stop the one that `tess admin quorum` shows with the highest APPLIED, "+
+			"run `tess admin backup FILE --dir` on its folder, and restore that with `tess admin restore`", none, emptied, voters)
 	case len(missing) == 0:
 		return errors.New(none + " at the moment; an admin can see why with `tess admin quorum`")
 	case 2*answering <= voters:

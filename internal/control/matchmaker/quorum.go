@@ -30,6 +30,9 @@ func (q quorum) mount(forward *forwarder, members *registry.Service) {
 	n.SetStatus(func() *api.NodeStatus {
 		status := q.diskStatus()
 		status.Vocabulary = api.Vocabulary
+		if !q.log.Verified() {
+			status.Problems = append(status.Problems, "it has not yet read all of its state and found it whole; if that lasts, see its log")
+		}
 		return status
 	})
 	path, h := api.NewQuorumHandler(q)

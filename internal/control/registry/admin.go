@@ -45,6 +45,9 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 		return nil, connect.NewError(connect.CodeFailedPrecondition, errUpgrading)
 	}
 	resp, err := state.Issue(req)
+	if err == nil {
+		err = s.date(state, resp)
+	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeInvalidArgument, err)
 	}

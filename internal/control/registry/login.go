@@ -108,6 +108,9 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 		return nil, connect.NewError(connect.CodePermissionDenied, err)
 	}
 	issued, err := state.issue(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: name, Groups: groups, LifetimeS: LoginLife.Seconds()}, api.Claims_HOLDER_LOGIN)
+	if err == nil {
+		err = l.date(state, issued)
+	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("the provider's claim %q: %w", config.UserClaim, err))
 	}

@@ -77,6 +77,9 @@ type Config struct {
 	// it needs a snapshot. Zero means 64 MiB.
 	KeepLog uint64
 
+	// VerifyEvery returns the least time between two readings of every table. Nil means a minute.
+	VerifyEvery func() time.Duration
+
 	Logger *slog.Logger // nil discards
 }
 
@@ -85,6 +88,9 @@ func (c Config) withDefaults() Config {
 	c.Entries, c.Snapshots = cmp.Or(c.Entries, c.Client), cmp.Or(c.Snapshots, c.Client)
 	c.KeepLog = cmp.Or(c.KeepLog, defaultKeepLog)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
+	if c.VerifyEvery == nil {
+		c.VerifyEvery = func() time.Duration { return time.Minute }
+	}
 	if c.Seeds == nil {
 		c.Seeds = func() []string { return nil }
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"example.org/tess/internal/control/replica/core"
 	"example.org/tess/internal/platform/pebbleio"
 )
 
@@ -16,12 +17,16 @@ import (
 // the database reads little of it, so the next start might not notice.
 const damageMark = "DAMAGED"
 
-var errFatal = errors.New("the matchmaker's database cannot go on")
+var (
+	errFatal = errors.New("the matchmaker's database cannot go on")
+	errPanic = errors.New("the matchmaker's log has panicked")
+)
 
-// Curable reports whether err, from Start or Err, is a failure of the disk that a new process may
-// get past: at once if files are damaged, and otherwise when the disk works again.
+// Curable reports whether err, from Start or Err, is a failure that a new process may get past:
+// when the disk works again if that is at fault, and otherwise at once.
 func Curable(err error) bool {
-	return errors.Is(err, errFatal) || pebble.IsCorruptionError(err) || pebbleio.Passing(err)
+	return errors.Is(err, errFatal) || errors.Is(err, errPanic) || errors.Is(err, core.ErrOutdated) ||
+		pebble.IsCorruptionError(err) || pebbleio.Passing(err)
 }
 
 // start opens the member. One whose files fail their checksums starts again with none, which the
@@ -37,7 +42,8 @@ func start(cfg Config, fs vfs.FS) (*Replica, error) {
 		damage = err
 	}
 	if !slices.ContainsFunc(cfg.Seeds(), func(address string) bool { return address != cfg.Address }) {
-		return nil, fmt.Errorf("%s is damaged, and no other matchmaker is known to have a copy; restore a backup: %s", cfg.Dir, damage.Error())
+		return nil, fmt.Errorf("%s is damaged, and no other matchmaker is known to have a copy; restore a backup, "+
+			"or what `tess admin backup FILE --dir` can save of this folder: %s", cfg.Dir, damage.Error())
 	}
 	aside := cfg.Dir + ".damaged-" + time.Now().UTC().Format("20060102-150405.000")
 	if err := fs.Rename(cfg.Dir, aside); err != nil {
@@ -52,8 +58,8 @@ func start(cfg Config, fs vfs.FS) (*Replica, error) {
 }
 
 // damaged stops the member, and has its next start discard the database.
-func (r *Replica) damaged(fs vfs.FS, damage error) {
-	mark, err := fs.Create(fs.PathJoin(r.cfg.Dir, damageMark), vfs.WriteCategoryUnspecified)
+func (r *Replica) damaged(damage error) {
+	mark, err := r.fs.Create(r.fs.PathJoin(r.cfg.Dir, damageMark), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = mark.Close()
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,6 +25,7 @@ import (
 // A Replica is a running member.
 type Replica struct {
 	cfg     Config
+	fs      vfs.FS
 	disk    *disk.Disk
 	running context.Context // ends, with the reason, when the member stops
 	stop    context.CancelCauseFunc
@@ -32,10 +34,12 @@ type Replica struct {
 	failed      chan struct{} // closed if Pebble has failed so that it cannot be closed
 	failedOnce  sync.Once
 	leaderAlive atomic.Bool // since the last tick
+	verified    atomic.Bool // every table has been read since the start
 	receiving   sync.Mutex  // held while a snapshot is staged
 
 	mu        sync.Mutex
 	stopped   bool
+	ending    bool // the core has failed, and its reason is being dealt with
 	core      *core.Core
 	links     map[route]*link
 	leader    *leaderInfo
@@ -55,13 +59,13 @@ type leaderInfo struct {
 func Start(cfg Config) (*Replica, error) { return start(cfg, vfs.Default) }
 
 func open(cfg Config, fs vfs.FS) (*Replica, error) {
-	r := &Replica{cfg: cfg, failed: make(chan struct{}), links: map[route]*link{}}
+	r := &Replica{cfg: cfg, fs: fs, failed: make(chan struct{}), links: map[route]*link{}}
 	r.running, r.stop = context.WithCancelCause(context.Background())
 	var saved core.Saved
 	loaded := make(chan error, 1)
 	r.useDisk(func() error {
 		var err error
-		saved, err = r.load(fs)
+		saved, err = r.load()
 		loaded <- err
 		return nil
 	})
@@ -78,17 +82,23 @@ func open(cfg Config, fs vfs.FS) (*Replica, error) {
 		Rand: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: r.cfg.Logger,
 	}, saved)
 	r.setLeader("", 0)
-	r.do(func() { r.users.Go(r.tick) })
+	r.do(func() {
+		r.users.Go(r.tick)
+		r.users.Go(r.verify)
+	})
 	return r, nil
 }
 
-func (r *Replica) load(fs vfs.FS) (saved core.Saved, err error) {
-	if r.disk, err = openDisk(r.cfg, fs, r.fatal, func(err error) { r.damaged(fs, err) }); err != nil {
+func (r *Replica) load() (saved core.Saved, err error) {
+	if r.disk, err = openDisk(r.cfg, r.fs, r.fatal, r.damaged); err != nil {
 		return saved, err
 	}
 	saved, err = r.disk.Load()
 	if name := saved.Ballot.GetName(); err == nil && name != "" && name != r.cfg.Name {
 		err = fmt.Errorf("it belongs to %s, not %s", name, r.cfg.Name)
+	}
+	if err == nil {
+		err = r.disk.CheckReached(saved)
 	}
 	if err != nil {
 		return saved, errors.Join(fmt.Errorf("load %s: %w", r.cfg.Dir, err), r.disk.Close())
@@ -121,8 +131,10 @@ func (r *Replica) tick() {
 		case <-r.running.Done():
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			r.stopped = true
-			r.core.Stop()
+			if !r.stopped {
+				r.stopped = true
+				r.core.Stop()
+			}
 			return
 		}
 	}
@@ -130,17 +142,25 @@ func (r *Replica) tick() {
 
 // do gives the core an event and starts the I/O that follows from it. It returns
 // false, without calling event, if the member has stopped.
-func (r *Replica) do(event func()) bool {
+func (r *Replica) do(event func()) (done bool) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if r.stopped {
 		return false
 	}
+	// The caller may be a handler, whose panics the server swallows. The core is then half changed, and must not be used again.
+	defer func() {
+		if p := recover(); p != nil {
+			r.stopped, done = true, true // the event may have answered its caller, who otherwise leaves with the member
+			r.stop(fmt.Errorf("%w: %v\n%s", errPanic, p, debug.Stack()))
+		}
+	}()
 	r.core.SetClock(time.Now())
 	event()
 	out := r.core.Flush()
-	if err := r.core.Err(); err != nil {
-		r.stop(err)
+	if err := r.core.Err(); err != nil && !r.ending {
+		r.ending = true
+		r.end(err)
 	}
 	for _, o := range out.Send {
 		r.send(o)

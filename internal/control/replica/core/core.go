@@ -4,7 +4,8 @@
 // runs in a matchmaker and in a seeded simulation.
 //
 // On top of etcd's Raft it adds batching, membership by name, and the recovery that
-// makes it safe for a member to return with an old or empty disk (recovery.go).
+// makes it safe for a member to return with an old or empty disk (recovery.go),
+// to have a disk from before the others joined (history.go), or to run twice (moves.go).
 package core
 
 import (
@@ -51,6 +52,8 @@ type Saved struct {
 	Ballot  *Ballot
 	Applied *Applied // nil on an empty disk
 	Log     *Log
+
+	Outdated bool // a run from this disk ended with ErrOutdated
 }
 
 // A Core is one member. It is not safe for concurrent use.
@@ -73,6 +76,10 @@ type Core struct {
 	known   *Membership // the newest committed one seen here or reported by a peer
 	log     *Log
 	peers   map[uint64]*peer
+	callers map[string]caller // of the last election timeout, by address
+	claims  map[uint64]string // addresses that override the logged ones, by id
+
+	outdated bool // until the disk is discarded
 
 	silence    int    // ticks since the leader was heard
 	led        uint64 // the tick at which its last Raft message came
@@ -97,6 +104,7 @@ func New(cfg Config, saved Saved) *Core {
 		group: saved.Applied.GetMembership().GetGroup(), ballot: saved.Ballot,
 		applied: saved.Applied, known: saved.Applied.GetMembership(),
 		log: saved.Log, peers: map[uint64]*peer{}, yielding: yielding{to: map[uint64]bool{}},
+		callers: map[string]caller{}, claims: map[uint64]string{}, outdated: saved.Outdated,
 	}
 	c.work.last, c.work.lastChange = c.log.last(), c.log.lastChange
 	c.startRecovery()

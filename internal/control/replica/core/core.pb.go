@@ -475,6 +475,7 @@ type Envelope struct {
 	Lagging   bool                   `protobuf:"varint,10,opt,name=lagging,proto3" json:"lagging,omitempty"`                      // the sender has much of its log still to apply
 	DiskTicks uint64                 `protobuf:"varint,11,opt,name=disk_ticks,json=diskTicks,proto3" json:"disk_ticks,omitempty"` // how long the sender's next write may take
 	Deaf      bool                   `protobuf:"varint,12,opt,name=deaf,proto3" json:"deaf,omitempty"`                            // the sender leads, and has not heard a majority for an election timeout
+	Seated    bool                   `protobuf:"varint,13,opt,name=seated,proto3" json:"seated,omitempty"`                        // the sender claims a new address before it takes part from there, which release 0.5 does not
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -578,6 +579,13 @@ func (x *Envelope) GetDeaf() bool {
 	return false
 }
 
+func (x *Envelope) GetSeated() bool {
+	if x != nil {
+		return x.Seated
+	}
+	return false
+}
+
 func (x *Envelope) GetBody() isEnvelope_Body {
 	if x != nil {
 		return x.Body
@@ -638,7 +646,9 @@ func (*Envelope_Report) isEnvelope_Body() {}
 type Probe struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Join          uint64                 `protobuf:"varint,2,opt,name=join,proto3" json:"join,omitempty"` // if not 0, the leader is asked to admit the sender under this new id
+	Join          uint64                 `protobuf:"varint,2,opt,name=join,proto3" json:"join,omitempty"`            // if not 0, the leader is asked to admit the sender under this new id
+	Membership    *Membership            `protobuf:"bytes,3,opt,name=membership,proto3" json:"membership,omitempty"` // the newest that the sender knows
+	Claim         bool                   `protobuf:"varint,4,opt,name=claim,proto3" json:"claim,omitempty"`          // the sender asks that its id be listened to at its address from now on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -687,6 +697,20 @@ func (x *Probe) GetJoin() uint64 {
 	return 0
 }
 
+func (x *Probe) GetMembership() *Membership {
+	if x != nil {
+		return x.Membership
+	}
+	return nil
+}
+
+func (x *Probe) GetClaim() bool {
+	if x != nil {
+		return x.Claim
+	}
+	return false
+}
+
 type Report struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
@@ -695,6 +719,10 @@ type Report struct {
 	Last          *Position              `protobuf:"bytes,4,opt,name=last,proto3" json:"last,omitempty"`
 	LastChange    uint64                 `protobuf:"varint,5,opt,name=last_change,json=lastChange,proto3" json:"last_change,omitempty"` // index of the newest change of configuration in the sender's log
 	Membership    *Membership            `protobuf:"bytes,6,opt,name=membership,proto3" json:"membership,omitempty"`
+	Led           bool                   `protobuf:"varint,7,opt,name=led,proto3" json:"led,omitempty"`                                                                                 // the sender leads, or has a leader
+	Seat          string                 `protobuf:"bytes,8,opt,name=seat,proto3" json:"seat,omitempty"`                                                                                // the address at which it listens to the id that asked
+	Claims        map[uint64]string      `protobuf:"bytes,9,rep,name=claims,proto3" json:"claims,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the addresses that it has granted to ids, and that are not logged yet
+	Elsewhere     []string               `protobuf:"bytes,10,rep,name=elsewhere,proto3" json:"elsewhere,omitempty"`                                                                     // addresses, other than the logged ones, from which members have lately called it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -771,6 +799,34 @@ func (x *Report) GetMembership() *Membership {
 	return nil
 }
 
+func (x *Report) GetLed() bool {
+	if x != nil {
+		return x.Led
+	}
+	return false
+}
+
+func (x *Report) GetSeat() string {
+	if x != nil {
+		return x.Seat
+	}
+	return ""
+}
+
+func (x *Report) GetClaims() map[uint64]string {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+func (x *Report) GetElsewhere() []string {
+	if x != nil {
+		return x.Elsewhere
+	}
+	return nil
+}
+
 var File_internal_control_replica_core_core_proto protoreflect.FileDescriptor
 
 const file_internal_control_replica_core_core_proto_rawDesc = "" +
@@ -808,7 +864,7 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12\x16\n" +
-	"\x06commit\x18\x05 \x01(\x04R\x06commit\"\xde\x02\n" +
+	"\x06commit\x18\x05 \x01(\x04R\x06commit\"\xf6\x02\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -820,14 +876,19 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	" \x01(\bR\alagging\x12\x1d\n" +
 	"\n" +
 	"disk_ticks\x18\v \x01(\x04R\tdiskTicks\x12\x12\n" +
-	"\x04deaf\x18\f \x01(\bR\x04deaf\x12\x14\n" +
+	"\x04deaf\x18\f \x01(\bR\x04deaf\x12\x16\n" +
+	"\x06seated\x18\r \x01(\bR\x06seated\x12\x14\n" +
 	"\x04raft\x18\a \x01(\fH\x00R\x04raft\x12.\n" +
 	"\x05probe\x18\b \x01(\v2\x16.tess.replica.v1.ProbeH\x00R\x05probe\x121\n" +
 	"\x06report\x18\t \x01(\v2\x17.tess.replica.v1.ReportH\x00R\x06reportB\x06\n" +
-	"\x04body\"1\n" +
+	"\x04body\"\x84\x01\n" +
 	"\x05Probe\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04join\x18\x02 \x01(\x04R\x04join\"\xd3\x01\n" +
+	"\x04join\x18\x02 \x01(\x04R\x04join\x12;\n" +
+	"\n" +
+	"membership\x18\x03 \x01(\v2\x1b.tess.replica.v1.MembershipR\n" +
+	"membership\x12\x14\n" +
+	"\x05claim\x18\x04 \x01(\bR\x05claim\"\x8f\x03\n" +
 	"\x06Report\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
 	"\x04life\x18\x02 \x01(\x04R\x04life\x12\x12\n" +
@@ -837,7 +898,15 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"lastChange\x12;\n" +
 	"\n" +
 	"membership\x18\x06 \x01(\v2\x1b.tess.replica.v1.MembershipR\n" +
-	"membershipB0Z.example.org/tess/internal/control/replica/coreb\x06proto3"
+	"membership\x12\x10\n" +
+	"\x03led\x18\a \x01(\bR\x03led\x12\x12\n" +
+	"\x04seat\x18\b \x01(\tR\x04seat\x12;\n" +
+	"\x06claims\x18\t \x03(\v2#.tess.replica.v1.Report.ClaimsEntryR\x06claims\x12\x1c\n" +
+	"\telsewhere\x18\n" +
+	" \x03(\tR\telsewhere\x1a9\n" +
+	"\vClaimsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B0Z.example.org/tess/internal/control/replica/coreb\x06proto3"
 
 var (
 	file_internal_control_replica_core_core_proto_rawDescOnce sync.Once
@@ -851,7 +920,7 @@ func file_internal_control_replica_core_core_proto_rawDescGZIP() []byte {
 	return file_internal_control_replica_core_core_proto_rawDescData
 }
 
-var file_internal_control_replica_core_core_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_internal_control_replica_core_core_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_internal_control_replica_core_core_proto_goTypes = []any{
 	(*Batch)(nil),      // 0: tess.replica.v1.Batch
 	(*Command)(nil),    // 1: tess.replica.v1.Command
@@ -863,22 +932,25 @@ var file_internal_control_replica_core_core_proto_goTypes = []any{
 	(*Envelope)(nil),   // 7: tess.replica.v1.Envelope
 	(*Probe)(nil),      // 8: tess.replica.v1.Probe
 	(*Report)(nil),     // 9: tess.replica.v1.Report
+	nil,                // 10: tess.replica.v1.Report.ClaimsEntry
 }
 var file_internal_control_replica_core_core_proto_depIdxs = []int32{
-	1, // 0: tess.replica.v1.Batch.commands:type_name -> tess.replica.v1.Command
-	2, // 1: tess.replica.v1.Membership.since:type_name -> tess.replica.v1.Position
-	3, // 2: tess.replica.v1.Membership.members:type_name -> tess.replica.v1.Member
-	2, // 3: tess.replica.v1.Applied.position:type_name -> tess.replica.v1.Position
-	4, // 4: tess.replica.v1.Applied.membership:type_name -> tess.replica.v1.Membership
-	8, // 5: tess.replica.v1.Envelope.probe:type_name -> tess.replica.v1.Probe
-	9, // 6: tess.replica.v1.Envelope.report:type_name -> tess.replica.v1.Report
-	2, // 7: tess.replica.v1.Report.last:type_name -> tess.replica.v1.Position
-	4, // 8: tess.replica.v1.Report.membership:type_name -> tess.replica.v1.Membership
-	9, // [9:9] is the sub-list for method output_type
-	9, // [9:9] is the sub-list for method input_type
-	9, // [9:9] is the sub-list for extension type_name
-	9, // [9:9] is the sub-list for extension extendee
-	0, // [0:9] is the sub-list for field type_name
+	1,  // 0: tess.replica.v1.Batch.commands:type_name -> tess.replica.v1.Command
+	2,  // 1: tess.replica.v1.Membership.since:type_name -> tess.replica.v1.Position
+	3,  // 2: tess.replica.v1.Membership.members:type_name -> tess.replica.v1.Member
+	2,  // 3: tess.replica.v1.Applied.position:type_name -> tess.replica.v1.Position
+	4,  // 4: tess.replica.v1.Applied.membership:type_name -> tess.replica.v1.Membership
+	8,  // 5: tess.replica.v1.Envelope.probe:type_name -> tess.replica.v1.Probe
+	9,  // 6: tess.replica.v1.Envelope.report:type_name -> tess.replica.v1.Report
+	4,  // 7: tess.replica.v1.Probe.membership:type_name -> tess.replica.v1.Membership
+	2,  // 8: tess.replica.v1.Report.last:type_name -> tess.replica.v1.Position
+	4,  // 9: tess.replica.v1.Report.membership:type_name -> tess.replica.v1.Membership
+	10, // 10: tess.replica.v1.Report.claims:type_name -> tess.replica.v1.Report.ClaimsEntry
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_replica_core_core_proto_init() }
@@ -897,7 +969,7 @@ func file_internal_control_replica_core_core_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_replica_core_core_proto_rawDesc), len(file_internal_control_replica_core_core_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -28,6 +28,7 @@ func (p Proposal) size() int { return len(p.Command.Data) + entryOverhead }
 // leadership is the state of one term as leader.
 type leadership struct {
 	term   uint64
+	first  uint64 // the index of its first entry
 	serial uint64
 
 	queued  []Proposal // not yet in the log
@@ -58,7 +59,10 @@ type read struct {
 
 func (c *Core) beginLeading() {
 	commit := c.ballot.Commit
-	c.leader = &leadership{term: c.ballot.Term, joins: map[string]join{}, tickCommit: commit, recentCommit: commit, oldCommit: commit}
+	c.leader = &leadership{
+		term: c.ballot.Term, first: c.applied.Position.Index, joins: map[string]join{},
+		tickCommit: commit, recentCommit: commit, oldCommit: commit,
+	}
 	c.cfg.Logger.Info("leading the matchmakers", "term", c.ballot.Term)
 }
 

@@ -79,6 +79,7 @@ type join struct {
 	id      uint64
 	address string
 	empty   bool
+	knows   *Membership // nil from release 0.5
 	expires uint64
 }
 
@@ -89,7 +90,7 @@ type removal struct {
 
 func (c *Core) noteJoin(env *Envelope) {
 	if id := env.GetProbe().Join; id != 0 && c.leader != nil {
-		c.leader.joins[env.Name] = join{id, env.Address, env.Group == 0, c.ticks + ElectionTicks/4}
+		c.leader.joins[env.Name] = join{id, env.Address, env.Group == 0, env.GetProbe().Membership, c.ticks + ElectionTicks/4}
 	}
 }
 
@@ -192,6 +193,8 @@ func (c *Core) admitOne() bool {
 		case old == nil:
 			m := &Member{Id: j.id, Name: name, Address: j.address}
 			return c.change(pb.ConfChangeAddLearnerNode, m, members.with(name, m))
+		case !j.empty && j.address != old.Address && j.knows != nil && j.knows.Since.Index < members.Since.Index:
+			delete(joins, name) // it may be the old copy of a member that has moved, and will stop asking when it learns that
 		case !c.active(old.Id) && c.canRemove(old):
 			// A second process with the name of a working member must not evict it.
 			return c.change(pb.ConfChangeRemoveNode, old, members.with(name, nil))

@@ -34,13 +34,18 @@ type peer struct {
 // Receive handles a peer's message.
 func (c *Core) Receive(env *Envelope) {
 	if c.group != 0 && env.Group != 0 && env.Group != c.group {
-		c.recovery.foreigner = env.Name
-		if env.GetProbe() != nil {
-			c.answerProbe(env)
-		}
+		c.receiveForeign(env)
+		return
+	}
+	if c.learn(env.GetProbe().GetMembership()); c.err != nil {
 		return
 	}
 	p := c.hear(env)
+	// The group may have changed without this disk, or the sender may have moved.
+	stranger := p == nil || env.Group != 0 && c.known.byID(env.From) == nil && c.indispensable()
+	if stranger && env.GetReport() == nil && !c.recovery.pending && c.ticks != c.recovery.probed {
+		c.probe()
+	}
 	switch body := env.Body.(type) {
 	case *Envelope_Probe:
 		c.answerProbe(env)
@@ -49,8 +54,7 @@ func (c *Core) Receive(env *Envelope) {
 	case *Envelope_Report:
 		c.receiveReport(env)
 	case *Envelope_Raft:
-		if c.alone() && c.work.lastChange <= c.applied.Position.Index {
-			c.probe() // to learn whether the group has grown without this disk
+		if stranger || c.outdated {
 			return
 		}
 		if m := c.addressedToUs(env, body.Raft); m != nil && c.admit(m) {
@@ -62,7 +66,13 @@ func (c *Core) Receive(env *Envelope) {
 	}
 }
 
+// hear returns nil if env does not come from its id's address.
 func (c *Core) hear(env *Envelope) *peer {
+	seated := c.seated(env)
+	c.noteCaller(env, false)
+	if !seated {
+		return nil
+	}
 	p := c.peers[env.From]
 	if p == nil {
 		p = &peer{}
@@ -79,7 +89,7 @@ func (c *Core) addressedToUs(env *Envelope, data []byte) *pb.Message {
 	if proto.Unmarshal(data, m) != nil || m.GetFrom() != env.From || m.GetTerm() == 0 || env.Group == 0 {
 		return nil
 	}
-	if m.GetTo() == c.recovery.spare {
+	if m.GetTo() == c.recovery.spare && c.err == nil {
 		c.drain()
 		c.takeSpare(env.Group)
 		c.silence = 0
@@ -131,7 +141,9 @@ func (c *Core) ReceiveSnapshot(env *Envelope, state *Applied) bool {
 	if c.work.snapshot != nil || c.alone() || env.Group != state.GetMembership().GetGroup() || c.group != 0 && env.Group != c.group {
 		return false
 	}
-	c.hear(env)
+	if c.outdated || c.hear(env) == nil {
+		return false
+	}
 	m := c.addressedToUs(env, env.GetRaft())
 	// The state was read after Raft asked for it, perhaps under a later leader.
 	if m.GetType() != pb.MsgSnap || state.Position == nil || state.Position.Term > m.GetTerm() {
@@ -161,16 +173,17 @@ func (c *Core) SnapshotSent(id uint64, ok bool) {
 }
 
 func (c *Core) addressOf(id uint64) string {
-	if p := c.peers[id]; p != nil {
+	seat := c.seatOf(id)
+	if p := c.peers[id]; p != nil && seat == "" {
 		return p.address
 	}
-	return c.known.byID(id).GetAddress()
+	return seat
 }
 
 func (c *Core) send(o Outgoing, body isEnvelope_Body) {
 	o.Envelope = &Envelope{
 		Group: c.group, From: c.id(), Name: c.cfg.Name, Address: c.cfg.Address,
-		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), DiskTicks: c.diskTicks(), Deaf: c.deaf(), Body: body,
+		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), DiskTicks: c.diskTicks(), Deaf: c.deaf(), Seated: true, Body: body,
 	}
 	c.out.Send = append(c.out.Send, o)
 }

@@ -1,12 +1,12 @@
 package core
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
+	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
 )
 
@@ -40,11 +40,18 @@ type recovery struct {
 
 	seeds     map[string]bool // addresses that have neither answered nor refused
 	foreigner string          // a member of another group that answered
+	rival     rival
+	twin      rival  // another process with this member's name
+	movedTo   string // where the member has gone from this disk and address
+
+	led    uint64 // the last tick at which a report told of a leader that is free to change the membership
+	probed uint64 // the tick of the last probe
 }
 
 type report struct {
 	*Report
-	id uint64
+	id      uint64
+	address string
 }
 
 func (c *Core) startRecovery() {
@@ -54,6 +61,9 @@ func (c *Core) startRecovery() {
 		if address != c.cfg.Address {
 			c.recovery.seeds[address] = true
 		}
+	}
+	if c.moved() && c.alone() {
+		c.recovery.seeds[c.known.byName(c.cfg.Name).Address] = true
 	}
 	c.newRound()
 	if c.cfg.SkipRecovery && c.isMember() {
@@ -83,30 +93,39 @@ func (c *Core) behind() bool {
 }
 
 func (c *Core) tickRecovery() {
+	maps.DeleteFunc(c.callers, func(_ string, p caller) bool { return c.ticks-p.contacted >= ElectionTicks })
 	if c.ticks == ElectionTicks {
 		clear(c.recovery.seeds)
+	}
+	if c.ticks == ElectionTicks || c.alone() {
 		c.judge()
 	}
-	// A member that hears no leader may have been replaced, and must find out.
-	if c.behind() || c.silence > ElectionTicks && c.ticks%heartbeatTicks == 0 {
+	// A member that hears no leader may have been replaced, and must find out. One that is alone looks for others.
+	if c.behind() || c.silence > ElectionTicks && c.ticks%heartbeatTicks == 0 || c.alone() && c.ticks%(ElectionTicks/2) == 0 {
 		c.probe()
 	}
 }
 
 func (c *Core) probe() {
-	p := &Probe{Round: c.recovery.round}
-	if !c.isMember() || c.recovery.pending && c.ticks > ElectionTicks {
-		p.Join = c.recovery.spare
+	g := &c.recovery
+	g.probed = c.ticks
+	p := &Probe{Round: g.round, Membership: c.known}
+	if !c.outdated && !c.leftBehind() {
+		if !c.isMember() || g.pending && (c.ticks > ElectionTicks || c.moved()) {
+			p.Join = g.spare
+		}
+		p.Claim = g.pending && c.ticks > g.led+claimTicks && c.barred() == ""
 	}
 	addresses := slices.Clone(c.cfg.Seeds())
 	for _, m := range c.known.GetMembers() {
-		if m.Name != c.cfg.Name {
-			addresses = append(addresses, m.Address)
-		}
+		addresses = append(addresses, m.Address, c.seatOf(m.Id))
 	}
-	for _, heard := range c.peers {
-		if c.ticks-heard.contacted < ElectionTicks {
-			addresses = append(addresses, heard.address)
+	for _, r := range g.reports {
+		addresses = append(addresses, r.Elsewhere...)
+	}
+	for address, heard := range c.callers {
+		if !heard.foreign || c.alone() {
+			addresses = append(addresses, address)
 		}
 	}
 	slices.Sort(addresses)
@@ -118,18 +137,32 @@ func (c *Core) probe() {
 }
 
 func (c *Core) answerProbe(env *Envelope) {
+	if c.leftBehind() || c.ticks < c.recovery.twin.until {
+		return // the report would be taken for that of the other copy
+	}
 	c.send(Outgoing{Address: env.Address}, &Envelope_Report{&Report{
 		Round: env.GetProbe().Round, Life: c.incarnation, Term: c.ballot.GetTerm(),
 		Last: c.work.last, LastChange: c.work.lastChange, Membership: c.known,
+		Led: c.lead != raft.None, Seat: c.seatOf(env.From), Claims: maps.Clone(c.claims), Elsewhere: c.elsewhere(),
 	}})
 }
 
 func (c *Core) receiveReport(env *Envelope) {
-	r := env.GetReport()
+	g, r := &c.recovery, report{env.GetReport(), env.From, env.Address}
 	c.learn(r.Membership)
-	delete(c.recovery.seeds, env.Address)
-	if r.Round == c.recovery.round {
-		c.recovery.reports[env.Name] = report{r, env.From}
+	delete(g.seeds, env.Address)
+	if r.Led && r.LastChange <= r.Membership.GetSince().GetIndex() {
+		g.led = c.ticks
+	}
+	switch {
+	case env.Name == c.cfg.Name:
+		c.noteTwin(env)
+	case r.Round != g.round || c.ofOldCopy(env.Name, r):
+	case !g.pending && !env.Behind && c.unseats(r.Report):
+		c.cfg.Logger.Warn("the others listen to this matchmaker at another address", "address", r.Seat)
+		c.suspend()
+	default:
+		g.reports[env.Name] = r
 	}
 	c.judge()
 }
@@ -146,23 +179,22 @@ func (c *Core) learn(m *Membership) {
 	if c.group != 0 && m.GetGroup() != c.group || m.GetSince().GetIndex() <= c.known.GetSince().GetIndex() {
 		return
 	}
+	// A change at an index where this member has applied another entry is of another history, and the smaller group yields.
+	if m != c.applied.GetMembership() && m.Since.Index <= c.applied.GetPosition().GetIndex() && !c.Small() && !c.outdated {
+		return
+	}
+	c.keepClaims(m)
 	c.known = m
-	switch outgrown := c.alone() && m != c.applied.Membership; {
-	case c.applied != nil && slices.Contains(m.Removed, c.cfg.Name):
+	c.noteMove()
+	maps.DeleteFunc(c.recovery.reports, c.ofOldCopy)
+	switch {
+	case c.applied == nil:
+	case slices.Contains(m.Removed, c.cfg.Name):
 		c.err = ErrRemoved
-	case outgrown && !c.recovery.pending:
-		c.err = errOutgrown
-	case outgrown:
-		// Any earlier start from this disk may have logged a history of its own.
-		c.cfg.Logger.Warn("this disk is from before the group grew; discarding it")
-		c.applied, c.ballot = nil, &Ballot{}
-		c.log.Reset(nil)
-		c.work.last, c.work.lastChange = c.log.last(), 0
+	case m != c.applied.Membership:
+		c.noteNewer()
 	}
 }
-
-var errOutgrown = errors.New("this matchmaker's disk is from before the others joined, and it has been running apart from them; " +
-	"what it accepted meanwhile is lost; start it again to rejoin")
 
 // alone reports whether, by this disk, the group has no other member. Nobody else
 // can then have changed the membership.
@@ -204,7 +236,7 @@ func (c *Core) changing() bool {
 func (c *Core) judge() {
 	g := &c.recovery
 	own := c.known.byName(c.cfg.Name)
-	if !c.behind() || own == nil || len(c.unheard()) > 0 {
+	if !c.behind() || own == nil || len(c.unheard()) > 0 || c.err != nil || g.pending && c.barred() != "" {
 		return
 	}
 	// A disk from before the group grew lists too few to ask, so the seeds get a
@@ -213,10 +245,12 @@ func (c *Core) judge() {
 		return
 	}
 	term, floor, incarnations, intact, changing := c.ballot.Term, &Position{}, map[string]uint64{}, 0, c.changing()
+	seated := true
 	for name, r := range g.reports {
 		if c.known.byName(name) == nil {
 			continue
 		}
+		seated = seated && !c.unseats(r.Report)
 		incarnations[name] = r.Life
 		term = max(term, r.Term)
 		if c.known.isVoter(r.id) {
@@ -230,6 +264,9 @@ func (c *Core) judge() {
 	}
 	steady := maps.Equal(incarnations, g.incarnations)
 	g.incarnations = incarnations
+	if steady && g.pending {
+		c.adoptClaims()
+	}
 	c.newRound()
 	switch {
 	case !steady && len(incarnations) == 0:
@@ -245,6 +282,7 @@ func (c *Core) judge() {
 			c.group, g.pending, g.floor = c.known.Group, false, floor
 			c.restart(own.Id, term, own.Id)
 		}
+	case g.pending && !seated:
 	case g.pending:
 		vote := c.ballot.Vote
 		if term > c.ballot.Term || vote == 0 {
@@ -308,12 +346,16 @@ func (c *Core) checkHeartbeat(m *pb.Message, acknowledged *Position) bool {
 // waiting says why this member does not vote yet.
 func (c *Core) waiting() string {
 	switch unheard := c.unheard(); {
-	case c.recovery.pending && c.recovery.foreigner != "":
+	case c.recovery.pending && c.barred() != "":
+		return c.barred()
+	case c.recovery.pending && c.recovery.foreigner != "" && !c.alone():
 		return fmt.Sprintf("%s belongs to another group, as after a restore; empty this matchmaker's directory to join it", c.recovery.foreigner)
 	case !c.isMember():
 		return "waiting for the leader to admit it"
 	case c.recovery.pending && len(unheard) > 0:
 		return "waiting to hear from " + strings.Join(unheard, ", ")
+	case c.recovery.pending && c.moved():
+		return "waiting for the others to take its new address"
 	case c.behind() || !c.known.isVoter(c.id()):
 		return "catching up"
 	}

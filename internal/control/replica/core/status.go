@@ -7,6 +7,7 @@ type Status struct {
 	Leader   string // the leader's name; empty if none is known
 	Leading  bool   // this member leads and has applied all earlier entries
 	Waiting  string // why this member does not vote yet; empty if it does
+	Barred   bool   // and the others' return would not change that
 	Commit   uint64
 	Applied  uint64
 	LogBytes uint64
@@ -23,6 +24,7 @@ type MemberStatus struct {
 	// These are known while there is no leader, when each member calls all the others.
 	Silent bool
 	Behind bool // it has started again, and does not vote freely yet
+	Empty  bool // it has started again with no state
 }
 
 // Margin is how many more voters may fail before commits stop. It is
@@ -44,7 +46,7 @@ func (s Status) Margin() int {
 func (c *Core) Status() Status {
 	s := Status{
 		ID: c.id(), Term: c.ballot.GetTerm(), Leader: c.known.byID(c.lead).GetName(), Leading: c.leader != nil,
-		Waiting: c.waiting(), Commit: c.ballot.GetCommit(), Applied: c.applied.GetPosition().GetIndex(),
+		Waiting: c.waiting(), Barred: c.recovery.pending && c.barred() != "", Commit: c.ballot.GetCommit(), Applied: c.applied.GetPosition().GetIndex(),
 		LogBytes: c.log.bytesTo(c.log.lastIndex()),
 	}
 	for _, m := range c.known.GetMembers() {
@@ -52,10 +54,12 @@ func (c *Core) Status() Status {
 		member := MemberStatus{ID: m.Id, Name: m.Name, Address: m.Address, Voter: m.Voter, Healthy: healthy, Silent: true}
 		if m.Name == c.cfg.Name {
 			member.Silent, member.Behind = false, c.recovery.pending || c.recovery.floor != nil
+			member.Empty = c.applied == nil
 		}
-		for _, p := range c.peers { // by address, since an emptied member has no id
-			if p.address == c.addressOf(m.Id) && c.ticks-p.contacted < ElectionTicks {
+		for _, p := range c.callers { // by name, since an emptied member has no id
+			if p.name == m.Name && !p.foreign {
 				member.Silent, member.Behind = false, member.Behind || p.behind
+				member.Empty = member.Empty || p.empty
 			}
 		}
 		s.Members = append(s.Members, member)

@@ -27,6 +27,9 @@ type Write struct {
 	Entries []*pb.Entry // consecutive
 	OldLast uint64      // entries after Entries and up to here are deleted
 	Ballot  *Ballot
+
+	// Sole says that no other member has a copy, so that nobody else would notice if the entries went missing.
+	Sole bool
 }
 
 // An Apply is a run of committed entries for the machines.
@@ -167,7 +170,7 @@ func (c *Core) startWrite() bool {
 	if w.write != nil || len(w.writes) == 0 {
 		return false
 	}
-	next := &Write{Ballot: c.ballot, Compact: w.compact, OldLast: c.log.lastIndex()}
+	next := &Write{Ballot: c.ballot, Compact: w.compact, OldLast: c.log.lastIndex(), Sole: c.applied.GetMembership().voters() == 1}
 	if w.writes[0].Snapshot != nil {
 		if len(w.applies) > 0 {
 			return false
@@ -260,7 +263,8 @@ func (c *Core) Applied(state *Applied, outcomes []Outcome) {
 			// Raft already has the configuration of a snapshot that it accepted.
 			if e.GetType() == pb.EntryConfChange && c.node != nil && w.snapshot == nil {
 				change := &pb.ConfChange{}
-				if c.err = proto.Unmarshal(e.Data, change); c.err != nil {
+				if err := proto.Unmarshal(e.Data, change); err != nil {
+					c.err = err
 					return
 				}
 				c.node.ApplyConfChange(change)

@@ -26,10 +26,11 @@ import (
 // Keys. Those from stateStart up to stateEnd are the same on every member, and
 // are what a snapshot holds: the Applied record, then the machines' keys.
 const (
-	formatKey = "#format"
-	ballotKey = "#ballot"
-	baseKey   = "#base" // the last entry compacted away
-	logPrefix = "$"     // followed by the index, big-endian
+	formatKey   = "#format"
+	ballotKey   = "#ballot"
+	baseKey     = "#base"     // the last entry compacted away
+	outdatedKey = "#outdated" // present from MarkOutdated until a snapshot replaces the state
+	logPrefix   = "$"         // followed by the index, big-endian
 
 	appliedKey = "`"
 	stateStart = appliedKey
@@ -62,7 +63,8 @@ type Disk struct {
 	db   *pebble.DB
 	tags []byte // of the machines, in order
 
-	written uint64 // the last link of the writes
+	written uint64   // the last link of the writes
+	reached vfs.File // nil until a sole member has written
 }
 
 // Open opens or creates the database.
@@ -140,7 +142,7 @@ func (d *Disk) checkFormat() error {
 }
 
 // Close closes the database, which nothing may be using.
-func (d *Disk) Close() error { return d.db.Close() }
+func (d *Disk) Close() error { return errors.Join(d.closeReached(), d.db.Close()) }
 
 // Snapshot returns a consistent view, which the caller closes.
 func (d *Disk) Snapshot() *pebble.Snapshot { return d.db.NewSnapshot() }
@@ -153,6 +155,9 @@ func (d *Disk) Load() (core.Saved, error) {
 		return saved, err
 	}
 	if err := errors.Join(get(d.db, ballotKey, saved.Ballot), get(d.db, baseKey, base)); err != nil {
+		return saved, err
+	}
+	if saved.Outdated, err = has(d.db, outdatedKey); err != nil {
 		return saved, err
 	}
 	saved.Log = core.NewLog(base, d.entries)
@@ -187,7 +192,7 @@ func (d *Disk) Write(w *core.Write) error {
 	err := put(b, []byte(ballotKey), w.Ballot)
 	switch {
 	case w.Install != nil:
-		err = errors.Join(err, d.install(), d.restoreMachines(), compact(b, w.Install.Position, 1<<63))
+		err = errors.Join(err, d.install(), d.restoreMachines(), compact(b, w.Install.Position, 1<<63), b.Delete([]byte(outdatedKey), nil), d.forgetReached())
 	case w.Compact != nil:
 		err = errors.Join(err, compact(b, w.Compact, w.Compact.Index+1))
 	}
@@ -197,10 +202,13 @@ func (d *Disk) Write(w *core.Write) error {
 	if n := len(w.Entries); n > 0 && w.Entries[n-1].GetIndex() < w.OldLast {
 		err = errors.Join(err, b.DeleteRange(logKey(w.Entries[n-1].GetIndex()+1), logKey(w.OldLast+1), nil))
 	}
-	if err != nil {
-		return err
+	if err == nil {
+		err = d.commitWrite(b)
 	}
-	return d.commitWrite(b)
+	if n := len(w.Entries); err == nil && w.Sole && n > 0 {
+		err = d.noteReached(w.Entries[n-1].GetIndex())
+	}
+	return err
 }
 
 // compact deletes the entries below end, and makes the log continue after base.
@@ -251,6 +259,17 @@ func get(r pebble.Reader, key string, m proto.Message) error {
 	}
 	defer closer.Close()
 	return proto.Unmarshal(value, m)
+}
+
+func has(r pebble.Reader, key string) (bool, error) {
+	_, closer, err := r.Get([]byte(key))
+	if errors.Is(err, pebble.ErrNotFound) {
+		return false, nil
+	}
+	if err != nil {
+		return false, err
+	}
+	return true, closer.Close()
 }
 
 func put(b *pebble.Batch, key []byte, m proto.Message) error {

@@ -21,8 +21,9 @@ func (w *world) runClient() {
 		return
 	}
 	next := func() { w.after(w.upTo(300*time.Millisecond), w.runClient) }
-	for _, i := range w.rand.Perm(len(w.members)) {
-		if l := w.members[i].life; l != nil {
+	machines := w.machines()
+	for _, i := range w.rand.Perm(len(machines)) {
+		if l := machines[i].life; l != nil {
 			if _, term := l.core.Leader(); term != 0 {
 				l.call(w.draw(), next)
 				return
@@ -77,6 +78,11 @@ func (l *life) call(r request, then func()) {
 	l.clients = append(l.clients, func() { finish(nil) })
 	l.after(2*time.Second, func() { finish(nil) })
 	l.later(l.upTo(time.Millisecond), func() {
+		if l.core.Small() && l.core.Lacks(l.token) {
+			l.checkToken()
+			finish(refused{})
+			return
+		}
 		if r.kind == read {
 			l.core.Barrier(func(err error) { done(l.readJob(r.key), err) })
 			return

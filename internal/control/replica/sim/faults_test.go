@@ -8,7 +8,7 @@ import (
 
 // injectFaults draws faults until w.faulty is cleared. Any number of members may be
 // down, paused or cut off. Only a minority may be without data that it once had.
-func (w *world) injectFaults() {
+func (w *world) injectFaults(always ...func(*member)) {
 	w.faulty = true
 	faults := []func(*member){
 		(*member).crash, (*member).crash, (*member).rollBack, (*member).rollBack, (*member).rollBack, (*member).wipe,
@@ -17,7 +17,7 @@ func (w *world) injectFaults() {
 	}
 	// A run uses some kinds only, and its own pace, so that rare combinations come up.
 	w.rand.Shuffle(len(faults), func(i, j int) { faults[i], faults[j] = faults[j], faults[i] })
-	faults = faults[:3+w.rand.IntN(len(faults)-2)]
+	faults = append(faults[:3+w.rand.IntN(len(faults)-2)], always...)
 	pace := time.Duration(1+w.rand.IntN(8)) * time.Second
 
 	var next func()
@@ -40,6 +40,9 @@ func (w *world) endFaults() {
 	w.note("faults end")
 	w.faulty, w.lossy = false, false
 	clear(w.cut)
+	for _, m := range w.copies {
+		m.stop(true)
+	}
 	for _, m := range w.members {
 		m.slow = false
 		m.start()
@@ -77,7 +80,7 @@ func (m *member) mayLose() bool {
 	for _, o := range m.members {
 		if o.harmed && o.life != nil && m.leader() != nil {
 			s := o.life.core.Status()
-			o.harmed = s.Waiting != "" || s.Applied <= o.owes
+			o.harmed = s.Waiting != "" || s.Applied <= o.owes || o.apart
 		}
 		if o.harmed && o != m {
 			harmed++
@@ -88,7 +91,7 @@ func (m *member) mayLose() bool {
 
 func (m *member) replaceDisk(fs *vfs.MemFS) {
 	m.stop(false)
-	m.fs, m.harmed, m.owes = fs, true, m.maxApplied
+	m.fs, m.harmed, m.owes, m.apart = fs, true, m.maxApplied, false
 }
 
 func (m *member) rollBack() {

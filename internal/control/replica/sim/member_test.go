@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -20,7 +21,8 @@ import (
 type member struct {
 	*world
 	number  int
-	name    string // also its address
+	name    string
+	address string // its name, until it moves
 	fs      *vfs.MemFS
 	images  []*vfs.MemFS // earlier states of the disk
 	life    *life        // nil while it is down
@@ -33,6 +35,10 @@ type member struct {
 	// A member that has lost data is harmed until it votes again and has applied up to owes.
 	harmed bool
 	owes   uint64
+
+	early []*vfs.MemFS // images of the disk from while the group was growing
+	twice bool         // its name has been started at two addresses
+	apart bool         // it has such a disk, and may be logging a history of its own
 }
 
 // A life is one run of a member's process. It does what package replica does, with events for goroutines.
@@ -43,6 +49,7 @@ type life struct {
 	pausedUntil time.Duration
 	busyUntil   time.Duration // it ticks and sends, and what arrives waits
 	staged      bool
+	stagedApart bool // what is staged is of a history apart
 	lastNow     int64
 	clients     []func() // tell them that the connection broke
 }
@@ -65,6 +72,16 @@ func (m *member) found() {
 	must(d.Close())
 }
 
+// seeds are the first three members. An early disk knows of none.
+func (m *member) seeds() (addresses []string) {
+	for _, o := range m.members[:min(3, len(m.members))] {
+		if !m.apart {
+			addresses = append(addresses, o.address)
+		}
+	}
+	return addresses
+}
+
 func (m *member) start() {
 	if m.life != nil {
 		return
@@ -75,7 +92,7 @@ func (m *member) start() {
 	saved, err := l.disk.Load()
 	must(err)
 	l.core = core.New(core.Config{
-		Name: m.name, Address: m.name, Seeds: func() []string { return []string{"m0", "m1", "m2"}[:min(3, len(m.members))] }, KeepLog: m.keepLog,
+		Name: m.name, Address: m.address, Seeds: m.seeds, KeepLog: m.keepLog,
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler), SkipRecovery: m.noRecovery,
 	}, saved)
 	var beat func()
@@ -121,7 +138,10 @@ func (l *life) do(event func()) {
 	l.core.SetClock(l.clock())
 	event()
 	out := l.core.Flush()
-	must(l.core.Err())
+	if err := l.core.Err(); err != nil {
+		l.end(err)
+		return
+	}
 	for _, o := range out.Send {
 		l.send(o)
 	}
@@ -131,12 +151,28 @@ func (l *life) do(event func()) {
 	if out.Apply != nil {
 		l.apply(out.Apply)
 	}
-	if _, term := l.core.Leader(); term != 0 {
+	if _, term := l.core.Leader(); term != 0 && !l.apart {
 		if other, ok := l.leaders[term]; ok && other != l.number {
 			violate("m%d and %s both led term %d", other, l.name, term)
 		}
 		l.leaders[term] = l.number
 	}
+}
+
+// end does what a matchmaker does when its core has stopped.
+func (l *life) end(err error) {
+	l.note("%s at %s ends: %v", l.name, l.address, err)
+	switch {
+	case errors.Is(err, core.ErrOutdated) && l.harmed:
+		l.tally["outdated"]++
+		must(l.disk.MarkOutdated())
+		l.after(time.Second, l.start)
+	case errors.Is(err, core.ErrMoved) && l.twice:
+		l.tally["fenced"]++
+	default:
+		must(err)
+	}
+	l.stop(true)
 }
 
 func (l *life) diskTime() time.Duration {
@@ -153,6 +189,9 @@ func (l *life) write(w *core.Write) {
 	}
 	l.later(extra+l.diskTime(), func() {
 		must(l.disk.Write(w))
+		if w.Install != nil {
+			l.apart = l.stagedApart
+		}
 		l.later(l.upTo(time.Millisecond), func() {
 			l.core.Wrote()
 			if w.Install != nil {
@@ -182,6 +221,9 @@ func (l *life) apply(a *core.Apply) {
 // checkEntry demands that all members apply the same entries. Without recovery it
 // stands back, so that the clients' history has to show the damage.
 func (l *life) checkEntry(e *pb.Entry) {
+	if l.apart {
+		return
+	}
 	entry := fmt.Sprint(e.GetTerm(), " ") + string(e.Data)
 	if first, ok := l.applied[e.GetIndex()]; ok && first != entry && !l.noRecovery {
 		violate("%s applied another entry %d than the rest", l.name, e.GetIndex())
@@ -190,13 +232,13 @@ func (l *life) checkEntry(e *pb.Entry) {
 }
 
 func (l *life) send(o core.Outgoing) {
-	to := l.byName(o.Address)
+	to := l.at(o.Address)
 	if l.verbose {
 		m := &pb.Message{}
 		must(proto.Unmarshal(o.Envelope.GetRaft(), m))
 		entries := len(m.Entries)
 		m.Entries, m.From, m.To = nil, nil, nil
-		fmt.Printf("%12v   %s>%s %v +%d %v%v\n", l.now, l.name, to.name, m, entries, o.Envelope.GetProbe(), o.Envelope.GetReport().GetLast())
+		fmt.Printf("%12v   %s>%s %v +%d %v%v\n", l.now, l.address, to.address, m, entries, o.Envelope.GetProbe(), o.Envelope.GetReport().GetLast())
 	}
 	if o.SnapshotFor == 0 {
 		l.carry(l.member, to, func(peer *life) {
@@ -218,6 +260,7 @@ func (l *life) send(o core.Outgoing) {
 			if !peer.staged {
 				staged, err := peer.disk.Stage(bytes.NewReader(state.Bytes()))
 				must(err)
+				peer.stagedApart = l.apart
 				arrived, peer.staged = true, peer.core.ReceiveSnapshot(o.Envelope, staged)
 			}
 		})

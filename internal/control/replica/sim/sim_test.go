@@ -32,7 +32,7 @@ func (w *world) play(story func()) (problem string) {
 		default:
 			problem = fmt.Sprintf("at %v: panic: %v\n%s", w.now, p, debug.Stack())
 		}
-		for _, m := range w.members {
+		for _, m := range w.machines() {
 			if m.life != nil {
 				_ = m.life.disk.Close() // a panic may have left it in use
 			}
@@ -120,6 +120,10 @@ func simulate(seed uint64, noRecovery bool) (*world, string) {
 
 // eachSeed simulates the seeds in TESS_SIM_SEEDS, or a few, and reports to judge one at a time.
 func eachSeed(t *testing.T, quick string, noRecovery bool, judge func(seed uint64, w *world, problem string)) {
+	eachRun(t, quick, func(seed uint64) (*world, string) { return simulate(seed, noRecovery) }, judge)
+}
+
+func eachRun(t *testing.T, quick string, run func(seed uint64) (*world, string), judge func(seed uint64, w *world, problem string)) {
 	from, to, _ := strings.Cut(cmp.Or(os.Getenv("TESS_SIM_SEEDS"), quick), "-")
 	first, err1 := strconv.ParseUint(from, 10, 64)
 	last, err2 := strconv.ParseUint(cmp.Or(to, from), 10, 64)
@@ -131,7 +135,7 @@ func eachSeed(t *testing.T, quick string, noRecovery bool, judge func(seed uint6
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := first; seed <= last; seed++ {
 		runs.Go(func() error {
-			w, problem := simulate(seed, noRecovery)
+			w, problem := run(seed)
 			mu.Lock()
 			defer mu.Unlock()
 			judge(seed, w, problem)

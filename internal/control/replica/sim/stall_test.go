@@ -59,11 +59,12 @@ func TestALeaderThatHasStartedAgainIsNotWaitedFor(t *testing.T) {
 			w.awaitWhole()
 			w.runFor(time.Second)
 			old := w.leader()
+			_, term := old.life.core.Leader()
 			old.stop(false)
 			old.start()
 			followed := func() bool {
 				for _, m := range w.members {
-					if address, _ := m.life.core.Leader(); address == old.name {
+					if address, _ := m.life.core.Leader(); address == old.name && m.life.core.Status().Term == term { // it may win the next term at once
 						return true
 					}
 				}

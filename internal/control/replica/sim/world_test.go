@@ -7,6 +7,7 @@ import (
 	"hash/fnv"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/anishathalye/porcupine"
@@ -29,6 +30,8 @@ type world struct {
 	keepLog    uint64
 
 	members []*member
+	copies  []*member       // the folders that members left behind when they moved
+	token   core.Mark       // what clients' tokens say of the history
 	cut     map[[2]int]bool // messages from the first to the second are lost
 	lossy   bool            // messages are lost, repeated and held up at random
 	latency time.Duration   // each message takes half to all of this more
@@ -65,7 +68,7 @@ func newWorld(seed uint64, size int, noRecovery bool) *world {
 	}
 	w.keepLog = 1 << (10 + w.rand.IntN(8))
 	for i := range size {
-		w.members = append(w.members, &member{world: w, number: i, name: fmt.Sprint("m", i), fs: vfs.NewCrashableMem()})
+		w.members = append(w.members, &member{world: w, number: i, name: fmt.Sprint("m", i), address: fmt.Sprint("m", i), fs: vfs.NewCrashableMem()})
 	}
 	return w
 }
@@ -131,12 +134,19 @@ func (w *world) carry(from, to *member, deliver func(*life)) {
 		if l := to.life; l != nil {
 			l.do(func() { deliver(l) })
 		} else if to.refuses {
-			sender.do(func() { sender.core.Unreachable(to.name) })
+			sender.do(func() { sender.core.Unreachable(to.address) })
 		}
 	})
 }
 
 func (w *world) byName(name string) *member { return w.members[name[1]-'0'] }
+
+func (w *world) machines() []*member { return slices.Concat(w.members, w.copies) }
+
+func (w *world) at(address string) *member {
+	all := w.machines()
+	return all[slices.IndexFunc(all, func(m *member) bool { return m.address == address })]
+}
 
 // leader returns the running leader of the highest term, if any.
 func (w *world) leader() (found *member) {

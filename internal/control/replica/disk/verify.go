@@ -1,0 +1,59 @@
+package disk
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/sstable"
+)
+
+// Verify reads every table from its file, past Pebble's cache, and checks each block. Pebble itself reads a block
+// only when it is needed, which may be when the other copies are gone. Damage is a pebble.ErrCorruption.
+func (d *Disk) Verify(ctx context.Context) error {
+	names, err := d.tables()
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		failure := d.verifyTable(ctx, name)
+		if failure == nil {
+			continue
+		}
+		// A compaction may have read it whole, and deleted it.
+		if live, err := d.tables(); err != nil || slices.Contains(live, name) {
+			return errors.Join(fmt.Errorf("table %s: %w", name, blame(failure)), err)
+		}
+	}
+	return nil
+}
+
+// tables lists the files that hold the database's present tables.
+func (d *Disk) tables() (names []string, err error) {
+	levels, err := d.db.SSTables()
+	for _, table := range slices.Concat(levels...) {
+		names = append(names, table.BackingSSTNum.String()+".sst")
+	}
+	slices.Sort(names)
+	return slices.Compact(names), err
+}
+
+func (d *Disk) verifyTable(ctx context.Context, name string) error {
+	f, err := d.cfg.FS.Open(d.cfg.FS.PathJoin(d.cfg.Dir, name))
+	if err != nil {
+		return err
+	}
+	readable, err := sstable.NewSimpleReadable(f)
+	if err != nil {
+		return errors.Join(err, f.Close())
+	}
+	table, err := sstable.NewReader(context.WithoutCancel(ctx), readable, d.opts.MakeReaderOptions())
+	if err != nil {
+		return errors.Join(err, readable.Close())
+	}
+	return errors.Join(table.ValidateBlockChecksums(), table.Close())
+}

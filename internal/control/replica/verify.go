@@ -1,0 +1,38 @@
+package replica
+
+import (
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// verifyRest is how many times as long as a reading of the tables took the disk is left alone.
+const verifyRest = 100
+
+// verify reads every table at the start and from time to time, so that damage
+// is found while the other members' copies are whole.
+func (r *Replica) verify() {
+	for {
+		began := time.Now()
+		err := r.disk.Verify(r.running)
+		rest := max(r.cfg.VerifyEvery(), verifyRest*time.Since(began))
+		r.verified.Store(err == nil)
+		switch {
+		case r.running.Err() != nil:
+			return
+		case pebble.IsCorruptionError(err) && len(r.Status().Members) > 1: // a sole member serves what it can
+			r.damaged(err)
+		case err != nil:
+			r.cfg.Logger.Error("cannot read all of this matchmaker's state; check its disk, and take a backup if it is the only one", "error", err)
+			rest = r.cfg.VerifyEvery()
+		}
+		select {
+		case <-time.After(rest):
+		case <-r.running.Done():
+			return
+		}
+	}
+}
+
+// Verified reports whether this member has read all of its state since it started, and found it whole the last time.
+func (r *Replica) Verified() bool { return r.verified.Load() }
