@@ -23,6 +23,8 @@ type Options struct {
 	Fetching func(bool)
 	// Admit, if set, is called before any program runs, and waits until its cores and memory are free. Inputs arrive meanwhile.
 	Admit func()
+	// Ended, if set, is called when there is a result and no more programs will run, a moment before Run returns.
+	Ended func()
 	// Stdout and Stderr, if set, get the program's output as it comes.
 	Stdout, Stderr io.Writer
 }
@@ -55,6 +57,9 @@ type Attempt struct {
 	shows    sandbox.Tenant // what its sandbox must
 	resident *resident      // the program, if it stays up and has been started
 	aside    sentFiles      // those in the resident's sandbox, once a merge has another
+
+	signalled func() bool // whether box has had a signal from outside
+	probation *probation  // of the last run
 
 	vacated       bool
 	restartPoint  restartPoint
@@ -110,11 +115,18 @@ func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 		result, err = a.pack(outputs)
 	}
 	report.Usage = a.Usage()
+	a.runner.disk.note(err)
+	if err == nil && a.opts.Ended != nil {
+		a.opts.Ended()
+	}
+	if _, judged := errors.AsType[*failure](err); (err == nil || judged) && outcomeOf(err) != api.Outcome_OUTCOME_RECLAIMED && a.probation.wait() != nil {
+		err, report.Part = errSignalled, nil
+	}
 	if err == nil {
 		report.Skipped = a.skipped()
 		return report, result
 	}
-	Explain(report, err)
+	Explain(report, a.blameSignal(err))
 	if report.GetOutcome() == api.Outcome_OUTCOME_RECLAIMED || ctx.Err() != nil {
 		return report, nil
 	}

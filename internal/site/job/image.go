@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/filetree"
@@ -102,10 +103,20 @@ func (a *Attempt) unpackImage(ctx context.Context, t sandbox.Tenant, it *item) e
 		return err
 	}
 	defer boxes.Discard(box)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	diskFull, signalled := a.runner.disk.watch(ctx, box), box.WatchSignals()
 	if strings.HasSuffix(name, ".tar") {
 		err = untarImage(box, file)
 	} else {
 		err = a.unpackSIF(ctx, box)
+		time.Sleep(sandbox.SignalSkew) // its probation: every later job would get what it has left
+	}
+	switch a.runner.disk.look(box, true); {
+	case diskFull():
+		return errDiskFull
+	case signalled():
+		return errSignalled
 	}
 	if err := cmp.Or(check(), err); err != nil {
 		return err

@@ -26,6 +26,7 @@ const (
 type inputs struct {
 	a       *Attempt
 	session *stream.Session // nil unless streamed
+	reading *reads          // nil unless a program may read from it
 	bytes   int64           // of local disk set aside for them
 
 	staged   []staged
@@ -214,18 +215,8 @@ func (in *inputs) release(i int) {
 	}
 }
 
-// begin lets one run of the program read. See stream.Session.Begin.
-func (in *inputs) begin(failed func(error)) (end func()) {
-	if in.session == nil {
-		return func() {}
-	}
-	return in.session.Begin(failed)
-}
-
 func (in *inputs) close() {
-	if in.session != nil {
-		in.session.Close()
-	}
+	in.closeStream()
 	if in.cancel != nil {
 		in.cancel()
 		close(in.orders)

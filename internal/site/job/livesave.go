@@ -17,6 +17,7 @@ import (
 // writes its state to a new file and renames that to the checkpoint's path.
 type liveSaves struct {
 	a      *Attempt
+	record record
 	work   workdir
 	name   string
 	signal syscall.Signal
@@ -24,15 +25,18 @@ type liveSaves struct {
 	last     *os.File
 	lastInfo fs.FileInfo
 	taken    int
+	// doubted is a new file that waits to be taken until cleared says that the reads before it were sound.
+	doubted fs.FileInfo
+	cleared func() (bool, error)
 }
 
 // openLiveSaves returns nil for a program that exits to save. The sandbox must be populated.
-func (a *Attempt) openLiveSaves() (*liveSaves, error) {
+func (a *Attempt) openLiveSaves(record record) (*liveSaves, error) {
 	program := a.b.GetProgram()
 	if program.GetSaveSignal() == "" {
 		return nil, nil
 	}
-	l := &liveSaves{a: a, name: path.Clean(program.GetCheckpoint()), signal: unix.SignalNum("SIG" + program.GetSaveSignal())}
+	l := &liveSaves{a: a, record: record, name: path.Clean(program.GetCheckpoint()), signal: unix.SignalNum("SIG" + program.GetSaveSignal())}
 	if l.signal == 0 {
 		return nil, blame("--save-signal %s names no signal", program.GetSaveSignal())
 	}
@@ -76,6 +80,12 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 	if l.last != nil && os.SameFile(info, l.lastInfo) || beingWritten(f) {
 		return false, nil
 	}
+	if l.doubted == nil || !os.SameFile(info, l.doubted) || !info.ModTime().Equal(l.doubted.ModTime()) {
+		l.doubted, l.cleared = info, l.a.inputs.doubts()
+	}
+	if cleared, err := l.cleared(); !cleared {
+		return false, err
+	}
 	if err := l.a.checkSize(info.Size()); err != nil {
 		return false, err
 	}
@@ -84,10 +94,10 @@ func (l *liveSaves) take(ctx context.Context, position time.Duration) (taken boo
 		l.a.spool.drop([]file{state})
 		return false, statErr
 	}
-	if err := cmp.Or(err, intact(l.a.shown...)); err != nil {
+	if err := cmp.Or(err, l.record.check(true)); err != nil {
 		return false, err
 	}
-	state.shape = shapeOf(info)
+	state.shape, l.doubted = shapeOf(info), nil
 	f, l.last, l.lastInfo = l.last, f, info
 	l.taken++
 	l.a.advance([]file{state}, position)

@@ -34,8 +34,9 @@ type meter struct {
 	advanced   bool // a save holds progress of this attempt's own
 	unsaved    string
 
-	abandoned   *api.Input
-	abandonedAt int64
+	abandoned    *api.Input
+	abandonedAt  int64
+	abandonedFor int64 // how much of the rest is worth fetching
 }
 
 func newMeter(source stream.Source) *meter { return &meter{source: source, start: time.Now()} }
@@ -145,7 +146,9 @@ func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 	left, change := length, +1
 	m.wait(change)
 	defer func() { m.wait(-change) }()
-	err := m.copy(ctx, writerFunc(func(p []byte) (int, error) {
+	counted := &tally{m: m}
+	counted.misses, _ = w.(missCounter)
+	counted.w = writerFunc(func(p []byte) (int, error) {
 		m.wait(-change) // a slow reader is not stalled, nor one that has it all
 		left -= int64(len(p))
 		if left <= 0 {
@@ -153,29 +156,35 @@ func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 		}
 		defer m.wait(change)
 		return w.Write(p)
-	}), in, offset, length)
+	})
+	err := m.copyTo(ctx, counted, in, offset, length)
 	if err != nil && left > 0 {
 		m.mu.Lock()
 		defer m.mu.Unlock()
-		m.abandoned, m.abandonedAt = in, offset+length-left
+		m.abandoned, m.abandonedAt, m.abandonedFor = in, offset+length-left, min(left, max(3*(length-left), 1))
 	}
 	return err
 }
 
-// finishAbandoned returns once the caches have the place at which a program's read last broke off.
+// finishAbandoned returns once the caches have the place at which a program's read last broke off, and
+// three times as much beyond as it had got. So a few attempts get through a read of any length, and head costs little.
 func (m *meter) finishAbandoned(ctx context.Context) error {
 	m.mu.Lock()
-	in, at := m.abandoned, m.abandonedAt
+	in, at, length := m.abandoned, m.abandonedAt, m.abandonedFor
 	m.mu.Unlock()
 	if in == nil {
 		return nil
 	}
-	return m.source.Copy(ctx, io.Discard, in, at, 1)
+	return m.source.Copy(ctx, io.Discard, in, at, length)
 }
 
 // copy is the source's, counting the bytes.
 func (m *meter) copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
-	if err := m.source.Copy(ctx, &tally{m: m, w: w}, in, offset, length); err != nil {
+	return m.copyTo(ctx, &tally{m: m, w: w}, in, offset, length)
+}
+
+func (m *meter) copyTo(ctx context.Context, counted *tally, in *api.Input, offset, length int64) error {
+	if err := m.source.Copy(ctx, counted, in, offset, length); err != nil {
 		return readFailure(in, err)
 	}
 	return nil
@@ -199,9 +208,12 @@ func (m *meter) admit(wait func()) {
 
 // tally counts one read as it passes.
 type tally struct {
-	m *meter
-	w io.Writer
+	m      *meter
+	w      io.Writer
+	misses missCounter // may be nil
 }
+
+type missCounter interface{ Missed(bytes int64) }
 
 func (t *tally) Write(p []byte) (int, error) {
 	n, err := t.w.Write(p)
@@ -213,6 +225,9 @@ func (t *tally) Write(p []byte) (int, error) {
 
 // Missed is how the cache's client says that the read made the region fetch bytes.
 func (t *tally) Missed(bytes int64) {
+	if t.misses != nil {
+		t.misses.Missed(bytes)
+	}
 	t.m.mu.Lock()
 	defer t.m.mu.Unlock()
 	t.m.missed += bytes

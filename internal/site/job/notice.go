@@ -3,6 +3,8 @@ package job
 import (
 	"context"
 	"time"
+
+	"example.org/tess/internal/site/sandbox"
 )
 
 // Notice says that the machine must be left. The zero value never comes.
@@ -22,6 +24,16 @@ func (n Notice) given() bool {
 	case <-n.Given:
 		return true
 	default:
+		return false
+	}
+}
+
+// comesSoon reports whether notice has come, or does so as soon as it would from a signal that a job has just had.
+func (n Notice) comesSoon() bool {
+	select {
+	case <-n.Given:
+		return true
+	case <-time.After(sandbox.SignalSkew):
 		return false
 	}
 }

@@ -50,12 +50,12 @@ func (a *Attempt) residentKey() string {
 }
 
 // acquire gets the attempt a sandbox: that of a waiting resident of its own kind, or else an empty one.
-func (a *Attempt) acquire(tenant sandbox.Tenant) (err error) {
+func (a *Attempt) acquire(tenant sandbox.Tenant) error {
 	a.shows = tenant
 	if a.staysUp() {
 		key := a.residentKey()
 		if p := a.runner.parking.take(func(p *parked) bool { return p.key == key }); p != nil {
-			a.resident, a.box, a.sent = p.resident, p.box, p.sent
+			a.resident, a.box, a.sent, a.signalled = p.resident, p.box, p.sent, p.signalled
 			release(p.held)
 			return nil
 		}
@@ -64,18 +64,24 @@ func (a *Attempt) acquire(tenant sandbox.Tenant) (err error) {
 	if p := a.runner.parking.take(func(p *parked) bool { return !a.gathers() || p.task != a.b.GetId().GetTask() }); p != nil {
 		a.runner.parking.end(p)
 	}
-	a.box, err = a.runner.cfg.Sandboxes.Acquire(tenant)
+	return a.newBox()
+}
+
+// newBox gets the attempt an empty sandbox.
+func (a *Attempt) newBox() (err error) {
+	if a.box, err = a.runner.cfg.Sandboxes.Acquire(a.shows); err == nil {
+		a.signalled = a.box.WatchSignals()
+	}
 	return err
 }
 
 // setAside leaves the attempt's resident, if it has one, in its sandbox, and gets another sandbox for a merge.
-func (a *Attempt) setAside() (err error) {
+func (a *Attempt) setAside() error {
 	if !a.resident.up() {
 		return nil
 	}
 	a.aside, a.sent = a.sent, nil
-	a.box, err = a.runner.cfg.Sandboxes.Acquire(a.shows)
-	return err
+	return a.newBox()
 }
 
 // park keeps the attempt's resident for the next attempt, with its sandbox and its software, or else ends it.
@@ -91,7 +97,7 @@ func (a *Attempt) park() {
 	if a.box == r.box {
 		a.box, p.sent = nil, a.sent
 	}
-	if r.up() && r.waiting && !a.opts.Notice.given() && removeInputs(r.box) == nil {
+	if r.up() && r.waiting && !a.opts.Notice.given() && !r.signalled() && removeInputs(r.box) == nil {
 		a.runner.parking.add(p)
 	} else {
 		a.runner.parking.end(p)

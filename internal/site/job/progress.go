@@ -88,7 +88,7 @@ func (a *Attempt) save() {
 }
 
 func (a *Attempt) snapshot() *save {
-	return &save{progress: a.progress, logs: []parcel.Source{a.stdout.snapshot(), a.stderr.snapshot()}}
+	return &save{progress: a.progress, probation: a.probation, logs: []parcel.Source{a.stdout.snapshot(), a.stderr.snapshot()}}
 }
 
 // saves reports whether the job has progress to keep, and somewhere to keep it.

@@ -25,6 +25,8 @@ const pipesDir = "steps"
 // for a step, which also says that it has finished the one before, and reads the step from another.
 type resident struct {
 	box            *sandbox.Sandbox
+	signalled      func() bool // since before its start
+	endReads       func()      // of the last attempt that it served; may be nil
 	asks, steps    *os.File
 	stdout, stderr outputSwitch
 	kill           context.CancelFunc
@@ -181,7 +183,16 @@ func (r *resident) stop() {
 		r.kill()
 		<-r.ended
 		r.closePipes()
+		r.keepReading(nil)
 	}
+}
+
+// keepReading ends the reads that were kept open before, and keeps those that end ends.
+func (r *resident) keepReading(end func()) {
+	if r.endReads != nil {
+		r.endReads()
+	}
+	r.endReads = end
 }
 
 func (r *resident) closePipes() {

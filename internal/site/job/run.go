@@ -3,7 +3,6 @@ package job
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"sync"
 	"syscall"
@@ -13,12 +12,8 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/site/sandbox"
-	"example.org/tess/internal/site/stream"
 	"example.org/tess/internal/syntax/units"
 )
-
-// signalSkew is how long after a job's processes the pilot may get a signal that was sent to them all.
-const signalSkew = 250 * time.Millisecond
 
 // ending is how a run of the program ended by itself.
 type ending struct {
@@ -79,17 +74,22 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	}
 	ctx, kill := context.WithCancelCause(ctx)
 	defer kill(nil)
-	w, err := a.newWatch(saveAfter)
+	if a.signalled() {
+		return ending{}, errSignalled
+	}
+	record := a.startRecord(ctx)
+	w, err := a.newWatch(saveAfter, record)
 	if err != nil {
 		return ending{}, err
 	}
 	defer w.live.close()
-	endReads := a.inputs.begin(func(err error) {
-		// A program that is told to stop may well abandon a read.
-		if !errors.Is(err, stream.ErrGaveUp) || !w.terminated.Load() {
-			kill(err)
+	defer a.inputs.beginReads(kill)()
+	defer func() {
+		if !a.resident.up() {
+			a.inputs.endReads()
 		}
-	})
+	}()
+	a.inputs.stopAt(w.until)
 	before := a.stderr.mark().written
 	until := w.until
 	var watching sync.WaitGroup
@@ -105,7 +105,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	})
 	close(w.done)
 	watching.Wait()
-	endReads()
+	a.inputs.settle(ctx)
 	a.meter.ran(result)
 	end := ending{Result: result, afterSignal: w.afterSignal, position: w.reached(), lastWords: a.stderr.lastLine(before)}
 	if result.Terminated {
@@ -117,35 +117,22 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 			end.cutShort = result.Signal
 		}
 	}
-	switch err := cmp.Or(err, intact(a.shown...)); {
-	case ctx.Err() != nil:
+	saved := saveAfter > 0 && end.ExitCode == exitSaved
+	if !saved {
+		a.startProbation()
+	}
+	if ctx.Err() != nil {
 		return end, context.Cause(ctx)
+	}
+	switch err := cmp.Or(err, record.check(saved)); {
 	case err != nil:
 		return end, err
 	case result.OutOfMemory:
 		return end, failf(api.Outcome_OUTCOME_OUT_OF_MEMORY, "the program passed its %s of memory (--memory)", units.Size(memory).Human())
 	case result.StartError != "":
 		fmt.Fprintln(a.stderr, "tess:", result.StartError)
-	case a.box.DiskFull(): // a program may not have noticed that its output was cut short
-		a.nextDiskCheck = time.Time{}
-		return end, cmp.Or(a.checkDisk(), fmt.Errorf("the machine's disk is full: %w", syscall.ENOSPC))
-	}
-	if a.signalledFromOutside(end) && (saveAfter == 0 || end.ExitCode != exitSaved) {
+	case end.killedFromOutside() && a.opts.Notice.comesSoon():
 		return end, reclaimed()
 	}
 	return end, nil
-}
-
-// signalledFromOutside reports whether the run ended because a batch system
-// signalled every process of the pilot's, as Slurm does.
-func (a *Attempt) signalledFromOutside(end ending) bool {
-	if !end.Disturbed && (end.Terminated || end.code() != 128+int(syscall.SIGTERM)) {
-		return false
-	}
-	select {
-	case <-a.opts.Notice.Given:
-		return true
-	case <-time.After(signalSkew):
-		return false
-	}
 }

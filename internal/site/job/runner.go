@@ -55,6 +55,7 @@ type Config struct {
 // Runner starts attempts. It is safe for concurrent use.
 type Runner struct {
 	late     lateness
+	disk     diskWatch
 	cfg      Config
 	streams  stream.Server
 	software *software

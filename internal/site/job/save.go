@@ -25,6 +25,8 @@ import (
 type save struct {
 	progress
 	logs []parcel.Source
+	// probation is that of the last run whose outputs it holds.
+	probation *probation
 	// copyOf is set for a save that was loaded. It is stored again under its old number,
 	// so that it hides no later save of an attempt that has yet to hear of its successor.
 	copyOf *checkpoint.Version

@@ -63,6 +63,7 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 	if !a.resident.up() {
 		a.resident.stop()
 		a.resident = nil
+		a.inputs.endReads()
 		var known []cmdline.Value // the program fills in those that change from step to step
 		if !a.plan.listed.PerInput {
 			known = append(known, a.plan.files(step, a.inputs.name))
@@ -81,6 +82,7 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 			if a.resident, err = startResident(a.box, cmd, a.inImage); err != nil {
 				return sandbox.Result{}, err
 			}
+			a.resident.signalled = a.signalled
 		}
 		return a.resident.serve(ctx, line, cmd)
 	})

@@ -3,7 +3,6 @@ package job
 import (
 	"context"
 	"errors"
-	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -17,6 +16,7 @@ const shortestNap = 5 * time.Millisecond
 // watch holds a run to its time and disk, asks it to save, and keeps it in pace with its saves.
 type watch struct {
 	a        *Attempt
+	record   record
 	pace                // its interval is zero if the program does not save
 	live     *liveSaves // nil unless it saves without exiting
 	steering chan sandbox.Steer
@@ -28,14 +28,14 @@ type watch struct {
 	// Times count only while the program is neither stalled on a read, stopped nor frozen.
 	worked      time.Duration // since the run began
 	afterSignal time.Duration // since SIGTERM
-	terminated  atomic.Bool
+	terminated  bool
 	signalled   bool          // it has been asked to save
 	awaiting    bool          // the last live save asked for has not come
 	lastChance  time.Duration // the position up to which it may answer a notice; zero before one
 }
 
-func (a *Attempt) newWatch(interval time.Duration) (w *watch, err error) {
-	w = &watch{a: a, steering: make(chan sandbox.Steer), done: make(chan struct{})}
+func (a *Attempt) newWatch(interval time.Duration, record record) (w *watch, err error) {
+	w = &watch{a: a, record: record, steering: make(chan sandbox.Steer), done: make(chan struct{})}
 	w.pace = pace{interval: interval, at: a.position, asked: a.position, advanced: time.Now(), stalled: a.meter.stalled()}
 	if a.b.GetProgram().GetStayUp() {
 		w.cpuBefore, _ = a.box.Usage()
@@ -43,7 +43,7 @@ func (a *Attempt) newWatch(interval time.Duration) (w *watch, err error) {
 	if interval > 0 {
 		w.until, w.margin = w.advanced, a.runner.late.margin(0, interval, w.advanced)
 		w.grant(a.saver.stored(), false)
-		w.live, err = a.openLiveSaves()
+		w.live, err = a.openLiveSaves(record)
 	} else {
 		w.until = a.saver.due()
 	}
@@ -59,6 +59,13 @@ func (w *watch) loop(ctx context.Context) error {
 	for {
 		if over := w.sleep(w.nap(limit)); over {
 			return nil
+		}
+		if err := w.record.spoilt(); err != nil {
+			return err
+		}
+		// After a signal only a save is of any use, and notice will have the program make one.
+		if w.a.signalled() && (w.interval == 0 || !w.a.opts.Notice.comesSoon()) {
+			return errSignalled
 		}
 		if err := w.steer(ctx); err != nil {
 			return err
@@ -117,14 +124,14 @@ func (w *watch) steer(ctx context.Context) error {
 			w.interval = w.a.saveEvery()
 		}
 	}
-	if (w.awaiting || w.terminated.Load()) && w.at-w.a.position > 2*w.interval {
+	if (w.awaiting || w.terminated) && w.at-w.a.position > 2*w.interval {
 		w.a.meter.noteUnsaved(errors.New("the program has not answered the signal to save"))
 	}
 	var signal syscall.Signal
 	switch {
 	case w.a.opts.Notice.given():
 		return w.leave()
-	case w.terminated.Load():
+	case w.terminated:
 		return nil
 	case w.toAsk() > 0:
 	case !w.awaiting && w.a.saver.stored() < w.asked: // one that is slow to answer would never be stopped
@@ -177,14 +184,15 @@ func (w *watch) leave() error {
 
 // terminate returns SIGTERM, which the caller must send, unless the program has had it.
 func (w *watch) terminate() syscall.Signal {
-	if w.terminated.Swap(true) {
+	if w.terminated {
 		return 0
 	}
-	w.asked = w.at
+	w.terminated, w.asked = true, w.at
 	return syscall.SIGTERM
 }
 
 func (w *watch) send(signal syscall.Signal) {
+	w.a.inputs.stopAt(w.until)
 	select {
 	case w.steering <- sandbox.Steer{Signal: signal, Until: w.until}:
 	case <-w.done:
@@ -212,7 +220,7 @@ func (w *watch) sleep(nap time.Duration) (over bool) {
 	worked := min(w.advance(time.Now(), w.a.meter.stalled()), nap+nap/2)
 	w.worked += worked
 	w.a.ran += worked
-	if w.terminated.Load() {
+	if w.terminated {
 		w.afterSignal += worked
 	}
 	return over
@@ -220,7 +228,7 @@ func (w *watch) sleep(nap time.Duration) (over bool) {
 
 // reached is the position of what the ended run has left. Time spent saving is not work.
 func (w *watch) reached() time.Duration {
-	if w.terminated.Load() {
+	if w.terminated {
 		return w.asked
 	}
 	return w.at

@@ -43,8 +43,12 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 	ctx, s.stop = context.WithCancel(ctx)
 	s.eviction = newEviction(ctx, l.notice)
 	vacate := func() {}
-	admit := func() { vacate = l.room.occupy(s.eviction.given, b.GetNeeds().GetResources()) }
-	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: s.eviction.forJob(), Fetching: s.setFetching, Admit: admit})
+	admit := func() { vacate = sync.OnceFunc(l.room.occupy(s.eviction.given, b.GetNeeds().GetResources())) }
+	ended := func() {
+		vacate()
+		s.enter(api.Held_PHASE_UPLOADING)
+	}
+	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: s.eviction.forJob(), Fetching: s.setFetching, Admit: admit, Ended: ended})
 	l.working.Go(func() {
 		defer s.attempt.Close()
 		report, result := s.attempt.Run(ctx)

@@ -29,6 +29,7 @@ type Sandbox struct {
 	cgroup     cgroup
 	supervisor *os.Process
 	link       *link
+	alarms     alarms
 	outlets    atomic.Pointer[[]*outputCopier] // of the last run
 	ready      bool
 	broken     bool
@@ -100,10 +101,20 @@ func (c *Sandbox) DiskUsed() int64 {
 	return total
 }
 
-// DiskFull reports whether the file system under the sandbox has next to no room left.
+// DiskFull reports whether the file system under the sandbox has next to no room left, for bytes or for files. It may be called during Run.
 func (c *Sandbox) DiskFull() bool {
 	var fs unix.Statfs_t
-	return unix.Statfs(c.dir, &fs) == nil && fs.Blocks > 0 && int64(fs.Bavail)*fs.Bsize < 1<<20
+	return unix.Statfs(c.dir, &fs) == nil && (fs.Blocks > 0 && int64(fs.Bavail)*fs.Bsize < 1<<20 || fs.Files > 0 && fs.Ffree < 16)
+}
+
+// TryDisk writes a small file beside the sandbox's folders, and removes it. It may be called during Run.
+func (c *Sandbox) TryDisk() error {
+	f, err := os.CreateTemp(c.dir, "try")
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(make([]byte, 16<<10))
+	return errors.Join(err, f.Close(), os.Remove(f.Name()))
 }
 
 func (h *Host) build(t Tenant) (*Sandbox, error) {
@@ -174,7 +185,11 @@ func (c *Sandbox) startSupervisor(h *Host, plan []mount) error {
 		return err
 	}
 	c.link = ours
-	setup, handed := setup{Who: h.who, Plan: plan}, []*os.File{theirs}
+	alarms, raise, err := newAlarmPipe()
+	if err != nil {
+		return errors.Join(err, theirs.Close())
+	}
+	setup, handed := setup{Who: h.who, Plan: plan}, []*os.File{theirs, raise}
 	// Without namespaces a supervisor must outlive the pilot to clean up, and be awake to do it.
 	attr := &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGCONT}
 	if c.isolated {
@@ -183,8 +198,9 @@ func (c *Sandbox) startSupervisor(h *Host, plan []mount) error {
 	err = c.startInCgroup(h, attr, handed)
 	closeAll(handed)
 	if err != nil {
-		return err
+		return errors.Join(err, unix.Close(alarms))
 	}
+	c.alarms.open, c.alarms.fd, c.alarms.pid = true, alarms, c.supervisor.Pid
 	return c.link.send(setup)
 }
 
@@ -244,6 +260,7 @@ func (h *Host) lendShared(plan []mount, files []*os.File) []*os.File {
 }
 
 func (c *Sandbox) destroy() {
+	c.alarms.close()
 	if c.link != nil {
 		c.link.close()
 	}

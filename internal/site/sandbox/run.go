@@ -38,9 +38,6 @@ type Result struct {
 	Signal   syscall.Signal
 	// Terminated is set if a Steer's SIGTERM was sent in time to be seen.
 	Terminated bool
-	// Disturbed is set if the sandbox itself got SIGTERM, as when a batch system
-	// signals every process of the pilot's allocation.
-	Disturbed bool
 	// OutOfMemory is set if the program was killed for passing Command.Memory.
 	OutOfMemory bool
 	CPU         time.Duration
@@ -51,6 +48,7 @@ type Result struct {
 // Cancelling ctx kills them. An error means that the sandbox failed, not the program.
 func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	c.dirty = true
+	defer c.alarms.noteRun()
 	cmd.Env = append([]string{"HOME=" + c.Home(), "TMPDIR=" + c.Inside(c.dir+"/tmp")}, cmd.Env...)
 	var copying sync.WaitGroup
 	var reading, writing []*os.File

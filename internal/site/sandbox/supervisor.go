@@ -52,7 +52,6 @@ type supervisor struct {
 	setup
 	orders   chan delivery // closed when the pilot is gone
 	children chan os.Signal
-	sigterm  chan os.Signal
 }
 
 type delivery struct {
@@ -65,7 +64,7 @@ func keep() {
 	if err != nil {
 		return
 	}
-	k := &supervisor{orders: make(chan delivery), children: make(chan os.Signal, 1), sigterm: make(chan os.Signal, 1)}
+	k := &supervisor{orders: make(chan delivery), children: make(chan os.Signal, 1)}
 	if _, err := l.receive(&k.setup); err != nil {
 		return
 	}
@@ -95,9 +94,9 @@ func keep() {
 
 func (k *supervisor) prepare(l *link) error {
 	signal.Notify(k.children, unix.SIGCHLD)
-	signal.Notify(k.sigterm, unix.SIGTERM)
+	raiseAlarms()
 	// Caught, not ignored: programs would inherit an ignored signal.
-	signal.Notify(make(chan os.Signal, 1), unix.SIGHUP, unix.SIGINT, unix.SIGQUIT, unix.SIGABRT, unix.SIGPIPE,
+	signal.Notify(make(chan os.Signal, 1), unix.SIGABRT, unix.SIGPIPE,
 		unix.SIGILL, unix.SIGTRAP, unix.SIGBUS, unix.SIGFPE, unix.SIGSEGV, unix.SIGSTKFLT, unix.SIGSYS)
 	unix.Umask(0o022)
 	// Whatever started the pilot may have left files open in it.
@@ -169,10 +168,6 @@ func (k *supervisor) run(d delivery) Result {
 	for reap(pid, unix.WNOHANG, &result) != noChildren {
 		k.killAll()
 		reap(pid, 0, &result)
-	}
-	result.Disturbed = len(k.sigterm) > 0
-	if result.Disturbed {
-		<-k.sigterm
 	}
 	return result
 }

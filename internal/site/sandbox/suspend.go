@@ -96,12 +96,7 @@ func (c *Sandbox) Listens(signal syscall.Signal) bool {
 		return false
 	}
 	status := read(pid, "status")
-	has := func(field string, signal syscall.Signal) bool {
-		_, rest, _ := strings.Cut(status, "\n"+field+":\t")
-		digits, _, _ := strings.Cut(rest, "\n")
-		mask, _ := strconv.ParseUint(digits, 16, 64)
-		return mask>>(signal-1)&1 == 1
-	}
+	has := func(field string, signal syscall.Signal) bool { return inMask(status, field, signal) }
 	// A shell blocks every signal while it starts a command, which on a busy machine takes long.
 	likeAShell := has("SigBlk", unix.SIGSEGV) && strings.Contains(status, "\nThreads:\t1\n")
 	if has("SigCgt", signal) || has("SigBlk", signal) && (!likeAShell || hasSignalfd(pid)) {

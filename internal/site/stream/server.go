@@ -28,8 +28,8 @@ import (
 // have timed out, rather than to have lost interest.
 const patience = 500 * time.Millisecond
 
-// ErrGaveUp says that the program hung up on a read that had stalled.
-var ErrGaveUp = errors.New("the program gave up on a read while the cache kept it waiting")
+// ErrGaveUp says that the program left a read that the grid had held up.
+var ErrGaveUp = errors.New("the program gave up on a read while the cache kept it waiting, or it or its pilot was paused")
 
 // A Source copies verified bytes of an input. It waits out passing trouble.
 type Source interface {
@@ -46,6 +46,8 @@ type Server struct {
 	sessions map[string]*Session
 }
 
+type connKey struct{}
+
 // Session is one attempt's view of its inputs.
 type Session struct {
 	server *Server
@@ -59,25 +61,19 @@ type Session struct {
 	run *run // nil between runs
 }
 
-// run is the reading done by one run of the program.
-type run struct {
-	ctx      context.Context
-	requests sync.WaitGroup
-	failed   func(error)
-}
-
 // Open gives inputs URLs that only the caller knows, until Close. They are numbered from first.
 func (s *Server) Open(inputs []*api.Input, first int, source Source) (*Session, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.http == nil {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		tcp, err := net.ListenTCP("tcp4", &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1)})
 		if err != nil {
 			return nil, fmt.Errorf("listen for streamed reads: %w", err)
 		}
-		s.base, s.sessions = "http://"+listener.Addr().String(), map[string]*Session{}
+		s.base, s.sessions = "http://"+tcp.Addr().String(), map[string]*Session{}
 		s.http = &http.Server{Handler: http.HandlerFunc(s.serve), MaxHeaderBytes: 1 << 20}
-		go s.http.Serve(listener) //nolint:errcheck // it ends with Close
+		s.http.ConnContext = func(ctx context.Context, c net.Conn) context.Context { return context.WithValue(ctx, connKey{}, c) }
+		go s.http.Serve(listener{tcp}) //nolint:errcheck // it ends with Close
 	}
 	session := &Session{server: s, secret: rand.Text(), inputs: inputs, first: first, source: source}
 	session.prefix = s.base + "/" + session.secret
@@ -101,16 +97,16 @@ func (s *Session) URL(i int) string {
 	return fmt.Sprintf("%s/%d/%s", s.prefix, s.first+i, strings.ReplaceAll(name, "+", "%20"))
 }
 
-// Begin answers reads until end is called, which waits for those in progress.
-// failed is called, before end returns, for each read that did not get its bytes.
+// Begin answers reads until end is called, which cuts those in progress. failed, which must not call the session,
+// hears of reads that did not get their bytes as soon as that is known. Only Settle and Doubts tell that there are none.
 func (s *Session) Begin(failed func(error)) (end func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	r := &run{ctx: ctx, failed: failed}
+	r := newRun(ctx, failed)
 	s.setRun(r)
 	return func() {
 		s.setRun(nil)
 		cancel()
-		r.requests.Wait()
+		r.close()
 	}
 }
 
@@ -120,14 +116,23 @@ func (s *Session) setRun(r *run) {
 	s.run = r
 }
 
-// join counts a request in the current run, if there is one.
-func (s *Session) join() *run {
+func (s *Session) current() *run {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.run
+}
+
+// join counts a response in the current run, and reports whether there is one.
+func (s *Session) join(resp *response) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.run != nil {
+		resp.run = s.run
 		s.run.requests.Add(1)
+		s.run.add(resp)
+		resp.conn.begin(resp)
 	}
-	return s.run
+	return s.run != nil
 }
 
 // Close makes the session's URLs unknown.
@@ -158,51 +163,37 @@ func (s *Server) find(urlPath string) (*Session, *api.Input) {
 
 func (s *Server) serve(w http.ResponseWriter, req *http.Request) {
 	session, input := s.find(req.URL.Path)
-	var r *run
-	if session != nil {
-		r = session.join()
+	c, now := req.Context().Value(connKey{}).(*conn), time.Now()
+	c.begin(nil)
+	resp := &response{conn: c, body: w, asked: asked{input: input}, began: now, waiting: now}
+	if req.Method == http.MethodGet {
+		resp.asked.ranges = req.Header.Get("Range")
 	}
-	if r == nil {
-		http.NotFound(w, req)
-		return
-	}
-	defer r.requests.Done()
-	if req.Method != http.MethodGet && req.Method != http.MethodHead {
+	switch {
+	case session != nil && req.Method != http.MethodGet && req.Method != http.MethodHead:
 		w.Header().Set("Allow", "GET, HEAD")
 		http.Error(w, "inputs can only be read", http.StatusMethodNotAllowed)
 		return
+	case session == nil || !session.join(resp):
+		http.NotFound(w, req)
+		return
 	}
+	r := resp.run
+	defer r.requests.Done()
 	ctx, cancel := context.WithCancel(req.Context())
 	defer cancel()
 	defer context.AfterFunc(r.ctx, cancel)()
-	out := &reader{w: w, since: time.Now()}
-	err := s.respond(ctx, w, out, req, input, session.source)
-	if err == nil {
-		return
-	}
-	switch {
-	case !out.gone && ctx.Err() == nil:
+	err := s.respond(ctx, w, resp, req, input, noting{session.source, resp})
+	// A reader that has it all may hang up before the source has returned.
+	if err == nil || resp.bytes > 0 && w.Header().Get("Content-Length") == strconv.FormatInt(resp.bytes, 10) {
+		resp.stopWaiting()
+		if http.NewResponseController(w).Flush() == nil {
+			c.finish()
+			return
+		}
+	} else if !resp.gone && ctx.Err() == nil {
 		r.failed(err)
-	case out.stall() >= patience:
-		r.failed(ErrGaveUp)
 	}
+	resp.end(false)
 	panic(http.ErrAbortHandler) // a short body must not look whole
 }
-
-// reader is the program's end of a response. It notes how long it was last kept waiting.
-type reader struct {
-	w      io.Writer
-	since  time.Time
-	waited time.Duration
-	gone   bool
-}
-
-func (r *reader) Write(p []byte) (int, error) {
-	r.waited = time.Since(r.since)
-	n, err := r.w.Write(p)
-	r.gone = r.gone || err != nil
-	r.since = time.Now()
-	return n, err
-}
-
-func (r *reader) stall() time.Duration { return max(r.waited, time.Since(r.since)) }

@@ -1,0 +1,74 @@
+package job
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/tess/internal/site/sandbox"
+)
+
+const (
+	// How often a machine that runs programs asks how much room its disk has, and tries to write to it.
+	diskLook  = 50 * time.Millisecond
+	diskProbe = time.Second
+)
+
+// diskWatch counts the times that the machine's disk was found full. The runs share it, since the first to
+// end may free the room that another has lacked. It is safe for concurrent use.
+type diskWatch struct {
+	found atomic.Uint64
+
+	mu                  sync.Mutex
+	nextLook, nextProbe time.Time
+}
+
+// watch looks at the disk until ctx ends. The function that it returns reports whether anyone has found it full since.
+func (d *diskWatch) watch(ctx context.Context, box *sandbox.Sandbox) (full func() bool) {
+	before := d.found.Load()
+	go func() {
+		ticker := time.NewTicker(diskLook)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+				if look, probe := d.due(); look {
+					d.look(box, probe)
+				}
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return func() bool { return d.found.Load() != before }
+}
+
+func (d *diskWatch) due() (look, probe bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	now := time.Now()
+	if look = now.After(d.nextLook); look {
+		d.nextLook = now.Add(diskLook / 2)
+	}
+	if probe = look && now.After(d.nextProbe); probe {
+		d.nextProbe = now.Add(diskProbe)
+	}
+	return look, probe
+}
+
+// look asks the file system how much room it has. Only a probe shows a quota.
+func (d *diskWatch) look(box *sandbox.Sandbox, probe bool) {
+	if box.DiskFull() {
+		d.found.Add(1)
+	} else if probe {
+		d.note(box.TryDisk())
+	}
+}
+
+// note takes any error of the pilot's own.
+func (d *diskWatch) note(err error) {
+	if diskFault(err) {
+		d.found.Add(1)
+	}
+}

@@ -1,0 +1,97 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"syscall"
+	"time"
+
+	"example.org/tess/internal/site/sandbox"
+)
+
+// Programs exit 0 after a signal, a failed write, a read that timed out or a damaged library. So a run is trusted only
+// if nothing was recorded against it from its start until its work is taken, be that an output, a save or a step.
+
+var errSignalled = errors.New("the job's processes got a signal from outside")
+
+// record is what may speak against one run. Nothing in it is ever cleared.
+type record struct {
+	a        *Attempt
+	diskFull func() bool
+}
+
+// startRecord begins the record of a run, which lasts until ctx ends.
+func (a *Attempt) startRecord(ctx context.Context) record {
+	return record{a, a.runner.disk.watch(ctx, a.box)}
+}
+
+// spoilt returns why the run cannot be trusted, as far as that is known without a look.
+func (r record) spoilt() error {
+	if err := r.a.inputs.failure(); err != nil || !r.diskFull() {
+		return err
+	}
+	r.a.nextDiskCheck = time.Time{}
+	return cmp.Or(r.a.checkDisk(), errDiskFull)
+}
+
+// check must pass before any of the run's work is taken. A save that the program vouches for stands in spite of a signal.
+func (r record) check(saved bool) error {
+	r.a.runner.disk.look(r.a.box, true)
+	if err := cmp.Or(r.a.checkFiles(), r.spoilt()); err != nil {
+		return err
+	}
+	if !saved && r.a.signalled() {
+		return errSignalled
+	}
+	return nil
+}
+
+// checkFiles fails if anything that the program was given has changed on this machine.
+func (a *Attempt) checkFiles() error { return intact(a.shown...) }
+
+// A probation lasts until a run is so old that a signal which ended it would have reached its supervisor too.
+// Later runs go on meanwhile, but nothing that holds its work leaves the machine.
+type probation struct {
+	over   chan struct{}
+	failed bool
+}
+
+// startProbation follows a run's end. It takes in those of the runs before.
+func (a *Attempt) startProbation() {
+	earlier, signalled, p := a.probation, a.signalled, &probation{over: make(chan struct{})}
+	a.probation = p
+	time.AfterFunc(sandbox.SignalSkew, func() {
+		p.failed = signalled() || earlier.wait() != nil
+		close(p.over)
+	})
+}
+
+// wait returns errSignalled if the work must not be kept. There need be no probation.
+func (p *probation) wait() error {
+	if p == nil {
+		return nil
+	}
+	if <-p.over; p.failed {
+		return errSignalled
+	}
+	return nil
+}
+
+// killedFromOutside reports whether a program died as it would of a batch system's signal.
+func (e ending) killedFromOutside() bool {
+	return slices.Contains([]syscall.Signal{syscall.SIGINT, syscall.SIGHUP}, syscall.Signal(e.code()-128)) ||
+		!e.Terminated && e.code() == 128+int(syscall.SIGTERM)
+}
+
+// blameSignal turns an attempt's error into a reclaim if it came of a signal that the pilot has had too.
+func (a *Attempt) blameSignal(err error) error {
+	if errors.Is(err, errSignalled) && a.opts.Notice.comesSoon() {
+		return reclaimed()
+	}
+	return err
+}
+
+var errDiskFull = fmt.Errorf("the machine's disk was full during the run: %w", syscall.ENOSPC)

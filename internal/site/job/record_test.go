@@ -1,0 +1,175 @@
+package job
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/site/sandbox"
+)
+
+// runDisturbed runs b, and at the program's first cue calls disturb and then lets the program out of its pause.
+func (m *machine) runDisturbed(b *api.Binding, opts Options, disturb func(a *Attempt)) outcome {
+	var a *Attempt
+	opts.Stderr = writerFunc(func(p []byte) (int, error) {
+		if strings.Contains(string(p), "cue") {
+			disturb(a)
+			_ = os.WriteFile(a.box.Work()+"/go", nil, 0o644) // it may have been killed
+		}
+		return len(p), nil
+	})
+	a = m.runner.NewAttempt(b, opts)
+	defer a.Close()
+	report, _ := a.Run(m.t.Context())
+	return outcome{Report: report, t: m.t}
+}
+
+// supervisorOf finds the parent of the program, which is the child of this process that has a child in the sandbox's folder.
+func supervisorOf(t testing.TB, box *sandbox.Sandbox) int {
+	work, _ := os.Stat(box.Work())
+	processes, _ := filepath.Glob("/proc/[0-9]*")
+	parent := func(pid int) int {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		_, rest, _ := strings.Cut(string(status), "\nPPid:\t")
+		digits, _, _ := strings.Cut(rest, "\n")
+		n, _ := strconv.Atoi(digits)
+		return n
+	}
+	for _, dir := range processes {
+		pid, _ := strconv.Atoi(filepath.Base(dir))
+		if cwd, err := os.Stat(dir + "/cwd"); err == nil && os.SameFile(cwd, work) && parent(parent(pid)) == os.Getpid() {
+			return parent(pid)
+		}
+	}
+	t.Error("found no supervisor")
+	return -1 << 30
+}
+
+func TestNothingIsKeptOfARunWhoseSandboxWasSignalled(t *testing.T) {
+	for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGINT, syscall.SIGHUP, syscall.SIGUSR1} {
+		t.Run(signal.String(), func(t *testing.T) {
+			m := newMachine(t)
+			for _, b := range []*api.Binding{shell(pause), shell(pause + "exit 1"), staying(m, pause+"echo >out"), saving(pause+"echo >out", 600)} {
+				o := m.runDisturbed(b, Options{}, func(a *Attempt) { _ = syscall.Kill(supervisorOf(t, a.box), signal) })
+				o.ends(machineAtFault, errSignalled.Error())
+				if o.GetFault() != api.Fault_FAULT_UNEXPLAINED || m.saved != nil {
+					t.Errorf("the fault is %v, and %d bytes were saved", o.GetFault(), len(m.saved))
+				}
+			}
+			m.run(staying(m, tell)).gives(map[string]string{"out": "1 3A\n2 3B\n"})
+		})
+	}
+}
+
+func TestASignalThatReachesTheSupervisorAfterTheRunSpoilsIt(t *testing.T) {
+	m := newMachine(t)
+	var supervisor int
+	var released time.Time
+	var late time.Duration
+	o := m.runDisturbed(shell(pause), Options{Ended: func() {
+		must(t, syscall.Kill(supervisor, syscall.SIGTERM))
+		late = time.Since(released)
+	}}, func(a *Attempt) { supervisor, released = supervisorOf(t, a.box), time.Now() })
+	if late < sandbox.SignalSkew/2 { // or this machine was too slow to send it in time
+		o.ends(machineAtFault, errSignalled.Error())
+	}
+}
+
+func TestASaveWaitsForTheProbationOfItsSteps(t *testing.T) {
+	m := newMachine(t)
+	a := m.runner.NewAttempt(shell("true"), Options{})
+	ctx, abort := context.WithCancelCause(t.Context())
+	a.saver, a.signalled = newSaver(t.Context(), a, abort), func() bool { return true }
+	a.startProbation()
+	a.signalled = func() bool { return false }
+	a.startProbation()
+	a.save()
+	<-a.saver.idle
+	if m.saved != nil || context.Cause(ctx) == nil {
+		t.Errorf("%d bytes were saved, and the attempt ended with %v", len(m.saved), context.Cause(ctx))
+	}
+}
+
+func TestASaveStandsWhenEveryProcessIsSignalled(t *testing.T) {
+	m, b := newMachine(t), saving(counter, 600)
+	given := make(chan struct{})
+	notice := Notice{Given: given, Deadline: func() time.Time { return time.Now().Add(time.Minute) }}
+	m.runDisturbed(b, Options{Notice: notice}, func(a *Attempt) {
+		_ = syscall.Kill(supervisorOf(t, a.box), syscall.SIGTERM)
+		close(given)
+	}).ends(reclaimedOutcome, "reclaimed")
+	if m.saved == nil {
+		t.Error("nothing was saved")
+	}
+}
+
+func TestNothingIsKeptOfARunDuringWhichTheDiskWasFull(t *testing.T) {
+	m := newMachine(t)
+	for _, b := range []*api.Binding{
+		shell(pause), shell(pause + "exit 1"), staying(m, pause+"echo >out"), saving(pause+"echo >ckpt/n; exit 85", 600),
+		savingLive(`trap '[ ! -e go ] || { echo >new; mv new ckpt/n; }' USR1; ` + pause + `while :; do sleep 0.01; done`),
+	} {
+		o := m.runDisturbed(b, Options{}, func(*Attempt) { m.runner.disk.note(syscall.EDQUOT) })
+		o.ends(machineAtFault, "disk was full")
+		if o.GetFault() != api.Fault_FAULT_MACHINE || m.saved != nil {
+			t.Errorf("the fault is %v, and %d bytes were saved", o.GetFault(), len(m.saved))
+		}
+	}
+	m.run(shell("echo fine")).gives(map[string]string{"stdout": "fine\n"})
+}
+
+// halting is a source that stops for good at a file's second half, once.
+type halting struct {
+	*machine
+	once sync.Once
+}
+
+func (h *halting) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) (err error) {
+	if offset > 0 {
+		h.once.Do(func() { <-ctx.Done(); err = ctx.Err() })
+	}
+	if err != nil {
+		return err
+	}
+	return h.machine.Copy(ctx, w, in, offset, length)
+}
+
+func needCurl(t *testing.T) {
+	if _, err := exec.LookPath("/usr/bin/curl"); err != nil {
+		t.Skip("needs curl")
+	}
+}
+
+func TestASaveAfterAReadThatTimedOutIsNotKept(t *testing.T) {
+	needCurl(t)
+	m := newMachine(t)
+	m.runner.cfg.Source = &halting{machine: m}
+	b := saving(`trap 'curl -s --max-time 2 -r 1- $1 >ckpt/n; exit 85' TERM; echo cue >&2; sleep 600 & wait`, 600)
+	b.Program.Command, b.Program.Stream, b.Inputs = append(b.Program.Command, "{input}"), true, []*api.Input{m.input("a", "AA")}
+	m.reclaim(b, "cue", time.Minute).ends(machineAtFault, "gave up on a read")
+	if m.saved != nil {
+		t.Error("it was saved")
+	}
+}
+
+func TestAProgramThatStaysUpMayReadAtAnyTime(t *testing.T) {
+	needCurl(t)
+	m := newMachine(t)
+	// It leaves one read open and unread, and reads its last input again after it has asked for a step.
+	b := staying(m, `curl -s "$input" | sleep 600 & echo >out; echo >"$TESS_ASK"
+while :; do curl -sf -r 0-0 "$input" >next || echo error >next; read -r job slice first last input <"$TESS_STEP"; mv next out; echo >"$TESS_ASK"; done`)
+	b.Program.Stream, b.Inputs = true, []*api.Input{m.input("a", strings.Repeat("A", 30<<20)), m.input("b", "B")}
+	m.run(b).gives(map[string]string{"out": "\nA"})
+	b.Id.Job++
+	m.run(b).gives(map[string]string{"out": "BA"})
+}

@@ -1,0 +1,204 @@
+package stream
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// tick is how often a run looks whether the pilot has been frozen.
+	tick = patience / 10
+	// readTime is how long a program that is alive gets to read what has come for it.
+	readTime = 2 * time.Second
+)
+
+// run is the reading done by one run of the program. A response spoils it if the grid held it up and the program did not take all of it.
+type run struct {
+	ctx      context.Context
+	requests sync.WaitGroup
+	failed   func(error)
+
+	mu   sync.Mutex
+	open map[*response]bool
+	// dropped has the held-up responses that the program left as soon as they began to come, and when. Some readers
+	// do that to ask again, which clears them. After the others the run may as well go on, and warm its other inputs.
+	dropped map[asked]time.Time
+	spoilt  bool
+
+	ticked  time.Time
+	thawed  time.Time // the end of the pilot's last freeze
+	stopAt  time.Time // from when the program is stopped; zero for never
+	resumed time.Time // the end of its last long stop
+}
+
+func newRun(ctx context.Context, failed func(error)) *run {
+	r := &run{ctx: ctx, failed: failed, open: map[*response]bool{}, dropped: map[asked]time.Time{}, ticked: time.Now()}
+	go func() {
+		ticker := time.NewTicker(tick)
+		defer ticker.Stop()
+		for {
+			select {
+			case <-ticker.C:
+				r.mu.Lock()
+				r.noteTime()
+				r.mu.Unlock()
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return r
+}
+
+// noteTime needs r.mu. Whoever runs first after a freeze finds it.
+func (r *run) noteTime() {
+	now := time.Now()
+	if now.Sub(r.ticked) >= patience {
+		r.thawed = now
+	}
+	if !r.stopAt.IsZero() && now.Sub(r.stopAt) >= patience {
+		r.resumed = now
+	}
+	r.ticked = now
+}
+
+// pausedSince reports whether the pilot or the program has been paused for long, up to a time after t. It needs r.mu.
+func (r *run) pausedSince(t time.Time) bool {
+	r.noteTime()
+	return r.thawed.After(t) || r.resumed.After(t)
+}
+
+// StopAt says from when the program is stopped, in place of what it last said. Zero is never.
+func (s *Session) StopAt(t time.Time) {
+	if r := s.current(); r != nil {
+		r.mu.Lock()
+		defer r.mu.Unlock()
+		r.noteTime()
+		if now := time.Now(); r.stopAt.IsZero() || r.stopAt.After(now) || t.IsZero() || t.After(now) { // or else it stays stopped
+			r.stopAt = t
+		}
+	}
+}
+
+func (r *run) add(resp *response) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.open[resp] = true
+}
+
+// judge takes note of what became of a response, the first time that it is told.
+func (r *run) judge(resp *response, taken bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if !r.open[resp] {
+		return
+	}
+	delete(r.open, resp)
+	switch {
+	case taken:
+		if resp.asked.ranges != "" && resp.began.After(r.dropped[resp.asked].Add(-patience)) {
+			delete(r.dropped, resp.asked)
+		}
+	case !resp.held():
+	case time.Since(resp.firstWrite) < patience && !r.pausedSince(resp.began.Add(-patience)):
+		r.dropped[resp.asked] = time.Now()
+	default:
+		r.spoilt = true
+		r.failed(ErrGaveUp)
+	}
+}
+
+// close ends the responses that are open, whether or not their reader has.
+func (r *run) close() {
+	r.mu.Lock()
+	open := slices.Collect(maps.Keys(r.open))
+	r.mu.Unlock()
+	for _, resp := range open {
+		resp.conn.forget(resp)
+	}
+	r.requests.Wait()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	clear(r.open)
+}
+
+// Doubts are the reads that may have timed out before some moment, and whose fate is not known yet.
+type Doubts struct {
+	run *run
+	// For each, the offset in its connection that the program has yet to reach. It is nil until they are listed.
+	offsets map[*response]int64
+}
+
+// Doubts returns those about what the program has done so far.
+func (s *Session) Doubts() *Doubts { return &Doubts{run: s.current()} }
+
+// Cleared reports whether the program is now known to have given up on no read. If it has, the error is ErrGaveUp.
+func (d *Doubts) Cleared() (bool, error) {
+	r := d.run
+	if r == nil {
+		return true, nil
+	}
+	if d.offsets == nil && !d.list() {
+		return false, nil
+	}
+	maps.DeleteFunc(d.offsets, func(resp *response, offset int64) bool { return resp.conn.hasRead(resp, offset) })
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	maps.DeleteFunc(d.offsets, func(resp *response, _ int64) bool { return !r.open[resp] })
+	if r.spoilt || len(d.offsets) == 0 && len(r.dropped) > 0 {
+		return false, ErrGaveUp
+	}
+	return len(d.offsets) == 0, nil
+}
+
+// list reports false while requests that came during a freeze may still be queued.
+func (d *Doubts) list() bool {
+	r := d.run
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.noteTime(); time.Since(r.thawed) < patience {
+		return false
+	}
+	d.offsets = map[*response]int64{}
+	for resp := range r.open {
+		if _, again := r.dropped[resp.asked]; again || resp.held() {
+			d.offsets[resp] = resp.conn.written.Load()
+		}
+	}
+	return true
+}
+
+// stalled reports whether it is the grid's turn.
+func (d *Doubts) stalled() bool {
+	d.run.mu.Lock()
+	defer d.run.mu.Unlock()
+	for resp, offset := range d.offsets {
+		if !resp.waiting.IsZero() && resp.conn.written.Load() <= offset {
+			return true
+		}
+	}
+	return d.offsets == nil
+}
+
+// Settle returns nil once it is known that the program, which has ended or finished a step, has given up on no read.
+// One that stays up may still be reading ahead, and is waited for.
+func (s *Session) Settle(ctx context.Context) error {
+	d := s.Doubts()
+	for nap, left := time.Millisecond, readTime; left > 0; nap = min(2*nap, tick) {
+		if cleared, err := d.Cleared(); cleared || err != nil {
+			return err
+		}
+		if !d.stalled() {
+			left -= nap
+		}
+		select {
+		case <-time.After(nap):
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return ErrGaveUp
+}
