@@ -17,7 +17,7 @@ func repeats(flag *pflag.Flag) bool { return flag.Value.Type() == "stringArray" 
 func guardFlags(c *cobra.Command) {
 	guard := func(flag *pflag.Flag) {
 		if _, guarded := flag.Value.(*single); !guarded && !repeats(flag) {
-			flag.Value = &single{Value: flag.Value, flag: flag, lastWins: c.Name() == "pilot"}
+			flag.Value = &single{Value: flag.Value, flag: flag, lastWins: takesOverrides(c, flag)}
 		}
 	}
 	c.Flags().VisitAll(guard)
@@ -27,12 +27,17 @@ func guardFlags(c *cobra.Command) {
 	}
 }
 
+// takesOverrides reports whether a later value may replace a default that another program has put first. A factory puts
+// the site's own arguments after a pilot's, and test scripts do so with the sizes and times of a grid on one machine.
+func takesOverrides(c *cobra.Command, flag *pflag.Flag) bool {
+	return c.Name() == "pilot" || c.Name() == "up" && flag.Value.Type() != "string"
+}
+
 // A single is a flag with one value. By itself pflag would keep the last of several, and read 010 as eight.
 type single struct {
 	pflag.Value
-	flag  *pflag.Flag
-	typed string
-	// lastWins is for a pilot, whose factory puts the site's own arguments after its defaults.
+	flag     *pflag.Flag
+	typed    string
 	lastWins bool
 }
 
