@@ -120,9 +120,10 @@ type OfferResponse struct {
 	// Pilots beyond those connected that would find work now: queued jobs that fit one and are ready in the
 	// region, less what idle pilots will take, shared among the factories that could run them. At most lendable.
 	Wanted        uint32   `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	Connected     []string `protobuf:"bytes,2,rep,name=connected,proto3" json:"connected,omitempty"` // the factory's pilots that hold a lease
-	Left          []string `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`           // those that joined and no longer hold one; each is named at least once
-	Largest       *Machine `protobuf:"bytes,4,opt,name=largest,proto3" json:"largest,omitempty"`     // the most memory and disk, and all the tags, of those heard lately; unset if there are none
+	Connected     []string `protobuf:"bytes,2,rep,name=connected,proto3" json:"connected,omitempty"`    // the factory's pilots that hold a lease
+	Left          []string `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`              // those that joined and no longer hold one; each is named at least once
+	Largest       *Machine `protobuf:"bytes,4,opt,name=largest,proto3" json:"largest,omitempty"`        // the most memory and disk, and all the tags, of those heard lately; unset if there are none
+	Incomplete    bool     `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"` // the leader is new, and pilots that it has not heard may still hold a lease
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -185,6 +186,13 @@ func (x *OfferResponse) GetLargest() *Machine {
 	return nil
 }
 
+func (x *OfferResponse) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
+}
+
 var File_api_factory_proto protoreflect.FileDescriptor
 
 const file_api_factory_proto_rawDesc = "" +
@@ -197,12 +205,15 @@ const file_api_factory_proto_rawDesc = "" +
 	"\blendable\x18\x04 \x01(\rR\blendable\x12\x17\n" +
 	"\acycle_s\x18\x05 \x01(\x01R\x06cycleS\x12\x18\n" +
 	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x15\n" +
-	"\x06idle_s\x18\a \x01(\x01R\x05idleS\"\x85\x01\n" +
+	"\x06idle_s\x18\a \x01(\x01R\x05idleS\"\xa5\x01\n" +
 	"\rOfferResponse\x12\x16\n" +
 	"\x06wanted\x18\x01 \x01(\rR\x06wanted\x12\x1c\n" +
 	"\tconnected\x18\x02 \x03(\tR\tconnected\x12\x12\n" +
 	"\x04left\x18\x03 \x03(\tR\x04left\x12*\n" +
-	"\alargest\x18\x04 \x01(\v2\x10.tess.v1.MachineR\alargest2@\n" +
+	"\alargest\x18\x04 \x01(\v2\x10.tess.v1.MachineR\alargest\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x05 \x01(\bR\n" +
+	"incomplete2@\n" +
 	"\x06Demand\x126\n" +
 	"\x05Offer\x12\x15.tess.v1.OfferRequest\x1a\x16.tess.v1.OfferResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 

@@ -42,7 +42,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 	return ask(ctx, s, func(r *reconciler) *api.OfferResponse {
 		at := r.site(site.GetName())
 		key := at.loan(req.GetFactory())
-		resp := at.pilotStates(req.GetFactory())
+		resp := r.pilotStates(at, req.GetFactory())
 		at.factories[req.GetFactory()] = &factory{until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem(), patience: req.GetIdleS()}
 		const unknown = math.MaxInt64 / 2
 		m := machine(req.GetMachine(), site.GetRegion())
@@ -65,8 +65,8 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 }
 
 // pilotStates says what has become of a factory's pilots.
-func (s *site) pilotStates(factory string) *api.OfferResponse {
-	resp := &api.OfferResponse{}
+func (r *reconciler) pilotStates(s *site, factory string) *api.OfferResponse {
+	resp := &api.OfferResponse{Incomplete: r.now < r.graceUntil}
 	if f := s.factories[factory]; f != nil {
 		resp.Left = f.left
 	}
@@ -74,7 +74,7 @@ func (s *site) pilotStates(factory string) *api.OfferResponse {
 		if !madeBy(factory, p.name) {
 			continue
 		}
-		if p.expired || p.hungUp > 0 || p.request.GetLeaving() {
+		if r.gone(p) {
 			resp.Left = append(resp.Left, p.name)
 		} else {
 			resp.Connected = append(resp.Connected, p.name)
@@ -83,6 +83,12 @@ func (s *site) pilotStates(factory string) *api.OfferResponse {
 	}
 	slices.Sort(resp.Connected)
 	return resp
+}
+
+// gone reports whether a pilot no longer counts against its site's limits. A broken connection frees its jobs
+// early, but says little of the pilot, which may be behind a gateway that is restarting.
+func (r *reconciler) gone(p *pilot) bool {
+	return p.request.GetLeaving() || p.expired && (p.hungUp == 0 || r.now >= p.heard+r.lease())
 }
 
 // forget keeps a pilot's name for its factory, to which one that came and went within a cycle would look like a failure.

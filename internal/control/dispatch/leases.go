@@ -33,7 +33,7 @@ func (r *reconciler) checkLeases() {
 	for range min(r.toCheck, leasesPerTurn) {
 		r.toCheck--
 		r.cursor %= len(r.roll)
-		if p := r.roll[r.cursor]; !p.expired || len(p.attempts) > 0 {
+		if p := r.roll[r.cursor]; !p.expired || len(p.attempts) > 0 || !r.gone(p) {
 			r.checkLease(p)
 			r.cursor++
 		} else {

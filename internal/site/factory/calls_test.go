@@ -26,7 +26,7 @@ func (c *cloud) StartBatch(_ context.Context, _ string, n int) (int, error) {
 
 func TestAThrottleIsNoFailureAndAStuckPilotIsAProblem(t *testing.T) {
 	c := &cloud{}
-	cfg := &Config{Dir: t.TempDir(), Timeout: units.Duration(time.Minute), MaxPilots: 100}
+	cfg := &Config{Dir: t.TempDir(), Timeout: units.Duration(time.Minute), MaxPilots: new(100)}
 	f := &Factory{policy: policy{cfg: cfg, ledger: &ledger{Pilots: map[string]*entry{}}}, log: slog.New(slog.DiscardHandler), backend: c}
 	for range 3 {
 		_ = f.start(t.Context(), 50)

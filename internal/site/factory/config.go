@@ -24,9 +24,10 @@ type Config struct {
 	Proxy   string `yaml:"proxy"`
 	Backend string `yaml:"backend"`
 
-	MaxPilots  int    `yaml:"max_pilots"`
-	MaxCores   int    `yaml:"max_cores"`
-	MaxPending int    `yaml:"max_pending"`
+	// A limit that is left out is nil. One of 0 lets nothing start.
+	MaxPilots  *int   `yaml:"max_pilots"`
+	MaxCores   *int   `yaml:"max_cores"`
+	MaxPending *int   `yaml:"max_pending"`
 	Budget     Budget `yaml:"budget"`
 
 	Cycle      units.Duration `yaml:"cycle"`
@@ -42,11 +43,11 @@ type Config struct {
 	tags       []string // that its pilots are known to have
 }
 
-// Budget is money, in any one currency. A zero Limit is no budget.
+// Budget is money, in any one currency. A nil Limit is no budget.
 type Budget struct {
-	Limit     float64 `yaml:"limit"`
-	PilotHour float64 `yaml:"pilot_hour"`
-	Per       string  `yaml:"per"` // day or month, in UTC; empty for all time
+	Limit     *float64 `yaml:"limit"`
+	PilotHour float64  `yaml:"pilot_hour"`
+	Per       string   `yaml:"per"` // day or month, in UTC; empty for all time
 }
 
 // PilotConfig describes one pilot.
@@ -74,8 +75,14 @@ func (p *PilotConfig) usableTime() time.Duration {
 
 // limit is the most pilots that may exist, in any state.
 func (c *Config) limit() int {
-	return min(cmp.Or(c.MaxPilots, math.MaxInt32), cmp.Or(c.MaxCores/c.Pilot.Cores, math.MaxInt32))
+	if c.MaxCores == nil {
+		return most(c.MaxPilots)
+	}
+	return min(most(c.MaxPilots), *c.MaxCores/c.Pilot.Cores)
 }
+
+// most is what a limit allows.
+func most(limit *int) int { return *cmp.Or(limit, new(math.MaxInt32)) }
 
 // overtime covers a machine's start and end, around its pilot's time.
 const overtime = 10 * time.Minute

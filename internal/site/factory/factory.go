@@ -109,7 +109,7 @@ func (f *Factory) cycle(ctx context.Context) error {
 			f.listFailure = "its pilots cannot be listed: " + err.Error()
 		}
 		if answer, err := f.offer(ctx, 0, f.listFailure); err == nil {
-			f.hear(answer.GetConnected(), answer.GetLeft(), nil)
+			f.hear(now, answer, nil)
 		}
 		return err
 	}
@@ -120,7 +120,7 @@ func (f *Factory) cycle(ctx context.Context) error {
 	}
 	answer, offerErr := f.offer(ctx, f.lendable(now), f.problem())
 	if offerErr == nil {
-		f.hear(answer.GetConnected(), answer.GetLeft(), ended)
+		f.hear(now, answer, ended)
 	} else {
 		f.excuse(ended)
 	}
@@ -231,7 +231,7 @@ func (f *Factory) DryRun(ctx context.Context, w io.Writer) (err error) {
 	if err != nil {
 		return err
 	}
-	f.hear(answer.GetConnected(), answer.GetLeft(), nil)
+	f.hear(now, answer, nil)
 	fmt.Fprintf(w, "The site has %d of at most %d pilots, and there is work for %d more. This cycle would start %d and stop %d.\n",
 		len(f.Pilots), f.cfg.limit(), answer.GetWanted(), f.decide(now, int(answer.GetWanted())), len(f.stops(now)))
 	return nil

@@ -37,7 +37,7 @@ type ledger struct {
 
 type entry struct {
 	Asked time.Time `json:"asked"`
-	// DueBy is when a pilot that has never been listed can no longer turn up.
+	// DueBy is when the list can no longer be leaving the pilot out.
 	DueBy   time.Time `json:"due_by,omitzero"`
 	Running time.Time `json:"running,omitzero"` // since
 	Joined  bool      `json:"joined,omitempty"`
@@ -51,6 +51,7 @@ type entry struct {
 
 	listed    []backend.Pilot // more than one if the back end ran it twice
 	connected bool
+	charged   float64 // when it was last taken for ended
 }
 
 func loadLedger(dir string) (*ledger, error) {

@@ -107,17 +107,18 @@ func (l *loader) factory() {
 }
 
 func (l *loader) limits() {
-	l.need(l.MaxPilots != 0 || l.MaxCores != 0, "max_pilots", "or max_cores must say how much the site lends")
-	l.need(l.MaxPilots >= 0, "max_pilots", "cannot be negative")
-	l.need(l.MaxPending >= 0, "max_pending", "cannot be negative")
-	l.need(l.MaxCores == 0 || l.MaxCores >= l.Pilot.Cores, "max_cores", "is less than one pilot's %d", l.Pilot.Cores)
+	l.need(l.MaxPilots != nil || l.MaxCores != nil, "max_pilots", "or max_cores must say how much the site lends")
+	l.need(most(l.MaxPilots) >= 0, "max_pilots", "cannot be negative")
+	l.need(most(l.MaxPending) >= 0, "max_pending", "cannot be negative")
+	l.need(most(l.MaxCores) == 0 || most(l.MaxCores) >= l.Pilot.Cores, "max_cores", "is less than one pilot's %d", l.Pilot.Cores)
 	b := l.Budget
 	paid := l.Backend == "ec2" || b != (Budget{})
 	if paid {
-		l.need(b.Limit > 0 && !math.IsInf(b.Limit, 0), "budget.limit", "must say how much may be spent")
+		limit := *cmp.Or(b.Limit, new(-1.0))
+		l.need(limit >= 0 && !math.IsInf(limit, 0), "budget.limit", "must say how much may be spent")
 		l.need(b.PilotHour > 0, "budget.pilot_hour", "must say the most that a pilot costs an hour")
 		l.need(slices.Contains([]string{"", "day", "month"}, b.Per), "budget.per", "must be day or month, or be left out for all time")
-		l.need(b.Limit <= 0 || b.Limit >= l.fullCost(), "budget.limit", "is less than the %.2f that is set aside for one pilot", l.fullCost())
+		l.need(limit <= 0 || limit >= l.fullCost(), "budget.limit", "is less than the %.2f that is set aside for one pilot", l.fullCost())
 	}
 	l.need(l.Pilot.Time > 0 || !paid && l.Backend != "slurm", "pilot.time", "must say how long a pilot may run")
 }
@@ -145,7 +146,7 @@ func (l *loader) site() {
 		l.need(l.Commands.Stop != "", "commands.stop", "is missing")
 	case "ec2":
 		l.EC2 = cmp.Or(l.EC2, &backend.EC2Config{})
-		l.need(l.MaxCores > 0, "max_cores", "must cap a cloud site")
+		l.need(l.MaxCores != nil, "max_cores", "must cap a cloud site")
 		l.need(l.EC2.Region != "", "ec2.region", "is missing")
 		l.need(l.EC2.InstanceType != "", "ec2.instance_type", "is missing")
 		l.need(l.EC2.Image != "" || l.EC2.LaunchTemplate != "", "ec2.image", "or launch_template is needed")

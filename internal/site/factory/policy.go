@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/site/factory/backend"
 )
 
@@ -34,7 +35,8 @@ func (p policy) ask(name string, now, dueBy time.Time) {
 // observe reconciles the ledger with the back end's list, taken after the time now. It returns the pilots that have ended.
 //
 // A pilot that still holds a lease stays, listed or not: a batch system that
-// has lost its state forgets jobs that are running.
+// has lost its state forgets jobs that are running. So does one that has yet to
+// join, while the list may lag: a cloud can show it once and then leave it out.
 func (p policy) observe(now time.Time, listed []backend.Pilot) (ended map[string]*entry) {
 	ended = map[string]*entry{}
 	// A later period only: a clock that steps back must not renew the budget.
@@ -51,14 +53,15 @@ func (p policy) observe(now time.Time, listed []backend.Pilot) (ended map[string
 			p.ask(pilot.Name, now, now)
 		}
 		e := p.Pilots[pilot.Name]
-		e.listed, e.DueBy = append(e.listed, pilot), time.Time{}
+		e.listed = append(e.listed, pilot)
 		if pilot.State == backend.Running && e.Running.IsZero() {
 			e.Running = now
 		}
 	}
 	for _, name := range p.names() {
-		if e := p.Pilots[name]; e.listed == nil && !e.connected && now.After(e.DueBy) {
-			p.Spent += min(e.SetAside, e.Hourly*max(now.Sub(e.Asked), time.Minute).Hours())
+		if e := p.Pilots[name]; e.listed == nil && !e.connected && (e.Joined || now.After(e.DueBy)) {
+			e.charged = min(e.SetAside, e.Hourly*max(now.Sub(e.Asked), time.Minute).Hours())
+			p.Spent += e.charged
 			delete(p.Pilots, name)
 			ended[name] = e
 		}
@@ -67,17 +70,30 @@ func (p policy) observe(now time.Time, listed []backend.Pilot) (ended map[string
 }
 
 // hear records which pilots hold a lease, and which have held one. A new one proves that the site works.
-func (p policy) hear(connected, left []string, ended map[string]*entry) {
-	for _, e := range p.Pilots {
-		e.connected = false
-	}
-	for i, name := range slices.Concat(connected, left) {
-		if e := cmp.Or(p.Pilots[name], ended[name]); e != nil {
-			if !e.Joined {
-				p.Failures, p.Cause, p.NotBefore = 0, "", time.Time{}
-			}
-			e.connected, e.Joined = e.connected || i < len(connected), true
+// One that holds a lease counts against the limits, though the ledger has lost it or has just taken it for ended.
+func (p policy) hear(now time.Time, answer *api.OfferResponse, ended map[string]*entry) {
+	join := func(e *entry, connected bool) {
+		if !e.Joined {
+			p.Failures, p.Cause, p.NotBefore = 0, "", time.Time{}
 		}
+		e.connected, e.Joined = connected, true
+	}
+	for _, e := range p.Pilots {
+		e.connected = e.connected && answer.GetIncomplete()
+	}
+	for _, name := range answer.GetLeft() {
+		if e := cmp.Or(p.Pilots[name], ended[name]); e != nil {
+			join(e, false)
+		}
+	}
+	for _, name := range answer.GetConnected() {
+		if e := ended[name]; e != nil {
+			p.Pilots[name], p.Spent = e, p.Spent-e.charged
+			delete(ended, name)
+		} else if p.Pilots[name] == nil {
+			p.ask(name, now, now)
+		}
+		join(p.Pilots[name], true)
 	}
 }
 
@@ -125,18 +141,18 @@ func (p policy) room(counts func(*entry) bool) int {
 		}
 	}
 	room := p.cfg.limit() - pilots
-	if p.cfg.MaxCores > 0 {
-		room = min(room, int(math.Floor(float64(p.cfg.MaxCores-cores)/float64(p.cfg.Pilot.Cores))))
+	if p.cfg.MaxCores != nil {
+		room = min(room, int(math.Floor(float64(*p.cfg.MaxCores-cores)/float64(p.cfg.Pilot.Cores))))
 	}
 	return room
 }
 
 // affordable is how many more pilots could run their whole time within the budget.
 func (p policy) affordable() int {
-	if p.cfg.Budget.Limit == 0 {
+	if p.cfg.Budget.Limit == nil {
 		return math.MaxInt32
 	}
-	left := p.cfg.Budget.Limit - p.Spent
+	left := *p.cfg.Budget.Limit - p.Spent
 	for _, name := range p.names() {
 		left -= p.Pilots[name].SetAside
 	}
@@ -147,7 +163,7 @@ func (p policy) affordable() int {
 func (p policy) startable(now time.Time) int {
 	n := max(min(p.room(func(*entry) bool { return true }), p.cfg.limit()-p.withheld, p.affordable()), 0)
 	switch {
-	case now.Before(p.NotBefore):
+	case now.Before(p.NotBefore) || most(p.cfg.MaxPending) == 0:
 		return 0
 	case p.Failures > 1: // one at a time, until one joins
 		return min(n, max(1-len(p.coming()), 0))
@@ -159,12 +175,14 @@ func (p policy) lendable(now time.Time) int { return len(p.coming()) + p.startab
 
 func (p policy) problem() string {
 	switch {
+	case min(p.cfg.limit(), most(p.cfg.MaxPending)) == 0:
+		return "a limit in its file is 0"
 	case p.Failures > 1:
 		return fmt.Sprintf("no pilot has joined in %d tries: %s", p.Failures, p.Cause)
 	case p.Failures > 0 && p.room(func(e *entry) bool { return e.Doomed }) <= 0: // so the second try is minutes away
 		return "its first try has failed: " + p.Cause
 	case p.affordable() == 0 && len(p.Pilots) == 0:
-		return fmt.Sprintf("its budget is used up: %.2f of %.2f", p.Spent, p.cfg.Budget.Limit)
+		return fmt.Sprintf("its budget is used up: %.2f of %.2f", p.Spent, *p.cfg.Budget.Limit)
 	}
 	for _, e := range p.coming() {
 		if len(e.listed) > 0 && e.listed[0].Stuck != "" {
@@ -187,7 +205,7 @@ func (p *policy) decide(now time.Time, wanted int) int {
 		wanted = min(wanted, *last)
 	}
 	coming := len(p.coming())
-	return max(min(wanted-coming, p.startable(now), cmp.Or(p.cfg.MaxPending, math.MaxInt32)-coming), 0)
+	return max(min(wanted-coming, p.startable(now), most(p.cfg.MaxPending)-coming), 0)
 }
 
 // withdraw dooms the waiting pilots that have had no work in sight for as long as a running one would wait.
@@ -218,11 +236,11 @@ func (p policy) abandon(now time.Time) {
 func (p policy) stops(now time.Time) (stops []backend.Pilot) {
 	names := p.names()
 	slices.SortStableFunc(names, func(a, b string) int { return p.Pilots[b].Asked.Compare(p.Pilots[a].Asked) })
-	staying := func(e *entry) bool { return !e.Doomed && e.listed != nil }
+	staying := func(e *entry) bool { return !e.Doomed && (e.listed != nil || e.connected) }
 	over := p.room(staying) < 0
 	for _, name := range names {
 		e, life := p.Pilots[name], p.cfg.Pilot.Time.Std()
-		if over && staying(e) {
+		if over && staying(e) && e.listed != nil {
 			e.Doomed = true
 			over = p.room(staying) < 0
 		}

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/site/factory/backend"
 	"example.org/tess/internal/syntax/units"
 )
@@ -62,8 +63,8 @@ func (w *world) cycle() {
 	wanted := min(max(w.work-len(connected), 0), w.lendable(w.now))
 	if w.outage {
 		w.excuse(ended)
-	} else if w.hear(connected, nil, ended); w.brief {
-		w.hear(connected, slices.Collect(maps.Keys(ended)), ended)
+	} else if w.hear(w.now, &api.OfferResponse{Connected: connected}, ended); w.brief {
+		w.hear(w.now, &api.OfferResponse{Connected: connected, Left: slices.Collect(maps.Keys(ended))}, ended)
 	}
 	for _, e := range ended {
 		if e.failed() {
@@ -109,7 +110,7 @@ func (w *world) restart() {
 
 func TestNoLimitIsPassedWhateverHappens(t *testing.T) {
 	for seed := range uint64(200) {
-		w := newWorld(seed, Config{MaxPilots: 30, MaxCores: 82, MaxPending: 12, Budget: Budget{Limit: 40, PilotHour: 1}, Pilot: PilotConfig{Time: units.Duration(time.Hour)}})
+		w := newWorld(seed, Config{MaxPilots: new(30), MaxCores: new(82), MaxPending: new(12), Budget: Budget{Limit: new(40.0), PilotHour: 1}, Pilot: PilotConfig{Time: units.Duration(time.Hour)}})
 		w.lag = int(seed % 4)
 		for range 400 {
 			switch w.rng.IntN(12) {
@@ -139,7 +140,7 @@ func TestNoLimitIsPassedWhateverHappens(t *testing.T) {
 
 func TestDemandIsMetInThreeCyclesAndNotExceeded(t *testing.T) {
 	for _, work := range []int{1, 7, 100, 900, 5000} {
-		w := newWorld(0, Config{MaxPilots: 1000})
+		w := newWorld(0, Config{MaxPilots: new(1000)})
 		w.work = work
 		w.cycles(3)
 		if len(w.running()) < min(work, 1000)*95/100 {
@@ -153,7 +154,7 @@ func TestDemandIsMetInThreeCyclesAndNotExceeded(t *testing.T) {
 }
 
 func TestWaitingPilotsCountAndAreWithdrawnWhenTheWorkHasGone(t *testing.T) {
-	w := newWorld(0, Config{MaxPilots: 100})
+	w := newWorld(0, Config{MaxPilots: new(100)})
 	w.work, w.held = 10, true
 	w.cycles(100)
 	if w.asked != 10 || w.problem() != "" {
@@ -171,7 +172,7 @@ func TestWaitingPilotsCountAndAreWithdrawnWhenTheWorkHasGone(t *testing.T) {
 }
 
 func TestAFailingSiteIsBackedOffFromAndRecovers(t *testing.T) {
-	w := newWorld(0, Config{MaxPilots: 100})
+	w := newWorld(0, Config{MaxPilots: new(100)})
 	w.work, w.broken = 100, true
 	w.cycles(600)
 	if w.asked > 230 || !strings.Contains(w.problem(), "it ended") {
@@ -185,7 +186,7 @@ func TestAFailingSiteIsBackedOffFromAndRecovers(t *testing.T) {
 }
 
 func TestABurstThatLastsUnderACycleStartsNoPilot(t *testing.T) {
-	w := newWorld(0, Config{MaxPilots: 100})
+	w := newWorld(0, Config{MaxPilots: new(100)})
 	for _, w.work = range []int{0, 30, 0, 0, 50, 2} {
 		w.cycle()
 	}
@@ -195,7 +196,7 @@ func TestABurstThatLastsUnderACycleStartsNoPilot(t *testing.T) {
 }
 
 func TestPilotsThatComeAndGoWithinACycleAreNoFailure(t *testing.T) {
-	w := newWorld(0, Config{MaxPilots: 10})
+	w := newWorld(0, Config{MaxPilots: new(10)})
 	w.work, w.broken, w.brief = 100, true, true
 	w.cycles(10)
 	if w.asked != 100 || w.Failures != 0 {
@@ -204,7 +205,7 @@ func TestPilotsThatComeAndGoWithinACycleAreNoFailure(t *testing.T) {
 }
 
 func TestAnOutageOfTheGridIsNotHeldAgainstTheSite(t *testing.T) {
-	w := newWorld(0, Config{MaxPilots: 10})
+	w := newWorld(0, Config{MaxPilots: new(10)})
 	w.work, w.held = 100, true
 	w.cycles(2)
 	w.outage = true
@@ -221,7 +222,7 @@ func TestAnOutageOfTheGridIsNotHeldAgainstTheSite(t *testing.T) {
 }
 
 func TestALostLedgerOrALowerLimitIsMadeGood(t *testing.T) {
-	w := newWorld(0, Config{MaxPilots: 10})
+	w := newWorld(0, Config{MaxPilots: new(10)})
 	w.work = 100
 	w.cycles(3)
 	w.ledger = &ledger{Pilots: map[string]*entry{}}
@@ -229,7 +230,7 @@ func TestALostLedgerOrALowerLimitIsMadeGood(t *testing.T) {
 	if w.asked != 10 {
 		t.Fatalf("asked for %d pilots in all", w.asked)
 	}
-	w.cfg.MaxPilots = 4
+	w.cfg.MaxPilots = new(4)
 	w.cycles(3)
 	if len(w.machines) != 4 || w.asked != 10 {
 		t.Fatalf("%d pilots are left, of %d", len(w.machines), w.asked)
@@ -237,7 +238,7 @@ func TestALostLedgerOrALowerLimitIsMadeGood(t *testing.T) {
 }
 
 func TestABudgetIsReportedAndRenewedButNotByAClockThatStepsBack(t *testing.T) {
-	w := newWorld(0, Config{MaxPilots: 10, Budget: Budget{Limit: 20, PilotHour: 1, Per: "month"}, Pilot: PilotConfig{Time: units.Duration(time.Hour)}})
+	w := newWorld(0, Config{MaxPilots: new(10), Budget: Budget{Limit: new(20.0), PilotHour: 1, Per: "month"}, Pilot: PilotConfig{Time: units.Duration(time.Hour)}})
 	w.work = 100
 	w.cycles(600)
 	if w.paid < 18 || w.paid > 20 || !strings.Contains(w.problem(), "budget") {
@@ -256,7 +257,7 @@ func TestABudgetIsReportedAndRenewedButNotByAClockThatStepsBack(t *testing.T) {
 }
 
 func TestAPilotThatRunsAndNeverJoinsIsStopped(t *testing.T) {
-	w := newWorld(0, Config{MaxPilots: 10})
+	w := newWorld(0, Config{MaxPilots: new(10)})
 	listed := []backend.Pilot{{Name: "mute", State: backend.Running}}
 	for minute := range 13 {
 		now := w.now.Add(time.Duration(minute) * time.Minute)

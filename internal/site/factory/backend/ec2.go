@@ -113,15 +113,34 @@ func (e *EC2) run(ctx context.Context, name string, n int) (int, error) {
 	if e.cfg.LaunchTemplate != "" {
 		in.LaunchTemplate = &types.LaunchTemplateSpecification{LaunchTemplateName: &e.cfg.LaunchTemplate}
 	}
-	out, err := e.client.RunInstances(ctx, in)
-	if err != nil {
+	tries := &watchedRetryer{Retryer: e.client.Options().Retryer}
+	out, err := e.client.RunInstances(ctx, in, func(o *ec2.Options) { o.Retryer = tries })
+	if err != nil && tries.inDoubt {
+		return 0, err
+	} else if err != nil {
 		return 0, markThrottle(err)
 	}
 	return max(len(out.Instances), 1), nil
 }
 
+// A watchedRetryer notes whether any try of a call failed in a way that may have taken effect. The call's error is only the last try's.
+type watchedRetryer struct {
+	aws.Retryer
+	inDoubt bool
+}
+
+// RetryDelay is asked after each try that is followed by another.
+func (w *watchedRetryer) RetryDelay(try int, err error) (time.Duration, error) {
+	w.inDoubt = w.inDoubt || !isThrottle(err)
+	return w.Retryer.RetryDelay(try, err)
+}
+
+func isThrottle(err error) bool {
+	return retry.IsErrorThrottles(retry.DefaultThrottles).IsErrorThrottle(err).Bool()
+}
+
 func markThrottle(err error) error {
-	if retry.IsErrorThrottles(retry.DefaultThrottles).IsErrorThrottle(err).Bool() {
+	if isThrottle(err) {
 		return fmt.Errorf("%w: %w", ErrThrottled, err)
 	}
 	return err
