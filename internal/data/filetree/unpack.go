@@ -108,7 +108,7 @@ func Unpack(ctx context.Context, index *Index, packs []Stored, dir string, earli
 			}
 		}
 	}
-	linked, err := u.link(ctx, earlier)
+	linked, err := u.link(ctx, index, earlier)
 	if err != nil {
 		return nil, err
 	}
@@ -153,7 +153,7 @@ func InFolders(ctx context.Context, n int, do func(i int) error) error {
 }
 
 // link gives the tree the files that earlier ones have, and marks those.
-func (u *unpacking) link(ctx context.Context, earlier []*Tree) ([]bool, error) {
+func (u *unpacking) link(ctx context.Context, index *Index, earlier []*Tree) ([]bool, error) {
 	type donor struct {
 		tree *Tree
 		file *File
@@ -179,12 +179,29 @@ func (u *unpacking) link(ctx context.Context, earlier []*Tree) ([]bool, error) {
 		}
 		shared := u.Files[i]
 		shared.Modified = d.file.Modified
-		if u.Check(shared) != nil {
+		if u.Check(shared) != nil || !holds(name, index.GetEntries()[i]) {
 			return os.Remove(name)
 		}
 		u.Files[i], linked[i] = shared, true
 		return nil
 	})
+}
+
+// holds reports whether a file has an entry's bytes. Its date cannot tell of a failing device.
+func holds(name string, e *Entry) bool {
+	f, err := os.Open(name)
+	if err != nil {
+		return false
+	}
+	defer f.Close()
+	var data []byte
+	for _, c := range e.GetChunks() {
+		data = slices.Grow(data[:0], int(c.GetSize()))[:c.GetSize()]
+		if _, err := io.ReadFull(f, data); err != nil || blake3.Sum256(data) != hash(c.GetHash()) {
+			return false
+		}
+	}
+	return true
 }
 
 // want is a chunk, and where in which file it goes.

@@ -123,7 +123,7 @@ func (a *Attempt) Run(ctx context.Context) (*api.Report, *parcel.Parcel) {
 		err, report.Part = errSignalled, nil
 	}
 	if err == nil {
-		report.Skipped = a.skipped()
+		report.Skipped = a.leftOut()
 		return report, result
 	}
 	Explain(report, a.blameSignal(err))

@@ -21,10 +21,10 @@ func (a *Attempt) bringsSoftware() bool {
 func (a *Attempt) bringSoftware(ctx context.Context, tenant *sandbox.Tenant) (err error) {
 	large := filetree.Limits{Bytes: api.MaxSoftwareBytes, Files: api.MaxSoftwareFiles}
 	// A retry may add to what was sent.
-	if a.bundle, err = a.bring(ctx, a.b.GetBundle(), use{name: "sent files", limits: filetree.Limits{Bytes: 2 * api.MaxSendBytes, Files: 2 * api.MaxSendFiles}}); err != nil {
+	if a.bundle, err = a.bring(ctx, a.b.GetBundle(), use{name: "sent files", copied: true, limits: filetree.Limits{Bytes: 2 * api.MaxSendBytes, Files: 2 * api.MaxSendFiles}}); err != nil {
 		return err
 	}
-	image, err := a.bring(ctx, a.b.GetImage(), use{"image", large, func(it *item) error { return a.unpackImage(ctx, *tenant, it) }})
+	image, err := a.bring(ctx, a.b.GetImage(), use{name: "image", limits: large, transform: func(it *item) error { return a.unpackImage(ctx, *tenant, it) }})
 	if err != nil {
 		return err
 	}

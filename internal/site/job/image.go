@@ -184,14 +184,38 @@ func (a *Attempt) inImage(cmd sandbox.Command) sandbox.Command {
 	for _, path := range a.box.Shown() {
 		args = append(args, "--bind", path)
 	}
+	cmd.Env = append(slices.Clone(cmd.Env), a.imageEnv(cmd)...)
 	cmd.Args = slices.Concat(args, []string{image}, cmd.Args)
-	// Said this way, the task's own settings also win over the image's.
-	cmd.Env = slices.Clone(cmd.Env)
-	for name, value := range a.b.GetProgram().GetEnv() {
-		cmd.Env = append(cmd.Env, "APPTAINERENV_"+name+"="+value)
+	return cmd
+}
+
+// imageEnv repeats a command's variables in the way that makes them win over the image's. The image's PATH
+// stays, behind the software's, unless the task has its own.
+func (a *Attempt) imageEnv(cmd sandbox.Command) (env []string) {
+	const prefix = "APPTAINERENV_"
+	var search string
+	for _, setting := range cmd.Env {
+		if value, ok := strings.CutPrefix(setting, "PATH="); ok {
+			search = value
+		} else {
+			env = append(env, prefix+setting)
+		}
+	}
+	var last string // a program is looked up among the files sent, too
+	if len(cmd.Args) > 0 && !strings.Contains(cmd.Args[0], "/") && a.sent.has(cmd.Args[0]) {
+		last = a.box.Inside(a.box.Work())
+	}
+	if _, own := a.b.GetProgram().GetEnv()["PATH"]; own {
+		if last != "" {
+			search += ":" + last
+		}
+		return append(env, prefix+"PATH="+search)
 	}
 	if software := a.b.GetSoftware(); software != nil {
-		cmd.Env = append(cmd.Env, "APPTAINERENV_PREPEND_PATH="+softwarePath(software))
+		env = append(env, prefix+"PREPEND_PATH="+softwarePath(software))
 	}
-	return cmd
+	if last != "" {
+		env = append(env, prefix+"APPEND_PATH="+last)
+	}
+	return env
 }

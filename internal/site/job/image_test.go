@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -16,7 +17,7 @@ for tool in sh cat sleep ls; do
 	path=$(command -v $tool); cp -L $path tree/bin/
 	for lib in $(ldd $path | grep -o '/[^ ]*'); do cp -L --parents $lib tree; done
 done
-echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost' > tree/.singularity.d/env/90-environment.sh
+echo inside > tree/marker; echo 'export FROM_IMAGE=yes MINE=lost THEIRS=lost OMP_NUM_THREADS=16' > tree/.singularity.d/env/90-environment.sh
 apptainer --silent build image.sif tree; apptainer --silent build --sandbox folder tree; tar -C folder -cf image.tar .`
 
 func TestImagesWithRealApptainer(t *testing.T) {
@@ -46,6 +47,14 @@ func TestImagesWithRealApptainer(t *testing.T) {
 		b.Image, b.Bundle, b.Inputs = image, m.bundle(map[string]string{"sent": "sent\n"}), append(b.Inputs, m.input("a", "data\n"))
 		b.Program.Outputs, b.Program.Env = []string{"out"}, map[string]string{"MINE": "$kept"}
 		m.run(b).gives(map[string]string{"out": "inside\ndata\nsent\nshared\n", "stdout": "yes $kept 3 /job/home /job/tmp $x `y`\nsealed\n"})
+
+		for _, env := range []map[string]string{nil, {"PATH": "/bin"}} {
+			b = shell("")
+			b.Image, b.Bundle = image, m.bundle(map[string]string{"run.sh": "#!/bin/sh\necho $THEIRS $OMP_NUM_THREADS ${LD_LIBRARY_PATH%%:*} ${PATH%%:*}"})
+			b.Software = &api.Shown{Path: "/opt/env", Tree: m.tree(map[string]string{"bin/": ""}), Env: map[string]string{"THEIRS": "kept", "LD_LIBRARY_PATH": "/opt/env/lib"}}
+			b.Program.Command, b.Program.Env = []string{"run.sh"}, env
+			m.run(b).gives(map[string]string{"stdout": "kept 2 /opt/env/lib /opt/env/bin\n"})
+		}
 
 		b = saving(counter, 600)
 		b.Image = image

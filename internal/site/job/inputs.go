@@ -2,6 +2,7 @@ package job
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"path"
@@ -75,8 +76,13 @@ func (a *Attempt) openInputs(ctx context.Context) (*inputs, error) {
 func (in *inputs) size(i int) int64 { return in.a.b.GetInputs()[i].GetFile().GetSize() }
 
 // path gives each input a folder of its own, since two may have one name. It is numbered as in the whole job.
+// A program that stays up sees several jobs' inputs, and may take two of one path for one file.
 func (in *inputs) path(i int) string {
-	return filepath.Join(in.a.box.Inputs(), strconv.Itoa(int(in.a.b.GetPiece().GetFirstInput())+i), path.Base("/"+in.a.b.GetInputs()[i].GetFile().GetPath()))
+	folder := strconv.Itoa(int(in.a.b.GetPiece().GetFirstInput()) + i)
+	if in.a.staysUp() {
+		folder = fmt.Sprint(in.a.b.GetId().GetJob(), ".", folder)
+	}
+	return filepath.Join(in.a.box.Inputs(), folder, path.Base("/"+in.a.b.GetInputs()[i].GetFile().GetPath()))
 }
 
 // name is what the program gets for the i-th input.
@@ -127,6 +133,18 @@ func (in *inputs) stamps(step int) (stamps []stamp) {
 		}
 	}
 	return stamps
+}
+
+// check fails if a file that is in the sandbox has changed on this machine.
+func (in *inputs) check() error {
+	for i := in.needed; i < in.ordered; i++ {
+		if s := &in.staged[i]; s.stamp.path != "" {
+			if err := s.file.check(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // await returns when a step's inputs are there. Steps only go forward.

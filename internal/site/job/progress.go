@@ -25,11 +25,20 @@ type progress struct {
 type finished struct {
 	End     int      `json:"end"`
 	Skipped *skipped `json:"skipped,omitempty"`
+	// Idle says whether its steps had no entries, so that the program was not run. An earlier release's save does not say.
+	Idle *bool `json:"idle,omitempty"`
 	// As of its end, for going back to it:
 	Printed [2]int64      `json:"printed"` // on stdout and stderr
 	Ran     time.Duration `json:"ran_ns"`
 
 	outputs []file
+}
+
+func (f finished) idle() bool {
+	if f.Idle == nil {
+		return len(f.outputs) == 0 && f.Skipped == nil
+	}
+	return *f.Idle
 }
 
 // next is the first step that is not finished.

@@ -49,9 +49,6 @@ func (r record) check(saved bool) error {
 	return nil
 }
 
-// checkFiles fails if anything that the program was given has changed on this machine.
-func (a *Attempt) checkFiles() error { return intact(a.shown...) }
-
 // A probation lasts until a run is so old that a signal which ended it would have reached its supervisor too.
 // Later runs go on meanwhile, but nothing that holds its work leaves the machine.
 type probation struct {

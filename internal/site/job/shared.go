@@ -2,6 +2,8 @@ package job
 
 import (
 	"context"
+	"errors"
+	"hash/crc32"
 	"io"
 	"os"
 	"path/filepath"
@@ -46,6 +48,9 @@ type sharedFile struct {
 	done  chan struct{} // closed when the rest is set
 	stamp stamp
 	err   error
+	guard *guard
+
+	damaged atomic.Bool // as its guard has found
 }
 
 func newSharedFiles(dir string, disk int64, keep time.Duration) *sharedFiles {
@@ -81,14 +86,24 @@ func (s *sharedFiles) hold(file *api.File, owner *Attempt, fill filler) (f *shar
 func (s *sharedFiles) fetch(ctx context.Context, f *sharedFile, fill filler) {
 	defer close(f.done)
 	var arrived atomic.Int64
+	var mu sync.Mutex
+	var sums []rangeSum
 	f.stamp, f.err = downloadRanges(ctx, f.path, f.key.size, func(ctx context.Context, w io.Writer, offset, length int64) error {
+		r := rangeSum{offset: offset, length: length}
+		defer func() {
+			mu.Lock()
+			defer mu.Unlock()
+			sums = append(sums, r)
+		}()
 		return fill(ctx, writerFunc(func(p []byte) (int, error) {
+			r.sum = crc32.Update(r.sum, crc32.IEEETable, p)
 			arrived.Add(int64(len(p)))
 			s.backlog.Add(-int64(len(p)))
 			return w.Write(p)
 		}), offset, length)
 	})
 	s.backlog.Add(arrived.Load() - f.key.size)
+	f.guard = guardFile(f.stamp, sums)
 }
 
 func (f *sharedFile) arrived() bool {
@@ -100,7 +115,18 @@ func (f *sharedFile) arrived() bool {
 	}
 }
 
-func (f *sharedFile) spoilt() bool { return f.arrived() && (f.err != nil || intact(f.stamp) != nil) }
+func (f *sharedFile) spoilt() bool {
+	return f.arrived() && (f.err != nil || f.damaged.Load() || intact(f.stamp) != nil)
+}
+
+// check fails if the file, which has arrived, is no longer what did. The next job then fetches it anew.
+func (f *sharedFile) check() error {
+	err := f.guard.check()
+	if errors.Is(err, errDamaged) {
+		f.damaged.Store(true)
+	}
+	return err
+}
 
 // link makes the file, which has arrived, appear at path.
 func (f *sharedFile) link(path string) (stamp, error) {

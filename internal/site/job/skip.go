@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"example.org/tess/api"
 )
@@ -65,6 +66,24 @@ func (p *progress) skipped() (list []*api.Skipped) {
 			list = append(list, &api.Skipped{Step: uint32(step), EndStep: uint32(done.End), Inputs: s.Inputs, Reason: s.Reason})
 		}
 		step = done.End
+	}
+	return list
+}
+
+// leftOut is skipped, for a report. Where a job is cut, steps with no entries may fall in runs of their own. If the program
+// failed on all the others, they count as left out too, as they would in the whole job, which then fails.
+func (a *Attempt) leftOut() []*api.Skipped {
+	list := a.skipped()
+	worked := slices.ContainsFunc(a.done, func(f finished) bool { return f.Skipped == nil && !f.idle() })
+	if worked || a.leavesPart() || a.b.GetProgram().GetEntries() == "" {
+		return list
+	}
+	end := uint32(a.next())
+	for i, run := range slices.Backward(list) {
+		if i == 0 {
+			run.Step = 0
+		}
+		run.EndStep, end = end, run.GetStep()
 	}
 	return list
 }

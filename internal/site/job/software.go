@@ -44,6 +44,7 @@ type item struct {
 	path  string // of the file or folder, in dir
 	stamp stamp  // of a file as fetched
 	size  int64
+	guard *guard
 }
 
 // A use is what an item is for.
@@ -52,6 +53,8 @@ type use struct {
 	limits filetree.Limits
 	// transform, if set, changes the item once it is fetched.
 	transform func(*item) error
+	// copied is set if programs get copies of a tree's files, which are checked as they are made.
+	copied bool
 }
 
 func newSoftware(dir string, limit int64) *software {
@@ -74,7 +77,7 @@ func keyOf(in *api.Input, u use) string {
 // get returns the item for in, which the caller must release. If the job that is fetching it goes away,
 // the next one to want it starts again.
 func (s *software) get(ctx context.Context, in *api.Input, source stream.Source, u use) (*item, error) {
-	it := s.hold(keyOf(in, u))
+	it, fetched := s.hold(keyOf(in, u)), false
 	err := it.exclusively(ctx, func() error {
 		if it.ready {
 			return nil
@@ -90,14 +93,17 @@ func (s *software) get(ctx context.Context, in *api.Input, source stream.Source,
 		if err == nil && u.transform != nil {
 			err = u.transform(it)
 		}
-		it.ready = err == nil
+		if err == nil {
+			it.guard, err = guardTree(it.path)
+		}
+		it.ready, fetched = err == nil, true
 		return err
 	})
 	if err != nil {
 		release([]*item{it})
 		return nil, err
 	}
-	if it.tree == nil && u.transform == nil && intact(it.stamp) != nil {
+	if !fetched && (it.tree == nil || !u.copied) && it.guard.glance() != nil {
 		it.spoil()
 		release([]*item{it})
 		return s.get(ctx, in, source, u)

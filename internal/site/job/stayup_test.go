@@ -99,3 +99,12 @@ func TestEachAttemptIsChargedItsOwnCPU(t *testing.T) {
 		t.Errorf("the attempts used %.2f and %.2f s", a, b)
 	}
 }
+
+func TestAProgramThatStaysUpNeverGetsTwoFilesUnderOnePath(t *testing.T) {
+	m := newMachine(t)
+	b := staying(m, `[ "$input" = "$loaded" ] || data=$(cat "$input"); loaded=$input; echo $n $data >out`)
+	b.Inputs = []*api.Input{m.input("run1/events", "one")}
+	m.run(b).gives(map[string]string{"out": "1 one\n"})
+	b.Id.Job, b.Inputs = 4, []*api.Input{m.input("run2/events", "two")}
+	m.run(b).gives(map[string]string{"out": "2 two\n"})
+}

@@ -42,6 +42,7 @@ func (a *Attempt) runFrom(ctx context.Context, step int) (done finished, err err
 	end, err := a.reach(ctx, step, limit)
 	done.End = a.span.claim(max(end, step+1))
 	if err == nil {
+		done.Idle = new(a.counted.idle(step, done.End))
 		done.outputs, err = a.runEntries(ctx, step, done.End)
 	}
 	return done, err
@@ -62,7 +63,7 @@ func (a *Attempt) joinSteps(ctx context.Context) ([]file, error) {
 	var kept []file
 	runs := a.done
 	if a.b.GetProgram().GetEntries() != "" { // where a job was cut, some steps may have had no entries
-		runs = slices.DeleteFunc(slices.Clone(runs), func(f finished) bool { return len(f.outputs) == 0 && f.Skipped == nil })
+		runs = slices.DeleteFunc(slices.Clone(runs), finished.idle)
 	}
 	for i, done := range runs {
 		for _, f := range done.outputs {

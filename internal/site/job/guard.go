@@ -1,0 +1,178 @@
+package job
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"hash/crc32"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"example.org/tess/internal/data/filetree"
+)
+
+// rereadShare is how many times as long as it took to read some files again must pass before the next time.
+const rereadShare = 50
+
+// A guard tells whether files that stay on the machine from job to job are still what was verified. Any write through
+// the file system changes a file's ctime, which cannot be set back, and such a file is read again. A failing device changes
+// nothing but the bytes, so all are read again as often as 2% of the time allows. It is safe for concurrent use.
+type guard struct {
+	mu       sync.Mutex
+	files    []guarded
+	err      error         // never cleared
+	began    time.Time     // the last check
+	took     time.Duration // and how long it did
+	nextRead time.Time
+}
+
+// guarded is a file, folder or link as it was verified.
+type guarded struct {
+	path    string
+	mode    fs.FileMode
+	changed syscall.Timespec
+	size    int64
+	sums    []rangeSum // of a file's bytes, a link's target or a folder's names
+}
+
+type rangeSum struct {
+	offset, length int64
+	sum            uint32
+}
+
+// guardTree guards all that is at a path now, which the caller has just verified.
+func guardTree(top string) (*guard, error) {
+	g := &guard{}
+	err := filepath.WalkDir(top, func(path string, _ fs.DirEntry, err error) error {
+		g.files = append(g.files, guarded{path: path})
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	began := time.Now()
+	err = filetree.InFolders(context.Background(), len(g.files), func(i int) error {
+		f := &g.files[i]
+		info, err := os.Lstat(f.path)
+		if err != nil {
+			return err
+		}
+		f.mode, f.changed, f.size = info.Mode(), ctime(info), info.Size()
+		f.sums, err = f.read([]rangeSum{{length: f.size}})
+		return err
+	})
+	g.nextRead = time.Now().Add(rereadShare * time.Since(began))
+	return g, err
+}
+
+// guardFile guards a sealed file that was written with these sums.
+func guardFile(s stamp, sums []rangeSum) *guard {
+	return &guard{files: []guarded{{path: s.path, mode: mode(false), size: s.size, sums: sums}}}
+}
+
+func ctime(info fs.FileInfo) syscall.Timespec { return info.Sys().(*syscall.Stat_t).Ctim }
+
+// read returns the sums that the ranges have now.
+func (f *guarded) read(ranges []rangeSum) ([]rangeSum, error) {
+	switch f.mode.Type() {
+	case fs.ModeSymlink:
+		target, err := os.Readlink(f.path)
+		return []rangeSum{{sum: crc32.ChecksumIEEE([]byte(target))}}, err
+	case fs.ModeDir:
+		entries, err := os.ReadDir(f.path)
+		var sum uint32
+		for _, entry := range entries {
+			sum = crc32.Update(sum, crc32.IEEETable, []byte(entry.Name()+"/"))
+		}
+		return []rangeSum{{sum: sum}}, err
+	case 0:
+	default:
+		return nil, nil
+	}
+	file, err := os.OpenFile(f.path, os.O_RDONLY|syscall.O_NOFOLLOW|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	ranges, buffer := slices.Clone(ranges), make([]byte, min(f.size+1, 256<<10))
+	for i, r := range ranges {
+		sum := crc32.NewIEEE()
+		if _, err := io.CopyBuffer(sum, io.NewSectionReader(file, r.offset, r.length), buffer); err != nil {
+			return nil, err
+		}
+		ranges[i].sum = sum.Sum32()
+	}
+	return ranges, nil
+}
+
+func (f *guarded) check(reread bool) error {
+	info, err := os.Lstat(f.path)
+	same := err == nil && info.Mode() == f.mode && (info.IsDir() || info.Size() == f.size)
+	if same && (reread || ctime(info) != f.changed) { // a new link to a file changes that too
+		var sums []rangeSum
+		sums, err = f.read(f.sums)
+		same = err == nil && slices.Equal(sums, f.sums)
+	}
+	switch {
+	case same:
+		f.changed = ctime(info)
+		return nil
+	case machineFault(err) && !diskFault(err):
+		return err // there is no telling
+	}
+	return stamp{path: f.path}.damaged()
+}
+
+// check fails if anything has changed before now. Callers that come together share one look. There need be no guard.
+func (g *guard) check() error { return g.checkSince(func() time.Duration { return 0 }) }
+
+// glance is check for a job that will check again before its work is taken, so a recent look will do.
+func (g *guard) glance() error {
+	return g.checkSince(func() time.Duration {
+		if g.took < 10*time.Millisecond {
+			return 0
+		}
+		return rereadShare * g.took
+	})
+}
+
+func (g *guard) checkSince(age func() time.Duration) error {
+	if g == nil {
+		return nil
+	}
+	asked := time.Now()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.err != nil || g.began.After(asked.Add(-age())) {
+		return g.err
+	}
+	began := time.Now()
+	reread := began.After(g.nextRead)
+	err := filetree.InFolders(context.Background(), len(g.files), func(i int) error { return g.files[i].check(reread) })
+	if err != nil && !errors.Is(err, errDamaged) {
+		return err
+	}
+	g.err, g.began, g.took = err, began, time.Since(began)
+	if reread {
+		g.nextRead = time.Now().Add(rereadShare * g.took)
+	}
+	return g.err
+}
+
+// checkFiles fails if anything that the program was given has changed on this machine. The next job then fetches it anew.
+func (a *Attempt) checkFiles() error {
+	var first error
+	for _, it := range a.held {
+		if err := it.guard.check(); err != nil {
+			it.spoil()
+			first = cmp.Or(first, err)
+		}
+	}
+	return cmp.Or(first, intact(a.shown...), a.inputs.check())
+}

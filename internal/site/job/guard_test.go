@@ -1,0 +1,78 @@
+package job
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+)
+
+// rot changes a file's bytes and keeps its size and date.
+func rot(path string) error {
+	was, err := os.Stat(path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(overwrite(path), os.Chtimes(path, was.ModTime(), was.ModTime()))
+}
+
+func (r *rotting) harm(size int64, how func(string) error) {
+	r.walk(func(path string, info fs.FileInfo) error {
+		if info.Mode().IsRegular() && info.Size() == size {
+			return how(path)
+		}
+		return nil
+	})
+}
+
+func TestNothingMadeFromDamagedSoftwareIsKept(t *testing.T) {
+	for name, how := range map[string]func(string) error{"write": overwrite, "rot": rot, "delete": os.Remove} {
+		t.Run(name, func(t *testing.T) {
+			r := newRotting(t)
+			if err := r.runner.cfg.Sandboxes.Isolation(); err != nil {
+				t.Skip(err)
+			}
+			files, right := map[string]string{"table": "thirteen long"}, map[string]string{"stdout": "thirteen long"}
+			b, paused := shell("cat /opt/env/table; true"), shell(pause)
+			b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(files)}
+			paused.Software = b.GetSoftware()
+			r.runDisturbed(paused, Options{}, func(*Attempt) { r.harm(13, how) }).ends(machineAtFault, errDamaged.Error())
+			r.run(b).gives(right)
+			// A new version must not take the damaged file from the old one.
+			r.harm(13, how)
+			files["more"] = ""
+			b.Software = &api.Shown{Path: "/opt/env", Tree: r.tree(files)}
+			r.run(b).gives(right)
+		})
+	}
+}
+
+func TestNothingMadeFromARottenInputIsKept(t *testing.T) {
+	r := newRotting(t)
+	r.runner.files.keep, r.runner.files.spare = time.Minute, 1<<20
+	b := shell(pause, "{input}")
+	b.Inputs = []*api.Input{r.input("a", strings.Repeat("a", 777))}
+	r.runDisturbed(b, Options{}, func(*Attempt) { r.harm(777, rot) }).ends(machineAtFault, errDamaged.Error())
+	b.Program.Command[2] = "head -c 1 $1"
+	r.run(b).gives(map[string]string{"stdout": "a"})
+}
+
+func TestAGuardFindsWhatOnlyTheBytesShow(t *testing.T) {
+	dir := t.TempDir()
+	name := filepath.Join(dir, "file")
+	must(t, cmp.Or(os.WriteFile(name, []byte("bytes"), 0o644), os.Symlink("file", dir+"/link")))
+	g, err := guardTree(dir)
+	must(t, cmp.Or(err, os.Link(name, t.TempDir()+"/shared"), g.check(), rot(name)))
+	info, err := os.Stat(name)
+	must(t, err)
+	g.files[1].changed, g.nextRead = ctime(info), time.Time{}
+	if err := g.check(); !errors.Is(err, errDamaged) {
+		t.Errorf("got %v", err)
+	}
+}
