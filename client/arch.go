@@ -85,3 +85,23 @@ func withArch(needs *api.Needs, arch, file string) (_ *api.Needs, warnings []str
 func namesArch(needs *api.Needs) bool {
 	return slices.ContainsFunc(needs.GetTags(), func(tag string) bool { return strings.HasPrefix(tag, ArchTag) })
 }
+
+// freeJobs lets the listed jobs that have AnyArch run on every architecture. A job can add a tag but not take one away,
+// so the task's architecture moves to its other jobs.
+func freeJobs(spec *api.TaskSpec) {
+	if !slices.ContainsFunc(spec.GetJobs(), func(job *api.JobSpec) bool { return slices.Contains(job.GetNeeds().GetTags(), AnyArch) }) {
+		return
+	}
+	shared := spec.GetNeeds().GetTags()
+	for _, job := range spec.GetJobs() {
+		own := job.GetNeeds().GetTags()
+		tags := slices.DeleteFunc(slices.Clone(shared), func(tag string) bool { return len(own) > 0 && !api.TagOutlasts(tag, own) })
+		if tags = slices.DeleteFunc(append(tags, own...), func(tag string) bool { return tag == AnyArch }); len(tags)+len(own) > 0 {
+			job.Needs = cmp.Or(job.GetNeeds(), &api.Needs{})
+			job.Needs.Tags = tags
+		}
+	}
+	if spec.GetNeeds() != nil {
+		spec.Needs.Tags = slices.DeleteFunc(shared, func(tag string) bool { return strings.HasPrefix(tag, ArchTag) })
+	}
+}

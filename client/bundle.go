@@ -3,21 +3,15 @@ package client
 import (
 	"archive/tar"
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"path"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/filetree"
-	"example.org/tess/internal/data/storeclient"
-	"example.org/tess/internal/syntax/condor"
 )
 
 // Limits on what one task sends. Every machine that runs one of its jobs fetches all of it.
@@ -73,89 +67,6 @@ func gather(send []File, imagePath string) (*attachments, error) {
 func (s Submission) Check() error {
 	_, err := gather(s.Send, s.Image)
 	return err
-}
-
-// gatherOver lays files over those that a task was sent, and says whether that task is private.
-func (c *Client) gatherOver(ctx context.Context, task uint64, send []File, imagePath string, merging bool) (_ *attachments, private bool, err error) {
-	if len(send) == 0 && imagePath == "" {
-		return &attachments{}, false, nil
-	}
-	shown, err := c.Tasks.Show(ctx, &api.ShowRequest{Task: task})
-	if err != nil {
-		return nil, false, err
-	}
-	base, loose := (*storedTree)(nil), map[string]entry{}
-	if len(send) > 0 && shown.GetBundle() != nil {
-		if base, loose, err = c.readBundle(ctx, shown); err != nil {
-			return nil, false, err
-		}
-	}
-	names := slices.Collect(maps.Keys(loose))
-	if base != nil {
-		for _, e := range base.index.GetEntries() {
-			names = append(names, e.Path())
-		}
-	}
-	if merging { // it does not run through the script of a submit file
-		names = slices.DeleteFunc(names, func(name string) bool { return name == condor.RunnerPath })
-	}
-	if send, err = resend(names, send); err != nil {
-		return nil, false, err
-	}
-	l, err := gather(send, imagePath)
-	if err != nil {
-		return nil, false, err
-	}
-	l.base = base
-	maps.DeleteFunc(loose, func(name string, _ entry) bool { return l.bundle.covers(name) })
-	for name, e := range loose {
-		l.bundle.entries[name], l.bundle.bytes = e, l.bundle.bytes+e.size
-	}
-	return l, shown.GetSpec().GetPrivate(), nil
-}
-
-// readBundle fetches the list of a task's sent files: an index, or else a tar file, whose entries it returns.
-func (c *Client) readBundle(ctx context.Context, task *api.ShowResponse) (*storedTree, map[string]entry, error) {
-	bundle := task.GetBundle()
-	name := bundle.GetManifest().GetMembers()[0].GetName() // the grid takes no bundle without its one member
-	contents, err := c.storesAt(task.GetStores()).Contents(ctx, task.GetBundleCapability(), bundle.GetStored(), name)
-	if errors.Is(err, storeclient.ErrGone) { // as after a restore of a removed task; only sending its files again can help
-		return nil, nil, nil
-	} else if err != nil {
-		return nil, nil, storeError(err)
-	}
-	if strings.HasSuffix(name, filetree.Suffix) {
-		index, err := filetree.Decode(contents[name], len(bundle.GetPacks()), softwareLimits())
-		return &storedTree{index, bundle.GetPacks()}, nil, err
-	}
-	entries, err := fromTar(contents[name])
-	if err != nil {
-		return nil, nil, fmt.Errorf("read the files that were sent before: %w", err)
-	}
-	return nil, entries, nil
-}
-
-// resend names files so that each replaces the one of its path among those that a task was sent.
-func resend(earlier []string, send []File) ([]File, error) {
-	dir, err := filepath.Abs(".")
-	if err != nil {
-		return nil, err
-	}
-	var named []File
-	for _, f := range send {
-		clean := filepath.Clean(f.Path)
-		switch {
-		case f.Name != "":
-		case slices.Contains(earlier, condor.RunnerPath):
-			if f.Name, err = condor.Resent(earlier, dir, f.Path); err != nil {
-				return nil, invalid(err)
-			}
-		case slices.Contains(earlier, clean):
-			named = append(named, File{Path: f.Path, Name: clean})
-		}
-		named = append(named, f)
-	}
-	return named, nil
 }
 
 func asTar(sources []filetree.Source) ([]byte, error) {

@@ -39,6 +39,7 @@ type Client struct {
 	*connections
 	token    string
 	patience time.Duration
+	notes    func(string)
 }
 
 // connections is what the clients made by As and WithPatience share.
@@ -95,6 +96,19 @@ func (c *Client) As(token string) *Client { return c.client(token, c.patience) }
 // WithPatience returns a client that shares c's connections and retries each call for d.
 // With 0 it tries once.
 func (c *Client) WithPatience(d time.Duration) *Client { return c.client(c.token, d) }
+
+// WithNotes returns a client that shares c's connections, and tells fn what each file of a retry or a merge has replaced.
+func (c *Client) WithNotes(fn func(sentence string)) *Client {
+	noting := *c
+	noting.notes = fn
+	return &noting
+}
+
+func (c *Client) note(sentences ...string) {
+	for i := 0; i < len(sentences) && c.notes != nil; i++ {
+		c.notes(sentences[i])
+	}
+}
 
 func (s *connections) client(token string, patience time.Duration) *Client {
 	c := &Client{connections: s, token: token, patience: patience}

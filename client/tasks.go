@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 
@@ -80,6 +81,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	spec := cmp.Or(proto.CloneOf(s.Spec), &api.TaskSpec{})
 	var warnings []string
 	spec.Needs, warnings = withArch(spec.GetNeeds(), local.arch, local.archFile)
+	freeJobs(spec)
 	var resp *api.SubmitResponse
 	sender := &sending{Client: c, private: spec.GetPrivate()}
 	err = sender.untilFound(ctx, func() error {
@@ -112,6 +114,7 @@ func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, err
 	spec := proto.CloneOf(s.Spec)
 	var warnings []string
 	spec.Needs, warnings = withArch(spec.GetNeeds(), local.arch, local.archFile)
+	freeJobs(spec)
 	plan, err := c.Tasks.Plan(ctx, &api.PlanRequest{Spec: spec})
 	if err != nil {
 		return nil, err
@@ -124,13 +127,13 @@ func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, err
 // variation. The jobs get that task's files with send laid over them, and its image unless one is named.
 func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
 	req = proto.CloneOf(req)
-	local, private, err := c.gatherOver(ctx, req.GetTask(), send, image, true)
+	local, over, err := c.gatherMerge(ctx, req, send, image)
 	if err != nil {
 		return nil, err
 	}
 	req.Needs, _ = withArch(req.GetNeeds(), local.arch, local.archFile)
 	var resp *api.SubmitResponse
-	sender := &sending{Client: c, private: private}
+	sender := &sending{Client: c, private: over.spec.GetPrivate()}
 	err = sender.untilFound(ctx, func() (err error) {
 		if req.Bundle, req.Image, err = sender.send(ctx, local, req.GetSoftware()); err != nil {
 			return err
@@ -143,24 +146,46 @@ func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, 
 	})
 	if resp.GetRepeated() {
 		sender.giveBack(ctx)
+	} else if err == nil {
+		c.note(over.notes...)
 	}
 	return resp, err
 }
 
+// gatherMerge lists what a merge brings of its own, and notes in the request which bundle that is laid over.
+func (c *Client) gatherMerge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*attachments, *resending, error) {
+	if len(send) == 0 && image == "" {
+		return &attachments{}, &resending{sentFiles: &sentFiles{}}, nil
+	}
+	over, err := c.resend(ctx, req.GetTask(), send, append([]string{}, req.GetCommand()...))
+	if err != nil {
+		return nil, nil, err
+	}
+	if len(send) == 0 {
+		local, err := gather(nil, image)
+		return local, over, err
+	}
+	req.LaidOver = &over.object
+	local, err := over.gather(image)
+	return local, over, err
+}
+
 // Control cancels, holds, releases, retries or removes a task or some of its jobs.
-// For a retry, send is laid over the files that were sent.
+// For a retry, send is laid over the files that were sent, and over those of the caller's merges that wait for the task.
+// A file with no Name replaces the one that the end of its path names, and is refused if that is unclear.
 func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []File) (*api.ControlResponse, error) {
 	req = proto.CloneOf(req)
-	local, private, err := c.gatherOver(ctx, req.GetTask(), send, "", false)
+	if len(send) == 0 {
+		return c.control(ctx, req)
+	}
+	over, err := c.resend(ctx, req.GetTask(), send, nil)
 	if err != nil {
 		return nil, err
 	}
-	// A retry has its task's readers, who need not be the caller's.
-	sender := &sending{Client: c, private: private, afresh: true}
-	defer sender.giveBack(ctx)
-	if req.Bundle, _, err = sender.send(ctx, local, ""); err != nil {
-		return nil, err
-	}
+	return c.retryWith(ctx, req, over)
+}
+
+func (c *Client) control(ctx context.Context, req *api.ControlRequest) (*api.ControlResponse, error) {
 	req.Key = cmp.Or(req.GetKey(), NewKey())
 	return c.Tasks.Control(ctx, req)
 }
@@ -239,7 +264,7 @@ type Job struct {
 
 // Result is the attempt that committed, or nil.
 func (j Job) Result() *api.Attempt {
-	for _, a := range j.GetAttempts() {
+	for _, a := range slices.Backward(j.GetAttempts()) {
 		if j.GetState() == Committed && a.GetOutcome() == api.Outcome_OUTCOME_SUCCEEDED {
 			return a
 		}

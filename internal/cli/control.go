@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -24,7 +23,7 @@ func newControlCommands() []*cobra.Command {
 
 func newRemoveCommand() *cobra.Command {
 	var force bool
-	cmd := newControlCommand("rm", "Removed", "Remove ended tasks or jobs with their outputs, for good", func(_ context.Context, _ *client.Client, req *api.ControlRequest) ([]client.File, error) {
+	cmd := newControlCommand("rm", "Removed", "Remove ended tasks or jobs with their outputs, for good", func(req *api.ControlRequest) ([]client.File, error) {
 		req.Force = force
 		return nil, nil
 	})
@@ -39,42 +38,32 @@ No task can run over a dataset that has lost a file.`
 func newRetryCommand() *cobra.Command {
 	var o struct {
 		needOptions
-		send      []string
+		resendOptions
 		cancelled bool
 	}
-	cmd := newControlCommand("retry", "Retrying", "Run failed jobs again, as a linked task", func(ctx context.Context, c *client.Client, req *api.ControlRequest) (_ []client.File, err error) {
+	cmd := newControlCommand("retry", "Retrying", "Run failed jobs again, as a linked task", func(req *api.ControlRequest) (_ []client.File, err error) {
 		if req.Needs, err = o.needs(); err != nil {
 			return nil, usageError{err}
 		}
 		req.Cancelled = o.cancelled
-		return sendAgain(ctx, c, req.GetTask(), o.send)
+		return o.files()
 	})
 	cmd.Long = `Run failed jobs again as a linked task, under the same job numbers, and print its id.
 tess status, wait and get on the first task follow it. Needs that are not given stay as they were.
 
-New files and needs reach the task's held jobs too, which move to the retry. They run at once if the task was
-held for failing; what a person has held stays held until it is released.`
+It says what each file replaces, and refuses one for which that is unclear. Your merges that wait for the task get the files too.
+
+New files and needs reach the task's held jobs too, and those that wait for another task, which move to the retry.
+They run at once if the task was held for failing; what a person has held stays held until it is released.`
 	cmd.Flags().BoolVar(&o.cancelled, "cancelled", false, "run cancelled jobs too")
 	o.addFlags(cmd.Flags(), false)
-	cmd.Flags().StringArrayVar(&o.send, "send", nil, "send this `PATH` too, in place of the one of its name that was sent before; may repeat")
+	cmd.Flags().Var(&o.send, "send", "send this `PATH` too, in place of the file or folder that its end names; may repeat")
+	o.addNamedFlag(cmd.Flags())
 	return cmd
 }
 
-// sendAgain names files as submit did, which depends on how the task's command spells them.
-func sendAgain(ctx context.Context, c *client.Client, task uint64, paths []string) ([]client.File, error) {
-	if len(paths) == 0 {
-		return nil, nil
-	}
-	if err := (client.Submission{Send: sendFiles(paths, nil)}).Check(); err != nil {
-		return nil, usageError{err}
-	}
-	shown, err := c.Tasks.Show(ctx, &api.ShowRequest{Task: task})
-	program := shown.GetSpec().GetProgram()
-	return sendFiles(paths, slices.Concat(program.GetCommand(), program.GetMerge())), err
-}
-
 // amendment adds to a request, and names the files to send with it.
-type amendment func(context.Context, *client.Client, *api.ControlRequest) ([]client.File, error)
+type amendment func(*api.ControlRequest) ([]client.File, error)
 
 // newControlCommand makes a command that sends one request for each task named. amend may add to it.
 func newControlCommand(action, done, short string, amend amendment) *cobra.Command {
@@ -94,12 +83,12 @@ func newControlCommand(action, done, short string, amend amendment) *cobra.Comma
 			var send []client.File
 			if amend != nil {
 				var err error
-				if send, err = amend(cmd.Context(), c, req); err != nil {
+				if send, err = amend(req); err != nil {
 					return err
 				}
 			}
-			resp, err := c.Control(cmd.Context(), req, send)
-			failures = append(failures, err)
+			resp, err := withNotes(cmd, c).Control(cmd.Context(), req, send)
+			failures = append(failures, blameUsage(err))
 			if exitCode(err) == exitLater {
 				break
 			} else if err != nil {

@@ -223,6 +223,7 @@ func describeWarmth(warm map[string]int64, total int64) string {
 
 func newMergeCommand() *cobra.Command {
 	var o taskOptions
+	var resent resendOptions
 	req := &api.MergeRequest{}
 	cmd := &cobra.Command{
 		Use:   "merge TASK --output NAME -- COMMAND...",
@@ -241,10 +242,15 @@ for each dataset and variation, and tess get fetches only those. The jobs have t
 	f.Uint32Var(&req.FanIn, "fan-in", 16, "merge at most `N` parts in one job, from 2 to 1000")
 	f.StringVar(&o.SkipFailed, "skip-failed", "", "merge even a task that has failed, if it lacks at most `N` steps, or a share such as 1%; manifests list them (default 0)")
 	o.addSoftwareFlags(f)
+	resent.addNamedFlag(f)
 	wait := f.Bool("wait", false, "also wait, with a progress bar, and exit as tess wait does")
 	_ = cmd.MarkFlagRequired("output")
 	return onTarget(cmd, false, func(c *client.Client, t target, command []string) error {
-		o.Command = command
+		o.Command, o.Send, resent.send = command, nil, o.Send
+		send, err := resent.files()
+		if err != nil {
+			return err
+		}
 		s, err := o.submission()
 		if err = cmp.Or(err, o.Env.checkOnce()); err != nil {
 			return usageError{err}
@@ -255,7 +261,7 @@ for each dataset and variation, and tess get fetches only those. The jobs have t
 		req.Task, req.Command, req.Key, req.Name = t.task, command, o.Key, o.Name
 		req.Needs, req.Software, req.Env = s.Spec.GetNeeds(), o.Software, s.Spec.GetProgram().GetEnv()
 		req.SkipFailed, req.SkipFailedPercent = s.Spec.GetSkipFailed(), s.Spec.GetSkipFailedPercent()
-		task, err := c.Merge(cmd.Context(), req, s.Send, s.Image)
+		task, err := withNotes(cmd, c).Merge(cmd.Context(), req, send, s.Image)
 		return announce(cmd, c, task, err, *wait)
 	})
 }

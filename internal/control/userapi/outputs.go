@@ -167,10 +167,17 @@ func (svc *Service) listOutputs(ctx context.Context, req *api.AddDatasetRequest,
 
 // Merge implements api.TasksHandler.
 func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.SubmitResponse, error) {
+	laidOver := req.LaidOver
+	req.LaidOver = nil // a repeat may be laid over later files
 	digest, err := svc.identify(req, req.GetBundle(), req.GetImage())
 	if err != nil {
 		return nil, err
 	}
+	ctx, _, unlock, err := svc.lockRetries(ctx, req.GetTask()) // so that its id says which of the task's files it has
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	var warnings []string
 	result, err := svc.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
 		status, err := readOriginal(ctx, r, req.GetTask())
@@ -179,6 +186,9 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 		}
 		source, err := queue.ReadChain(r, req.GetTask())
 		if err != nil {
+			return err
+		}
+		if err := checkLaidOver(source, laidOver); err != nil {
 			return err
 		}
 		if t.info.Spec, err = split.MergeSpec(req, source[len(source)-1].Info.GetSpec()); err != nil {

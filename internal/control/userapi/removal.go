@@ -17,8 +17,8 @@ import (
 	"example.org/tess/internal/control/record"
 )
 
-// taskLocks keeps the removal of a task's outputs from crossing the making of a dataset of them.
-// The two are commands of different machines, so the log cannot judge between them.
+// taskLocks keeps two requests on a task from crossing where the log cannot judge between them. The removal of
+// its outputs and the making of a dataset of them, for one, are commands of different machines.
 type taskLocks [256]*semaphore.Weighted
 
 func newTaskLocks() (locks taskLocks) {

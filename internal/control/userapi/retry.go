@@ -3,6 +3,7 @@ package userapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -16,20 +17,32 @@ import (
 	"example.org/tess/internal/control/split"
 )
 
+const anyArch = api.ArchTag + "any"
+
 // retry submits some of a task's jobs again, under the same numbers, as a task of its owner.
 func (svc *Service) retry(ctx context.Context, req *api.ControlRequest) (*api.ControlResponse, error) {
+	laidOver := req.LaidOver
+	req.LaidOver = nil // a repeat is laid over the first one's files
 	digest, err := svc.identify(req, req.GetBundle())
 	if err = cmp.Or(err, split.CheckNeeds(req.GetNeeds())); err != nil {
 		return nil, err
 	}
+	ctx, original, unlock, err := svc.lockRetries(ctx, req.GetTask())
+	if err != nil {
+		return nil, err
+	}
+	defer unlock()
 	var warnings []string
 	result, err := svc.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
 		named, err := queue.Read(r, req.GetTask())
 		if err != nil {
 			return err
 		}
-		chain, err := queue.ReadChain(r, cmp.Or(named.Info.GetRetryOf(), named.ID))
+		chain, err := queue.ReadChain(r, original)
 		if err != nil {
+			return err
+		}
+		if err := cmp.Or(checkLaidOver(chain, laidOver), checkFollows(r, chain, req.GetFollows())); err != nil {
 			return err
 		}
 		p := &retryPlan{draft: t, req: req, named: named, asked: slices.Sorted(slices.Values(req.GetJobs()))}
@@ -39,10 +52,46 @@ func (svc *Service) retry(ctx context.Context, req *api.ControlRequest) (*api.Co
 		}
 		return err
 	})
-	return &api.ControlResponse{Changed: result.Count, RetryTask: result.ID, Warnings: warnings}, err
+	resp := &api.ControlResponse{Changed: result.Count, RetryTask: result.ID, Warnings: warnings}
+	if err == nil && laidOver != nil {
+		err = svc.Log.View(func(r pebble.Reader) (err error) {
+			resp.Merges, err = svc.mergesBehind(ctx, r, original, result.ID, *laidOver)
+			return err
+		})
+	}
+	return resp, err
 }
 
-// A retryPlan picks the failed jobs, the cancelled ones if asked, and if it has new files or needs, those that a hold keeps from ending.
+// lockRetries keeps a task from being started or retried while a request is planned from it and logged, which must be
+// under the context returned. The log would let a retry of the one job that stands for a waiting task follow that task's start,
+// and both would then run all its jobs.
+func (svc *Service) lockRetries(ctx context.Context, task uint64) (pinned context.Context, original uint64, unlock func(), err error) {
+	if pinned, err = svc.Log.Pin(ctx); err != nil {
+		return nil, 0, nil, err
+	}
+	err = svc.Log.View(func(r pebble.Reader) (err error) {
+		original, err = originalOf(r, task)
+		return err
+	})
+	if err != nil {
+		return nil, 0, nil, err
+	}
+	unlock, err = svc.outputs.lock(ctx, original)
+	return pinned, original, unlock, err
+}
+
+// originalOf is the task that a retry is of. Any other id gives itself.
+func originalOf(r pebble.Reader, task uint64) (uint64, error) {
+	v, err := queue.Read(r, task)
+	if errors.Is(err, record.ErrNotFound) {
+		return task, nil
+	} else if err != nil {
+		return 0, err
+	}
+	return cmp.Or(v.Info.GetRetryOf(), task), nil
+}
+
+// A retryPlan picks the failed jobs, the cancelled ones if asked, and if it has new files or needs, those that a hold or another task keeps from ending.
 type retryPlan struct {
 	*draft
 	req      *api.ControlRequest
@@ -54,7 +103,7 @@ type retryPlan struct {
 func (p *retryPlan) plan(chain queue.Chain) error {
 	// What an earlier retry changed stays changed.
 	original, spec, info := chain[0], proto.CloneOf(chain[len(chain)-1].Info.GetSpec()), p.info
-	spec.Needs = queue.Override(spec.GetNeeds(), p.req.GetNeeds())
+	spec.Needs = p.amend(spec.GetNeeds())
 	if b := p.req.GetBundle(); b != nil {
 		spec.Bundle = proto.CloneOf(b)
 		spec.Bundle.Stored.Receipts = nil
@@ -65,7 +114,7 @@ func (p *retryPlan) plan(chain queue.Chain) error {
 	state := queue.Failed
 	for _, v := range chain {
 		info.MaySkip = max(info.GetMaySkip(), v.Info.GetMaySkip())
-		if p.req.GetCancelled() || p.amends() && (v.Progress.GetHeld() > 0 || v.Progress.GetHold() != "") {
+		if p.req.GetCancelled() || p.amends() && (v.Progress.GetHeld() > 0 || v.Progress.GetHold() != "" || len(v.Progress.GetAwaits()) > 0) {
 			state = ""
 		}
 	}
@@ -88,6 +137,15 @@ func (p *retryPlan) plan(chain queue.Chain) error {
 
 func (p *retryPlan) amends() bool { return p.req.GetBundle() != nil || p.req.GetNeeds() != nil }
 
+// amend lays the request's needs over a task's or a job's.
+func (p *retryPlan) amend(needs *api.Needs) *api.Needs {
+	needs = queue.Override(needs, p.req.GetNeeds())
+	if slices.Contains(needs.GetTags(), anyArch) { // it has displaced the old architecture, and no machine has it
+		needs.Tags = slices.DeleteFunc(needs.Tags, func(tag string) bool { return tag == anyArch })
+	}
+	return needs
+}
+
 // consider adds a job, which counts in v, if the retry is for it.
 func (p *retryPlan) consider(v *queue.View, job uint32) error {
 	if _, found := slices.BinarySearch(p.asked, job); len(p.asked) > 0 && !found {
@@ -98,16 +156,17 @@ func (p *retryPlan) consider(v *queue.View, job uint32) error {
 	}
 	state, err := v.State(job)
 	hold := v.Progress.GetHold()
+	held := state == queue.Held || hold != ""
 	switch {
 	case err != nil || state == queue.Committed:
 		return err
 	case state == queue.Failed:
 	case state == queue.Cancelled && p.req.GetCancelled():
 		p.info.RerunsCancelled++
-	case state != queue.Cancelled && p.amends() && (state == queue.Held || hold != ""):
+	case state != queue.Cancelled && p.amends() && (held || len(v.Progress.GetAwaits()) > 0):
 		p.info.RerunsCancelled++
 		p.info.TakesOver++
-		if hold == "" || strings.HasPrefix(hold, queue.HeldBy) { // what a person has held is theirs to release
+		if held && (hold == "" || strings.HasPrefix(hold, queue.HeldBy)) { // what a person has held is theirs to release
 			(*queue.Bits)(&p.seal.Held).Add(job)
 			p.stayHeld++
 		}
@@ -125,7 +184,7 @@ func (p *retryPlan) consider(v *queue.View, job uint32) error {
 		return err
 	}
 	if plan.GetNeeds() != nil {
-		plan.Needs = queue.Override(plan.GetNeeds(), p.req.GetNeeds())
+		plan.Needs = p.amend(plan.GetNeeds())
 	}
 	return p.add(plan)
 }

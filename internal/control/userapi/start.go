@@ -1,6 +1,7 @@
 package userapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -73,6 +74,9 @@ func (svc *Service) start(ctx context.Context, task uint64) error {
 			return ready, err
 		}
 		if t.info.GetMerges() != "" {
+			if err := checkMergeFiles(r, task, t.info); err != nil {
+				return true, err
+			}
 			return true, svc.planTree(ctx, t)
 		}
 		sources, err = t.readSources()
@@ -153,9 +157,25 @@ func (svc *Service) logStart(ctx context.Context, task uint64, t *draft) error {
 		if len(pages) == 0 && t.info.GetUnplanned() {
 			c.Info, t.info.Unplanned = t.info, false
 		}
-		if _, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Start{Start: c}}); err != nil {
+		if err := svc.proposeStart(ctx, cmp.Or(t.info.GetRetryOf(), task), c); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// proposeStart keeps the command that seals a start from crossing a retry. It waits only a moment for that, which may
+// need the starter's turn to be large.
+func (svc *Service) proposeStart(ctx context.Context, original uint64, c *queue.Start) error {
+	if c.GetSeal() != nil {
+		patience, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		unlock, err := svc.outputs.lock(patience, original)
+		if err != nil {
+			return fmt.Errorf("wait for a retry or a merge to be logged: %w", err)
+		}
+		defer unlock()
+	}
+	_, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Start{Start: c}})
+	return err
 }

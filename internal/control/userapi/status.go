@@ -96,7 +96,13 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 		if err != nil {
 			return nil, err
 		}
-		resp := &api.ShowResponse{Status: svc.withRunTime(status), Spec: chain[0].Info.GetSpec(), Bundle: chain[len(chain)-1].Info.GetSpec().GetBundle()}
+		whole := chain
+		if original := chain[0].Info.GetRetryOf(); original != 0 {
+			if whole, err = queue.ReadChain(r, original); err != nil {
+				return nil, err
+			}
+		}
+		resp := &api.ShowResponse{Status: svc.withRunTime(status), Spec: chain[0].Info.GetSpec(), Bundle: whole[len(whole)-1].Info.GetSpec().GetBundle()}
 		if b := resp.GetBundle(); b != nil {
 			resp.BundleCapability, resp.Stores = svc.readCapability(b.GetStored().GetObject()), svc.Directory().Servers(api.Role_ROLE_STORE, "")
 		}

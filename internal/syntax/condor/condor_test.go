@@ -160,15 +160,6 @@ func TestNothingThatHTCondorBringsBackIsLost(t *testing.T) {
 	}
 }
 
-func TestAResentFileReplacesItsNamesake(t *testing.T) {
-	sent := []string{RunnerPath, sentDir + "here/job.sh", sentDir + "here/a/in", sentDir + "here/b/in"}
-	for local, want := range map[string]string{"job.sh": sent[1], "/fixed/job.sh": sent[1], "./b/in": sent[3], "run.sh": "", "in": "2 files named in"} {
-		if got, err := Resent(sent, "/me", local); err == nil && got != want || err != nil && !strings.Contains(err.Error(), want) {
-			t.Errorf("%s is resent as %q, %v; want %q", local, got, err, want)
-		}
-	}
-}
-
 // runLast runs a file's last job, and returns what it kept and printed.
 func runLast(t *testing.T, f *File, dir string) (map[string]string, string) {
 	t.Helper()

@@ -2,7 +2,6 @@ package condor
 
 import (
 	_ "embed"
-	"errors"
 	"example.org/tess/internal/syntax/cmdline"
 	"fmt"
 	"maps"
@@ -24,6 +23,12 @@ const (
 	RunnerPath = ".condor/run.sh"
 	// Output is the folder in which a job leaves what HTCondor would have brought back.
 	Output = "files"
+
+	// HereDir holds the inputs under their paths from where the task was submitted, and RootDir the others under their whole paths.
+	HereDir = sentDir + "here/"
+	RootDir = sentDir + "root/"
+	// NamelessPath is among the files of a task from the first releases, which sent inputs under numbers.
+	NamelessPath = ".condor/sent/0"
 
 	sentDir = ".condor/in/"
 )
@@ -140,29 +145,6 @@ func sentName(dir, local string) string {
 		return path.Join("here", relative)
 	}
 	return path.Join("root", local)
-}
-
-// Resent returns the name under which a local file replaces one of those that a task made from a submit
-// file was sent: that of the same path from dir, or else the only one with its last name. It is "" for a new file.
-func Resent(sent []string, dir, local string) (string, error) {
-	if slices.Contains(sent, ".condor/sent/0") {
-		return "", errors.New("an older tess submitted this task, and kept no names for its files: run tess submit --condor again")
-	}
-	local = within(dir, local)
-	if name := sentDir + sentName(dir, local); slices.Contains(sent, name) {
-		return name, nil
-	}
-	var alike []string
-	for _, name := range sent {
-		if strings.HasPrefix(name, sentDir) && path.Base(name) == filepath.Base(local) {
-			alike = append(alike, name)
-		}
-	}
-	if len(alike) > 1 {
-		return "", fmt.Errorf("the task has %d files named %s: run this where you submitted it, with the path that the submit file gives",
-			len(alike), filepath.Base(local))
-	}
-	return strings.Join(alike, ""), nil
 }
 
 // keptNames says where within the Output folder each file goes that HTCondor would write at a path that the job names.

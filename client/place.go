@@ -1,0 +1,164 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+
+	"example.org/tess/internal/syntax/condor"
+)
+
+// A bundle does not say where its files came from. So the one rule for a file that is sent again is this: it belongs under
+// the end of its own path that the task has, as a file or as a folder to hold it. If several ends fit, those that stand for
+// other local files are set aside. What is then still in doubt is refused.
+
+// A spot is a name in a bundle that a local path may be meant for.
+type spot struct {
+	area string   // the folder of the bundle in which tail starts: "" or condor.HereDir
+	root string   // the local folder in which it starts
+	tail []string // the last elements of the local path
+}
+
+func (s spot) relative() string { return path.Join(s.tail...) }
+func (s spot) name() string     { return s.area + s.relative() }
+
+// placer finds the names of files among those that a task was sent.
+type placer struct {
+	*sentFiles
+	command []string // that will run with them
+	condor  bool     // it runs through the script of a submit file
+}
+
+// place returns the names under which a local file or folder arrives.
+func (p placer) place(local string) ([]string, error) {
+	abs, err := filepath.Abs(local)
+	if err != nil {
+		return nil, err
+	}
+	top, typed := File{Path: local}.name(), filepath.Clean(local)
+	switch {
+	case p.condor && p.has(condor.NamelessPath):
+		return nil, errors.New("an older tess submitted this task, and kept no names for its files: run tess submit --condor again")
+	case p.condor && p.has(condor.RootDir+abs[1:]):
+		return []string{condor.RootDir + abs[1:]}, nil
+	case p.condor && typed == "." && p.has(path.Clean(condor.HereDir)):
+		return []string{path.Clean(condor.HereDir)}, nil
+	case top == ".":
+		return []string{top}, nil
+	}
+	spots := p.spots(abs, typed)
+	if len(spots) == 0 {
+		return p.placeNew(local, abs, top)
+	}
+	best, names := spots[0], []string{spots[0].name()}
+	for _, other := range spots[1:] {
+		copied, doubtful := p.isCopy(best, other)
+		switch {
+		case copied:
+			names = append(names, other.name())
+		case doubtful || !p.prefers(best, other, typed):
+			return nil, unclear(local, best.name(), other.name())
+		}
+	}
+	// It arrives at the top too, as in a submission, if the jobs may look for it there and nothing else has that name.
+	sought := p.namesAlone(top) || !p.has(best.name()) && p.spells(typed)
+	if p.condor { // whose jobs get only the folders that they name, and other inputs under their last names
+		sought = len(p.namesakes(top)) == 0
+	}
+	if sought && !p.has(top) && !slices.Contains(names, top) {
+		names = append(names, top)
+	}
+	return names, nil
+}
+
+// spots lists the ends of a path that fit the bundle and stand for no other local file, longest first.
+func (p placer) spots(abs, typed string) (spots []spot) {
+	areas := []string{""}
+	if p.condor {
+		areas = append(areas, condor.HereDir)
+	}
+	elements := strings.Split(abs, "/")
+	for i := 1; i < len(elements); i++ {
+		for _, area := range areas {
+			s := spot{area, "/" + path.Join(elements[:i]...), elements[i:]}
+			if p.has(s.name()) || len(s.tail) > 1 && (p.isFolder(area+s.tail[0]) || area == "" && s.relative() == typed && p.spells(typed)) {
+				spots = append(spots, s)
+			}
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(spots), func(s spot) bool {
+		from := s.tail[0]
+		if p.has(s.name()) {
+			from = s.relative()
+		}
+		elsewhere := func(root string) bool { return isOther(filepath.Join(root, from), filepath.Join(s.root, from)) }
+		return s.relative() != typed && elsewhere(filepath.Dir(abs)) || slices.ContainsFunc(spots, func(o spot) bool { return elsewhere(o.root) })
+	})
+}
+
+// isOther reports whether there is something at a path, and it is not what is at another.
+func isOther(local, than string) bool {
+	a, err := os.Lstat(local)
+	b, _ := os.Lstat(than)
+	return err == nil && !os.SameFile(a, b)
+}
+
+// isCopy reports whether the shorter spot was filled from the same local file or folder as the longer, as a submission does
+// with a path that the command spells out. If they only look alike, that is doubtful.
+func (p placer) isCopy(long, short spot) (copied, doubtful bool) {
+	inLong := path.Join(long.tail[:len(long.tail)-len(short.tail)+1]...)
+	alike := p.has(long.area+inLong) && p.contents(long.area+inLong, true) == p.contents(short.area+short.tail[0], true)
+	copied = alike && (long.area != short.area || p.spells(inLong) || p.namesAlone(short.tail[0]))
+	return copied, alike && !copied
+}
+
+// prefers reports whether what was typed settles it for the longer of two spots.
+func (p placer) prefers(long, short spot, typed string) bool {
+	return len(long.tail) > len(short.tail) && strings.HasSuffix("/"+typed, "/"+long.relative()) &&
+		(p.has(long.name()) || !p.has(short.name()) || p.spells(long.relative()))
+}
+
+// placeNew puts a file at the top, unless it may be meant for one of its last name that has no other local source.
+func (p placer) placeNew(local, abs, top string) ([]string, error) {
+	if p.has(top) {
+		return nil, unclear(local, top, "another file")
+	}
+	for _, name := range p.namesakes(top) {
+		source := filepath.Join(filepath.Dir(abs), strings.TrimPrefix(name, condor.HereDir))
+		if !isOther(source, abs) && (p.condor || !p.namesAlone(top)) {
+			return nil, unclear(local, name, "a new "+top)
+		}
+	}
+	return []string{top}, nil
+}
+
+// namesakes lists the files of a last name that the jobs can see.
+func (p placer) namesakes(last string) (names []string) {
+	for name := range p.entries {
+		if path.Base(name) == last && name != condor.RunnerPath && (p.condor || !strings.HasPrefix(name, path.Dir(condor.RunnerPath)+"/")) {
+			names = append(names, name)
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
+func unclear(local, one, other string) error {
+	return fmt.Errorf("%s may be meant as %s or as %s: say which, as in --send-as %[2]s=%[1]s", local, one, other)
+}
+
+// spells reports whether the command has a relative path of several elements.
+func (p placer) spells(name string) bool {
+	return filepath.IsLocal(name) && strings.Contains(name, "/") && slices.ContainsFunc(p.command, func(word string) bool { return strings.Contains(word, name) })
+}
+
+// namesAlone reports whether the command has a path that starts with a name.
+func (p placer) namesAlone(name string) bool {
+	alone := regexp.MustCompile(`(^|[^\w./-])(\./)?` + regexp.QuoteMeta(strings.ToValidUTF8(name, "?")) + `($|[^\w.-])`)
+	return slices.ContainsFunc(p.command, alone.MatchString)
+}

@@ -1,0 +1,96 @@
+package userapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/auth"
+)
+
+// A client lays new files over a task's, since only it can join two trees. So the leader checks that it started from
+// the newest, and names the waiting merges to which it must pass them on. A merge that they have not reached never starts.
+
+func bundleOf(v *queue.View) string { return v.Info.GetSpec().GetBundle().GetStored().GetObject() }
+
+// lastSent is the place in a chain of the task or retry that brought its newest files.
+func lastSent(chain queue.Chain) int {
+	i := len(chain) - 1
+	for i > 0 && bundleOf(chain[i]) == bundleOf(chain[i-1]) {
+		i--
+	}
+	return i
+}
+
+// filesSince is the id of that task or retry. Ids rise, so it also says which of two chains got files later.
+func filesSince(chain queue.Chain) uint64 { return chain[lastSent(chain)].ID }
+
+// checkLaidOver refuses a bundle that was made from other files than a task now has.
+func checkLaidOver(chain queue.Chain, object *string) error {
+	if object != nil && *object != bundleOf(chain[len(chain)-1]) {
+		return justSent(chain)
+	}
+	return nil
+}
+
+func justSent(chain queue.Chain) error {
+	return record.Refuse(record.ErrTooEarly, "retry %d has just given task %d other files: repeat the command, so that it keeps those", filesSince(chain), chain[0].ID)
+}
+
+// checkFollows refuses to give a merge the files of a retry that is no longer the last to have brought any.
+func checkFollows(r pebble.Reader, merge queue.Chain, retry uint64) error {
+	if retry == 0 || merge[0].Info.GetMerges() == "" {
+		return nil
+	}
+	source, err := queue.ReadChain(r, merge[0].Info.GetSources()[0])
+	if err == nil && filesSince(source) != retry {
+		return justSent(source)
+	}
+	return err
+}
+
+// checkMergeFiles refuses to start a merge, or a retry of one, whose files are older than those of the task that it merges.
+func checkMergeFiles(r pebble.Reader, task uint64, info *queue.Info) error {
+	merge, err := queue.ReadChain(r, cmp.Or(info.GetRetryOf(), task))
+	if err != nil {
+		return err
+	}
+	source, err := queue.ReadChain(r, info.GetSources()[0])
+	if err == nil && filesSince(source) > filesSince(merge) {
+		return record.Refuse(record.ErrTooEarly, "retry %d gave task %d new files, which this merge lacks: run `tess merge` again, or send them with `tess retry %d --send PATH`",
+			filesSince(source), source[0].ID, merge[0].ID)
+	}
+	return err
+}
+
+// mergesBehind lists the caller's waiting merges of a task that lack only the files which a retry laid over a bundle.
+func (svc *Service) mergesBehind(ctx context.Context, r pebble.Reader, task, retry uint64, laidOver string) (merges []uint64, _ error) {
+	source, err := queue.ReadChain(r, task)
+	if err != nil {
+		return nil, err
+	}
+	at := lastSent(source)
+	if source[at].ID != retry || bundleOf(source[at-1]) != laidOver {
+		return nil, nil
+	}
+	for _, id := range svc.Queue.Waiters(task) {
+		v, err := queue.Read(r, id)
+		if record.IsRefusal(err) || err == nil && (v.Info.GetMerges() == "" || !mayControl(auth.Caller(ctx), v.Info.GetUser())) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		merge, err := queue.ReadChain(r, cmp.Or(v.Info.GetRetryOf(), id))
+		if err != nil {
+			return nil, err
+		}
+		if since := filesSince(merge); since > filesSince(source[:at]) && since < retry && !slices.Contains(merges, merge[0].ID) {
+			merges = append(merges, merge[0].ID)
+		}
+	}
+	return merges, nil
+}
