@@ -135,7 +135,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 		result.Jobs++
 		for _, f := range job.Files {
 			result.Bytes += f.Size
-			unmatched = slices.DeleteFunc(unmatched, func(pattern string) bool { return glob.Picks(pattern, f.Name) })
+			unmatched = slices.DeleteFunc(unmatched, func(pattern string) bool { return picks(pattern, f.Name) })
 		}
 		if opts.Progress != nil {
 			opts.Progress(job)

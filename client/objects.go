@@ -99,7 +99,7 @@ func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir
 		return nil, err
 	}
 	picked := func(name string) bool {
-		return len(patterns) == 0 || slices.ContainsFunc(patterns, func(pattern string) bool { return glob.Picks(pattern, name) })
+		return len(patterns) == 0 || slices.ContainsFunc(patterns, func(pattern string) bool { return picks(pattern, name) })
 	}
 	outputs := []Output{}
 	var names []string
@@ -127,4 +127,10 @@ func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir
 		}
 	}
 	return outputs, nil
+}
+
+// picks reports whether a pattern fits an output's name, with or without the folder of its step.
+func picks(pattern, name string) bool {
+	_, inStep, _ := api.CutStep(name)
+	return glob.Picks(pattern, name) || glob.Picks(pattern, inStep)
 }

@@ -146,7 +146,7 @@ func badInput(u user) {
 	u.fails(2, `typo.yaml: line 3: unknown key "memroy"; did you mean "memory"?`, "submit", "--file", "typo.yaml")
 	u.fails(2, "rank.sub:2: rank: not supported", "submit", "--condor", "rank.sub")
 	u.fails(2, "{inputs}", "submit", "--dataset", "letters", "--", "cat", "{input}", "{inputs}")
-	u.fails(2, "{slcie} is not filled in; did you mean {slice}?", "submit", "--slices", "2", "--", "echo", "{slcie}")
+	u.fails(2, "{slcie} is not filled in the command: it may be a misspelling of {slice}", "submit", "--slices", "2", "--", "echo", "{slcie}")
 	u.fails(2, "{slice}", "submit", "--slices", "2", "--", "true")
 	u.fails(2, "--keep-steps", "submit", "--slices", "2", "--output", "x", "--", "echo", "{slice}")
 	u.fails(2, "needs a shell", "submit", "--merge", "cat {parts} > {output}", "--", "true")

@@ -15,7 +15,6 @@ import (
 	"example.org/tess/client"
 	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/syntax/cmdline"
-	"example.org/tess/internal/syntax/textfile"
 )
 
 func newSubmitCommand() *cobra.Command {
@@ -97,9 +96,6 @@ func gatherTask(cmd *cobra.Command, given *taskOptions, taskFile, condorFile str
 		note(cmd, "note: %s", text)
 	}
 	s, err := options.submission()
-	for _, doubt := range misspeltPlaceholders(s.Spec) {
-		note(cmd, "warning: %s", doubt)
-	}
 	return s, cmp.Or(err, checkValues(s.Spec))
 }
 
@@ -123,38 +119,6 @@ func checkValues(spec *api.TaskSpec) error {
 }
 
 var anyBraced = regexp.MustCompile(`\{\w+\}`)
-
-var bracedWord = regexp.MustCompile(`\$?\{(\w{4,})\}`)
-
-// misspeltPlaceholders only warns, because braces also belong to shells, awk and Python.
-func misspeltPlaceholders(spec *api.TaskSpec) (doubts []string) {
-	known := []string{"input", "inputs", "job", "dataset", "slice", "slices", "output", "parts"}
-	if spec.GetProgram().GetEntries() != "" {
-		known = append(known, "first", "last")
-	}
-	for _, sweep := range spec.GetEach() {
-		known = append(known, sweep.GetName())
-	}
-	if jobs := spec.GetJobs(); len(jobs) > 0 {
-		known = slices.AppendSeq(known, maps.Keys(jobs[0].GetLabels()))
-	}
-	for _, name := range slices.Sorted(maps.Keys(spec.GetProgram().GetEnv())) {
-		for _, placeholder := range known {
-			if cmdline.Uses([]string{spec.GetProgram().GetEnv()[name]}, "{"+placeholder+"}") {
-				doubts = append(doubts, fmt.Sprintf("{%s} is not filled in --env %s: start the command with env %[2]s={%[1]s}", placeholder, name))
-			}
-		}
-	}
-	command := strings.Join(slices.Concat(spec.GetProgram().GetCommand(), spec.GetProgram().GetMerge()), " ")
-	for _, m := range bracedWord.FindAllStringSubmatch(command, -1) {
-		if near := textfile.Nearest(m[1], known); near != "" && m[0][0] != '$' && !slices.Contains(known, m[1]) {
-			doubts = append(doubts, fmt.Sprintf("%s is not filled in; did you mean {%s}?", m[0], near))
-		} else if (m[0] == "{first}" || m[0] == "{last}") && !slices.Contains(known, m[1]) {
-			doubts = append(doubts, m[0]+" is not filled in without --entries")
-		}
-	}
-	return doubts
-}
 
 // announce reports the outcome of a submission, and waits for the task if asked.
 func announce(cmd *cobra.Command, c *client.Client, task *api.SubmitResponse, err error, wait bool) error {
@@ -258,7 +222,7 @@ for each dataset and variation, and tess get fetches only those. The jobs have t
 		if s.Spec.GetProgram().GetImagePath() != "" {
 			return usagef("a merge can use an image under /cvmfs only if its task did; then leave --image out")
 		}
-		req.Task, req.Command, req.Key, req.Name = t.task, command, o.Key, o.Name
+		req.Task, req.Command, req.Key, req.Name, req.Text = t.task, command, o.Key, o.Name, s.Spec.GetText()
 		req.Needs, req.Software, req.Env = s.Spec.GetNeeds(), o.Software, s.Spec.GetProgram().GetEnv()
 		req.SkipFailed, req.SkipFailedPercent = s.Spec.GetSkipFailed(), s.Spec.GetSkipFailedPercent()
 		task, err := withNotes(cmd, c).Merge(cmd.Context(), req, send, s.Image)

@@ -50,6 +50,7 @@ type taskOptions struct {
 	Output       list           `yaml:"output"`
 	DiscardFiles bool           `yaml:"discard-files"`
 	Env          settings       `yaml:"env"`
+	Text         list           `yaml:"text"`
 	Stream       bool           `yaml:"stream"`
 	Slices       uint32         `yaml:"slices"`
 	Entries      string         `yaml:"entries"`
@@ -101,6 +102,7 @@ func (o *taskOptions) addSoftwareFlags(f *pflag.FlagSet) {
 	f.StringVar(&o.Image, "image", "", fmt.Sprintf("run in this Apptainer file or root directory, a `PATH` here (at most %s) or under /cvmfs", units.Size(client.MaxImageBytes)))
 	f.StringVar(&o.Software, "software", "", "show the job this `NAME` or NAME@VERSION of tess software add, with its bin first on PATH")
 	f.Var((*list)(&o.Env), "env", "set `K=V` for the program; may repeat")
+	f.Var(&o.Text, "text", "leave this `NAME` in braces as it is, though it looks like a placeholder; may repeat")
 	o.needOptions.addFlags(f, true)
 	f.StringVar(&o.Name, "name", "", "a `LABEL` for listings")
 	f.StringVar(&o.Key, "key", "", "the same `KEY` and task return the first id instead of running twice (default: made up)")
@@ -181,6 +183,9 @@ func (o *taskOptions) submission() (client.Submission, error) {
 			Entries: o.Entries, EntriesPerStep: o.PerStep, StayUp: o.StayUp,
 			SaveSignal: strings.TrimPrefix(strings.ToUpper(o.SaveSignal), "SIG"),
 		},
+	}
+	for _, name := range o.Text {
+		spec.Text = append(spec.Text, strings.Trim(name, "{}"))
 	}
 	for i, job := range o.Jobs {
 		needs, needsErr := job.needs()

@@ -14,8 +14,9 @@ import (
 
 // Inputs is the files that a task runs over.
 type Inputs struct {
-	Sets   []Set                     // to divide into jobs
-	Listed map[string]catalog.Member // by the names that listed jobs give them
+	Sets    []Set                         // to divide into jobs
+	Listed  map[string]catalog.Member     // by the names that listed jobs give them
+	Origins map[uint64][]*catalog.Variant // of those files
 }
 
 // A Set is a dataset, or the outputs of a task. A job takes files of only one of its variants.
@@ -38,6 +39,9 @@ func Datasets(r pebble.Reader, datasets []*catalog.Header) (in Inputs, _ error) 
 			}
 		}
 		set := Set{Files: h.GetDataset().GetFiles(), Members: func(fn func(catalog.Member) (bool, error)) error { return h.Members(r, 0, fn) }}
+		if byName := set.Members; h.GetSeal().GetSourceTask() != 0 {
+			set.Members = func(fn func(catalog.Member) (bool, error)) error { return inStepOrder(byName, fn) }
+		}
 		variants := h.GetSeal().GetVariants()
 		if len(variants) == 0 {
 			variants = []*catalog.Variant{{}}
@@ -67,12 +71,13 @@ type Finder struct {
 	Sources []*catalog.Header // those that Find has taken files from
 
 	found   map[string]catalog.Member
-	missing map[string][]string // by clean path: how the jobs spell it
+	missing map[string][]string        // by clean path: how the jobs spell it
+	held    map[uint64]map[uint64]bool // by dataset: the wanted files that it was seen to have
 }
 
 // Find locates the inputs of all the jobs.
 func (f *Finder) Find(jobs []*api.JobSpec) (Inputs, error) {
-	f.found, f.missing = map[string]catalog.Member{}, map[string][]string{}
+	f.found, f.missing, f.held = map[string]catalog.Member{}, map[string][]string{}, map[uint64]map[uint64]bool{}
 	for i, job := range jobs {
 		for _, input := range job.GetInputs() {
 			if err := f.want(input); err != nil {
@@ -95,7 +100,8 @@ func (f *Finder) Find(jobs []*api.JobSpec) (Inputs, error) {
 			}
 		}
 	}
-	return Inputs{Listed: f.found}, nil
+	origins, err := f.noteOrigins()
+	return Inputs{Listed: f.found, Origins: origins}, err
 }
 
 func (f *Finder) want(input string) error {
@@ -115,6 +121,13 @@ func (f *Finder) take(path string, file *api.File, from *catalog.Header) {
 	if from != nil && !slices.ContainsFunc(f.Sources, func(h *catalog.Header) bool { return h.GetId() == from.GetId() }) {
 		f.Sources = append(f.Sources, from)
 	}
+}
+
+func (f *Finder) noteHeld(h *catalog.Header, file *api.File) {
+	if f.held[h.GetId()] == nil {
+		f.held[h.GetId()] = map[uint64]bool{}
+	}
+	f.held[h.GetId()][file.GetId()] = true
 }
 
 func (f *Finder) searchArchive() error {
@@ -143,6 +156,7 @@ func (f *Finder) searchQualified() error {
 		if err != nil {
 			return err
 		}
+		f.noteHeld(h, file)
 		f.take(path, file, h)
 	}
 	return nil
@@ -170,6 +184,7 @@ func (f *Finder) search(datasets []*catalog.Header) error {
 	}
 	for _, h := range datasets {
 		err := h.SearchAll(f.Reader, names, func(path string, file *api.File) error {
+			f.noteHeld(h, file)
 			first, found := hits[path]
 			if !found {
 				hits[path] = hit{file, h}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -19,6 +20,7 @@ var errEnough = errors.New("enough jobs")
 type splitter struct {
 	spec   *api.TaskSpec
 	emit   func(*queue.Plan) error
+	braces *braceCheck
 	jobs   uint32
 	files  uint64 // that those jobs read, counted once for all combinations of the sweeps
 	widest int    // the most inputs that checkJob has passed for a job without arguments; -1 at first
@@ -35,7 +37,18 @@ func Jobs(spec *api.TaskSpec, in Inputs, emit func(*queue.Plan) error) (trial st
 	if jobs > MaxJobs && (spec.GetMaxJobs() == 0 || spec.GetMaxJobs() > MaxJobs) {
 		return "", tooMany()
 	}
-	err = s.listed(in.Listed)
+	var variants []*catalog.Variant
+	for _, set := range in.Sets {
+		variants = append(variants, set.Variants...)
+	}
+	if spec.GetCount() > 0 {
+		variants = append(variants, &catalog.Variant{})
+	}
+	if err := CheckBraces(spec, variants); err != nil {
+		return "", err
+	}
+	s.braces = newBraceCheck(spec, slices.Concat(slices.Collect(maps.Values(in.Origins))...))
+	err = s.listed(in)
 	empty := &queue.Plan{}
 	for i := uint32(0); i < spec.GetCount() && err == nil; i++ {
 		err = s.job(empty)
@@ -110,9 +123,9 @@ func (s *splitter) vary(plan *queue.Plan, sweeps []*api.Sweep) error {
 
 func (s *splitter) enough() bool { return s.jobs > 0 && s.jobs == s.spec.GetMaxJobs() }
 
-func (s *splitter) listed(known map[string]catalog.Member) error {
+func (s *splitter) listed(in Inputs) error {
 	for i, job := range s.spec.GetJobs() {
-		plan, err := s.listedJob(job, known)
+		plan, err := s.listedJob(job, in)
 		if err == nil {
 			err = s.job(plan)
 		}
@@ -123,12 +136,13 @@ func (s *splitter) listed(known map[string]catalog.Member) error {
 	return nil
 }
 
-func (s *splitter) listedJob(job *api.JobSpec, known map[string]catalog.Member) (*queue.Plan, error) {
-	plan := &queue.Plan{Args: job.GetArgs(), Needs: job.GetNeeds(), Labels: job.GetLabels(), Env: job.GetEnv()}
+func (s *splitter) listedJob(job *api.JobSpec, in Inputs) (*queue.Plan, error) {
+	variant := in.variantOf(job)
+	plan := &queue.Plan{Args: job.GetArgs(), Needs: job.GetNeeds(), Dataset: variant.GetDataset(), Labels: variant.GetLabels(), Env: job.GetEnv()}
 	if proto.Size(plan) > maxSpecBytes || uses(job.GetArgs(), "\x00") {
 		return nil, invalid("its arguments are longer than %d bytes, or have a zero byte", maxSpecBytes)
 	}
-	err := cmp.Or(CheckNeeds(job.GetNeeds()), checkEnv(job.GetEnv()))
+	err := cmp.Or(CheckNeeds(job.GetNeeds()), checkEnv(job.GetEnv()), s.braces.job(plan.GetDataset(), plan.GetLabels(), job))
 	for name := range job.GetLabels() {
 		err = cmp.Or(err, checkLabel(name))
 	}
@@ -136,7 +150,7 @@ func (s *splitter) listedJob(job *api.JobSpec, known map[string]catalog.Member) 
 		return nil, err
 	}
 	for _, input := range job.GetInputs() {
-		m := known[input]
+		m := in.Listed[input]
 		plan.Files, plan.Sizes = append(plan.Files, m.File), append(plan.Sizes, m.Size)
 	}
 	return plan, nil

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"path"
+	"slices"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -65,7 +66,7 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 		Program: program, Needs: needs, Count: 1, Private: source.GetPrivate(), NoHold: true,
 		SkipFailed: req.GetSkipFailed(), SkipFailedPercent: req.GetSkipFailedPercent(),
 		Bundle: cmp.Or(req.GetBundle(), source.GetBundle()), Image: cmp.Or(req.GetImage(), source.GetImage()),
-		Software: cmp.Or(req.GetSoftware(), source.GetSoftware()),
+		Software: cmp.Or(req.GetSoftware(), source.GetSoftware()), Text: slices.Concat(source.GetText(), req.GetText()),
 	})
 	if err == nil {
 		spec.Count = 0

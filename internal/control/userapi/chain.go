@@ -1,12 +1,15 @@
 package userapi
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
 	"maps"
 	"path"
+	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"google.golang.org/protobuf/proto"
@@ -17,6 +20,7 @@ import (
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/syntax/glob"
+	"example.org/tess/internal/syntax/units"
 )
 
 // await has the draft wait for some tasks, which the caller must be able to see. It reports whether they are done already.
@@ -37,7 +41,7 @@ func (t *draft) await(ctx context.Context, tasks []uint64) (done bool, err error
 func (svc *Service) deferSplit(ctx context.Context, t *draft, risk *risk) (warnings []string, err error) {
 	spec := t.info.GetSpec()
 	done, err := t.await(ctx, spec.GetInputTasks())
-	if err != nil {
+	if err = cmp.Or(err, split.CheckBracesEarly(spec)); err != nil {
 		return nil, err
 	}
 	if done {
@@ -99,7 +103,7 @@ func (svc *Service) rehearseSplit(ctx context.Context, t *draft, emit func(*queu
 	for i, f := range files {
 		f.Id = uint64(i)
 	}
-	return files, t.split(spec, outputSets(sources, spec.GetGather()), emit)
+	return files, t.splitSources(sources, emit)
 }
 
 // readSources reads the results of the draft's input tasks.
@@ -133,6 +137,7 @@ func (svc *Service) fetchSources(ctx context.Context, sources []*results, patter
 			return nil, err
 		}
 		for _, o := range source.outputs {
+			slices.SortStableFunc(o.files, func(a, b *api.File) int { return api.CompareOutputs(a.GetPath(), b.GetPath()) })
 			files = append(files, o.files...)
 		}
 		if len(files) > maxListed {
@@ -142,29 +147,61 @@ func (svc *Service) fetchSources(ctx context.Context, sources []*results, patter
 	return files, nil
 }
 
-// outputSets gives each source's files as a set, or all as one. Jobs keep the names of the datasets that their inputs
-// come from, after the number of the task if two sources have the same.
-func outputSets(sources []*results, gather bool) (in split.Inputs) {
-	if gather {
-		return split.Inputs{Sets: []split.Set{gatherSet(sources)}}
+// splitSources divides the sources' files into the draft's jobs.
+func (t *draft) splitSources(sources []*results, emit func(*queue.Plan) error) error {
+	spec := t.info.GetSpec()
+	if !spec.GetGather() {
+		return t.split(spec, outputSets(sources), emit)
 	}
-	first, shared := map[string]uint64{}, map[string]bool{}
+	set, err := gatherSet(sources)
+	if err = cmp.Or(err, makeRoomFor(spec, set.Env[api.InputsVariable])); err != nil {
+		return err
+	}
+	return t.split(spec, split.Inputs{Sets: []split.Set{set}}, emit)
+}
+
+var readsVariable = regexp.MustCompile(`\$\{?` + api.InputsVariable + `\b`)
+
+// makeRoomFor sends a job whose list of inputs is too long for a variable to pilots that put it in a file.
+// So it does with any job that is seen to ask for that file.
+func makeRoomFor(spec *api.TaskSpec, list string) error {
+	const longestList = 4 << 20
+	command := strings.Join(spec.GetProgram().GetCommand(), " ")
+	long, readsFile := len(list) > api.LongestVariable, strings.Contains(command, api.InputsFileVariable)
+	switch {
+	case len(list) > longestList:
+		return invalid("the names and labels of the inputs take %s, and the limit for --gather is %s: use `tess merge` first",
+			units.Size(len(list)).Human(), units.Size(longestList).Human())
+	case long && !readsFile && readsVariable.MatchString(command):
+		return invalid("the list of the inputs is too long for $%s: read it from the file $%s", api.InputsVariable, api.InputsFileVariable)
+	case (long || readsFile) && !slices.Contains(spec.GetNeeds().GetTags(), api.SafeguardsTag):
+		spec.Needs.Tags = append(spec.Needs.Tags, api.SafeguardsTag)
+	}
+	return nil
+}
+
+// sourceLabel tells apart the jobs over two tasks' outputs whose dataset and labels are the same, so that no merge adds them up.
+const sourceLabel = "input_task"
+
+// outputSets gives each source's files as a set. Jobs keep the dataset and labels of their inputs.
+func outputSets(sources []*results) (in split.Inputs) {
+	var seen split.Variants
+	clash := false
 	for _, source := range sources {
 		for _, v := range source.variants.List {
-			if task, seen := first[v.GetDataset()]; seen && task != source.task {
-				shared[v.GetDataset()] = true
-			}
-			first[v.GetDataset()] = source.task
+			known := len(seen.List)
+			clash = seen.Of(&queue.Plan{Dataset: v.GetDataset(), Labels: v.GetLabels()}) < known || clash
 		}
 	}
 	for _, source := range sources {
 		set := setOf(source.outputs, func(o *output) uint32 { return o.variant })
 		for _, v := range source.variants.List {
-			name := v.GetDataset()
-			if shared[name] {
-				name = fmt.Sprintf("%d:%s", source.task, name)
+			if clash { // the label may already tell apart the sources of this source
+				v = proto.CloneOf(v)
+				value := path.Join(v.GetLabels()[sourceLabel], strconv.FormatUint(source.task, 10))
+				proto.Merge(v, &catalog.Variant{Labels: map[string]string{sourceLabel: value}})
 			}
-			set.Variants = append(set.Variants, &catalog.Variant{Dataset: name, Labels: v.GetLabels()})
+			set.Variants = append(set.Variants, v)
 		}
 		in.Sets = append(in.Sets, set)
 	}
@@ -190,8 +227,7 @@ func setOf(outputs []*output, variant func(*output) uint32) (set split.Set) {
 
 // gatherSet keeps the dataset and labels that all the outputs share. Those of each are in TESS_INPUTS, since
 // a fit must tell its inputs apart, and they may all have one name.
-func gatherSet(sources []*results) split.Set {
-	const longestVariable = 120 << 10 // Linux takes 128 KiB
+func gatherSet(sources []*results) (split.Set, error) {
 	type described struct {
 		Task    uint64            `json:"task"`
 		Job     uint32            `json:"job"`
@@ -219,8 +255,7 @@ func gatherSet(sources []*results) split.Set {
 	}
 	set := setOf(outputs, func(*output) uint32 { return 0 })
 	set.Variants = []*catalog.Variant{common}
-	if text, err := json.Marshal(inputs); err == nil && len(text) <= longestVariable {
-		set.Env = map[string]string{"TESS_INPUTS": string(text)}
-	}
-	return set
+	text, err := json.Marshal(inputs)
+	set.Env = map[string]string{api.InputsVariable: string(text)}
+	return set, err
 }

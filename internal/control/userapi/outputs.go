@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
@@ -33,6 +32,7 @@ type output struct {
 	name    string // of its job, as the user knows it
 	job     uint32
 	variant uint32
+	inSteps bool // its files lie in a folder for each step
 	stored  *api.Stored
 	files   []*api.File
 }
@@ -50,7 +50,7 @@ func readOutput(chain queue.Chain, number uint32) (*output, error) {
 }
 
 // fetchFiles fills in each output's files that pick accepts. If wanted is set, it refuses an output that has none.
-func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted string, pick func(name string) bool) error {
+func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted string, pick func(o *output, name string) bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(storeCalls)
 	for _, o := range outputs {
@@ -64,7 +64,7 @@ func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted st
 			var names []string
 			for _, f := range manifest.Files {
 				names = append(names, f.Name)
-				if pick(f.Name) {
+				if pick(o, f.Name) {
 					o.files = append(o.files, queue.MemberFile(o.stored, &api.Member{Name: f.Name, Size: f.Size, Hash: f.Hash[:]}))
 				}
 			}
@@ -109,6 +109,8 @@ func readResults(chain queue.Chain) (*results, error) {
 		if err != nil {
 			return false, err
 		}
+		program := v.Info.GetSpec().GetProgram()
+		o.inSteps = api.KeepsSteps(program, api.StepsOf(program, plan.GetArgs(), plan.GetSizes()).Count())
 		o.variant, all.outputs = uint32(all.variants.Of(plan)), append(all.outputs, o)
 		if len(all.outputs) > maxListed || len(all.variants.List) > maxVariants {
 			return false, invalid("inputs may come from at most %d jobs, with %d combinations of dataset and labels", maxListed, maxVariants)
@@ -119,11 +121,19 @@ func readResults(chain queue.Chain) (*results, error) {
 
 // fetchMatches finds the files that a pattern picks. A job may rightly have none, as when a skim keeps nothing.
 func (svc *Service) fetchMatches(ctx context.Context, all *results, pattern string) error {
-	err := svc.fetchFiles(ctx, all.outputs, "", func(name string) bool {
-		if pattern == "" {
-			return name != "stdout" && name != "stderr"
+	someInSteps := slices.ContainsFunc(all.outputs, func(o *output) bool { return o.inSteps })
+	err := svc.fetchFiles(ctx, all.outputs, "", func(o *output, name string) bool {
+		if name == "stdout" || name == "stderr" { // a log is data only for who spells it out
+			return pattern != "" && !strings.ContainsAny(pattern, "*?[") && glob.Picks(pattern, name)
 		}
-		return glob.Picks(pattern, name)
+		// A job that had one step has no folder for it, so a pattern must fit whichever way the task's jobs were cut.
+		other := name
+		if o.inSteps {
+			_, other, _ = api.CutStep(name)
+		} else if someInSteps {
+			other = "step-0/" + name
+		}
+		return pattern == "" || glob.Picks(pattern, name) || glob.Picks(pattern, other)
 	})
 	if err == nil && !slices.ContainsFunc(all.outputs, func(o *output) bool { return len(o.files) > 0 }) {
 		return invalid("no output of task %d matches %q", all.task, cmp.Or(pattern, "*"))
@@ -202,7 +212,7 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 			t.info.Awaits, t.info.Unplanned = t.info.GetSources(), true
 			t.info.Warnings = doubtOutput(source[0], t.info.GetMerges())
 			warnings = t.info.GetWarnings()
-			return t.add(&queue.Plan{})
+			return cmp.Or(split.CheckBracesEarly(t.info.GetSpec()), t.add(&queue.Plan{}))
 		}
 		if t.inherited, err = readLineage(r, req.GetTask()); err != nil {
 			return err
@@ -231,15 +241,17 @@ func (svc *Service) planTree(ctx context.Context, t *draft) error {
 		return err
 	}
 	plans, err := split.Tree(source, t.info.GetFanIn())
+	var variants split.Variants
 	for i := 0; i < len(plans) && err == nil; i++ {
+		variants.Of(plans[i])
 		err = t.add(plans[i])
 	}
-	return err
+	return cmp.Or(err, split.CheckBraces(t.info.GetSpec(), variants.List))
 }
 
 // fetchParts returns each output's file of that name, or those of its kept steps in step order.
 func (svc *Service) fetchParts(ctx context.Context, outputs []*output, name string) (parts []*api.File, err error) {
-	err = svc.fetchFiles(ctx, outputs, name, func(member string) bool {
+	err = svc.fetchFiles(ctx, outputs, name, func(_ *output, member string) bool {
 		step, rest, _ := strings.Cut(member, "/")
 		return member == name || rest == name && strings.HasPrefix(step, "step-")
 	})
@@ -248,7 +260,7 @@ func (svc *Service) fetchParts(ctx context.Context, outputs []*output, name stri
 		if i := slices.IndexFunc(o.files, func(f *api.File) bool { return f.GetPath() == name }); i >= 0 {
 			o.files = o.files[i : i+1]
 		}
-		slices.SortFunc(o.files, func(a, b *api.File) int { return catalog.CompareNames(a.GetPath(), b.GetPath(), true) })
+		slices.SortFunc(o.files, func(a, b *api.File) int { return api.CompareOutputs(a.GetPath(), b.GetPath()) })
 		parts = append(parts, o.files...)
 	}
 	return parts, err

@@ -141,7 +141,7 @@ func (svc *Service) splitOutputs(ctx context.Context, t *draft, sources []*resul
 			page[i].Id = id
 		}
 	}
-	err = t.split(spec, outputSets(sources, spec.GetGather()), t.add)
+	err = t.splitSources(sources, t.add)
 	t.info.MaySkip = queue.Allowance(spec, t.steps)
 	return err
 }

@@ -109,6 +109,7 @@ class Needs(TypedDict, total=False):
     estimate: str
     require: str | Sequence[str]
     cvmfs: str | Sequence[str]
+    text: str | Sequence[str]
     arch: str
 
 

@@ -1,0 +1,117 @@
+package split
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+)
+
+// severalDatasets joins the names of a listed job's datasets. No name has it.
+const severalDatasets = ","
+
+// noteOrigins gives each file that has been found the variants in which it lies: in the datasets that the task names if there
+// are any, and else in the one that it was taken from.
+func (f *Finder) noteOrigins() (map[uint64][]*catalog.Variant, error) {
+	origins, groups := map[uint64][]*catalog.Variant{}, [][]*catalog.Header{f.Named}
+	if len(f.Named) == 0 {
+		groups = slices.Collect(slices.Chunk(f.Sources, 1))
+	}
+	for _, datasets := range groups {
+		in, err := Datasets(f.Reader, datasets)
+		if err != nil {
+			return nil, err
+		}
+		for i, set := range in.Sets {
+			held := f.held[datasets[i].GetId()]
+			if len(set.Variants) == 1 { // a dataset of the archive may be far larger than the task
+				for file := range held {
+					origins[file] = append(origins[file], set.Variants[0])
+				}
+				continue
+			}
+			err := set.Members(func(m catalog.Member) (bool, error) {
+				if held[m.File] {
+					origins[m.File] = append(origins[m.File], set.Variants[m.Variant])
+				}
+				return true, nil
+			})
+			if err != nil {
+				return nil, err
+			}
+		}
+	}
+	return origins, nil
+}
+
+// variantOf gives a listed job the one dataset that has all its inputs, or else the names of all that have any,
+// and the labels that its inputs share, under its own.
+func (in Inputs) variantOf(job *api.JobSpec) *catalog.Variant {
+	var inputs int
+	var labels map[string]string
+	holds := map[string]int{}
+	for _, input := range job.GetInputs() {
+		origins, seen := in.Origins[in.Listed[input].File], map[string]bool{}
+		if len(origins) > 0 {
+			inputs++
+		}
+		for _, v := range origins {
+			if labels == nil {
+				labels = map[string]string{}
+				maps.Copy(labels, v.GetLabels())
+			}
+			maps.DeleteFunc(labels, func(name, value string) bool { return v.GetLabels()[name] != value })
+			if !seen[v.GetDataset()] {
+				seen[v.GetDataset()] = true
+				holds[v.GetDataset()]++
+			}
+		}
+	}
+	names := slices.Sorted(maps.Keys(holds))
+	if whole := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return holds[name] < inputs }); len(whole) > 0 {
+		names = whole
+	}
+	if len(labels) == 0 {
+		labels = job.GetLabels()
+	} else {
+		maps.Copy(labels, job.GetLabels())
+	}
+	return &catalog.Variant{Dataset: strings.Join(names, severalDatasets), Labels: labels}
+}
+
+// inStepOrder passes on the members of a dataset of outputs, which lie in the order of their names, with each job's in step order.
+func inStepOrder(members func(func(catalog.Member) (bool, error)) error, fn func(catalog.Member) (bool, error)) error {
+	var job []catalog.Member
+	output := func(m catalog.Member) (number, name string) {
+		number, name, _ = strings.Cut(m.Name, "/")
+		return number, name
+	}
+	flush := func() (more bool, err error) {
+		slices.SortStableFunc(job, func(a, b catalog.Member) int {
+			_, x := output(a)
+			_, y := output(b)
+			return api.CompareOutputs(x, y)
+		})
+		more = true
+		for i := 0; i < len(job) && more && err == nil; i++ {
+			more, err = fn(job[i])
+		}
+		job = job[:0]
+		return more, err
+	}
+	last, more := "", true
+	err := members(func(m catalog.Member) (_ bool, err error) {
+		if number, _ := output(m); number != last {
+			last = number
+			more, err = flush()
+		}
+		job = append(job, m)
+		return more, err
+	})
+	if more && err == nil {
+		_, err = flush()
+	}
+	return err
+}
