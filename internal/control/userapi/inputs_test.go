@@ -50,6 +50,13 @@ func TestAChainGetsAllItsInputs(t *testing.T) {
 		g.prints(g.Run("submit", "--dataset", "steps", "--files-per-job", "24", "--", "cat", "{inputs}"), want+want)
 	})
 
+	t.Run("described at any size", func(t *testing.T) {
+		g := all.with(t)
+		task := g.Run("submit", "--each", "v="+string(slices.Repeat([]byte("x"), 20_000)), "--", "sh", "-c", ": {v}; touch 0 1 2 3 4 5 6 7")
+		g.prints(g.Run("submit", "--input-task", task, "--gather", "--", "sh", "-c", `grep -o '"labels"' "$TESS_INPUTS_FILE" | wc -l`), "8")
+		g.refuses("TESS_INPUTS_FILE", "submit", "--input-task", task, "--gather", "--", "sh", "-c", `echo "$TESS_INPUTS"`)
+	})
+
 	t.Run("with their dataset, if listed", func(t *testing.T) {
 		g := all.with(t)
 		run := func(jobs string) []string {

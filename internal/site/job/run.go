@@ -72,6 +72,9 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	if err := cmp.Or(a.box.Ready(), context.Cause(ctx)); err != nil {
 		return ending{}, err
 	}
+	if err := a.listInputs(); err != nil {
+		return ending{}, err
+	}
 	ctx, kill := context.WithCancelCause(ctx)
 	defer kill(nil)
 	if a.signalled() {
