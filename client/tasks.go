@@ -100,6 +100,7 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	}
 	if resp.GetRepeated() {
 		sender.giveBack(ctx)
+		warnings = append(warnings, c.outdated(ctx, resp.GetTask(), append(spec.GetDatasets(), spec.GetSoftware())...)...)
 	}
 	resp.Warnings = append(resp.Warnings, warnings...)
 	return resp, nil
@@ -146,6 +147,9 @@ func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, 
 	})
 	if resp.GetRepeated() {
 		sender.giveBack(ctx)
+		if req.GetSoftware() != "" {
+			resp.Warnings = append(resp.Warnings, c.outdated(ctx, resp.GetTask(), req.GetSoftware())...)
+		}
 	} else if err == nil {
 		c.note(over.notes...)
 	}
