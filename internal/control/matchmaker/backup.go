@@ -9,13 +9,16 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"time"
 
 	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/client"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -69,6 +72,25 @@ func Salvage(dir string, w io.Writer) error {
 	return replica.Salvage(cfg, w)
 }
 
+// A queueRestorer stands in for the queue while a backup is restored. Its one command
+// is empty, since the real one needs the backup's registry, which has only now been read.
+type queueRestorer struct {
+	*queue.Queue
+	registry *registry.Machine
+}
+
+func (q queueRestorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
+	founded, err := auth.Founded(q.registry.State().GetCaCertificate())
+	if err != nil {
+		return nil, fmt.Errorf("the backup describes no grid: %w", err)
+	}
+	restored, err := queue.EncodeRestored(founded)
+	if err != nil {
+		return nil, err
+	}
+	return q.Queue.Apply(b, now, restored)
+}
+
 // Restore makes dir, which must be empty, the first matchmaker of the grid in a backup.
 func Restore(dir, name, address string, backup io.Reader) (*registry.State, error) {
 	if _, _, err := net.SplitHostPort(address); err != nil {
@@ -84,14 +106,11 @@ func Restore(dir, name, address string, backup io.Reader) (*registry.State, erro
 	} else if len(entries) > 1 {
 		return nil, fmt.Errorf("%s is not empty; a restore needs a new folder", dir)
 	}
-	restored, err := queue.EncodeRestored()
-	if err != nil {
-		return nil, err
-	}
 	m := newMachines()
 	cfg := m.config(dir, name, address)
 	cfg.Machines[registry.Tag] = registry.Restorer{Machine: m.registry, Dir: dir, Name: name, Address: address}
-	_, err = replica.Restore(cfg, backup, replica.Command{Tag: queue.Tag, Data: restored}, replica.Command{Tag: registry.Tag})
+	cfg.Machines[queue.Tag] = queueRestorer{m.queue, m.registry}
+	_, err = replica.Restore(cfg, backup, replica.Command{Tag: queue.Tag}, replica.Command{Tag: registry.Tag})
 	if err != nil {
 		// The folder was empty, and is left so for the next try.
 		entries, _ := os.ReadDir(dir)

@@ -3002,7 +3002,8 @@ func (x *TrimTombstones) GetNumbers() []uint64 {
 // Restored is the first command after a backup is restored.
 type Restored struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Thorough      bool                   `protobuf:"varint,1,opt,name=thorough,proto3" json:"thorough,omitempty"` // also skips dataset versions, lifts tombstones of the lost history, and forgets unused reservations
+	Thorough      bool                   `protobuf:"varint,1,opt,name=thorough,proto3" json:"thorough,omitempty"`                    // also skips dataset versions, lifts tombstones of the lost history, and forgets unused reservations
+	FoundedMs     int64                  `protobuf:"varint,2,opt,name=founded_ms,json=foundedMs,proto3" json:"founded_ms,omitempty"` // when the grid was made, which all of its backups agree on
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3042,6 +3043,13 @@ func (x *Restored) GetThorough() bool {
 		return x.Thorough
 	}
 	return false
+}
+
+func (x *Restored) GetFoundedMs() int64 {
+	if x != nil {
+		return x.FoundedMs
+	}
+	return 0
 }
 
 // ArchiveVisits closes the number under which visits are filed, if that is the only one. Otherwise it
@@ -3984,9 +3992,11 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\n" +
 	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"*\n" +
 	"\x0eTrimTombstones\x12\x18\n" +
-	"\anumbers\x18\x01 \x03(\x04R\anumbers\"&\n" +
+	"\anumbers\x18\x01 \x03(\x04R\anumbers\"E\n" +
 	"\bRestored\x12\x1a\n" +
-	"\bthorough\x18\x01 \x01(\bR\bthorough\"\x86\x01\n" +
+	"\bthorough\x18\x01 \x01(\bR\bthorough\x12\x1d\n" +
+	"\n" +
+	"founded_ms\x18\x02 \x01(\x03R\tfoundedMs\"\x86\x01\n" +
 	"\rArchiveVisits\x12\x12\n" +
 	"\x04week\x18\x01 \x01(\rR\x04week\x12\x16\n" +
 	"\x06number\x18\x02 \x01(\x04R\x06number\x12\x12\n" +

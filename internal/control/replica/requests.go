@@ -90,8 +90,8 @@ func (r *Replica) Remove(ctx context.Context, name string) error {
 	return r.ask(ctx, func(done func(error)) { r.core.Remove(name, done) })
 }
 
-// DeclareLost lets this member, until it next starts, go on without hearing from
-// the named one. It needs no leader, and is said to each member that waits.
+// DeclareLost lets this member go on without hearing from the named one, until that
+// is heard again. It needs no leader, and is said to each member that waits.
 func (r *Replica) DeclareLost(ctx context.Context, name string) error {
 	return r.ask(ctx, func(done func(error)) { done(r.core.DeclareLost(name)) })
 }

@@ -79,7 +79,8 @@ type Core struct {
 	callers map[string]caller // of the last election timeout, by address
 	claims  map[uint64]string // addresses that override the logged ones, by id
 
-	outdated bool // until the disk is discarded
+	lost     []uint64 // ids declared lost and not heard since; replaced, never changed
+	outdated bool     // until the disk is discarded
 
 	silence    int    // ticks since the leader was heard
 	led        uint64 // the tick at which its last Raft message came
@@ -104,7 +105,7 @@ func New(cfg Config, saved Saved) *Core {
 		group: saved.Applied.GetMembership().GetGroup(), ballot: saved.Ballot,
 		applied: saved.Applied, known: saved.Applied.GetMembership(),
 		log: saved.Log, peers: map[uint64]*peer{}, yielding: yielding{to: map[uint64]bool{}},
-		callers: map[string]caller{}, claims: map[uint64]string{}, outdated: saved.Outdated,
+		callers: map[string]caller{}, claims: map[uint64]string{}, lost: saved.Ballot.GetLost(), outdated: saved.Outdated,
 	}
 	c.work.last, c.work.lastChange = c.log.last(), c.log.lastChange
 	c.startRecovery()

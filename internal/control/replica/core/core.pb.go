@@ -395,6 +395,7 @@ type Ballot struct {
 	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
 	Vote          uint64                 `protobuf:"varint,4,opt,name=vote,proto3" json:"vote,omitempty"`
 	Commit        uint64                 `protobuf:"varint,5,opt,name=commit,proto3" json:"commit,omitempty"`
+	Lost          []uint64               `protobuf:"varint,6,rep,packed,name=lost,proto3" json:"lost,omitempty"` // on disk only: members that an operator has declared lost, and that have not been heard since
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +465,13 @@ func (x *Ballot) GetCommit() uint64 {
 	return 0
 }
 
+func (x *Ballot) GetLost() []uint64 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
 type Envelope struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Group     uint64                 `protobuf:"varint,1,opt,name=group,proto3" json:"group,omitempty"` // 0 from an empty disk
@@ -476,6 +484,7 @@ type Envelope struct {
 	DiskTicks uint64                 `protobuf:"varint,11,opt,name=disk_ticks,json=diskTicks,proto3" json:"disk_ticks,omitempty"` // how long the sender's next write may take
 	Deaf      bool                   `protobuf:"varint,12,opt,name=deaf,proto3" json:"deaf,omitempty"`                            // the sender leads, and has not heard a majority for an election timeout
 	Seated    bool                   `protobuf:"varint,13,opt,name=seated,proto3" json:"seated,omitempty"`                        // the sender claims a new address before it takes part from there, which release 0.5 does not
+	Lost      []uint64               `protobuf:"varint,14,rep,packed,name=lost,proto3" json:"lost,omitempty"`                     // as in Ballot
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -584,6 +593,13 @@ func (x *Envelope) GetSeated() bool {
 		return x.Seated
 	}
 	return false
+}
+
+func (x *Envelope) GetLost() []uint64 {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
 }
 
 func (x *Envelope) GetBody() isEnvelope_Body {
@@ -858,13 +874,14 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x03now\x18\x02 \x01(\x03R\x03now\x12;\n" +
 	"\n" +
 	"membership\x18\x03 \x01(\v2\x1b.tess.replica.v1.MembershipR\n" +
-	"membership\"l\n" +
+	"membership\"\x80\x01\n" +
 	"\x06Ballot\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12\x16\n" +
-	"\x06commit\x18\x05 \x01(\x04R\x06commit\"\xf6\x02\n" +
+	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x12\n" +
+	"\x04lost\x18\x06 \x03(\x04R\x04lost\"\x8a\x03\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -877,7 +894,8 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\n" +
 	"disk_ticks\x18\v \x01(\x04R\tdiskTicks\x12\x12\n" +
 	"\x04deaf\x18\f \x01(\bR\x04deaf\x12\x16\n" +
-	"\x06seated\x18\r \x01(\bR\x06seated\x12\x14\n" +
+	"\x06seated\x18\r \x01(\bR\x06seated\x12\x12\n" +
+	"\x04lost\x18\x0e \x03(\x04R\x04lost\x12\x14\n" +
 	"\x04raft\x18\a \x01(\fH\x00R\x04raft\x12.\n" +
 	"\x05probe\x18\b \x01(\v2\x16.tess.replica.v1.ProbeH\x00R\x05probe\x121\n" +
 	"\x06report\x18\t \x01(\v2\x17.tess.replica.v1.ReportH\x00R\x06reportB\x06\n" +

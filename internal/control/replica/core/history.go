@@ -35,7 +35,8 @@ func (c *Core) Lacks(m Mark) bool {
 	case l == nil || m.Group != c.group:
 		return false
 	case m.Term < l.term:
-		return m.Index >= l.first
+		term, err := c.log.Term(m.Index)
+		return m.Index >= l.first || err == nil && term != m.Term
 	default:
 		return m.Term > l.term || m.Run != c.incarnation
 	}
@@ -104,6 +105,7 @@ func (c *Core) receiveForeign(env *Envelope) {
 func (c *Core) suspend() {
 	c.restart(c.id(), c.ballot.GetTerm(), c.ballot.GetVote())
 	c.reopen, c.recovery.pending, c.recovery.incarnations, c.recovery.led = false, true, nil, c.ticks
+	clear(c.recovery.lost)
 	c.newRound()
 }
 

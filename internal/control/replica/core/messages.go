@@ -62,6 +62,9 @@ func (c *Core) Receive(env *Envelope) {
 				p.active = c.ticks + ElectionTicks
 			}
 			c.stepPeer(m, env.Deaf)
+			if m.GetType() == pb.MsgHeartbeat && env.From == c.lead && env.Seated {
+				c.setLost(env.Lost)
+			}
 		}
 	}
 }
@@ -70,6 +73,7 @@ func (c *Core) Receive(env *Envelope) {
 func (c *Core) hear(env *Envelope) *peer {
 	seated := c.seated(env)
 	c.noteCaller(env, false)
+	c.noteReturn(env.Name)
 	if !seated {
 		return nil
 	}
@@ -183,7 +187,7 @@ func (c *Core) addressOf(id uint64) string {
 func (c *Core) send(o Outgoing, body isEnvelope_Body) {
 	o.Envelope = &Envelope{
 		Group: c.group, From: c.id(), Name: c.cfg.Name, Address: c.cfg.Address,
-		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), DiskTicks: c.diskTicks(), Deaf: c.deaf(), Seated: true, Body: body,
+		Clock: c.clock, Behind: c.behind(), Lagging: c.lagging(), DiskTicks: c.diskTicks(), Deaf: c.deaf(), Seated: true, Lost: c.lost, Body: body,
 	}
 	c.out.Send = append(c.out.Send, o)
 }

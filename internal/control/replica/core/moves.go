@@ -59,7 +59,10 @@ func (c *Core) seated(env *Envelope) bool {
 		return true
 	}
 	claims := env.GetProbe().GetClaim() || !env.Seated && env.GetRaft() != nil
-	if !claims || c.callers[seat].name == env.Name || env.From == c.id() {
+	// Of two copies that are both waiting, the one at the logged address stays.
+	holder := c.callers[seat]
+	taken := holder.name == env.Name && (!holder.behind || c.known.byID(env.From).GetAddress() != env.Address)
+	if !claims || taken || env.From == c.id() {
 		return false
 	}
 	c.claims[env.From] = env.Address

@@ -36,7 +36,7 @@ type recovery struct {
 	round        uint64
 	reports      map[string]report // of this round, by name
 	incarnations map[string]uint64 // of the last complete round
-	lost         map[string]bool   // names that an operator said not to wait for
+	lost         map[string]bool   // names that an operator told this run not to wait for
 
 	seeds     map[string]bool // addresses that have neither answered nor refused
 	foreigner string          // a member of another group that answered
@@ -52,6 +52,7 @@ type report struct {
 	*Report
 	id      uint64
 	address string
+	lost    []uint64
 }
 
 func (c *Core) startRecovery() {
@@ -148,7 +149,7 @@ func (c *Core) answerProbe(env *Envelope) {
 }
 
 func (c *Core) receiveReport(env *Envelope) {
-	g, r := &c.recovery, report{env.GetReport(), env.From, env.Address}
+	g, r := &c.recovery, report{env.GetReport(), env.From, env.Address, env.Lost}
 	c.learn(r.Membership)
 	delete(g.seeds, env.Address)
 	if r.Led && r.LastChange <= r.Membership.GetSince().GetIndex() {
@@ -200,21 +201,10 @@ func (c *Core) learn(m *Membership) {
 // can then have changed the membership.
 func (c *Core) alone() bool { return len(c.applied.GetMembership().GetMembers()) == 1 }
 
-// DeclareLost stops this run of the member from waiting for the named one. If
-// this member's disk is old too, what only those two had acknowledged is gone.
-func (c *Core) DeclareLost(name string) error {
-	if c.known.byName(name) == nil {
-		return fmt.Errorf("no matchmaker is named %q", name)
-	}
-	c.recovery.lost[name] = true
-	c.judge()
-	return nil
-}
-
 // unheard lists the members whose reports this round still needs.
 func (c *Core) unheard() (names []string) {
 	for _, m := range c.known.GetMembers() {
-		if _, ok := c.recovery.reports[m.Name]; !ok && m.Name != c.cfg.Name && !c.recovery.lost[m.Name] {
+		if _, ok := c.recovery.reports[m.Name]; !ok && m.Name != c.cfg.Name && !c.excused(m) {
 			names = append(names, m.Name)
 		}
 	}

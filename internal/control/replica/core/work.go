@@ -193,6 +193,8 @@ func (c *Core) startWrite() bool {
 		}
 		w.writing++
 	}
+	next.Ballot = proto.CloneOf(next.Ballot)
+	next.Ballot.Lost = c.lost
 	w.write, w.writeSince = next, c.ticks
 	// A new commit index alone can wait for the next write.
 	if !w.ballotDirty && next.Install == nil && next.Compact == nil && len(next.Entries) == 0 {

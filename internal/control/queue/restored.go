@@ -1,0 +1,108 @@
+package queue
+
+import (
+	"fmt"
+	"maps"
+	"math"
+	"slices"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/record"
+)
+
+// A jump moves counters past all that other histories of the grid can have used, if none rises faster than its rate.
+//
+// Any number of restores, of any backups, may have come between this backup and now. So a counter is set by the grid's age,
+// which only rises, and not by the backup's. Where that would not leave room for the backup's age, a clock has been wrong.
+type jump struct{ gridMs, backupMs uint64 } // ages
+
+const restoreMarginMs = 1000_000
+
+func (j jump) from(counter, perSecond uint64) uint64 {
+	used := func(ms uint64) uint64 { return ms/1000*perSecond + ms%1000*perSecond/1000 }
+	if level := used(j.gridMs + restoreMarginMs); j.gridMs > 0 && level > counter+used(j.backupMs) {
+		return level
+	}
+	return counter + (j.backupMs+restoreMarginMs)/1000*perSecond
+}
+
+func (s *step) jump(c *Restored) (j jump) {
+	taken, founded := s.counters.GetNowMs(), c.GetFoundedMs()
+	if taken == 0 {
+		taken = s.now
+	}
+	j.backupMs = uint64(max(s.now-taken, 0))
+	if founded > 0 && s.now > founded {
+		j.gridMs = uint64(s.now - founded)
+	}
+	return j
+}
+
+// restored makes a backup safe to go on from. The history that followed it is lost, but stores, caches and pilots
+// remember it. So every counter jumps, and nothing that was in doubt is ever tombstoned.
+func (s *step) restored(c *Restored) {
+	jump := s.jump(c)
+	s.counters.Tasks = jump.from(s.counters.Tasks, 1000)
+	s.counters.Reservations = jump.from(s.counters.Reservations, 1000)
+	s.counters.Tombstones = jump.from(s.counters.Tombstones, 100_000)
+	files, versions := catalog.Used(&s.Txn)
+	catalog.SkipIDs(&s.Txn, jump.from(files, 1_000_000)-files)
+	if c.GetThorough() {
+		catalog.SkipVersions(&s.Txn, uint32(jump.from(versions, 1)-versions))
+		s.DeleteAll(allPackKeys()) // any may have been tombstoned since, so no new tree may point into them
+	}
+
+	for _, id := range s.timers(uploadTimer, uploadTimer.keys().End(), math.MaxInt) {
+		if c.GetThorough() {
+			s.forgetUnused(id)
+		} else {
+			s.use(api.UploadObject(id), +1)
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(s.open)) {
+		t := s.open[id]
+		var highest uint32
+		tombstones := []string{api.Revival + api.TaskObjects(id)} // its owner may have removed it, or jobs of it, since
+		s.Check(record.Each(s.Batch, jobsKey(id), jobsKey(id).End(), func(key record.Key, h *History) (bool, error) {
+			highest = max(highest, h.GetLastAttempt())
+			if h.GetRemoved() {
+				tombstones = append(tombstones, jobObjects(id, key.LastU32()))
+			}
+			return true, nil
+		}))
+		if c.GetThorough() {
+			for _, prefix := range tombstones {
+				s.tombstone(prefix)
+			}
+		}
+		t.progress.AttemptFloor = uint32(jump.from(uint64(max(t.progress.GetAttemptFloor(), highest)), 1))
+		s.touch(t)
+		for _, job := range slices.Sorted(maps.Keys(t.live)) {
+			h := t.live[job]
+			for i, run := range h.GetRuns() {
+				if run.Live() {
+					h.Runs[i] = &Run{Attempt: run.GetAttempt(), Incarnation: run.GetIncarnation(), Resources: run.GetResources(), Retained: true}
+				}
+			}
+			s.stopRun(t, h, fmt.Sprintf("the queue was restored from a backup of %s", time.UnixMilli(s.counters.GetNowMs()).UTC().Format(time.DateTime)))
+			s.settle(t, job, h, waiting)
+		}
+	}
+}
+
+// forgetUnused treats a reservation like one made after the backup: unknown, so neither charged nor tombstoned.
+// The lost history may have used its upload, or removed it.
+func (s *step) forgetUnused(id uint64) {
+	r := &Reservation{}
+	s.Get(uploadKey(id), r)
+	s.Delete(uploadKey(id))
+	s.Delete(uploadTimer.key(r.GetMadeAge(), id))
+	s.charge(s.user(r.GetUser()), -r.GetSize())
+}
+
+// EncodeRestored marshals the command that must be the first after a backup is restored.
+func EncodeRestored(founded time.Time) ([]byte, error) {
+	return Encode(&Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: founded.UnixMilli()}}})
+}

@@ -1,0 +1,46 @@
+package queue
+
+import (
+	"testing"
+	"time"
+
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/record"
+)
+
+// A grid is a year old, and has been restored before or not. Two of its backups, a day apart, are restored in turn.
+func TestNoCounterGoesBackWhicheverBackupIsRestoredNext(t *testing.T) {
+	const day = 24 * time.Hour
+	for _, earlier := range []bool{false, true} {
+		var last map[string]uint64
+		for turn, age := range []time.Duration{2 * day, day, 2 * day, day, day} {
+			m := newMember(t)
+			now := m.now
+			restore := &Command{Kind: &Command_Restored{&Restored{Thorough: true, FoundedMs: now.Add(-365 * day).UnixMilli()}}}
+			m.now = now.Add(-2*day - time.Minute)
+			task := m.do(submitCommand(&Submit{Info: newInfo("ada", 1), Seal: &Seal{}})).ID
+			if earlier {
+				m.do(restore)
+			}
+			m.now = now.Add(-age)
+			m.do(&Command{Kind: &Command_Reserve{&Reserve{User: "ada", Size: 1}}})
+
+			m.now = now.Add(time.Duration(turn) * time.Minute)
+			m.do(restore)
+			tx := &record.Txn{Batch: m.db.NewIndexedBatch()}
+			files, versions := catalog.Used(tx)
+			m.check(tx.Batch.Close())
+			c := m.q.counters
+			counters := map[string]uint64{
+				"tasks": c.GetTasks(), "uploads": c.GetReservations(), "tombstones": c.GetTombstones(),
+				"files": files, "versions": versions, "attempts": uint64(m.q.open[task].progress.GetAttemptFloor()),
+			}
+			for name, before := range last {
+				if counters[name] < before+60 {
+					t.Errorf("restored before: %v; restore %d took %s from %d to %d", earlier, turn, name, before, counters[name])
+				}
+			}
+			last = counters
+		}
+	}
+}
