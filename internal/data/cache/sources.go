@@ -63,7 +63,7 @@ func (c *Cache) fetchAsOwned(r *run, deliver deliverFunc) error {
 
 // rest aims f at a server, for the blocks of the run that have not come.
 func (r *run) rest(f content.Fetch, server *api.Node) content.Fetch {
-	f.Address, f.First, f.Count = server.GetAddress(), r.next, r.end-r.next
+	f.Name, f.Address, f.First, f.Count = server.GetName(), server.GetAddress(), r.next, r.end-r.next
 	return f
 }
 
@@ -175,7 +175,7 @@ func (c *Cache) crossWhenReady(u *upstream, server *api.Node, f content.Fetch, l
 // awaitReady asks for no blocks of a file, which an origin answers once it could send them.
 func (c *Cache) awaitReady(u *upstream, server *api.Node, f content.Fetch, last bool) error {
 	_, err, _ := u.awaiting.Do(fmt.Sprint(server.GetName(), " ", f.ID), func() (any, error) {
-		f.Address, f.First, f.Count, f.MayDelay = server.GetAddress(), 0, 0, true
+		f.Name, f.Address, f.First, f.Count, f.MayDelay = server.GetName(), server.GetAddress(), 0, 0, true
 		f.Heard = func(state content.State) { c.stager.setDelayed(f.ID, state == content.Stalled) }
 		err := u.fetch(c.life, f, last, nil)
 		if !errors.Is(err, errStuck) { // one slow file says nothing of a server that sends others

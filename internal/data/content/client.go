@@ -16,6 +16,7 @@ import (
 // Fetch is one request of the block protocol.
 type Fetch struct {
 	Address string      // host:port
+	Name    string      // if set, an answer from any other server is an error
 	Header  http.Header // the bearer token, and whatever else the server wants
 	ID      uint64
 	// File is what the catalogue says. With a zero Hash the server's word is taken.
@@ -63,6 +64,9 @@ func (f Fetch) Do(ctx context.Context, client *http.Client, deliver func(File, B
 		return err
 	}
 	defer resp.Body.Close()
+	if err := liveness.CheckName(resp, f.Name); err != nil {
+		return err
+	}
 	if resp.StatusCode != http.StatusOK {
 		message, _ := io.ReadAll(io.LimitReader(resp.Body, maxMessage)) // the status alone will do
 		return FromStatus(resp.StatusCode, strings.TrimSpace(string(message)))

@@ -198,6 +198,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	case <-time.After(wait):
 		stopReading()
+		w.Header().Set("Connection", "close") // its context may have ended with the read
 		http.Error(w, "the lane has no request", http.StatusNotFound)
 		return
 	}

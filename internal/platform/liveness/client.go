@@ -61,7 +61,11 @@ func (c *Client) do(req *http.Request, patience, avoidFor time.Duration) (*http.
 			c.Avoid(address, avoidFor)
 		}
 	}}
-	call.watchdog = Watch(cancel, Limit{patience, &call.server.heard, ErrSilent}, Limit{StuckAfter * patience, nil, ErrSilent})
+	stuck := StuckAfter * patience
+	if caller.Value(following{}) != nil {
+		stuck /= 2
+	}
+	call.watchdog = Watch(cancel, Limit{patience, &call.server.heard, ErrSilent}, Limit{stuck, nil, ErrSilent})
 	context.AfterFunc(ctx, call.watchdog.Stop)
 	req = req.WithContext(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(httptrace.GotConnInfo) { call.watchdog.Heard() },

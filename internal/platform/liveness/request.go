@@ -14,6 +14,7 @@ import (
 // Request is a call to a grid server over HTTPS.
 type Request struct {
 	Method, Address string
+	Name            string // if set, an answer from any other server is an error
 	Path            string // with its query
 	Token           string
 	Body            io.ReadCloser
@@ -55,12 +56,27 @@ func (c *Client) Call(ctx context.Context, r Request, patience time.Duration) (i
 	if err != nil {
 		return nil, err
 	}
+	if err := CheckName(resp, r.Name); err != nil {
+		return nil, errors.Join(err, resp.Body.Close())
+	}
 	if resp.StatusCode == want {
 		return resp.Body, nil
 	}
 	defer resp.Body.Close()
 	message, _ := io.ReadAll(io.LimitReader(resp.Body, 2048)) // the status alone will do
 	return nil, &Refusal{resp.StatusCode, cmp.Or(strings.TrimSpace(string(message)), resp.Status)}
+}
+
+// CheckName returns an error if a name is given and the answer came from another server.
+// An address can pass to another before the directory says so, and that one's "not here" says nothing of the first.
+func CheckName(resp *http.Response, name string) error {
+	if name == "" || resp.TLS == nil {
+		return nil
+	}
+	if got := resp.TLS.PeerCertificates[0].Subject.CommonName; got != name {
+		return fmt.Errorf("the server at its address is %s", got)
+	}
+	return nil
 }
 
 // Fetch is Call for a short answer, which it reads whole.
