@@ -38,8 +38,10 @@ func fail(w http.ResponseWriter, err error) {
 	http.Error(w, err.Error(), status)
 }
 
+type handler func(*http.Request, *liveness.Heartbeat) ([]byte, error)
+
 // answer sends heartbeats while h works, and then its result.
-func (s *server) answer(h func(*http.Request, *liveness.Heartbeat) ([]byte, error)) http.Handler {
+func (s *server) answer(h handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		beat := liveness.Beat(w, s.patience())
 		defer beat.Stop()

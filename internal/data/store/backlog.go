@@ -13,18 +13,29 @@ const backlogLimit = 100_000
 type backlog struct {
 	mu      sync.Mutex
 	entries map[packs.ID]*entry
-	singles int               // entries that are
+	lacking [lacks]int        // entries, by what they lack
 	taken   map[packs.ID]bool // by a repair that has yet to settle them
 	// Of what did not fit: since the last survey began, and during the one before, whose count stands until this one ends.
 	missed, missedBefore int
 }
 
+// A lack is what an object is not known to have. Later ones are worse.
+type lack int
+
+const (
+	nothingYet lack = iota // it is being uploaded
+	unknown                // its copies have yet to be counted
+	secondSite
+	secondCopy
+	lacks
+)
+
 // An entry is replaced, never changed, so that the result of one repair cannot undo a later finding.
 type entry struct {
-	id     packs.ID
-	single bool      // it is not known to have a second copy
-	due    time.Time // zero for one that has not been tried
-	tries  int
+	id    packs.ID
+	lack  lack
+	due   time.Time // zero for one that has not been tried
+	tries int
 }
 
 func (b *backlog) add(e entry) {
@@ -35,7 +46,9 @@ func (b *backlog) add(e entry) {
 		b.missed++
 		return
 	}
-	e.single = e.single || old != nil && old.single
+	if old != nil {
+		e.lack = max(e.lack, old.lack)
+	}
 	b.put(e.id, &e)
 }
 
@@ -50,8 +63,8 @@ func (b *backlog) settle(tried, found *entry) {
 }
 
 func (b *backlog) put(id packs.ID, e *entry) {
-	if old := b.entries[id]; old != nil && old.single {
-		b.singles--
+	if old := b.entries[id]; old != nil {
+		b.lacking[old.lack]--
 	}
 	if e == nil {
 		delete(b.entries, id)
@@ -61,9 +74,7 @@ func (b *backlog) put(id packs.ID, e *entry) {
 		b.entries, b.taken = map[packs.ID]*entry{}, map[packs.ID]bool{}
 	}
 	b.entries[id] = e
-	if e.single {
-		b.singles++
-	}
+	b.lacking[e.lack]++
 }
 
 // take returns up to limit entries: those that have not been tried or, if there are none, those to be tried again.
@@ -114,8 +125,11 @@ func (b *backlog) needsSurvey() bool {
 	return b.missed > 0 && len(b.entries) < backlogLimit/2
 }
 
-func (b *backlog) singleCopies() int {
+// counts returns how many objects lack what. Those that did not fit are taken to lack the most.
+func (b *backlog) counts() [lacks]int {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	return b.singles + max(b.missed, b.missedBefore)
+	counts := b.lacking
+	counts[secondCopy] += max(b.missed, b.missedBefore)
+	return counts
 }

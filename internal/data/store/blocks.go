@@ -108,7 +108,7 @@ func (s *server) findMember(file *api.File) (member, error) {
 			return s.buildMember(o.ID, f)
 		}
 	}
-	return member{}, packs.ErrNotFound
+	return member{}, s.disk.Absence(file.GetObject())
 }
 
 func (s *server) buildMember(id packs.ID, f parcel.File) (member, error) {

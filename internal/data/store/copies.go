@@ -101,12 +101,12 @@ func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, 
 		return nil, err
 	}
 	defer s.recheck(id, s.surveys.Load())
-	mode := packs.Once
+	mode, holdings := packs.Once, s.holdings()
 	if r.URL.Query().Has("repair") {
 		mode = packs.Beside
 	}
 	if err := s.keep(id, m, body, mode); err != nil {
 		return nil, err
 	}
-	return []byte(s.Keys.Receipt(s.Name, describe(id, m))), nil
+	return []byte(s.Keys.ReceiptUnder(holdings, s.Name, describe(id, m))), nil
 }

@@ -40,7 +40,7 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 		s.audited.Store(&audited)
 	}
 	answer := storeclient.Holding{Name: s.Name, Has: make([]bool, len(ids)), Uploading: s.uploading.among(ids),
-		Generation: fmt.Sprintf("%s.%d", s.boot, s.disk.Rebuilds()), OldGeneration: fmt.Sprintf("%s.%d", s.boot, s.disk.Losses())}
+		Generation: fmt.Sprintf("%s.%d", s.boot, s.disk.Rebuilds()), OldGeneration: s.holdings()}
 	if r.URL.Query().Has("mend") {
 		s.hint(ids)
 	}
@@ -60,7 +60,10 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 		beat.Moved()
 	}
 	if len(ids) == 0 {
+		ticket := r.URL.Query().Get("read")
+		read := ticket != "" && s.hasRead(ticket, r.URL.Query().Has("deep")) // first, so that the rest has what it found
 		answer.Standing = s.standing()
+		answer.Standing.Verifies, answer.Standing.Read = true, read
 	}
 	return json.Marshal(answer)
 }
@@ -69,7 +72,7 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 func (s *server) standing() *storeclient.Standing {
 	standing := &storeclient.Standing{}
 	d := s.damage.Load()
-	if v := s.surveyed.Load(); v != nil && d != nil && d.losses == s.disk.Losses() {
+	if v := s.surveyed.Load(); v != nil && v.equal(s.view.Load()) && d != nil && d.losses == s.disk.Losses() && s.backlog.counts()[unknown] == 0 {
 		missed := slices.Concat(d.lost, d.single)
 		standing.Lost, standing.Missed = len(d.lost), missed[:min(len(missed), storeclient.HoldsBatch)]
 		standing.Surveyed = storeclient.Generations{}

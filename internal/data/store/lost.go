@@ -40,6 +40,7 @@ func (s *server) watchDamage(ctx context.Context) error {
 
 // findLost has the other stores replace the copies that were bad here, and notes the objects that none has. The bad
 // bytes are kept until the object has been replaced here or is on two other stores, since one other copy may be bad too.
+// Until then they are read again each time, since what failed may have been only the reading.
 func (s *server) findLost(ctx context.Context) error {
 	if !s.caughtUp.Load() {
 		return nil // after a crash the index may list deleted objects, whose bytes are gone
@@ -50,25 +51,34 @@ func (s *server) findLost(ctx context.Context) error {
 		return err
 	}
 	for ids := range slices.Chunk(dropped, surveyBatch) {
-		answers := s.client.Mend(ctx, s.Token(auth.Store), s.partners(""), ids)
+		others := s.partners("")
+		answers := s.client.Mend(ctx, s.Token(auth.Store), others, ids)
 		found.asked = len(answers)
 		for i, id := range ids {
 			here, failure := s.has(id)
-			elsewhere := 0
-			for _, answer := range answers {
-				if answer.Has[i] {
+			elsewhere, staying := 0, 0
+			for _, peer := range others {
+				if answer, ok := answers[peer.GetName()]; ok && answer.Has[i] {
 					elsewhere++
+					if !peer.GetDraining() {
+						staying++
+					}
 				}
 			}
+			if here || staying >= 2 {
+				err = errors.Join(err, s.disk.Forget(id))
+				continue
+			}
+			recovered, recoverErr := s.disk.Recover(id, until(ctx))
 			switch {
-			case here || elsewhere >= 2:
-				failure = s.disk.Forget(id)
-			case elsewhere == 1:
+			case recovered:
+				s.backlog.add(entry{id: id, lack: unknown})
+			case elsewhere > 0:
 				found.single = append(found.single, id)
 			default:
 				found.lost = append(found.lost, id)
 			}
-			err = errors.Join(err, failure)
+			err = errors.Join(err, failure, recoverErr)
 		}
 	}
 	if old := s.damage.Swap(found); len(found.lost) > 0 && (old == nil || !slices.Equal(old.lost, found.lost)) {
@@ -79,7 +89,7 @@ func (s *server) findLost(ctx context.Context) error {
 
 func (d *damage) problem() string {
 	const named = 5
-	return fmt.Sprintf("found %d objects damaged, and none of the %d other stores that answer has them: %s. If all stores are up, remove those jobs and run them again",
+	return fmt.Sprintf("found %d objects damaged or unreadable, and none of the %d other stores that answer has them: %s. If all stores are up and their disks can be read, remove those jobs and run them again",
 		len(d.lost), d.asked, strings.Join(storeclient.Keys(d.lost[:min(len(d.lost), named)]), ", "))
 }
 
@@ -87,7 +97,7 @@ func (d *damage) problem() string {
 func (s *server) hint(ids []packs.ID) {
 	for _, id := range ids {
 		if _, err := s.disk.Find(id); err == nil {
-			s.backlog.add(entry{id: id})
+			s.backlog.add(entry{id: id, lack: unknown})
 		}
 	}
 }

@@ -46,7 +46,7 @@ func (s *server) keep(id packs.ID, m *parcel.Manifest, files io.Reader, mode pac
 		s.refused.Store(nil)
 		s.uploads.Inc()
 		if s.draining() {
-			s.backlog.add(entry{id: id, single: true})
+			s.backlog.add(entry{id: id, lack: secondCopy})
 		}
 		s.uploadedBytes.Add(float64(m.Size))
 	}
@@ -59,14 +59,14 @@ func (s *server) upload(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
-	surveys := s.surveys.Load()
+	surveys, holdings := s.surveys.Load(), s.holdings()
 	defer s.recheck(id, surveys)
 	defer s.uploading.begin(id)()
 	keep := s.keepSmall
 	if m.Size > packs.SmallObject {
 		keep = s.keepLarge
 	}
-	receipt, err := keep(r.Context(), id, m, body)
+	receipt, err := keep(beat.Follow(r.Context()), id, m, body)
 	if err != nil {
 		return nil, err
 	}
@@ -74,7 +74,7 @@ func (s *server) upload(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 	if receipt == "" || s.surveys.Load() != surveys && !s.stillHeld(r.Context(), id, receipt) {
 		return s.finish(r, beat)
 	}
-	return s.stored(id, m, receipt)
+	return s.stored(id, m, holdings, receipt)
 }
 
 // stillHeld reports whether the store that gave a receipt has the object now.
@@ -100,7 +100,7 @@ func (s *server) keepSmall(ctx context.Context, id packs.ID, m *parcel.Manifest,
 		return "", err
 	}
 	if copyErr != nil {
-		s.backlog.add(entry{id: id, single: true})
+		s.backlog.add(entry{id: id, lack: secondCopy})
 	}
 	return receipt, copyErr
 }
@@ -154,16 +154,17 @@ func (s *server) finish(r *http.Request, beat *liveness.Heartbeat) ([]byte, erro
 	if err != nil {
 		return nil, err
 	}
+	holdings := s.holdings()
 	m, err := s.manifest(id)
 	if err != nil {
 		return nil, err
 	}
-	receipt, err := s.secondCopy(r.Context(), id, s.opener(id, beat.Watch))
+	receipt, err := s.secondCopy(beat.Follow(r.Context()), id, s.opener(id, beat.Watch))
 	if err != nil {
-		s.backlog.add(entry{id: id, single: true})
+		s.backlog.add(entry{id: id, lack: secondCopy})
 		return nil, err
 	}
-	return s.stored(id, m, receipt)
+	return s.stored(id, m, holdings, receipt)
 }
 
 func (s *server) manifest(id packs.ID) (*parcel.Manifest, error) {
@@ -194,14 +195,14 @@ func describe(id packs.ID, m *parcel.Manifest) *api.Stored {
 }
 
 // stored answers an upload that this store has synced.
-func (s *server) stored(id packs.ID, m *parcel.Manifest, otherReceipt string) ([]byte, error) {
+func (s *server) stored(id packs.ID, m *parcel.Manifest, holdings, otherReceipt string) ([]byte, error) {
 	// The store of first choice, at another site, may have been passed over.
 	other, _ := auth.Peek(otherReceipt) // send has read it
-	if s.sameSite(s.Directory().Node(other.GetName())) && slices.ContainsFunc(s.partners(id.Key), func(n *api.Node) bool { return !s.sameSite(n) }) {
-		s.backlog.add(entry{id: id})
+	if s.sameSite(s.Directory().Node(other.GetName())) && slices.ContainsFunc(s.partners(id.Key), func(n *api.Node) bool { return !s.sameSite(n) && !n.GetDraining() }) {
+		s.backlog.add(entry{id: id, lack: secondSite})
 	}
 	stored := describe(id, m)
-	stored.Receipts = []string{s.Keys.Receipt(s.Name, stored), otherReceipt}
+	stored.Receipts = []string{s.Keys.ReceiptUnder(holdings, s.Name, stored), otherReceipt}
 	return proto.Marshal(stored)
 }
 

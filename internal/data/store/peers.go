@@ -16,6 +16,7 @@ const graceLeases = 2
 type view struct {
 	peers    map[string]peerView
 	draining bool
+	returns  int // times that a store has come back after its grace, so that no view from before equals one from after
 
 	up       []*api.Node
 	statuses map[string]*api.NodeStatus
@@ -28,7 +29,7 @@ type peerView struct {
 }
 
 func (v *view) equal(other *view) bool {
-	return other != nil && v.draining == other.draining && maps.Equal(v.peers, other.peers)
+	return other != nil && v.draining == other.draining && v.returns == other.returns && maps.Equal(v.peers, other.peers)
 }
 
 // outdated reports whether a store has joined since v was taken. It may hold copies that v would have made again.
@@ -57,7 +58,7 @@ func (s *server) every(ctx context.Context, step func() (more bool)) error {
 
 // watchPeers keeps s.view current.
 func (s *server) watchPeers(ctx context.Context) error {
-	awaySince := map[string]time.Time{}
+	awaySince, overdue, returns := map[string]time.Time{}, map[string]bool{}, 0
 	return s.every(ctx, func() bool {
 		others := s.partners("")
 		v := &view{peers: map[string]peerView{}, statuses: map[string]*api.NodeStatus{}, draining: s.draining()}
@@ -69,15 +70,21 @@ func (s *server) watchPeers(ctx context.Context) error {
 				v.statuses[name] = standing.Status
 			}
 			if answers[name].Generation != "" {
+				if overdue[name] {
+					returns++
+				}
 				delete(awaySince, name)
+				delete(overdue, name)
 				v.up = append(v.up, peer)
 				continue
 			}
 			if awaySince[name].IsZero() {
 				awaySince[name] = time.Now()
 			}
-			v.inGrace = v.inGrace || time.Since(awaySince[name]) <= graceLeases*s.Directory().Lease()
+			overdue[name] = time.Since(awaySince[name]) > graceLeases*s.Directory().Lease()
+			v.inGrace = v.inGrace || !overdue[name]
 		}
+		v.returns = returns
 		s.view.Store(v)
 		return false
 	})

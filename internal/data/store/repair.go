@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"time"
@@ -62,7 +63,7 @@ func (s *server) survey(ctx context.Context) error {
 }
 
 func (s *server) surveyObjects(ctx context.Context, v *view, objects []packs.Object) error {
-	r := repair{s, v, newCopies()}
+	r := repair{s, v, newCopies(), true}
 	var batches errgroup.Group
 	for batch := range slices.Chunk(objects, surveyBatch) {
 		ids := make([]packs.ID, len(batch))
@@ -102,7 +103,7 @@ func (s *server) repairBacklog(ctx context.Context) error {
 			ids = append(ids, e.id)
 			return false
 		})
-		err := repair{s, v, copies}.batch(ctx, ids, func(i int, left *entry) {
+		err := repair{s, v, copies, false}.batch(ctx, ids, func(i int, left *entry) {
 			if left != nil {
 				left.tries = entries[i].tries + 1
 				left.due = time.Now().Add(min(retryAfter<<min(left.tries, 16), s.Directory().Lease()/2))
@@ -124,6 +125,8 @@ type repair struct {
 	*server
 	view   *view
 	copies *errgroup.Group // those that fail go to the backlog, so it has no error
+	// verifies has it read the copies here of what a draining store holds, since they are about to be relied on.
+	verifies bool
 }
 
 func newCopies() *errgroup.Group {
@@ -145,6 +148,14 @@ func (r repair) batch(ctx context.Context, ids []packs.ID, done func(i int, left
 			return errPeerChanged
 		}
 		uploading = append(uploading, answers[peer.GetName()].Uploading...)
+	}
+	for i, id := range ids {
+		leaving := func(peer *api.Node) bool { return peer.GetDraining() && answers[peer.GetName()].Has[i] }
+		if r.verifies && !r.view.draining && slices.ContainsFunc(r.view.up, leaving) {
+			if err := r.verify(ctx, id); err != nil { // watchDamage sees to one that is bad
+				return err
+			}
+		}
 	}
 	for i, id := range ids {
 		if slices.Contains(uploading, i) {
@@ -209,16 +220,22 @@ func (r repair) mend(ctx context.Context, id packs.ID, sites []string, lacking [
 // left returns an object's entry for the backlog, or nil if only a change of view could give it better copies.
 func (r repair) left(id packs.ID, sites []string, failure error) *entry {
 	oneSite := !slices.ContainsFunc(sites, func(site string) bool { return site != sites[0] })
-	if len(sites) >= 2 && (!oneSite || failure == nil && !r.view.inGrace) {
+	e := &entry{id: id, lack: secondCopy, due: time.Now().Add(retryAfter)}
+	if len(sites) < 2 {
+		return e
+	}
+	elsewhere := func(peer peerView) bool { return !peer.draining && peer.site != sites[0] }
+	if !oneSite || failure == nil && !r.view.inGrace || !slices.ContainsFunc(slices.Collect(maps.Values(r.view.peers)), elsewhere) {
 		return nil
 	}
-	return &entry{id: id, single: len(sites) < 2, due: time.Now().Add(retryAfter)}
+	e.lack = secondSite
+	return e
 }
 
 // recheck adds to the backlog an object that a survey may have passed over while it arrived:
 // the store with its other copy may be the one that has lost its disk. since is s.surveys from before it arrived.
 func (s *server) recheck(id packs.ID, since uint64) {
 	if s.surveys.Load() != since {
-		s.backlog.add(entry{id: id})
+		s.backlog.add(entry{id: id, lack: unknown})
 	}
 }

@@ -32,6 +32,7 @@ func (s *server) scrub(ctx context.Context) error {
 	// The place is kept so that a store which restarts often still reaches the end. It is only a hint.
 	bookmark := filepath.Join(s.Dir, "scrub-v1.json")
 	var after packs.ID
+	warnings := rate.Sometimes{Interval: 10 * time.Second}
 	if text, err := os.ReadFile(bookmark); err == nil {
 		_ = json.Unmarshal(text, &after)
 	}
@@ -42,7 +43,7 @@ func (s *server) scrub(ctx context.Context) error {
 				return nil //nolint:nilerr // ctx has ended
 			}
 			if err := s.disk.Check(o.ID, pace); err != nil && !errors.Is(err, packs.ErrNotFound) && ctx.Err() == nil {
-				s.Log.Warn("cannot verify an object", "object", o.Key, "error", err)
+				warnings.Do(func() { s.Log.Warn("cannot verify an object", "object", o.Key, "error", err) })
 			}
 			if s.disk.Losses() > lossesAtStart {
 				limiter.SetLimit(alarmFactor * usual)
@@ -53,6 +54,9 @@ func (s *server) scrub(ctx context.Context) error {
 		done := err != nil || len(objects) < surveyBatch
 		if done {
 			after = packs.ID{}
+			if err := s.disk.Rescan(); err != nil {
+				s.Log.Warn("cannot go through the packs that were unreadable", "error", err)
+			}
 		}
 		text, _ := json.Marshal(after)
 		_ = os.WriteFile(bookmark, text, 0o600)

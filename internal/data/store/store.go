@@ -63,6 +63,9 @@ type server struct {
 	caughtUp  atomic.Bool                             // it has had every tombstone up to some time since it started
 	refused   atomic.Pointer[refusal]                 // the last upload that found no room, until one does
 
+	probes, readings *rounds
+	tickets          tickets
+
 	repairWarnings rate.Sometimes
 
 	uploads, uploadedBytes, repairs, asked, scrubbedBytes prometheus.Counter
@@ -79,7 +82,8 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	defer transport.CloseIdleConnections()
 	s := &server{Node: n, cfg: cfg, boot: rand.Text(), peers: liveness.NewClient(&http.Client{Transport: stripe.NewTransport(transport)})}
 	s.repairWarnings.Interval = 10 * time.Second
-	s.trees.members = map[string]member{}
+	s.trees.members, s.tickets.rounds = map[string]member{}, map[string]round{}
+	s.probes, s.readings = newRounds(), newRounds()
 	if err := s.open(ctx); pebbleio.Passing(err) {
 		return n.Restart(ctx, err)
 	} else if err != nil {
@@ -93,14 +97,14 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	const capability, store = api.Role_ROLE_CAPABILITY, api.Role_ROLE_STORE
 	stripes := new(stripe.Server)
 	n.Handle(stripe.LanePath, lanes(stripes), auth.Store, capability, store)
-	n.Handle("PUT "+storeclient.ObjectPath, stripes.Wrap(s.answer(s.upload)), auth.Store, capability)
-	n.Handle("POST "+storeclient.ObjectPath, s.answer(s.finish), auth.Store, capability)
+	n.Handle("PUT "+storeclient.ObjectPath, stripes.Wrap(s.answer(s.whileWell(s.upload))), auth.Store, capability)
+	n.Handle("POST "+storeclient.ObjectPath, s.answer(s.whileWell(s.finish)), auth.Store, capability)
 	n.Handle("GET "+storeclient.ObjectPath, stripes.Wrap(http.HandlerFunc(s.download)), auth.Store, capability)
 	n.Handle("POST "+storeclient.SuspectPath, s.answer(s.suspect), auth.Store, capability)
 	n.Handle("GET "+filePath, http.HandlerFunc(s.getFile), auth.Store, capability)
 	n.Handle("PUT "+filePath, http.HandlerFunc(s.putFile), auth.Store, capability)
-	n.Handle("PUT "+copyPath, stripes.Wrap(s.answer(s.acceptCopy)), auth.Store, store)
-	n.Handle("POST "+storeclient.HoldsPath, s.answer(s.holds), auth.Store, store)
+	n.Handle("PUT "+copyPath, stripes.Wrap(s.answer(s.whileWell(s.acceptCopy))), auth.Store, store)
+	n.Handle("POST "+storeclient.HoldsPath, s.answer(s.whileWell(s.holds)), auth.Store, store)
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
 	n.SetStatus(s.status)
 	s.addMetrics()
@@ -108,7 +112,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 		usage, _ := s.disk.Usage() // status reports a disk that cannot be measured
 		return usage.Bytes, usage.Free
 	})
-	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.watchDamage, s.scrub, s.followTombstones, checkpoints.Run)
+	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, checkpoints.Run)
 }
 
 func (s *server) open(ctx context.Context) (err error) {
@@ -129,11 +133,21 @@ func (s *server) patience() time.Duration { return liveness.Patience(s.Directory
 
 func (s *server) draining() bool { return s.Directory().Node(s.Name).GetDraining() }
 
+// holdings changes whenever the store may have lost a copy.
+func (s *server) holdings() string { return fmt.Sprintf("%s.%d", s.boot, s.disk.Losses()) }
+
 func (s *server) status() *api.NodeStatus {
+	if err := s.sick(); err != nil { // before the disk is measured, which may hang too
+		return &api.NodeStatus{Problems: []string{err.Error()}}
+	}
 	usage, err := s.disk.Usage()
-	status := &api.NodeStatus{UsedBytes: usage.Bytes, FreeBytes: usage.Free, SingleCopies: uint64(s.backlog.singleCopies())}
+	lacking := s.backlog.counts()
+	status := &api.NodeStatus{UsedBytes: usage.Bytes, FreeBytes: usage.Free, SingleCopies: uint64(lacking[secondCopy]), Holdings: s.holdings()}
 	if err != nil {
 		status.Problems = []string{"cannot measure its disk: " + err.Error()}
+	}
+	if n := lacking[secondSite]; n > 0 {
+		status.Problems = append(status.Problems, fmt.Sprintf("holds %d outputs whose copies are all at one site", n))
 	}
 	if d := s.damage.Load(); d != nil {
 		status.SingleCopies += uint64(len(d.single))

@@ -85,7 +85,7 @@ func Order(d *api.Directory, object string) []*api.Node {
 func (c *Client) Put(ctx context.Context, capability, object string, p *parcel.Parcel) (*api.Stored, error) {
 	stored, sent := &api.Stored{}, map[string]bool{}
 	err := c.try(ctx, object, func(t *try) error {
-		req := liveness.Request{Method: http.MethodPost, Address: t.address, Path: ObjectPath + Query(object, p.Hash), Token: capability}
+		req := liveness.Request{Method: http.MethodPost, Address: t.address, Name: t.name, Path: ObjectPath + Query(object, p.Hash), Token: capability}
 		var answer []byte
 		var err error
 		if sent[t.address] { // it may have lacked only a partner
@@ -112,9 +112,9 @@ func (c *Client) Put(ctx context.Context, capability, object string, p *parcel.P
 
 // try is one call to one store.
 type try struct {
-	address    string
-	patience   time.Duration
-	progressed bool // set by the call if it got further than any before
+	name, address string
+	patience      time.Duration
+	progressed    bool // set by the call if it got further than any before
 }
 
 // try calls do for each store in turn, round after round, until it succeeds or cannot.
@@ -128,7 +128,7 @@ func (c *Client) try(ctx context.Context, object string, do func(*try) error) er
 		var refused, missing int
 		for _, s := range stores {
 			// Each round waits longer, in case it is the link that is slow.
-			t := &try{address: s.GetAddress(), patience: patience << min(round, 4)}
+			t := &try{name: s.GetName(), address: s.GetAddress(), patience: patience << min(round, 4)}
 			err := do(t)
 			switch status := liveness.Status(err); {
 			case err == nil, errors.Is(err, parcel.ErrSource), errors.Is(err, parcel.ErrLocal):

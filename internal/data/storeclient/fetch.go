@@ -181,7 +181,7 @@ func (c *Client) fetch(ctx context.Context, capability string, stored *api.Store
 	var m *parcel.Manifest
 	var furthest int64
 	err := c.try(ctx, stored.GetObject(), func(t *try) (err error) {
-		req := liveness.Request{Method: http.MethodGet, Address: t.address, Path: ObjectPath + query, Token: capability}
+		req := liveness.Request{Method: http.MethodGet, Address: t.address, Name: t.name, Path: ObjectPath + query, Token: capability}
 		stream := &stream{ahead: first}
 		stream.Open = func(offset int64) (io.ReadCloser, error) {
 			req.From, stream.asked = offset, stream.ahead

@@ -54,15 +54,26 @@ type Holding struct {
 	Standing *Standing `json:"standing,omitempty"`
 }
 
+// Status is nil if the store gave none.
+func (h Holding) Status() *api.NodeStatus {
+	if h.Standing == nil {
+		return nil
+	}
+	return h.Standing.Status
+}
+
 // Standing is what a store has learned since it started.
 type Standing struct {
 	Status *api.NodeStatus `json:"status"`
 	// Surveyed is the other stores, and Draining all the draining ones, as they were
-	// when it last counted the copies of all its objects. Surveyed is nil before that, and until it has asked after a copy that it dropped.
+	// when it last counted the copies of all its objects. Surveyed is nil before that, and while it has copies to count or ask after.
 	Surveyed Generations `json:"surveyed"`
 	Draining []string    `json:"draining"`
 	Lost     int         `json:"lost"`   // objects whose copy it dropped and that no other store has
 	Missed   []ID        `json:"missed"` // up to HoldsBatch of the objects whose copy it dropped and that are not on two others
+	// Verifies says that it reads its copies for a drain or a check, which release 0.5 does not. Read says that it has, for the ticket of Inspect.
+	Verifies bool `json:"verifies"`
+	Read     bool `json:"read"`
 	// Audited is what Remember last gave it.
 	Audited Generations `json:"audited"`
 }
@@ -70,6 +81,15 @@ type Standing struct {
 // Holds returns the answers of those of the stores that gave one, by name.
 func (c *Client) Holds(ctx context.Context, token string, stores []*api.Node, ids []ID) map[string]Holding {
 	return c.holds(ctx, token, stores, ids, "")
+}
+
+// Inspect asks the stores how they stand, and has each read its disk once for a ticket: all its copies if it is small or deep is set.
+func (c *Client) Inspect(ctx context.Context, token string, stores []*api.Node, ticket string, deep bool) map[string]Holding {
+	query := "?read=" + url.QueryEscape(ticket)
+	if deep {
+		query += ".deep&deep=1" // a ticket of its own, so that no lesser reading stands for it
+	}
+	return c.holds(ctx, token, stores, nil, query)
 }
 
 // Mend is Holds from a store that has dropped its copies of the objects. Those that have one see to a second.
@@ -95,7 +115,7 @@ func (c *Client) holds(ctx context.Context, token string, stores []*api.Node, id
 	var wg sync.WaitGroup
 	for _, store := range stores {
 		wg.Go(func() {
-			text, err := c.calls.Fetch(ctx, liveness.Request{Method: http.MethodPost, Address: store.GetAddress(), Path: HoldsPath + query,
+			text, err := c.calls.Fetch(ctx, liveness.Request{Method: http.MethodPost, Address: store.GetAddress(), Name: store.GetName(), Path: HoldsPath + query,
 				Token: token, Body: io.NopCloser(bytes.NewReader(question)), Size: int64(len(question))}, liveness.Patience(c.directory().Lease()))
 			var h Holding
 			if err == nil && json.Unmarshal(text, &h) == nil && h.Name == store.GetName() && len(h.Has) == len(ids) {

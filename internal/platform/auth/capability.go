@@ -15,7 +15,12 @@ func (k *Keyring) Input(file *api.File, expiresMs int64) *api.Input {
 
 // Receipt is the named store's word that it has synced the object.
 func (k *Keyring) Receipt(store string, stored *api.Stored) string {
-	return k.Sign(Store, &api.Claims{Role: api.Role_ROLE_RECEIPT, Name: store, StoredDigest: stored.Digest()})
+	return k.ReceiptUnder("", store, stored)
+}
+
+// ReceiptUnder is a Receipt that stays true for as long as the store reports those holdings.
+func (k *Keyring) ReceiptUnder(holdings, store string, stored *api.Stored) string {
+	return k.Sign(Store, &api.Claims{Role: api.Role_ROLE_RECEIPT, Name: store, StoredDigest: stored.Digest(), Holdings: holdings})
 }
 
 // CheckStored returns an error unless stored is the named object and two different stores vouch for it.

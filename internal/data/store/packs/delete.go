@@ -107,14 +107,10 @@ func (c *change) liftTombstones(prefix string) error {
 }
 
 // drop forgets a bad copy, so that another store's can replace it. Its bytes
-// stay, since they may be all that is left of the object.
+// stay, since they may be all that is left of the object, and Recover may find them whole.
 func (s *Store) drop(o Object, why error) error {
-	dropped := false
-	defer func() { // only once Dropped lists it
-		if dropped {
-			s.losses.Add(1)
-		}
-	}()
+	s.dropping.Lock()
+	defer s.dropping.Unlock()
 	return s.update(func(c *change) ([]Object, error) {
 		now, err := find(c, o.ID)
 		if errors.Is(err, ErrNotFound) {
@@ -126,7 +122,7 @@ func (s *Store) drop(o Object, why error) error {
 			if o.pack == s.state.Settled {
 				s.closePack() // it may have been cut short or deleted under us
 			}
-			dropped = true
+			s.losses.Add(1) // before another Check can find it gone; Dropped waits for this change
 			return c.setAside(o)
 		}
 		return nil, err
@@ -135,6 +131,8 @@ func (s *Store) drop(o Object, why error) error {
 
 // Dropped returns the objects of which a bad copy was found, and that have not been forgotten.
 func (s *Store) Dropped() ([]ID, error) {
+	s.dropping.Lock()
+	defer s.dropping.Unlock()
 	if err := s.enter(); err != nil {
 		return nil, err
 	}
@@ -149,6 +147,7 @@ func (s *Store) Dropped() ([]ID, error) {
 
 // Forget takes an object out of Dropped, and frees the bad copy's bytes.
 func (s *Store) Forget(id ID) error {
+	defer s.rotten.Delete(id)
 	return s.update(func(c *change) ([]Object, error) { return c.forget(id) })
 }
 
@@ -216,7 +215,11 @@ func (s *Store) reclaim(id uint64, gone []Object) error {
 	if err := it.Close(); err != nil {
 		return err
 	}
-	if !live {
+	pinned, err := unscanned(s.index, id)
+	if err != nil {
+		return err
+	}
+	if !live && !pinned {
 		if id == s.state.Settled {
 			s.closePack()
 		}

@@ -23,6 +23,7 @@ import (
 //	'o' key 0 hash     where an object lies
 //	'd' key 0 hash     where a bad copy lies, until a good one is known
 //	'p' pack offset    that a pack holds a live object or a bad copy there
+//	'u' pack           that a part of a pack could not be read, so it may hold more
 //	't' key            a tombstone
 //	's'                the state, written with every change
 const indexVersion = 1
@@ -289,7 +290,8 @@ func (s *Store) replayPack(id uint64) error {
 		return err
 	}
 	c := s.begin()
-	err = scan(pack, id, func(o Object) error {
+	reader := &notingReader{file: pack}
+	err = scan(reader, id, func(o Object) error {
 		old, err := find(c, o.ID)
 		if err != nil && !errors.Is(err, ErrNotFound) {
 			return err
@@ -299,9 +301,14 @@ func (s *Store) replayPack(id uint64) error {
 		if err != nil {
 			return err
 		}
-		switch {
-		case dead || old == o:
-		case parcel.Verify(io.NewSectionReader(pack, o.offset, o.Size), o.Hash) != nil:
+		if dead || old == o {
+			return nil
+		}
+		switch failure := parcel.Verify(io.NewSectionReader(pack, o.offset, o.Size), o.Hash); {
+		case failure != nil:
+			if rotten(failure) {
+				s.rotten.Store(o.ID, true)
+			}
 			_, err = c.setAside(o) // packs are not freed here, since later ones may hold what is not indexed yet
 			return err
 		case known:
@@ -312,5 +319,10 @@ func (s *Store) replayPack(id uint64) error {
 		}
 		return nil
 	})
+	if reader.failed {
+		_ = c.Set(unscannedKey(id), nil, nil)
+	} else if err == nil {
+		_ = c.Delete(unscannedKey(id), nil)
+	}
 	return errors.Join(err, s.apply(c))
 }

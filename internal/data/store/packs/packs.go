@@ -11,7 +11,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"io/fs"
 	"log/slog"
 	"os"
 	"path/filepath"
@@ -32,11 +31,12 @@ const MaxKey = 255
 
 // The errors that callers act on.
 var (
-	ErrNotFound = errors.New("no such object here")
-	ErrExists   = errors.New("the key holds another object, and objects are written once")
-	ErrDeleted  = errors.New("the object was deleted")
-	ErrFull     = errors.New("the store is full")
-	ErrClosed   = errors.New("the store is stopping")
+	ErrNotFound   = errors.New("no such object here")
+	ErrExists     = errors.New("the key holds another object, and objects are written once")
+	ErrDeleted    = errors.New("the object was deleted")
+	ErrFull       = errors.New("the store is full")
+	ErrUnreadable = errors.New("the copy here cannot be read for now")
+	ErrClosed     = errors.New("the store is stopping")
 )
 
 // ID names an object.
@@ -76,6 +76,9 @@ type Store struct {
 	damaged atomic.Bool
 
 	losses, rebuilds atomic.Uint64
+	dropping         sync.Mutex // taken before life, so that Dropped lists all that Losses has counted
+	health           health
+	rotten           sync.Map // by ID, the dropped copies whose bytes are known to be wrong or gone
 
 	// mu orders all changes to the packs and the index.
 	mu       sync.Mutex
@@ -157,44 +160,53 @@ type Reader struct {
 	io.Closer
 }
 
-// Open opens an object. One whose pack has vanished is dropped.
+// Open opens an object. One whose pack cannot be opened is dropped.
 func (s *Store) Open(id ID) (*Reader, error) {
 	o, err := s.Find(id)
-	if err != nil {
+	if errors.Is(err, ErrNotFound) {
+		return nil, s.Absence(id.Key)
+	} else if err != nil {
 		return nil, err
 	}
-	return s.read(o)
-}
-
-func (s *Store) read(o Object) (*Reader, error) {
-	pack, err := os.Open(s.packPath(o.pack))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, errors.Join(ErrNotFound, s.drop(o, err))
-	}
+	pack, err := s.openPack(o.pack)
 	if err != nil {
-		return nil, err
+		return nil, s.judge(o, err)
 	}
-	return &Reader{io.NewSectionReader(pack, o.offset, o.Size), pack}, nil
+	return &Reader{s.section(pack, o), pack}, nil
 }
 
-// Check verifies every byte of an object, which it reads through wrap so that
-// the caller can pace or stop it. A bad object is dropped, and is then ErrNotFound.
+func (s *Store) openPack(id uint64) (*os.File, error) {
+	defer s.health.begin()()
+	return os.Open(s.packPath(id))
+}
+
+func (s *Store) section(pack *os.File, o Object) *io.SectionReader {
+	return io.NewSectionReader(watchedFile{pack, &s.health}, o.offset, o.Size)
+}
+
+// Check verifies every byte of an object, which it reads through wrap so that the caller can pace or stop it.
+// A bad object is dropped, and is then ErrNotFound. So is one that cannot be read, which is ErrUnreadable.
 func (s *Store) Check(id ID, wrap func(io.Reader) io.Reader) error {
 	o, err := s.Find(id)
+	if errors.Is(err, ErrNotFound) {
+		return s.Absence(id.Key)
+	} else if err != nil {
+		return err
+	}
+	if err := s.verify(o, wrap); err != nil {
+		return s.judge(o, err)
+	}
+	return nil
+}
+
+func (s *Store) verify(o Object, wrap func(io.Reader) io.Reader) error {
+	pack, err := s.openPack(o.pack)
 	if err != nil {
 		return err
 	}
-	r, err := s.read(o)
-	if err != nil {
-		return err
-	}
-	defer r.Close()
-	err = parcel.Verify(wrap(r), o.Hash)
-	var unreadable *fs.PathError
-	if errors.Is(err, parcel.ErrCorrupt) || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) || errors.As(err, &unreadable) {
-		return errors.Join(ErrNotFound, s.drop(o, err))
-	}
-	return err
+	defer pack.Close()
+	uncache(pack, o.offset, o.Size)
+	return parcel.Verify(wrap(s.section(pack, o)), o.Hash)
 }
 
 // Losses counts the times since Open that the store may have lost objects

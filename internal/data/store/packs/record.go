@@ -39,7 +39,19 @@ func appendHeader(b []byte, o Object, offset int64) []byte {
 	return binary.BigEndian.AppendUint32(b, headerSum(b[start:], offset))
 }
 
-func readHeader(pack *os.File, offset int64) (Object, error) {
+// A notingReader remembers that a read failed, which a scan otherwise takes for damage or for the end.
+type notingReader struct {
+	file   *os.File
+	failed bool
+}
+
+func (r *notingReader) ReadAt(p []byte, offset int64) (int, error) {
+	n, err := r.file.ReadAt(p, offset)
+	r.failed = r.failed || err != nil && !errors.Is(err, io.EOF)
+	return n, err
+}
+
+func readHeader(pack *notingReader, offset int64) (Object, error) {
 	b := make([]byte, fixedHeader+MaxKey+crc32.Size)
 	n, _ := pack.ReadAt(b, offset) // a short or failed read is damage like any other
 	if n < fixedHeader || !bytes.HasPrefix(b, []byte(magic)) {
@@ -51,7 +63,7 @@ func readHeader(pack *os.File, offset int64) (Object, error) {
 		return Object{}, errNoRecord
 	}
 	if v := b[len(magic)]; v != recordVersion {
-		return Object{}, fmt.Errorf("%s has format version %d and this tess reads version %d: upgrade tess", pack.Name(), v, recordVersion)
+		return Object{}, fmt.Errorf("%s has format version %d and this tess reads version %d: upgrade tess", pack.file.Name(), v, recordVersion)
 	}
 	o := Object{ID: ID{Key: string(b[fixedHeader:end])}, Size: int64(binary.BigEndian.Uint64(fields[2:]))}
 	copy(o.Hash[:], fields[10:])
@@ -59,7 +71,7 @@ func readHeader(pack *os.File, offset int64) (Object, error) {
 }
 
 // scan calls found for each record of a pack, stepping over damaged stretches.
-func scan(pack *os.File, id uint64, found func(Object) error) error {
+func scan(pack *notingReader, id uint64, found func(Object) error) error {
 	for offset, more := int64(0), true; more; {
 		o, err := readHeader(pack, offset)
 		if errors.Is(err, errNoRecord) {

@@ -152,6 +152,7 @@ func (s *Store) commit(w *write) error {
 }
 
 func (s *Store) commitGroup(group []*write) error {
+	defer s.health.begin()()
 	if err := s.enter(); err != nil {
 		return err
 	}

@@ -1,0 +1,37 @@
+package store
+
+import (
+	"context"
+	"net/http"
+
+	"example.org/tess/internal/platform/liveness"
+)
+
+// A disk counts as hung once a short call to it has taken this many patiences.
+const hungAfter = 5
+
+func (s *server) sick() error { return s.disk.Sick(hungAfter * s.patience()) }
+
+// whileWell refuses at once while the disk fails or hangs, so that callers move on and the other stores count this one as away.
+// Reads do not go through it: what can still be read may be the last copy.
+func (s *server) whileWell(h handler) handler {
+	return func(r *http.Request, beat *liveness.Heartbeat) ([]byte, error) {
+		if err := s.sick(); err != nil {
+			return nil, refuse(http.StatusServiceUnavailable, "%v", err)
+		}
+		return h(r, beat)
+	}
+}
+
+// probeDisk finds out about a disk that nobody is using, and about one that has recovered.
+func (s *server) probeDisk(ctx context.Context) error {
+	var last error
+	return s.probes.serve(ctx, s.patience, func() error {
+		err := s.disk.Probe()
+		if err != nil && last == nil {
+			s.Log.Error("taking no part until the disk works again", "error", err)
+		}
+		last = err
+		return err
+	})
+}

@@ -1,0 +1,102 @@
+package packs
+
+import (
+	"bytes"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"sync"
+	"time"
+
+	"example.org/tess/internal/platform/pebbleio"
+)
+
+// health is what is known of the disk as a whole. The index cannot tell, since it answers from memory.
+type health struct {
+	probing sync.Mutex
+
+	mu     sync.Mutex
+	calls  map[*time.Time]bool // when those under way began
+	failed error               // the last probe's
+}
+
+// begin notes a call to the disk that should be short.
+func (h *health) begin() (end func()) {
+	began := time.Now()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.calls == nil {
+		h.calls = map[*time.Time]bool{}
+	}
+	h.calls[&began] = true
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.calls, &began)
+	}
+}
+
+// Sick returns an error if the last Probe failed, or if a call to the disk has been waiting for longer than limit.
+func (s *Store) Sick(limit time.Duration) error {
+	s.health.mu.Lock()
+	defer s.health.mu.Unlock()
+	for began := range s.health.calls {
+		if waited := time.Since(*began); waited > limit {
+			return fmt.Errorf("its disk has hung for %v", waited.Round(time.Second))
+		}
+	}
+	return s.health.failed
+}
+
+// Probe writes a small file, syncs it and reads it back. A disk that is only full passes.
+func (s *Store) Probe() error {
+	s.health.probing.Lock()
+	defer s.health.probing.Unlock()
+	defer s.health.begin()()
+	err := s.writeAndRead(s.path("probe"), []byte(rand.Text()))
+	if pebbleio.Shortage(err) {
+		err = nil
+	} else if err != nil {
+		err = fmt.Errorf("its disk fails: %w", err)
+	}
+	s.health.mu.Lock()
+	defer s.health.mu.Unlock()
+	s.health.failed = err
+	return err
+}
+
+func (s *Store) writeAndRead(path string, data []byte) error {
+	f, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if _, err := f.Write(data); err != nil {
+		return err
+	}
+	if err := s.cfg.Sync(f); err != nil {
+		return err
+	}
+	uncache(f, 0, 0)
+	back := make([]byte, len(data))
+	if _, err := f.ReadAt(back, 0); err != nil {
+		return err
+	}
+	if !bytes.Equal(back, data) {
+		return errors.New("it gives back other bytes than it was given")
+	}
+	return nil
+}
+
+// A watchedFile lets Sick see a read that hangs.
+type watchedFile struct {
+	file   io.ReaderAt
+	health *health
+}
+
+func (w watchedFile) ReadAt(p []byte, offset int64) (int, error) {
+	defer w.health.begin()()
+	return w.file.ReadAt(p, offset)
+}
