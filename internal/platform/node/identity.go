@@ -240,6 +240,9 @@ func (n *Node) poll(ctx context.Context) error {
 	}
 	status.CertificateExpiresMs, status.KeyId = c.certificate.Leaf.NotAfter.UnixMilli(), c.identity.Grant.Keys[0].Id
 	status.Version = api.Version()
+	if n.displaced(ctx, status) {
+		return n.join(ctx)
+	}
 	hold := StatusInterval(n.Directory())
 	ctx, cancel := context.WithTimeout(ctx, hold+callTimeout)
 	defer cancel()

@@ -11,6 +11,7 @@ import (
 	"os"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -47,12 +48,13 @@ type Node struct {
 	// Listener is what Serve accepts from. A role may wrap it first.
 	Listener net.Listener
 
-	invitation *api.Invitation
-	witness    *witness
-	capacity   int64
-	lock       *Lock
-	status     atomic.Pointer[func() *api.NodeStatus]
-	current    atomic.Pointer[credentials]
+	invitation     *api.Invitation
+	witness        *witness
+	capacity       int64
+	displacedSince time.Time // of the watch loop
+	lock           *Lock
+	status         atomic.Pointer[func() *api.NodeStatus]
+	current        atomic.Pointer[credentials]
 }
 
 // credentials is an immutable view; changed is closed when a newer one replaces it.
