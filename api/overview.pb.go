@@ -587,7 +587,9 @@ const file_api_overview_proto_rawDesc = "" +
 	"\x02up\x18\x02 \x01(\bR\x02up\x12+\n" +
 	"\x06status\x18\x03 \x01(\v2\x13.tess.v1.NodeStatusR\x06status2<\n" +
 	"\bOverview\x120\n" +
-	"\x04Grid\x12\x14.tess.v1.GridRequest\x1a\x12.tess.v1.GridStateB\x16Z\x14example.org/tess/apib\x06proto3"
+	"\x04Grid\x12\x14.tess.v1.GridRequest\x1a\x12.tess.v1.GridState2;\n" +
+	"\x06Copies\x121\n" +
+	"\x05Check\x12\x14.tess.v1.GridRequest\x1a\x12.tess.v1.GridStateB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_overview_proto_rawDescOnce sync.Once
@@ -615,21 +617,23 @@ var file_api_overview_proto_goTypes = []any{
 	(*NodeStatus)(nil),  // 9: tess.v1.NodeStatus
 }
 var file_api_overview_proto_depIdxs = []int32{
-	2, // 0: tess.v1.GridState.regions:type_name -> tess.v1.RegionState
-	4, // 1: tess.v1.GridState.sites:type_name -> tess.v1.SiteState
-	5, // 2: tess.v1.GridState.nodes:type_name -> tess.v1.NodeState
-	6, // 3: tess.v1.RegionState.caches:type_name -> tess.v1.RegionState.CachesEntry
-	7, // 4: tess.v1.SiteState.versions:type_name -> tess.v1.SiteState.VersionsEntry
-	8, // 5: tess.v1.NodeState.node:type_name -> tess.v1.Node
-	9, // 6: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
-	3, // 7: tess.v1.RegionState.CachesEntry.value:type_name -> tess.v1.Traffic
-	0, // 8: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
-	1, // 9: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
-	9, // [9:10] is the sub-list for method output_type
-	8, // [8:9] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	2,  // 0: tess.v1.GridState.regions:type_name -> tess.v1.RegionState
+	4,  // 1: tess.v1.GridState.sites:type_name -> tess.v1.SiteState
+	5,  // 2: tess.v1.GridState.nodes:type_name -> tess.v1.NodeState
+	6,  // 3: tess.v1.RegionState.caches:type_name -> tess.v1.RegionState.CachesEntry
+	7,  // 4: tess.v1.SiteState.versions:type_name -> tess.v1.SiteState.VersionsEntry
+	8,  // 5: tess.v1.NodeState.node:type_name -> tess.v1.Node
+	9,  // 6: tess.v1.NodeState.status:type_name -> tess.v1.NodeStatus
+	3,  // 7: tess.v1.RegionState.CachesEntry.value:type_name -> tess.v1.Traffic
+	0,  // 8: tess.v1.Overview.Grid:input_type -> tess.v1.GridRequest
+	0,  // 9: tess.v1.Copies.Check:input_type -> tess.v1.GridRequest
+	1,  // 10: tess.v1.Overview.Grid:output_type -> tess.v1.GridState
+	1,  // 11: tess.v1.Copies.Check:output_type -> tess.v1.GridState
+	10, // [10:12] is the sub-list for method output_type
+	8,  // [8:10] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_overview_proto_init() }
@@ -646,7 +650,7 @@ func file_api_overview_proto_init() {
 			NumEnums:      0,
 			NumMessages:   8,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_api_overview_proto_goTypes,
 		DependencyIndexes: file_api_overview_proto_depIdxs,

@@ -22,8 +22,16 @@ func newGridCommand() *cobra.Command {
 	}
 	asJSON := jsonFlag(cmd)
 	check := cmd.Flags().Bool("check", false, "print only what is wrong, such as a quorum with no margin or an output with one copy, and exit 1 if anything is")
+	deep := cmd.Flags().Bool("deep", false, "check, and wait for every store to read all its copies, however large it is")
 	return onGrid(cmd, func(c *client.Client, _ []string) error {
-		grid, err := c.Overview.Grid(cmd.Context(), &api.GridRequest{Check: *check})
+		var grid *api.GridState
+		var err error
+		*check = *check || *deep
+		if *check {
+			grid, err = checkGrid(cmd, c, *deep)
+		} else {
+			grid, err = c.Overview.Grid(cmd.Context(), new(api.GridRequest))
+		}
 		if *check && connect.CodeOf(err) == connect.CodeUnavailable && connect.IsWireError(err) {
 			fmt.Fprintln(cmd.OutOrStdout(), "matchmakers answer, but none leads, so nothing can be submitted or committed: see `tess admin quorum`")
 			return errors.New(errorText(err)) // a finding, and not a reason to ask again later

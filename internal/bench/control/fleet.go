@@ -25,11 +25,12 @@ import (
 // A fleet is all the pilots, and what they have seen.
 type fleet struct {
 	Options
-	ctx    context.Context
-	grid   *grid
-	stores [2]*node.Node
-	pilots []*pilot
-	conns  sync.Map // of *relayconn.Client, by connKey
+	ctx      context.Context
+	grid     *grid
+	stores   [2]*node.Node
+	holdings map[string]string // as each store reports them, for its receipts
+	pilots   []*pilot
+	conns    sync.Map // of *relayconn.Client, by connKey
 
 	running chan *pilot // those with a job, oldest first
 	rate    atomic.Int64
@@ -77,6 +78,9 @@ func newFleet(ctx context.Context, o Options, g *grid, background *errgroup.Grou
 		if f.stores[i], err = g.impersonate(ctx, background, api.Role_ROLE_STORE, storeName(i), 0); err != nil {
 			return nil, err
 		}
+	}
+	if f.holdings, err = g.holdings(ctx, len(f.stores)); err != nil {
+		return nil, err
 	}
 	for i := range o.Pilots {
 		name := fmt.Sprint("pilot-", i)
@@ -132,7 +136,7 @@ func (f *fleet) store(id *api.AttemptID) *api.Stored {
 	hash := sha256.Sum256([]byte(stored.Object))
 	stored.ManifestHash = hash[:]
 	for _, n := range f.stores {
-		stored.Receipts = append(stored.Receipts, n.Keys.Receipt(n.Name, stored))
+		stored.Receipts = append(stored.Receipts, n.Keys.ReceiptUnder(f.holdings[n.Name], n.Name, stored))
 	}
 	return stored
 }

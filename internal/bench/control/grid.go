@@ -7,6 +7,7 @@ import (
 	"os"
 	"runtime"
 	"slices"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
@@ -102,12 +103,30 @@ func (g *grid) impersonate(ctx context.Context, background *errgroup.Group, role
 		return n, g.Start(name)
 	}
 	if err == nil {
+		n.SetStatus(func() *api.NodeStatus { return &api.NodeStatus{Holdings: "made up"} })
 		background.Go(func() error {
 			defer n.Close()
 			return n.Serve(ctx)
 		})
 	}
 	return n, err
+}
+
+// holdings waits until so many stores have reported theirs.
+func (g *grid) holdings(ctx context.Context, stores int) (map[string]string, error) {
+	holdings := map[string]string{}
+	for ; len(holdings) < stores; time.Sleep(50 * time.Millisecond) {
+		state, err := g.admin.Overview.Grid(ctx, new(api.GridRequest))
+		if err != nil {
+			return nil, err
+		}
+		for _, n := range state.GetNodes() {
+			if h := n.GetStatus().GetHoldings(); h != "" && n.GetNode().GetRole() == api.Role_ROLE_STORE {
+				holdings[n.GetNode().GetName()] = h
+			}
+		}
+	}
+	return holdings, nil
 }
 
 func (g *grid) leader(ctx context.Context) (localgrid.Process, error) {

@@ -3,6 +3,7 @@ package dispatch_test
 import (
 	"context"
 	"net/http"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/dispatch"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/receipts"
 	"example.org/tess/internal/control/relay"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/control/replica/replicatest"
@@ -34,6 +36,7 @@ type grid struct {
 	stopRelay  func()
 	depose     func()
 	storesFull atomic.Bool
+	copies     atomic.Int32 // the receipts.Verdict on every output
 	pilots     uint64
 }
 
@@ -49,6 +52,8 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 	g.log = replicatest.Start(t, map[byte]replica.Machine{queue.Tag: q, catalog.Tag: catalog.New()})
 	g.Service = dispatch.New(dispatch.Config{Node: g.Matchmaker, Log: g.log, Queue: q, Known: func(uint32) bool { return true }, Nodes: func() []*api.NodeState {
 		return []*api.NodeState{{Node: &api.Node{Role: api.Role_ROLE_STORE}, Status: &api.NodeStatus{Full: g.storesFull.Load()}}}
+	}, Copies: func(_ context.Context, outputs []*api.Stored) []receipts.Verdict {
+		return slices.Repeat([]receipts.Verdict{receipts.Verdict(g.copies.Load())}, len(outputs))
 	}})
 	g.Mount(func(pattern string, h http.Handler, roles ...api.Role) {
 		g.Matchmaker.Handle(pattern, wrap(h), auth.Control, roles...)

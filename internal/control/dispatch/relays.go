@@ -91,11 +91,7 @@ func (rel *relay) deliver() {
 
 // Push implements api.DispatchHandler.
 func (s *Service) Push(ctx context.Context, req *api.PushRequest) (*api.PushResponse, error) {
-	for _, a := range req.GetAsks() {
-		for _, report := range a.GetRequest().GetReports() {
-			s.vet(report)
-		}
-	}
+	s.vetReports(ctx, req.GetAsks())
 	return ask(ctx, s, func(r *reconciler) *api.PushResponse {
 		rel := r.relay(auth.Caller(ctx), req.GetRelaySession())
 		for _, a := range req.GetAsks() {

@@ -15,6 +15,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/receipts"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/platform/node"
@@ -25,8 +26,10 @@ type Config struct {
 	Node  *node.Node
 	Log   *replica.Replica
 	Queue *queue.Queue
-	Nodes func() []*api.NodeState    // what the servers last said of themselves
-	Known func(addition uint32) bool // whether every matchmaker knows an addition to the log
+	Nodes func() []*api.NodeState // what the servers last said of themselves
+	// Copies says whether outputs still have the copies that their receipts speak of. With nil the receipts alone decide.
+	Copies func(context.Context, []*api.Stored) []receipts.Verdict
+	Known  func(addition uint32) bool // whether every matchmaker knows an addition to the log
 }
 
 // Service implements the Dispatch, Warmth and Demand services.

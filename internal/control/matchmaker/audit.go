@@ -54,9 +54,9 @@ func (a *auditor) token() string {
 	return a.node.Keys.SignOldest(auth.Store, &api.Claims{Role: api.Role_ROLE_STORE, Name: a.node.Name})
 }
 
-// poll asks the stores how they stand at this moment.
-func (a *auditor) poll(ctx context.Context, stores []*api.Node) storePoll {
-	return storePoll{stores, a.stores.Holds(ctx, a.token(), stores, nil)}
+// inspect asks the stores how they stand at this moment.
+func (a *auditor) inspect(ctx context.Context, stores []*api.Node, r reading) storePoll {
+	return storePoll{stores, a.stores.Inspect(ctx, a.token(), stores, r.ticket, r.deep), r}
 }
 
 // result returns the audit of the poll's generations, or nil if there is none yet. It waits a moment for a short one.
@@ -96,7 +96,7 @@ func (a *auditor) lead(ctx context.Context, directory func() *api.Directory) {
 	var repeat time.Time // zero unless the whole list is to be read again
 	for {
 		d := directory()
-		p := a.poll(ctx, d.Servers(api.Role_ROLE_STORE, ""))
+		p := a.inspect(ctx, d.Servers(api.Role_ROLE_STORE, ""), reading{})
 		if p.surveyed() {
 			if err := a.abandon(ctx, p); err != nil && ctx.Err() == nil {
 				a.node.Log.Warn("cannot look up the objects that a store has lost", "error", err)
@@ -104,7 +104,7 @@ func (a *auditor) lead(ctx context.Context, directory func() *api.Directory) {
 			due := !repeat.IsZero() && time.Now().After(repeat)
 			next, whole, err := a.round(ctx, p, last, due)
 			if err == nil {
-				// An output whose stores were both emptied after its upload may commit up to a lease later.
+				// A commit that was on its way to the log may name stores that have just been emptied.
 				if whole && (!due || next.unlisted > 0) {
 					repeat = time.Now().Add(2 * d.Lease())
 				} else if whole {
@@ -209,7 +209,7 @@ func (a *auditor) countAll(ctx context.Context, p storePoll, into *audit) error 
 var errStoresChanged = errors.New("a store has stopped or changed its generation")
 
 func (a *auditor) count(ctx context.Context, p storePoll, ids []storeclient.ID, into *audit) error {
-	now := storePoll{p.stores, a.stores.Holds(ctx, a.token(), p.stores, ids)}
+	now := storePoll{stores: p.stores, answers: a.stores.Holds(ctx, a.token(), p.stores, ids)}
 	if !maps.Equal(now.generations(), p.generations()) {
 		return errStoresChanged
 	}

@@ -37,6 +37,7 @@ type problem struct {
 	check    check
 	text     string
 	counting bool // nothing is known to be wrong yet
+	reading  bool // and only a reading of the copies is left
 }
 
 func onlyCounting(problems []problem) bool {
@@ -71,7 +72,7 @@ func findProblems(state *api.GridState, found evidence, now time.Time) (problems
 		name, status := n.Node.Role.Word()+" "+n.Node.Name, n.Status
 		switch {
 		case !n.Up && n.Node.Role == api.Role_ROLE_STORE:
-			add(checkSingleCopy, "%s is down, so the outputs on it have one copy until the others have repaired them", name)
+			problems = append(problems, storeDown(n.Node, status))
 		case !n.Up && n.Node.Role == api.Role_ROLE_MATCHMAKER:
 			if !n.Node.Draining {
 				add(checkVote, "%s does not vote: %s", name, cmp.Or(found.abstaining[n.Node.Name], "it is down or behind"))
@@ -85,57 +86,93 @@ func findProblems(state *api.GridState, found evidence, now time.Time) (problems
 		if n.Node.Draining && n.Node.Name == group.Leader {
 			add(checkServer, "%s is draining, and still leads", name)
 		}
-		if status.GetSingleCopies() > 0 {
-			add(checkSingleCopy, "%s holds %d outputs that have one copy", name, status.SingleCopies)
-		}
-		used, free := float64(status.GetUsedBytes()), float64(status.GetFreeBytes())
-		if n.Node.Role == api.Role_ROLE_STORE && (status.GetFull() || used > api.NearlyFull*(used+free)) {
-			add(checkStoreSpace, "%s is nearly full: %s is left", name, units.Size(free).Human())
+		problems = append(problems, reported(n.Node, status)...)
+		// Objects never move, so a store that has filled up stays so. With no room at all, its index is at risk.
+		if n.Node.Role == api.Role_ROLE_STORE && nearlyFull(status) && (status.GetFreeBytes() == 0 || !roomElsewhere(state)) {
+			add(checkStoreSpace, "%s is nearly full: %s is left", name, units.Size(status.GetFreeBytes()).Human())
 		}
 		if expires := time.UnixMilli(status.GetCertificateExpiresMs()); status != nil && expires.Sub(now) < certificateWarning {
 			add(checkCertificate, "the certificate of %s expires on %s", name, expires.UTC().Format(time.DateOnly))
-		}
-		for _, text := range status.GetProblems() {
-			add(checkServer, "%s: %s", name, text)
 		}
 	}
 	return problems
 }
 
+// storeDown takes what the store last said of itself, if that is known.
+func storeDown(store *api.Node, status *api.NodeStatus) problem {
+	state := "is down"
+	if status.GetHoldings() == "" && len(status.GetProblems()) > 0 {
+		state += " (" + status.GetProblems()[0] + ")"
+	}
+	return problem{check: checkSingleCopy, text: fmt.Sprintf("store %s %s, so the outputs on it have one copy until the others have repaired them", store.GetName(), state)}
+}
+
+// reported is what a server says against itself.
+func reported(n *api.Node, status *api.NodeStatus) (problems []problem) {
+	name := n.GetRole().Word() + " " + n.GetName()
+	if status.GetSingleCopies() > 0 {
+		problems = append(problems, problem{check: checkSingleCopy, text: fmt.Sprintf("%s holds %d outputs that have one copy", name, status.GetSingleCopies())})
+	}
+	for _, text := range status.GetProblems() {
+		problems = append(problems, problem{check: checkServer, text: name + ": " + text})
+	}
+	return problems
+}
+
+func nearlyFull(status *api.NodeStatus) bool {
+	used, free := float64(status.GetUsedBytes()), float64(status.GetFreeBytes())
+	return status.GetFull() || used > api.NearlyFull*(used+free)
+}
+
+// roomElsewhere reports whether the stores that are not nearly full can give new outputs their two copies, at two sites if the stores have that many.
+func roomElsewhere(state *api.GridState) bool {
+	roomy, roomySites, sites := 0, map[string]bool{}, map[string]bool{}
+	for _, n := range state.Nodes {
+		if n.Node.Role != api.Role_ROLE_STORE || n.Node.Draining {
+			continue
+		}
+		site := cmp.Or(n.Node.Site, "store "+n.Node.Name) // those with no stated site are taken to be apart
+		sites[site] = true
+		if n.Up && !nearlyFull(n.Status) {
+			roomy, roomySites[site] = roomy+1, true
+		}
+	}
+	return roomy >= 2 && len(roomySites) >= min(len(sites), 2)
+}
+
 // copyProblems says what keeps the stores' own counts of single copies from being the whole truth.
 func (e evidence) copyProblems() (problems []problem) {
+	switch {
+	case !e.stores.complete(): // each that is down is named as such
+		return nil
+	case !e.stores.surveyed():
+		return e.stores.uncounted()
+	case e.audit == nil:
+		return []problem{{check: checkSingleCopy, counting: true, text: "the leader is still comparing the committed outputs with what the stores hold"}}
+	}
+	for _, store := range e.stores.stores {
+		if s := e.stores.answers[store.GetName()].Standing; s != nil && s.Lost > 0 {
+			problems = append(problems, problem{check: checkLost, text: fmt.Sprintf("no store has a good copy of %d objects that store %s found damaged", s.Lost, store.GetName())})
+		}
+	}
+	return slices.Concat(e.audit.problems(), problems, e.stores.unread())
+}
+
+func (a *audit) problems() (problems []problem) {
 	add := func(c check, format string, args ...any) {
 		problems = append(problems, problem{check: c, text: fmt.Sprintf(format, args...)})
 	}
-	counting := func(text string) { problems = append(problems, problem{checkSingleCopy, text, true}) }
-	switch {
-	case !e.stores.complete(): // each that is down is named as such
-	case !e.stores.surveyed():
-		for _, store := range e.stores.stores {
-			if name := store.GetName(); !e.stores.current(name, e.stores.answers[name].Standing) {
-				counting("store " + name + " is still counting and restoring the copies of its outputs, since a store started or changed")
-			}
-		}
-	case e.audit == nil:
-		counting("the leader is still comparing the committed outputs with what the stores hold")
-	default:
-		for _, line := range describeLost(e.audit.lost) {
-			add(checkLost, "%s", line)
-		}
-		for _, store := range e.stores.stores {
-			if s := e.stores.answers[store.GetName()].Standing; s != nil && s.Lost > 0 {
-				add(checkLost, "no store has a good copy of %d objects that store %s found damaged", s.Lost, store.GetName())
-			}
-		}
-		if n := len(e.audit.single); n > 0 {
-			// A store that still has a tombstone from before a restore counts as a copy, and can make no other.
-			const named = 5
-			add(checkSingleCopy, "%d committed outputs have one copy, such as %s. If that lasts after a restore, they were removed after the backup: remove them again",
-				n, strings.Join(storeclient.Keys(e.audit.single[:min(n, named)]), ", "))
-		}
-		if e.audit.unlisted > 0 {
-			add(checkSingleCopy, "%d more committed outputs have one copy or none", e.audit.unlisted)
-		}
+	for _, line := range describeLost(a.lost) {
+		add(checkLost, "%s", line)
+	}
+	if n := len(a.single); n > 0 {
+		// A store that still has a tombstone from before a restore counts as a copy, and can make no other.
+		const named = 5
+		add(checkSingleCopy, "%d committed outputs have one copy, such as %s. If that lasts after a restore, they were removed after the backup: remove them again",
+			n, strings.Join(storeclient.Keys(a.single[:min(n, named)]), ", "))
+	}
+	if a.unlisted > 0 {
+		add(checkSingleCopy, "%d more committed outputs have one copy or none", a.unlisted)
 	}
 	return problems
 }

@@ -26,7 +26,7 @@ type evidence struct {
 }
 
 // gather asks the stores and matchmakers, and corrects their states by the answers.
-func (o *overview) gather(ctx context.Context, nodes []*api.NodeState) evidence {
+func (o *overview) gather(ctx context.Context, nodes []*api.NodeState, r reading) evidence {
 	asking, cancel := context.WithTimeout(ctx, askWait)
 	defer cancel()
 	found := evidence{abstaining: map[string]string{}}
@@ -46,7 +46,7 @@ func (o *overview) gather(ctx context.Context, nodes []*api.NodeState) evidence 
 			reasons[i] = "it is down or behind"
 		}
 	}
-	found.stores.answers = o.auditor.poll(asking, storesUp).answers
+	found.stores.answers, found.stores.reading = o.auditor.inspect(asking, storesUp, r).answers, r
 	if found.stores.surveyed() {
 		found.audit = o.auditor.result(ctx, found.stores)
 	}
@@ -62,8 +62,7 @@ func (o *overview) gather(ctx context.Context, nodes []*api.NodeState) evidence 
 		case api.Role_ROLE_STORE:
 			answer, answered := found.stores.answers[name]
 			n.Up = answered
-			if answer.Standing != nil && answer.Standing.Status != nil {
-				fresh := answer.Standing.Status
+			if fresh := answer.Status(); fresh != nil {
 				fresh.CertificateExpiresMs, fresh.KeyId, fresh.Version = n.Status.GetCertificateExpiresMs(), n.Status.GetKeyId(), n.Status.GetVersion()
 				n.Status = fresh
 			}

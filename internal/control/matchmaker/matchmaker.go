@@ -8,6 +8,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/control/accounting"
 	"example.org/tess/internal/control/catalog"
@@ -77,20 +79,25 @@ func Run(ctx context.Context, n *node.Node) error {
 	quorum{n, log, m.registry}.mount(forward, members)
 	path, h := members.Login()
 	n.Mux.Handle(path, forward.leaderOnly(h))
-	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Known: members.Known})
-	dispatcher.Mount(handle)
 	toStores := n.Dialer.Bulk(api.Role_ROLE_STORE)
 	defer toStores.CloseIdleConnections()
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
+	auditor := newAuditor(n, log, stores)
+	kept := &copies{auditor: auditor, directory: func() *api.Directory { return m.registry.State().GetDirectory() }}
+	receipts := kept.receipts(members.Nodes)
+	members.MayRemoveStore = kept.mayRemove
+	path, h = api.NewCopiesHandler(kept, connect.WithReadMaxBytes(1<<10))
+	n.Handle(path, h, auth.Control, api.Role_ROLE_USER, api.Role_ROLE_ADMIN)
+	dispatcher := dispatch.New(dispatch.Config{Node: n, Log: log, Queue: m.queue, Nodes: members.Nodes, Copies: receipts.Check, Known: members.Known})
+	dispatcher.Mount(handle)
 	archive := &accounting.Archive{Node: n, Log: log, Stores: stores, Batch: accounting.Batch}
 	known := members.Known
 	users := userapi.New(userapi.Config{
-		Node: n, Log: log, Queue: m.queue, Live: dispatcher, Archive: archive,
+		Node: n, Log: log, Queue: m.queue, Live: dispatcher, Archive: archive, Receipts: receipts,
 		Known:     known,
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	users.Mount(handle)
-	auditor := newAuditor(n, log, stores)
 	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, auditor: auditor}
 	path, h = api.NewOverviewHandler(view)
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)

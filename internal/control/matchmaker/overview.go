@@ -15,9 +15,6 @@ import (
 	"example.org/tess/internal/platform/node"
 )
 
-// countWait is how long a check waits for copies to be counted. Stores notice a change within a second, and small ones are then done at once.
-const countWait = 4 * time.Second
-
 // overview answers `tess grid` and exports its checks as metrics.
 type overview struct {
 	node    *node.Node
@@ -28,6 +25,7 @@ type overview struct {
 	// live gives the regions, the sites, and a problem if nothing commits though jobs are due to.
 	live func(context.Context) (*api.GridState, error)
 
+	spare        spareTicket
 	leadingSince atomic.Int64 // Unix nanoseconds
 }
 
@@ -35,29 +33,50 @@ func (o *overview) lead() { o.leadingSince.Store(time.Now().UnixNano()) }
 
 // Grid implements api.OverviewHandler.
 func (o *overview) Grid(ctx context.Context, req *api.GridRequest) (*api.GridState, error) {
-	asked := time.Now()
-	state, problems, err := o.inspect(ctx)
-	for req.GetCheck() && err == nil && onlyCounting(problems) && time.Since(asked) < countWait {
-		time.Sleep(100 * time.Millisecond)
-		state, problems, err = o.inspect(ctx)
+	if err := checkRequest(ctx, req); err != nil {
+		return nil, err
 	}
-	// Relays and caches cannot be called from here, and the last report of one may be from before it was killed.
-	if req.GetCheck() && err == nil && len(problems) == 0 {
-		if err = o.members.AwaitFresh(ctx, asked); err == nil {
-			state, problems, err = o.inspect(ctx)
-		}
+	var state *api.GridState
+	look := func(r reading) (problems []problem, err error) {
+		state, problems, err = o.inspect(ctx, r)
+		return problems, err
+	}
+	var problems []problem
+	var err error
+	if req.GetCheck() {
+		problems, err = o.check(ctx, req, look)
+	} else {
+		problems, err = look(reading{})
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodeUnavailable, err)
 	}
-	state.Problems = nil
+	return withProblems(state, problems), nil
+}
+
+func (o *overview) check(ctx context.Context, req *api.GridRequest, look func(reading) ([]problem, error)) ([]problem, error) {
+	asked := time.Now()
+	r, done := o.spare.lend(req)
+	problems, err := r.await(ctx, look)
+	// Relays and caches cannot be called from here, and the last report of one may be from before it was killed.
+	if err == nil && len(problems) == 0 {
+		if err = o.members.AwaitFresh(ctx, asked); err == nil {
+			problems, err = look(r)
+		}
+	}
+	done(problems)
+	return problems, err
+}
+
+func withProblems(state *api.GridState, problems []problem) *api.GridState {
+	state.Problems, state.Reading, state.Verifies = nil, onlyReading(problems), true
 	for _, p := range problems {
 		state.Problems = append(state.Problems, p.text)
 	}
-	return state, nil
+	return state
 }
 
-func (o *overview) inspect(ctx context.Context) (*api.GridState, []problem, error) {
+func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []problem, error) {
 	if err := o.log.Barrier(ctx); err != nil {
 		return nil, nil, err
 	}
@@ -70,7 +89,7 @@ func (o *overview) inspect(ctx context.Context) (*api.GridState, []problem, erro
 		return nil, nil, err
 	}
 	state.Nodes = o.members.Nodes()
-	found := o.gather(ctx, state.Nodes)
+	found := o.gather(ctx, state.Nodes, r)
 	state.Leader = found.group.Leader
 	return state, findProblems(state, found, time.Now()), nil
 }
@@ -94,7 +113,7 @@ func (o *overview) Collect(metrics chan<- prometheus.Metric) {
 	ctx, cancel := context.WithTimeout(context.Background(), 8*time.Second)
 	defer cancel()
 	leading := 0.0
-	if _, problems, err := o.inspect(ctx); err == nil {
+	if _, problems, err := o.inspect(ctx, reading{}); err == nil {
 		leading = 1
 		counts := map[check]float64{}
 		for _, p := range problems {

@@ -12,6 +12,7 @@ import (
 type storePoll struct {
 	stores  []*api.Node
 	answers map[string]storeclient.Holding
+	reading reading // that they were asked for
 }
 
 func (p storePoll) generations() storeclient.Generations {
@@ -46,9 +47,48 @@ func (p storePoll) current(name string, s *storeclient.Standing) bool {
 			return false
 		}
 	}
-	others := p.generations()
+	others := storeclient.Generations{}
+	for _, store := range p.stores {
+		others[store.GetName()] = p.answers[store.GetName()].Generation
+	}
 	delete(others, name)
 	return s.Surveyed != nil && maps.Equal(s.Surveyed, others)
+}
+
+// uncounted names the stores that answer and are not current.
+func (p storePoll) uncounted() (problems []problem) {
+	for _, store := range p.stores {
+		if name := store.GetName(); !p.current(name, p.answers[name].Standing) {
+			problems = append(problems, problem{check: checkSingleCopy, counting: true,
+				text: "store " + name + " is still counting and restoring the copies of its outputs, since a store started, stopped or changed"})
+		}
+	}
+	return problems
+}
+
+// unread names the stores that have yet to read what a check or a drain needs of them.
+func (p storePoll) unread() (problems []problem) {
+	drain := slices.ContainsFunc(p.answering().stores, (*api.Node).GetDraining)
+	for _, store := range p.answering().stores {
+		name := "store " + store.GetName()
+		s := p.answers[store.GetName()].Standing
+		switch verifies := s != nil && s.Verifies; {
+		case verifies && p.reading.ticket != "" && !s.Read:
+			problems = append(problems, problem{check: checkSingleCopy, counting: true, reading: true, text: name + " is still reading its copies"})
+		case !verifies && (p.reading.deep || drain && !store.GetDraining()):
+			problems = append(problems, problem{check: checkSingleCopy, text: name + " is of an older release, which cannot verify its copies: upgrade it"})
+		}
+	}
+	return problems
+}
+
+// answering leaves out the stores that did not answer.
+func (p storePoll) answering() storePoll {
+	p.stores = slices.DeleteFunc(slices.Clone(p.stores), func(n *api.Node) bool {
+		_, answered := p.answers[n.GetName()]
+		return !answered
+	})
+	return p
 }
 
 func (p storePoll) complete() bool { return len(p.answers) == len(p.stores) }

@@ -117,6 +117,11 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 	} else if target == nil {
 		return nil, connect.NewError(connect.CodeNotFound, fmt.Errorf("there is no server named %q", req.Name))
 	}
+	if removing && target.Role == api.Role_ROLE_STORE && s.MayRemoveStore != nil && staying(state.Directory, target) >= 2 { // with fewer it is refused below
+		if err := s.MayRemoveStore(ctx, req.Name); err != nil {
+			return nil, err
+		}
+	}
 	// A matchmaker leaves the group and then the directory, and an earlier try may have ended between the two.
 	if removing && slices.ContainsFunc(s.log.Status().Members, func(m replica.Member) bool { return m.Name == req.Name }) {
 		if err := s.log.Remove(ctx, req.Name); err != nil {

@@ -28,6 +28,9 @@ type Service struct {
 	log     *replica.Replica
 	queue   *queue.Queue
 
+	// MayRemoveStore, if set, must agree before a store is removed. Its errors are Connect errors.
+	MayRemoveStore func(ctx context.Context, name string) error
+
 	changing sync.Mutex // one change to the state at a time
 
 	mu    sync.Mutex

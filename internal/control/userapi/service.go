@@ -17,6 +17,7 @@ import (
 	"example.org/tess/internal/control/accounting"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/receipts"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/data/storeclient"
@@ -46,6 +47,7 @@ type Config struct {
 	Live      Live
 	Archive   *accounting.Archive
 	Known     func(addition uint32) bool // whether every matchmaker knows an addition to the log
+	Receipts  *receipts.Checker
 }
 
 // A Service serves the API.

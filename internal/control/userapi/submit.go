@@ -6,6 +6,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -14,6 +15,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/receipts"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/platform/auth"
@@ -53,7 +55,14 @@ func (svc *Service) checkUpload(u *api.Upload) error {
 	if !bytes.Equal(u.GetManifest().Hash(), u.GetStored().GetManifestHash()) {
 		return invalid("the manifest is not that of the upload %s", u.GetStored().GetObject())
 	}
-	return nil
+	switch svc.Receipts.Check(context.Background(), []*api.Stored{u.GetStored()})[0] { // which bounds its own wait
+	case receipts.Kept:
+		return nil
+	case receipts.Gone:
+		return invalid("the stores have lost the upload %s: send it again", u.GetStored().GetObject())
+	default:
+		return fmt.Errorf("the upload %s is not on two stores that answer", u.GetStored().GetObject())
+	}
 }
 
 // identify checks those of a request's bundle and image that are given, and returns a digest that tells the

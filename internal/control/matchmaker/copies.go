@@ -1,0 +1,133 @@
+package matchmaker
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/receipts"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
+)
+
+// copies answers questions about the stores alone, outside the leader's check.
+type copies struct {
+	auditor   *auditor
+	directory func() *api.Directory
+	spare     spareTicket
+
+	mu   sync.Mutex // one audit at a time
+	last *audit
+}
+
+func (c *copies) poll(ctx context.Context, r reading) storePoll {
+	ctx, cancel := context.WithTimeout(ctx, askWait)
+	defer cancel()
+	return c.auditor.inspect(ctx, c.directory().Servers(api.Role_ROLE_STORE, ""), r)
+}
+
+// Check implements api.CopiesHandler.
+func (c *copies) Check(ctx context.Context, req *api.GridRequest) (*api.GridState, error) {
+	if err := checkRequest(ctx, req); err != nil {
+		return nil, err
+	}
+	r, done := c.spare.lend(req)
+	problems, err := r.await(ctx, func(r reading) ([]problem, error) {
+		found := evidence{stores: c.poll(ctx, r)}
+		if found.stores.surveyed() {
+			c.mu.Lock()
+			defer c.mu.Unlock()
+			next, _, err := c.auditor.round(ctx, found.stores, c.last, false)
+			if err == nil {
+				found.audit, c.last = next, next
+			} else if !errors.Is(err, errStoresChanged) {
+				return nil, connect.NewError(connect.CodeUnavailable, err)
+			}
+		}
+		problems := found.copyProblems()
+		for _, store := range found.stores.stores {
+			if answer, up := found.stores.answers[store.GetName()]; up {
+				problems = append(problems, reported(store, answer.Status())...)
+			} else {
+				problems = append(problems, storeDown(store, nil))
+			}
+		}
+		return problems, nil
+	})
+	done(problems)
+	return withProblems(new(api.GridState), problems), err
+}
+
+// mayRemove returns an error unless every object is known to have two copies on stores that answer and stay.
+func (c *copies) mayRemove(ctx context.Context, name string) error {
+	var p storePoll
+	r, done := c.spare.lend(nil)
+	problems, _ := r.await(ctx, func(r reading) ([]problem, error) {
+		p = c.poll(ctx, r)
+		return removalProblems(p, name), nil
+	})
+	done(problems)
+	// One that answers has counted the copies of all that it holds. Of what a silent one held, only the log can tell.
+	if _, up := p.answers[name]; len(problems) == 0 && !up && !p.cannotHaveLost() {
+		found, rest := new(audit), p.answering()
+		if err := c.auditor.countAll(ctx, rest, found); err != nil {
+			return connect.NewError(connect.CodeUnavailable, err)
+		}
+		problems = found.problems()
+	}
+	if len(problems) == 0 {
+		return nil
+	}
+	return connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s may hold outputs that have no two copies elsewhere; ask again when this has passed: %s",
+		name, strings.Join(withProblems(new(api.GridState), problems).GetProblems(), "; ")))
+}
+
+func removalProblems(p storePoll, name string) []problem {
+	answer, up := p.answers[name]
+	if up && !slices.ContainsFunc(p.stores, func(n *api.Node) bool { return n.GetName() == name && n.GetDraining() }) {
+		return []problem{{check: checkSingleCopy, text: "it is in use; drain it and wait for `tess grid --check` to pass"}}
+	}
+	problems := slices.Concat(p.uncounted(), p.unread())
+	if up && answer.Standing != nil && answer.Standing.Lost > 0 {
+		problems = append(problems, problem{check: checkLost, text: "it has the last copies of objects that it cannot read"})
+	}
+	for _, store := range p.stores {
+		if status := p.answers[store.GetName()].Status(); status.GetSingleCopies() > 0 {
+			problems = append(problems, reported(store, status)...)
+		}
+	}
+	return problems
+}
+
+// receipts returns what tells whether objects that are about to be logged still have their copies.
+func (c *copies) receipts(nodes func() []*api.NodeState) *receipts.Checker {
+	const silentLeases = 10
+	return &receipts.Checker{
+		Nodes:       nodes,
+		LongSilence: func() time.Duration { return silentLeases * c.directory().Lease() },
+		Holds: func(ctx context.Context, stores []*api.Node, ids []storeclient.ID) map[string]storeclient.Holding {
+			ctx, cancel := context.WithTimeout(ctx, liveness.Patience(c.directory().Lease()))
+			defer cancel()
+			return c.auditor.stores.Holds(ctx, c.auditor.token(), stores, ids)
+		},
+	}
+}
+
+func checkRequest(ctx context.Context, req *api.GridRequest) error {
+	const longestTicket = 64
+	switch {
+	case len(req.GetTicket()) > longestTicket:
+		return connect.NewError(connect.CodeInvalidArgument, fmt.Errorf("a ticket has at most %d bytes", longestTicket))
+	case req.GetDeep() && auth.Caller(ctx).GetRole() != api.Role_ROLE_ADMIN:
+		return connect.NewError(connect.CodePermissionDenied, errors.New("only an admin may have the stores read all their copies"))
+	}
+	return nil
+}

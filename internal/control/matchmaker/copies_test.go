@@ -1,0 +1,73 @@
+package matchmaker
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/replica"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/syntax/units"
+)
+
+// soundPoll is three stores that have counted and read everything, of which the first is draining.
+func soundPoll() storePoll {
+	p := storePoll{answers: map[string]storeclient.Holding{}, reading: reading{ticket: "t"}}
+	for _, name := range []string{"a", "b", "c"} {
+		surveyed := storeclient.Generations{"a": "1", "b": "1", "c": "1"}
+		delete(surveyed, name)
+		p.stores = append(p.stores, &api.Node{Name: name, Role: api.Role_ROLE_STORE, Draining: name == "a"})
+		p.answers[name] = storeclient.Holding{Generation: "1", Standing: &storeclient.Standing{
+			Status: new(api.NodeStatus), Surveyed: surveyed, Draining: []string{"a"}, Verifies: true, Read: true,
+		}}
+	}
+	return p
+}
+
+func TestAStoreIsRemovedOnlyOnEvidenceFromThoseThatStay(t *testing.T) {
+	repaired := func(p storePoll) {
+		delete(p.answers, "a")
+		p.answers["b"].Standing.Surveyed["a"], p.answers["c"].Standing.Surveyed["a"] = "", ""
+	}
+	for name, c := range map[string]struct {
+		change func(storePoll)
+		want   string
+	}{
+		"drained":            {func(storePoll) {}, ""},
+		"in use":             {func(p storePoll) { p.stores[0].Draining = false }, "drain it"},
+		"down or unheard":    {func(p storePoll) { delete(p.answers, "a") }, "still counting"},
+		"down, and repaired": {repaired, ""},
+		"down, with singles": {func(p storePoll) { repaired(p); p.answers["b"].Standing.Status.SingleCopies = 1 }, "one copy"},
+		"unread":             {func(p storePoll) { p.answers["b"].Standing.Read = false }, "still reading"},
+		"old store stays":    {func(p storePoll) { p.answers["b"].Standing.Verifies = false }, "older release"},
+		"old store leaves":   {func(p storePoll) { p.answers["a"].Standing.Verifies = false }, ""},
+		"unreadable last":    {func(p storePoll) { p.answers["a"].Standing.Lost = 1 }, "last copies"},
+	} {
+		p := soundPoll()
+		c.change(p)
+		if got := removalProblems(p, "a"); (len(got) == 0) != (c.want == "") || !strings.Contains(fmt.Sprint(got), c.want) {
+			t.Errorf("%s: got %v, want %q", name, got, c.want)
+		}
+	}
+}
+
+func TestANearlyFullStoreFailsTheCheckOnlyWithoutRoomElsewhere(t *testing.T) {
+	now := time.Now()
+	for sites, fails := range map[string]bool{"a b": true, "a b c": false, "a b b": true, "a a a": false} {
+		state := new(api.GridState)
+		for i, site := range strings.Fields(sites) {
+			status := &api.NodeStatus{UsedBytes: 50, FreeBytes: 50, CertificateExpiresMs: now.Add(60 * units.Day).UnixMilli()}
+			if i == 0 {
+				status.UsedBytes = 950
+			}
+			state.Nodes = append(state.Nodes, &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_STORE, Site: site}, Up: true, Status: status})
+		}
+		group := replica.Status{Members: slices.Repeat([]replica.Member{{Voter: true, Healthy: true}}, 3)}
+		if got := findProblems(state, evidence{group: group, audit: &audit{}}, now); (len(got) > 0) != fails {
+			t.Errorf("with the first of the stores at %s nearly full: %v", sites, got)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+// Package receipts tells whether the copies that an object's receipts speak of still exist.
+//
+// A receipt names its store's holdings, which change whenever the store may have lost a copy. While the
+// store reports the same ones the receipt stands, at no cost. Otherwise the stores are asked.
+package receipts
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/auth"
+)
+
+// A Verdict is what has become of an object since it was stored.
+type Verdict int
+
+// The verdicts.
+const (
+	Kept    Verdict = iota // two stores have it
+	Pending                // repair, or a store's return, may yet give it two copies
+	Missing                // no store that answers has it, and the others have long been silent
+	Gone                   // every store answers, and none has it
+)
+
+// A Checker is safe for concurrent use.
+type Checker struct {
+	Nodes func() []*api.NodeState // what the servers last said of themselves
+	// Holds returns the answers of those stores that give one soon.
+	Holds func(context.Context, []*api.Node, []storeclient.ID) map[string]storeclient.Holding
+	// LongSilence is how long a silent store is waited for.
+	LongSilence func() time.Duration
+
+	mu     sync.Mutex
+	silent map[string]silence // by store
+}
+
+// A silence is a run of questions that a store has not answered.
+type silence struct{ first, last time.Time }
+
+// Check judges objects whose receipts have passed auth.Keyring.CheckStored.
+func (c *Checker) Check(ctx context.Context, objects []*api.Stored) []Verdict {
+	if len(objects) == 0 {
+		return nil
+	}
+	stores := slices.DeleteFunc(c.Nodes(), func(n *api.NodeState) bool { return n.GetNode().GetRole() != api.Role_ROLE_STORE })
+	verdicts := make([]Verdict, len(objects))
+	var doubtful []int
+	for i, stored := range objects {
+		if len(standing(stores, stored)) < 2 {
+			doubtful = append(doubtful, i)
+		}
+	}
+	var reachable []*api.Node
+	for _, n := range stores {
+		if n.GetUp() || n.GetStatus() == nil { // a new leader has heard from none
+			reachable = append(reachable, n.GetNode())
+		}
+	}
+	for batch := range slices.Chunk(doubtful, storeclient.HoldsBatch) {
+		ids := make([]storeclient.ID, len(batch))
+		for at, i := range batch {
+			ids[at] = storeclient.ID{Key: objects[i].GetObject(), Hash: parcel.HashFrom(objects[i].GetManifestHash())}
+		}
+		answers := c.Holds(ctx, reachable, ids)
+		nowhere := c.noteSilence(stores, answers)
+		for at, i := range batch {
+			holders := standing(stores, objects[i])
+			for name, answer := range answers {
+				if answer.Has[at] {
+					holders[name] = true
+				} else {
+					delete(holders, name)
+				}
+			}
+			verdicts[i] = []Verdict{nowhere, Pending, Kept}[min(len(holders), 2)]
+		}
+	}
+	return verdicts
+}
+
+// standing returns the stores whose receipts for an object are still true, by their own last reports.
+func standing(stores []*api.NodeState, stored *api.Stored) map[string]bool {
+	holders := map[string]bool{}
+	for _, receipt := range stored.GetReceipts()[:min(len(stored.GetReceipts()), 2)] { // CheckStored may have read no further
+		claims, _ := auth.Peek(receipt)
+		if claims.GetHoldings() != "" && slices.ContainsFunc(stores, func(n *api.NodeState) bool {
+			return n.GetUp() && n.GetNode().GetName() == claims.GetName() && n.GetStatus().GetHoldings() == claims.GetHoldings()
+		}) {
+			holders[claims.GetName()] = true
+		}
+	}
+	return holders
+}
+
+// noteSilence returns the verdict on an object that none of the answers has.
+func (c *Checker) noteSilence(stores []*api.NodeState, answers map[string]storeclient.Holding) Verdict {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now, long, silent, verdict := time.Now(), c.LongSilence(), map[string]silence{}, Gone
+	for _, n := range stores {
+		name := n.GetNode().GetName()
+		if _, answered := answers[name]; answered {
+			continue
+		}
+		s := c.silent[name]
+		if now.Sub(s.last) > long/2 { // it may have been back meanwhile
+			s.first = now
+		}
+		silent[name] = silence{s.first, now}
+		if now.Sub(s.first) < long {
+			verdict = Pending
+		}
+		verdict = min(verdict, Missing)
+	}
+	c.silent = silent
+	return verdict
+}
