@@ -6,6 +6,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"go.yaml.in/yaml/v3"
 
@@ -35,13 +36,37 @@ func checkTaskYAML(text []byte) error {
 				return fmt.Errorf("line %d: %s must be more than 0", node.Line, name)
 			}
 		}
+		if node, given := options["count"]; given && node.Tag == "!!null" {
+			return fmt.Errorf("line %d: count has no value", node.Line)
+		}
 		for _, name := range []string{"command", "merge", "args"} {
 			if node, given := options[name]; given {
-				if err := checkFolds(&node, lines); err != nil {
+				if err := cmp.Or(checkFolds(&node, lines), checkCommas(&node)); err != nil {
 					return err
 				}
 			}
 		}
+	}
+	return nil
+}
+
+// checkCommas refuses a list such as [fit, --weights=a,b], whose spacing shows that a comma was meant as part of a word.
+func checkCommas(list *yaml.Node) error {
+	var joined *yaml.Node
+	spaced := false
+	for i := 1; i < len(list.Content) && list.Style&yaml.FlowStyle != 0; i++ {
+		word, next := list.Content[i-1], list.Content[i]
+		if word.Style != 0 || word.Kind != yaml.ScalarNode {
+			continue
+		}
+		if next.Line != word.Line || next.Column > word.Column+utf8.RuneCountInString(word.Value)+1 {
+			spaced = true
+		} else if next.Style == 0 {
+			joined = cmp.Or(joined, word)
+		}
+	}
+	if joined != nil && (spaced || strings.Contains(joined.Value, "=")) {
+		return fmt.Errorf("line %d: in brackets the comma after %s ends that word: quote a word that has commas, or else put a space after this one", joined.Line, joined.Value)
 	}
 	return nil
 }

@@ -7,5 +7,6 @@
   take for an absent key.
 - **Fix:** The file's own lines are compared with each command's value, and a folded line end after a backslash or a comment is refused by line. So
   are a key in braces with no value, and a 0 where the flag refuses one.
+  So are a blank `count`, and a command in brackets whose spacing shows that a comma was part of a word.
 - **Test:** `TestATaskFileMeansWhatItSaysOrIsRefused`
 - **Cost:** The file is parsed once more; not measured. Such files are now refused.

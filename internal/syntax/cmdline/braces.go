@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	"github.com/agnivade/levenshtein"
+	"mvdan.cc/sh/v3/syntax"
 )
 
 // A Brace is a name in braces, which may be meant as a placeholder.
@@ -17,6 +18,10 @@ type Brace struct {
 var (
 	braced = regexp.MustCompile(`\{([^{}\s]+)\}`)
 	name   = regexp.MustCompile(`^[A-Za-z_]\w*$`)
+	// These tell an argument or a file's name from code, and from a title such as p_{T}.
+	isPlain     = regexp.MustCompile(`^[\w{}./=:,+-]+$`)
+	startsValue = regexp.MustCompile(`(^|[=/])$`)
+	endsPath    = regexp.MustCompile(`^[\w{}-]*(\.\w|/)`)
 	// ownBraces finds a program that takes {word} as its own code or marker.
 	ownBraces = regexp.MustCompile(`(^|[\s/;|&(])([gmn]?awk|[jy]q|xargs|parallel|perl|tclsh)(\s|$)`)
 )
@@ -25,18 +30,46 @@ var (
 func Braces(words []string) (braces []Brace) {
 	script, foreign := scriptIndex(words), slices.ContainsFunc(words, ownBraces.MatchString)
 	for i, word := range words {
-		isText := strings.ContainsAny(word, `"'\`) || strings.Contains(word, "<<") || i != script && strings.ContainsAny(word, " \t\n(")
-		for _, m := range braced.FindAllStringSubmatchIndex(word, -1) {
-			before, after, inside := word[:m[0]], word[m[1]:], word[m[2]:m[3]]
-			if strings.HasSuffix(before, "$") && (i == script || !slices.Contains([]string{"job", "dataset"}, inside)) {
-				continue
+		arguments := []string{word}
+		if i == script {
+			arguments = argumentsOf(word, shellOf(words[:i]))
+		}
+		bare := map[string]bool{}
+		for _, argument := range arguments {
+			for _, m := range braced.FindAllStringSubmatchIndex(argument, -1) {
+				if before, after := argument[:m[0]], argument[m[1]:]; !foreign && isPlain.MatchString(argument) && (startsValue.MatchString(before) || endsPath.MatchString(after)) {
+					bare[argument[m[2]:m[3]]] = true
+				}
 			}
-			starts := before == "" || strings.ContainsAny(before[len(before)-1:], " \t\n=/")
-			redirects := i == script && (strings.HasPrefix(after, ">") || strings.HasPrefix(after, "<")) // bash's {fd}>file
-			braces = append(braces, Brace{inside, !foreign && !isText && starts && !redirects && name.MatchString(inside)})
+		}
+		for _, m := range braced.FindAllStringSubmatchIndex(word, -1) {
+			if inside := word[m[2]:m[3]]; !strings.HasSuffix(word[:m[0]], "$") {
+				braces = append(braces, Brace{inside, bare[inside] && name.MatchString(inside)})
+			}
 		}
 	}
 	return braces
+}
+
+// argumentsOf lists, without their quotes, the words of a script's commands and the files of its redirections.
+func argumentsOf(script, shell string) (arguments []string) {
+	file, err := parse(script, shell)
+	if err != nil {
+		return nil
+	}
+	for node := range syntax.Preorder(file) {
+		switch node := node.(type) {
+		case *syntax.CallExpr:
+			for _, word := range node.Args {
+				arguments = append(arguments, literal(script, word))
+			}
+		case *syntax.Assign:
+			arguments = append(arguments, literal(script, node.Value))
+		case *syntax.Redirect:
+			arguments = append(arguments, literal(script, node.Word))
+		}
+	}
+	return arguments
 }
 
 var suffix = regexp.MustCompile(`[_-]?(id|name|file|files|path|num|number|index)$`)
