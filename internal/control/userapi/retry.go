@@ -76,7 +76,7 @@ func (svc *Service) lockRetries(ctx context.Context, task uint64) (pinned contex
 	if err != nil {
 		return nil, 0, nil, err
 	}
-	unlock, err = svc.outputs.lock(ctx, original)
+	unlock, err = svc.retries.lock(ctx, original)
 	return pinned, original, unlock, err
 }
 

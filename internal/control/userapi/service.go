@@ -62,6 +62,7 @@ type Service struct {
 	trees      *taskSet
 	starts     *taskSet
 	outputs    taskLocks
+	retries    taskLocks // by original task: see lockRetries
 }
 
 // New returns a service, which must be given each leadership through Lead.
@@ -73,7 +74,7 @@ func New(cfg Config) *Service {
 		Config:    cfg,
 		origins:   dial.WithToken(origins, func() string { return n.Token(auth.Data) }),
 		stores:    storeclient.New(&http.Client{Transport: n.Dialer.Bulk(api.Role_ROLE_STORE)}, cfg.Directory),
-		admission: newAdmission(), trees: newTaskSet(), starts: newTaskSet(), outputs: newTaskLocks(),
+		admission: newAdmission(), trees: newTaskSet(), starts: newTaskSet(), outputs: newTaskLocks(), retries: newTaskLocks(),
 	}
 	svc.stores.GiveUpAfter = storePatience
 	cfg.Queue.Listen(func(news queue.News) {

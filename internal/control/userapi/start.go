@@ -170,7 +170,7 @@ func (svc *Service) proposeStart(ctx context.Context, original uint64, c *queue.
 	if c.GetSeal() != nil {
 		patience, cancel := context.WithTimeout(ctx, time.Second)
 		defer cancel()
-		unlock, err := svc.outputs.lock(patience, original)
+		unlock, err := svc.retries.lock(patience, original)
 		if err != nil {
 			return fmt.Errorf("wait for a retry or a merge to be logged: %w", err)
 		}
