@@ -61,7 +61,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: A store is nearly full.
+          summary: A store is nearly full and the others lack room, or its disk is full.
           action: >-
             Add a store or enlarge its disk, or have users `tess rm` finished tasks. With fewer than two stores
             taking uploads, no new job starts; none loses a try.

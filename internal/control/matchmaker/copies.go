@@ -39,6 +39,9 @@ func (c *copies) Check(ctx context.Context, req *api.GridRequest) (*api.GridStat
 	if err := checkRequest(ctx, req); err != nil {
 		return nil, err
 	}
+	if s := c.auditor.log.Status(); s.Waiting != "" || s.Leader == "" { // its log may lack outputs
+		return nil, connect.NewError(connect.CodeUnavailable, errors.New("it has not caught up with a leader"))
+	}
 	r, done := c.spare.lend(req)
 	problems, err := r.await(ctx, func(r reading) ([]problem, error) {
 		found := evidence{stores: c.poll(ctx, r)}

@@ -55,18 +55,12 @@ func (c *Checker) Check(ctx context.Context, objects []*api.Stored) []Verdict {
 			doubtful = append(doubtful, i)
 		}
 	}
-	var reachable []*api.Node
-	for _, n := range stores {
-		if n.GetUp() || n.GetStatus() == nil { // a new leader has heard from none
-			reachable = append(reachable, n.GetNode())
-		}
-	}
 	for batch := range slices.Chunk(doubtful, storeclient.HoldsBatch) {
 		ids := make([]storeclient.ID, len(batch))
 		for at, i := range batch {
 			ids[at] = storeclient.ID{Key: objects[i].GetObject(), Hash: parcel.HashFrom(objects[i].GetManifestHash())}
 		}
-		answers := c.Holds(ctx, reachable, ids)
+		answers := c.Holds(ctx, c.worthAsking(stores), ids)
 		nowhere := c.noteSilence(stores, answers)
 		for at, i := range batch {
 			holders := standing(stores, objects[i])
@@ -81,6 +75,18 @@ func (c *Checker) Check(ctx context.Context, objects []*api.Stored) []Verdict {
 		}
 	}
 	return verdicts
+}
+
+// worthAsking leaves out the stores that neither report nor answered the last question, so that a frozen one is waited for once.
+func (c *Checker) worthAsking(stores []*api.NodeState) (nodes []*api.Node) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range stores {
+		if _, silent := c.silent[n.GetNode().GetName()]; n.GetUp() || !silent {
+			nodes = append(nodes, n.GetNode())
+		}
+	}
+	return nodes
 }
 
 // standing returns the stores whose receipts for an object are still true, by their own last reports.
