@@ -43,7 +43,7 @@ const (
 // QuorumClient is a client for the tess.v1.Quorum service.
 type QuorumClient interface {
 	Standing(context.Context, *StandingRequest) (*MemberStanding, error)
-	// DeclareLost lets this member, until it next starts, go on without hearing from another.
+	// DeclareLost lets this member go on without hearing from another, until that is heard again.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
 }
 
@@ -100,7 +100,7 @@ func (c *quorumClient) DeclareLost(ctx context.Context, req *DeclareLostRequest)
 // QuorumHandler is an implementation of the tess.v1.Quorum service.
 type QuorumHandler interface {
 	Standing(context.Context, *StandingRequest) (*MemberStanding, error)
-	// DeclareLost lets this member, until it next starts, go on without hearing from another.
+	// DeclareLost lets this member go on without hearing from another, until that is heard again.
 	DeclareLost(context.Context, *DeclareLostRequest) (*DeclareLostResponse, error)
 }
 

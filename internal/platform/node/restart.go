@@ -19,7 +19,7 @@ const restartPause = time.Second
 // It is for a database that has failed and cannot be closed. To the disk and the grid it is a crash.
 // It returns only if ctx ends first, or if the program cannot be run.
 func (n *Node) Restart(ctx context.Context, why error) error {
-	n.Log.Error("starting again, because the disk failed", "error", why)
+	n.Log.Error("starting again, because it cannot go on", "error", why)
 	n.Listener.Close() // callers turn to another server at once
 	select {
 	case <-ctx.Done():

@@ -3,6 +3,8 @@ package core
 import (
 	"errors"
 	"fmt"
+	"maps"
+	"slices"
 )
 
 // Recovery asks the members that a disk lists. A disk from when the group had one or two voters lists only those that
@@ -70,6 +72,14 @@ func (c *Core) noteNewer() {
 	case c.alone() || c.indispensable():
 		c.Outdate("the other matchmakers have changed since")
 	}
+}
+
+// probeStrangers looks for other histories at the addresses that are known, and are no member's.
+func (c *Core) probeStrangers() {
+	addresses := slices.DeleteFunc(slices.Concat(c.cfg.Seeds(), slices.Collect(maps.Keys(c.callers))), func(address string) bool {
+		return c.known.find(func(m *Member) bool { return m.Address == address }) != nil
+	})
+	c.sendProbe(&Probe{Round: c.recovery.round, Membership: c.known}, addresses)
 }
 
 // A rival is a member of another group of the same grid, which may have a leader or come to have one.

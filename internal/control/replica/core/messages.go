@@ -33,6 +33,9 @@ type peer struct {
 
 // Receive handles a peer's message.
 func (c *Core) Receive(env *Envelope) {
+	if env.Address == c.cfg.Address { // its own, sent to another name of its host
+		return
+	}
 	if c.group != 0 && env.Group != 0 && env.Group != c.group {
 		c.receiveForeign(env)
 		return

@@ -59,10 +59,7 @@ func (c *Core) seated(env *Envelope) bool {
 		return true
 	}
 	claims := env.GetProbe().GetClaim() || !env.Seated && env.GetRaft() != nil
-	// Of two copies that are both waiting, the one at the logged address stays.
-	holder := c.callers[seat]
-	taken := holder.name == env.Name && (!holder.behind || c.known.byID(env.From).GetAddress() != env.Address)
-	if !claims || taken || env.From == c.id() {
+	if !claims || c.callers[seat].name == env.Name || env.From == c.id() {
 		return false
 	}
 	c.claims[env.From] = env.Address
@@ -119,13 +116,14 @@ func (c *Core) ofOldCopy(name string, r report) bool {
 	return is != nil && is.Id != r.id && is.Address != r.address && r.Membership.byName(name).GetAddress() == r.address
 }
 
-// noteTwin handles a report from another process with this member's name. The one at the logged address stays.
+// noteTwin handles a report from another process with this member's name. A copy that waits gives way to one that
+// takes part or is at the logged address. Between equals the lower address stays.
 func (c *Core) noteTwin(env *Envelope) {
 	switch {
-	case !c.moved() || env.Address != c.known.byName(c.cfg.Name).Address:
-	case c.leftBehind():
+	case !c.moved():
+	case c.leftBehind() && env.Address == c.recovery.movedTo:
 		c.err = fmt.Errorf("%w to %s, where it is running; delete the folder", ErrMoved, env.Address)
-	default:
+	case c.recovery.pending && (!env.Behind || env.Address == c.known.byName(c.cfg.Name).Address || env.Address < c.cfg.Address):
 		c.recovery.twin = rival{env.Address, c.ticks + ElectionTicks}
 	}
 }

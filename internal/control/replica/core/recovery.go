@@ -101,9 +101,11 @@ func (c *Core) tickRecovery() {
 	if c.ticks == ElectionTicks || c.alone() {
 		c.judge()
 	}
-	// A member that hears no leader may have been replaced, and must find out. One that is alone looks for others.
-	if c.behind() || c.silence > ElectionTicks && c.ticks%heartbeatTicks == 0 || c.alone() && c.ticks%(ElectionTicks/2) == 0 {
+	// A member that hears no leader may have been replaced, and must find out.
+	if c.behind() || c.silence > ElectionTicks && c.ticks%heartbeatTicks == 0 {
 		c.probe()
+	} else if c.leader != nil && c.ticks%(ElectionTicks/2) == 0 {
+		c.probeStrangers()
 	}
 }
 
@@ -129,6 +131,13 @@ func (c *Core) probe() {
 			addresses = append(addresses, address)
 		}
 	}
+	if c.ticks < g.twin.until {
+		addresses = []string{g.twin.address} // so that the others hear only that one
+	}
+	c.sendProbe(p, addresses)
+}
+
+func (c *Core) sendProbe(p *Probe, addresses []string) {
 	slices.Sort(addresses)
 	for _, address := range slices.Compact(addresses) {
 		if address != c.cfg.Address {

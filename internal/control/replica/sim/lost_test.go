@@ -1,8 +1,12 @@
 package sim
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func restartAll(members []*member) {
@@ -56,4 +60,35 @@ func TestAnOldDiskDoesNotReviveADeclarationOfLoss(t *testing.T) {
 			violate("they went on without the member that has the entry")
 		}
 	})
+}
+
+// An entry is on three of five, and two of those disks are put back. The four that run then
+// hold exactly what they would if the entry had never been written, so they must wait for the fifth.
+func TestFourOfFiveCannotKnowWhatTheFifthHolds(t *testing.T) {
+	for _, goOn := range []bool{false, true} {
+		w := newWorld(1, 5, false)
+		problem := w.play(func() {
+			w.awaitWhole()
+			w.runFor(time.Second)
+			fifth := w.leader()
+			four := slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return m == fifth })
+			images := []*vfs.MemFS{four[0].image(), four[1].image()}
+			four[2].stop(false)
+			four[3].stop(false)
+			w.submitOne()
+			fifth.stop(false)
+			four[0].replaceDisk(images[0])
+			four[1].replaceDisk(images[1])
+			restartAll(four)
+			for _, m := range four {
+				if goOn {
+					m.life.do(func() { must(m.life.core.DeclareLost(fifth.name)) })
+				}
+			}
+			w.ask(request{kind: read})
+		})
+		if lost := strings.Contains(problem, "another entry") || strings.Contains(problem, notLinearizable); lost != goOn || !goOn && problem != "" {
+			t.Errorf("going on without the fifth: %v; the simulation found %q", goOn, problem)
+		}
+	}
 }
