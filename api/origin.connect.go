@@ -24,6 +24,8 @@ const _ = connect.IsAtLeastVersion1_13_0
 const (
 	// ArchiveName is the fully-qualified name of the Archive service.
 	ArchiveName = "tess.v1.Archive"
+	// ReplicasName is the fully-qualified name of the Replicas service.
+	ReplicasName = "tess.v1.Replicas"
 )
 
 // These constants are the fully-qualified names of the RPCs defined in this package. They're
@@ -36,6 +38,10 @@ const (
 const (
 	// ArchiveListProcedure is the fully-qualified name of the Archive's List RPC.
 	ArchiveListProcedure = "/tess.v1.Archive/List"
+	// ArchiveHashProcedure is the fully-qualified name of the Archive's Hash RPC.
+	ArchiveHashProcedure = "/tess.v1.Archive/Hash"
+	// ReplicasCompareProcedure is the fully-qualified name of the Replicas's Compare RPC.
+	ReplicasCompareProcedure = "/tess.v1.Replicas/Compare"
 )
 
 // ArchiveClient is a client for the tess.v1.Archive service.
@@ -43,6 +49,8 @@ type ArchiveClient interface {
 	// List gives the path and size of every file at or under the paths. It fails with invalid_argument for a
 	// path that leaves the archive, and unless allow_missing with not_found for one that is not there.
 	List(context.Context, *ListRequest) (*connect.ServerStreamForClient[ListResponse], error)
+	// Hash reads a file as it is now. It answers within a second, so repeat the request while it is pending.
+	Hash(context.Context, *HashRequest) (*HashResponse, error)
 }
 
 // NewArchiveClient constructs a client for the tess.v1.Archive service. By default, it uses the
@@ -62,12 +70,19 @@ func NewArchiveClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(archiveMethods.ByName("List")),
 			connect.WithClientOptions(opts...),
 		),
+		hash: connect.NewClient[HashRequest, HashResponse](
+			httpClient,
+			baseURL+ArchiveHashProcedure,
+			connect.WithSchema(archiveMethods.ByName("Hash")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // archiveClient implements ArchiveClient.
 type archiveClient struct {
 	list *connect.Client[ListRequest, ListResponse]
+	hash *connect.Client[HashRequest, HashResponse]
 }
 
 // List calls tess.v1.Archive.List.
@@ -75,11 +90,22 @@ func (c *archiveClient) List(ctx context.Context, req *ListRequest) (*connect.Se
 	return c.list.CallServerStream(ctx, connect.NewRequest(req))
 }
 
+// Hash calls tess.v1.Archive.Hash.
+func (c *archiveClient) Hash(ctx context.Context, req *HashRequest) (*HashResponse, error) {
+	response, err := c.hash.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ArchiveHandler is an implementation of the tess.v1.Archive service.
 type ArchiveHandler interface {
 	// List gives the path and size of every file at or under the paths. It fails with invalid_argument for a
 	// path that leaves the archive, and unless allow_missing with not_found for one that is not there.
 	List(context.Context, *ListRequest, *connect.ServerStream[ListResponse]) error
+	// Hash reads a file as it is now. It answers within a second, so repeat the request while it is pending.
+	Hash(context.Context, *HashRequest) (*HashResponse, error)
 }
 
 // NewArchiveHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -95,10 +121,18 @@ func NewArchiveHandler(svc ArchiveHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(archiveMethods.ByName("List")),
 		connect.WithHandlerOptions(opts...),
 	)
+	archiveHashHandler := connect.NewUnaryHandlerSimple(
+		ArchiveHashProcedure,
+		svc.Hash,
+		connect.WithSchema(archiveMethods.ByName("Hash")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tess.v1.Archive/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ArchiveListProcedure:
 			archiveListHandler.ServeHTTP(w, r)
+		case ArchiveHashProcedure:
+			archiveHashHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -110,4 +144,84 @@ type UnimplementedArchiveHandler struct{}
 
 func (UnimplementedArchiveHandler) List(context.Context, *ListRequest, *connect.ServerStream[ListResponse]) error {
 	return connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Archive.List is not implemented"))
+}
+
+func (UnimplementedArchiveHandler) Hash(context.Context, *HashRequest) (*HashResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Archive.Hash is not implemented"))
+}
+
+// ReplicasClient is a client for the tess.v1.Replicas service.
+type ReplicasClient interface {
+	// Compare passes a HashRequest to the other origins that hold a file, unless the file has a hash.
+	Compare(context.Context, *CompareRequest) (*CompareResponse, error)
+}
+
+// NewReplicasClient constructs a client for the tess.v1.Replicas service. By default, it uses the
+// Connect protocol with the binary Protobuf Codec, asks for gzipped responses, and sends
+// uncompressed requests. To use the gRPC or gRPC-Web protocols, supply the connect.WithGRPC() or
+// connect.WithGRPCWeb() options.
+//
+// The URL supplied here should be the base URL for the Connect or gRPC server (for example,
+// http://api.acme.com or https://acme.com/grpc).
+func NewReplicasClient(httpClient connect.HTTPClient, baseURL string, opts ...connect.ClientOption) ReplicasClient {
+	baseURL = strings.TrimRight(baseURL, "/")
+	replicasMethods := File_api_origin_proto.Services().ByName("Replicas").Methods()
+	return &replicasClient{
+		compare: connect.NewClient[CompareRequest, CompareResponse](
+			httpClient,
+			baseURL+ReplicasCompareProcedure,
+			connect.WithSchema(replicasMethods.ByName("Compare")),
+			connect.WithClientOptions(opts...),
+		),
+	}
+}
+
+// replicasClient implements ReplicasClient.
+type replicasClient struct {
+	compare *connect.Client[CompareRequest, CompareResponse]
+}
+
+// Compare calls tess.v1.Replicas.Compare.
+func (c *replicasClient) Compare(ctx context.Context, req *CompareRequest) (*CompareResponse, error) {
+	response, err := c.compare.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReplicasHandler is an implementation of the tess.v1.Replicas service.
+type ReplicasHandler interface {
+	// Compare passes a HashRequest to the other origins that hold a file, unless the file has a hash.
+	Compare(context.Context, *CompareRequest) (*CompareResponse, error)
+}
+
+// NewReplicasHandler builds an HTTP handler from the service implementation. It returns the path on
+// which to mount the handler and the handler itself.
+//
+// By default, handlers support the Connect, gRPC, and gRPC-Web protocols with the binary Protobuf
+// and JSON codecs. They also support gzip compression.
+func NewReplicasHandler(svc ReplicasHandler, opts ...connect.HandlerOption) (string, http.Handler) {
+	replicasMethods := File_api_origin_proto.Services().ByName("Replicas").Methods()
+	replicasCompareHandler := connect.NewUnaryHandlerSimple(
+		ReplicasCompareProcedure,
+		svc.Compare,
+		connect.WithSchema(replicasMethods.ByName("Compare")),
+		connect.WithHandlerOptions(opts...),
+	)
+	return "/tess.v1.Replicas/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch r.URL.Path {
+		case ReplicasCompareProcedure:
+			replicasCompareHandler.ServeHTTP(w, r)
+		default:
+			http.NotFound(w, r)
+		}
+	})
+}
+
+// UnimplementedReplicasHandler returns CodeUnimplemented from all methods.
+type UnimplementedReplicasHandler struct{}
+
+func (UnimplementedReplicasHandler) Compare(context.Context, *CompareRequest) (*CompareResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Replicas.Compare is not implemented"))
 }

@@ -78,7 +78,11 @@ func (x *ListRequest) GetAllowMissing() bool {
 type ListResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Files         []*File                `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	Missing       []string               `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"` // of the request's paths, as they were given
+	Missing       []string               `protobuf:"bytes,2,rep,name=missing,proto3" json:"missing,omitempty"`   // of the request's paths, as they were given
+	Unproven      []*Unproven            `protobuf:"bytes,3,rep,name=unproven,proto3" json:"unproven,omitempty"` // those of `missing` that may have more files than were listed
+	EmptyFolders  []string               `protobuf:"bytes,4,rep,name=empty_folders,json=emptyFolders,proto3" json:"empty_folders,omitempty"`
+	Inodes        []uint64               `protobuf:"fixed64,5,rep,packed,name=inodes,proto3" json:"inodes,omitempty"` // for each file: the same for all paths that lead to it, or 0
+	Linked        []bool                 `protobuf:"varint,6,rep,packed,name=linked,proto3" json:"linked,omitempty"`  // for each file: its path is known to pass a symlink
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +131,294 @@ func (x *ListResponse) GetMissing() []string {
 	return nil
 }
 
+func (x *ListResponse) GetUnproven() []*Unproven {
+	if x != nil {
+		return x.Unproven
+	}
+	return nil
+}
+
+func (x *ListResponse) GetEmptyFolders() []string {
+	if x != nil {
+		return x.EmptyFolders
+	}
+	return nil
+}
+
+func (x *ListResponse) GetInodes() []uint64 {
+	if x != nil {
+		return x.Inodes
+	}
+	return nil
+}
+
+func (x *ListResponse) GetLinked() []bool {
+	if x != nil {
+		return x.Linked
+	}
+	return nil
+}
+
+type Unproven struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Cause         string                 `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unproven) Reset() {
+	*x = Unproven{}
+	mi := &file_api_origin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unproven) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unproven) ProtoMessage() {}
+
+func (x *Unproven) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unproven.ProtoReflect.Descriptor instead.
+func (*Unproven) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Unproven) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *Unproven) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
+type HashRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          *File                  `protobuf:"bytes,1,opt,name=file,proto3" json:"file,omitempty"`   // its path and size
+	Round         string                 `protobuf:"bytes,2,opt,name=round,proto3" json:"round,omitempty"` // requests of one round share a reading
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashRequest) Reset() {
+	*x = HashRequest{}
+	mi := &file_api_origin_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashRequest) ProtoMessage() {}
+
+func (x *HashRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashRequest.ProtoReflect.Descriptor instead.
+func (*HashRequest) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *HashRequest) GetFile() *File {
+	if x != nil {
+		return x.File
+	}
+	return nil
+}
+
+func (x *HashRequest) GetRound() string {
+	if x != nil {
+		return x.Round
+	}
+	return ""
+}
+
+type HashResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"` // empty if the origin has no good copy of that size
+	Pending       bool                   `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
+	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"` // the archive is sending nothing
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *HashResponse) Reset() {
+	*x = HashResponse{}
+	mi := &file_api_origin_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *HashResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*HashResponse) ProtoMessage() {}
+
+func (x *HashResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use HashResponse.ProtoReflect.Descriptor instead.
+func (*HashResponse) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *HashResponse) GetHash() []byte {
+	if x != nil {
+		return x.Hash
+	}
+	return nil
+}
+
+func (x *HashResponse) GetPending() bool {
+	if x != nil {
+		return x.Pending
+	}
+	return false
+}
+
+func (x *HashResponse) GetStalled() bool {
+	if x != nil {
+		return x.Stalled
+	}
+	return false
+}
+
+type CompareRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	Round         string                 `protobuf:"bytes,2,opt,name=round,proto3" json:"round,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareRequest) Reset() {
+	*x = CompareRequest{}
+	mi := &file_api_origin_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareRequest) ProtoMessage() {}
+
+func (x *CompareRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
+func (*CompareRequest) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *CompareRequest) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+func (x *CompareRequest) GetRound() string {
+	if x != nil {
+		return x.Round
+	}
+	return ""
+}
+
+type CompareResponse struct {
+	state         protoimpl.MessageState   `protogen:"open.v1"`
+	Answers       map[string]*HashResponse `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by origin; one that is down has none
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CompareResponse) Reset() {
+	*x = CompareResponse{}
+	mi := &file_api_origin_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CompareResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CompareResponse) ProtoMessage() {}
+
+func (x *CompareResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
+func (*CompareResponse) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *CompareResponse) GetAnswers() map[string]*HashResponse {
+	if x != nil {
+		return x.Answers
+	}
+	return nil
+}
+
 var File_api_origin_proto protoreflect.FileDescriptor
 
 const file_api_origin_proto_rawDesc = "" +
@@ -134,12 +426,37 @@ const file_api_origin_proto_rawDesc = "" +
 	"\x10api/origin.proto\x12\atess.v1\x1a\x10api/common.proto\"H\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12#\n" +
-	"\rallow_missing\x18\x02 \x01(\bR\fallowMissing\"M\n" +
+	"\rallow_missing\x18\x02 \x01(\bR\fallowMissing\"\xd1\x01\n" +
 	"\fListResponse\x12#\n" +
 	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\x12\x18\n" +
-	"\amissing\x18\x02 \x03(\tR\amissing2@\n" +
+	"\amissing\x18\x02 \x03(\tR\amissing\x12-\n" +
+	"\bunproven\x18\x03 \x03(\v2\x11.tess.v1.UnprovenR\bunproven\x12#\n" +
+	"\rempty_folders\x18\x04 \x03(\tR\femptyFolders\x12\x16\n" +
+	"\x06inodes\x18\x05 \x03(\x06R\x06inodes\x12\x16\n" +
+	"\x06linked\x18\x06 \x03(\bR\x06linked\"4\n" +
+	"\bUnproven\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\"F\n" +
+	"\vHashRequest\x12!\n" +
+	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\tR\x05round\"V\n" +
+	"\fHashResponse\x12\x12\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
+	"\apending\x18\x02 \x01(\bR\apending\x12\x18\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\":\n" +
+	"\x0eCompareRequest\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
+	"\x05round\x18\x02 \x01(\tR\x05round\"\xa5\x01\n" +
+	"\x0fCompareResponse\x12?\n" +
+	"\aanswers\x18\x01 \x03(\v2%.tess.v1.CompareResponse.AnswersEntryR\aanswers\x1aQ\n" +
+	"\fAnswersEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.tess.v1.HashResponseR\x05value:\x028\x012u\n" +
 	"\aArchive\x125\n" +
-	"\x04List\x12\x14.tess.v1.ListRequest\x1a\x15.tess.v1.ListResponse0\x01B\x16Z\x14example.org/tess/apib\x06proto3"
+	"\x04List\x12\x14.tess.v1.ListRequest\x1a\x15.tess.v1.ListResponse0\x01\x123\n" +
+	"\x04Hash\x12\x14.tess.v1.HashRequest\x1a\x15.tess.v1.HashResponse2H\n" +
+	"\bReplicas\x12<\n" +
+	"\aCompare\x12\x17.tess.v1.CompareRequest\x1a\x18.tess.v1.CompareResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_origin_proto_rawDescOnce sync.Once
@@ -153,21 +470,35 @@ func file_api_origin_proto_rawDescGZIP() []byte {
 	return file_api_origin_proto_rawDescData
 }
 
-var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_api_origin_proto_goTypes = []any{
-	(*ListRequest)(nil),  // 0: tess.v1.ListRequest
-	(*ListResponse)(nil), // 1: tess.v1.ListResponse
-	(*File)(nil),         // 2: tess.v1.File
+	(*ListRequest)(nil),     // 0: tess.v1.ListRequest
+	(*ListResponse)(nil),    // 1: tess.v1.ListResponse
+	(*Unproven)(nil),        // 2: tess.v1.Unproven
+	(*HashRequest)(nil),     // 3: tess.v1.HashRequest
+	(*HashResponse)(nil),    // 4: tess.v1.HashResponse
+	(*CompareRequest)(nil),  // 5: tess.v1.CompareRequest
+	(*CompareResponse)(nil), // 6: tess.v1.CompareResponse
+	nil,                     // 7: tess.v1.CompareResponse.AnswersEntry
+	(*File)(nil),            // 8: tess.v1.File
 }
 var file_api_origin_proto_depIdxs = []int32{
-	2, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
-	0, // 1: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
-	1, // 2: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	8, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
+	2, // 1: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
+	8, // 2: tess.v1.HashRequest.file:type_name -> tess.v1.File
+	7, // 3: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
+	4, // 4: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
+	0, // 5: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
+	3, // 6: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
+	5, // 7: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
+	1, // 8: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
+	4, // 9: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
+	6, // 10: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
+	8, // [8:11] is the sub-list for method output_type
+	5, // [5:8] is the sub-list for method input_type
+	5, // [5:5] is the sub-list for extension type_name
+	5, // [5:5] is the sub-list for extension extendee
+	0, // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_origin_proto_init() }
@@ -182,9 +513,9 @@ func file_api_origin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_origin_proto_rawDesc), len(file_api_origin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   8,
 			NumExtensions: 0,
-			NumServices:   1,
+			NumServices:   2,
 		},
 		GoTypes:           file_api_origin_proto_goTypes,
 		DependencyIndexes: file_api_origin_proto_depIdxs,

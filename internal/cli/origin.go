@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"path/filepath"
 
 	"github.com/spf13/cobra"
 
@@ -18,7 +19,7 @@ func newOriginCommand() *cobra.Command {
 	var cfg origin.Config
 	var spool units.Size
 	cmd := newRoleCommand(api.Role_ROLE_ORIGIN, "Serve an archive to the caches", &options, func(ctx context.Context, n *node.Node) (err error) {
-		where.Dial = n.Dialer.DialContext
+		where.Dial, where.Roster = n.Dialer.DialContext, filepath.Join(n.Dir, "data-servers")
 		if cfg.Archive, err = archive.Open(where); err != nil {
 			return err
 		}

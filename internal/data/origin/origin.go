@@ -10,9 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 
-	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
@@ -89,8 +87,7 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 	if err != nil {
 		return err
 	}
-	if name, _ := archive.Clean(file.GetPath()); name != file.GetPath() || name == "" || file.GetObject() != "" ||
-		len(file.GetOrigins()) > 0 && !slices.Contains(file.GetOrigins(), s.Name) {
+	if name, _ := archive.Clean(file.GetPath()); name != file.GetPath() || name == "" || file.GetObject() != "" {
 		return fmt.Errorf("%q is not a file of origin %s: %w", file.GetPath(), s.Name, content.ErrUnavailable)
 	}
 	tree, closer, err := s.trees.open(ctx, file, req, out)
@@ -131,41 +128,3 @@ func (s *server) blocks(ctx context.Context, req content.Request, out *content.S
 type readerFunc func([]byte) (int, error)
 
 func (f readerFunc) Read(p []byte) (int, error) { return f(p) }
-
-func stamps(origin string, e archive.Entry) map[string]uint64 {
-	if e.Stamp == 0 {
-		return nil
-	}
-	return map[string]uint64{origin: e.Stamp}
-}
-
-// List implements api.ArchiveHandler.
-func (s *server) List(ctx context.Context, req *api.ListRequest, stream *connect.ServerStream[api.ListResponse]) error {
-	const pageSize = 4096
-	page := &api.ListResponse{}
-	found := func(e archive.Entry) error {
-		page.Files = append(page.Files, &api.File{Path: e.Path, Size: e.Size, Stamps: stamps(s.Name, e)})
-		if len(page.Files) < pageSize {
-			return nil
-		}
-		defer page.Reset()
-		return stream.Send(page)
-	}
-	for _, typed := range req.GetPaths() {
-		path, err := archive.Clean(typed)
-		if err == nil {
-			err = s.archive.List(ctx, path, found)
-		}
-		switch {
-		case errors.Is(err, archive.ErrMissing) && req.GetAllowMissing():
-			page.Missing = append(page.Missing, typed)
-		case errors.Is(err, archive.ErrMissing):
-			return connect.NewError(connect.CodeNotFound, err)
-		case errors.Is(err, archive.ErrInvalid):
-			return connect.NewError(connect.CodeInvalidArgument, err)
-		case err != nil:
-			return connect.NewError(connect.CodeUnavailable, err)
-		}
-	}
-	return stream.Send(page)
-}

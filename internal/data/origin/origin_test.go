@@ -303,8 +303,7 @@ func TestOnlyTheArchivesFilesAreServedAndOnlyToCaches(t *testing.T) {
 	t.Parallel()
 	s := newSite(t, nil)
 	s.check(os.Symlink(s.log, s.dir+"/link"))
-	for _, entry := range []*api.File{{Path: "absent"}, {Path: "../file"}, {Path: s.log}, {Path: "link"}, {Path: "."}, {Id: 1},
-		{Path: "file", Size: s.entry.Size, Origins: []string{"another"}}} {
+	for _, entry := range []*api.File{{Path: "absent"}, {Path: "../file"}, {Path: s.log}, {Path: "link"}, {Path: "."}, {Id: 1}} {
 		s.entry = entry
 		if err := s.read(); !errors.Is(err, content.ErrUnavailable) {
 			t.Errorf("%v: got %v", entry, err)

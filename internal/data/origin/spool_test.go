@@ -19,15 +19,15 @@ import (
 
 func TestTheArchiveSendsAFileOnceIfAChecksumVouchesForIt(t *testing.T) {
 	t.Parallel()
-	for witness, want := range map[string]int64{"catalogue": 1, "archive": 1, "wrong archive": 2, "none": 2} {
+	for witness, want := range map[string]int64{"catalogue": 1, "archive": 1, "none": 2} {
 		var gets atomic.Int64
 		var s *site
 		s = newSpoolingSite(t, 1<<30, func(files http.Handler, w http.ResponseWriter, r *http.Request) {
 			if r.Method == http.MethodGet {
 				gets.Add(1)
 			}
-			if sum, ok := map[string]uint32{"archive": adler32.Checksum(s.data), "wrong archive": 7}[witness]; ok && r.Header.Get("Want-Digest") == "adler32" {
-				w.Header().Set("Digest", fmt.Sprintf("md5=eA==, ADLER32=%08x", sum))
+			if witness == "archive" && r.Header.Get("Want-Digest") == "adler32" {
+				w.Header().Set("Digest", fmt.Sprintf("md5=eA==, ADLER32=%08x", adler32.Checksum(s.data)))
 			}
 			files.ServeHTTP(w, r)
 		})

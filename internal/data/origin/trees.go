@@ -12,6 +12,7 @@ import (
 	"slices"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -32,16 +33,19 @@ type trees struct {
 	node    *node.Node
 	archive archive.Archive
 	custody api.CustodyClient
+	copies  api.ReplicasClient
 	dir     string
 	trouble trouble
 
 	spool      *spool
 	preparing  preparations
+	hashings   hashings
 	wholeBytes prometheus.Counter
 }
 
 func openTrees(life context.Context, n *node.Node, cfg Config) (_ *trees, err error) {
 	t := &trees{life: life, node: n, archive: cfg.Archive, dir: filepath.Join(n.Dir, "trees"), custody: api.NewCustodyClient(n.Control, dial.MatchmakerURL)}
+	t.copies, t.hashings.byRound = api.NewReplicasClient(n.Control, dial.MatchmakerURL), map[string]hashing{}
 	t.trouble = trouble{node: n, aside: map[string]verdict{}}
 	t.preparing = preparations{turns: make(chan struct{}, readers), byFile: map[string]*preparation{}}
 	if t.spool, err = openSpool(filepath.Join(n.Dir, "spool"), cfg.SpoolSize); err != nil {
@@ -107,34 +111,52 @@ func (t *trees) open(ctx context.Context, file *api.File, req content.Request, o
 	}
 }
 
-// make believes a reading that has the logged hash, or the catalogue's or the archive's adler32, and any other only once a second one agrees.
-// So one bad transfer neither condemns a replica nor gives a file its hash.
-func (t *trees) make(p *preparation, file *api.File) (*content.Tree, error) {
+// make believes a reading that has the logged hash, the catalogue's or the archive's adler32, or another copy's hash, and any other
+// only once a second one agrees. So one bad transfer neither condemns a replica nor gives a file its hash.
+func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error) {
+	ctx, cancel := context.WithCancel(t.life)
+	defer cancel()
+	adler32, unchecked := file.Adler32, file.Adler32 == nil && len(file.GetHash()) == 0
+	if unchecked { // before the stamps, which XRootD changes when it stores a checksum
+		if adler32, err = t.keptAdler32(file); err != nil {
+			return nil, err
+		}
+	}
 	// Taken first: if the file is replaced meanwhile, the next listing must not pass for these bytes.
 	listed, err := t.list(file)
 	if err != nil {
 		return nil, err
 	}
-	adler32 := file.Adler32
-	if adler32 == nil && len(file.GetHash()) == 0 {
-		adler32 = t.archive.Adler32(t.life, file.GetPath())
-	}
+	t.settle(p, listed)
 	var earlier []uint32
+	var dissent string
 	for range mostHashings {
+		others := func() (poll, error) { return nil, nil }
+		if unchecked {
+			others = t.startPoll(ctx, p, file, listed)
+		}
 		r, err := t.hash(p, file, adler32 != nil)
 		if err != nil {
 			return nil, err
 		}
+		copies, err := others()
 		repeated := slices.Contains(earlier, r.crc)
-		believed := repeated || adler32 != nil && *adler32 == r.adler32 || content.HashFrom(file.GetHash()) == r.tree.Hash
+		believed := repeated || adler32 != nil && *adler32 == r.adler32 || content.HashFrom(file.GetHash()) == r.tree.Hash || copies.has(r.tree.Hash)
 		earlier = append(earlier, r.crc)
-		if !believed {
+		if err == nil && !believed {
 			var again uint32
 			again, err = t.checksum(p, file)
 			repeated, earlier = again == r.crc, append(earlier, again)
 		}
 		var fault string
-		if err == nil && (believed || repeated) {
+		switch before := dissent; {
+		case err != nil || !believed && !repeated:
+		case unchecked && adler32 != nil && *adler32 != r.adler32:
+			fault, err = t.blameOnChecksum(file, r.adler32, *adler32)
+		case copies.dissent(r.tree.Hash) != "": // the other's reading may be the bad one
+			dissent = copies.dissent(r.tree.Hash)
+			fault, repeated = dissent, dissent == before
+		default:
 			p.watchdog.Pause()
 			fault, err = t.judge(file, listed, r.tree, r.adler32, repeated)
 			p.watchdog.Resume()
@@ -157,31 +179,65 @@ func (t *trees) make(p *preparation, file *api.File) (*content.Tree, error) {
 	return nil, t.trouble.note(fmt.Errorf("the archive gave different bytes in %d readings of %q", len(earlier), file.GetPath()))
 }
 
+func (t *trees) keptAdler32(file *api.File) (*uint32, error) {
+	defer t.trouble.asking()(true)
+	sum, err := t.archive.Adler32(t.life, file.GetPath())
+	if err != nil {
+		return nil, t.trouble.note(fmt.Errorf("cannot ask the archive for a checksum: %w", err))
+	}
+	return sum, nil
+}
+
+// blameOnChecksum returns the fault of a reading that lacks the archive's own adler32, unless the file was replaced meanwhile.
+func (t *trees) blameOnChecksum(file *api.File, read, kept uint32) (fault string, err error) {
+	now, err := t.keptAdler32(file)
+	if err == nil && (now == nil || *now != kept) {
+		err = fmt.Errorf("%q changed while it was read", file.GetPath())
+	}
+	return fmt.Sprintf("has adler32 %08x, and its archive says %08x", read, kept), err
+}
+
+// settle waits until a write to the file would change its stamps, so that they stand for the bytes that are read next.
+func (t *trees) settle(p *preparation, listed archive.Entry) {
+	if listed.Settle > 0 {
+		p.watchdog.Pause()
+		defer p.watchdog.Resume()
+		time.Sleep(listed.Settle)
+	}
+}
+
 // current reports, once a hash is logged, whether the bytes that it was made from may be sent without another look at the archive.
-// Until then, a list of files with no adler32 could not be told from this entry, though the file had been replaced.
+// Until then, a list of files could not be told from this entry, though the file had been replaced.
 func (t *trees) current(file *api.File, listed archive.Entry) bool {
 	if file.Adler32 != nil || len(file.GetHash()) > 0 {
 		return true
 	}
 	now, err := t.list(file)
-	return err == nil && now == listed && now.Stamp != 0
+	return err == nil && now.Same(listed) && now.Stamp != 0
 }
 
 // list leaves it to the reading to report a file that is missing or cannot be served.
-func (t *trees) list(file *api.File) (listed archive.Entry, err error) {
+func (t *trees) list(file *api.File) (archive.Entry, error) {
 	defer t.trouble.asking()(true)
-	err = t.archive.List(t.life, file.GetPath(), func(e archive.Entry) error {
-		if e.Path != file.GetPath() {
+	listed, err := t.look(t.life, file.GetPath())
+	if err != nil && !errors.Is(err, archive.ErrMissing) && !errors.Is(err, archive.ErrInvalid) && !errors.Is(err, archive.ErrUnproven) {
+		return listed, t.trouble.note(fmt.Errorf("cannot list the archive: %w", err))
+	}
+	return listed, nil
+}
+
+func (t *trees) look(ctx context.Context, name string) (listed archive.Entry, err error) {
+	err = t.archive.List(ctx, name, func(e archive.Entry) error {
+		if e.Path != name || e.EmptyFolder {
 			return archive.ErrInvalid // a folder
 		}
 		listed = e
 		return nil
 	})
-	if err != nil && !errors.Is(err, archive.ErrMissing) && !errors.Is(err, archive.ErrInvalid) {
-		return listed, t.trouble.note(fmt.Errorf("cannot list the archive: %w", err))
-	}
-	return listed, nil
+	return listed, err
 }
+
+func (t *trees) logPatience() time.Duration { return max(t.node.Directory().Lease(), 10*time.Second) }
 
 // judge says what is wrong with a replica, if anything. Only the log's hash counts:
 // the one in a request is not covered by the reader's capability.
@@ -189,17 +245,19 @@ func (t *trees) judge(file *api.File, listed archive.Entry, tree *content.Tree, 
 	if file.Adler32 != nil && sum != file.GetAdler32() {
 		return fmt.Sprintf("has adler32 %08x, and the catalogue says %08x", sum, file.GetAdler32()), nil
 	}
-	ctx, cancel := context.WithTimeout(t.life, max(t.node.Directory().Lease(), 10*time.Second))
+	ctx, cancel := context.WithTimeout(t.life, t.logPatience())
 	defer cancel()
 	logged, err := dial.Retry(ctx, 250*time.Millisecond, t.custody.SetHash, &api.SetHashRequest{File: file.GetId(), Hash: tree.Hash[:], Stamps: stamps(t.node.Name, listed)})
-	if err != nil {
+	if refusal, ok := errors.AsType[*connect.Error](err); ok && refusal.Code() == connect.CodeFailedPrecondition && connect.IsWireError(err) {
+		return refusal.Message(), nil
+	} else if err != nil {
 		return "", fmt.Errorf("log the hash of %q: %w", file.GetPath(), err)
 	}
 	if bytes.Equal(logged.GetHash(), tree.Hash[:]) {
 		return "", nil
 	}
 	fault = fmt.Sprintf("has BLAKE3 hash %s, and had %x when it was first read", tree.Hash, logged.GetHash())
-	onlyCopy := len(file.GetOrigins()) == 1 || len(t.node.Directory().Servers(api.Role_ROLE_ORIGIN, "")) == 1
+	onlyCopy := slices.Equal(file.GetOrigins(), []string{t.node.Name}) || len(t.node.Directory().Servers(api.Role_ROLE_ORIGIN, "")) == 1
 	if !repeated || !onlyCopy {
 		return fault, nil
 	}

@@ -13,34 +13,68 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
-// An error that is neither of these may pass, so the caller tries again later.
+// An error that is not ErrMissing or ErrInvalid may pass, so the caller tries again later.
 var (
-	// ErrMissing says that the archive has no such file.
+	// ErrMissing says that the archive has been shown to have no such file.
 	ErrMissing = errors.New("not in the archive")
+	// ErrUnproven says that a path was not found, or not all of it, where a fault would look the same.
+	ErrUnproven = errors.New("may have files that cannot be seen")
 	// ErrInvalid says that a path leaves the archive, or names something that cannot be served.
 	ErrInvalid = errors.New("cannot be served")
 )
 
-// Archive is safe for concurrent use. Its paths are those that Clean returns.
-type Archive interface {
+// A Source gives the bytes of files.
+type Source interface {
 	// Read returns length bytes of a file from offset, and the size that the file has now.
 	// The reader ends early if the file does.
 	Read(ctx context.Context, path string, offset, length int64) (r io.ReadCloser, size int64, err error)
-	// List calls found for the file at path, or for each one under it.
-	List(ctx context.Context, path string, found func(Entry) error) error
-	// Adler32 returns the archive's own checksum of a file, or nil if it gives none.
-	Adler32(ctx context.Context, path string) *uint32
 }
 
-// Entry is a file in a listing.
+// Archive is safe for concurrent use. Its paths are those that Clean returns.
+type Archive interface {
+	Source
+	// List calls found for the file at path, or for each file and empty folder under it.
+	List(ctx context.Context, path string, found func(Entry) error) error
+	// Adler32 returns the archive's own checksum of a file, or nil if it keeps none.
+	Adler32(ctx context.Context, path string) (*uint32, error)
+}
+
+// Entry is a file in a listing. It is the same whether the file is listed alone or in its folder.
 type Entry struct {
-	Path string
-	Size int64
-	// Stamp changes when the file is replaced, and is 0 if the archive does not tell.
-	// It is the same whether the file is listed alone or in its folder.
-	Stamp uint64
+	Path        string
+	EmptyFolder bool // and no file
+	Size        int64
+	// Stamp and Mark change when the file is replaced, and each is 0 if the archive does not tell. Stamp is of
+	// its times or tag, and Mark of its inode and of its other copies. Catalogues keep both, so neither can be redefined.
+	Stamp, Mark uint64
+	// Weak says that they rest on the size and the date alone, which another file can be given.
+	Weak bool
+	// Settle is how long the file could still be written without a change to them, since clocks tick.
+	Settle time.Duration
+	// Inode is the same for all paths that lead to one file, or 0. Linked says that this one is known to pass a symlink.
+	Inode  uint64
+	Linked bool
+	// Copies are the servers that each hold the file.
+	Copies []Source
+}
+
+// Same reports whether two listings of a path show no change.
+func (e Entry) Same(other Entry) bool {
+	return e.Size == other.Size && e.Stamp == other.Stamp && e.Mark == other.Mark
+}
+
+// settle is Entry.Settle for a file that was changed at some time by another machine's clock.
+func settle(changed time.Time, tick time.Duration) time.Duration {
+	const skew = 5 * time.Minute
+	if time.Since(changed) > skew {
+		return 0
+	}
+	return tick + tick/16
 }
 
 func stamp(marks ...string) uint64 {
@@ -61,6 +95,8 @@ type Config struct {
 	Credentials string
 	// CA names a file of PEM certificates to trust instead of the system's.
 	CA string
+	// Roster names the file in which an XRootD cluster's data servers are remembered.
+	Roster string
 	// Dial makes the connections; nil dials directly.
 	Dial func(ctx context.Context, network, address string) (net.Conn, error)
 }
@@ -70,6 +106,14 @@ func (c Config) Remote() bool { return strings.Contains(c.Location, "://") }
 
 // Open checks the configuration. It does not need a server to be up.
 func Open(cfg Config) (Archive, error) {
+	b, err := openBackend(cfg)
+	if err != nil {
+		return nil, err
+	}
+	return guard(b, cfg.Remote()), nil
+}
+
+func openBackend(cfg Config) (backend, error) {
 	if !cfg.Remote() {
 		return openDirectory(cfg.Location)
 	}
@@ -106,6 +150,16 @@ func missing(name string) error { return fmt.Errorf("%q is %w", name, ErrMissing
 // vanished is not ErrMissing, which would pass for an archive that has none of what was asked for.
 func vanished(name string) error {
 	return fmt.Errorf("%q %w: it is a broken symlink, or changed while its folder was listed", name, ErrInvalid)
+}
+
+// each asks some servers at once, and returns the first error.
+func each[T any](servers []T, ask func(int, T) error) error {
+	var group errgroup.Group
+	group.SetLimit(32)
+	for i, s := range servers {
+		group.Go(func() error { return ask(i, s) })
+	}
+	return group.Wait()
 }
 
 type readCloser struct {

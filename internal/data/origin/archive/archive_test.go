@@ -58,6 +58,9 @@ func open(t *testing.T, cfg Config) Archive {
 func list(t *testing.T, a Archive, name string) (map[string]int64, error) {
 	sizes := map[string]int64{}
 	return sizes, a.List(t.Context(), name, func(e Entry) error {
+		if e.EmptyFolder {
+			return nil
+		}
 		if _, twice := sizes[e.Path]; twice {
 			t.Errorf("%s is listed twice", e.Path)
 		}

@@ -12,8 +12,6 @@ import (
 	"strings"
 	"testing"
 
-	"golang.org/x/net/webdav"
-
 	"example.org/tess/internal/data/content"
 	"example.org/tess/internal/platform/node/nodetest"
 	"example.org/tess/internal/platform/waittest"
@@ -54,7 +52,7 @@ func TestRealXRootDCluster(t *testing.T) {
 	check(t, os.WriteFile(top+"/token", []byte("eyJ0eXAiOiJKV1QifQ.e30.c2ln\n"), 0o600))
 	a := open(t, Config{Location: fmt.Sprint("https://localhost:", port), CA: top + "/cert.pem", Credentials: top + "/token"})
 	waittest.Until(t, "the cluster to form", func() bool {
-		servers, _ := a.(webDAV).dataServers(t.Context(), fmt.Sprint("localhost:", port), "/", 0)
+		servers, _ := a.(*guarded).backend.(webDAV).dataServers(t.Context(), fmt.Sprint("localhost:", port), "/", 0)
 		return len(servers) == 3
 	})
 	conforms(t, a)
@@ -92,22 +90,6 @@ func TestRealXRootDCluster(t *testing.T) {
 	run("down", top+"/server3")
 	if got, err := list(t, a, "many"); err == nil || errors.Is(err, ErrMissing) {
 		t.Errorf("with a server down, the listing has %d files: %v", len(got), err)
-	}
-}
-
-func TestAnotherRedirectorIsNotTakenForACluster(t *testing.T) {
-	dav := &webdav.Handler{FileSystem: webdav.Dir(writeSample(t, t.TempDir())), LockSystem: webdav.NewMemLS()}
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Header().Set("Server", "XrootD/v5")
-		dav.ServeHTTP(w, r)
-	}))
-	defer server.Close()
-	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		http.Redirect(w, r, server.URL+r.URL.EscapedPath(), http.StatusTemporaryRedirect)
-	}))
-	defer front.Close()
-	if got, err := list(t, open(t, Config{Location: front.URL}), "run"); err != nil || len(got) != 3 {
-		t.Errorf("got %v, %v", got, err)
 	}
 }
 

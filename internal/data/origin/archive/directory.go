@@ -10,13 +10,14 @@ import (
 	"path"
 	"slices"
 	"syscall"
+	"time"
 )
 
 // directory goes through os.Root, which no path or symlink can leave. It opens
 // the root for each call, so that it follows a file system that is mounted again.
 type directory string
 
-func openDirectory(dir string) (Archive, error) {
+func openDirectory(dir string) (backend, error) {
 	root, err := os.OpenRoot(dir)
 	if err != nil {
 		return nil, fmt.Errorf("open the archive: %w", err)
@@ -45,9 +46,6 @@ func (d directory) Read(_ context.Context, name string, offset, length int64) (i
 	defer root.Close()
 	// Without O_NONBLOCK, opening a named pipe would wait for ever.
 	f, err := root.OpenFile(name, os.O_RDONLY|syscall.O_NONBLOCK, 0)
-	if errors.Is(err, fs.ErrNotExist) && isEmpty(root) {
-		return nil, 0, fmt.Errorf("the archive %s is empty; is it mounted?", d)
-	}
 	if err != nil {
 		return nil, 0, classify(name, err)
 	}
@@ -61,20 +59,48 @@ func (d directory) Read(_ context.Context, name string, offset, length int64) (i
 	return readCloser{io.NewSectionReader(f, offset, length), f}, info.Size(), nil
 }
 
-func (directory) Adler32(context.Context, string) *uint32 { return nil }
+func (directory) Adler32(context.Context, string) (*uint32, error) { return nil, nil }
 
 func notRegular(name string) error {
 	return fmt.Errorf("%q %w: it is not a regular file", name, ErrInvalid)
 }
 
-func isEmpty(root *os.Root) bool {
-	dir, err := root.Open(".")
+func (d directory) String() string { return string(d) }
+
+func (d directory) volumes(context.Context, string, bool) ([]volume, error) { return []volume{d}, nil }
+
+func (d directory) entries(_ context.Context, folder string) (map[string]bool, error) {
+	root, err := os.OpenRoot(string(d))
 	if err != nil {
-		return false
+		return nil, err
 	}
-	defer dir.Close()
-	_, err = dir.Readdirnames(1)
-	return errors.Is(err, io.EOF)
+	defer root.Close()
+	if info, err := root.Stat(folder); err == nil && !info.IsDir() {
+		return nil, errNotFolder
+	}
+	entries, err := fs.ReadDir(root.FS(), folder)
+	if err != nil {
+		return nil, classify(folder, err)
+	}
+	names := map[string]bool{}
+	for _, e := range entries {
+		names[e.Name()] = true
+	}
+	return names, nil
+}
+
+// localEntry uses the change time, which a copy cannot keep, and the inode, since files written together share their times.
+func localEntry(name string, info fs.FileInfo, linked bool) Entry {
+	st := info.Sys().(*syscall.Stat_t)
+	tick := 10 * time.Millisecond // the kernel's longest
+	if st.Ctim.Nsec == 0 {
+		tick = 2 * time.Second // the file system keeps only seconds, or pairs of them
+	}
+	return Entry{
+		Path: name, Size: info.Size(), Stamp: stamp(fmt.Sprint(st.Mtim, st.Ctim)), Mark: stamp(fmt.Sprint(st.Ino)),
+		Settle: settle(time.Unix(st.Ctim.Unix()), tick),
+		Inode:  stamp(fmt.Sprint(st.Dev, st.Ino, st.Size, st.Mtim, st.Ctim)), Linked: linked,
+	}
 }
 
 func (d directory) List(ctx context.Context, name string, found func(Entry) error) error {
@@ -90,20 +116,23 @@ func (d directory) List(ctx context.Context, name string, found func(Entry) erro
 	if !info.IsDir() && !info.Mode().IsRegular() {
 		return notRegular(name)
 	}
-	return walk(ctx, root, name, info, nil, found)
+	linked := false
+	for above := name; above != "." && !linked; above = path.Dir(above) {
+		link, err := root.Lstat(above)
+		linked = err == nil && link.Mode().Type() == fs.ModeSymlink
+	}
+	return walk(ctx, root, name, info, linked, nil, found)
 }
 
 // walk follows symlinks, but not back into a folder that it is in. A link that
 // is broken or leaves the archive is an error, since a dataset that silently
 // lacked a file would give wrong answers. Sockets, pipes and devices are skipped.
-func walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, above []fs.FileInfo, found func(Entry) error) error {
+func walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, linked bool, above []fs.FileInfo, found func(Entry) error) error {
 	if _, err := Clean(name); err != nil {
 		return err
 	}
 	if info.Mode().IsRegular() {
-		// A copy can keep the old file's modification time, but not its change time.
-		st := info.Sys().(*syscall.Stat_t)
-		return found(Entry{name, info.Size(), stamp(fmt.Sprint(st.Mtim, st.Ctim))})
+		return found(localEntry(name, info, linked))
 	}
 	if !info.IsDir() || slices.ContainsFunc(above, func(a fs.FileInfo) bool { return os.SameFile(a, info) }) {
 		return nil
@@ -114,11 +143,15 @@ func walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, abo
 	} else if err != nil {
 		return classify(name, err)
 	}
+	if len(entries) == 0 {
+		return found(Entry{Path: name, EmptyFolder: true})
+	}
 	above = append(above, info)
 	for _, e := range entries {
 		child := path.Join(name, e.Name())
 		info, err := e.Info()
-		if err == nil && info.Mode().Type() == fs.ModeSymlink {
+		link := err == nil && info.Mode().Type() == fs.ModeSymlink
+		if link {
 			info, err = root.Stat(child)
 		}
 		if err != nil && errors.Is(classify(child, err), ErrMissing) {
@@ -126,7 +159,7 @@ func walk(ctx context.Context, root *os.Root, name string, info fs.FileInfo, abo
 		} else if err != nil {
 			return classify(child, err)
 		}
-		if err := walk(ctx, root, child, info, above, found); err != nil {
+		if err := walk(ctx, root, child, info, linked || link, above, found); err != nil {
 			return err
 		}
 	}

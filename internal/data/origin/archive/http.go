@@ -13,8 +13,11 @@ import (
 	"net/url"
 	"os"
 	"path"
+	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
+	"unicode"
 
 	"example.org/tess/internal/platform/liveness"
 )
@@ -29,7 +32,10 @@ type server struct {
 	transport *http.Transport
 	client    *http.Client
 	authorize func(*http.Request) error
+	xrootd    *atomic.Bool // it has been seen to be XRootD
 }
+
+func (s *server) String() string { return s.base.Host }
 
 func newServer(base *url.URL, cfg Config) (*server, error) {
 	transport := &http.Transport{DialContext: cfg.Dial, MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute, DisableCompression: true, TLSClientConfig: &tls.Config{}}
@@ -46,14 +52,27 @@ func newServer(base *url.URL, cfg Config) (*server, error) {
 			return nil, fmt.Errorf("%s holds no PEM certificate", cfg.CA)
 		}
 	}
-	client := &http.Client{Transport: keepPercent{transport}, CheckRedirect: func(req *http.Request, via []*http.Request) error {
-		// Go would repeat a redirected PROPFIND as a GET.
-		if len(via) >= 10 || req.Method != via[0].Method {
-			return http.ErrUseLastResponse
-		}
+	client := &http.Client{Transport: keepPath{transport}, CheckRedirect: checkRedirect}
+	return &server{base: *base, transport: transport, client: client, authorize: func(*http.Request) error { return nil }, xrootd: new(atomic.Bool)}, nil
+}
+
+func checkRedirect(req *http.Request, via []*http.Request) error {
+	// Go would repeat a redirected PROPFIND as a GET.
+	if len(via) >= 10 || req.Method != via[0].Method {
+		return http.ErrUseLastResponse
+	}
+	if via[0].URL.Scheme != "https" || req.URL.Scheme == "https" {
 		return nil
-	}}
-	return &server{base: *base, transport: transport, client: client, authorize: func(*http.Request) error { return nil }}, nil
+	}
+	// Go keeps credentials from other hosts, but not from the same one in the clear. XRootD can put them in the URL.
+	target, _ := url.PathUnescape(req.URL.String())
+	for _, header := range []string{"Authorization", "X-Amz-Security-Token"} {
+		req.Header.Del(header)
+		if secret := strings.TrimPrefix(via[0].Header.Get(header), "Bearer "); secret != "" && strings.Contains(target+req.URL.RawQuery, secret) {
+			return errors.New("it redirects to plain HTTP with the archive's token in the URL")
+		}
+	}
+	return nil
 }
 
 // url escapes all but unreserved characters: S3 signs that form, and some servers read "+" as a space.
@@ -93,19 +112,22 @@ func (s *server) do(ctx context.Context, method string, u *url.URL, header http.
 	watchdog.Pause()
 	body := resp.Body
 	resp.Body = readCloser{watchdog.Reader(body), closerFunc(func() error { defer cancel(nil); return body.Close() })}
-	if isXRootD(resp) && strings.Contains(u.Path, "?") {
+	if isXRootD(resp) {
+		s.xrootd.Store(true)
+	}
+	if s.xrootd.Load() && strings.Contains(u.Path, "?") {
 		_ = resp.Body.Close()
 		return nil, questionMark(u.Path)
 	}
 	return resp, nil
 }
 
-// keepPercent mends the redirects of XRootD 5, which leave "%" unescaped, so that "a%20b" would lead to "a b".
-type keepPercent struct{ http.RoundTripper }
+// keepPath mends the redirects of XRootD 5, which escape nothing, so that "a%20b" would lead to "a b" and "a\t" to "a".
+type keepPath struct{ http.RoundTripper }
 
-func (k keepPercent) RoundTrip(req *http.Request) (*http.Response, error) {
+func (k keepPath) RoundTrip(req *http.Request) (*http.Response, error) {
 	resp, err := k.RoundTripper.RoundTrip(req)
-	if err != nil || !isXRootD(resp) || !strings.Contains(req.URL.Path, "%") {
+	if err != nil || !isXRootD(resp) || !strings.ContainsFunc(req.URL.Path, func(r rune) bool { return r == '%' || unicode.IsControl(r) }) {
 		return resp, err
 	}
 	target, query, _ := strings.Cut(resp.Header.Get("Location"), "?")
@@ -124,8 +146,10 @@ func isXRootD(resp *http.Response) bool {
 }
 
 func questionMark(name string) error {
-	return fmt.Errorf("%q %w: XRootD ends a path at \"?\", and would serve another file; rename it", name, ErrInvalid)
+	return fmt.Errorf("%q %w: %w; rename it", name, ErrInvalid, errQuestionMark)
 }
+
+var errQuestionMark = errors.New(`XRootD ends a path at "?", and would serve another file`)
 
 // refusal takes only "not found" as final. An expired token, say, is the operator's to mend while jobs wait.
 func (s *server) refusal(name string, resp *http.Response) error {
@@ -146,6 +170,9 @@ func (s *server) head(ctx context.Context, name string) (_ Entry, contentType st
 		return Entry{}, "", err
 	}
 	defer resp.Body.Close()
+	if err := s.checkNotPage(ctx, name, resp); err != nil {
+		return Entry{}, "", err
+	}
 	contentType = resp.Header.Get("Content-Type")
 	switch {
 	case resp.StatusCode != http.StatusOK:
@@ -155,7 +182,17 @@ func (s *server) head(ctx context.Context, name string) (_ Entry, contentType st
 	case resp.ContentLength < 0:
 		return Entry{}, "", fmt.Errorf("%q %w: %s does not give its size", name, ErrInvalid, s.base.Host)
 	}
-	return Entry{name, resp.ContentLength, httpStamp(resp.Header.Get("ETag"), resp.Header.Get("Last-Modified"))}, contentType, nil
+	etag, modified := resp.Header.Get("ETag"), resp.Header.Get("Last-Modified")
+	return Entry{Path: name, Size: resp.ContentLength, Stamp: httpStamp(etag, modified), Weak: weakTag(etag, resp.ContentLength)}, contentType, nil
+}
+
+// weakTag reports whether an ETag is absent, is marked as weak, or is the size and the date in hexadecimal,
+// as those of nginx, Apache and Go's WebDAV are.
+func weakTag(etag string, size int64) bool {
+	etag, digits := strings.Trim(etag, "\" \t\r\n"), strconv.FormatInt(size, 16)
+	const dateDigits = 16 // in nanoseconds
+	return etag == "" || strings.HasPrefix(etag, "W/") || strings.HasPrefix(etag, digits+"-") || strings.Contains(etag, "-"+digits+"-") ||
+		strings.HasSuffix(etag, digits) && len(etag) <= dateDigits+len("-")+len(digits)
 }
 
 // httpStamp prefers the ETag, since an S3 listing gives the time in another form than HEAD does.
@@ -192,7 +229,7 @@ func (s *server) Read(ctx context.Context, name string, offset, length int64) (i
 	default:
 		err = s.refusal(name, resp)
 	}
-	if err != nil {
+	if err = cmp.Or(s.checkNotPage(ctx, name, resp), err); err != nil {
 		_ = resp.Body.Close()
 		return nil, 0, err
 	}

@@ -25,7 +25,7 @@ type s3 struct {
 	prefix string // empty, or ends in "/"
 }
 
-func openS3(base *url.URL, cfg Config) (Archive, error) {
+func openS3(base *url.URL, cfg Config) (backend, error) {
 	region := cmp.Or(base.Query().Get("region"), "us-east-1")
 	base.Scheme, base.RawQuery = strings.TrimPrefix(base.Scheme, "s3+"), ""
 	bucket, prefix, _ := strings.Cut(strings.TrimPrefix(strings.TrimSuffix(base.Path, "/")+"/", "/"), "/")
@@ -74,7 +74,7 @@ func (s s3) List(ctx context.Context, name string, found func(Entry) error) erro
 			return err
 		}
 	}
-	query, exists := url.Values{"list-type": {"2"}, "prefix": {folder}}, name == "."
+	query, exists := url.Values{"list-type": {"2"}, "prefix": {folder}}, false
 	for more := true; more; {
 		page, err := s.page(ctx, name, query)
 		switch {
@@ -96,7 +96,7 @@ func (s s3) List(ctx context.Context, name string, found func(Entry) error) erro
 			if cleaned, _ := Clean(child); cleaned != child || !strings.HasPrefix(object.Key, folder) {
 				return fmt.Errorf("key %q %w: it is not a plain path under %q", object.Key, ErrInvalid, folder)
 			}
-			if err := found(Entry{child, object.Size, httpStamp(object.ETag, "")}); err != nil {
+			if err := found(Entry{Path: child, Size: object.Size, Stamp: httpStamp(object.ETag, ""), Weak: weakTag(object.ETag, object.Size)}); err != nil {
 				return err
 			}
 		}
@@ -117,7 +117,27 @@ func (s s3) List(ctx context.Context, name string, found func(Entry) error) erro
 	return found(file)
 }
 
-func (s3) Adler32(context.Context, string) *uint32 { return nil }
+func (s3) Adler32(context.Context, string) (*uint32, error) { return nil, nil }
+
+func (s s3) volumes(context.Context, string, bool) ([]volume, error) { return []volume{s}, nil }
+
+// entries knows only the root, since a bucket's folders are no more than the names of its objects.
+func (s s3) entries(ctx context.Context, folder string) (map[string]bool, error) {
+	if folder != "." {
+		return nil, missing(folder)
+	}
+	page, err := s.page(ctx, folder, url.Values{"list-type": {"2"}, "prefix": {s.prefix}, "max-keys": {"2"}})
+	if errors.Is(err, errForbidden) {
+		return nil, errUnlisted
+	}
+	keys := map[string]bool{}
+	for _, object := range page.Contents {
+		if object.Key != s.prefix {
+			keys["/"+object.Key] = true // never a name that was looked for
+		}
+	}
+	return keys, err
+}
 
 func (s s3) page(ctx context.Context, name string, query url.Values) (page s3Page, err error) {
 	u := s.base
@@ -130,7 +150,7 @@ func (s s3) page(ctx context.Context, name string, query url.Values) (page s3Pag
 	if resp.StatusCode != http.StatusOK {
 		return page, s.refusal(name, resp)
 	}
-	if err := xml.NewDecoder(resp.Body).Decode(&page); err != nil {
+	if err := decodeWhole(resp.Body, &page); err != nil {
 		return page, fmt.Errorf("read the listing of %q from %s: %w", name, s.base.Host, err)
 	}
 	return page, nil

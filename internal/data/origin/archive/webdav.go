@@ -1,8 +1,8 @@
 package archive
 
 import (
+	"cmp"
 	"context"
-	"encoding/xml"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,27 +12,27 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
+	"sync/atomic"
+	"unicode"
 
 	"example.org/tess/internal/syntax/textfile"
 )
 
-const (
-	propfind = `<?xml version="1.0"?><propfind xmlns="DAV:"><prop><resourcetype/><getcontentlength/><getetag/><getlastmodified/></prop></propfind>`
-	maxDepth = 64 // past this, the server is following a loop of symlinks
-	listers  = 32 // servers of a cluster that are asked at once
-)
+const maxDepth = 64 // past this, the server is following a loop of symlinks
 
 // webDAV is an HTTP server that may also be able to list folders, or the manager of an XRootD cluster.
 type webDAV struct {
 	*server
-	credentials string
-	xrootPort   string // the manager's, if it is not that of its HTTP
+	credentials  string
+	xrootPort    string // if it is not that of its HTTP
+	xroot        *xrootClient
+	roster       *roster
+	memberScheme *atomic.Pointer[string] // that the manager's redirects have
+	inCluster    bool
 }
 
-func openWebDAV(base *url.URL, cfg Config) (_ Archive, err error) {
-	d, query := webDAV{credentials: cfg.Credentials}, base.Query()
+func openWebDAV(base *url.URL, cfg Config) (_ backend, err error) {
+	d, query := webDAV{credentials: cfg.Credentials, roster: &roster{file: cfg.Roster}, memberScheme: new(atomic.Pointer[string])}, base.Query()
 	d.xrootPort = query.Get("xroot-port")
 	if d.xrootPort != "" {
 		query.Del("xroot-port")
@@ -48,6 +48,7 @@ func openWebDAV(base *url.URL, cfg Config) (_ Archive, err error) {
 		}
 		return err
 	}
+	d.xroot = &xrootClient{transport: d.transport, secure: base.Scheme == "https", token: d.token, idle: map[string][]*xrootSession{}}
 	_, err = d.token()
 	return d, err
 }
@@ -81,35 +82,56 @@ func (d webDAV) List(ctx context.Context, name string, found func(Entry) error) 
 		}
 		return found(file)
 	}
+	if errors.Is(err, errQuestionMark) && strings.Contains(name, "?") { // perhaps a pattern
+		return unproven(name, "%w", errQuestionMark)
+	} else if err != nil {
+		return err
+	}
+	managed, err := d.managed(ctx, top)
+	if managed {
+		d.memberScheme.Store(&top.referral.member.Scheme)
+	}
 	switch {
-	case err != nil:
-		return err
-	case top.file != nil:
+	case err != nil && top.file != nil:
 		return found(*top.file)
-	case top.referral == nil:
-		return d.descend(ctx, []*server{d.server}, []davListing{top}, found)
+	case err != nil:
+		return d.needsXroot(err)
+	case managed && top.file != nil:
+		file, err := d.clusterFile(ctx, top)
+		if err != nil {
+			return err
+		}
+		return found(file)
+	case managed:
+		return d.listCluster(ctx, name, top.referral.manager, found)
 	}
-	members, err := d.members(ctx, name, top.referral)
-	if err != nil {
+	if top, err = d.complete(ctx, name, top); err != nil {
 		return err
+	} else if top.file != nil {
+		return found(*top.file)
 	}
-	return d.walk(ctx, name, members, true, found)
+	return d.descend(ctx, name, []webDAV{d}, []davListing{top}, nil, found)
 }
 
-// Adler32 asks as RFC 3230 says.
-func (d webDAV) Adler32(ctx context.Context, name string) *uint32 {
+// Adler32 asks as RFC 3230 says. A server that keeps no checksums may refuse the question, as XRootD does with 405.
+func (d webDAV) Adler32(ctx context.Context, name string) (*uint32, error) {
 	resp, err := d.do(ctx, http.MethodHead, d.url(name), http.Header{"Want-Digest": {"adler32"}}, nil)
-	if err != nil {
-		return nil
+	if errors.Is(err, ErrInvalid) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
 	}
 	defer resp.Body.Close()
+	if code := resp.StatusCode; code == http.StatusTooManyRequests || code == http.StatusUnauthorized || code > http.StatusNotImplemented {
+		return nil, d.refusal(name, resp)
+	}
 	for digest := range strings.SplitSeq(strings.ToLower(resp.Header.Get("Digest")), ",") {
 		digits, named := strings.CutPrefix(strings.TrimSpace(digest), "adler32=")
 		if sum, err := strconv.ParseUint(digits, 16, 32); named && err == nil && resp.StatusCode == http.StatusOK {
-			return new(uint32(sum))
+			return new(uint32(sum)), nil
 		}
 	}
-	return nil
+	return nil, nil
 }
 
 // plainFile asks about a file by HEAD. Some servers answer that for a folder too, but none gives a part of one.
@@ -133,181 +155,74 @@ func (d webDAV) plainFile(ctx context.Context, name string, refused unlisted) (E
 	return file, fmt.Errorf("%q %w: it is no file that can be read in parts, and %s", name, ErrInvalid, refused.Error())
 }
 
-// walk lists a folder on every server that has it. If they were seen to have it, none may lack it.
-func (d webDAV) walk(ctx context.Context, name string, servers []*server, mayLack bool, found func(Entry) error) error {
+// walk lists a folder on some servers. Unless they may lack it, they were seen to have it.
+// The servers in deeper join in at the folders that they export.
+func (d webDAV) walk(ctx context.Context, name string, servers []webDAV, deeper map[string][]webDAV, mayLack bool, found func(Entry) error) error {
 	if strings.Count(name, "/") > maxDepth {
 		return fmt.Errorf("%q %w: it is more than %d folders deep", name, ErrInvalid, maxDepth)
 	}
 	listings := make([]davListing, len(servers))
-	var group errgroup.Group
-	group.SetLimit(listers)
-	for i, s := range servers {
-		group.Go(func() (err error) {
-			listings[i], err = s.propfind(ctx, name, s.url(name+"/"))
-			switch _, refused := errors.AsType[unlisted](err); {
-			case errors.Is(err, ErrMissing) && mayLack:
-				return nil
-			case errors.Is(err, ErrMissing), listings[i].file != nil:
-				return vanished(name)
-			case refused:
-				return fmt.Errorf("the folder %q %w: %s", name, ErrInvalid, err.Error())
-			}
-			return err
-		})
-	}
-	if err := group.Wait(); err != nil {
+	err := each(servers, func(i int, s webDAV) (err error) {
+		listings[i], err = s.look(ctx, name, s.url(name+"/"))
+		switch _, refused := errors.AsType[unlisted](err); {
+		case errors.Is(err, ErrMissing) && mayLack:
+			return absent(s, name, func(folder, _ string) (map[string]bool, error) { return s.entries(ctx, folder) })
+		case errors.Is(err, ErrMissing), listings[i].file != nil:
+			return vanished(name)
+		case refused:
+			return fmt.Errorf("the folder %q %w: %s", name, ErrInvalid, err.Error())
+		}
+		return err
+	})
+	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(listings, func(l davListing) bool { return l.folder }) {
+	if len(servers) > 0 && !slices.ContainsFunc(listings, func(l davListing) bool { return l.folder }) {
 		return vanished(name)
 	}
-	return d.descend(ctx, servers, listings, found)
+	return d.descend(ctx, name, servers, listings, deeper, found)
 }
 
 // descend joins the servers' listings of a folder, and walks the folders in them.
-func (d webDAV) descend(ctx context.Context, servers []*server, listings []davListing, found func(Entry) error) error {
-	files, folders := map[string]Entry{}, map[string][]*server{}
+func (d webDAV) descend(ctx context.Context, name string, servers []webDAV, listings []davListing, deeper map[string][]webDAV, found func(Entry) error) (err error) {
+	files, folders := map[string]*Entry{}, map[string][]webDAV{}
 	for i, l := range listings {
 		for _, folder := range l.folders {
 			folders[folder] = append(folders[folder], servers[i])
 		}
 		for _, file := range l.files {
-			if other, twice := files[file.Path]; !twice {
-				files[file.Path] = file
-			} else if other.Size != file.Size {
-				return fmt.Errorf("%q %w: it has %d bytes on %s, and %d in another copy", file.Path, ErrInvalid, file.Size, servers[i].base.Host, other.Size)
+			if servers[i].inCluster && strings.ContainsFunc(file.Path, func(r rune) bool { return r <= unicode.MaxASCII && r != '\t' && unicode.IsControl(r) }) {
+				return fmt.Errorf("%q %w: an XRootD manager cannot redirect to a name with a control character; rename it", file.Path, ErrInvalid)
+			}
+			if files[file.Path], err = addCopy(files[file.Path], file, servers[i]); err != nil {
+				return err
 			}
 		}
 	}
-	for _, file := range slices.Sorted(maps.Keys(files)) {
-		if err := found(files[file]); err != nil {
+	if slices.ContainsFunc(listings, func(l davListing) bool { return l.folder && len(l.files)+len(l.folders) == 0 }) {
+		if err := found(Entry{Path: name, EmptyFolder: true}); err != nil {
 			return err
+		}
+	}
+	for _, file := range slices.Sorted(maps.Keys(files)) {
+		if err := found(*files[file]); err != nil {
+			return err
+		}
+	}
+	for export := range deeper {
+		for folder := export; folder != name && within(folder, name); folder = path.Dir(folder) {
+			if path.Dir(folder) == name {
+				folders[folder] = append([]webDAV{}, folders[folder]...)
+			}
 		}
 	}
 	for _, folder := range slices.Sorted(maps.Keys(folders)) {
-		if err := d.walk(ctx, folder, folders[folder], false, found); err != nil {
+		holders := slices.Concat(folders[folder], deeper[folder])
+		slices.SortFunc(holders, func(a, b webDAV) int { return cmp.Compare(a.base.Host, b.base.Host) })
+		holders = slices.CompactFunc(holders, func(a, b webDAV) bool { return a.base.Host == b.base.Host })
+		if err := d.walk(ctx, folder, holders, deeper, false, found); err != nil {
 			return err
 		}
 	}
 	return nil
-}
-
-// davListing is one server's answer about one path.
-type davListing struct {
-	file     *Entry // if the path is one
-	folder   bool
-	files    []Entry
-	folders  []string
-	referral *referral
-}
-
-// unlisted is a server's refusal of PROPFIND.
-type unlisted struct {
-	error
-	code   int
-	xrootd bool
-}
-
-func (s *server) propfind(ctx context.Context, name string, u *url.URL) (l davListing, err error) {
-	resp, err := s.do(ctx, "PROPFIND", u, http.Header{"Depth": {"1"}, "Content-Type": {"application/xml"}}, strings.NewReader(propfind))
-	if err != nil {
-		return l, err
-	}
-	defer resp.Body.Close()
-	switch code := resp.StatusCode; {
-	case code == http.StatusMultiStatus:
-	case code/100 == 3 && !strings.HasSuffix(u.Path, "/"):
-		return s.propfind(ctx, name, s.url(name+"/"))
-	case code == http.StatusNotFound, code == http.StatusTooManyRequests, code/100 == 5 && code != http.StatusNotImplemented:
-		return l, s.refusal(name, resp)
-	default:
-		return l, unlisted{fmt.Errorf("%s answers %q when asked to list it", s.base.Host, resp.Status), code, isXRootD(resp)}
-	}
-	var answer struct {
-		Entries []davEntry `xml:"response"`
-	}
-	if err := xml.NewDecoder(resp.Body).Decode(&answer); err != nil {
-		return l, fmt.Errorf("read the listing of %q from %s: %w", name, s.base.Host, err)
-	}
-	if len(answer.Entries) == 0 {
-		return l, fmt.Errorf("%s answers with an empty listing of %q", s.base.Host, name)
-	}
-	l.referral = referralOf(resp)
-	self := path.Clean(resp.Request.URL.Path)
-	for _, e := range answer.Entries {
-		p, err := e.path(isXRootD(resp))
-		child := name
-		switch {
-		case err != nil:
-			return l, err
-		case p == self:
-		case path.Dir(p) == self:
-			child = path.Join(name, path.Base(p))
-		default:
-			return l, fmt.Errorf("%q %w: %s lists %q in it", name, ErrInvalid, s.base.Host, p)
-		}
-		if err := l.add(child, p == self, e); err != nil {
-			return l, err
-		}
-	}
-	if l.file != nil && l.folder {
-		return l, fmt.Errorf("%q %w: %s lists it as a file and as a folder", name, ErrInvalid, s.base.Host)
-	}
-	return l, nil
-}
-
-func (l *davListing) add(name string, self bool, e davEntry) error {
-	if _, err := Clean(name); err != nil {
-		return err
-	}
-	folder := len(e.Folder) > 0 || !self && strings.HasSuffix(strings.TrimSpace(e.Href), "/")
-	size, err := strconv.ParseUint(strings.TrimSpace(strings.Join(e.Sizes, "")), 10, 63)
-	file := Entry{name, int64(size), stamp(strings.Join(e.ETags, ""), strings.Join(e.Times, ""))}
-	l.folder = l.folder || folder || !self
-	switch {
-	case e.Status != "" && !strings.Contains(e.Status, " 200"):
-		return fmt.Errorf("%q %w: the listing says %q of it", name, ErrInvalid, e.Status)
-	case folder && self:
-	case folder:
-		l.folders = append(l.folders, name)
-	case err != nil:
-		return fmt.Errorf("%q %w: the listing does not give its size", name, ErrInvalid)
-	case self:
-		l.file = &file
-	default:
-		l.files = append(l.files, file)
-	}
-	return nil
-}
-
-type davEntry struct {
-	Href   string     `xml:"href"`
-	Status string     `xml:"status"`
-	Sizes  []string   `xml:"propstat>prop>getcontentlength"`
-	ETags  []string   `xml:"propstat>prop>getetag"`
-	Times  []string   `xml:"propstat>prop>getlastmodified"`
-	Folder []struct{} `xml:"propstat>prop>resourcetype>collection"`
-}
-
-func (e davEntry) path(xrootd bool) (string, error) {
-	href := e.Href
-	if strings.Contains(href, "?") { // a server that could serve it would have escaped it
-		return "", questionMark(href)
-	}
-	if xrootd { // it lists names as they are, so that its "a%20b" is not "a b"
-		// It passes names and their figures around in alternate lines. A line break in a name shifts all that follow.
-		var n [4]uint64
-		if _, err := fmt.Sscanf(path.Base(href), "%d %d %d %d", &n[0], &n[1], &n[2], &n[3]); err == nil && n[3] > 1e6 || strings.Contains(href, "\n") {
-			return "", fmt.Errorf("%q %w: XRootD cannot list a folder in which a name has a line break", path.Dir(href), ErrInvalid)
-		}
-		return path.Clean("/" + href), nil
-	}
-	href = strings.TrimSpace(href)
-	if _, rest, ok := strings.Cut(href, "://"); ok && !strings.HasPrefix(href, "/") {
-		_, href, _ = strings.Cut(rest, "/")
-	}
-	if plain, err := url.PathUnescape(href); err == nil {
-		href = plain
-	}
-	return path.Clean("/" + href), nil
 }

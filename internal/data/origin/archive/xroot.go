@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -8,92 +9,164 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 )
 
-// XRootD's own protocol has the one question that its HTTP cannot ask: which servers make up a cluster.
+// XRootD's own protocol has the questions that its HTTP cannot ask: which servers make up a cluster, and all that a folder holds.
 // The numbers are those of its XProtocol.hh.
 const (
 	xrootVersion = 0x0500
 
-	xrootAuth, xrootProtocol, xrootLogin, xrootLocate = 3000, 3006, 3007, 3027
+	xrootAuth, xrootQuery, xrootDirlist, xrootProtocol = 3000, 3001, 3004, 3006
+	xrootLogin, xrootStat, xrootLocate                 = 3007, 3017, 3027
+	xrootNotAuthorized, xrootNotFound                  = 3010, 3011
+	xrootQueryConfig, xrootWithStats                   = 7, 2
 
 	xrootOK, xrootPartial, xrootAttention, xrootError = 0, 4000, 4001, 4003
 	xrootRedirect, xrootWait, xrootWaitForAnswer      = 4004, 4005, 4006
 
 	xrootAbleTLS, xrootWantTLS = 0x02, 0x04
 	xrootGoToTLS               = 0x40000000
-	// Each server once, those that are down too, by name, and only one of those that share a file system.
-	xrootLocateOptions = 0x0001 | 0x0004 | 0x0100 | 0x0400
+	xrootIsManager             = 0x02
+
+	xrootLocateAll      = 0x0004 | 0x0100 | 0x0400 // those that are down too, by name
+	xrootLocateDistinct = 0x0001                   // only one of those that share a file system
 
 	xrootPatience = time.Minute
+	xrootGreeting = 5 * time.Second  // after which a port is taken not to speak the protocol
+	xrootRest     = 30 * time.Second // for which such a server is not glanced at
+	xrootIdle     = 2 * time.Second
 	xrootLevels   = 8
 )
 
-// dataServers returns the addresses of the servers below a manager that export a path. It fails if the manager knows of one that is down.
-func (d webDAV) dataServers(ctx context.Context, manager, path string, level int) (servers []string, err error) {
-	if level > xrootLevels {
-		return nil, errors.New("its managers refer to each other in a circle")
-	}
-	places, err := d.locate(ctx, manager, path)
-	if err != nil {
-		return nil, fmt.Errorf("ask %s over xroot for its data servers: %w", manager, err)
-	}
-	for _, place := range places {
-		if len(place) < 3 {
-			return nil, fmt.Errorf("%s names the server %q", manager, place)
-		}
-		address := place[2:] // after a letter for its kind, and one for its access
-		if host, port, _ := net.SplitHostPort(address); strings.HasPrefix(host, "::") && net.ParseIP(host[2:]).To4() != nil {
-			address = net.JoinHostPort(host[2:], port) // its way to write IPv4
-		}
-		below := []string{address}
-		switch place[0] {
-		case 'S':
-		case 'M':
-			if below, err = d.dataServers(ctx, address, path, level+1); err != nil {
-				return nil, err
-			}
-		default:
-			return nil, fmt.Errorf("%s is down", address)
-		}
-		servers = append(servers, below...)
-	}
-	slices.Sort(servers)
-	return slices.Compact(servers), nil
+var errNoXroot = errors.New("no xroot session")
+
+// xrootClient keeps its sessions for a moment, since a listing has many questions for each server.
+type xrootClient struct {
+	transport *http.Transport
+	secure    bool // the archive's URL is https
+	token     func() (string, error)
+	silent    sync.Map // when an address last was
+
+	mu   sync.Mutex
+	idle map[string][]*xrootSession
 }
 
-func (d webDAV) locate(ctx context.Context, address, path string) (places []string, err error) {
+// with runs use in a session. The server may have closed one that was kept, so then it tries a new one.
+func (c *xrootClient) with(ctx context.Context, address string, use func(context.Context, *xrootSession) error) error {
 	ctx, cancel := context.WithTimeout(ctx, xrootPatience)
 	defer cancel()
-	conn, err := d.transport.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, err
+	for s := c.take(address, nil); ; s = nil {
+		kept := s != nil
+		if !kept {
+			var err error
+			if s, err = c.open(ctx, address); err != nil {
+				return fmt.Errorf("%w with %s: %s", errNoXroot, address, err.Error())
+			}
+		}
+		stop := context.AfterFunc(ctx, s.close)
+		err := use(ctx, s)
+		answered := err == nil || errors.Is(err, ErrMissing)
+		if stop() && answered {
+			c.keep(address, s)
+		} else {
+			s.close()
+		}
+		if answered || !kept || ctx.Err() != nil {
+			return err
+		}
 	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	session := &xrootSession{conn}
-	if err := d.login(ctx, session, address); err != nil {
-		return nil, err
-	}
-	status, answer, err := session.call(ctx, xrootLocate, binary.BigEndian.AppendUint16(nil, xrootLocateOptions), "*"+path)
-	if err != nil {
-		return nil, err
-	}
-	if status == xrootRedirect && len(answer) > 4 {
-		host, _, _ := strings.Cut(text(answer[4:]), "?")
-		return []string{fmt.Sprintf("Mr%s:%d", host, binary.BigEndian.Uint32(answer))}, nil
-	}
-	places = strings.Fields(text(answer))
-	if status != xrootOK || len(places) == 0 {
-		return nil, errors.New("it names none")
-	}
-	return places, nil
 }
 
-func (d webDAV) login(ctx context.Context, s *xrootSession, address string) error {
-	token, err := d.token()
+func (c *xrootClient) keep(address string, s *xrootSession) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.idle[address] = append(c.idle[address], s)
+	s.expiry = time.AfterFunc(xrootIdle, func() {
+		if c.take(address, s) != nil {
+			s.close()
+		}
+	})
+}
+
+// take removes a session from those kept: the one given, or with nil any.
+func (c *xrootClient) take(address string, wanted *xrootSession) *xrootSession {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	i := slices.IndexFunc(c.idle[address], func(s *xrootSession) bool { return wanted == nil || s == wanted })
+	if i < 0 {
+		return nil
+	}
+	s := c.idle[address][i]
+	s.expiry.Stop()
+	c.idle[address] = slices.Delete(c.idle[address], i, i+1)
+	return s
+}
+
+func (c *xrootClient) open(ctx context.Context, address string) (*xrootSession, error) {
+	ctx, cancel := context.WithTimeout(ctx, xrootGreeting)
+	defer cancel()
+	conn, err := c.transport.DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	s := &xrootSession{conn: conn, close: func() { _ = conn.Close() }}
+	stop := context.AfterFunc(ctx, s.close)
+	if err := c.login(ctx, s, address); !stop() || err != nil {
+		s.close()
+		return nil, cmp.Or(ctx.Err(), err)
+	}
+	return s, nil
+}
+
+// ask returns a server's own answer.
+func (c *xrootClient) ask(ctx context.Context, address string, request uint16, parameters []byte, data string) (answer string, err error) {
+	err = c.with(ctx, address, func(ctx context.Context, s *xrootSession) error {
+		status, body, err := s.call(ctx, request, parameters, data)
+		if err == nil && status != xrootOK {
+			return fmt.Errorf("%s sends the question about %q to another server", address, data)
+		}
+		answer = text(body)
+		return err
+	})
+	return answer, err
+}
+
+func (c *xrootClient) isManager(ctx context.Context, address string) (manager bool, err error) {
+	err = c.with(ctx, address, func(_ context.Context, s *xrootSession) error {
+		manager = s.flags&xrootIsManager != 0
+		return nil
+	})
+	return manager, err
+}
+
+// locate returns the servers next below a manager that export a path, or with no path all of them.
+func (c *xrootClient) locate(ctx context.Context, address, path string, options uint16) (places []string, err error) {
+	err = c.with(ctx, address, func(ctx context.Context, s *xrootSession) error {
+		status, answer, err := s.call(ctx, xrootLocate, binary.BigEndian.AppendUint16(nil, options), "*"+path)
+		switch {
+		case err != nil:
+			return errors.New(err.Error()) // a manager's "not found" says nothing of files
+		case status == xrootRedirect && len(answer) > 4:
+			host, _, _ := strings.Cut(text(answer[4:]), "?")
+			places = []string{fmt.Sprintf("Mr%s:%d", host, binary.BigEndian.Uint32(answer))}
+		case status == xrootOK:
+			places = strings.Fields(text(answer))
+		}
+		if len(places) == 0 {
+			return errors.New("it names none")
+		}
+		return nil
+	})
+	return places, err
+}
+
+func (c *xrootClient) login(ctx context.Context, s *xrootSession, address string) error {
+	token, err := c.token()
 	if err != nil {
 		return err
 	}
@@ -104,16 +177,19 @@ func (d webDAV) login(ctx context.Context, s *xrootSession, address string) erro
 		return err
 	}
 	// The servers that it names will be sent the token, so its word must be as safe as the archive's URL.
-	flags, needsTLS := byte(xrootAbleTLS), token != "" && d.base.Scheme == "https"
+	flags, needsTLS := byte(xrootAbleTLS), token != "" && c.secure
 	if needsTLS {
 		flags |= xrootWantTLS
 	}
 	_, answer, err := s.call(ctx, xrootProtocol, append(binary.BigEndian.AppendUint32(nil, xrootVersion), flags), "")
+	if len(answer) >= 8 {
+		s.flags = binary.BigEndian.Uint32(answer[4:])
+	}
 	switch {
 	case err != nil:
 		return err
-	case len(answer) >= 8 && binary.BigEndian.Uint32(answer[4:])&xrootGoToTLS != 0:
-		config := d.transport.TLSClientConfig.Clone()
+	case s.flags&xrootGoToTLS != 0:
+		config := c.transport.TLSClientConfig.Clone()
 		config.ServerName, _, _ = net.SplitHostPort(address)
 		s.conn = tls.Client(s.conn, config)
 	case needsTLS:
@@ -138,7 +214,23 @@ func (d webDAV) login(ctx context.Context, s *xrootSession, address string) erro
 
 func text(b []byte) string { return strings.TrimRight(string(b), "\x00") }
 
-type xrootSession struct{ conn net.Conn }
+type xrootSession struct {
+	conn   net.Conn
+	close  func()
+	flags  uint32 // the server's
+	expiry *time.Timer
+}
+
+// xrootRefusal gives a server's error its class.
+func xrootRefusal(code uint32, message string) error {
+	switch code {
+	case xrootNotFound:
+		return fmt.Errorf("%s: %w", message, ErrMissing)
+	case xrootNotAuthorized:
+		return fmt.Errorf("%s: it %w", message, ErrInvalid)
+	}
+	return errors.New(message)
+}
 
 // call makes one request, and waits or repeats it as the server says.
 func (s *xrootSession) call(ctx context.Context, request uint16, parameters []byte, data string) (status uint16, answer []byte, err error) {
@@ -159,7 +251,7 @@ func (s *xrootSession) call(ctx context.Context, request uint16, parameters []by
 		case status == xrootPartial:
 			answer = append(answer, body...)
 		case status == xrootError && len(body) >= 4:
-			err = errors.New(text(body[4:]))
+			err = xrootRefusal(binary.BigEndian.Uint32(body), text(body[4:]))
 		case status == xrootWait && len(body) >= 4:
 			select {
 			case <-ctx.Done():
@@ -179,7 +271,7 @@ func (s *xrootSession) receive() (status uint16, body []byte, err error) {
 		return 0, nil, err
 	}
 	size := binary.BigEndian.Uint32(head[4:])
-	if size > 1<<20 {
+	if size > 1<<26 {
 		return 0, nil, errors.New("it speaks another protocol on that port")
 	}
 	body = make([]byte, size)

@@ -1,0 +1,31 @@
+package api
+
+import (
+	"maps"
+	"slices"
+	"strings"
+)
+
+// File.stamps has up to three keys for each origin. Its bare name is that of the file's times or tag.
+const (
+	// MarkSuffix ends the key of the file's inode, and of its other copies at that origin.
+	MarkSuffix = "/mark"
+	// WeakSuffix ends a key that says that the file could be replaced with no change to the others.
+	WeakSuffix = "/weak"
+)
+
+// StampOrigin returns the origin that a key of File.stamps belongs to.
+func StampOrigin(key string) string {
+	origin, _, _ := strings.Cut(key, "/")
+	return origin
+}
+
+// StampedBy returns the origins that have given stamps, in order.
+func StampedBy(stamps map[string]uint64) []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(stamps)), func(key string) bool { return StampOrigin(key) != key })
+}
+
+// UncheckedEmpty reports whether a file of the archive is said to have no bytes, and no origin has looked at it yet.
+func (f *File) UncheckedEmpty() bool {
+	return f.GetSize() == 0 && f.GetObject() == "" && len(f.GetHash()) == 0
+}

@@ -1,0 +1,192 @@
+package origin
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"hash/adler32"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/content"
+	"example.org/tess/internal/data/origin/archive"
+	"example.org/tess/internal/platform/dial"
+)
+
+// With no checksum in the catalogue, nothing says which of two copies that differ is the file. So before a copy
+// gives a file its hash, every other copy that can be read must agree.
+
+const (
+	hashHold = time.Second // for which a call waits for its reading
+	// A reading that is not asked about for so long is dropped.
+	hashAbandoned = 15 * time.Second
+)
+
+// A hashing is one reading of a file for another's sake.
+type hashing struct {
+	*preparation
+	abandon *time.Timer
+}
+
+type hashings struct {
+	mu      sync.Mutex
+	byRound map[string]hashing
+}
+
+// Hash implements api.ArchiveHandler.
+func (s *server) Hash(ctx context.Context, req *api.HashRequest) (*api.HashResponse, error) {
+	p := s.trees.hashing(req)
+	select {
+	case <-p.done:
+		if p.err != nil {
+			s.Log.Debug("a copy has no say in its file's hash", "path", req.GetFile().GetPath(), "error", p.err)
+			return &api.HashResponse{}, nil
+		}
+		return &api.HashResponse{Hash: p.tree.Hash[:]}, nil
+	case <-ctx.Done():
+	case <-time.After(hashHold):
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return &api.HashResponse{Pending: true, Stalled: p.stalled}, nil
+}
+
+// hashing returns the reading that a request is about, which the first of a round begins.
+func (t *trees) hashing(req *api.HashRequest) *preparation {
+	round := req.GetRound() + " " + key(req.GetFile())
+	t.hashings.mu.Lock()
+	defer t.hashings.mu.Unlock()
+	if h, ok := t.hashings.byRound[round]; ok {
+		h.abandon.Reset(hashAbandoned)
+		return h.preparation
+	}
+	ctx, cancel := context.WithCancel(t.life)
+	p := t.preparing.start(round, func(p *preparation) (*content.Tree, error) { return t.hashAsItIs(ctx, p, req.GetFile()) })
+	t.hashings.byRound[round] = hashing{p, time.AfterFunc(hashAbandoned, func() {
+		cancel()
+		t.hashings.mu.Lock()
+		defer t.hashings.mu.Unlock()
+		delete(t.hashings.byRound, round)
+	})}
+	return p
+}
+
+// hashAsItIs fails for a copy that lacks the checksum that its archive keeps. It keeps nothing, and reports nothing.
+func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) (*content.Tree, error) {
+	name, err := archive.Clean(file.GetPath())
+	if err != nil {
+		return nil, err
+	}
+	kept, err := t.archive.Adler32(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	listed, err := t.look(ctx, name)
+	if err != nil {
+		return nil, err
+	}
+	t.settle(p, listed)
+	tree, sum, err := hashCopy(ctx, p, t.archive, file)
+	if err == nil && kept != nil && *kept != sum {
+		err = fmt.Errorf("it has adler32 %08x, and its archive says %08x", sum, *kept)
+	}
+	return tree, err
+}
+
+func hashCopy(ctx context.Context, p *preparation, source archive.Source, file *api.File) (_ *content.Tree, sum uint32, _ error) {
+	data, size, err := source.Read(ctx, file.GetPath(), 0, file.GetSize())
+	if err != nil {
+		return nil, 0, err
+	}
+	defer data.Close()
+	if size != file.GetSize() {
+		return nil, 0, fmt.Errorf("it has %d bytes", size)
+	}
+	p.takeTurn(size)
+	defer p.endTurn()
+	adler := adler32.New()
+	tree, err := content.BuildTree(io.TeeReader(readerFunc(func(b []byte) (int, error) {
+		if err := ctx.Err(); err != nil {
+			return 0, err
+		}
+		defer p.heard()
+		return data.Read(b)
+	}), adler), size)
+	return tree, adler.Sum32(), err
+}
+
+// A poll is the hashes of a file's copies, by where they lie.
+type poll map[string][]byte
+
+func (p poll) has(hash content.Hash) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(p)), func(other []byte) bool { return bytes.Equal(other, hash[:]) })
+}
+
+// dissent describes a copy that has another hash, if there is one.
+func (p poll) dissent(hash content.Hash) string {
+	for _, where := range slices.Sorted(maps.Keys(p)) {
+		if !bytes.Equal(p[where], hash[:]) {
+			return fmt.Sprintf("has BLAKE3 hash %s, the copy at %s has %x, and nothing says which is right (mend or remove the wrong one)", hash, where, p[where])
+		}
+	}
+	return ""
+}
+
+// startPoll has the other origins read their copies. Its result waits for them, and adds this archive's own if it has several.
+func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, listed archive.Entry) func() (poll, error) {
+	var hashes poll
+	var err error
+	var asking sync.WaitGroup
+	asking.Go(func() { hashes, err = t.askOrigins(ctx, file) })
+	return func() (poll, error) {
+		p.watchdog.Pause()
+		asking.Wait()
+		p.watchdog.Resume()
+		for i := 0; err == nil && len(listed.Copies) > 1 && i < len(listed.Copies); i++ {
+			if tree, _, err := hashCopy(ctx, p, listed.Copies[i], file); err == nil {
+				hashes[fmt.Sprint(listed.Copies[i])] = tree.Hash[:]
+			}
+		}
+		return hashes, err
+	}
+}
+
+// askOrigins does without an origin whose archive stays silent, as a read would.
+func (t *trees) askOrigins(ctx context.Context, file *api.File) (poll, error) {
+	hashes, d := poll{}, t.node.Directory()
+	if !slices.ContainsFunc(d.Servers(api.Role_ROLE_ORIGIN, ""), func(n *api.Node) bool { return n.GetName() != t.node.Name }) {
+		return hashes, nil
+	}
+	req := &api.CompareRequest{File: file.GetId(), Round: rand.Text()}
+	for moved, failures := time.Now(), 0; ; {
+		resp, err := t.copies.Compare(ctx, req)
+		if connect.CodeOf(err) == connect.CodeUnimplemented { // a matchmaker of release 0.5
+			return hashes, nil
+		} else if err != nil {
+			failures++
+			if dial.Final(err) || time.Since(moved) > t.logPatience() || dial.Pause(ctx, failures, 250*time.Millisecond) != nil {
+				return nil, fmt.Errorf("compare the copies of %q: %w", file.GetPath(), err)
+			}
+			continue
+		}
+		pending := false
+		for origin, answer := range resp.GetAnswers() {
+			pending = pending || answer.GetPending()
+			if answer.GetPending() && !answer.GetStalled() {
+				moved = time.Now()
+			} else if len(answer.GetHash()) > 0 {
+				hashes["origin "+origin] = answer.GetHash()
+			}
+		}
+		if !pending || time.Since(moved) > max(d.Lease()/4, 3*hashHold) {
+			return hashes, nil
+		}
+	}
+}

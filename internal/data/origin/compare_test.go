@@ -1,0 +1,30 @@
+package origin
+
+import (
+	"fmt"
+	"hash/adler32"
+	"net/http"
+	"sync/atomic"
+	"testing"
+
+	"example.org/tess/internal/data/parcel/parceltest"
+)
+
+func TestTheArchivesOwnChecksumIsBinding(t *testing.T) {
+	t.Parallel()
+	var s *site
+	var asked atomic.Int64
+	s = newSite(t, func(files http.Handler, w http.ResponseWriter, r *http.Request) {
+		if r.Header.Get("Want-Digest") != "" && asked.Add(1) == 1 {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		w.Header().Set("Digest", fmt.Sprintf("adler32=%08x", adler32.Checksum(s.data)))
+		files.ServeHTTP(w, r)
+	})
+	parceltest.Flip(t, s.dir, s.data)
+	s.mustBeSetAside("its archive says")
+	if s.setHashes.Load() > 0 {
+		t.Error("the rotten bytes gave the file its hash")
+	}
+}

@@ -1,0 +1,15 @@
+# 302: XRootD gave short listings
+
+**Found by** an independent model tester of the archives.
+
+**How it showed.** A paused, dropped or unmounted data server, a deeper export, a name that cannot be stat'ed, or a proxy in front gave half a dataset or failed jobs.
+
+**Cause.** The manager's 404 and its present list of servers were trusted, as was `PROPFIND`, which leaves out what it cannot stat. XRootD was known only by a header.
+
+**Fix.** Each data server must itself prove a name missing. The origin keeps the servers that it has seen in a file that the operator edits, and refuses while one is gone or has unknown exports, which a manager cannot be asked for. Each folder is compared with an xroot dirlist. XRootD is also known by its XML.
+
+**Test.** `archive.TestRealXRootDClusterIsListedWholeOrNotAtAll`, `archive.TestRealXRootDHidesNothing`.
+
+**Cost.** Three xroot requests for each folder and server, and a stat on each data server for a named file; not measured. Adding a folder now needs the xroot port of a single server too.
+
+**Still open.** A server that was dropped before the origin first listed or hashed anything, or before it lost its disk, is unknown to it.
