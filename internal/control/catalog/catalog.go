@@ -77,9 +77,11 @@ func (*Catalog) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
 	var result Result
 	switch {
 	case c.GetVersion() == version && c.GetAppend() != nil:
-		result.Dataset, result.Err = appendFiles(tx, now, c.GetAppend(), false)
+		result.Dataset, result.Err = appendFiles(tx, now, c.GetAppend(), registering(false))
 	case c.GetVersion() == version && c.GetStrictAppend() != nil:
-		result.Dataset, result.Err = appendFiles(tx, now, c.GetStrictAppend(), true)
+		result.Dataset, result.Err = appendFiles(tx, now, c.GetStrictAppend(), registering(true))
+	case c.GetVersion() == version && c.GetProvenAppend() != nil:
+		result.Dataset, result.Err = appendFiles(tx, now, c.GetProvenAppend(), registerProven)
 	case c.GetVersion() == version && c.GetSetHash() != nil:
 		result.Hash, result.Err = setHash(tx, c.GetSetHash())
 	case c.GetVersion() == version && c.GetForget() != nil:
@@ -122,7 +124,16 @@ func VersionFloor(r pebble.Reader) (uint32, error) {
 	return c.GetVersionFloor(), err
 }
 
-func appendFiles(tx *record.Txn, now time.Time, a *Append, strict bool) (*api.Dataset, error) {
+// A registrar returns the ids of files, by the rules of one kind of append.
+type registrar func(tx *record.Txn, claimant string, files []*api.File) []uint64
+
+func registering(strict bool) registrar {
+	return func(tx *record.Txn, claimant string, files []*api.File) []uint64 {
+		return register(tx, claimant, strict, files)
+	}
+}
+
+func appendFiles(tx *record.Txn, now time.Time, a *Append, ids registrar) (*api.Dataset, error) {
 	h := &Header{Dataset: &api.Dataset{Name: a.GetName(), Owner: a.GetOwner()}}
 	known := tx.Get(draftKey(a.GetOwner(), a.GetKey()), h)
 	d := h.GetDataset()
@@ -170,7 +181,7 @@ func appendFiles(tx *record.Txn, now time.Time, a *Append, strict bool) (*api.Da
 		if a.GetUntrusted() {
 			claimant = a.GetOwner()
 		}
-		page := &Page{Files: register(tx, claimant, strict, a.GetFiles()), Names: a.GetNames(), Variants: a.GetVariants()}
+		page := &Page{Files: ids(tx, claimant, a.GetFiles()), Names: a.GetNames(), Variants: a.GetVariants()}
 		for _, f := range a.GetFiles() {
 			page.Sizes = append(page.Sizes, f.GetSize())
 			d.Bytes += f.GetSize()

@@ -33,6 +33,7 @@ type Command struct {
 	//	*Command_SetHash
 	//	*Command_StrictAppend
 	//	*Command_Forget
+	//	*Command_ProvenAppend
 	Kind          isCommand_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -118,6 +119,15 @@ func (x *Command) GetForget() *Forget {
 	return nil
 }
 
+func (x *Command) GetProvenAppend() *Append {
+	if x != nil {
+		if x, ok := x.Kind.(*Command_ProvenAppend); ok {
+			return x.ProvenAppend
+		}
+	}
+	return nil
+}
+
 type isCommand_Kind interface {
 	isCommand_Kind()
 }
@@ -138,6 +148,10 @@ type Command_Forget struct {
 	Forget *Forget `protobuf:"bytes,5,opt,name=forget,proto3,oneof"`
 }
 
+type Command_ProvenAppend struct {
+	ProvenAppend *Append `protobuf:"bytes,6,opt,name=proven_append,json=provenAppend,proto3,oneof"` // by the rules of identity.go; a file's hash, if set, is the one that it has just been found to have
+}
+
 func (*Command_Append) isCommand_Kind() {}
 
 func (*Command_SetHash) isCommand_Kind() {}
@@ -145,6 +159,8 @@ func (*Command_SetHash) isCommand_Kind() {}
 func (*Command_StrictAppend) isCommand_Kind() {}
 
 func (*Command_Forget) isCommand_Kind() {}
+
+func (*Command_ProvenAppend) isCommand_Kind() {}
 
 // Forget drops some entries of files whose objects are tombstoned, and that no task or dataset names.
 type Forget struct {
@@ -649,6 +665,9 @@ type Registration struct {
 	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
 	Claimant      string                 `protobuf:"bytes,2,opt,name=claimant,proto3" json:"claimant,omitempty"` // set while only this user says that the path holds such a file
 	Stamps        map[string]uint64      `protobuf:"bytes,3,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	Uncompared    map[string]uint64      `protobuf:"bytes,4,rep,name=uncompared,proto3" json:"uncompared,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"` // stamps of copies that are not known to have the entry's bytes
+	Lagging       []string               `protobuf:"bytes,5,rep,name=lagging,proto3" json:"lagging,omitempty"`                                                                                   // origins that had an earlier version when the entry was made
+	VersionFloor  uint32                 `protobuf:"varint,6,opt,name=version_floor,json=versionFloor,proto3" json:"version_floor,omitempty"`                                                    // as it was then; each restore raises it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -702,6 +721,27 @@ func (x *Registration) GetStamps() map[string]uint64 {
 		return x.Stamps
 	}
 	return nil
+}
+
+func (x *Registration) GetUncompared() map[string]uint64 {
+	if x != nil {
+		return x.Uncompared
+	}
+	return nil
+}
+
+func (x *Registration) GetLagging() []string {
+	if x != nil {
+		return x.Lagging
+	}
+	return nil
+}
+
+func (x *Registration) GetVersionFloor() uint32 {
+	if x != nil {
+		return x.VersionFloor
+	}
+	return 0
 }
 
 // Page is a run of a dataset's members.
@@ -845,13 +885,14 @@ var File_internal_control_catalog_catalog_proto protoreflect.FileDescriptor
 
 const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\n" +
-	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\x87\x02\n" +
+	"&internal/control/catalog/catalog.proto\x12\x0ftess.catalog.v1\x1a\x10api/common.proto\x1a\x0fapi/tasks.proto\"\xc7\x02\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x121\n" +
 	"\x06append\x18\x02 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\x06append\x124\n" +
 	"\bset_hash\x18\x03 \x01(\v2\x17.tess.v1.SetHashRequestH\x00R\asetHash\x12>\n" +
 	"\rstrict_append\x18\x04 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\fstrictAppend\x121\n" +
-	"\x06forget\x18\x05 \x01(\v2\x17.tess.catalog.v1.ForgetH\x00R\x06forgetB\x06\n" +
+	"\x06forget\x18\x05 \x01(\v2\x17.tess.catalog.v1.ForgetH\x00R\x06forget\x12>\n" +
+	"\rproven_append\x18\x06 \x01(\v2\x17.tess.catalog.v1.AppendH\x00R\fprovenAppendB\x06\n" +
 	"\x04kind\"\"\n" +
 	"\x06Forget\x12\x18\n" +
 	"\aobjects\x18\x01 \x01(\tR\aobjects\">\n" +
@@ -898,12 +939,20 @@ const file_internal_control_catalog_catalog_proto_rawDesc = "" +
 	"\vremoval_key\x18\x06 \x01(\tR\n" +
 	"removalKey\"L\n" +
 	"\x05Place\x12C\n" +
-	"\rregistrations\x18\x01 \x03(\v2\x1d.tess.catalog.v1.RegistrationR\rregistrations\"\xbc\x01\n" +
+	"\rregistrations\x18\x01 \x03(\v2\x1d.tess.catalog.v1.RegistrationR\rregistrations\"\x89\x03\n" +
 	"\fRegistration\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x1a\n" +
 	"\bclaimant\x18\x02 \x01(\tR\bclaimant\x12A\n" +
-	"\x06stamps\x18\x03 \x03(\v2).tess.catalog.v1.Registration.StampsEntryR\x06stamps\x1a9\n" +
+	"\x06stamps\x18\x03 \x03(\v2).tess.catalog.v1.Registration.StampsEntryR\x06stamps\x12M\n" +
+	"\n" +
+	"uncompared\x18\x04 \x03(\v2-.tess.catalog.v1.Registration.UncomparedEntryR\n" +
+	"uncompared\x12\x18\n" +
+	"\alagging\x18\x05 \x03(\tR\alagging\x12#\n" +
+	"\rversion_floor\x18\x06 \x01(\rR\fversionFloor\x1a9\n" +
 	"\vStampsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\x1a=\n" +
+	"\x0fUncomparedEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"d\n" +
 	"\x04Page\x12\x14\n" +
@@ -929,7 +978,7 @@ func file_internal_control_catalog_catalog_proto_rawDescGZIP() []byte {
 	return file_internal_control_catalog_catalog_proto_rawDescData
 }
 
-var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_control_catalog_catalog_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Command)(nil),            // 0: tess.catalog.v1.Command
 	(*Forget)(nil),             // 1: tess.catalog.v1.Forget
@@ -944,28 +993,31 @@ var file_internal_control_catalog_catalog_proto_goTypes = []any{
 	(*Counters)(nil),           // 10: tess.catalog.v1.Counters
 	nil,                        // 11: tess.catalog.v1.Variant.LabelsEntry
 	nil,                        // 12: tess.catalog.v1.Registration.StampsEntry
-	(*api.SetHashRequest)(nil), // 13: tess.v1.SetHashRequest
-	(*api.File)(nil),           // 14: tess.v1.File
-	(*api.Dataset)(nil),        // 15: tess.v1.Dataset
+	nil,                        // 13: tess.catalog.v1.Registration.UncomparedEntry
+	(*api.SetHashRequest)(nil), // 14: tess.v1.SetHashRequest
+	(*api.File)(nil),           // 15: tess.v1.File
+	(*api.Dataset)(nil),        // 16: tess.v1.Dataset
 }
 var file_internal_control_catalog_catalog_proto_depIdxs = []int32{
 	3,  // 0: tess.catalog.v1.Command.append:type_name -> tess.catalog.v1.Append
-	13, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
+	14, // 1: tess.catalog.v1.Command.set_hash:type_name -> tess.v1.SetHashRequest
 	3,  // 2: tess.catalog.v1.Command.strict_append:type_name -> tess.catalog.v1.Append
 	1,  // 3: tess.catalog.v1.Command.forget:type_name -> tess.catalog.v1.Forget
-	14, // 4: tess.catalog.v1.Append.files:type_name -> tess.v1.File
-	4,  // 5: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
-	5,  // 6: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
-	11, // 7: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
-	15, // 8: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
-	4,  // 9: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
-	8,  // 10: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
-	12, // 11: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	3,  // 4: tess.catalog.v1.Command.proven_append:type_name -> tess.catalog.v1.Append
+	15, // 5: tess.catalog.v1.Append.files:type_name -> tess.v1.File
+	4,  // 6: tess.catalog.v1.Append.seal:type_name -> tess.catalog.v1.Seal
+	5,  // 7: tess.catalog.v1.Seal.variants:type_name -> tess.catalog.v1.Variant
+	11, // 8: tess.catalog.v1.Variant.labels:type_name -> tess.catalog.v1.Variant.LabelsEntry
+	16, // 9: tess.catalog.v1.Header.dataset:type_name -> tess.v1.Dataset
+	4,  // 10: tess.catalog.v1.Header.seal:type_name -> tess.catalog.v1.Seal
+	8,  // 11: tess.catalog.v1.Place.registrations:type_name -> tess.catalog.v1.Registration
+	12, // 12: tess.catalog.v1.Registration.stamps:type_name -> tess.catalog.v1.Registration.StampsEntry
+	13, // 13: tess.catalog.v1.Registration.uncompared:type_name -> tess.catalog.v1.Registration.UncomparedEntry
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_catalog_catalog_proto_init() }
@@ -978,6 +1030,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 		(*Command_SetHash)(nil),
 		(*Command_StrictAppend)(nil),
 		(*Command_Forget)(nil),
+		(*Command_ProvenAppend)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -985,7 +1038,7 @@ func file_internal_control_catalog_catalog_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_catalog_catalog_proto_rawDesc), len(file_internal_control_catalog_catalog_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,0 +1,209 @@
+package catalog
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
+
+// These are the rules of a proven append. A cache may hold the bytes of any entry that has been read, so a listing
+// shares such an entry only on proof: a sound stamp that was seen with those bytes, or their hash. An adler32 is none.
+
+// A sighting is a listed file, with what the origins have said of it.
+type sighting struct {
+	*api.File
+	stamps   map[string]uint64
+	hash     []byte   // that it has just been found to have
+	lagging  []string // origins that still have an earlier version
+	floor    uint32   // Counters.version_floor
+	claimant string
+}
+
+func (p *Place) sight(f *api.File, floor uint32, claimant string) sighting {
+	v := sighting{File: f, stamps: f.GetStamps(), hash: f.GetHash(), floor: floor, claimant: claimant}
+	v.lagging = p.lagging(v)
+	return v
+}
+
+// registerProven is register under these rules.
+func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64 {
+	c := counters(tx)
+	ids := make([]uint64, len(files))
+	for i, f := range files {
+		place := &Place{}
+		tx.Get(placeKey(f), place)
+		v := place.sight(f, c.GetVersionFloor(), claimant)
+		f.Stamps, f.Hash = nil, nil
+		if len(v.lagging) > 0 {
+			f.Origins = slices.DeleteFunc(api.StampedBy(v.stamps), func(o string) bool { return slices.Contains(v.lagging, o) })
+		}
+		s, entry, _ := place.find(v, func(id uint64) *api.File {
+			entry := &api.File{}
+			tx.Get(fileKey(id), entry)
+			return entry
+		})
+		switch {
+		case s == nil:
+			c.Files++
+			f.Id, entry = c.GetFiles(), f
+			s = &Registration{File: f.GetId(), Claimant: claimant, Lagging: v.lagging, VersionFloor: v.floor}
+			tx.Put(fileKey(f.GetId()), f)
+			place.add(s)
+		case AddOrigins(entry, f):
+			tx.Put(fileKey(entry.GetId()), entry)
+		}
+		if s.GetClaimant() != claimant {
+			s.Claimant = ""
+		}
+		if claimant == "" {
+			place.settleOn(tx, s, f.GetSize())
+		}
+		s.note(v, len(entry.GetHash()) > 0)
+		tx.Put(placeKey(f), place)
+		ids[i] = s.GetFile()
+	}
+	tx.Put(countersKey(), c)
+	return ids
+}
+
+// find returns the newest entry that a sighting shares, if any. It also reports whether more evidence could change that.
+func (p *Place) find(v sighting, read func(id uint64) *api.File) (_ *Registration, _ *api.File, doubt bool) {
+	superseded := false
+	for _, s := range slices.Backward(p.GetRegistrations()) {
+		if slices.ContainsFunc(api.StampedBy(v.stamps), func(o string) bool { return s.changed(o, v.stamps) }) {
+			superseded = true
+			continue
+		}
+		entry := read(s.GetFile())
+		switch some, all := s.confirmed(v); {
+		case !s.fits(entry, v.File, v.stamps):
+		case len(entry.GetHash()) == 0:
+			// A restore may have dropped the hash of an entry that is older than it, and left its bytes in the caches.
+			if s.GetVersionFloor() == v.floor && !slices.ContainsFunc(api.StampedBy(v.stamps), func(o string) bool { return s.lags(o) != slices.Contains(v.lagging, o) }) {
+				return s, entry, doubt
+			}
+		case len(v.hash) > 0:
+			if bytes.Equal(v.hash, entry.GetHash()) {
+				return s, entry, false
+			}
+		case all || some && !superseded:
+			return s, entry, doubt || !all
+		default:
+			doubt = true
+		}
+	}
+	return nil, nil, doubt
+}
+
+// confirmed reports whether sound stamps that were seen with the entry's bytes are still there: some of them,
+// and all that the sighting has from those origins.
+func (s *Registration) confirmed(v sighting) (some, all bool) {
+	all = true
+	for _, origin := range api.StampedBy(v.stamps) {
+		weak, mark := origin+api.WeakSuffix, origin+api.MarkSuffix
+		if s.GetStamps()[origin] == 0 {
+			continue
+		}
+		sound := s.GetStamps()[weak] == 0 && v.stamps[weak] == 0
+		some, all = some || sound, all && sound && s.GetStamps()[mark] == v.stamps[mark]
+	}
+	return some, some && all
+}
+
+// seen returns the stamps among which an origin's are, or nil if it gave none.
+func (s *Registration) seen(origin string) map[string]uint64 {
+	for _, stamps := range []map[string]uint64{s.GetStamps(), s.GetUncompared()} {
+		if stamps[origin] != 0 {
+			return stamps
+		}
+	}
+	return nil
+}
+
+// changed reports whether an origin's copy is not the one that it had.
+func (s *Registration) changed(origin string, now map[string]uint64) bool {
+	old := s.seen(origin)
+	return slices.ContainsFunc([]string{origin, origin + api.MarkSuffix}, func(key string) bool { return old[key] != 0 && now[key] != 0 && old[key] != now[key] })
+}
+
+func (s *Registration) lags(origin string) bool {
+	return slices.Contains(s.GetLagging(), origin) && s.GetStamps()[origin] == 0
+}
+
+// lagging returns the origins whose copy has stayed as it was while another's changed, and has not changed since.
+// When one of those changes, nothing says which version is the newer, so all must agree at the first read.
+func (p *Place) lagging(v sighting) []string {
+	origins := api.StampedBy(v.stamps)
+	for _, s := range slices.Backward(p.GetRegistrations()) {
+		known := slices.DeleteFunc(slices.Clone(origins), func(o string) bool { return s.seen(o) == nil })
+		if len(known) == 0 || s.GetClaimant() != "" && s.GetClaimant() != v.claimant {
+			continue
+		}
+		moved := slices.ContainsFunc(known, func(o string) bool { return s.changed(o, v.stamps) && !s.lags(o) })
+		lagging := slices.DeleteFunc(known, func(o string) bool { return s.changed(o, v.stamps) || !moved && !s.lags(o) })
+		if len(lagging) == len(origins) { // the newer version is gone
+			return nil
+		}
+		return lagging
+	}
+	return nil
+}
+
+// note keeps a sighting's stamps. Those of a copy that has never been compared with the entry's bytes can show a change, but prove nothing.
+func (s *Registration) note(v sighting, read bool) {
+	proved, uncompared := map[string]uint64{}, &Registration{Stamps: s.GetUncompared()}
+	for key, stamp := range v.stamps {
+		origin := api.StampOrigin(key)
+		if s.GetStamps()[origin] != 0 || !read && !s.lags(origin) {
+			proved[key] = stamp
+		} else {
+			uncompared.stamp(map[string]uint64{key: stamp})
+		}
+	}
+	s.Uncompared = uncompared.GetStamps()
+	s.stamp(proved)
+}
+
+// Doubtful reports whether a file of the archive may be one that has been read, and its stamps do not settle it.
+func Doubtful(r pebble.Reader, f *api.File, claimant string) (bool, error) {
+	place := &Place{}
+	if found, err := record.Get(r, placeKey(f), place); !found {
+		return false, err
+	}
+	floor, failure := VersionFloor(r)
+	_, _, doubt := place.find(place.sight(f, floor, claimant), func(id uint64) *api.File {
+		entry, err := File(r, id)
+		if err != nil {
+			failure = err
+		}
+		return entry
+	})
+	return doubt, failure
+}
+
+// Lags reports whether an origin's copy is one that an entry was made to replace.
+func Lags(r pebble.Reader, entry *api.File, origin string, stamps map[string]uint64) (bool, error) {
+	place := &Place{}
+	_, err := record.Get(r, placeKey(entry), place)
+	return slices.ContainsFunc(place.GetRegistrations(), func(s *Registration) bool {
+		return s.GetFile() == entry.GetId() && s.lags(origin) && !s.changed(origin, stamps)
+	}), err
+}
+
+// FirstUnder returns the first path under a folder that the archive is known to have had and that pick accepts, or "".
+func FirstUnder(r pebble.Reader, folder string, pick func(path string) bool) (first string, err error) {
+	archive, endMark := placesKey("").Text(""), len(record.Key(nil).Text(""))
+	under := record.Key(string(archive) + folder + "/")
+	err = record.Each(r, under, under.End(), func(key record.Key, p *Place) (bool, error) {
+		path := string(key[len(archive) : len(key)-endMark])
+		if slices.ContainsFunc(p.GetRegistrations(), func(s *Registration) bool { return s.GetClaimant() == "" }) && pick(path) {
+			first = path
+		}
+		return first == "", nil
+	})
+	return first, err
+}

@@ -1,0 +1,72 @@
+package catalog
+
+import (
+	"fmt"
+	"strconv"
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+)
+
+// TestAProvenAppendSharesAnEntryOnlyWhileAllEvidenceAgrees plays steps on one path. "read STAMPS" is a first read of the
+// last entry, and "old STAMPS" a listing under release 0.5. Any other is a listing, with the entry and origins that it must get.
+func TestAProvenAppendSharesAnEntryOnlyWhileAllEvidenceAgrees(t *testing.T) {
+	for name, steps := range map[string]string{
+		"unchanged":                  "a=1 a/mark=1 > 1; read a=1 a/mark=1; a=1 a/mark=1 > 1",
+		"another inode":              "a=1 a/mark=1 > 1; read a=1 a/mark=1; a=1 a/mark=2 > 2; read a=1 a/mark=2; a=1 a/mark=1 > 1",
+		"warm across the upgrade":    "old a=1; read a=1; a=1 a/mark=1 > 1; a=1 a/mark=2 > 2",
+		"swapped before the upgrade": "old a=1; read a=1; a=1 a/mark=2 hash=9 > 2",
+		"an equal adler32":           "adler=7 > 1; adler=7 > 1; read a=1; adler=7 a=1 > 1; adler=7 > 2; read a=1; adler=7 a=2 > 3",
+		"a date alone":               "a=1 a/weak=1 > 1; read a=1 a/weak=1; a=1 a/weak=1 hash=1 > 1; a=1 a/weak=1 hash=9 > 2; read a=1 a/weak=1; a=1 a/weak=1 > 3",
+		"a lagging mirror":           "a=1 b=1 > 1; read a=1; a=2 b=1 > 2 a; a=2 b=1 > 2 a; read a=2; a=2 b=1 > 2 a; a=3 b=1 > 3 a",
+		"a mirror that moves":        "a=1 b=1 > 1; read a=1; a=2 b=1 > 2 a; read a=2; a=2 b=2 > 3",
+		"a mirror that proves it":    "a=1 b=1 > 1; read a=1; a=2 b=1 > 2 a; read a=2; read b=2; a=2 b=2 > 2",
+		"only the old is left":       "a=1 b=1 > 1; read a=1; a=2 b=1 > 2 a; b=1 > 1",
+		"an unread list lets any in": "old; a=1 b=1 > 1; a=2 b=1 > 2 a; > 2",
+		"a copy never compared":      "a=1 > 1; read a=1; a=1 b=1 > 1; b=1 > 2",
+		"whose change still shows":   "a=1 > 1; read a=1; a=1 b=1 > 1; a=1 b=2 > 2 b",
+		"a restore":                  "> 1; restore; > 2; > 2; restore; a=1 > 3",
+		"a restore after the read":   "a=1 > 1; read a=1; restore; a=1 > 1",
+	} {
+		f, last := newFixture(t), uint64(0)
+		for i, step := range strings.Split(steps, ";") {
+			given, want, _ := strings.Cut(step, ">")
+			file, verb := &api.File{Path: "p", Size: 10, Stamps: map[string]uint64{}}, ""
+			for word := range strings.FieldsSeq(given) {
+				key, digits, isPair := strings.Cut(word, "=")
+				switch n, _ := strconv.ParseUint(digits, 10, 8); {
+				case !isPair:
+					verb = word
+				case key == "adler":
+					file.Adler32 = new(uint32(n))
+				case key == "hash":
+					file.Hash = []byte{byte(n)}
+				default:
+					file.Stamps[key] = n
+				}
+			}
+			a := &Append{Key: fmt.Sprint(i), Name: fmt.Sprint("d", i), Files: []*api.File{file}, Seal: &Seal{}}
+			switch verb {
+			case "read":
+				f.apply(&Command{Kind: &Command_SetHash{&api.SetHashRequest{File: last, Hash: []byte{byte(last)}, Stamps: file.GetStamps()}}})
+			case "restore":
+				tx := &record.Txn{Batch: f.db.NewIndexedBatch()}
+				SkipVersions(tx, 1000)
+				f.check(tx.Batch.Commit(nil))
+			case "old":
+				f.append(a, nil)
+				last = f.ids(a.GetName(), 0)[0]
+			default:
+				f.check(f.apply(&Command{Kind: &Command_ProvenAppend{a}}).Err)
+				last = f.ids(a.GetName(), 0)[0]
+				entry, err := File(f.db, last)
+				f.check(err)
+				if got := strings.TrimSpace(fmt.Sprint(last, " ", strings.Join(entry.GetOrigins(), " "))); got != strings.TrimSpace(want) {
+					t.Errorf("%s, at %q: got %s", name, step, got)
+				}
+			}
+		}
+	}
+}
