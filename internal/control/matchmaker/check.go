@@ -63,6 +63,9 @@ func findProblems(state *api.GridState, found evidence, now time.Time) (problems
 	for _, text := range state.Problems {
 		add(checkNoCommits, "%s", text)
 	}
+	if found.stranded != "" {
+		add(checkServer, "%s", found.stranded)
+	}
 	for _, site := range state.Sites {
 		if site.Problem != "" {
 			add(checkSite, "site %s is failing: %s", site.Name, site.Problem)

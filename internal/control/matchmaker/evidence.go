@@ -22,6 +22,7 @@ type evidence struct {
 	group      replica.Status
 	abstaining map[string]string // why a matchmaker does not vote, by name
 	stores     storePoll
+	stranded   string // why the origins that are down or draining cannot be done without
 	audit      *audit // nil unless there is one of the stores as they are
 }
 

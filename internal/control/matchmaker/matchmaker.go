@@ -98,7 +98,10 @@ func Run(ctx context.Context, n *node.Node) error {
 		Directory: func() *api.Directory { return m.registry.State().GetDirectory() },
 	})
 	users.Mount(handle)
-	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, auditor: auditor}
+	path, h = users.Replicas()
+	handle(path, h, api.Role_ROLE_ORIGIN)
+	stranded := &userapi.Stranded{Service: users}
+	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, auditor: auditor, stranded: stranded.Problem}
 	path, h = api.NewOverviewHandler(view)
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)
 	n.Metrics.MustRegister(view)
@@ -118,6 +121,7 @@ func Run(ctx context.Context, n *node.Node) error {
 				var loops sync.WaitGroup
 				defer loops.Wait()
 				loops.Go(func() { users.Lead(ctx) })
+				loops.Go(func() { stranded.Lead(ctx) })
 				loops.Go(func() { auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() }) })
 				loops.Go(func() { archive.Lead(ctx, known) })
 				loops.Go(func() { spaceCollections(ctx) })

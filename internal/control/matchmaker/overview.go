@@ -24,6 +24,8 @@ type overview struct {
 	members *registry.Service
 	// live gives the regions, the sites, and a problem if nothing commits though jobs are due to.
 	live func(context.Context) (*api.GridState, error)
+	// stranded says why the origins that are down or draining cannot be done without, if so.
+	stranded func(context.Context, []*api.NodeState) string
 
 	spare        spareTicket
 	leadingSince atomic.Int64 // Unix nanoseconds
@@ -90,6 +92,7 @@ func (o *overview) inspect(ctx context.Context, r reading) (*api.GridState, []pr
 	}
 	state.Nodes = o.members.Nodes()
 	found := o.gather(ctx, state.Nodes, r)
+	found.stranded = o.stranded(ctx, state.Nodes)
 	state.Leader = found.group.Leader
 	return state, findProblems(state, found, time.Now()), nil
 }

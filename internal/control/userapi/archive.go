@@ -2,29 +2,18 @@ package userapi
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"maps"
+	"path"
 	"slices"
 
-	"connectrpc.com/connect"
-	"golang.org/x/sync/errgroup"
+	"github.com/cockroachdb/pebble/v2"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/syntax/glob"
 )
-
-// maxListed bounds the memory of one listing. A longer list comes from the user in parts.
-const maxListed = 2_000_000
-
-// originListing is what one origin has of the paths asked for.
-type originListing struct {
-	files   []*api.File
-	missing map[string]bool
-	keep    func(path string) bool // nil keeps every file
-}
 
 // ListArchive implements api.DatasetsHandler.
 func (svc *Service) ListArchive(ctx context.Context, req *api.ListArchiveRequest) (*api.ListArchiveResponse, error) {
@@ -48,32 +37,25 @@ func (svc *Service) listArchive(ctx context.Context, paths []string) (files []*a
 	if len(origins) == 0 {
 		return nil, record.Refuse(record.ErrTooEarly, "the grid has no origin, and so no archive")
 	}
-	files, missing, err := svc.askOrigins(ctx, origins, paths, nil)
+	listed, patterns, err := svc.listNamed(ctx, origins, paths)
 	if err != nil {
 		return nil, err
 	}
-	// A name is a pattern only if no file has it, since files may have such characters too.
-	byBase := map[string][]string{}
-	for _, path := range missing {
-		if !glob.IsPattern(path) {
-			return nil, record.Refuse(record.ErrNotFound, "the archive has no %q; paths are relative to its root", path)
-		}
-		if err := glob.Check(path); err != nil {
-			return nil, invalid("the archive has no %q, and as a pattern %v", path, err)
-		}
-		byBase[glob.Base(path)] = append(byBase[glob.Base(path)], path)
+	byBase, err := groupByBase(patterns)
+	if err != nil {
+		return nil, err
 	}
 	for _, base := range slices.Sorted(maps.Keys(byBase)) {
 		matches, err := svc.matchArchive(ctx, origins, base, byBase[base])
 		if err != nil {
 			return nil, err
 		}
-		files = append(files, matches...)
-		if len(files) > maxListed*len(origins) {
+		listed = append(listed, matches...)
+		if len(listed) > maxListed*len(origins) {
 			return nil, tooManyListed()
 		}
 	}
-	files, err = distinct(files)
+	files, err = distinct(withoutAliases(listed))
 	for _, f := range files {
 		// What every origin has, one that joins later is presumed to have too.
 		if len(f.GetOrigins()) == len(origins) {
@@ -83,78 +65,138 @@ func (svc *Service) listArchive(ctx context.Context, paths []string) (files []*a
 	return files, err
 }
 
-// matchArchive lists the files under base that fit some patterns, or lie in a folder that does. Each must find one.
-func (svc *Service) matchArchive(ctx context.Context, origins []*api.Node, base string, patterns []string) ([]*api.File, error) {
-	files, _, err := svc.askOrigins(ctx, origins, []string{base}, func(path string) bool {
-		return slices.ContainsFunc(patterns, func(pattern string) bool { return glob.Covers(pattern, path) })
-	})
-	for _, pattern := range patterns {
-		if err == nil && !slices.ContainsFunc(files, func(f *api.File) bool { return glob.Covers(pattern, f.GetPath()) }) {
-			return nil, record.Refuse(record.ErrNotFound, "nothing in the archive matches %q; paths are relative to its root", pattern)
-		}
-	}
-	return files, err
-}
-
-// askOrigins returns each origin's files at or under some paths, and the paths that none has.
-func (svc *Service) askOrigins(ctx context.Context, origins []*api.Node, paths []string, keep func(string) bool) (files []*api.File, missing []string, _ error) {
-	listings := make([]originListing, len(origins))
-	group, ctx := errgroup.WithContext(ctx)
-	for i, origin := range origins {
-		listings[i].keep = keep
-		group.Go(func() error { return originError(origin, svc.listOrigin(ctx, origin, paths, &listings[i])) })
-	}
-	if err := group.Wait(); err != nil {
+// listNamed lists files and folders by name. A name is a pattern only if no file has it, since files may have such characters too.
+func (svc *Service) listNamed(ctx context.Context, origins []*api.Node, paths []string) (_ []listedFile, patterns []string, _ error) {
+	l, err := svc.askOrigins(ctx, origins, paths, nil)
+	if err != nil {
 		return nil, nil, err
 	}
+	isFile := pathsOf(l.files)
 	for _, path := range paths {
-		if !slices.ContainsFunc(listings, func(l originListing) bool { return !l.missing[path] }) {
-			missing = append(missing, path)
+		switch cause := l.unproven[path]; {
+		case isFile[path]: // one copy is all of it
+		case l.missing[path] && glob.IsPattern(path):
+			patterns = append(patterns, path)
+		case l.missing[path] && cause != "":
+			return nil, nil, record.Refuse(record.ErrNotFound, "the archive has no %q to be seen; paths are relative to its root, and %s", path, cause)
+		case l.missing[path]:
+			return nil, nil, record.Refuse(record.ErrNotFound, "the archive has no %q; paths are relative to its root", path)
+		case cause != "":
+			return nil, nil, invalid("%s", cause)
 		}
 	}
-	for _, l := range listings {
-		files = append(files, l.files...)
+	if err := svc.checkEmptyFolders(ctx, l, paths, func(string) bool { return true }); err != nil {
+		return nil, nil, err
 	}
-	return files, missing, nil
-}
-
-func tooManyListed() error {
-	return invalid("those paths hold more than %d files: add them from a list, with --from", maxListed)
-}
-
-func originError(origin *api.Node, err error) error {
-	refusal, fromOrigin := errors.AsType[*connect.Error](err)
-	if !fromOrigin {
-		return err
-	}
-	switch refusal.Code() {
-	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeFailedPrecondition, connect.CodeUnimplemented:
-		return invalid("%s", refusal.Message())
-	default:
-		return fmt.Errorf("the origin %s cannot list the archive: %s", origin.GetName(), refusal.Message())
-	}
-}
-
-func (svc *Service) listOrigin(ctx context.Context, origin *api.Node, paths []string, l *originListing) error {
-	stream, err := api.NewArchiveClient(svc.origins, "https://"+origin.GetAddress()).List(ctx, &api.ListRequest{Paths: paths, AllowMissing: true})
-	if err != nil {
-		return err
-	}
-	defer stream.Close()
-	l.missing = map[string]bool{}
-	for stream.Receive() {
-		for _, path := range stream.Msg().GetMissing() {
-			l.missing[path] = true
+	filled := foldersOf(l.files)
+	for _, path := range paths {
+		if !l.missing[path] && !isFile[path] && !filled[path] {
+			return nil, nil, invalid("the folder %q has no file in it; is it mounted?", path)
 		}
-		for _, f := range stream.Msg().GetFiles() {
-			if l.keep != nil && !l.keep(f.GetPath()) {
-				continue
+	}
+	return l.files, patterns, nil
+}
+
+func pathsOf(files []listedFile) map[string]bool {
+	paths := make(map[string]bool, len(files))
+	for _, f := range files {
+		paths[f.GetPath()] = true
+	}
+	return paths
+}
+
+func foldersOf(files []listedFile) map[string]bool {
+	folders := map[string]bool{}
+	for _, f := range files {
+		for folder := path.Dir(f.GetPath()); !folders[folder]; folder = path.Dir(folder) {
+			folders[folder] = true
+		}
+	}
+	return folders
+}
+
+// checkEmptyFolders refuses a listing in which an empty folder may stand for a disk that is not mounted:
+// one that was named, or one that has had a wanted file that is now nowhere.
+func (svc *Service) checkEmptyFolders(ctx context.Context, l originListing, named []string, wanted func(path string) bool) error {
+	if len(l.empty) == 0 {
+		return nil
+	}
+	const advice = "is it mounted? If it is meant to be empty, remove it or put a file in it"
+	listed, sorted := pathsOf(l.files), slices.Sorted(slices.Values(named))
+	_, err := browse(ctx, svc, func(r pebble.Reader) (none struct{}, _ error) {
+		for _, folder := range l.empty {
+			if _, isNamed := slices.BinarySearch(sorted, folder.path); isNamed {
+				return none, invalid("the folder %q is empty at the origin %s; %s", folder.path, folder.origin, advice)
 			}
-			l.files = append(l.files, &api.File{Path: f.GetPath(), Size: f.GetSize(), Adler32: f.Adler32, Origins: []string{origin.GetName()}, Stamps: f.GetStamps()})
+			gone, err := catalog.FirstUnder(r, folder.path, func(path string) bool { return !listed[path] && wanted(path) })
+			if err != nil {
+				return none, err
+			} else if gone != "" {
+				return none, invalid("the folder %q is empty at the origin %s, and has had %q; %s", folder.path, folder.origin, gone, advice)
+			}
 		}
-		if len(l.files) > maxListed {
-			return tooManyListed()
+		return none, nil
+	})
+	return err
+}
+
+// A choice is some patterns without braces, of which one must fit a file.
+type choice struct {
+	typed        string
+	alternatives []string
+}
+
+func (c choice) covers(path string) bool {
+	return slices.ContainsFunc(c.alternatives, func(pattern string) bool { return glob.CoversVisible(pattern, path) })
+}
+
+// groupByBase sorts patterns by the folder to list. Each folder or file that braces spell out is a named one, and must give a file.
+func groupByBase(patterns []string) (map[string][]choice, error) {
+	byBase := map[string][]choice{}
+	for _, typed := range patterns {
+		var alternatives []string
+		err := glob.Check(typed)
+		if err == nil {
+			alternatives, err = glob.Expand(typed)
+		}
+		if err != nil {
+			return nil, invalid("the archive has no %q, and as a pattern %v", typed, err)
+		}
+		wild := map[string][]string{}
+		for _, pattern := range alternatives {
+			if base := glob.Base(pattern); glob.IsPattern(pattern) {
+				wild[base] = append(wild[base], pattern)
+			} else {
+				name := glob.Base(pattern + "/*") // without its escapes
+				byBase[name] = append(byBase[name], choice{typed, []string{pattern}})
+			}
+		}
+		for base, alternatives := range wild {
+			byBase[base] = append(byBase[base], choice{typed, alternatives})
 		}
 	}
-	return stream.Err()
+	return byBase, nil
+}
+
+// matchArchive lists the files under base that fit some choices, or lie in a folder that does. Each must find one.
+func (svc *Service) matchArchive(ctx context.Context, origins []*api.Node, base string, choices []choice) ([]listedFile, error) {
+	wanted := func(path string) bool {
+		return slices.ContainsFunc(choices, func(c choice) bool { return c.covers(path) })
+	}
+	l, err := svc.askOrigins(ctx, origins, []string{base}, wanted)
+	if err != nil {
+		return nil, err
+	}
+	if cause := l.unproven[base]; cause != "" && !pathsOf(l.files)[base] {
+		return nil, invalid("%q cannot be matched: %s", choices[0].typed, cause)
+	}
+	if err := svc.checkEmptyFolders(ctx, l, []string{base}, wanted); err != nil {
+		return nil, err
+	}
+	for _, c := range choices {
+		if !slices.ContainsFunc(l.files, func(f listedFile) bool { return c.covers(f.GetPath()) }) {
+			return nil, record.Refuse(record.ErrNotFound, "nothing in the archive matches %q at %q; paths are relative to its root", c.typed, base)
+		}
+	}
+	return l.files, nil
 }

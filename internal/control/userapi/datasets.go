@@ -28,6 +28,7 @@ type listing struct {
 	seal      *catalog.Seal
 	untrusted bool
 	strict    bool // some files would pass for ones already read, with nothing to prove it
+	proven    bool // the files are in the archive, and every matchmaker knows the rules of a proven append
 }
 
 // AddDataset implements api.DatasetsHandler.
@@ -77,17 +78,17 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 	switch {
 	case len(req.GetPaths()) > 0:
 		if l.files, err = svc.listArchive(ctx, req.GetPaths()); err == nil {
-			l.strict, err = svc.needStrict(ctx, l.files)
+			err = svc.prove(ctx, l)
 		}
 	case req.GetFromTask() != 0:
 		err = svc.listOutputs(ctx, req, l)
 	case req.GetUpload() != nil:
 		err = svc.listUpload(ctx, req, l)
 	default:
-		if l.files, err = svc.listTrusted(req.GetFiles()); err == nil {
-			l.strict, err = svc.prove(ctx, l.files)
-		}
 		l.untrusted = !isAdmin(caller)
+		if l.files, err = svc.listTrusted(req.GetFiles()); err == nil {
+			err = svc.prove(ctx, l)
+		}
 	}
 	if err != nil {
 		return nil, err
@@ -127,7 +128,9 @@ func (svc *Service) appendListing(ctx context.Context, req *api.AddDatasetReques
 			a.Seal = l.seal
 		}
 		command := &catalog.Command{Kind: &catalog.Command_Append{Append: a}}
-		if l.strict {
+		if l.proven {
+			command.Kind = &catalog.Command_ProvenAppend{ProvenAppend: a}
+		} else if l.strict {
 			command.Kind = &catalog.Command_StrictAppend{StrictAppend: a}
 		}
 		result, err := svc.proposeCatalog(ctx, command)
@@ -153,7 +156,9 @@ func (svc *Service) listTrusted(files []*api.File) ([]*api.File, error) {
 				return nil, invalid("%q is said to be at %q, which is not an origin: see `tess grid`", f.GetPath(), origin)
 			}
 		}
-		maps.DeleteFunc(f.Stamps, func(origin string, _ uint64) bool { return directory.Node(origin) == nil })
+		maps.DeleteFunc(f.Stamps, func(key string, _ uint64) bool {
+			return !slices.Contains([]string{"", api.MarkSuffix, api.WeakSuffix}, key[len(api.StampOrigin(key)):]) || directory.Node(api.StampOrigin(key)) == nil
+		})
 		f.Id, f.Hash, f.Object = 0, nil, ""
 	}
 	return distinct(files)

@@ -1,7 +1,9 @@
 package userapi
 
 import (
+	"bytes"
 	"context"
+	"crypto/rand"
 	"maps"
 	"slices"
 	"sync"
@@ -14,6 +16,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/platform/auth"
 )
 
 const (
@@ -22,38 +25,83 @@ const (
 	proofTurns    = 32               // questions that one origin has at a time
 )
 
-// prove asks the origins for the stamps of those files that a list cannot tell from ones already read. A file stays warm
-// if its stamp has not changed. It reports whether any is left unproven, which costs that file its warmth and nothing else.
-func (svc *Service) prove(ctx context.Context, files []*api.File) (strict bool, err error) {
-	doubtful, err := svc.unproven(ctx, files)
-	if len(doubtful) == 0 || err != nil {
-		return false, err
+// prove finds out which files are ones that have been read, so that they stay warm. It asks for the stamps of those
+// that have none, and then for the hashes of those whose stamps do not tell. What is left unproven loses its warmth and nothing else.
+func (svc *Service) prove(ctx context.Context, l *listing) error {
+	claimant := ""
+	if l.untrusted {
+		claimant = auth.Caller(ctx).GetName()
 	}
-	svc.fetchStamps(ctx, doubtful)
-	return svc.needStrict(ctx, doubtful)
+	doubtful := func(r pebble.Reader, f *api.File) (bool, error) { return catalog.Doubtful(r, f, claimant) }
+	files, err := svc.pick(ctx, l.files, doubtful)
+	if err != nil {
+		return err
+	}
+	svc.fetchStamps(ctx, slices.DeleteFunc(slices.Clone(files), func(f *api.File) bool { return len(f.GetStamps()) > 0 }))
+	l.proven = svc.Known(queue.Safeguards)
+	if l.proven {
+		files, err = svc.pick(ctx, files, doubtful)
+		svc.fetchHashes(ctx, files)
+		return err
+	}
+	// This may miss a file whose hash is logged after it has looked. If that hash is of bytes replaced before
+	// this request, no block of them can have left: an origin looks at the archive again before it serves what it has hashed.
+	files, err = svc.pick(ctx, l.files, catalog.Unproven)
+	l.strict = len(files) > 0
+	if l.strict && !svc.Known(queue.Abandoning) {
+		return errUpgrading
+	}
+	return err
 }
 
-func (svc *Service) needStrict(ctx context.Context, files []*api.File) (bool, error) {
-	left, err := svc.unproven(ctx, files)
-	if len(left) > 0 && !svc.Known(queue.Abandoning) {
-		return false, errUpgrading
-	}
-	return len(left) > 0, err
-}
-
-// unproven may miss a file whose hash is logged after it has looked. If that hash is of bytes replaced before
-// this request, no block of them can have left: an origin looks at the archive again before it serves what it has hashed.
-func (svc *Service) unproven(ctx context.Context, files []*api.File) ([]*api.File, error) {
+func (svc *Service) pick(ctx context.Context, files []*api.File, wanted func(pebble.Reader, *api.File) (bool, error)) ([]*api.File, error) {
 	return browse(ctx, svc, func(r pebble.Reader) (found []*api.File, err error) {
 		for _, f := range files {
-			if unproven, err := catalog.Unproven(r, f); err != nil {
+			if ok, err := wanted(r, f); err != nil {
 				return nil, err
-			} else if unproven {
+			} else if ok {
 				found = append(found, f)
 			}
 		}
 		return found, nil
 	})
+}
+
+// fetchHashes gives each file the hash that its copies have now, if their origins can read them in time.
+func (svc *Service) fetchHashes(ctx context.Context, files []*api.File) {
+	ctx, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
+	round := rand.Text()
+	var turns errgroup.Group
+	turns.SetLimit(proofTurns)
+	for _, f := range files {
+		turns.Go(func() error {
+			f.Hash = svc.presentHash(ctx, f, round)
+			return nil
+		})
+	}
+	_ = turns.Wait()
+}
+
+// presentHash returns nil if an origin does not tell, and a hash that no file has if the copies differ.
+func (svc *Service) presentHash(ctx context.Context, f *api.File, round string) (hash []byte) {
+	origins := slices.DeleteFunc(svc.Directory().Servers(api.Role_ROLE_ORIGIN, ""), func(n *api.Node) bool { return f.GetStamps()[n.GetName()] == 0 })
+	for len(origins) > 0 {
+		answers := svc.askHashes(ctx, origins, f, round)
+		for _, origin := range origins {
+			switch answer := answers[origin.GetName()]; {
+			case answer.GetPending():
+			case len(answer.GetHash()) == 0:
+				return nil
+			case hash != nil && !bytes.Equal(hash, answer.GetHash()):
+				return []byte{0}
+			default:
+				hash = answer.GetHash()
+			}
+		}
+		origins = slices.DeleteFunc(origins, func(n *api.Node) bool { return !answers[n.GetName()].GetPending() })
+	}
+	return hash
 }
 
 // fetchStamps adds to the files the stamps that origins give in time.
@@ -73,12 +121,11 @@ func (svc *Service) fetchStamps(ctx context.Context, files []*api.File) {
 					for _, f := range run {
 						asked[f.GetPath()] = f
 					}
-					var l originListing
-					err := svc.listOrigin(ctx, origin, slices.Collect(maps.Keys(asked)), &l)
+					l, err := svc.listOrigin(ctx, origin, slices.Collect(maps.Keys(asked)), nil)
 					mu.Lock()
 					defer mu.Unlock()
 					for _, listed := range l.files {
-						if f := asked[listed.GetPath()]; f != nil {
+						if f := asked[listed.GetPath()]; f != nil && f.GetSize() == listed.GetSize() {
 							proto.Merge(f, &api.File{Stamps: listed.GetStamps()})
 						}
 					}

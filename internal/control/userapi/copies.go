@@ -1,0 +1,73 @@
+package userapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/auth"
+)
+
+// hashPatience is how long an origin has to say how its reading is going, which it does within a second.
+const hashPatience = 5 * time.Second
+
+// Replicas returns the handler of the origins' questions about each other's copies.
+func (svc *Service) Replicas() (path string, _ http.Handler) {
+	return api.NewReplicasHandler(svc, connect.WithInterceptors(connect.UnaryInterceptorFunc(svc.wordErrors)))
+}
+
+// Compare implements api.ReplicasHandler.
+func (svc *Service) Compare(ctx context.Context, req *api.CompareRequest) (*api.CompareResponse, error) {
+	entry, err := read(ctx, svc, func(r pebble.Reader) (*api.File, error) { return catalog.File(r, req.GetFile()) })
+	if err != nil || len(entry.GetHash()) > 0 {
+		return &api.CompareResponse{}, err
+	}
+	others := slices.DeleteFunc(svc.Directory().Servers(api.Role_ROLE_ORIGIN, ""), func(n *api.Node) bool {
+		return n.GetName() == auth.Caller(ctx).GetName() || len(entry.GetOrigins()) > 0 && !slices.Contains(entry.GetOrigins(), n.GetName())
+	})
+	return &api.CompareResponse{Answers: svc.askHashes(ctx, others, entry, req.GetRound())}, nil
+}
+
+// askHashes returns the answers of those origins that give one.
+func (svc *Service) askHashes(ctx context.Context, origins []*api.Node, f *api.File, round string) map[string]*api.HashResponse {
+	ctx, cancel := context.WithTimeout(ctx, hashPatience)
+	defer cancel()
+	answers := map[string]*api.HashResponse{}
+	var mu sync.Mutex
+	var all sync.WaitGroup
+	for _, origin := range origins {
+		all.Go(func() {
+			if answer, err := svc.archiveAt(origin).Hash(ctx, &api.HashRequest{File: &api.File{Path: f.GetPath(), Size: f.GetSize()}, Round: round}); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				answers[origin.GetName()] = answer
+			}
+		})
+	}
+	all.Wait()
+	return answers
+}
+
+// checkNotLagging keeps an origin that still has a file's old version from giving the new one its hash.
+func (svc *Service) checkNotLagging(ctx context.Context, req *api.SetHashRequest) error {
+	_, err := read(ctx, svc, func(r pebble.Reader) (*api.File, error) {
+		entry, err := catalog.File(r, req.GetFile())
+		if err != nil || len(entry.GetHash()) > 0 {
+			return nil, err
+		}
+		lags, err := catalog.Lags(r, entry, auth.Caller(ctx).GetName(), req.GetStamps())
+		if lags {
+			err = record.Refuse(record.ErrTooEarly, "is still the version that was replaced at %v", entry.GetOrigins())
+		}
+		return nil, err
+	})
+	return err
+}

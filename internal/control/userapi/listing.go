@@ -1,0 +1,154 @@
+package userapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+)
+
+// maxListed bounds the memory of one listing. A longer list comes from the user in parts.
+const maxListed = 2_000_000
+
+// A listedFile is one origin's copy of a file.
+type listedFile struct {
+	*api.File
+	inode  uint64
+	linked bool
+}
+
+// An emptyFolder may be where a disk belongs that is not mounted.
+type emptyFolder struct{ origin, path string }
+
+// originListing is what some origins have of the paths asked for.
+type originListing struct {
+	files    []listedFile
+	empty    []emptyFolder
+	missing  map[string]bool   // at all of them
+	unproven map[string]string // why one of them may have more than it has listed
+}
+
+// askOrigins returns each origin's files at or under some paths, or those of them that keep accepts.
+// It fails if one does not answer.
+func (svc *Service) askOrigins(ctx context.Context, origins []*api.Node, paths []string, keep func(string) bool) (originListing, error) {
+	listings := make([]originListing, len(origins))
+	group, ctx := errgroup.WithContext(ctx)
+	for i, origin := range origins {
+		group.Go(func() (err error) {
+			listings[i], err = svc.listOrigin(ctx, origin, paths, keep)
+			return originError(origin, err)
+		})
+	}
+	all := originListing{missing: map[string]bool{}, unproven: map[string]string{}}
+	if err := group.Wait(); err != nil {
+		return all, err
+	}
+	for _, path := range paths {
+		if !slices.ContainsFunc(listings, func(l originListing) bool { return !l.missing[path] }) {
+			all.missing[path] = true
+		}
+	}
+	for i, l := range listings {
+		all.files, all.empty = append(all.files, l.files...), append(all.empty, l.empty...)
+		for path, cause := range l.unproven {
+			all.unproven[path] = fmt.Sprintf("at the origin %s, %s", origins[i].GetName(), cause)
+		}
+	}
+	return all, nil
+}
+
+func tooManyListed() error {
+	return invalid("those paths hold more than %d files: add them from a list, with --from", maxListed)
+}
+
+func originError(origin *api.Node, err error) error {
+	refusal, fromOrigin := errors.AsType[*connect.Error](err)
+	if !fromOrigin {
+		return err
+	}
+	switch refusal.Code() {
+	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeFailedPrecondition, connect.CodeUnimplemented:
+		return invalid("%s", refusal.Message())
+	default:
+		return fmt.Errorf("the origin %s cannot list the archive: %s", origin.GetName(), refusal.Message())
+	}
+}
+
+func (svc *Service) archiveAt(origin *api.Node) api.ArchiveClient {
+	return api.NewArchiveClient(svc.origins, "https://"+origin.GetAddress())
+}
+
+// listOrigin also returns what came before an error.
+func (svc *Service) listOrigin(ctx context.Context, origin *api.Node, paths []string, keep func(string) bool) (originListing, error) {
+	l := originListing{missing: map[string]bool{}, unproven: map[string]string{}}
+	stream, err := svc.archiveAt(origin).List(ctx, &api.ListRequest{Paths: paths, AllowMissing: true})
+	if err != nil {
+		return l, err
+	}
+	defer stream.Close()
+	for stream.Receive() {
+		page := stream.Msg()
+		for _, path := range page.GetMissing() {
+			l.missing[path] = true
+		}
+		for _, u := range page.GetUnproven() {
+			l.unproven[u.GetPath()] = u.GetCause()
+		}
+		for _, path := range page.GetEmptyFolders() {
+			l.empty = append(l.empty, emptyFolder{origin.GetName(), path})
+		}
+		for i, f := range page.GetFiles() {
+			if keep != nil && !keep(f.GetPath()) {
+				continue
+			}
+			listed := listedFile{File: &api.File{Path: f.GetPath(), Size: f.GetSize(), Adler32: f.Adler32, Origins: []string{origin.GetName()}, Stamps: f.GetStamps()}}
+			if i < min(len(page.GetInodes()), len(page.GetLinked())) {
+				listed.inode, listed.linked = page.GetInodes()[i], page.GetLinked()[i]
+			}
+			l.files = append(l.files, listed)
+		}
+		if len(l.files)+len(l.empty) > maxListed {
+			return l, tooManyListed()
+		}
+	}
+	return l, stream.Err()
+}
+
+// withoutAliases keeps one path of each file: the first that passes no symlink, or else the first. A path that is an
+// alias at one origin is one at all, since a mirror may have copied what a link leads to.
+func withoutAliases(listed []listedFile) (files []*api.File) {
+	linked := map[string]int{}
+	for _, f := range listed {
+		if f.linked {
+			linked[f.GetPath()] = 1
+		}
+	}
+	slices.SortStableFunc(listed, func(a, b listedFile) int {
+		return cmp.Or(cmp.Compare(linked[a.GetPath()], linked[b.GetPath()]), cmp.Compare(a.GetPath(), b.GetPath()))
+	})
+	type inode struct {
+		origin string
+		number uint64
+	}
+	kept, aliases := map[inode]string{}, map[string]bool{}
+	for _, f := range listed {
+		key := inode{f.GetOrigins()[0], f.inode}
+		if first, ok := kept[key]; ok && first != f.GetPath() {
+			aliases[f.GetPath()] = true
+		} else if f.inode != 0 {
+			kept[key] = f.GetPath()
+		}
+	}
+	for _, f := range listed {
+		if !aliases[f.GetPath()] {
+			files = append(files, f.File)
+		}
+	}
+	return files
+}
