@@ -58,6 +58,9 @@ func (c *Cache) serve(ctx context.Context, req *api.ReadRequest, reply *sealed.R
 		return errOtherView
 	}
 	entry := req.GetInput().GetFile()
+	if entry.UncheckedEmpty() && req.GetCount() == 0 {
+		return c.serveEmpty(ctx, entry, reply)
+	}
 	r, err := c.newReading(entry, req.GetFirst(), req.GetCount())
 	if err != nil {
 		return err

@@ -111,12 +111,23 @@ func (c *Cache) sources(entry *api.File) (u *upstream, servers []*api.Node) {
 	if entry.GetObject() != "" {
 		u, role = c.stores, api.Role_ROLE_STORE
 	}
-	servers = c.node.Directory().Servers(role, "")
-	if holders := entry.GetOrigins(); len(holders) > 0 && role == api.Role_ROLE_ORIGIN {
-		servers = slices.DeleteFunc(servers, func(n *api.Node) bool { return !slices.Contains(holders, n.GetName()) })
+	// All regions prefer the same origin for a file, so that only one has to hash it. Those that had no copy when it was added may have one now.
+	servers = content.Owners(entry.GetId(), c.node.Directory().Servers(role, ""))
+	others := slices.DeleteFunc(slices.Clone(servers), holds(entry))
+	holders := slices.DeleteFunc(servers, func(n *api.Node) bool { return slices.Contains(others, n) })
+	return u, u.failed.Prefer(append(holders, others...), c.patience())
+}
+
+// holds tells the servers that are expected to have a file.
+func holds(entry *api.File) func(*api.Node) bool {
+	return func(n *api.Node) bool {
+		return len(entry.GetOrigins()) == 0 || slices.Contains(entry.GetOrigins(), n.GetName())
 	}
-	// All regions prefer the same origin for a file, so that only one has to hash it.
-	return u, u.failed.Prefer(content.Owners(entry.GetId(), servers), c.patience())
+}
+
+// lastHope reports whether none of the servers after the i-th is expected to have a file.
+func lastHope(entry *api.File, servers []*api.Node, i int) bool {
+	return !slices.ContainsFunc(servers[i+1:], holds(entry))
 }
 
 // fetchOriginal tries each origin or store once. Its error has a class only if every one's had.
@@ -128,7 +139,7 @@ func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) erro
 	var reasons []string
 	refused, corrupt := 0, false
 	for i, server := range servers {
-		err := c.crossWhenReady(u, server, f, i == len(servers)-1, r, deliver)
+		err := c.crossWhenReady(u, server, f, lastHope(r.entry, servers, i), r, deliver)
 		switch {
 		case err == nil || local(err):
 			return err
@@ -191,7 +202,7 @@ func (c *Cache) awaitHash(entry *api.File) {
 	u, servers := c.sources(entry)
 	if f, err := content.NewFetch(entry, ""); err == nil && len(servers) > 0 {
 		f.Patience = c.originPatience()
-		_ = c.awaitReady(u, servers[0], f, len(servers) == 1)
+		_ = c.awaitReady(u, servers[0], f, lastHope(entry, servers, 0))
 	}
 }
 

@@ -85,12 +85,14 @@ func (c *Client) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, l
 	})
 	defer r.starving.Stop()
 	corrupt, deadline := 0, time.Time{}
-	for failures := 0; r.at < r.end; failures++ {
+	for failures := 0; r.at < r.end || entry.UncheckedEmpty(); failures++ {
 		before := r.at
 		switch err := c.round(ctx, r); {
 		case r.writeErr != nil:
 			return r.writeErr
 		case err == nil:
+			return nil
+		case entry.UncheckedEmpty() && errors.Is(err, content.ErrBadRequest): // a cache of release 0.5 cannot ask
 			return nil
 		case ctx.Err() != nil:
 			return context.Cause(ctx)

@@ -51,6 +51,13 @@ func (a *Attempt) openInputs(ctx context.Context) (*inputs, error) {
 	if len(all) == 0 {
 		return in, nil
 	}
+	for _, input := range all { // a program reads nothing of an empty file, so no read would check it
+		if input.GetFile().UncheckedEmpty() {
+			if err := a.meter.copy(ctx, io.Discard, input, 0, 0); err != nil {
+				return in, err
+			}
+		}
+	}
 	if a.b.GetProgram().GetStream() {
 		var err error
 		in.session, err = a.runner.streams.Open(all, int(a.b.GetPiece().GetFirstInput()), a.meter)
