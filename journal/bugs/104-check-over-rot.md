@@ -1,0 +1,15 @@
+# The check passed over a rotten copy
+
+**Found by** an independent model tester of the known limits.
+
+**How it showed.** One bit flipped, `tess grid --check` passed, the other holder got a new disk, and the output was gone. A drain could end the same way.
+
+**Cause.** Stores counted copies by their indexes. Only the scrub read them, and it rests between passes.
+
+**Fix.** A check that finds nothing else has each store read its disk, past the page cache, and waits for that. A small store (20 s of its scrub, 1 GiB by default) reads every copy; with `--deep` every store does. During a drain the stores that stay read their copies of all that the leaver holds, whatever their size.
+
+**What stays open.** Without `--deep` a large store only probes its disk: reading 100 TB before each restart of a rolling upgrade would take days. The guide's steps that give up a working disk, retiring and replacing, both read. No check can see damage that comes after its reading.
+
+**Test.** `TestAStoreThatHasReadForACheckHasFoundItsBadCopies`, `TestADrainVerifiesTheCopiesThatStay`, `TestTheCheckDoesNotPassOverABadCopy`.
+
+**Cost.** A passing check reads up to 1 GiB on each small store. A drain reads as much as it sends, and starts over if a store restarts; the stores that stay must be of this release. New optional fields in the protocol. Times are not measured.
