@@ -2,21 +2,23 @@ package node
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"time"
 
 	"example.org/tess/api"
 )
 
-// displaced adds to status that another process has joined under this node's name, if one has. It reports whether this node
-// should join again, since that has lasted for a lease and nothing listens there. A matchmaker never does: its old copy is fenced.
+// displaced adds to status that the directory gives another address for this node, as after a second start or a restore. It reports whether this node
+// should join again, since that has lasted for a lease and no server of its name is there. A matchmaker never does: its old copy is fenced.
 func (n *Node) displaced(ctx context.Context, status *api.NodeStatus) (rejoin bool) {
-	listed := n.Directory().Node(n.Name).GetAddress()
+	entry := n.Directory().Node(n.Name)
+	listed := entry.GetAddress()
 	if listed == "" || listed == n.Address {
 		n.displacedSince = time.Time{}
-		return false
+		return listed != "" && entry.GetCapacityBytes() != n.capacity // a restore has brought back an old size
 	}
-	status.Problems = append(status.Problems, fmt.Sprintf("it runs at %s, but was started again at %s, where callers are sent: stop one of the two", n.Address, listed))
+	status.Problems = append(status.Problems, fmt.Sprintf("it runs at %s, but callers are sent to %s: if it was started again at that address, stop one of the two", n.Address, listed))
 	if n.displacedSince.IsZero() {
 		n.displacedSince = time.Now()
 	}
@@ -26,8 +28,13 @@ func (n *Node) displaced(ctx context.Context, status *api.NodeStatus) (rejoin bo
 	ctx, cancel := context.WithTimeout(ctx, StatusInterval(n.Directory()))
 	defer cancel()
 	conn, err := n.Dialer.DialContext(ctx, "tcp", listed)
-	if err == nil {
-		_ = conn.Close() // nothing was sent
+	if err != nil {
+		return true
 	}
-	return err != nil
+	defer conn.Close()
+	peer := tls.Client(conn, n.Dialer.TLS(n.Role))
+	if err := peer.HandshakeContext(ctx); err != nil {
+		return ctx.Err() == nil // one that is only slow may be the other process
+	}
+	return peer.ConnectionState().PeerCertificates[0].Subject.CommonName != n.Name
 }

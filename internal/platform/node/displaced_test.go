@@ -18,7 +18,7 @@ func TestAServerThatWasStartedTwiceSaysSoAndGetsItsAddressBack(t *testing.T) {
 	waittest.Until(t, "the first reports", func() bool { return g.Status("origin") != nil })
 	second := g.Join(&api.Node{Name: "origin", Role: api.Role_ROLE_ORIGIN}, "")
 	says := func() bool {
-		return strings.Contains(fmt.Sprint(g.Status("origin").GetProblems()), "started again at "+second.Address)
+		return strings.Contains(fmt.Sprint(g.Status("origin").GetProblems()), "callers are sent to "+second.Address)
 	}
 	waittest.Until(t, "the first says so", says)
 	second.Close()
