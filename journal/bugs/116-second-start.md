@@ -4,9 +4,9 @@
 
 **How it showed.** A second start of the origin took its address in the directory, and was stopped. The check passed, and jobs waited.
 
-**Cause.** The last to join sets the address, reports count by name, and the first process never joined again.
+**Cause.** The last to join sets the address, reports count by name, and the first process never joined again. A restore that brought back a moved server's old address had the same effect.
 
-**Fix.** A server that finds another address under its name reports that, which fails the check. After a lease, if nothing listens there, it joins again. A matchmaker only reports it.
+**Fix.** A server that finds another address under its name reports that, which fails the check. After a lease, if no server of its name is there, it joins again. A matchmaker only reports it.
 
 **Test.** `TestAServerThatWasStartedTwiceSaysSoAndGetsItsAddressBack`.
 

@@ -71,3 +71,16 @@ func TestANearlyFullStoreFailsTheCheckOnlyWithoutRoomElsewhere(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAuditFromBeforeARestoreIsNotTrusted(t *testing.T) {
+	p := soundPoll()
+	for _, answer := range p.answers {
+		answer.Standing.Audited = p.generations()
+	}
+	for _, revived := range []bool{false, true} {
+		p.answers["b"].Standing.Revived = revived
+		if p.cannotHaveLost() == revived {
+			t.Errorf("revived: %v, and trusted: %v", revived, revived)
+		}
+	}
+}

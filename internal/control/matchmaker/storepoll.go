@@ -109,8 +109,11 @@ func (p storePoll) remember() bool {
 	})
 }
 
-// cannotHaveLost reports whether at most one store has come, gone or changed since every object had two copies.
+// cannotHaveLost reports whether at most one store has come, gone or changed since every object had two copies, with no restore between.
 func (p storePoll) cannotHaveLost() bool {
+	if !p.every(func(_ string, s *storeclient.Standing) bool { return s == nil || !s.Revived }) {
+		return false
+	}
 	now := p.generations()
 	return !p.firstRelease() && !p.every(func(_ string, s *storeclient.Standing) bool {
 		either := maps.Clone(now)

@@ -108,5 +108,11 @@ func (s *server) acceptCopy(r *http.Request, beat *liveness.Heartbeat) ([]byte, 
 	if err := s.keep(id, m, body, mode); err != nil {
 		return nil, err
 	}
+	// The disk may have spoiled an earlier copy, and a store may be about to leave on the strength of this one.
+	if mode == packs.Beside {
+		if err := s.disk.Check(id, beat.Watch); err != nil {
+			return nil, refuse(http.StatusServiceUnavailable, "cannot read the copy back: %v", err)
+		}
+	}
 	return []byte(s.Keys.ReceiptUnder(holdings, s.Name, describe(id, m))), nil
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"io"
 	"net/http"
 	"slices"
@@ -40,7 +39,7 @@ func (s *server) holds(r *http.Request, beat *liveness.Heartbeat) ([]byte, error
 		s.audited.Store(&audited)
 	}
 	answer := storeclient.Holding{Name: s.Name, Has: make([]bool, len(ids)), Uploading: s.uploading.among(ids),
-		Generation: fmt.Sprintf("%s.%d", s.boot, s.disk.Rebuilds()), OldGeneration: s.holdings()}
+		Generation: s.generation(), OldGeneration: s.holdings()}
 	if r.URL.Query().Has("mend") {
 		s.hint(ids)
 	}
@@ -89,6 +88,7 @@ func (s *server) standing() *storeclient.Standing {
 	if audited := s.audited.Load(); audited != nil {
 		standing.Audited = *audited
 	}
+	standing.Revived = s.revivals.Load() > 0 && standing.Audited[s.Name] != s.generation()
 	standing.Status = s.status()
 	return standing
 }

@@ -6,12 +6,15 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/parcel/parceltest"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/waittest"
 )
 
@@ -142,4 +145,42 @@ func TestAnotherStoreAtAnAddressCannotSayThatAnObjectIsGone(t *testing.T) {
 	if _, err := client.Manifest(t.Context(), g.reader(), stored); !errors.Is(err, storeclient.ErrUnreachable) {
 		t.Errorf("got %v", err)
 	}
+}
+
+// The disk takes writes and passes its probe, and spoils each pack as it is synced.
+func TestARepairedCopyCountsOnlyOnceItHasBeenReadBack(t *testing.T) {
+	t.Parallel()
+	var spoils atomic.Pointer[string]
+	g := newGridOn(t, &api.Settings{LeaseS: 3600}, anyAddress, Config{Sync: func(f *os.File) error {
+		if dir := spoils.Load(); dir != nil && strings.HasPrefix(f.Name(), *dir) && filepath.Base(f.Name()) != "probe" {
+			if info, err := f.Stat(); err == nil && info.Mode().IsRegular() {
+				_, _ = f.WriteAt([]byte("spoiled"), info.Size()-7) // if it fails, so does the test
+			}
+		}
+		return f.Sync()
+	}}, "s0", "s1", "s2")
+	waittest.Until(t, "the first surveys", g.surveyed)
+	victim := g.putMany(1, 1)[0]
+	bad := g.holders(victim)[0]
+	spoils.Store(new(bad.Dir))
+	g.flip(bad, victim)
+	waittest.Until(t, "the check passes", func() bool { return g.settled("ticket", false) })
+	if h := g.holders(victim); len(h) != 2 || slices.Contains(h, bad) {
+		t.Errorf("it has %d whole copies", len(h))
+	}
+}
+
+func TestAStoreAsksForAnAuditOnceARestoreHasLiftedTombstones(t *testing.T) {
+	t.Parallel()
+	g := newGrid(t, Config{}, "s0", "s1")
+	name := g.stores[0].Name
+	before := g.inspect("", false)[name]
+	g.logTombstone(api.Revival + "task/")
+	var after storeclient.Holding
+	waittest.Until(t, "it says so", func() bool {
+		after = g.inspect("", false)[name]
+		return after.Standing != nil && after.Standing.Revived && after.Generation != before.Generation
+	})
+	g.client.Remember(t.Context(), g.stores[0].Token(auth.Store), g.Directory().Servers(api.Role_ROLE_STORE, ""), storeclient.Generations{name: after.Generation})
+	waittest.Until(t, "the audit has been taken", func() bool { s := g.inspect("", false)[name].Standing; return s != nil && !s.Revived })
 }

@@ -14,6 +14,8 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -60,6 +62,7 @@ type server struct {
 	uploading uploading
 	damage    atomic.Pointer[damage]
 	audited   atomic.Pointer[storeclient.Generations] // kept for the matchmakers
+	revivals  atomic.Uint64                           // batches of tombstones in which a restore lifted some
 	caughtUp  atomic.Bool                             // it has had every tombstone up to some time since it started
 	refused   atomic.Pointer[refusal]                 // the last upload that found no room, until one does
 
@@ -133,6 +136,11 @@ func (s *server) patience() time.Duration { return liveness.Patience(s.Directory
 
 func (s *server) draining() bool { return s.Directory().Node(s.Name).GetDraining() }
 
+// generation is that of storeclient.Holding.
+func (s *server) generation() string {
+	return fmt.Sprintf("%s.%d", s.boot, s.disk.Rebuilds()+s.revivals.Load())
+}
+
 // holdings changes whenever the store may have lost a copy.
 func (s *server) holdings() string { return fmt.Sprintf("%s.%d", s.boot, s.disk.Losses()) }
 
@@ -204,6 +212,8 @@ func (s *server) followTombstones(ctx context.Context) error {
 				s.Log.Error("cannot apply tombstones", "error", err)
 			} else if len(resp.GetPrefixes()) == 0 {
 				s.caughtUp.Store(true)
+			} else if slices.ContainsFunc(resp.GetPrefixes(), func(t string) bool { return strings.HasPrefix(t, api.Revival) }) {
+				s.revivals.Add(1)
 			}
 		}
 		failures++

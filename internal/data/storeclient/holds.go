@@ -43,7 +43,7 @@ type Generations map[string]string
 type Holding struct {
 	Name string `json:"name"`
 	// Generation changes whenever the store may have lost objects without knowing which: at each
-	// start, since its disk may be old or empty, and when it rebuilds its index.
+	// start, since its disk may be old or empty, when it rebuilds its index, and when a restore lifts its tombstones.
 	Generation string `json:"run"`
 	// OldGeneration changes for each bad copy too. It is all that the first release gives or reads, which cannot Mend.
 	OldGeneration string `json:"generation"`
@@ -74,6 +74,8 @@ type Standing struct {
 	// Verifies says that it reads its copies for a drain or a check, which release 0.5 does not. Read says that it has, for the ticket of Inspect.
 	Verifies bool `json:"verifies"`
 	Read     bool `json:"read"`
+	// Revived says that a restore has lifted tombstones since the last audit, so the log may name objects that were deleted.
+	Revived bool `json:"revived"`
 	// Audited is what Remember last gave it.
 	Audited Generations `json:"audited"`
 }

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -55,7 +57,10 @@ func (s *Store) Probe() error {
 	s.health.probing.Lock()
 	defer s.health.probing.Unlock()
 	defer s.health.begin()()
-	err := s.writeAndRead(s.path("probe"), []byte(rand.Text()))
+	err := s.writeAndRead(filepath.Join(s.path("packs"), "probe"), []byte(rand.Text())) // that folder may be a disk of its own
+	if errors.Is(err, fs.ErrNotExist) {                                                 // only the packs are gone, unless this fails too
+		err = s.writeAndRead(s.path("probe"), []byte(rand.Text()))
+	}
 	if pebbleio.Shortage(err) {
 		err = nil
 	} else if err != nil {
