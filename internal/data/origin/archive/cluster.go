@@ -186,7 +186,10 @@ func (d webDAV) dataServers(ctx context.Context, manager, path string, level int
 		if host, port, _ := net.SplitHostPort(address); strings.HasPrefix(host, "::") && net.ParseIP(host[2:]).To4() != nil {
 			address = net.JoinHostPort(host[2:], port) // its way to write IPv4
 		}
-		if p[0] != 'M' {
+		switch p[0] {
+		case 'm':
+			return nil, fmt.Errorf("%s is down", address)
+		case 'S', 's':
 			servers[address] = place{down: p[0] != 'S', shared: len(places) == 1 && len(every) > 1}
 			continue
 		}

@@ -233,5 +233,48 @@ func (s *server) Read(ctx context.Context, name string, offset, length int64) (i
 		_ = resp.Body.Close()
 		return nil, 0, err
 	}
+	end := min(offset+length, size)
+	if resp.StatusCode == http.StatusPartialContent && last >= first && last+1 < end {
+		return &shortRange{body: resp.Body, left: last + 1 - first, rest: func() (io.ReadCloser, error) {
+			rest, now, err := s.Read(ctx, name, last+1, end-last-1)
+			if err == nil && now != size {
+				return nil, errors.Join(fmt.Errorf("%q changed its size while it was read", name), rest.Close())
+			}
+			return rest, err
+		}}, size, nil
+	}
 	return readCloser{io.LimitReader(resp.Body, length), resp.Body}, size, nil
 }
+
+// shortRange continues an answer that has less than was asked for, as RFC 9110 allows.
+type shortRange struct {
+	body io.ReadCloser
+	left int64 // in body, if there is a rest
+	rest func() (io.ReadCloser, error)
+}
+
+func (r *shortRange) Read(p []byte) (int, error) {
+	if r.rest != nil && r.left == 0 {
+		next, err := r.rest()
+		if err != nil {
+			return 0, err
+		}
+		_ = r.body.Close()
+		if short, ok := next.(*shortRange); ok {
+			*r = *short
+		} else {
+			*r = shortRange{body: next}
+		}
+	}
+	if r.rest == nil {
+		return r.body.Read(p)
+	}
+	n, err := r.body.Read(p[:min(int64(len(p)), r.left)])
+	r.left -= int64(n)
+	if r.left == 0 {
+		err = nil
+	}
+	return n, err
+}
+
+func (r *shortRange) Close() error { return r.body.Close() }

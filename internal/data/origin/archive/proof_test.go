@@ -247,3 +247,19 @@ func TestATagMadeOfTheSizeAndDateIsWeak(t *testing.T) {
 		}
 	}
 }
+
+func TestARangeThatIsShorterThanAskedIsContinued(t *testing.T) {
+	const data = "abcdefghijklmnopqrstuvwxyz"
+	a := open(t, Config{Location: serve(t, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var first, last int
+		_, _ = fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+		r.Header.Set("Range", fmt.Sprintf("bytes=%d-%d", first, min(last, first+3)))
+		w.Header().Set("Content-Type", "application/octet-stream")
+		http.ServeContent(w, r, "", time.Time{}, strings.NewReader(data))
+	}))})
+	for _, r := range [][2]int64{{0, 26}, {3, 8}, {5, 2}, {17, 99}} {
+		if got, _, err := read(t, a, "f", r[0], r[1]); err != nil || string(got) != data[r[0]:min(r[0]+r[1], 26)] {
+			t.Errorf("%v gave %q, %v", r, got, err)
+		}
+	}
+}
