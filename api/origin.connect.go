@@ -42,6 +42,8 @@ const (
 	ArchiveHashProcedure = "/tess.v1.Archive/Hash"
 	// ReplicasCompareProcedure is the fully-qualified name of the Replicas's Compare RPC.
 	ReplicasCompareProcedure = "/tess.v1.Replicas/Compare"
+	// ReplicasVouchProcedure is the fully-qualified name of the Replicas's Vouch RPC.
+	ReplicasVouchProcedure = "/tess.v1.Replicas/Vouch"
 )
 
 // ArchiveClient is a client for the tess.v1.Archive service.
@@ -154,6 +156,8 @@ func (UnimplementedArchiveHandler) Hash(context.Context, *HashRequest) (*HashRes
 type ReplicasClient interface {
 	// Compare passes a HashRequest to the other origins that hold a file, unless the file has a hash.
 	Compare(context.Context, *CompareRequest) (*CompareResponse, error)
+	// Vouch says whether more than one user's word stands behind an entry's size and adler32.
+	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 }
 
 // NewReplicasClient constructs a client for the tess.v1.Replicas service. By default, it uses the
@@ -173,12 +177,19 @@ func NewReplicasClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithSchema(replicasMethods.ByName("Compare")),
 			connect.WithClientOptions(opts...),
 		),
+		vouch: connect.NewClient[VouchRequest, VouchResponse](
+			httpClient,
+			baseURL+ReplicasVouchProcedure,
+			connect.WithSchema(replicasMethods.ByName("Vouch")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // replicasClient implements ReplicasClient.
 type replicasClient struct {
 	compare *connect.Client[CompareRequest, CompareResponse]
+	vouch   *connect.Client[VouchRequest, VouchResponse]
 }
 
 // Compare calls tess.v1.Replicas.Compare.
@@ -190,10 +201,21 @@ func (c *replicasClient) Compare(ctx context.Context, req *CompareRequest) (*Com
 	return nil, err
 }
 
+// Vouch calls tess.v1.Replicas.Vouch.
+func (c *replicasClient) Vouch(ctx context.Context, req *VouchRequest) (*VouchResponse, error) {
+	response, err := c.vouch.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ReplicasHandler is an implementation of the tess.v1.Replicas service.
 type ReplicasHandler interface {
 	// Compare passes a HashRequest to the other origins that hold a file, unless the file has a hash.
 	Compare(context.Context, *CompareRequest) (*CompareResponse, error)
+	// Vouch says whether more than one user's word stands behind an entry's size and adler32.
+	Vouch(context.Context, *VouchRequest) (*VouchResponse, error)
 }
 
 // NewReplicasHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -209,10 +231,18 @@ func NewReplicasHandler(svc ReplicasHandler, opts ...connect.HandlerOption) (str
 		connect.WithSchema(replicasMethods.ByName("Compare")),
 		connect.WithHandlerOptions(opts...),
 	)
+	replicasVouchHandler := connect.NewUnaryHandlerSimple(
+		ReplicasVouchProcedure,
+		svc.Vouch,
+		connect.WithSchema(replicasMethods.ByName("Vouch")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tess.v1.Replicas/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case ReplicasCompareProcedure:
 			replicasCompareHandler.ServeHTTP(w, r)
+		case ReplicasVouchProcedure:
+			replicasVouchHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -224,4 +254,8 @@ type UnimplementedReplicasHandler struct{}
 
 func (UnimplementedReplicasHandler) Compare(context.Context, *CompareRequest) (*CompareResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Replicas.Compare is not implemented"))
+}
+
+func (UnimplementedReplicasHandler) Vouch(context.Context, *VouchRequest) (*VouchResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Replicas.Vouch is not implemented"))
 }

@@ -419,6 +419,94 @@ func (x *CompareResponse) GetAnswers() map[string]*HashResponse {
 	return nil
 }
 
+type VouchRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	File          uint64                 `protobuf:"varint,1,opt,name=file,proto3" json:"file,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchRequest) Reset() {
+	*x = VouchRequest{}
+	mi := &file_api_origin_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchRequest) ProtoMessage() {}
+
+func (x *VouchRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
+func (*VouchRequest) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *VouchRequest) GetFile() uint64 {
+	if x != nil {
+		return x.File
+	}
+	return 0
+}
+
+type VouchResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Vouched       bool                   `protobuf:"varint,1,opt,name=vouched,proto3" json:"vouched,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *VouchResponse) Reset() {
+	*x = VouchResponse{}
+	mi := &file_api_origin_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VouchResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VouchResponse) ProtoMessage() {}
+
+func (x *VouchResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
+func (*VouchResponse) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *VouchResponse) GetVouched() bool {
+	if x != nil {
+		return x.Vouched
+	}
+	return false
+}
+
 var File_api_origin_proto protoreflect.FileDescriptor
 
 const file_api_origin_proto_rawDesc = "" +
@@ -451,12 +539,17 @@ const file_api_origin_proto_rawDesc = "" +
 	"\aanswers\x18\x01 \x03(\v2%.tess.v1.CompareResponse.AnswersEntryR\aanswers\x1aQ\n" +
 	"\fAnswersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
-	"\x05value\x18\x02 \x01(\v2\x15.tess.v1.HashResponseR\x05value:\x028\x012u\n" +
+	"\x05value\x18\x02 \x01(\v2\x15.tess.v1.HashResponseR\x05value:\x028\x01\"\"\n" +
+	"\fVouchRequest\x12\x12\n" +
+	"\x04file\x18\x01 \x01(\x04R\x04file\")\n" +
+	"\rVouchResponse\x12\x18\n" +
+	"\avouched\x18\x01 \x01(\bR\avouched2u\n" +
 	"\aArchive\x125\n" +
 	"\x04List\x12\x14.tess.v1.ListRequest\x1a\x15.tess.v1.ListResponse0\x01\x123\n" +
-	"\x04Hash\x12\x14.tess.v1.HashRequest\x1a\x15.tess.v1.HashResponse2H\n" +
+	"\x04Hash\x12\x14.tess.v1.HashRequest\x1a\x15.tess.v1.HashResponse2\x80\x01\n" +
 	"\bReplicas\x12<\n" +
-	"\aCompare\x12\x17.tess.v1.CompareRequest\x1a\x18.tess.v1.CompareResponseB\x16Z\x14example.org/tess/apib\x06proto3"
+	"\aCompare\x12\x17.tess.v1.CompareRequest\x1a\x18.tess.v1.CompareResponse\x126\n" +
+	"\x05Vouch\x12\x15.tess.v1.VouchRequest\x1a\x16.tess.v1.VouchResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_origin_proto_rawDescOnce sync.Once
@@ -470,7 +563,7 @@ func file_api_origin_proto_rawDescGZIP() []byte {
 	return file_api_origin_proto_rawDescData
 }
 
-var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_origin_proto_goTypes = []any{
 	(*ListRequest)(nil),     // 0: tess.v1.ListRequest
 	(*ListResponse)(nil),    // 1: tess.v1.ListResponse
@@ -479,26 +572,30 @@ var file_api_origin_proto_goTypes = []any{
 	(*HashResponse)(nil),    // 4: tess.v1.HashResponse
 	(*CompareRequest)(nil),  // 5: tess.v1.CompareRequest
 	(*CompareResponse)(nil), // 6: tess.v1.CompareResponse
-	nil,                     // 7: tess.v1.CompareResponse.AnswersEntry
-	(*File)(nil),            // 8: tess.v1.File
+	(*VouchRequest)(nil),    // 7: tess.v1.VouchRequest
+	(*VouchResponse)(nil),   // 8: tess.v1.VouchResponse
+	nil,                     // 9: tess.v1.CompareResponse.AnswersEntry
+	(*File)(nil),            // 10: tess.v1.File
 }
 var file_api_origin_proto_depIdxs = []int32{
-	8, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
-	2, // 1: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
-	8, // 2: tess.v1.HashRequest.file:type_name -> tess.v1.File
-	7, // 3: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
-	4, // 4: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
-	0, // 5: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
-	3, // 6: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
-	5, // 7: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
-	1, // 8: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
-	4, // 9: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
-	6, // 10: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
-	8, // [8:11] is the sub-list for method output_type
-	5, // [5:8] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	10, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
+	2,  // 1: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
+	10, // 2: tess.v1.HashRequest.file:type_name -> tess.v1.File
+	9,  // 3: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
+	4,  // 4: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
+	0,  // 5: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
+	3,  // 6: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
+	5,  // 7: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
+	7,  // 8: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
+	1,  // 9: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
+	4,  // 10: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
+	6,  // 11: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
+	8,  // 12: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
+	9,  // [9:13] is the sub-list for method output_type
+	5,  // [5:9] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_api_origin_proto_init() }
@@ -513,7 +610,7 @@ func file_api_origin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_origin_proto_rawDesc), len(file_api_origin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

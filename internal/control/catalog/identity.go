@@ -194,6 +194,17 @@ func Lags(r pebble.Reader, entry *api.File, origin string, stamps map[string]uin
 	}), err
 }
 
+// Vouched reports whether an entry has been read, or still stands on more than one user's word.
+func Vouched(r pebble.Reader, id uint64) (bool, error) {
+	entry, err := File(r, id)
+	if err != nil {
+		return false, err
+	}
+	place := &Place{}
+	_, err = record.Get(r, placeKey(entry), place)
+	return len(entry.GetHash()) > 0 || slices.ContainsFunc(place.GetRegistrations(), func(s *Registration) bool { return s.GetFile() == id && s.GetClaimant() == "" }), err
+}
+
 // FirstUnder returns the first path under a folder that the archive is known to have had and that pick accepts, or "".
 func FirstUnder(r pebble.Reader, folder string, pick func(path string) bool) (first string, err error) {
 	archive, endMark := placesKey("").Text(""), len(record.Key(nil).Text(""))

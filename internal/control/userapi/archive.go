@@ -140,19 +140,9 @@ func (svc *Service) checkEmptyFolders(ctx context.Context, l originListing, name
 	return err
 }
 
-// A choice is some patterns without braces, of which one must fit a file.
-type choice struct {
-	typed        string
-	alternatives []string
-}
-
-func (c choice) covers(path string) bool {
-	return slices.ContainsFunc(c.alternatives, func(pattern string) bool { return glob.CoversVisible(pattern, path) })
-}
-
-// groupByBase sorts patterns by the folder to list. Each folder or file that braces spell out is a named one, and must give a file.
-func groupByBase(patterns []string) (map[string][]choice, error) {
-	byBase := map[string][]choice{}
+// groupByBase expands the braces of some patterns, as a shell would, and sorts what they stand for by the file or folder to list.
+func groupByBase(patterns []string) (map[string][]string, error) {
+	byBase := map[string][]string{}
 	for _, typed := range patterns {
 		var alternatives []string
 		err := glob.Check(typed)
@@ -162,40 +152,32 @@ func groupByBase(patterns []string) (map[string][]choice, error) {
 		if err != nil {
 			return nil, invalid("the archive has no %q, and as a pattern %v", typed, err)
 		}
-		wild := map[string][]string{}
 		for _, pattern := range alternatives {
-			if base := glob.Base(pattern); glob.IsPattern(pattern) {
-				wild[base] = append(wild[base], pattern)
-			} else {
-				name := glob.Base(pattern + "/*") // without its escapes
-				byBase[name] = append(byBase[name], choice{typed, []string{pattern}})
-			}
-		}
-		for base, alternatives := range wild {
-			byBase[base] = append(byBase[base], choice{typed, alternatives})
+			base := glob.Base(pattern + "/*") // all of one that has no wildcard left
+			byBase[base] = append(byBase[base], pattern)
 		}
 	}
 	return byBase, nil
 }
 
-// matchArchive lists the files under base that fit some choices, or lie in a folder that does. Each must find one.
-func (svc *Service) matchArchive(ctx context.Context, origins []*api.Node, base string, choices []choice) ([]listedFile, error) {
+// matchArchive lists the files under base that fit some patterns, or lie in a folder that does. Each must find one.
+func (svc *Service) matchArchive(ctx context.Context, origins []*api.Node, base string, patterns []string) ([]listedFile, error) {
 	wanted := func(path string) bool {
-		return slices.ContainsFunc(choices, func(c choice) bool { return c.covers(path) })
+		return slices.ContainsFunc(patterns, func(pattern string) bool { return glob.CoversVisible(pattern, path) })
 	}
 	l, err := svc.askOrigins(ctx, origins, []string{base}, wanted)
 	if err != nil {
 		return nil, err
 	}
 	if cause := l.unproven[base]; cause != "" && !pathsOf(l.files)[base] {
-		return nil, invalid("%q cannot be matched: %s", choices[0].typed, cause)
+		return nil, invalid("%q cannot be matched: %s", patterns[0], cause)
 	}
 	if err := svc.checkEmptyFolders(ctx, l, []string{base}, wanted); err != nil {
 		return nil, err
 	}
-	for _, c := range choices {
-		if !slices.ContainsFunc(l.files, func(f listedFile) bool { return c.covers(f.GetPath()) }) {
-			return nil, record.Refuse(record.ErrNotFound, "nothing in the archive matches %q at %q; paths are relative to its root", c.typed, base)
+	for _, pattern := range patterns {
+		if !slices.ContainsFunc(l.files, func(f listedFile) bool { return glob.CoversVisible(pattern, f.GetPath()) }) {
+			return nil, record.Refuse(record.ErrNotFound, "nothing in the archive matches %q; paths are relative to its root", pattern)
 		}
 	}
 	return l.files, nil

@@ -86,6 +86,7 @@ func TestADatasetIsWholeOrRefused(t *testing.T) {
 	g.refuses(`"run/unused" is empty`, "dataset", "add", "d", "run/2025", "run/unused")
 	g.refuses(`"run/unused" is empty`, "dataset", "add", "d", "run/{2025,unused}/*")
 	g.refuses("nothing in the archive matches", "dataset", "add", "d", "run/{2025,2052}/*")
+	g.refuses(`matches "run/*/typo*"`, "dataset", "add", "d", "run/*/{a,typo}*")
 	g.check(os.Remove(g.Archive + "/run/2026/a"))
 	g.refuses(`has had "run/2026/a"`, "dataset", "add", "d", "run")
 	g.adds("run/2025/b", "run/*/b")
@@ -205,4 +206,28 @@ func TestAnyOriginWithTheFileWillDo(t *testing.T) {
 	g.Run("admin", "node", "remove", "b")
 	stop()
 	g.gives("events", dataset, "run/f")
+}
+
+func TestAUsersWrongListIsNoFaultOfTheArchive(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	g.Write(g.Archive, "f", []byte("events"))
+	g.Write(g.Archive, "cut", []byte("events"))
+	ada := grid{g.As("ada"), t}
+	for line, fault := range map[string]string{"f\t7\n": "has 6 bytes", "f\t6\t12345678\n": "has adler32"} {
+		g.Write(ada.Work, "list", []byte(line))
+		ada.refuses(fault, "cat", "--region", "r0", ada.add("--from", "list"), "f")
+	}
+	listed := ada.add("cut")
+	g.Write(g.Archive, "cut", []byte("ev"))
+	ada.refuses("has 2 bytes", "cat", "--region", "r0", listed, "cut")
+	var said string
+	g.Eventually("the report", func() bool {
+		out, errs, _ := g.Try("grid", "--check")
+		said = out + errs
+		return strings.Contains(said, `"cut"`)
+	})
+	if !strings.Contains(said, "set aside: 1,") {
+		t.Errorf("only the file that was cut is a bad replica, and the check says %s", said)
+	}
 }

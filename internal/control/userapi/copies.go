@@ -36,6 +36,12 @@ func (svc *Service) Compare(ctx context.Context, req *api.CompareRequest) (*api.
 	return &api.CompareResponse{Answers: svc.askHashes(ctx, others, entry, req.GetRound())}, nil
 }
 
+// Vouch implements api.ReplicasHandler.
+func (svc *Service) Vouch(ctx context.Context, req *api.VouchRequest) (*api.VouchResponse, error) {
+	vouched, err := read(ctx, svc, func(r pebble.Reader) (bool, error) { return catalog.Vouched(r, req.GetFile()) })
+	return &api.VouchResponse{Vouched: vouched}, err
+}
+
 // askHashes returns the answers of those origins that give one.
 func (svc *Service) askHashes(ctx context.Context, origins []*api.Node, f *api.File, round string) map[string]*api.HashResponse {
 	ctx, cancel := context.WithTimeout(ctx, hashPatience)

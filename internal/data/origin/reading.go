@@ -30,7 +30,7 @@ func (t *trees) read(ctx context.Context, file *api.File, offset, length int64) 
 	case size != file.GetSize():
 		_ = data.Close()
 		t.forget(file)
-		return nil, t.trouble.setAside(file, fmt.Sprintf("has %d bytes, and the catalogue says %d", size, file.GetSize()))
+		return nil, t.trouble.setAside(file, fmt.Sprintf("has %d bytes, and the catalogue says %d", size, file.GetSize()), t.vouched(file))
 	}
 	// Some servers send their headers at once, and then look for the file.
 	first := make([]byte, min(length, 1))

@@ -173,10 +173,19 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 			}
 			return r.tree, nil
 		case repeated:
-			return nil, t.trouble.setAside(file, fault)
+			return nil, t.trouble.setAside(file, fault, file.Adler32 == nil || t.vouched(file))
 		}
 	}
 	return nil, t.trouble.note(fmt.Errorf("the archive gave different bytes in %d readings of %q", len(earlier), file.GetPath()))
+}
+
+// vouched reports whether a replica that is not as an entry says is the archive's fault, and not that of one user's list.
+// If the matchmakers do not tell, it may be.
+func (t *trees) vouched(file *api.File) bool {
+	ctx, cancel := context.WithTimeout(t.life, t.logPatience())
+	defer cancel()
+	resp, err := t.copies.Vouch(ctx, &api.VouchRequest{File: file.GetId()})
+	return err != nil || resp.GetVouched()
 }
 
 func (t *trees) keptAdler32(file *api.File) (*uint32, error) {

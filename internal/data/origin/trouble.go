@@ -23,6 +23,8 @@ const (
 type verdict struct {
 	err error
 	at  time.Time
+	// unreported says that a user's list may be what is wrong.
+	unreported bool
 }
 
 // trouble is what an origin has found wrong. It is kept in memory only, since it can be found again.
@@ -55,13 +57,13 @@ func (t *trouble) asking() (ended func(answered bool)) {
 }
 
 // setAside returns the error that sends a cache to another origin.
-func (t *trouble) setAside(file *api.File, fault string) error {
+func (t *trouble) setAside(file *api.File, fault string, report bool) error {
 	t.node.Log.Warn("set a replica aside", "path", file.GetPath(), "fault", fault)
 	err := fmt.Errorf("%q at origin %s %s: %w", file.GetPath(), t.node.Name, fault, content.ErrUnavailable)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if len(t.aside) < mostAside {
-		t.aside[key(file)] = verdict{err, time.Now()}
+		t.aside[key(file)] = verdict{err, time.Now(), !report}
 	}
 	return err
 }
@@ -88,14 +90,19 @@ func (t *trouble) note(err error) error {
 	if time.Since(t.latest.at) > t.node.Directory().Lease() {
 		t.node.Log.Warn(err.Error())
 	}
-	t.latest = verdict{err, time.Now()}
+	t.latest = verdict{err: err, at: time.Now()}
 	return err
 }
 
-func (t *trouble) count() int {
+func (t *trouble) count() (reported int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return len(t.aside)
+	for _, v := range t.aside {
+		if !v.unreported {
+			reported++
+		}
+	}
+	return reported
 }
 
 func (t *trouble) problems() (problems []string) {
@@ -109,15 +116,20 @@ func (t *trouble) problems() (problems []string) {
 		problems = append(problems, fmt.Sprintf("the archive has sent nothing for %v; requests that wait for it: %d", quiet.Round(reportSilence), t.asked))
 	}
 	var newest verdict
+	reported := 0
 	for key, v := range t.aside {
-		if time.Since(v.at) > reportLeases*lease {
+		switch age := time.Since(v.at); {
+		case age > reportLeases*lease, v.unreported && age > asideLeases*lease:
 			delete(t.aside, key)
-		} else if v.at.After(newest.at) {
-			newest = v
+		case !v.unreported:
+			reported++
+			if v.at.After(newest.at) {
+				newest = v
+			}
 		}
 	}
-	if len(t.aside) > 0 {
-		problems = append(problems, fmt.Sprintf("bad replicas set aside: %d, all named in its log; the latest: %v", len(t.aside), newest.err))
+	if reported > 0 {
+		problems = append(problems, fmt.Sprintf("bad replicas set aside: %d, all named in its log; the latest: %v", reported, newest.err))
 	}
 	return problems
 }
