@@ -38,7 +38,7 @@ type Manifest struct {
 	Jobs    []ManifestJob `json:"jobs"`            // those that were fetched, each into the folder of its number
 	Missing []ManifestJob `json:"missing"`         // those that have no result
 	ManifestLineage
-	Complete bool `json:"complete"` // nothing is missing or left out, here or earlier in the task's chain
+	Complete bool `json:"complete"` // no log is cut, and nothing is missing or left out, here or earlier in the task's chain
 }
 
 // ManifestLineage says what the outputs come from, and what they leave out.
@@ -59,6 +59,7 @@ type ManifestJob struct {
 	MadeBy  uint64            `json:"made_by,omitempty"` // the task or retry whose Code made its files
 	Sent    string            `json:"sent,omitempty"`    // as in that Code
 	Files   []Output          `json:"files,omitempty"`
+	Cut     []string          `json:"cut,omitempty"` // the logs among them whose middle was not kept
 }
 
 // GetOptions adjusts Get.
@@ -72,6 +73,7 @@ type GetOptions struct {
 // GetResult counts what is in the folder after Get.
 type GetResult struct {
 	Jobs, Missing int
+	Cut           int // jobs with a log whose middle was not kept
 	Bytes         int64
 	Lineage       *api.Lineage
 }
@@ -133,6 +135,7 @@ func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptio
 			return
 		}
 		result.Jobs++
+		result.Cut += min(len(job.Cut), 1)
 		for _, f := range job.Files {
 			result.Bytes += f.Size
 			unmatched = slices.DeleteFunc(unmatched, func(pattern string) bool { return picks(pattern, f.Name) })
@@ -180,7 +183,10 @@ func (c *Client) fetchJob(ctx context.Context, job Job, dir string, globs []stri
 		entry.Reason = "its outputs have been removed"
 	case job.GetState() == Committed:
 		entry.MadeBy = job.Result().GetId().GetTask()
-		entry.Files, err = c.Extract(ctx, job, job.Result(), filepath.Join(dir, strconv.Itoa(int(job.GetJob()))), globs...)
+		into := filepath.Join(dir, strconv.Itoa(int(job.GetJob())))
+		if entry.Files, err = c.Extract(ctx, job, job.Result(), into, globs...); err == nil {
+			entry.Cut, err = cutLogs(into, entry.Files)
+		}
 		if errors.Is(err, storeclient.ErrGone) { // which must not keep the other jobs' outputs from their owner
 			entry.Reason, err = "no store has a whole copy of its outputs", nil
 		}
@@ -233,6 +239,7 @@ type manifestWriter struct {
 	file    *os.File
 	text    *bufio.Writer
 	fetched int
+	cut     bool
 	missing []ManifestJob
 }
 
@@ -257,7 +264,7 @@ func (m *manifestWriter) add(job ManifestJob) {
 		return
 	}
 	m.write(m.fetched, job)
-	m.fetched++
+	m.fetched, m.cut = m.fetched+1, m.cut || len(job.Cut) > 0
 }
 
 // write leaves errors for Flush to report.
@@ -274,7 +281,7 @@ func (m *manifestWriter) finish(lineage *api.Lineage) error {
 	fields, err := json.Marshal(ManifestLineage{
 		Code: append([]*api.Code{}, lineage.GetCode()...), LeftOut: append([]*api.Omission{}, lineage.GetLeftOut()...), MoreLeftOut: lineage.GetMoreLeftOut(),
 	})
-	fmt.Fprintf(m.text, "\n],%s,\n\"complete\":%t}\n", bytes.Trim(fields, "{}"), len(m.missing) == 0 && lineage.Omissions() == 0)
+	fmt.Fprintf(m.text, "\n],%s,\n\"complete\":%t}\n", bytes.Trim(fields, "{}"), len(m.missing) == 0 && !m.cut && lineage.Omissions() == 0)
 	if err := errors.Join(err, m.text.Flush(), m.file.Close()); err != nil {
 		return err
 	}

@@ -67,7 +67,7 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 		output.MaxBytes = settings.GetMaxOutputBytes() + 2*settings.GetMaxLogBytes() + 1<<20
 	}
 	binding.OutputCapability = b.keys.Sign(auth.Store, output)
-	if job.Saves {
+	if job.Saves || len(binding.GetProgram().GetMerge()) > 0 { // a sole step is saved before its merge
 		binding.CheckpointCapability = b.keys.Sign(auth.Data, &api.Claims{Role: api.Role_ROLE_CAPABILITY, Attempt: id})
 		binding.Resume = b.resumes(id, piece.Earlier)
 		// In the history that a restore dropped, a job of a chain may have had other inputs.

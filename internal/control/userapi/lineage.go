@@ -121,6 +121,13 @@ func (l *lineageReader) read(task uint64) error {
 		err := v.Histories(func(job uint32, h *queue.History) error {
 			for _, o := range h.GetSkipped() {
 				o.Task, o.Job = task, &job
+				if len(o.GetInputs()) > 1 && !l.full() { // a step that reads several reads all its job's, and its report names only a few
+					whole, err := describeJob(l.r, chain, job, true)
+					if err != nil {
+						return err
+					}
+					o.Inputs = whole.GetInputs()
+				}
 				l.leaveOut(o)
 			}
 			return nil

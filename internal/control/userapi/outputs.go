@@ -64,9 +64,13 @@ func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted st
 			var names []string
 			for _, f := range manifest.Files {
 				names = append(names, f.Name)
-				if pick(o, f.Name) {
-					o.files = append(o.files, queue.MemberFile(o.stored, &api.Member{Name: f.Name, Size: f.Size, Hash: f.Hash[:]}))
+				if !pick(o, f.Name) {
+					continue
 				}
+				if (f.Name == "stdout" || f.Name == "stderr") && f.Size == svc.settings().GetMaxLogBytes()+int64(len(api.LogCut)) {
+					return invalid("the %s of job %s passed the grid's max_log, so its middle is missing: have the program write it to a file", f.Name, o.name)
+				}
+				o.files = append(o.files, queue.MemberFile(o.stored, &api.Member{Name: f.Name, Size: f.Size, Hash: f.Hash[:]}))
 			}
 			if len(o.files) == 0 && wanted != "" {
 				return invalid("job %s has no output %q: it has %s", o.name, wanted, strings.Join(names[:min(len(names), 10)], ", "))

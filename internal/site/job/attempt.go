@@ -61,6 +61,7 @@ type Attempt struct {
 	signalled func() bool // whether box has had a signal from outside
 	probation *probation  // of the last run
 
+	stopped       bool // the program was, during this step, for long enough to time a read out
 	vacated       bool
 	restartPoint  restartPoint
 	nextDiskCheck time.Time

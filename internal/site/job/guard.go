@@ -169,6 +169,9 @@ func (g *guard) checkSince(age func() time.Duration) error {
 func (a *Attempt) checkFiles() error {
 	var first error
 	for _, it := range a.held {
+		if it == a.bundle {
+			continue // the program has a copy, which was checked when it was made
+		}
 		if err := it.guard.check(); err != nil {
 			it.spoil()
 			first = cmp.Or(first, err)

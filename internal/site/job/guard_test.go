@@ -76,3 +76,12 @@ func TestAGuardFindsWhatOnlyTheBytesShow(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestACopyOfARottenSentFileIsNeverUsed(t *testing.T) {
+	r, b := newRotting(t), shell("cat d/note")
+	b.Bundle = r.tree(map[string]string{"d/": "", "d/note": "thirteen long"})
+	r.run(b).gives(map[string]string{"stdout": "thirteen long"})
+	r.harm(13, rot)
+	r.run(b).ends(machineAtFault, errDamaged.Error())
+	r.run(b).gives(map[string]string{"stdout": "thirteen long"})
+}

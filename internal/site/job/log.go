@@ -28,6 +28,7 @@ type log struct {
 	file *os.File // the head after that
 	logMark
 	err error
+	old []*os.File // earlier heads, which snapshots may still read
 }
 
 // logMark is a moment in a log. The head only grows, so its length stands for it.
@@ -170,10 +171,34 @@ func (l *log) rewind(to logMark) {
 	l.logMark = to
 }
 
+// truncate keeps only the first bytes that were written. Unlike rewind it leaves every snapshot good.
+func (l *log) truncate(length int64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	switch {
+	case length >= l.written:
+	case length > l.head && l.written > l.headMax+l.tailMax: // its end has been lost, and it stays cut
+		l.tail = nil
+	case length > l.head:
+		l.tail, l.written = slices.Clone(l.tail[:length-l.head]), length
+	default:
+		head := io.NewSectionReader(l.headReader(), 0, length)
+		if l.file != nil {
+			l.old = append(l.old, l.file)
+		}
+		l.data, l.file, l.logMark = nil, nil, logMark{written: length}
+		_, err := io.Copy(writerFunc(func(p []byte) (int, error) { return len(p), l.grow(p) }), head)
+		l.err = cmp.Or(l.err, err)
+	}
+}
+
 func (l *log) close() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.file != nil {
 		l.file.Close()
+	}
+	for _, f := range l.old {
+		f.Close()
 	}
 }

@@ -103,7 +103,8 @@ func (a *Attempt) snapshot() *save {
 // saves reports whether the job has progress to keep, and somewhere to keep it.
 func (a *Attempt) saves() bool {
 	program := a.b.GetProgram()
-	return a.runner.cfg.Checkpoints != nil && !a.gathers() && (a.plan.steps() > 1 || program.GetCheckpoint() != "" || len(program.GetMerge()) > 0)
+	beforeMerge := len(program.GetMerge()) > 0 && a.b.GetCheckpointCapability() != "" // an earlier release's leader gives none for that
+	return a.runner.cfg.Checkpoints != nil && !a.gathers() && (a.plan.steps() > 1 || program.GetCheckpoint() != "" || beforeMerge)
 }
 
 // resume takes up an earlier attempt's progress. Without a usable checkpoint the job starts afresh.

@@ -69,8 +69,8 @@ func (in *inputs) failure() error {
 
 // stopAt says from when the program is stopped, which its reads' timers do not know.
 func (in *inputs) stopAt(t time.Time) {
-	if in.session != nil {
-		in.session.StopAt(t)
+	if in.session != nil && in.session.StopAt(t) {
+		in.a.stopped = true
 	}
 }
 

@@ -87,7 +87,7 @@ func TestASignalThatReachesTheSupervisorAfterTheRunSpoilsIt(t *testing.T) {
 
 func TestASaveWaitsForTheProbationOfItsSteps(t *testing.T) {
 	m := newMachine(t)
-	a := m.runner.NewAttempt(shell("true"), Options{})
+	a := m.runner.NewAttempt(saving("true", 600), Options{})
 	ctx, abort := context.WithCancelCause(t.Context())
 	a.saver, a.signalled = newSaver(t.Context(), a, abort), func() bool { return true }
 	a.startProbation()
@@ -172,4 +172,29 @@ while :; do curl -sf -r 0-0 "$input" >next || echo error >next; read -r job slic
 	m.run(b).gives(map[string]string{"out": "\nA"})
 	b.Id.Job++
 	m.run(b).gives(map[string]string{"out": "BA"})
+}
+
+func TestAStepRunsAgainAtOnceIfOurStopTimedItsReadOut(t *testing.T) {
+	needCurl(t)
+	m := newMachine(t)
+	m.settings.LeaseS = 24
+	reading := make(chan struct{})
+	m.onSave = func(ctx context.Context) error {
+		select {
+		case <-reading:
+			time.Sleep(5 * time.Second)
+		case <-ctx.Done():
+		}
+		return nil
+	}
+	// The first time that the second step runs, it is stopped during a read, and then gives that up.
+	b := shell(`if [ $2 = 1 ] && [ $(curl -s $1 | head -c 1) = A ]; then curl -s $1 | { head -c 1 >/dev/null; echo cue >&2; sleep 4; }; echo short; else echo whole; fi`, "{input}", "{slice}")
+	b.Program.Stream, b.Program.Slices, b.Inputs = true, 2, []*api.Input{m.input("a", strings.Repeat("A", 30<<20))}
+	m.runWith(b, Options{Stderr: writerFunc(func(p []byte) (int, error) {
+		m.mu.Lock()
+		defer m.mu.Unlock()
+		m.files[1] = "B" + m.files[1][1:]
+		close(reading)
+		return len(p), nil
+	})}).gives(map[string]string{"stdout": "whole\nwhole\n"})
 }

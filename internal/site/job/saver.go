@@ -54,7 +54,7 @@ func (s *saver) warm() {
 }
 
 func (s *saver) offer(next *save) {
-	if s.a.runner.cfg.Checkpoints == nil {
+	if !s.a.saves() {
 		s.a.spool.drop(next.stale)
 		s.forgo(next.position)
 		return

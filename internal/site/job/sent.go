@@ -136,6 +136,17 @@ func (s *software) keepCopy(c *workingCopy) (dropped []*workingCopy) {
 	return dropped
 }
 
+// dropCopies follows damage to a tree, from which any of them may have been made.
+func (s *software) dropCopies() {
+	s.mu.Lock()
+	dropped := s.copies
+	s.copies = nil
+	s.mu.Unlock()
+	for _, c := range dropped {
+		_ = sandbox.RemoveAll(c.dir) // the pilot's exit removes what is left
+	}
+}
+
 // takeCopy removes the user's newest copy that has most of a tree, if there is one.
 func (s *software) takeCopy(user string, tree *filetree.Tree) *workingCopy {
 	const probes = 64
@@ -260,8 +271,10 @@ func (a *Attempt) putSent(empty func() error) (err error) {
 			own = a.runner.software.takeCopy(a.b.GetUser(), tree)
 		}
 		a.sent, err = lend(context.Background(), a.box, tree, own)
-		if errors.Is(err, filetree.ErrDamaged) {
+		if err = cmp.Or(err, a.bundle.guard.check()); errors.Is(err, filetree.ErrDamaged) {
+			a.sent = nil // or a later job would take the copy for sound
 			a.bundle.spoil()
+			a.runner.software.dropCopies()
 		}
 		return err
 	}

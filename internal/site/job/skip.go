@@ -24,8 +24,13 @@ func (a *Attempt) runOrSkip(ctx context.Context, step int) (finished, error) {
 	if !a.maySkip(ctx, err) {
 		return done, err
 	}
-	if len(a.state) == 0 { // or a save on its way may hold what was printed
+	switch {
+	case len(a.state) == 0:
 		a.stdout.rewind(printed)
+	case len(a.done) == 0: // an earlier attempt may have begun the step
+		a.stdout.truncate(0)
+	case a.done[len(a.done)-1].Printed[0] != unknown:
+		a.stdout.truncate(a.done[len(a.done)-1].Printed[0])
 	}
 	fmt.Fprintln(a.stderr, "tess: left out", a.plan.during(step, err))
 	return finished{End: done.End, Skipped: &skipped{Inputs: a.plan.paths(step), Reason: brief(err.Error())}}, nil

@@ -2,10 +2,12 @@ package job
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/stream"
 )
 
 const (
@@ -25,6 +27,20 @@ const (
 func (a *Attempt) runStep(ctx context.Context, step, end int) ([]file, error) {
 	a.saver.warm()
 	a.shown = a.inputs.stamps(step)
+	for {
+		a.markRestartPoint()
+		a.stopped = false
+		outputs, err := a.tryStep(ctx, step, end)
+		if !errors.Is(err, stream.ErrGaveUp) || !a.stopped || a.opts.Notice.given() {
+			return outputs, err
+		}
+		// A read timed out while the program was stopped for a save, as it would in the next attempt too.
+		// That wait is over now, and the next comes only with a new save.
+		a.fallBack()
+	}
+}
+
+func (a *Attempt) tryStep(ctx context.Context, step, end int) ([]file, error) {
 	if a.staysUp() {
 		return a.runResident(ctx, step, end)
 	}
@@ -71,7 +87,6 @@ func (a *Attempt) saveEvery() time.Duration {
 // directory and the last save, so it behaves alike whether or not it has moved.
 func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	every := a.saveEvery()
-	a.markRestartPoint()
 	var wasted time.Duration // by the runs since the last save
 	slowToStart := false
 	for unsaved, interval, empty := 0, every, a.box.Clear; ; empty = a.box.ClearWork {

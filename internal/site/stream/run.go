@@ -72,15 +72,18 @@ func (r *run) pausedSince(t time.Time) bool {
 }
 
 // StopAt says from when the program is stopped, in place of what it last said. Zero is never.
-func (s *Session) StopAt(t time.Time) {
+// It reports whether the program has now been stopped for long enough to time a read out.
+func (s *Session) StopAt(t time.Time) (long bool) {
 	if r := s.current(); r != nil {
 		r.mu.Lock()
 		defer r.mu.Unlock()
 		r.noteTime()
+		long = r.resumed.Equal(r.ticked)
 		if now := time.Now(); r.stopAt.IsZero() || r.stopAt.After(now) || t.IsZero() || t.After(now) { // or else it stays stopped
 			r.stopAt = t
 		}
 	}
+	return long
 }
 
 func (r *run) add(resp *response) {

@@ -61,7 +61,7 @@ class MapTask(Task, Generic[T]):
         results: dict[str, T] = {}
         with tempfile.TemporaryDirectory() as folder:
             manifest = self.get(folder)
-            if not manifest["complete"]:
+            if manifest["missing"] or manifest["left_out"]:
                 warnings.warn(f"the result leaves out some inputs: see tess why {self.id}", stacklevel=3)
             for job in manifest["jobs"]:
                 labels = (f"{name}={value}" for name, value in sorted(job.get("labels", {}).items()))

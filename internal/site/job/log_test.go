@@ -1,0 +1,64 @@
+package job
+
+import (
+	"context"
+	"errors"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+)
+
+func TestTruncatingALogLeavesItsSnapshotsGood(t *testing.T) {
+	read := func(s parcel.Source) string {
+		r, err := s.Open()
+		must(t, err)
+		text, err := io.ReadAll(r)
+		must(t, errors.Join(err, r.Close()))
+		return string(text)
+	}
+	for _, c := range []struct{ written, kept int }{{10, 4}, {100_000, 70_000}, {100_000, 0}, {195_000, 190_000}, {300_000, 1000}} {
+		l := newLog("stdout", &spool{dir: t.TempDir()}, 200_000, nil)
+		_, _ = l.keep([]byte(strings.Repeat("a", c.written)))
+		before := l.snapshot()
+		was := read(before)
+		l.truncate(int64(c.kept))
+		_, _ = l.keep([]byte("bb"))
+		if read(before) != was || read(l.snapshot()) != strings.Repeat("a", c.kept)+"bb" {
+			t.Errorf("wrong for %+v", c)
+		}
+		l.close()
+	}
+}
+
+func TestWhatAStepPrintedGoesWithItEvenIfItHadSaved(t *testing.T) {
+	m := newMachine(t)
+	b := saving(`x=$(cat $1); [ -e ckpt/n ] || { echo $x 1; echo >ckpt/n; exit 85; }; [ $x != B ] && echo $x 2`, 600)
+	b.Program.Command, b.Program.Outputs, b.Program.DiscardFiles = append(b.Program.Command, "{input}"), nil, true
+	b.Inputs, b.MaySkip = []*api.Input{m.input("a", "A"), m.input("b", "B"), m.input("c", "C")}, 1
+	m.run(b).ends(failed, "step 2 of 3")
+	b.Tries = lastTry
+	want := map[string]string{"stdout": "A 1\nA 2\nC 1\nC 2\n"}
+	saved, version := m.saved, m.version
+	m.run(b).gives(want)
+	m.saved, m.version, b.Resume, b.Id.Attempt = saved, version, []*api.Resume{{Attempt: 1}}, 2
+	m.run(b).gives(want)
+}
+
+func TestASoleStepIsSavedBeforeItsMergeOnlyIfItMayBe(t *testing.T) {
+	m := newMachine(t)
+	tried := make(chan struct{}, 100)
+	m.onSave = func(context.Context) error { tried <- struct{}{}; return nil }
+	b := shell("echo A >out")
+	b.Program.Outputs, b.Program.Merge = []string{"out"}, []string{"sh", "-c", "echo cue >&2; sleep 600; : {parts} {output}"}
+	for saves, capability := range []string{"", "given"} {
+		b.CheckpointCapability, b.Resume = capability, nil
+		m.reclaim(b, "cue", 4*time.Second).ends(reclaimedOutcome, "reclaimed")
+		if len(tried) != saves {
+			t.Errorf("with the capability %q it tried %d saves", capability, len(tried))
+		}
+	}
+}

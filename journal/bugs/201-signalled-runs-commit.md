@@ -1,0 +1,15 @@
+# A signal to all of a pilot's processes committed a run that it had cut short
+
+**Found by** an independent model tester of steps and saves.
+
+**How it showed.** A program that stops early on a signal and exits 0 committed 7 of 30 events: with `--stay-up`, with SIGINT, or when it got the signal before its supervisor. A reviewing model also showed it with no notice at the pilot (218).
+
+**Cause.** The supervisor told only of SIGTERM, only when a program ended, and the pilot forgave it unless notice followed within 250 ms.
+
+**Fix.** The supervisor reports seven signals at once through a pipe, and any of them spoils every run that does not save. Each run then has a probation of 250 ms, for which its saves and its report wait while later steps go on.
+
+**Test.** `TestNothingIsKeptOfARunWhoseSandboxWasSignalled`, `TestASignalThatReachesTheSupervisorAfterTheRunSpoilsIt`, `TestASaveWaitsForTheProbationOfItsSteps`.
+
+**Cost.** A job commits up to 250 ms later; its slot is free meanwhile. A run that ends less than 250 ms before such a signal runs again. With a lease under 2 s, steps pause for their saves.
+
+**Still open.** A signal that reaches only the program cannot be told from one that it sent itself.

@@ -1,0 +1,15 @@
+# A streamed read that timed out was committed or saved
+
+**Found by** an independent model tester of the data path, and one of steps and saves.
+
+**How it showed.** `curl --max-time 3 | md5sum` committed the sum of a part: on a slow link, under a paused pilot, when the response was closed late, when the grid had stopped the program, and after a notice.
+
+**Cause.** Only a hang-up after one gap of 0.5 s counted, a write into the socket's buffer passed for a read, and nothing counted after SIGTERM.
+
+**Fix.** A response spoils its run if it was held up and not taken whole. The kernel says which: by a reset, or by the bytes that wait at the reader's end. A range that is dropped at once and asked for again is cleared. Before the next attempt the pilot warms three times what the read had got. A step whose read timed out during our own stop runs again in place, since every new attempt would be stopped too.
+
+**Test.** `TestAReadThatWasHeldUpMustBeTakenWhole`, `TestOnlyWaitsForAColdOrSlowCacheAddUp`, `TestASaveAfterAReadThatTimedOutIsNotKept`, `TestAStepRunsAgainAtOnceIfOurStopTimedItsReadOut`.
+
+**Cost.** `curl | head` on cold data may run twice. A program that leaves a held-up read in order to save loses that save. A held-up response costs a look at the kernel's table of sockets. Not measured.
+
+**Still open.** A timeout on warm data with no wait sends the same packets as `head`. A reader that asks for `Connection: close`, and calls `shutdown` with bytes unread once all have come, leaves no trace in the kernel.
