@@ -186,7 +186,7 @@ func (a *aged) leader() (name string) {
 // Years of usage move to the stores once the last matchmaker is upgraded. Whatever fails, an answer is the same or there is none.
 func TestPromisesHoldForOldUsage(t *testing.T) {
 	onlyInTheLongCheck(t)
-	old := buildLastRelease(t)
+	old := buildRelease(t, release04)
 
 	t.Run("through an upgrade, elections, lost disks and restores", func(t *testing.T) {
 		t.Parallel()

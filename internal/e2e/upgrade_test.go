@@ -17,23 +17,23 @@ import (
 	"example.org/tess/internal/localgrid/gridtest"
 )
 
-// lastRelease is the commit whose stored state and running servers every later build must get along with.
-const lastRelease = "5283ddd"
+// The commits whose stored state and running servers every later build must get along with.
+const release04, release05 = "5283ddd", "dfe7d0b"
 
-// buildLastRelease builds it from the repository's history, since a stored grid's certificates would expire.
-func buildLastRelease(t *testing.T) string {
-	if err := exec.Command("git", "cat-file", "-e", lastRelease).Run(); err != nil {
-		t.Skipf("needs git, and a clone that goes back to %s", lastRelease)
+// buildRelease builds one from the repository's history, since a stored grid's certificates would expire.
+func buildRelease(t *testing.T, commit string) string {
+	if err := exec.Command("git", "cat-file", "-e", commit).Run(); err != nil {
+		t.Skipf("needs git, and a clone that goes back to %s", commit)
 	}
 	dir := t.TempDir()
-	build := exec.Command("sh", "-c", `git -C ../.. archive "$0" | tar -xC "$1" && go build -C "$1" -o tess ./cmd/tess`, lastRelease, dir)
+	build := exec.Command("sh", "-c", `git -C ../.. archive "$0" | tar -xC "$1" && go build -C "$1" -o tess ./cmd/tess`, commit, dir)
 	if out, err := build.CombinedOutput(); err != nil {
-		t.Fatalf("build the last release: %v\n%s", err, out)
+		t.Fatalf("build %s: %v\n%s", commit, err, out)
 	}
 	return filepath.Join(dir, "tess")
 }
 
-// A legacy is a running grid that the last release has founded and used.
+// A legacy is a running grid that an earlier release has founded and used.
 type legacy struct {
 	*gridtest.Grid
 	shape localgrid.Shape
@@ -88,9 +88,12 @@ func (g *legacy) checkRecords(t *testing.T, now *gridtest.Grid) {
 	now.Run("wait", g.failed)
 }
 
-func TestUpgradeFromTheLastRelease(t *testing.T) {
+func TestUpgradeFromRelease04(t *testing.T) { testUpgrade(t, release04) }
+func TestUpgradeFromRelease05(t *testing.T) { testUpgrade(t, release05) }
+
+func testUpgrade(t *testing.T, commit string) {
 	t.Parallel()
-	old := buildLastRelease(t)
+	old := buildRelease(t, commit)
 
 	t.Run("after a crash of the whole grid", func(t *testing.T) {
 		t.Parallel()
@@ -106,7 +109,11 @@ func TestUpgradeFromTheLastRelease(t *testing.T) {
 		g.Eventually("the job has saved and let go", func() bool { return status(t, g.Grid, halfway).GetQueued() == 1 })
 		next := 1 // it may have run on each pilot before that was stopped
 		for job, err := range g.Admin.Jobs(t.Context(), must(strconv.ParseUint(halfway, 10, 64)), "") {
-			next += len(must(job, err).GetAttempts())
+			for _, a := range must(job, err).GetAttempts() {
+				if a.GetEndStep() != 1 { // a piece of the first step alone has its own numbers
+					next = max(next, int(a.GetId().GetAttempt())+1)
+				}
+			}
 		}
 		for _, p := range g.Processes() {
 			g.Kill(p.Name)
@@ -126,7 +133,7 @@ func TestUpgradeFromTheLastRelease(t *testing.T) {
 			t.Errorf("the job did not resume from its saved step: it printed %q", now.Run("logs", "--stdout", halfway+".0"))
 		}
 
-		// With the caches emptied, the origin proves a file against what the last release hashed.
+		// With the caches emptied, the origin proves a file against what the earlier release hashed.
 		wipe(t, now, named(now, "cache")...)
 		startNodes(t, now, named(now, "cache")...)
 		if got := now.Run("cat", "run", "run/f0001", "--region", "r0"); fmt.Sprintf("%x", sha256.Sum256([]byte(got))) != g.sums[1] {
