@@ -25,10 +25,29 @@ func count(r io.ReaderAt, size int64, tree string) (n int64, err error) {
 	if err != nil {
 		return 0, err
 	}
-	key, err := find(file, tree)
+	// Without a cycle, uproot opens the highest and ROOT the first that is listed. They differ in a file that uproot has updated.
+	highest, err := find(file, tree, func(key, found riofs.Key) bool { return cycle(key) > cycle(found) })
 	if err != nil {
 		return 0, err
 	}
+	if n, err = countKey(file, highest, tree); err != nil {
+		return 0, err
+	}
+	listed, err := find(file, tree, func(_, _ riofs.Key) bool { return false })
+	if err != nil || listed.SeekKey() == highest.SeekKey() {
+		return n, err
+	}
+	if other, err := countKey(file, listed, tree); err != nil || other != n {
+		return 0, fmt.Errorf("ROOT would open cycle %d of %s and uproot cycle %d, which differ: name one, as in %[2]s;%[3]d, to tess and to the program",
+			cycle(*listed), tree, cycle(*highest))
+	}
+	return n, nil
+}
+
+// cycle is a key's number, which TKey::Keep stores negated.
+func cycle(key riofs.Key) int { return max(key.Cycle(), -key.Cycle()) }
+
+func countKey(file *riofs.File, key *riofs.Key, tree string) (n int64, err error) {
 	if !isTree(*key) {
 		return 0, fmt.Errorf("%s is a %s, not a TTree or an RNTuple", tree, key.ClassName())
 	}
@@ -92,14 +111,14 @@ func isTree(key riofs.Key) bool {
 	return slices.Contains([]string{"TTree", "TNtuple", "TNtupleD", rntupleClass}, key.ClassName())
 }
 
-// find follows a path such as folder/Events or Events;2. Without a cycle it takes the last, as ROOT does.
-func find(dir riofs.Directory, path string) (*riofs.Key, error) {
+// find follows a path such as folder/Events or Events;2. Of several cycles it takes each that is better than the one found.
+func find(dir riofs.Directory, path string, better func(key, found riofs.Key) bool) (*riofs.Key, error) {
 	first, rest, deeper := strings.Cut(strings.TrimLeft(path, "/"), "/")
-	name, cycle, _ := strings.Cut(first, ";")
+	name, wanted, _ := strings.Cut(first, ";")
 	var found *riofs.Key
 	var others []string
 	for _, key := range dir.Keys() {
-		if key.Name() == name && (cycle == "" || cycle == strconv.Itoa(key.Cycle())) && (found == nil || key.Cycle() > found.Cycle()) {
+		if key.Name() == name && (wanted == "" || wanted == strconv.Itoa(cycle(key))) && (found == nil || better(key, *found)) {
 			found = &key
 		}
 		if isTree(key) {
@@ -123,7 +142,7 @@ func find(dir riofs.Directory, path string) (*riofs.Key, error) {
 	if err != nil {
 		return nil, fmt.Errorf("it is damaged: %w", err)
 	}
-	return find(object.(riofs.Directory), rest)
+	return find(object.(riofs.Directory), rest, better)
 }
 
 // countTTree reads fEntries, the first member after a tree's base classes. Decoding the whole tree
