@@ -63,7 +63,7 @@ func TestTheCheckDoesNotPassOverABadCopy(t *testing.T) {
 
 func TestUnderAnOldLeaderAnUpgradedMatchmakerChecksTheStores(t *testing.T) {
 	t.Parallel()
-	oldProgram, program := buildLastRelease(t), gridtest.Build(t)
+	oldProgram, program := buildRelease(t, release04), gridtest.Build(t)
 	old := foundLegacy(t, oldProgram)
 	task := old.Run("submit", "--count", "60", "--wait", "--", "head", "-c", "100000", "/dev/urandom")
 	awaitHealthy(old.Grid)
