@@ -5,6 +5,7 @@ import (
 	"maps"
 	"path"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -172,7 +173,15 @@ func (svc *Service) matchArchive(ctx context.Context, origins []*api.Node, base 
 	if cause := l.unproven[base]; cause != "" && !pathsOf(l.files)[base] {
 		return nil, invalid("%q cannot be matched: %s", patterns[0], cause)
 	}
-	if err := svc.checkEmptyFolders(ctx, l, []string{base}, wanted); err != nil {
+	named := []string{base}
+	for _, folder := range l.empty { // a shell would name those that a pattern fits
+		if slices.ContainsFunc(patterns, func(p string) bool {
+			return !strings.Contains(p, "**") && glob.Match(p, folder.path) && glob.CoversVisible(p, folder.path)
+		}) {
+			named = append(named, folder.path)
+		}
+	}
+	if err := svc.checkEmptyFolders(ctx, l, named, wanted); err != nil {
 		return nil, err
 	}
 	for _, pattern := range patterns {

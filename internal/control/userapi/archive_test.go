@@ -85,6 +85,7 @@ func TestADatasetIsWholeOrRefused(t *testing.T) {
 	g.adds("run/2025/a run/2025/b run/2026/a", "run/**/*[ab]")
 	g.refuses(`"run/unused" is empty`, "dataset", "add", "d", "run/2025", "run/unused")
 	g.refuses(`"run/unused" is empty`, "dataset", "add", "d", "run/{2025,unused}/*")
+	g.refuses(`"run/unused" is empty`, "dataset", "add", "d", "run/*")
 	g.refuses("nothing in the archive matches", "dataset", "add", "d", "run/{2025,2052}/*")
 	g.refuses(`matches "run/*/typo*"`, "dataset", "add", "d", "run/*/{a,typo}*")
 	g.check(os.Remove(g.Archive + "/run/2026/a"))
