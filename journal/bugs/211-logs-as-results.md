@@ -12,4 +12,4 @@
 
 **Cost.** `get` reads each log once more. A task that is merely talkative has `complete: false`.
 
-**Still open.** The leader knows a cut log by its size, so not after `max_log` has changed. With `--save-signal` a resumed log may still repeat lines; no fix was tried. The pilot sees the rename and the printing through different channels, with no order between them.
+**Still open.** The leader knows a cut log by its size, so not after `max_log` has changed. With `--save-signal` a resumed log may still repeat lines; no fix was tried, and `TestALiveSaveHoldsOnlyWhatWasPrintedBeforeIt` shows it. The pilot sees the rename and the printing through different channels, with no order between them.

@@ -62,3 +62,16 @@ func TestASoleStepIsSavedBeforeItsMergeOnlyIfItMayBe(t *testing.T) {
 		}
 	}
 }
+
+// It is expected to fail: the log is saved a moment after the state, and the pilot cannot tell which lines came first.
+func TestALiveSaveHoldsOnlyWhatWasPrintedBeforeIt(t *testing.T) {
+	m := newMachine(t)
+	b := savingLive(`[ ! -e ckpt/n ] || { echo after; echo >out; exit; }
+trap 'trap "" USR1 TERM; echo >new; mv new ckpt/n; echo after; sleep 2; echo cue >&2' USR1; sleep 600 & wait; sleep 600`)
+	m.reclaim(b, "cue", 0).ends(reclaimedOutcome, "reclaimed")
+	if got := m.run(b).files["stdout"]; got == "after\nafter\n" {
+		t.Skip("expected failure: a line is repeated")
+	} else if got != "after\n" {
+		t.Errorf("it printed %q", got)
+	}
+}

@@ -32,7 +32,7 @@ func (a *Attempt) merge(ctx context.Context) ([]file, error) {
 	var merged []file
 	for _, name := range slices.Sorted(maps.Keys(parts)) {
 		a.shown = stamps[name]
-		result, err := a.mergeOne(ctx, name, parts[name])
+		result, err := a.runUnstopped(ctx, func() ([]file, error) { return a.mergeOne(ctx, name, parts[name]) })
 		if err != nil {
 			return nil, fmt.Errorf("merge of %s: %w", name, err)
 		}

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"io/fs"
 	"log/slog"
 	"time"
 
@@ -120,6 +121,9 @@ func (a *Attempt) resume(ctx context.Context) error {
 	var found *save
 	if err == nil {
 		found, err = readSave(loaded.Manifest, dir)
+		if _, ours := errors.AsType[*fs.PathError](err); ours {
+			return err // as below
+		}
 	}
 	if err == nil {
 		end, _ := a.span.limit()

@@ -10,6 +10,7 @@ import (
 	"strconv"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -120,7 +121,7 @@ func TestNothingIsKeptOfARunDuringWhichTheDiskWasFull(t *testing.T) {
 		savingLive(`trap '[ ! -e go ] || { echo >new; mv new ckpt/n; }' USR1; ` + pause + `while :; do sleep 0.01; done`),
 	} {
 		o := m.runDisturbed(b, Options{}, func(*Attempt) { m.runner.disk.note(syscall.EDQUOT) })
-		o.ends(machineAtFault, "disk was full")
+		o.ends(machineAtFault, "disk is full")
 		if o.GetFault() != api.Fault_FAULT_MACHINE || m.saved != nil {
 			t.Errorf("the fault is %v, and %d bytes were saved", o.GetFault(), len(m.saved))
 		}
@@ -197,4 +198,21 @@ func TestAStepRunsAgainAtOnceIfOurStopTimedItsReadOut(t *testing.T) {
 		close(reading)
 		return len(p), nil
 	})}).gives(map[string]string{"stdout": "whole\nwhole\n"})
+}
+
+func TestAStepThatWasStoppedForLongStartsAgain(t *testing.T) {
+	m := newMachine(t)
+	m.settings.LeaseS = 8
+	var stored atomic.Bool
+	m.onSave = func(context.Context) error {
+		if !stored.Load() {
+			time.Sleep(time.Second + 2*longStop)
+		}
+		stored.Store(true)
+		return nil
+	}
+	// The second step has a timer of its own.
+	b := shell(`[ $1 = 1 ] || exit 0; for i in $(seq 20); do t=$(date +%s%N); sleep 0.1; [ $(($(date +%s%N) - t)) -lt 1900000000 ] || echo timed out; done; echo done`, "{slice}")
+	b.Program.Slices = 2
+	m.run(b).gives(map[string]string{"stdout": "done\n"})
 }

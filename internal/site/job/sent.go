@@ -25,7 +25,8 @@ type sentFiles map[string]sentFile
 
 type sentFile struct {
 	fs.FileInfo
-	key filetree.Key // zero unless it is from a tree
+	key      filetree.Key // zero unless it is from a tree
+	restored bool         // from a save, so it is no copy for another job
 }
 
 func (s sentFiles) has(name string) bool { return s[name].FileInfo != nil }
@@ -46,7 +47,7 @@ func (s sentFiles) untouched(name string, now fs.FileInfo) bool {
 // pristine is stricter: it goes by the time of the last change of any kind, which no program can set. A folder's entries may differ.
 func (s sentFiles) pristine(name string, now fs.FileInfo) bool {
 	then := s[name].FileInfo
-	if then == nil || then.Mode() != now.Mode() || !os.SameFile(then, now) {
+	if then == nil || s[name].restored || then.Mode() != now.Mode() || !os.SameFile(then, now) {
 		return false
 	}
 	return now.IsDir() || s.untouched(name, now) && then.Sys().(*syscall.Stat_t).Ctim == now.Sys().(*syscall.Stat_t).Ctim
@@ -210,7 +211,7 @@ func lend(ctx context.Context, box *sandbox.Sandbox, tree *filetree.Tree, c *wor
 		return nil, err
 	}
 	for i, f := range missing {
-		kept[f.Name] = sentFile{made[i], f.Key}
+		kept[f.Name] = sentFile{FileInfo: made[i], key: f.Key}
 	}
 	return kept, nil
 }

@@ -28,6 +28,8 @@ type shape struct {
 	Target []byte `json:"target,omitempty"`
 	// InWork is set if Target follows the full path of the working directory, which differs between machines.
 	InWork bool `json:"in_work,omitempty"`
+	// Sent is set for what was sent and is untouched, and so is no output.
+	Sent bool `json:"sent,omitempty"`
 }
 
 func shapeOf(info fs.FileInfo) *shape {
@@ -134,6 +136,7 @@ func (l *stateLister) take(at string, info fs.FileInfo) error {
 		return nil
 	}
 	s := shapeOf(info)
+	s.Sent = l.sent.untouched(at, info)
 	switch {
 	case len(l.found) >= parcel.MaxFiles:
 		return errTooManyFiles()
@@ -194,6 +197,21 @@ func (w workdir) restore(at string, state []file) error {
 		if err := w.reshape(f.name, f.shape); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+// recognise lets the sent files that have come back with a state count as untouched again.
+func (s sentFiles) recognise(w workdir, state []file) error {
+	for _, f := range state {
+		if f.shape == nil || !f.shape.Sent || !s.has(f.name) {
+			continue
+		}
+		info, err := w.Lstat(f.name)
+		if err != nil {
+			return err
+		}
+		s[f.name] = sentFile{FileInfo: info, key: s[f.name].key, restored: true}
 	}
 	return nil
 }

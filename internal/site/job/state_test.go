@@ -1,10 +1,15 @@
 package job
 
 import (
+	"cmp"
+	"context"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"example.org/tess/api"
+	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/site/sandbox"
 )
 
@@ -69,4 +74,31 @@ func TestOnlyAStateThatNeedsItHasTheNewestNote(t *testing.T) {
 			t.Errorf("%s: saved %q", script, m.saved)
 		}
 	}
+}
+
+func TestASentFileIsNoOutputAfterASaveEither(t *testing.T) {
+	m := newMachine(t)
+	files := map[string]string{"run/trial": "stale", "run/edited": "old"}
+	for _, sent := range []*api.Input{m.bundle(files), m.tree(map[string]string{"run/": "", "run/trial": "stale", "run/edited": "old"})} {
+		b := saving(`n=$(cat run/n || echo 0); [ $n = 2 ] || { echo $((n+1)) >run/n; echo new >run/edited; exit 85; }`, 600)
+		b.Program.Checkpoint, b.Program.Outputs, b.Bundle = "run", []string{"run/*"}, sent
+		// An old inode is kept busy, so that the restored file cannot get it by luck.
+		b.Program.Command[2] = "ln run/trial $HOME/$(date +%N); " + b.GetProgram().GetCommand()[2]
+		m.run(b).gives(map[string]string{"run/n": "2\n", "run/edited": "new\n"})
+	}
+}
+
+// unreadable loads a save whose files then cannot be read.
+type unreadable struct{ *machine }
+
+func (u unreadable) Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*checkpoint.Loaded, error) {
+	loaded, err := u.machine.Load(ctx, capability, id, resume, dir)
+	return loaded, cmp.Or(err, os.RemoveAll(dir))
+}
+
+func TestAMachineThatCannotReadASaveGivesTheJobBack(t *testing.T) {
+	m, b := newMachine(t), saving(counter, 600)
+	m.reclaim(b, "cue", time.Minute).ends(reclaimedOutcome, "reclaimed")
+	m.runner.cfg.Checkpoints = unreadable{m}
+	m.reclaim(b, "cue", time.Minute).ends(machineAtFault, "no such file")
 }

@@ -2,12 +2,10 @@ package job
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"time"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/site/stream"
 )
 
 const (
@@ -27,17 +25,7 @@ const (
 func (a *Attempt) runStep(ctx context.Context, step, end int) ([]file, error) {
 	a.saver.warm()
 	a.shown = a.inputs.stamps(step)
-	for {
-		a.markRestartPoint()
-		a.stopped = false
-		outputs, err := a.tryStep(ctx, step, end)
-		if !errors.Is(err, stream.ErrGaveUp) || !a.stopped || a.opts.Notice.given() {
-			return outputs, err
-		}
-		// A read timed out while the program was stopped for a save, as it would in the next attempt too.
-		// That wait is over now, and the next comes only with a new save.
-		a.fallBack()
-	}
+	return a.runUnstopped(ctx, func() ([]file, error) { return a.tryStep(ctx, step, end) })
 }
 
 func (a *Attempt) tryStep(ctx context.Context, step, end int) ([]file, error) {
@@ -169,5 +157,8 @@ func (a *Attempt) populate(empty func() error, state []file) error {
 		return err
 	}
 	defer work.Close()
-	return work.restore(a.b.GetProgram().GetCheckpoint(), state)
+	if err := work.restore(a.b.GetProgram().GetCheckpoint(), state); err != nil {
+		return err
+	}
+	return a.sent.recognise(work, state)
 }

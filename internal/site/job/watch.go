@@ -111,8 +111,7 @@ func (w *watch) nap(limit time.Duration) time.Duration {
 // steer takes a save that has come, asks for one that is due, and says how long the program may go on.
 func (w *watch) steer(ctx context.Context) error {
 	if w.interval == 0 {
-		w.followSaves()
-		return nil
+		return w.followSaves()
 	}
 	if w.awaiting {
 		taken, err := w.live.take(ctx, w.asked)
