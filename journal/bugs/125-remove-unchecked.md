@@ -6,7 +6,7 @@
 
 **Cause.** The guard looked only at a store that was up, by its last report.
 
-**Fix.** The leader asks all the stores. Those that answer must have counted their copies as things stand, read their disks as for a check, and have no single copy. If the leaver is silent and more than one store has changed since the last audit, every output in the log is looked up on the others.
+**Fix.** The leader asks all the stores. Those that answer must have counted their copies as things stand, read their disks as for a check, and have no single copy. The leader waits some seconds for that: at first it did not, and a fault test's removal was refused over an upload that a killed pilot had just broken off. If the leaver is silent and more than one store has changed since the last audit, every output in the log is looked up on the others.
 
 **Test.** `TestAStoreIsRemovedOnlyOnEvidenceFromThoseThatStay`, `TestAStoreThatIsDownIsRemovedOnlyOnceItsOutputsHaveTwoCopies`.
 

@@ -104,7 +104,9 @@ func removalProblems(p storePoll, name string) []problem {
 	}
 	for _, store := range p.stores {
 		if status := p.answers[store.GetName()].Status(); status.GetSingleCopies() > 0 {
-			problems = append(problems, reported(store, status)...)
+			single := reported(store, status)[0]
+			single.counting = true // under load, each upload that is broken off leaves one for a moment
+			problems = append(problems, single)
 		}
 	}
 	return problems

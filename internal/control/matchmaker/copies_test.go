@@ -84,3 +84,16 @@ func TestAnAuditFromBeforeARestoreIsNotTrusted(t *testing.T) {
 		}
 	}
 }
+
+func TestARemovalWaitsOutAPassingSingleCopy(t *testing.T) {
+	looks := 0
+	problems, err := reading{ticket: "t"}.await(t.Context(), func(reading) ([]problem, error) {
+		p := soundPoll()
+		looks++
+		p.answers["b"].Standing.Status.SingleCopies = uint64(looks % 2)
+		return removalProblems(p, "a"), nil
+	})
+	if len(problems) > 0 || err != nil {
+		t.Errorf("got %v, %v", problems, err)
+	}
+}
