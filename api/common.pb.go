@@ -881,15 +881,16 @@ func (x *Program) GetStayUp() bool {
 type Claims struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Role          Role                   `protobuf:"varint,1,opt,name=role,proto3,enum=tess.v1.Role" json:"role,omitempty"`
-	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // the user, node, site or pilot
+	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"` // the user, node, site or pilot; of a capability, the user whose ban ends it
 	Region        string                 `protobuf:"bytes,3,opt,name=region,proto3" json:"region,omitempty"`
 	Site          string                 `protobuf:"bytes,4,opt,name=site,proto3" json:"site,omitempty"`
 	Groups        []string               `protobuf:"bytes,5,rep,name=groups,proto3" json:"groups,omitempty"`
-	Id            string                 `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`                                 // for revocation; a session carries its site token's
+	Id            string                 `protobuf:"bytes,6,opt,name=id,proto3" json:"id,omitempty"`                                 // for revocation; a session or a capability carries that of the token that it was made from
 	ExpiresMs     int64                  `protobuf:"varint,7,opt,name=expires_ms,json=expiresMs,proto3" json:"expires_ms,omitempty"` // 0 is never
 	Holder        Claims_Holder          `protobuf:"varint,14,opt,name=holder,proto3,enum=tess.v1.Claims_Holder" json:"holder,omitempty"`
 	OnlyUser      string                 `protobuf:"bytes,30,opt,name=only_user,json=onlyUser,proto3" json:"only_user,omitempty"` // of a site's token and its sessions: its pilots get no other user's jobs
 	IssuedAt      *Mark                  `protobuf:"bytes,31,opt,name=issued_at,json=issuedAt,proto3" json:"issued_at,omitempty"`
+	EndsMs        int64                  `protobuf:"varint,41,opt,name=ends_ms,json=endsMs,proto3" json:"ends_ms,omitempty"`                  // of a session: when its site's token expires, which no renewal moves; 0 is never
 	Attempt       *AttemptID             `protobuf:"bytes,8,opt,name=attempt,proto3" json:"attempt,omitempty"`                                // data capability: may read this job's checkpoints and write this attempt's
 	FileDigest    []byte                 `protobuf:"bytes,9,opt,name=file_digest,json=fileDigest,proto3" json:"file_digest,omitempty"`        // data capability: may read the file with this File.Digest
 	WriteObject   string                 `protobuf:"bytes,10,opt,name=write_object,json=writeObject,proto3" json:"write_object,omitempty"`    // store capability: may create this object
@@ -999,6 +1000,13 @@ func (x *Claims) GetIssuedAt() *Mark {
 		return x.IssuedAt
 	}
 	return nil
+}
+
+func (x *Claims) GetEndsMs() int64 {
+	if x != nil {
+		return x.EndsMs
+	}
+	return 0
 }
 
 func (x *Claims) GetAttempt() *AttemptID {
@@ -1262,7 +1270,7 @@ const file_api_common_proto_rawDesc = "" +
 	"\astay_up\x18\x16 \x01(\bR\x06stayUp\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xf5\x04\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x8e\x05\n" +
 	"\x06Claims\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x16\n" +
@@ -1274,7 +1282,8 @@ const file_api_common_proto_rawDesc = "" +
 	"expires_ms\x18\a \x01(\x03R\texpiresMs\x12.\n" +
 	"\x06holder\x18\x0e \x01(\x0e2\x16.tess.v1.Claims.HolderR\x06holder\x12\x1b\n" +
 	"\tonly_user\x18\x1e \x01(\tR\bonlyUser\x12*\n" +
-	"\tissued_at\x18\x1f \x01(\v2\r.tess.v1.MarkR\bissuedAt\x12,\n" +
+	"\tissued_at\x18\x1f \x01(\v2\r.tess.v1.MarkR\bissuedAt\x12\x17\n" +
+	"\aends_ms\x18) \x01(\x03R\x06endsMs\x12,\n" +
 	"\aattempt\x18\b \x01(\v2\x12.tess.v1.AttemptIDR\aattempt\x12\x1f\n" +
 	"\vfile_digest\x18\t \x01(\fR\n" +
 	"fileDigest\x12!\n" +

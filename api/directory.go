@@ -76,11 +76,29 @@ func (d *Directory) ForRegion(region string) *Directory {
 	return trimmed
 }
 
+// FirstAdmin is the name in the credential that a new grid comes with. It is no person's, so no login may have it, and no ban.
+const FirstAdmin = "admin"
+
+// User names the user for whom a token acts, if there is one. A token of a site that serves one user is in that user's hands.
+func (c *Claims) User() string {
+	switch c.GetRole() {
+	case Role_ROLE_USER, Role_ROLE_CAPABILITY:
+		return c.GetName()
+	case Role_ROLE_ADMIN:
+		if c.GetId() == "" || c.GetName() == FirstAdmin { // a matchmaker's own has no id
+			return ""
+		}
+		return c.GetName()
+	default:
+		return c.GetOnlyUser()
+	}
+}
+
 // Refuses reports whether the token has been revoked, its user banned, or its login's name given to a robot. It also refuses
 // a user's token that lasts for ever and does not say whether it is a person's or a robot's, which no release issues.
 func (d *Directory) Refuses(c *Claims) bool {
-	return c.GetId() != "" && slices.Contains(d.GetRevoked(), c.GetId()) || // capabilities have no id
-		c.GetRole() == Role_ROLE_USER && slices.Contains(d.GetBanned(), c.GetName()) ||
+	return c.GetId() != "" && slices.Contains(d.GetRevoked(), c.GetId()) ||
+		c.User() != "" && slices.Contains(d.GetBanned(), c.User()) ||
 		c.GetRole() == Role_ROLE_USER && c.GetHolder() == Claims_HOLDER_UNSPECIFIED && c.GetExpiresMs() == 0 ||
 		c.GetHolder() == Claims_HOLDER_LOGIN && slices.Contains(d.GetRobots(), c.GetName())
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -22,18 +23,34 @@ const personLife = 365 * units.Day
 
 func newTokenCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "token", Short: "Issue, list and revoke tokens"}
-	cmd.AddCommand(newIssueCommand(), newTokenListCommand(), adminCommand("revoke ID|TOKEN", "Refuse a token from now on, and the sessions made from it", 1,
+	cmd.AddCommand(newIssueCommand(), newTokenListCommand(), newRevokeCommand())
+	return cmd
+}
+
+func newRevokeCommand() *cobra.Command {
+	var unlisted bool
+	cmd := adminCommand("revoke ID|TOKEN", "Refuse a token from now on, and all that was made from it", 1,
 		func(cmd *cobra.Command, c *client.Client, args []string) error {
-			id := args[0]
-			if invitation, err := auth.ReadInvitation(id); err == nil {
-				id = invitation.Token
+			token := args[0]
+			if invitation, err := auth.ReadInvitation(token); err == nil {
+				token = invitation.Token
 			}
-			if claims, err := auth.Peek(id); err == nil {
+			id := strings.ToLower(token)
+			if claims, err := auth.Peek(token); err == nil {
 				id = claims.Id
+			} else if !unlisted {
+				list, err := c.Admin.ListTokens(cmd.Context(), new(api.ListTokensRequest))
+				if err != nil {
+					return err
+				}
+				if !slices.ContainsFunc(list.GetTokens(), func(t *api.IssuedToken) bool { return t.GetClaims().GetId() == id }) {
+					return fmt.Errorf("no token in `tess admin token list` has the id %.40q: give the token itself, or add --unlisted if the id is right", args[0])
+				}
 			}
 			_, err := c.Admin.Revoke(cmd.Context(), &api.RevokeRequest{What: &api.RevokeRequest_TokenId{TokenId: id}})
 			return err
-		}))
+		})
+	cmd.Flags().BoolVar(&unlisted, "unlisted", false, "take an id that is not listed, such as a login's or one from before release 0.5")
 	return cmd
 }
 

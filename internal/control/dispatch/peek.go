@@ -29,7 +29,7 @@ type peek struct {
 // Peek implements api.LiveHandler.
 func (s *Service) Peek(ctx context.Context, req *api.PeekRequest) (*api.Peeked, error) {
 	id := req.GetPeek().GetId()
-	claims, err := s.cfg.Node.Keys.Verify(auth.Store, req.GetCapability())
+	claims, err := s.cfg.Node.Authorize(req.GetCapability(), auth.Store, api.Role_ROLE_CAPABILITY)
 	if err != nil || claims.GetReadPrefix() == "" || !strings.HasPrefix(api.AttemptObject(id), claims.GetReadPrefix()) || id == nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, errors.New("that capability does not read this task's logs"))
 	}

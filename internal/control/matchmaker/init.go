@@ -47,7 +47,7 @@ func Init(dir, name, address string, layout *api.Layout) (state *registry.State,
 
 // AdminConfig is the client.yaml of the grid's first admin.
 func AdminConfig(state *registry.State, matchmakers []string) (client.Config, error) {
-	issued, err := state.Issue(&api.IssueTokenRequest{Role: api.Role_ROLE_ADMIN, Name: registry.FirstAdmin})
+	issued, err := state.Issue(&api.IssueTokenRequest{Role: api.Role_ROLE_ADMIN, Name: api.FirstAdmin})
 	ca := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: state.CaCertificate})
 	return client.Config{Matchmakers: matchmakers, CA: string(ca), Token: issued.GetToken()}, err
 }

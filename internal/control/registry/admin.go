@@ -81,29 +81,6 @@ func (s *Service) DrainSite(ctx context.Context, req *api.DrainSiteRequest) (*ap
 	return new(api.DrainSiteResponse), err
 }
 
-// Revoke implements api.AdminHandler.
-func (s *Service) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
-	_, err := s.change(ctx, func(s *State) error {
-		d := s.Directory
-		switch what := req.What.(type) {
-		case *api.RevokeRequest_TokenId:
-			if len(what.TokenId) != tokenIDLength {
-				return fmt.Errorf("%q is not a token's id, which has %d letters and digits", what.TokenId, tokenIDLength)
-			}
-			s.revoke(what.TokenId)
-		case *api.RevokeRequest_Ban:
-			d.Banned = with(d.Banned, what.Ban)
-			return checkName(what.Ban)
-		case *api.RevokeRequest_Unban:
-			d.Banned = slices.DeleteFunc(d.Banned, func(name string) bool { return name == what.Unban })
-		default:
-			return errors.New("name a token or a user")
-		}
-		return nil
-	})
-	return new(api.RevokeResponse), err
-}
-
 // SetNodeState implements api.AdminHandler.
 func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest) (*api.SetNodeStateResponse, error) {
 	state, err := s.latest(ctx)
@@ -146,9 +123,9 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 		}
 		if removing {
 			next.remove(req.Name)
-		} else {
-			target.Draining = req.State == api.SetNodeStateRequest_STATE_DRAINING
+			return s.revokeSpares(next, target)
 		}
+		target.Draining = req.State == api.SetNodeStateRequest_STATE_DRAINING
 		return nil
 	})
 	return new(api.SetNodeStateResponse), err

@@ -131,11 +131,16 @@ func (s *Service) Link(ctx context.Context, req *api.Person) (*api.Person, error
 // datasets belong to a name, and at many providers people choose their own. So one that is in use
 // but tied to nobody goes only to someone who has shown that it is theirs.
 func (s *Service) claimName(ctx context.Context, p *api.Person, shown bool) error {
+	s.changing.Lock() // a ban finds the account's names, so it gains none meanwhile
+	defer s.changing.Unlock()
 	if err := s.log.Barrier(ctx); err != nil {
 		return unavailable(err)
 	}
 	holder, tied, used := &api.Person{}, false, false
 	err := s.log.View(func(r pebble.Reader) (err error) {
+		if err := checkBan(r, s.machine.State().Directory, p); err != nil {
+			return err
+		}
 		if tied, err = record.Get(r, personKeys().Text(p.Name), holder); tied || err != nil {
 			return err
 		}

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"net/netip"
 	"net/url"
-	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -89,25 +88,22 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
 	given, _ := claims[config.UserClaim].(string)
-	name, groups := userName(given), groupNames(claims, config.GroupsClaim)
-	allowed := func(group string) bool { return group == "*" || slices.Contains(groups, groupName(group)) }
+	name, paths := userName(given), groupPaths(claims, config.GroupsClaim)
 	state := l.machine.State()
 	switch {
-	case !slices.ContainsFunc(config.AllowGroups, allowed):
+	case !admits(config, paths):
 		err = fmt.Errorf("only members of %s may use this grid", strings.Join(config.AllowGroups, " or "))
 	case config.UserClaim == "email" && claims["email_verified"] != true:
 		err = errors.New("the provider has not verified your email address")
 	case token.Subject == "":
 		err = errors.New("the provider's token names no subject")
-	case slices.Contains(state.Directory.Banned, name):
-		err = fmt.Errorf("an admin has banned %s", name)
-	case name == FirstAdmin || state.isRobot(name):
+	case name == api.FirstAdmin || state.isRobot(name):
 		err = fmt.Errorf("%w: ask an admin for a token", errRobot(name))
 	}
 	if err != nil {
 		return nil, connect.NewError(connect.CodePermissionDenied, err)
 	}
-	issued, err := state.issue(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: name, Groups: groups, LifetimeS: LoginLife.Seconds()}, api.Claims_HOLDER_LOGIN)
+	issued, err := state.issue(&api.IssueTokenRequest{Role: api.Role_ROLE_USER, Name: name, Groups: groupNames(config, paths), LifetimeS: LoginLife.Seconds()}, api.Claims_HOLDER_LOGIN)
 	if err == nil {
 		err = l.date(state, issued)
 	}
@@ -123,6 +119,8 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 	if errors.Is(err, errNameTaken) {
 		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("the name %s is in use on this grid, and not by your account %q; "+
 			"if it is yours, an admin can say so with `tess admin link %[1]s SUBJECT`, where SUBJECT is that account", name, token.Subject))
+	} else if errors.Is(err, errBanned) {
+		return nil, connect.NewError(connect.CodePermissionDenied, err)
 	} else if err != nil {
 		return nil, err
 	}
@@ -142,9 +140,6 @@ func (l *login) discover(ctx context.Context, issuer string) (*oidc.Provider, er
 	return l.provider, nil
 }
 
-// groupName turns a provider's path, such as /cms/higgs, into the name cms.higgs.
-func groupName(path string) string { return strings.ReplaceAll(strings.Trim(path, "/"), "/", ".") }
-
 // userName makes a name of a claim that cannot be one as it is: http://cilogon.org/serverA/users/12 becomes cilogon.org.serverA.users.12.
 // Should two claims give one name, the second to log in is refused.
 func userName(claim string) string {
@@ -155,24 +150,4 @@ func userName(claim string) string {
 		claim = rest
 	}
 	return strings.Join(strings.FieldsFunc(claim, func(r rune) bool { return checkName("a"+string(r)) != nil }), ".")
-}
-
-// groupNames reads the groups in a claim, leaving out any that cannot be a name here. The default claim stands for WLCG's and CILogon's too.
-func groupNames(claims map[string]any, claim string) (names []string) {
-	value := claims[claim]
-	for _, other := range []string{api.WLCGGroups, "isMemberOf"} {
-		if value == nil && claim == "groups" {
-			value = claims[other]
-		}
-	}
-	list, ok := value.([]any)
-	if !ok {
-		list = []any{value}
-	}
-	for _, item := range list {
-		if path, _ := item.(string); checkGroup(groupName(path)) == nil {
-			names = append(names, groupName(path))
-		}
-	}
-	return names
 }

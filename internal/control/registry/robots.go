@@ -8,9 +8,6 @@ import (
 // Tasks and datasets belong to a name, and the login provider hands out names without knowing ours.
 // So a name that an admin has given to a robot is closed to people for good: its tasks outlive its tokens.
 
-// FirstAdmin is the name in the credential that a new grid comes with. It is no person's, so no login may have it.
-const FirstAdmin = "admin"
-
 func (s *State) isRobot(name string) bool { return slices.Contains(s.Directory.Robots, name) }
 
 func errRobot(name string) error {

@@ -154,7 +154,7 @@ func (s *Service) Enter(ctx context.Context, req *api.EnterRequest) (*api.EnterR
 	}
 	session := state.Keyring().Sign(auth.Relay, &api.Claims{
 		Role: api.Role_ROLE_PILOT, Name: req.Pilot, Site: site.Name, Region: site.Region,
-		OnlyUser: caller.OnlyUser, Id: caller.Id, ExpiresMs: s.log.Now().Add(SessionLife).UnixMilli(),
+		OnlyUser: caller.OnlyUser, Id: caller.Id, EndsMs: caller.ExpiresMs, ExpiresMs: s.log.Now().Add(SessionLife).UnixMilli(),
 	})
 	d := state.Directory.ForRegion(site.Region)
 	for _, cache := range state.Directory.Servers(api.Role_ROLE_CACHE, "") {

@@ -93,7 +93,7 @@ func (r *relay) hold(claims *api.Claims, req *api.SyncRequest, done relayconn.Do
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if old := r.polls[req.Incarnation]; old != nil {
-		if old.ask.Pilot.Site != claims.Site || old.ask.Pilot.Name != claims.Name {
+		if old.ask.Pilot.Site != claims.Site || old.ask.Pilot.Name != claims.Name || old.ask.Pilot.OnlyUser != claims.OnlyUser {
 			done(nil, connect.NewError(connect.CodePermissionDenied, errors.New("another pilot uses this incarnation")))
 			return nil
 		}

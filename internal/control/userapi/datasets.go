@@ -300,6 +300,6 @@ func (svc *Service) Open(ctx context.Context, req *api.OpenRequest) (*api.OpenRe
 		if err != nil {
 			return nil, err
 		}
-		return &api.OpenResponse{Input: svc.input(f), Directory: directory.ForRegion(region)}, queue.CheckKept(r, f)
+		return &api.OpenResponse{Input: svc.input(ctx, f), Directory: directory.ForRegion(region)}, queue.CheckKept(r, f)
 	})
 }

@@ -58,7 +58,7 @@ func (svc *Service) FindPacks(ctx context.Context, req *api.FindPacksRequest) (*
 		slices.SortStableFunc(found, func(a, b *api.Stored) int { return cmp.Compare(b.GetSize(), a.GetSize()) })
 		resp := &api.FindPacksResponse{Stores: svc.Directory().Servers(api.Role_ROLE_STORE, "")}
 		for _, stored := range found[:min(len(found), maxPacksFound)] {
-			resp.Packs = append(resp.Packs, &api.FoundPack{Stored: stored, Capability: svc.readCapability(stored.GetObject())})
+			resp.Packs = append(resp.Packs, &api.FoundPack{Stored: stored, Capability: svc.grantRead(ctx, stored.GetObject())})
 		}
 		return resp, err
 	})

@@ -21,8 +21,6 @@ const (
 	defaultPage   = 1000
 	largestPage   = 10_000
 	inputsPerPage = 50_000
-	// readLife is how long a user's right to read lasts: enough for the longest download.
-	readLife = 7 * 24 * time.Hour
 )
 
 func pageSize(limit uint32) int { return int(min(cmp.Or(limit, defaultPage), largestPage)) }
@@ -104,7 +102,7 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 		}
 		resp := &api.ShowResponse{Status: svc.withRunTime(status), Spec: chain[0].Info.GetSpec(), Bundle: whole[len(whole)-1].Info.GetSpec().GetBundle()}
 		if b := resp.GetBundle(); b != nil {
-			resp.BundleCapability, resp.Stores = svc.readCapability(b.GetStored().GetObject()), svc.Directory().Servers(api.Role_ROLE_STORE, "")
+			resp.BundleCapability, resp.Stores = svc.grantRead(ctx, b.GetStored().GetObject()), svc.Directory().Servers(api.Role_ROLE_STORE, "")
 		}
 		lineage := newLineageReader(r)
 		if status.GetState() != queue.Done {
@@ -112,12 +110,6 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 		}
 		resp.Lineage, err = lineage.readAll([]uint64{req.GetTask()})
 		return resp, err
-	})
-}
-
-func (svc *Service) readCapability(prefix string) string {
-	return svc.Node.Keys.Sign(auth.Store, &api.Claims{
-		Role: api.Role_ROLE_CAPABILITY, ReadPrefix: prefix, ExpiresMs: time.Now().Add(readLife).UnixMilli(),
 	})
 }
 
@@ -153,7 +145,7 @@ func (svc *Service) listJobs(ctx context.Context, req *api.JobsRequest) (*api.Jo
 		resp := &api.JobsResponse{Stores: svc.Directory().Servers(api.Role_ROLE_STORE, ""), Capabilities: map[uint64]string{}}
 		waits, state := map[uint64]queue.Wait{}, req.GetState()
 		for _, v := range chain {
-			resp.Capabilities[v.ID] = svc.readCapability(api.TaskObjects(v.ID))
+			resp.Capabilities[v.ID] = svc.grantRead(ctx, api.TaskObjects(v.ID))
 			if waits[v.ID], err = queue.NewStatuses(r).Wait(v.ID, v.Progress); err != nil {
 				return nil, err
 			}
@@ -278,7 +270,7 @@ func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*ap
 			if err := queue.CheckKept(r, in.GetFile()); err != nil {
 				return nil, err
 			}
-			in.Capability = svc.input(in.GetFile()).GetCapability()
+			in.Capability = svc.input(ctx, in.GetFile()).GetCapability()
 		}
 		b.Id = &api.AttemptID{Task: job.Task.ID, Job: req.GetJob(), Attempt: job.NextAttempt}
 		region := req.GetRegion()
@@ -288,10 +280,6 @@ func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*ap
 		region, err = pickRegion(directory, region)
 		return &api.RehearseResponse{Binding: b, Region: region, Directory: directory.ForRegion(region)}, err
 	})
-}
-
-func (svc *Service) input(f *api.File) *api.Input {
-	return svc.Node.Keys.Input(f, time.Now().Add(readLife).UnixMilli())
 }
 
 // pickRegion checks a region's name, or chooses one that has a cache.

@@ -41,7 +41,7 @@ func (svc *Service) Reserve(ctx context.Context, req *api.ReserveRequest) (*api.
 		return nil, err
 	}
 	object := api.UploadObject(result.ID)
-	capability := svc.Node.Keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: object, MaxBytes: max(req.GetSize(), 1)})
+	capability := svc.keysFor(ctx).Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: object, MaxBytes: max(req.GetSize(), 1)})
 	return &api.Reservation{Object: object, Capability: capability, Stores: svc.Directory().Servers(api.Role_ROLE_STORE, "")}, nil
 }
 

@@ -4,8 +4,36 @@ import (
 	"bytes"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.org/tess/api"
 )
+
+// For returns the present keys, set to sign capabilities that end with their holder's right: when the
+// token behind them is revoked or expires, or its user is banned.
+func (k *Keyring) For(holder *api.Claims) *Keyring {
+	bound := &Keyring{holder: holder}
+	bound.keys.Store(k.keys.Load())
+	return bound
+}
+
+func madeFor(holder, capability *api.Claims) *api.Claims {
+	end := holder.GetExpiresMs()
+	if holder.GetRole() == api.Role_ROLE_PILOT { // its session is renewed, and its attempts outlast that
+		end = holder.GetEndsMs()
+	}
+	c := proto.CloneOf(capability)
+	c.Id, c.Name, c.Holder, c.ExpiresMs = holder.GetId(), holder.User(), holder.GetHolder(), earliest(c.GetExpiresMs(), end)
+	return c
+}
+
+// earliest compares times of which 0 is never.
+func earliest(a, b int64) int64 {
+	if a == 0 || b == 0 {
+		return max(a, b)
+	}
+	return min(a, b)
+}
 
 // Input pairs a file with a capability to read it through the caches until expiresMs (0 is for ever).
 func (k *Keyring) Input(file *api.File, expiresMs int64) *api.Input {

@@ -66,7 +66,8 @@ const (
 
 // A Keyring holds a server's keys. It is safe for concurrent use and stays current through a rotation.
 type Keyring struct {
-	keys atomic.Pointer[[]*key]
+	keys   atomic.Pointer[[]*key]
+	holder *api.Claims // see For
 }
 
 // A key keeps its HMAC states, which cost more to set up than to use.
@@ -114,6 +115,9 @@ func DeriveKeys(role api.Role, id uint32, master []byte) []*api.Key {
 
 // Sign makes a token with the audience's newest key. It panics if this server's role has no such key.
 func (k *Keyring) Sign(a Audience, claims *api.Claims) string {
+	if k.holder != nil {
+		claims = madeFor(k.holder, claims)
+	}
 	keys := *k.keys.Load()
 	return sign(keys[slices.IndexFunc(keys, func(key *key) bool { return key.Audience == string(a) })], claims)
 }
@@ -140,7 +144,7 @@ func sign(key *key, claims *api.Claims) string {
 // Verify returns the claims of a good, unexpired token of the audience.
 func (k *Keyring) Verify(a Audience, token string) (*api.Claims, error) {
 	claims, err := k.Signed(a, token)
-	if claims.GetExpiresMs() != 0 && claims.GetExpiresMs() < time.Now().UnixMilli() {
+	if end := earliest(claims.GetExpiresMs(), claims.GetEndsMs()); end != 0 && end < time.Now().UnixMilli() {
 		return nil, ErrExpired
 	}
 	return claims, err

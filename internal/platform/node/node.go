@@ -130,9 +130,15 @@ func (n *Node) Changed() <-chan struct{} { return n.current.Load().changed }
 // SetStatus names the function whose result the node reports, a few times a lease.
 func (n *Node) SetStatus(status func() *api.NodeStatus) { n.status.Store(&status) }
 
-// Token makes this node's own token for its peers in an audience whose key it holds.
+// Token makes this node's own token for its peers in an audience whose key it holds. It is revoked with the one that the
+// node joined with. A matchmaker's is not: its group says who is a member, and must elect the leader that admits a new token.
 func (n *Node) Token(a auth.Audience) string {
-	return n.Keys.SignOldest(a, &api.Claims{Role: n.Role, Name: n.Name, Region: n.Region, Site: n.Site})
+	claims := &api.Claims{Role: n.Role, Name: n.Name, Region: n.Region, Site: n.Site}
+	if n.Role != api.Role_ROLE_MATCHMAKER {
+		joined, _ := auth.Peek(n.current.Load().identity.Grant.GetToken()) // the matchmakers made it
+		claims.Id = joined.GetId()
+	}
+	return n.Keys.SignOldest(a, claims)
 }
 
 // MatchmakerAddresses lists those of the directory and of the invitation.

@@ -49,7 +49,7 @@ func New(t testing.TB, settings *api.Settings) *Grid {
 	g.must(err)
 	cmd, err := state.Command()
 	g.must(err)
-	log := replicatest.Start(t, map[byte]replica.Machine{registry.Tag: g.machine})
+	log := replicatest.Start(t, map[byte]replica.Machine{registry.Tag: g.machine, registry.CredentialsTag: registry.Credentials{}})
 	_, err = log.Propose(t.Context(), cmd.Tag, cmd.Data)
 	g.must(err)
 	g.Matchmaker = g.start(api.Role_ROLE_MATCHMAKER, node.Options{Dir: dir, Listen: addresses[0]})

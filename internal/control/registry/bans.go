@@ -1,0 +1,108 @@
+package registry
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/auth"
+)
+
+// Revoke implements api.AdminHandler. A ban is of an account, and so of every name that it has logged in with.
+func (s *Service) Revoke(ctx context.Context, req *api.RevokeRequest) (*api.RevokeResponse, error) {
+	_, err := s.change(ctx, func(next *State) error {
+		d := next.Directory
+		switch what := req.What.(type) {
+		case *api.RevokeRequest_TokenId:
+			id := strings.ToLower(what.TokenId)
+			if len(id) != tokenIDLength || strings.Trim(id, "abcdefghijklmnopqrstuvwxyz234567") != "" {
+				return fmt.Errorf("%q is not a token's id, which has %d letters and digits: see `tess admin token list`", what.TokenId, tokenIDLength)
+			}
+			next.revoke(id)
+			return nil
+		case *api.RevokeRequest_Ban:
+			return s.ban(d, what.Ban, auth.Caller(ctx))
+		case *api.RevokeRequest_Unban:
+			names, err := s.namesOf(what.Unban)
+			d.Banned = slices.DeleteFunc(d.Banned, func(name string) bool { return slices.Contains(names, name) })
+			return err
+		default:
+			return errors.New("name a token or a user")
+		}
+	})
+	return new(api.RevokeResponse), err
+}
+
+func (s *Service) ban(d *api.Directory, user string, caller *api.Claims) error {
+	if user == api.FirstAdmin {
+		return fmt.Errorf("%s is no person's name: revoke its tokens by the ids in `tess admin token list`", user)
+	}
+	if err := checkName(user); err != nil {
+		return err
+	}
+	names, err := s.namesOf(user)
+	for _, name := range names {
+		d.Banned = with(d.Banned, name)
+	}
+	if d.Refuses(caller) {
+		return errors.New("that would ban you, and perhaps leave the grid with no admin: ask another admin")
+	}
+	return err
+}
+
+// namesOf lists a name and the others of the account that has it.
+func (s *Service) namesOf(name string) ([]string, error) {
+	names := []string{name}
+	err := s.log.View(func(r pebble.Reader) error {
+		holder := new(api.Person)
+		if tied, err := record.Get(r, personKeys().Text(name), holder); !tied || err != nil {
+			return err
+		}
+		return record.Each(r, personKeys(), personKeys().End(), func(_ record.Key, p *api.Person) (bool, error) {
+			if sameAccount(p, holder) {
+				names = append(names, p.GetName())
+			}
+			return true, nil
+		})
+	})
+	return names, err
+}
+
+func sameAccount(a, b *api.Person) bool {
+	return a.GetIssuer() == b.GetIssuer() && a.GetSubject() == b.GetSubject()
+}
+
+var errBanned = errors.New("an admin has banned")
+
+// checkBan refuses a person whose name is banned, or whose account has a name that is.
+func checkBan(r pebble.Reader, d *api.Directory, p *api.Person) error {
+	for _, name := range d.GetBanned() {
+		holder := new(api.Person)
+		if _, err := record.Get(r, personKeys().Text(name), holder); err != nil {
+			return err
+		}
+		if name == p.GetName() || sameAccount(p, holder) {
+			return fmt.Errorf("%w %s", errBanned, name)
+		}
+	}
+	return nil
+}
+
+// revokeSpares revokes every token that has been issued to a server, since it could come back with any of them.
+func (s *Service) revokeSpares(next *State, n *api.Node) error {
+	tokens := tokenKeys().Text(n.GetName())
+	return s.log.View(func(r pebble.Reader) error {
+		return record.Each(r, tokens, tokens.End(), func(_ record.Key, t *api.IssuedToken) (bool, error) {
+			if t.GetClaims().GetRole() == n.GetRole() {
+				next.revoke(t.GetClaims().GetId())
+			}
+			return true, nil
+		})
+	})
+}
