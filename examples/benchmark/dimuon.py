@@ -40,8 +40,10 @@ def analyse(path: str, first: int, last: int) -> np.ndarray:
     total = np.zeros((4, 102), int)
     handler = StreamSource if path.startswith("http:") else uproot.MemmapSource
     with uproot.open({path: "Events"}, handler=handler, array_cache=None) as tree:
-        for events in tree.iterate(filter_name=COLUMNS, entry_start=first, entry_stop=last, step_size=CHUNK):
-            total += histograms(events)
+        for start in range(first, last, CHUNK):  # an RNTuple's own iterate, in uproot 5.7, reads past entry_stop
+            total += histograms(
+                tree.arrays(filter_name=COLUMNS, entry_start=start, entry_stop=min(start + CHUNK, last))
+            )
     return total
 
 

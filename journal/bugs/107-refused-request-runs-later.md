@@ -10,4 +10,4 @@
 
 **Test.** `userapi.TestALateCopyOfARefusedRequestIsRefused`, `TestARefusedSubmissionMayBeMadeAgainUnderItsKey`, `queue.TestEachUserKeepsTheirNewestRefusals`.
 
-**Cost.** A gated command, queue format 3, and a log write for each refusal. Each user's last 2,000 are kept. Admins' requests have no key, so a late `unban` or `drain` can still undo its opposite: that is bug 1000.
+**Cost.** A gated command, queue format 3, and a log write for each refusal. Each user's last 2,000 are kept. Admins' requests have no key, so a late `unban` or `drain` can still undo its opposite: that is bug 1090.

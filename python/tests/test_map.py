@@ -12,7 +12,9 @@ from collections import defaultdict
 from dataclasses import dataclass
 
 import awkward as ak
+import numpy as np
 import pytest
+import uproot
 from conftest import SIZES
 
 import tess
@@ -102,7 +104,7 @@ def test_refusals():
 
 
 def test_a_bad_file_is_left_out_only_when_asked():
-    with pytest.warns(UserWarning, match="leaves out"):
+    with pytest.warns(UserWarning, match=r"not complete(?s:.*)broken/b.root"):
         assert tess.map(len, "broken", skip_failed=1).result() == 100
 
 
@@ -164,3 +166,43 @@ def test_software_supplies_the_interpreter_and_its_packages(tmp_path):
         return only_there.FACTOR * len(events)
 
     assert tess.map(scaled, dataset="tree", software="mine", files_per_job=2).result() == 2 * len(EVERY)
+
+
+def test_a_scan_of_a_global_gives_each_value_its_own_result(tmp_path):
+    script = """\
+import tess
+class Passed:
+    def __init__(self, numbers): self.n = sum(n >= CUT for n in numbers)
+    def __add__(self, other):
+        self.n += other.n
+        return self
+for CUT in (0, 3000):
+    passed = tess.map(lambda e: Passed(e.number.tolist()), "tree", files_per_job=2).result()
+    print(type(passed) is Passed, passed.n, Passed([1]).n)
+"""
+    printed = subprocess.check_output([sys.executable, "-c", script], cwd=tmp_path, text=True)
+    assert printed == f"True {len(EVERY)} 1\nTrue {len(EVERY) - 3000} 0\n"
+
+
+def test_one_jobs_share_is_never_the_result():
+    task = tess.map(len, "tree", files_per_job=2)
+    assert tess.MapTask(task.reduce_id).result() == len(EVERY)
+    with pytest.raises(tess.Error, match="share"):
+        tess.MapTask(task.id).result()
+
+
+@pytest.mark.parametrize("size", [-1, 0, 2.5, True])
+def test_a_chunk_has_entries(size):
+    with pytest.raises(tess.UsageError, match="chunk_size"):
+        tess.map(len, "tree", chunk_size=size)
+
+
+def test_a_tree_that_readers_would_open_differently_must_be_named(archive):
+    for i, entries in enumerate((5, 3)):
+        with (uproot.update if i else uproot.recreate)(archive / "twice.root") as file:
+            file.mktree("Events", {"x": "int64"}).extend({"x": np.arange(entries)})
+    subprocess.run(["tess", "dataset", "add", "twice", "twice.root"], check=True)
+    with pytest.raises(tess.TaskFailed, match="ROOT would open cycle 1 of Events and uproot cycle 2"):
+        tess.map(len, "twice").result()
+    assert tess.map(len, "twice", tree="Events;2").result() == 3
+    (archive / "twice.root").unlink()  # each of the archive's entries is a folder for the next grid

@@ -4,10 +4,12 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
 from conftest import SIZES
 
 import tess
+from tess.task import flags
 
 pytestmark = [pytest.mark.usefixtures("grid"), pytest.mark.filterwarnings("ignore:.*cannot save")]
 PACKAGE = Path(tess.__file__).parent
@@ -60,7 +62,7 @@ def test_the_warning_gives_a_command_that_saves():
 SCRIPT = """\
 import os, sys
 out = open("out", "w")  # never closed
-print(os.getpid(), os.path.basename(sys.argv[1]), int(sys.argv[3]) - int(sys.argv[2]), file=out)
+print(os.getppid(), os.path.basename(sys.argv[1]), int(sys.argv[3]) - int(sys.argv[2]), file=out)
 sys.exit(0)
 """
 
@@ -124,3 +126,28 @@ def test_rdataframe_in_cxx_stays_up(tmp_path):
     task.wait()
     task.get(tmp_path / "results")
     assert sum(map(int, (tmp_path / "results/0/stdout").read_text().split())) == sum(range(sum(SIZES)))
+
+
+@pytest.mark.parametrize("values", [np.array([100, 200]), {"100": 0, "200": 0}.keys(), iter([100, 200]), "100,200"])
+def test_each_takes_any_collection(values):
+    assert list(flags({"each": {"v": values}})) == ["--each=v=100,200"]
+
+
+@pytest.mark.parametrize("value", ["100,0,200", (1, 2), " up", ""])
+def test_each_refuses_a_value_that_would_change(value):
+    with pytest.raises(tess.UsageError, match="cannot be a value of v"):
+        tess.submit("echo {v}", each={"v": [value]})
+
+
+def test_wait_and_get_warn_of_what_was_left_out(tmp_path):
+    task = tess.submit(["sh", "-c", "test {slice} != 1"], slices=3, skip_failed=1)
+    for call in (task.wait, lambda: task.get(tmp_path)):
+        with pytest.warns(UserWarning, match="not complete"):
+            call()
+
+
+def test_a_shells_operator_is_refused_unless_it_is_quoted():
+    for command in ("a && b", "a|b", "a >out"):
+        with pytest.raises(tess.UsageError, match="no shell runs"):
+            tess.submit(command)
+    tess.submit("""test 'a && b' != "pt>\\"20" -a x != \\;""").wait()

@@ -17,8 +17,8 @@ class Unavailable(Error):
     """The grid refused, or could not be reached, for 30 s."""
 
 
-def run(*arguments: str, warn: bool = False) -> str:
-    """Return what the command prints. With `warn`, its notes become a warning."""
+def run(*arguments: str, warn: str | None = None) -> str:
+    """Return what the command prints. Its notes become a warning, from the words `warn` on."""
     try:
         done = subprocess.run(
             ["tess", *arguments], stdin=subprocess.DEVNULL, capture_output=True, encoding="utf-8", errors="replace"
@@ -30,6 +30,6 @@ def run(*arguments: str, warn: bool = False) -> str:
         kind = {2: UsageError, 75: Unavailable}.get(done.returncode, Error)
         complaint = re.split("^tess: ", notes, maxsplit=1, flags=re.MULTILINE)[-1]  # progress may come before it
         raise kind(complaint or f"tess {arguments[0]} ended with status {done.returncode}")
-    if warn and notes:
-        warnings.warn(notes.removeprefix("warning: "), stacklevel=3)
+    if warn is not None and notes and warn in notes:
+        warnings.warn(notes[notes.index(warn) :].removeprefix("warning: "), stacklevel=3)
     return done.stdout

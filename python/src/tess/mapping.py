@@ -2,13 +2,12 @@
 
 import operator
 import os
-import pickle
 import sys
 import tempfile
 import time
-import warnings
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass
+from numbers import Integral
 from pathlib import Path
 from typing import Any, Generic, TypeVar, Unpack, cast
 
@@ -23,6 +22,9 @@ RESULT = "result.pickle"
 JOB_SIZE = {"files_per_job": 128, "size_per_job": "32GB"}
 # Has glibc keep the memory of one chunk's arrays for the next, instead of faulting it in again.
 ALLOCATOR = {"MALLOC_MMAP_THRESHOLD_": str(32 << 20), "MALLOC_TRIM_THRESHOLD_": str(256 << 20)}
+
+# By task, the classes that went with its functions. Its results are made of these, and not of copies.
+_sent: dict[int, dict[str, type]] = {}
 
 
 @dataclass(frozen=True)
@@ -57,17 +59,24 @@ class MapTask(Task, Generic[T]):
 
     def results(self, timeout: float | None = None) -> dict[str, T]:
         """Wait, and return a result for each dataset, or for each variation in one made of a task's outputs."""
+        from tess.results import Reader  # here, so that a program that only calls steps() does not need cloudpickle
+
         self.wait(timeout)
         results: dict[str, T] = {}
+        classes = _sent.setdefault(self.id, {})
         with tempfile.TemporaryDirectory() as folder:
             manifest = self.get(folder)
-            if manifest["missing"] or manifest["left_out"]:
-                warnings.warn(f"the result leaves out some inputs: see tess why {self.id}", stacklevel=3)
             for job in manifest["jobs"]:
                 labels = (f"{name}={value}" for name, value in sorted(job.get("labels", {}).items()))
                 path = Path(folder, str(job["job"]), RESULT)
-                for value in pickle.loads(path.read_bytes()) if path.exists() else []:
-                    results[" ".join([job.get("dataset", ""), *labels]).strip()] = value
+                name = " ".join([job.get("dataset", ""), *labels]).strip()
+                for value in Reader(path.read_bytes(), classes).load() if path.exists() else []:
+                    if name in results:
+                        raise Error(
+                            f"each job of task {self.final_id} has only its share: use MapTask({self.id}, reduce_id), "
+                            f'with the id of the task that `tess status` lists as "merge of {self.id}"'
+                        )
+                    results[name] = value
         return results
 
 
@@ -105,7 +114,13 @@ def map(
     names = [columns] if isinstance(columns, str) else None if columns is None else list(columns)
     if names == []:
         raise UsageError("columns is empty: name one, or leave it out for all")
-    reading = parcel.Reading(tree, names, chunk_size or options.get("entries_per_step") or "20 MB")
+    if chunk_size is None:
+        chunk_size = options.get("entries_per_step") or "20 MB"
+    if not isinstance(chunk_size, str):
+        if not isinstance(chunk_size, Integral) or isinstance(chunk_size, bool) or chunk_size < 1:
+            raise UsageError(f'chunk_size must be 1 entry or more, or a size such as "20 MB", and is {chunk_size!r}')
+        chunk_size = int(chunk_size)
+    reading = parcel.Reading(tree, names, chunk_size)
     python = python or ("python3" if software or "image" in options else sys.executable)
     join = [python, parcel.NAME, "reduce", "{output}", "{parts}"]
     sent = options.get("send", [])
@@ -115,9 +130,10 @@ def map(
     given |= {**options, "dataset": dataset, "software": software, "env": {**ALLOCATOR, **options.get("env", {})}}
     given |= {"entries": tree, "stream": True, "stay_up": True, "output": RESULT, "merge": join}
     with tempfile.TemporaryDirectory() as folder:
-        application = parcel.write(Path(folder), fn, reduce, reading)
-        given["send"] = [application, *([sent] if isinstance(sent, str | os.PathLike) else sent)]
+        classes = parcel.write(Path(folder), fn, reduce, reading)
+        given["send"] = [Path(folder, parcel.NAME), *([sent] if isinstance(sent, str | os.PathLike) else sent)]
         task = submit([python, parcel.NAME, "map", RESULT, "{input}", "{first}", "{last}"], **cast(Options, given))
+    _sent[task.id] = classes
     if "input_task" not in options and task.status()["total"] == 1:
         return MapTask(task.id)
     needs = {name: options.get(name) for name in ("memory", "disk")}

@@ -3,16 +3,12 @@
 import linecache
 import marshal
 import pickle
-import site
 import sys
-import sysconfig
 import zipfile
-from collections.abc import Callable, Iterator
-from contextlib import ExitStack
+from collections.abc import Callable
 from importlib.machinery import SourceFileLoader
 from importlib.util import MAGIC_NUMBER
 from pathlib import Path
-from types import ModuleType
 from typing import Any, NamedTuple
 
 from tess.command import UsageError
@@ -39,33 +35,26 @@ class Reading(NamedTuple):
     chunk_size: int | str
 
 
-def write(folder: Path, fn: Callable[..., Any], reduce: Callable[..., Any], reading: Reading) -> Path:
-    """Write the application. The same functions give the same bytes, as a task's key requires."""
+def write(folder: Path, fn: Callable[..., Any], reduce: Callable[..., Any], reading: Reading) -> dict[str, type]:
+    """Write the application, and return the classes that are in it. The same functions give the same bytes."""
     import cloudpickle  # here, so that a program that only calls steps() does not need it
 
-    own = list(_own_modules())
-    with ExitStack() as restore:
-        for module in own:
-            if module.__name__ not in cloudpickle.list_registry_pickle_by_value():
-                cloudpickle.register_pickle_by_value(module)
-                restore.callback(cloudpickle.unregister_pickle_by_value, module)
-        try:
-            members = {"fn": cloudpickle.dumps((fn, reading)), "reduce": cloudpickle.dumps(reduce)}
-        except (pickle.PicklingError, TypeError) as error:
-            raise UsageError(f"the function refers to something that cannot be sent: {error}") from error
+    from tess import sending
+
+    try:
+        functions, classes = sending.dumps((fn, reduce, reading))
+    except (pickle.PicklingError, TypeError) as error:
+        raise UsageError(f"the function refers to something that cannot be sent: {error}") from error
     # Tracebacks quote the files that the functions came from.
-    files = {module.__file__ for module in own} | {
-        f.__code__.co_filename for f in (fn, reduce) if hasattr(f, "__code__")
-    }
-    used = [name for name in files if name and any(name.encode() in data for data in members.values())]
-    members["sources"] = pickle.dumps({name: linecache.getlines(name) for name in sorted(used)})
+    files = sorted({f.__code__.co_filename for f in (fn, reduce) if hasattr(f, "__code__")})
+    members = {"functions": functions, "sources": pickle.dumps({name: linecache.getlines(name) for name in files})}
     members["__main__.py"] = MAIN.format(version=sys.version_info[:2]).encode()
     for package in (Path(__file__).parent, Path(cloudpickle.__file__).parent):
         members |= {f"{package.name}/{path.name}c": _compiled(path) for path in sorted(package.glob("*.py"))}
     with zipfile.ZipFile(folder / NAME, "w") as archive:
         for name, data in members.items():
             archive.writestr(zipfile.ZipInfo(name), data)
-    return folder / NAME
+    return classes
 
 
 def _compiled(source: Path) -> bytes:
@@ -75,23 +64,7 @@ def _compiled(source: Path) -> bytes:
     return MAGIC_NUMBER + unchecked_hash + marshal.dumps(code)
 
 
-def read(name: str) -> Any:
-    """Unpickle a member of the application that is running."""
+def read(name: str) -> bytes:
+    """Return a member of the application that is running."""
     with zipfile.ZipFile(Path(__file__).parents[1]) as archive:
-        return pickle.loads(archive.read(name))
-
-
-def _own_modules() -> Iterator[ModuleType]:
-    """Yield the imported modules that are not installed, and so will not be where the job runs."""
-    installed = (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
-    for name, module in list(sys.modules.items()):
-        path = vars(module).get("__file__") if type(module) is ModuleType else None
-        if (
-            not isinstance(path, str)
-            or not path.endswith(".py")
-            or name != module.__name__
-            or name.partition(".")[0] == "tess"
-        ):
-            continue
-        if not path.startswith(installed) and not {"site-packages", "dist-packages"} & set(Path(path).parts):
-            yield module
+        return archive.read(name)

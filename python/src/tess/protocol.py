@@ -4,10 +4,10 @@ import ctypes
 import os
 import re
 import sys
-from collections.abc import Iterator
+from collections.abc import Generator
 
 
-def steps() -> Iterator[list[str]]:
+def steps() -> Generator[list[str], None, None]:
     """Yield the program's arguments, without its name, once for each step, and set `sys.argv` to match.
 
     A step is finished when the loop comes round, so its outputs must be written and closed by then.

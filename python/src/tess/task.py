@@ -5,15 +5,17 @@ import os
 import re
 import shlex
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, KeysView, Mapping, Sequence, Set
 from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeAlias, TypedDict, Unpack
 
-from tess.command import Error, Unavailable, run
+from tess.command import Error, Unavailable, UsageError, run
 
 Word: TypeAlias = str | os.PathLike[str]
+
+INCOMPLETE = "The result is not complete"
 
 
 class TaskFailed(Error):
@@ -54,7 +56,7 @@ class Task:
         limit = [] if timeout is None else [f"--timeout={max(timeout, 0.1):.3f}s"]
         start = time.monotonic()
         try:
-            run("wait", *limit, str(self.id))
+            run("wait", *limit, str(self.id), warn=INCOMPLETE)
         except Unavailable as error:
             if timeout is not None and time.monotonic() - start >= timeout - 0.1:  # the grid may notice it first
                 raise TimeoutError(f"task {self.id} carries on: {error}") from None
@@ -66,7 +68,7 @@ class Task:
 
     def get(self, folder: Word, *, partial: bool = False) -> dict[str, Any]:
         """Fetch and verify the outputs into `folder`/JOB/, and return the manifest that lists them."""
-        run("get", *flags({"partial": partial}), "--", str(self.final_id), os.fspath(folder))
+        run("get", *flags({"partial": partial}), "--", str(self.final_id), os.fspath(folder), warn=INCOMPLETE)
         manifest: dict[str, Any] = json.loads(Path(folder, "manifest.json").read_bytes())
         return manifest
 
@@ -136,7 +138,7 @@ class Options(Inputs, total=False):
     dataset: str | Sequence[str]
     software: str
     count: int
-    each: Mapping[str, Sequence[object]]
+    each: Mapping[str, Iterable[object]]
     output: str | Sequence[str]
     stream: bool
     slices: int
@@ -161,21 +163,46 @@ def _texts(name: str, value: object) -> list[str]:
     match value:
         case Task():
             return [str(value.final_id)]
-        case str() | os.PathLike():
+        case str() | bytes() | os.PathLike():
             return [os.fsdecode(value)]
         case Mapping() if name == "each":
-            return [f"{label}={','.join(_texts(label, values))}" for label, values in value.items()]
+            return [f"{label}={_sweep(label, values)}" for label, values in value.items()]
         case Mapping():
             return [f"{key}={text}" for key, text in value.items()]
         case Sequence() if name == "merge":
             return [shlex.join(_texts("word", value))]
-        case Sequence():
+        case Iterable():
             return [text for item in value for text in _texts(name, item)]
     return [str(value)]
 
 
+def _sweep(label: str, values: object) -> str:
+    """Join the values as --each takes them. A text is taken as that flag's own, and so is split at its commas."""
+    if isinstance(values, str) or not isinstance(values, Iterable):
+        return str(values)
+    texts = []
+    for value in sorted(values, key=str) if isinstance(values, Set) and not isinstance(values, KeysView) else values:
+        text, *more = _texts(label, value) or [""]
+        several = isinstance(value, Iterable) and not isinstance(value, str | bytes)
+        if more or several or "," in text or text != text.strip() or not text:
+            raise UsageError(
+                f"each: {value!r} cannot be a value of {label}, which must be one number or text with no comma "
+                "and no space at its ends: list the jobs in a task file, or pass a name for it"
+            )
+        texts.append(text)
+    return ",".join(texts)
+
+
 def _words(command: str | Sequence[Word]) -> list[str]:
-    return shlex.split(command) if isinstance(command, str) else _texts("word", command)
+    if not isinstance(command, str):
+        return _texts("word", command)
+    words = shlex.split(command)
+    unquoted = re.sub(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""", "x", command, flags=re.DOTALL)
+    if operator := re.search(r"[|&;<>]", unquoted):
+        raise UsageError(
+            f'no shell runs the command, so its {operator[0]} does nothing: quote it, or give ["sh", "-c", ...]'
+        )
+    return words
 
 
 def _task(task: Task | int) -> Task:
@@ -184,7 +211,7 @@ def _task(task: Task | int) -> Task:
 
 def submit(command: str | Sequence[Word], **options: Unpack[Options]) -> Task:
     """Submit a task as `tess submit` does. A command given as text is split into words, but no shell runs it."""
-    return Task(int(run("submit", *flags(options), "--", *_words(command), warn=True)))
+    return Task(int(run("submit", *flags(options), "--", *_words(command), warn="")))
 
 
 def merge(
@@ -192,7 +219,7 @@ def merge(
 ) -> Task:
     """Merge one output of all of a task's jobs on the grid, as `tess merge` does. The task need not have ended."""
     given = flags({"output": output, "fan_in": fan_in, **needs})
-    return Task(int(run("merge", str(_task(task).final_id), *given, "--", *_words(command), warn=True)))
+    return Task(int(run("merge", str(_task(task).final_id), *given, "--", *_words(command), warn="")))
 
 
 def wait(task: Task | int, timeout: float | None = None) -> None:

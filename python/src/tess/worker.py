@@ -1,6 +1,7 @@
 """What the jobs of tess.map run. A step's output is a pickled list: its one result, or none if it had no entries."""
 
 import functools
+import glob
 import linecache
 import os
 import pickle
@@ -12,7 +13,9 @@ from types import TracebackType
 from typing import Any
 from urllib.parse import unquote
 
-from tess import parcel
+import cloudpickle
+
+from tess import parcel, results, sending
 from tess.protocol import steps
 
 
@@ -26,7 +29,7 @@ def main() -> None:
 
 
 def _report(_kind: object, error: BaseException, trace: TracebackType | None) -> None:
-    for name, lines in parcel.read("sources").items():
+    for name, lines in pickle.loads(parcel.read("sources")).items():
         linecache.cache[name] = (0, None, lines, name)
     theirs = trace  # starts after the last call from here
     while trace and trace.tb_next:
@@ -40,8 +43,7 @@ def _report(_kind: object, error: BaseException, trace: TracebackType | None) ->
 
 
 def _map() -> None:
-    fn, reading = parcel.read("fn")
-    reduce = parcel.read("reduce")
+    (fn, reduce, reading), _ = sending.loads(parcel.read("functions"))
     reader = _Reader(reading)
     for _, output, url, first, last in steps():
         try:
@@ -55,12 +57,11 @@ def _reduce(output: Path, parts: list[Path]) -> None:
     if len(parts) == 1:
         output.write_bytes(parts[0].read_bytes())
     else:
-        _write(output, parcel.read("reduce"), (value for part in parts for value in pickle.loads(part.read_bytes())))
+        (_, reduce, _), classes = sending.loads(parcel.read("functions"))
+        _write(output, reduce, (value for part in parts for value in results.Reader(part.read_bytes(), classes).load()))
 
 
 def _write(output: Path, reduce: Callable[[Any, Any], Any], values: Iterable[Any]) -> None:
-    import cloudpickle
-
     rest = iter(values)
     output.write_bytes(cloudpickle.dumps([functools.reduce(reduce, rest, first) for first in rest]))
 
@@ -75,16 +76,25 @@ class _Reader:
 
         self._open = functools.partial(uproot.open, handler=StreamSource, array_cache=None)
         self._reading = reading
-        self._chosen = {"filter_name": reading.columns} if reading.columns else {}
+        self._chosen: dict[str, list[str]] = {}
         self._url = ""
         self._tree: Any = None
         self._chunk = 0
 
     def chunks(self, url: str, first: int, last: int) -> Iterator[Any]:
+        """Yield exactly the entries from first up to last, or fail."""
         if first == last:
             return
         if url != self._url:
             self._turn_to(url)
+        given = 0
+        for events in self._read(first, last):
+            given += len(events)
+            yield events
+        if given != last - first:
+            raise ValueError(f"uproot read {given} entries of {self._reading.tree}, where the range has {last - first}")
+
+    def _read(self, first: int, last: int) -> Iterator[Any]:
         if self._tree.classname != "ROOT::RNTuple":
             yield from self._tree.iterate(entry_start=first, entry_stop=last, step_size=self._chunk, **self._chosen)
             return
@@ -97,7 +107,22 @@ class _Reader:
         if self._tree is not None:
             self._tree.file.close()
         self._url, self._tree = url, self._open({url: name})
-        for column in columns or []:
-            if column not in self._tree and not self._tree.keys(filter_name=column):
-                raise KeyError(f"{name} has no column {column}")
+        self._chosen = {"filter_name": [self._filter(column) for column in columns]} if columns else {}
         self._chunk = size if isinstance(size, int) else max(self._tree.num_entries_for(size, **self._chosen), 1)
+
+    def _filter(self, column: str) -> str:
+        """Return what selects a column, or fail if that would give the function no field."""
+        tree = self._tree
+        if tree.classname == "ROOT::RNTuple":
+            if column in tree or tree.keys(filter_name=column):
+                return column
+        else:
+            chosen = glob.escape(column) if column in tree.keys(full_paths=False) else column  # as in w[3]
+            if any(type(b.interpretation).__name__ != "AsGrouped" for b in tree.itervalues(filter_name=chosen)):
+                return chosen
+            if column in tree:
+                members = ", ".join(tree[column].keys(full_paths=False)[:10])
+                raise KeyError(
+                    f"the column {column} of {self._reading.tree} is split: name its members, such as {members}"
+                )
+        raise KeyError(f"{self._reading.tree} has no column {column}")

@@ -1,0 +1,120 @@
+"""Runs a script for each step in a child that is forked after the slow imports and ends by Python's exit."""
+
+import ast
+import builtins
+import ctypes
+import importlib
+import importlib.util
+import os
+import shutil
+import signal
+import stat
+import sys
+import warnings
+from collections.abc import Iterator
+from contextlib import suppress
+from importlib.machinery import SourceFileLoader
+from pathlib import Path
+from typing import TypeAlias
+
+from tess.protocol import steps
+
+# Slow to import, and known to keep nothing from then that should differ between runs, but for numpy's seed.
+SHAREABLE = {"ROOT", "awkward", "boost_histogram", "hist", "numba", "numpy", "pandas", "scipy", "uproot", "vector"}
+PR_SET_CHILD_SUBREAPER = 36
+
+Files: TypeAlias = dict[Path, tuple[int, ...]]
+
+
+def run_steps() -> None:
+    """Serve steps with the script that sys.argv names. This returns in each child, for it to exit."""
+    script = os.path.abspath(sys.argv[0])
+    if "TESS_ASK" not in os.environ:
+        os.execv(sys.executable, [sys.executable, *sys.argv])
+    sys.path[0] = os.path.dirname(os.path.realpath(script))
+    source = Path(script).read_bytes()
+    for name in _shareable_imports(source, sys.path[0]):
+        with suppress(ImportError):  # the script meets it itself, unless the name is no module
+            importlib.import_module(name)
+    ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)  # so that what a step leaves running is seen
+    folders = [Path.cwd(), Path.home(), Path(os.environ["TMPDIR"])]
+    given = _files(folders)
+    loop = steps()
+    for _ in loop:
+        for path in sorted(_files(folders).keys() - given.keys(), reverse=True):
+            shutil.rmtree(path) if stat.S_ISDIR(path.lstat().st_mode) else path.unlink()
+        with warnings.catch_warnings(action="ignore", category=DeprecationWarning):  # of the libraries' idle threads
+            child = os.fork()
+        if child == 0:
+            loop.close()
+            return _become(script, source)
+        _end_like(child)
+        if not given.items() <= _files(folders).items() or _has_children():
+            os._exit(0)  # the pilot starts the program again, in a clean folder
+
+
+def _shareable_imports(source: bytes, own_folder: str) -> Iterator[str]:
+    """Yield those that come before any code of the user's has run, which might set what an import depends on."""
+    for statement in ast.parse(source).body:
+        match statement:
+            case ast.Import(names=aliases):
+                names = [alias.name for alias in aliases]
+            case ast.ImportFrom(module=str(module), level=0):
+                names = [module]
+            case ast.Expr(value=ast.Constant()):
+                continue
+            case _:
+                return
+        for name in names:
+            top = name.partition(".")[0]
+            spec = importlib.util.find_spec(top)
+            if spec is None or (spec.origin or own_folder + os.sep).startswith(own_folder + os.sep):
+                return
+            if top in SHAREABLE:
+                yield name
+            elif top not in sys.stdlib_module_names:
+                return
+
+
+def _files(folders: list[Path]) -> Files:
+    """Describe all that is in the folders, well enough to see any change to it."""
+    found: Files = {}
+    for folder in folders:
+        for parent, inner, files in os.walk(folder):
+            for path in (Path(parent, name) for name in inner + files):
+                info = path.lstat()
+                changed = 0 if stat.S_ISDIR(info.st_mode) else info.st_ctime_ns
+                found[path] = (info.st_ino, info.st_mode, changed and info.st_size, changed)
+    return found
+
+
+def _become(script: str, source: bytes) -> None:
+    """Run the script in the interpreter's own __main__, so that the exit treats its objects as it always does."""
+    del os.environ["TESS_ASK"], os.environ["TESS_STEP"]
+    if "numpy.random" in sys.modules:
+        sys.modules["numpy.random"].seed()
+    main = vars(sys.modules["__main__"])
+    main.clear()
+    main |= dict.fromkeys(["__doc__", "__package__", "__spec__", "__cached__"])
+    main |= {"__name__": "__main__", "__file__": script, "__builtins__": builtins, "__annotations__": {}}
+    main["__loader__"] = SourceFileLoader("__main__", script)
+    exec(compile(source, script, "exec", dont_inherit=True), main)
+
+
+def _end_like(child: int) -> None:
+    """Wait for the child, and end as it did unless it succeeded."""
+    code = os.waitstatus_to_exitcode(os.waitpid(child, 0)[1])
+    if code < 0:
+        with suppress(OSError):  # SIGKILL has no handler to reset
+            signal.signal(-code, signal.SIG_DFL)
+        signal.raise_signal(-code)
+    if code != 0:
+        os._exit(code if code > 0 else 128 - code)
+
+
+def _has_children() -> bool:
+    with suppress(ChildProcessError):
+        while os.waitpid(-1, os.WNOHANG)[0]:
+            pass
+        return True
+    return False

@@ -1,0 +1,124 @@
+"""The user's own modules: finding them at home, and importing them from their sources in a job."""
+
+import dis
+import importlib.util
+import linecache
+import os
+import site
+import sys
+import sysconfig
+from collections.abc import Iterator, Sequence
+from importlib.abc import Loader, MetaPathFinder
+from importlib.machinery import ModuleSpec
+from pathlib import Path
+from types import CodeType, ModuleType
+from typing import NamedTuple
+
+
+class Source(NamedTuple):
+    """An own module. A folder with no __init__.py has no file."""
+
+    file: str | None
+    text: str
+    is_package: bool
+    imported: bool
+    """Whether the caller had imported it, so that its globals are sent too."""
+
+    def code(self) -> CodeType:
+        return compile(self.text, self.file or "", "exec", dont_inherit=True)
+
+
+def _installed(path: str) -> bool:
+    places = (sysconfig.get_path("stdlib"), *site.getsitepackages(), site.getusersitepackages())
+    return path.startswith(places) or bool({"site-packages", "dist-packages"} & set(Path(path).parts))
+
+
+def is_own(name: str, file: object, folders: Sequence[str]) -> bool:
+    """Tell whether a module is not installed, and so will not be where the job runs."""
+    if name.partition(".")[0] in ("tess", "cloudpickle", "__main__", "__mp_main__"):
+        return False
+    if isinstance(file, str):
+        return file.endswith(".py") and not _installed(file)
+    return any(os.path.isdir(folder) and not _installed(folder) for folder in folders)
+
+
+def own_imported() -> dict[str, ModuleType]:
+    """Return the own modules that have been imported, each after those that it imports."""
+    return {
+        name: module
+        for name, module in sys.modules.copy().items()
+        if type(module) is ModuleType
+        and vars(module).get("__name__") == name
+        and is_own(name, vars(module).get("__file__"), list(vars(module).get("__path__", [])))
+    }
+
+
+def _locate(name: str) -> tuple[str | None, list[str]]:
+    """Return a module's file and, for a package, its folders. It imports nothing."""
+    parent, _, last = name.rpartition(".")
+    if name in sys.modules:
+        known = getattr(sys.modules[name], "__dict__", {})
+        return known.get("__file__"), list(known.get("__path__", []))
+    if not parent:
+        spec = importlib.util.find_spec(name) or ModuleSpec(name, None)
+        return spec.origin, list(spec.submodule_search_locations or [])
+    places = [os.path.join(folder, last) for folder in _locate(parent)[1]]
+    for place in places:
+        for file, folders in ((os.path.join(place, "__init__.py"), [place]), (place + ".py", [])):
+            if os.path.isfile(file):
+                return file, folders
+    return None, places
+
+
+def find_source(name: str) -> Source | None:
+    """Return the source of an own module, or None for any other name."""
+    file, folders = _locate(name)
+    if not is_own(name, file, folders):
+        return None
+    text = importlib.util.decode_source(Path(file).read_bytes()) if file and os.path.isfile(file) else ""
+    return Source(file, text, bool(folders), name in sys.modules)
+
+
+def imports(code: CodeType, package: str) -> Iterator[str]:
+    """Yield the names of the modules that code may import, in its functions too."""
+    instructions = [i for i in dis.get_instructions(code) if i.opname != "EXTENDED_ARG"]
+    for level, names, instruction in zip(instructions, instructions[1:], instructions[2:], strict=False):
+        if instruction.opname == "IMPORT_NAME" and level.argval <= len(package.split(".") if package else []):
+            module = importlib.util.resolve_name("." * level.argval + instruction.argval, package)
+            yield module
+            yield from (f"{module}.{name}" for name in names.argval or [])
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from imports(constant, package)
+
+
+class Importer(MetaPathFinder, Loader):
+    """Imports the own modules in a job, before any installed one of the same name."""
+
+    def __init__(self, sources: dict[str, Source]) -> None:
+        self._sources = sources
+
+    def find_spec(self, name: str, path: Sequence[str] | None, target: ModuleType | None = None) -> ModuleSpec | None:
+        if name not in self._sources:
+            return None
+        source = self._sources[name]
+        spec = ModuleSpec(name, self, origin=source.file, is_package=source.is_package)
+        spec.has_location = source.file is not None
+        if source.is_package:  # its compiled parts may be in the software, or have been sent
+            spec.submodule_search_locations = [os.path.join(entry, *name.split(".")) for entry in sys.path]
+        return spec
+
+    def exec_module(self, module: ModuleType) -> None:
+        source = self._sources[module.__name__]
+        if source.file:
+            linecache.cache[source.file] = (0, None, source.text.splitlines(keepends=True), source.file)
+        try:
+            exec(source.code(), vars(module))
+        except (Exception, SystemExit) as error:
+            if not source.imported:
+                raise
+            # As when it reads a file at home. Every value that it made there is sent all the same.
+            print(
+                f"tess: {module.__name__} has the caller's globals, but its import here stopped at {error!r}",
+                file=sys.stderr,
+            )

@@ -1,0 +1,123 @@
+"""A function gives in a process that lacks the user's files what it gives at home."""
+
+import os
+import shutil
+import subprocess
+import sys
+
+import pytest
+
+FILES = {
+    "cuts.py": """\
+import dataclasses, enum, functools, logging, pathlib, threading
+SCALE, TABLE, LOCK, LOG = 1, {"year": 1}, threading.Lock(), logging.getLogger(__name__)
+STREAM = (n for n in range(3))
+class Kind(enum.Enum):
+    DATA = 1
+@dataclasses.dataclass
+class Cut:
+    pt = 20
+    eta: float = 2.5
+    def scaled(self): return SCALE * self.pt
+class Tight(Cut):
+    def scaled(self): return 2 * super().scaled()
+def scaled(x=5):
+    with LOCK:
+        return SCALE * TABLE["year"] * x
+@functools.lru_cache
+def cached(x): return SCALE * x
+def late():
+    from folder import inner
+    return inner.twice(SCALE)
+def counter():
+    n = 0
+    def add():
+        nonlocal n
+        n += 1
+    return add, lambda: n
+add, count = counter()
+""",
+    "folder/inner.py": "def twice(x): return 2 * x\n",
+    "pkg/__init__.py": "from . import fill\nFACTOR = 3\n",
+    "pkg/fill.py": "import pkg\ndef count(): return pkg.FACTOR\n",
+    "calibration.py": "GAIN = int(open('gain.txt').read())\ndef apply(x): return GAIN * x\n",
+    "gain.txt": "7",
+    "effect.py": "import decimal\ndecimal.getcontext().prec = 3\ndef third(): return str(decimal.Decimal(1) / 3)\n",
+    "plots.py": "import only_at_home\nfrom only_at_home import draw\ndef bins(): return 10\n",
+    "site-packages/only_at_home.py": "def draw(): pass\n",
+    "colorsys.py": "def mine(): return 'not the standard one'\n",
+}
+CASES = {
+    "one set of globals": "import cuts\ndef fn():\n    cuts.SCALE = 3\n    return cuts.scaled(), cuts.Tight().scaled()",
+    "the caller's changes": "import cuts\ncuts.SCALE, cuts.TABLE['year'], cuts.Cut.pt = 2, 3, 30\n"
+    "fn = lambda: (cuts.scaled(), cuts.cached(2), cuts.Tight().scaled(), cuts.Kind(1), cuts.Cut())",
+    "a name taken out of a module": "import cuts\nfrom cuts import TABLE, scaled\n"
+    "def fn():\n    TABLE['year'] = 4\n    return scaled()",
+    "a replaced function": "import cuts\ncuts.scaled.__defaults__ = (6,)\n"
+    "cuts.late = cuts.scaled\nfn = lambda: cuts.late()",
+    "an edited source": "import cuts\nopen('cuts.py', 'a').write('def scaled(): return 0')\nfn = cuts.scaled",
+    "a shared closure": "import cuts\ncuts.add()\nfn = lambda: (cuts.add(), cuts.count())",
+    "an import inside a function": "from cuts import late as fn",
+    "one inside the script's": "def fn():\n    import folder.inner\n    return folder.inner.twice(4)",
+    "a package": "import pkg\npkg.FACTOR = 5\nfn = pkg.fill.count",
+    "a file read at import": "import calibration\nfn = lambda: calibration.apply(2)",
+    "an import's effect": "from effect import third as fn",
+    "an unused package that the job lacks": "from plots import bins as fn",
+    "an installed module's name": "import colorsys\nfn = lambda: colorsys.mine()",
+    "a module from a path": "import importlib.util as u\nspec = u.spec_from_file_location('m', 'calibration.py')\n"
+    "m = u.module_from_spec(spec)\nspec.loader.exec_module(m)\ndef fn():\n    m.GAIN = 9\n    return m.apply(2)",
+    "classes and sets": "import enum\nclass A: pass\nclass E(enum.Enum):\n    X = 1\nNAMES = SAME = set('abcdefgh')\n"
+    "fn = lambda: (A.__name__, E.X, sorted(NAMES), NAMES is SAME)",
+}
+SEND = "\nimport sys\nfrom tess import sending\nopen('../sent', 'wb').write(sending.dumps(fn)[0])\n"
+RUN = "from tess import sending\nprint(sending.loads(open('sent', 'rb').read())[0]())"
+
+
+def python(folder, script, **env):
+    done = subprocess.run(
+        [sys.executable, "-c", script], cwd=folder, env=os.environ | env, capture_output=True, text=True
+    )
+    return done.stdout or done.stderr
+
+
+def at_home(folder, script, **env):
+    for name, text in FILES.items():
+        (folder / "home" / name).parent.mkdir(parents=True, exist_ok=True)
+        (folder / "home" / name).write_text(text)
+    printed = python(folder / "home", f"import sys\nsys.path.append('{folder}/home/site-packages')\n{script}", **env)
+    shutil.rmtree(folder / "home")
+    return printed
+
+
+@pytest.mark.parametrize("name", CASES)
+def test_a_function_gives_what_it_gives_at_home(tmp_path, name):
+    sent = set()
+    for seed in "12":
+        expected = at_home(tmp_path, CASES[name] + SEND + "print(fn())", PYTHONHASHSEED=seed)
+        sent.add((tmp_path / "sent").read_bytes())
+    assert "Error" not in expected
+    assert python(tmp_path, RUN) == expected
+    assert len(sent) == 1
+
+
+@pytest.mark.parametrize(
+    ("script", "message"),
+    [
+        ("import cuts\nfn = lambda: list(cuts.STREAM)", "cuts.STREAM cannot be sent"),
+        ("import plots\nfn = lambda: plots.draw()", "the job cannot import only_at_home"),
+    ],
+)
+def test_using_what_could_not_come_fails_by_name(tmp_path, script, message):
+    assert at_home(tmp_path, script + SEND) == ""
+    assert message in python(tmp_path, RUN)
+
+
+def test_threads_may_send_at_once(tmp_path):
+    script = """
+import concurrent.futures, cuts, sys
+from tess import sending
+sys.setswitchinterval(1e-6)
+with concurrent.futures.ThreadPoolExecutor(8) as pool:
+    print(len(set(pool.map(lambda _: sending.dumps(cuts.Cut)[0], range(32)))))
+"""
+    assert at_home(tmp_path, script) == "1\n"

@@ -1,0 +1,70 @@
+"""Each step of a script under tess.stay does what it does by itself. A file of steps stands in for the pilot."""
+
+import gzip
+import os
+import subprocess
+import sys
+
+import pytest
+
+HEAD = "import os, sys\nstep, out = sys.argv[1], os.environ['OUT'] + sys.argv[1]\n"
+SCRIPTS = {
+    "an open file": HEAD + "def kept(): pass\nfile = open(out, 'w')\nprint(*range(5000), file=file)",
+    "an open gzip": HEAD + "import gzip\nfile = gzip.open(out, 'wt')\nprint(*range(5000), file=file)",
+    "an exit handler": HEAD + "import atexit\natexit.register(lambda: open(out, 'w').write(step))",
+    "a thread": HEAD + "import threading\nthreading.Timer(0.1, lambda: open(out, 'w').write(step)).start()",
+    "an own module": "import options\nopen(options.out, 'w').write(options.step)",
+    "a changed library": "import numpy\n" + HEAD + "numpy.pi += 1\nopen(out, 'w').write(str(numpy.pi))",
+    "scratch files": HEAD
+    + "for name in ('log', os.environ['TMPDIR'] + '/log', os.environ['HOME'] + '/log'):\n"
+    + "    open(name, 'a').write(step)\n    open(out, 'a').write(open(name).read())\nos.makedirs('a/b')\nos.chdir('a')",
+    "a loop": "import os, tess\nfor (step,) in tess.steps():\n    open(os.environ['OUT'] + step, 'w').write(step)",
+    "its name": HEAD + "open(out, 'w').write(f'{__name__} {os.path.basename(__file__)} {sys.argv} {__spec__}')",
+}
+
+
+def start(folder, script, *arguments, **env):
+    for name in ("work", "tmp", "home"):
+        (folder / name).mkdir(parents=True)
+    (folder / "work/script.py").write_text(script)
+    (folder / "work/options.py").write_text(HEAD)
+    env = {**os.environ, "TMPDIR": f"{folder}/tmp", "HOME": f"{folder}/home", "OUT": f"{folder}/out", **env}
+    return subprocess.run([sys.executable, *arguments], cwd=folder / "work", env=env).returncode
+
+
+def stay(folder, script):
+    (folder / "steps").write_text("".join(f"0 {step} 0 0 \n" for step in range(3)))
+    pipes = {"TESS_ASK": f"{folder}/asks", "TESS_STEP": f"{folder}/steps"}
+    return start(folder, script, "-m", "tess.stay", "script.py", "{slice}", **pipes)
+
+
+def read(path):
+    data = path.read_bytes()
+    return gzip.decompress(data) if data.startswith(b"\x1f\x8b") else data
+
+
+@pytest.mark.parametrize("name", SCRIPTS)
+def test_a_step_is_a_fresh_run(tmp_path, name):
+    assert stay(tmp_path, SCRIPTS[name]) == 0
+    for step in "012":
+        assert start(tmp_path / step, SCRIPTS[name], "script.py", step) == 0
+        assert read(tmp_path / f"out{step}") == read(tmp_path / step / f"out{step}") != b""
+
+
+def test_steps_draw_different_random_numbers(tmp_path):
+    assert stay(tmp_path, "import numpy.random\n" + HEAD + "open(out, 'w').write(str(numpy.random.random()))") == 0
+    assert len({read(path) for path in tmp_path.glob("out*")}) == 3
+
+
+@pytest.mark.parametrize(
+    ("ending", "code"),
+    [
+        ("sys.exit(3)", 3),
+        ("os.kill(os.getpid(), 15)", -15),
+        ("open('options.py', 'a').write('#')", 0),
+        ("import subprocess\nsubprocess.Popen(['tail', '-f', '/dev/null', f'--pid={os.getppid()}'])", 0),
+    ],
+)
+def test_no_step_follows_a_failure_or_what_cannot_be_undone(tmp_path, ending, code):
+    assert stay(tmp_path, HEAD + "open(out, 'w').close()\n" + ending) == code
+    assert [path.name for path in tmp_path.glob("out*")] == ["out0"]
