@@ -56,6 +56,9 @@ func gather(send []File, imagePath string) (*attachments, error) {
 		l.arch, l.archFile = arch, file
 	}
 	if file, isFile := l.image.entries["."]; isFile {
+		if err := checkNoOverlay(file); err != nil {
+			return nil, err
+		}
 		l.imageName = "image.sif"
 		file.Name, file.ModifiedNs = []byte(l.imageName), 0 // a copy is the same image
 		l.image.entries = map[string]entry{l.imageName: file}
@@ -108,6 +111,9 @@ func fromTar(data []byte) (map[string]entry, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		if header.Typeflag == tar.TypeXGlobalHeader {
+			continue
+		}
 		name := path.Clean(header.Name)
 		if !filepath.IsLocal(name) {
 			return nil, fmt.Errorf("%q lies outside the job's directory", name)
@@ -118,7 +124,13 @@ func fromTar(data []byte) (map[string]entry, error) {
 		case tar.TypeSymlink:
 			entries[name] = newEntry(name, filetree.Entry_KIND_LINK, "")
 			entries[name].Target = []byte(header.Linkname)
-		default:
+		case tar.TypeLink:
+			first := entries[path.Clean(header.Linkname)]
+			if first.Entry == nil || !first.IsFile() {
+				return nil, fmt.Errorf("%s is a hard link to %s, which is no file before it", name, header.Linkname)
+			}
+			entries[name] = dataEntry(name, first.GetKind() == filetree.Entry_KIND_EXECUTABLE, first.Data, time.Unix(0, first.GetModifiedNs()))
+		case tar.TypeReg:
 			contents, err := io.ReadAll(archive)
 			if err != nil {
 				return nil, err
@@ -127,6 +139,8 @@ func fromTar(data []byte) (map[string]entry, error) {
 				header.ModTime = undated()
 			}
 			entries[name] = dataEntry(name, header.Mode&0o100 != 0, contents, header.ModTime)
+		default:
+			return nil, fmt.Errorf("%s is not a file, folder or link", name)
 		}
 	}
 }

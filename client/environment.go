@@ -4,8 +4,10 @@ import (
 	"bytes"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
+	"io/fs"
 	"maps"
 	"os"
 	"os/exec"
@@ -68,13 +70,24 @@ func (t *tree) activate(ctx context.Context, dir, prefix string) (map[string]str
 	}
 	const (
 		system = "/usr/bin:/bin"
-		script = `env -0; printf '\0'; for f in "$0"/etc/conda/activate.d/*.sh; do [ ! -f "$f" ] || . "$f" >&2; done; env -0`
+		script = `/usr/bin/env -0; printf '\0'; for f in "$0"/etc/conda/activate.d/*.sh; do [ ! -f "$f" ] || . "$f" >&2; done; /usr/bin/env -0`
 	)
+	variables, err := condaVariables(dir)
+	if err != nil {
+		return nil, err
+	}
+	physical, err := filepath.EvalSymlinks(dir)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "bash", "--norc", "-c", script, dir)
 	var complaints bytes.Buffer
 	cmd.Env, cmd.Stderr, cmd.WaitDelay = []string{"PATH=" + dir + "/bin:" + system, "CONDA_PREFIX=" + dir}, &complaints, time.Second
+	for name, value := range variables {
+		cmd.Env = append(cmd.Env, name+"="+value)
+	}
 	out, err := cmd.Output()
 	if err != nil {
 		return nil, fmt.Errorf("run the scripts in %s/etc/conda/activate.d: %w: %.500s", dir, err, &complaints)
@@ -83,7 +96,8 @@ func (t *tree) activate(ctx context.Context, dir, prefix string) (map[string]str
 	unchanged, env := strings.Split(before, "\x00"), map[string]string{}
 	for setting := range strings.SplitSeq(after, "\x00") {
 		name, value, ok := strings.Cut(setting, "=")
-		if !ok || slices.Contains(unchanged, setting) || slices.Contains([]string{"_", "PWD", "OLDPWD", "SHLVL"}, name) || strings.HasPrefix(name, "CONDA_BACKUP_") {
+		_, kept := variables[name]
+		if !ok || !kept && slices.Contains(unchanged, setting) || slices.Contains([]string{"_", "PWD", "OLDPWD", "SHLVL"}, name) || strings.HasPrefix(name, "CONDA_BACKUP_") {
 			continue
 		}
 		if name == "PATH" { // its bin, and what the scripts added
@@ -91,18 +105,76 @@ func (t *tree) activate(ctx context.Context, dir, prefix string) (map[string]str
 				return d == dir+"/bin" || slices.Contains(filepath.SplitList(system), d)
 			}), 0, dir+"/bin"), ":")
 		}
-		env[name] = strings.ToValidUTF8(strings.ReplaceAll(value, dir, prefix), "?")
+		env[name] = moved(value, prefix, dir, physical)
 	}
-	// What `conda env config vars set` has kept.
-	var state struct {
-		Variables map[string]string `json:"env_vars"`
-	}
-	if text, err := os.ReadFile(dir + "/conda-meta/state"); err == nil {
-		if err := json.Unmarshal(text, &state); err != nil {
-			return nil, fmt.Errorf("%s/conda-meta/state: %w", dir, err)
-		}
-	}
-	maps.Copy(env, state.Variables)
 	env["CONDA_PREFIX"] = prefix
 	return env, nil
+}
+
+// condaVariables returns what conda sets before it runs the scripts: the packages' variables, and over them
+// those of `conda env config vars`.
+func condaVariables(dir string) (map[string]string, error) {
+	const unset = "***unset***"
+	var state struct {
+		Variables map[string]json.RawMessage `json:"env_vars"`
+	}
+	folder := dir + "/etc/conda/env_vars.d/"
+	files, err := os.ReadDir(folder)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	given := map[string]json.RawMessage{}
+	for _, file := range files {
+		if err := readJSON(folder+file.Name(), &given); err != nil {
+			return nil, err
+		}
+	}
+	if err := readJSON(dir+"/conda-meta/state", &state); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	variables := map[string]string{}
+	for _, layer := range []map[string]json.RawMessage{given, state.Variables} {
+		for name, raw := range layer {
+			var value string
+			if json.Unmarshal(raw, &value) != nil { // a number, as an environment.yml may give
+				value = strings.NewReplacer("true", "True", "false", "False").Replace(string(raw))
+			}
+			variables[name] = value
+		}
+	}
+	maps.DeleteFunc(variables, func(_, value string) bool { return value == unset })
+	return variables, nil
+}
+
+func readJSON(file string, into any) error {
+	text, err := os.ReadFile(file)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, into); err != nil {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	return nil
+}
+
+// moved rewrites the paths in a value that lead into one of some folders, so that they lead into prefix.
+func moved(value, prefix string, folders ...string) string {
+	var paths []string
+	for _, folder := range folders {
+		paths = append(paths, regexp.QuoteMeta(strings.ToValidUTF8(folder, "?")))
+	}
+	// The longest must win, in case one holds another. A path starts a word, or follows an option such as -I.
+	const edge = `\s:;,='"()\[\]{}|@`
+	start := regexp.MustCompile(`((?:^|[` + edge + `])(?:-[\w-]+|//)?)(?:` + strings.Join(paths, "|") + `)(/|$|[` + edge + `])`)
+	start.Longest()
+	var out strings.Builder
+	value = strings.ToValidUTF8(value, "?")
+	for m := start.FindStringSubmatchIndex(value); m != nil; m = start.FindStringSubmatchIndex(value) {
+		out.WriteString(value[:m[3]] + prefix)
+		if value = value[m[4]:]; strings.HasPrefix(value, "/") { // what follows is no path's start
+			out.WriteString("/")
+			value = value[1:]
+		}
+	}
+	return out.String() + value
 }

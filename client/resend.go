@@ -6,13 +6,13 @@ import (
 	"fmt"
 	"maps"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/filetree"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/syntax/condor"
 )
 
@@ -114,6 +114,11 @@ func (c *Client) resend(ctx context.Context, task uint64, send []File, merge []s
 	p := placer{sentFiles: sent, command: merge}
 	if merge == nil {
 		p.command, p.condor = slices.Concat(program.GetCommand(), program.GetMerge()), slices.Contains(program.GetCommand(), condor.RunnerPath)
+		for _, job := range sent.spec.GetJobs() {
+			if !p.condor { // whose arguments are scripts
+				p.command = append(p.command, job.GetArgs()...)
+			}
+		}
 	}
 	r := &resending{sentFiles: sent}
 	for _, f := range send {
@@ -223,7 +228,7 @@ func spread(files []File) (named []File, _ error) {
 			return nil, err
 		}
 		for _, child := range children {
-			named = append(named, File{Path: filepath.Join(f.Path, child.Name()), Name: child.Name()})
+			named = append(named, File{Path: localpath.From(f.Path, child.Name()), Name: child.Name()})
 		}
 	}
 	return named, nil

@@ -179,6 +179,10 @@ func (s *sending) findPacks(ctx context.Context, draft *filetree.Draft) error {
 			pack := found.GetPacks()[i]
 			tables[i] = s.cache.get(tableName(pack.GetStored()))
 			if tables[i] != nil {
+				// The table says what the pack held. Only a store can say that it still has it.
+				if _, err := stores.Manifest(ctx, pack.GetCapability(), pack.GetStored()); err != nil {
+					tables[i] = nil
+				}
 				return nil
 			}
 			if contents, err := stores.Contents(ctx, pack.GetCapability(), pack.GetStored(), filetree.TableName); err == nil {

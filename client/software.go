@@ -11,6 +11,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/platform/localpath"
 )
 
 // SoftwareOptions are the choices of AddSoftware.
@@ -30,32 +31,11 @@ type AddedSoftware struct {
 // AddSoftware stores a conda environment, a virtual environment or any folder under a name that tasks can ask for.
 // It sends only what the user has not stored before, which includes what an interrupted call stored.
 func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOptions) (*AddedSoftware, error) {
-	dir, err := filepath.Abs(dir)
+	t, info, err := readSoftware(ctx, dir, o.At)
 	if err != nil {
 		return nil, err
 	}
-	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
-		return nil, invalid(fmt.Errorf("%s is not a folder: unpack it first, or use --image for an image", dir))
-	}
-	t := &tree{limits: softwareLimits(), links: keepAllLinks}
-	if err := t.addAll([]File{{Path: dir, Name: "."}}); err != nil {
-		return nil, invalid(err)
-	}
-	if len(t.entries) == 0 {
-		return nil, invalid(fmt.Errorf("%s is empty", dir))
-	}
-	info := &api.SoftwareInfo{Name: name, Path: filepath.Clean(cmp.Or(o.At, t.prefix(dir))), Private: o.Private}
-	if info.Env, err = t.activate(ctx, dir, info.GetPath()); err != nil {
-		return nil, err
-	}
-	if err := t.addPython(dir, info); err != nil {
-		return nil, invalid(err)
-	}
-	if err := api.CheckSoftwarePaths(info.GetPath(), info.GetPythonPath()); err != nil {
-		return nil, invalid(err)
-	}
-	info.Files, info.Bytes = uint64(len(t.entries)), t.bytes
-	info.Arch, _ = t.arch()
+	info.Name, info.Private = name, o.Private
 	added := &AddedSoftware{}
 	s := &sending{Client: c, private: o.Private, progress: o.Progress}
 	err = s.untilFound(ctx, func() error {
@@ -68,6 +48,41 @@ func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOp
 	})
 	added.Sent = s.sent
 	return added, err
+}
+
+// readSoftware lists what a folder brings, and says how jobs are to see it.
+func readSoftware(ctx context.Context, dir, at string) (*tree, *api.SoftwareInfo, error) {
+	dir, err := localpath.Abs(dir)
+	if err != nil {
+		return nil, nil, invalid(err)
+	}
+	if info, err := os.Stat(dir); err == nil && !info.IsDir() {
+		return nil, nil, invalid(fmt.Errorf("%s is not a folder: unpack it first, or use --image for an image", dir))
+	}
+	t := &tree{limits: softwareLimits(), links: keepAllLinks}
+	if err := t.addAll([]File{{Path: dir, Name: "."}}); err != nil {
+		return nil, nil, invalid(err)
+	}
+	if len(t.entries) == 0 {
+		return nil, nil, invalid(fmt.Errorf("%s is empty", dir))
+	}
+	prefix := filepath.Clean(cmp.Or(at, t.prefix(dir)))
+	info := &api.SoftwareInfo{Path: prefix}
+	if info.Env, err = t.activate(ctx, dir, prefix); err != nil {
+		return nil, nil, err
+	}
+	if err := t.addPython(dir, info); err != nil {
+		return nil, nil, invalid(err)
+	}
+	if err := api.CheckSoftwarePaths(info.GetPath(), info.GetPythonPath()); err != nil {
+		return nil, nil, invalid(err)
+	}
+	if err := t.mendLinks(dir, prefix, info); err != nil {
+		return nil, nil, invalid(err)
+	}
+	info.Files, info.Bytes = uint64(len(t.entries)), t.bytes
+	info.Arch, _ = t.arch()
+	return t, info, nil
 }
 
 func softwareLimits() filetree.Limits {

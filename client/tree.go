@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/filetree"
+	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -97,7 +98,9 @@ func (t *tree) addAll(files []File) error {
 			return fmt.Errorf("%q is not a relative UTF-8 path to send a file under", name)
 		}
 		var err error
-		if f.Path == "" {
+		if f.Path == "" && f.Name == "" {
+			err = errors.New("a path to send is empty: is a variable not set?")
+		} else if f.Path == "" {
 			err = t.put(dataEntry(name, true, f.Data, undated()))
 		} else {
 			err = t.follow(f.Path, name, nil)
@@ -139,7 +142,7 @@ func (t *tree) follow(local, name string, above []fs.FileInfo) error {
 	}
 	children, err := os.ReadDir(local)
 	for i := 0; i < len(children) && err == nil; i++ {
-		childLocal, childName := filepath.Join(local, children[i].Name()), path.Join(name, children[i].Name())
+		childLocal, childName := localpath.From(local, children[i].Name()), path.Join(name, children[i].Name())
 		if slices.Contains(t.skip, childLocal) {
 			continue
 		}
@@ -171,7 +174,7 @@ func (t *tree) keptLink(local string, e fs.DirEntry) string {
 
 func (t *tree) put(e entry) error {
 	old, taken := t.entries[e.Path()]
-	same := taken && e.Local != "" && filepath.Clean(old.Local) == filepath.Clean(e.Local)
+	same := taken && e.Local != "" && localpath.Clean(old.Local) == localpath.Clean(e.Local)
 	switch {
 	case same && old.GetKind() == filetree.Entry_KIND_LINK: // what is named by itself is followed
 	case same, taken && old.isFolder() && e.isFolder():
