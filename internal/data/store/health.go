@@ -23,6 +23,15 @@ func (s *server) whileWell(h handler) handler {
 	}
 }
 
+// space is a checkpoint.Space. A sick store has none free, so that caches send their copies to another.
+func (s *server) space() (used, free int64) {
+	if s.sick() != nil {
+		return 0, 0
+	}
+	usage, _ := s.disk.Usage() // status reports a disk that cannot be measured
+	return usage.Bytes, usage.Free
+}
+
 // probeDisk finds out about a disk that nobody is using, and about one that has recovered.
 func (s *server) probeDisk(ctx context.Context) error {
 	var last error

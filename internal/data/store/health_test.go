@@ -11,6 +11,8 @@ import (
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/checkpoint"
+	"example.org/tess/internal/data/store/packs"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/waittest"
@@ -60,5 +62,21 @@ func TestAStoreWhoseDiskFailsOrHangsIsLeftOutUntilItIsWell(t *testing.T) {
 			g.stores[1].stop()
 			g.mustRead(append(all, g.putMany(3, 10)...))
 		})
+	}
+}
+
+func TestASickStoreTakesNoCopiesOfCheckpoints(t *testing.T) {
+	t.Parallel()
+	var failure error
+	s := &server{Node: newGrid(t, Config{}).Matchmaker}
+	var err error
+	s.disk, err = packs.Open(packs.Config{Dir: t.TempDir(), Capacity: 1 << 20, Log: s.Log, Sync: func(*os.File) error { return failure }})
+	check(t, err)
+	defer s.disk.Close()
+	for _, failure = range []error{nil, syscall.EIO, nil} {
+		_ = s.disk.Probe() // Reserve tells
+		if err := checkpoint.Space(s.space).Reserve(1); (err == nil) != (failure == nil) {
+			t.Errorf("with the disk giving %v: %v", failure, err)
+		}
 	}
 }

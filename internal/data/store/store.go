@@ -111,10 +111,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
 	n.SetStatus(s.status)
 	s.addMetrics()
-	checkpoints := checkpoint.NewOffsiteServer(n, filepath.Join(n.Dir, "checkpoints"), func() (used, free int64) {
-		usage, _ := s.disk.Usage() // status reports a disk that cannot be measured
-		return usage.Bytes, usage.Free
-	})
+	checkpoints := checkpoint.NewOffsiteServer(n, filepath.Join(n.Dir, "checkpoints"), s.space)
 	return n.Serve(ctx, s.watchPeers, s.survey, s.repairBacklog, s.watchDamage, s.scrub, s.followTombstones, s.probeDisk, s.readOnRequest, checkpoints.Run)
 }
 
