@@ -1,9 +1,13 @@
 package replica
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"net/http"
+	"net/url"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -16,6 +20,11 @@ import (
 // damageMark is a file in the folder of a member that met damage while it ran. Opening
 // the database reads little of it, so the next start might not notice.
 const damageMark = "DAMAGED"
+
+// unreadableMark is damageMark for a read that failed. The bytes may be whole, and readable again soon.
+const unreadableMark = "UNREADABLE"
+
+const sparePath = Path + "v1/spare"
 
 var (
 	errFatal = errors.New("the matchmaker's database cannot go on")
@@ -33,13 +42,28 @@ func Curable(err error) bool {
 // recovery makes safe: left to an operator, damage at different times would add up to a lost majority.
 func start(cfg Config, fs vfs.FS) (*Replica, error) {
 	cfg = cfg.withDefaults()
-	damage := errors.New("damage was found while it last ran")
-	if _, err := fs.Stat(fs.PathJoin(cfg.Dir, damageMark)); err != nil {
+	marked := func(name string) bool {
+		_, err := fs.Stat(fs.PathJoin(cfg.Dir, name))
+		return err == nil
+	}
+	var damage error
+	switch {
+	case marked(damageMark):
+		damage = errors.New("damage was found while it last ran")
+	case marked(unreadableMark) && spared(cfg):
+		damage = errors.New("a read failed while it last ran")
+	default:
+		if err := fs.RemoveAll(fs.PathJoin(cfg.Dir, unreadableMark)); err != nil {
+			return nil, err
+		}
 		r, err := open(cfg, fs)
 		if !pebble.IsCorruptionError(err) {
 			return r, err
 		}
 		damage = err
+	}
+	if errors.Is(damage, syscall.EIO) && !spared(cfg) {
+		return nil, fmt.Errorf("%s cannot be read, and is kept, since the other matchmakers cannot do without it: %w", cfg.Dir, damage)
 	}
 	if !slices.ContainsFunc(cfg.Seeds(), func(address string) bool { return address != cfg.Address }) {
 		return nil, fmt.Errorf("%s is damaged, and no other matchmaker is known to have a copy; restore a backup, "+
@@ -57,9 +81,42 @@ func start(cfg Config, fs vfs.FS) (*Replica, error) {
 	return open(cfg, fs)
 }
 
+// spared reports whether some member says that a majority has its state without this one.
+func spared(cfg Config) bool {
+	time.Sleep(2 * cfg.ElectionTimeout) // so that others that have stopped with this one are missed
+	return slices.ContainsFunc(cfg.Seeds(), func(address string) bool {
+		ctx, cancel := context.WithTimeout(context.Background(), 2*cfg.ElectionTimeout)
+		defer cancel()
+		req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+sparePath+"?name="+url.QueryEscape(cfg.Name), nil)
+		return err == nil && address != cfg.Address && roundTrip(cfg.Client, req) == nil
+	})
+}
+
+// serveSpare answers spared. A leader knows who is healthy, and members without one know who answers.
+func (r *Replica) serveSpare(w http.ResponseWriter, req *http.Request) {
+	s, voters, whole := r.Status(), 0, 0
+	for _, m := range s.Members {
+		if m.Voter {
+			voters++
+			if m.Name != req.FormValue("name") && (m.Healthy || s.Leader == "" && !m.Silent && !m.Empty) {
+				whole++
+			}
+		}
+	}
+	if 2*whole <= voters {
+		http.Error(w, "too few others are known to have their state", http.StatusServiceUnavailable)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
 // damaged stops the member, and has its next start discard the database.
 func (r *Replica) damaged(damage error) {
-	mark, err := r.fs.Create(r.fs.PathJoin(r.cfg.Dir, damageMark), vfs.WriteCategoryUnspecified)
+	name := damageMark
+	if errors.Is(damage, syscall.EIO) {
+		name = unreadableMark
+	}
+	mark, err := r.fs.Create(r.fs.PathJoin(r.cfg.Dir, name), vfs.WriteCategoryUnspecified)
 	if err == nil {
 		err = mark.Close()
 	}

@@ -18,6 +18,7 @@ func (r *Replica) Handler() http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("POST "+messagesPath, r.receiver(r.receiveMessages, streamLife))
 	mux.Handle("POST "+snapshotPath, r.receiver(r.receiveSnapshot, 0))
+	mux.HandleFunc("GET "+sparePath, r.serveSpare)
 	mux.HandleFunc(Path, func(w http.ResponseWriter, _ *http.Request) {
 		http.Error(w, "this matchmaker speaks version 1 of the replication protocol", http.StatusNotFound)
 	})

@@ -26,6 +26,7 @@ import (
 type Replica struct {
 	cfg     Config
 	fs      vfs.FS
+	reads   readWatch
 	disk    *disk.Disk
 	running context.Context // ends, with the reason, when the member stops
 	stop    context.CancelCauseFunc
@@ -90,7 +91,7 @@ func open(cfg Config, fs vfs.FS) (*Replica, error) {
 }
 
 func (r *Replica) load() (saved core.Saved, err error) {
-	if r.disk, err = openDisk(r.cfg, r.fs, r.fatal, r.damaged); err != nil {
+	if r.disk, err = openDisk(r.cfg, watchedFS{r.fs, &r.reads}, r.fatal, r.damaged); err != nil {
 		return saved, err
 	}
 	saved, err = r.disk.Load()
@@ -116,9 +117,14 @@ func (r *Replica) tick() {
 	// Go runs a goroutine that a timer woke before those that the network did, which can wait a second behind
 	// a crowd of callers. So one is sent through the same queue, and time passes only when it has come out.
 	var queued atomic.Bool
+	var reading uint64
 	for {
 		select {
 		case <-ticker.C:
+			if now := r.reads.tick(); now != reading {
+				reading = now
+				r.do(func() { r.core.NoteReading(now) })
+			}
 			if r.leaderAlive.Swap(false) {
 				r.do(r.core.NoteLeaderAlive)
 			}

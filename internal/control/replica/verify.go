@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -12,15 +14,17 @@ const verifyRest = 100
 // verify reads every table at the start and from time to time, so that damage
 // is found while the other members' copies are whole.
 func (r *Replica) verify() {
-	for {
+	for failedBefore := false; ; {
 		began := time.Now()
 		err := r.disk.Verify(r.running)
 		rest := max(r.cfg.VerifyEvery(), verifyRest*time.Since(began))
 		r.verified.Store(err == nil)
+		passing := errors.Is(err, syscall.EIO) && !failedBefore
+		failedBefore = err != nil
 		switch {
 		case r.running.Err() != nil:
 			return
-		case pebble.IsCorruptionError(err) && len(r.Status().Members) > 1: // a sole member serves what it can
+		case pebble.IsCorruptionError(err) && !passing && len(r.Status().Members) > 1: // a sole member serves what it can
 			r.damaged(err)
 		case err != nil:
 			r.cfg.Logger.Error("cannot read all of this matchmaker's state; check its disk, and take a backup if it is the only one", "error", err)
@@ -34,5 +38,10 @@ func (r *Replica) verify() {
 	}
 }
 
-// Verified reports whether this member has read all of its state since it started, and found it whole the last time.
-func (r *Replica) Verified() bool { return r.verified.Load() }
+// Verified reports whether this member has read all of its state since it started, and found it
+// whole the last time, and has no read that hangs.
+func (r *Replica) Verified() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.verified.Load() && !r.core.ReadsHang()
+}

@@ -485,6 +485,7 @@ type Envelope struct {
 	Deaf      bool                   `protobuf:"varint,12,opt,name=deaf,proto3" json:"deaf,omitempty"`                            // the sender leads, and has not heard a majority for an election timeout
 	Seated    bool                   `protobuf:"varint,13,opt,name=seated,proto3" json:"seated,omitempty"`                        // the sender claims a new address before it takes part from there, which release 0.5 does not
 	Lost      []uint64               `protobuf:"varint,14,rep,packed,name=lost,proto3" json:"lost,omitempty"`                     // as in Ballot
+	Padding   []byte                 `protobuf:"bytes,15,opt,name=padding,proto3" json:"padding,omitempty"`                       // so that a link that loses large packets loses heartbeats too
 	// Types that are valid to be assigned to Body:
 	//
 	//	*Envelope_Raft
@@ -598,6 +599,13 @@ func (x *Envelope) GetSeated() bool {
 func (x *Envelope) GetLost() []uint64 {
 	if x != nil {
 		return x.Lost
+	}
+	return nil
+}
+
+func (x *Envelope) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
 	}
 	return nil
 }
@@ -881,7 +889,7 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x12\n" +
 	"\x04vote\x18\x04 \x01(\x04R\x04vote\x12\x16\n" +
 	"\x06commit\x18\x05 \x01(\x04R\x06commit\x12\x12\n" +
-	"\x04lost\x18\x06 \x03(\x04R\x04lost\"\x8a\x03\n" +
+	"\x04lost\x18\x06 \x03(\x04R\x04lost\"\xa4\x03\n" +
 	"\bEnvelope\x12\x14\n" +
 	"\x05group\x18\x01 \x01(\x04R\x05group\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x12\n" +
@@ -895,7 +903,8 @@ const file_internal_control_replica_core_core_proto_rawDesc = "" +
 	"disk_ticks\x18\v \x01(\x04R\tdiskTicks\x12\x12\n" +
 	"\x04deaf\x18\f \x01(\bR\x04deaf\x12\x16\n" +
 	"\x06seated\x18\r \x01(\bR\x06seated\x12\x12\n" +
-	"\x04lost\x18\x0e \x03(\x04R\x04lost\x12\x14\n" +
+	"\x04lost\x18\x0e \x03(\x04R\x04lost\x12\x18\n" +
+	"\apadding\x18\x0f \x01(\fR\apadding\x12\x14\n" +
 	"\x04raft\x18\a \x01(\fH\x00R\x04raft\x12.\n" +
 	"\x05probe\x18\b \x01(\v2\x16.tess.replica.v1.ProbeH\x00R\x05probe\x121\n" +
 	"\x06report\x18\t \x01(\v2\x17.tess.replica.v1.ReportH\x00R\x06reportB\x06\n" +

@@ -28,6 +28,7 @@ type peer struct {
 	lagging   bool
 	diskTicks uint64
 	contacted uint64 // tick of the last message of any kind
+	padAt     uint64 // tick from which the next heartbeat or reply to it is padded
 	active    uint64 // tick until which its last Raft message counts as recent
 }
 
@@ -217,7 +218,14 @@ func (c *Core) sendRaft(m *pb.Message) {
 		m.Index, m.LogTerm = new(match), new(term)
 	}
 	c.send(o, &Envelope_Raft{mustMarshal(m)})
+	if p := c.peers[m.GetTo()]; p != nil && c.ticks >= p.padAt && (m.GetType() == pb.MsgHeartbeat || m.GetType() == pb.MsgHeartbeatResp) {
+		p.padAt, c.out.Send[len(c.out.Send)-1].Envelope.Padding = c.ticks+ElectionTicks/2, make([]byte, padding)
+	}
 }
+
+// padding is more than the largest packet. A link that passes only small ones would let a leader keep office
+// and commit nothing. With a large message among them, the heartbeats behind it on their connection stop too.
+const padding = 10 << 10
 
 func (c *Core) progress(id uint64) (found tracker.Progress) {
 	c.node.WithProgress(func(of uint64, _ raft.ProgressType, p tracker.Progress) {

@@ -244,12 +244,13 @@ func (c *Core) judge() {
 		return
 	}
 	term, floor, incarnations, intact, changing := c.ballot.Term, &Position{}, map[string]uint64{}, 0, c.changing()
-	seated := true
+	seated, oneGroup := true, true
 	for name, r := range g.reports {
 		if c.known.byName(name) == nil {
 			continue
 		}
 		seated = seated && !c.unseats(r.Report)
+		oneGroup = oneGroup && (r.Membership == nil || r.Membership.Group == c.known.Group)
 		incarnations[name] = r.Life
 		term = max(term, r.Term)
 		if c.known.isVoter(r.id) {
@@ -277,7 +278,7 @@ func (c *Core) judge() {
 		// included one of them. So we take our name's place, as the oldest of disks.
 		// One more than half cannot admit us either while one of them abstains from its removal.
 		stuck := 2*intact == c.known.voters() || 2*intact == c.known.voters()+1 && changing && c.ticks > 3*ElectionTicks
-		if own.Voter && own.Address == c.cfg.Address && stuck {
+		if own.Voter && own.Address == c.cfg.Address && stuck && oneGroup {
 			c.group, g.pending, g.floor = c.known.Group, false, floor
 			c.restart(own.Id, term, own.Id)
 		}

@@ -24,10 +24,16 @@ func (c *Core) noteWrite() {
 func (c *Core) diskTicks() uint64 {
 	w := &c.work
 	if w.write != nil {
-		return max(w.slow, c.ticks-w.writeSince)
+		return max(w.slow, w.reading, c.ticks-w.writeSince)
 	}
-	return w.slow
+	return max(w.slow, w.reading)
 }
+
+// NoteReading says for how many ticks the oldest unfinished read of the disk has been under way.
+func (c *Core) NoteReading(ticks uint64) { c.work.reading = ticks }
+
+// ReadsHang reports whether that is long enough for a leader to hand over.
+func (c *Core) ReadsHang() bool { return c.work.reading > 2*ElectionTicks }
 
 // electionSlack is how many ticks to give an election that is under way, beyond the usual timeout.
 // It follows the fastest quorum, so one hung disk delays nothing.
@@ -48,8 +54,10 @@ func (c *Core) electionSlack() int {
 // handOverIfStalled hands over to a member whose disk has got further and is much quicker.
 // Heartbeats need no disk, so a leader whose disk hangs would lead for ever.
 func (c *Core) handOverIfStalled() {
-	stalled := c.ticks - c.work.writeSince
-	if c.work.write == nil || stalled <= 2*ElectionTicks {
+	stalled, atLeast := c.ticks-c.work.writeSince, c.log.lastIndex()+1
+	if c.ReadsHang() {
+		stalled, atLeast = c.work.reading, c.ballot.Commit
+	} else if c.work.write == nil || stalled <= 2*ElectionTicks {
 		return
 	}
 	var slow []string
@@ -58,7 +66,7 @@ func (c *Core) handOverIfStalled() {
 			slow = append(slow, m.Name)
 		}
 	}
-	if c.handOver(c.log.lastIndex()+1, slow...) && stalled%ElectionTicks == 1 {
-		c.cfg.Logger.Warn("a write has taken over two election timeouts; handing over", "term", c.ballot.Term)
+	if c.handOver(atLeast, slow...) && stalled%ElectionTicks == 1 {
+		c.cfg.Logger.Warn("a read or write has taken over two election timeouts; handing over", "term", c.ballot.Term)
 	}
 }

@@ -54,6 +54,7 @@ type work struct {
 	write        *Write
 	writeSince   uint64
 	slow, slowAt uint64 // the longest recent write, in ticks, and when that was last revised
+	reading      uint64 // ticks for which the oldest read of the disk has been under way
 	ballotDirty  bool
 	compact      *Position
 	snapshot     *Applied // accepted and not yet installed

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"testing"
@@ -296,4 +297,29 @@ func TestEveryMemberMovesAtOnce(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestAnEmptyDiskTakesNoSeatInAGroupThatARestoreHasReplaced(t *testing.T) {
+	eachStory(t, 4, func(w *world) {
+		w.awaitWhole()
+		w.runFor(time.Second)
+		restored, old, empty := w.members[0], w.members[1:3], w.members[3]
+		for _, m := range w.members {
+			m.stop(true)
+		}
+		restored.replaceDisk(vfs.NewCrashableMem())
+		empty.replaceDisk(vfs.NewCrashableMem())
+		d := restored.openDisk()
+		_, err := d.Found(2, &core.Member{Id: 2, Name: restored.name, Address: restored.address, Voter: true}, false, &core.Batch{})
+		must(errors.Join(err, d.Close()))
+		clear(w.applied)
+		clear(w.leaders)
+		restored.sync = time.Second // so that it is slow to admit anybody
+		restartAll(w.members)
+		w.runFor(10 * time.Second)
+		restored.sync = 0
+		for _, m := range old {
+			m.replaceDisk(vfs.NewCrashableMem())
+		}
+	})
 }

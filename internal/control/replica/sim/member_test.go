@@ -36,9 +36,10 @@ type member struct {
 	harmed bool
 	owes   uint64
 
-	early []*vfs.MemFS // images of the disk from while the group was growing
-	twice bool         // its name has been started at two addresses
-	apart bool         // it has such a disk, and may be logging a history of its own
+	early  []*vfs.MemFS // images of the disk from while the group was growing
+	narrow bool         // its link loses large packets
+	twice  bool         // its name has been started at two addresses
+	apart  bool         // it has such a disk, and may be logging a history of its own
 }
 
 // A life is one run of a member's process. It does what package replica does, with events for goroutines.
@@ -239,6 +240,9 @@ func (l *life) send(o core.Outgoing) {
 		entries := len(m.Entries)
 		m.Entries, m.From, m.To = nil, nil, nil
 		fmt.Printf("%12v   %s>%s %v +%d %v%v\n", l.now, l.address, to.address, m, entries, o.Envelope.GetProbe(), o.Envelope.GetReport().GetLast())
+	}
+	if l.jammed(to, o) {
+		return
 	}
 	if o.SnapshotFor == 0 {
 		l.carry(l.member, to, func(peer *life) {

@@ -30,12 +30,13 @@ type world struct {
 	keepLog    uint64
 
 	members []*member
-	copies  []*member       // the folders that members left behind when they moved
-	token   core.Mark       // what clients' tokens say of the history
-	cut     map[[2]int]bool // messages from the first to the second are lost
-	lossy   bool            // messages are lost, repeated and held up at random
-	latency time.Duration   // each message takes half to all of this more
-	faulty  bool            // faults are being injected
+	copies  []*member                // the folders that members left behind when they moved
+	token   core.Mark                // what clients' tokens say of the history
+	cut     map[[2]int]bool          // messages from the first to the second are lost
+	stuck   map[[2]int]time.Duration // a large message blocks the connection for votes until then
+	lossy   bool                     // messages are lost, repeated and held up at random
+	latency time.Duration            // each message takes half to all of this more
+	faulty  bool                     // faults are being injected
 	tally   map[string]int
 
 	stalledUntil time.Duration // the network holds all messages until then
@@ -63,7 +64,7 @@ func must(err error) {
 func newWorld(seed uint64, size int, noRecovery bool) *world {
 	w := &world{
 		rand: rand.New(rand.NewPCG(seed, 0)), trace: fnv.New64a(), verbose: os.Getenv("TESS_SIM_TRACE") != "",
-		noRecovery: noRecovery, cut: map[[2]int]bool{}, tally: map[string]int{},
+		noRecovery: noRecovery, cut: map[[2]int]bool{}, stuck: map[[2]int]time.Duration{}, tally: map[string]int{},
 		leaders: map[uint64]int{}, applied: map[uint64]string{},
 	}
 	w.keepLog = 1 << (10 + w.rand.IntN(8))
