@@ -2186,15 +2186,18 @@ func (x *Lineage) GetMoreLeftOut() uint64 {
 
 // Code is what the jobs of one task or retry ran.
 type Code struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
-	RetryOf       uint64                 `protobuf:"varint,2,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
-	Command       []string               `protobuf:"bytes,3,rep,name=command,proto3" json:"command,omitempty"`
-	Merge         []string               `protobuf:"bytes,4,rep,name=merge,proto3" json:"merge,omitempty"`
-	Sent          string                 `protobuf:"bytes,5,opt,name=sent,proto3" json:"sent,omitempty"`            // the BLAKE3 hash of what was sent, in hex
-	Image         string                 `protobuf:"bytes,6,opt,name=image,proto3" json:"image,omitempty"`          // its hash, or its path
-	Committed     uint32                 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"` // jobs whose outputs it made
-	Software      string                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`   // NAME@VERSION
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Task      uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
+	RetryOf   uint64                 `protobuf:"varint,2,opt,name=retry_of,json=retryOf,proto3" json:"retry_of,omitempty"`
+	Command   []string               `protobuf:"bytes,3,rep,name=command,proto3" json:"command,omitempty"`
+	Merge     []string               `protobuf:"bytes,4,rep,name=merge,proto3" json:"merge,omitempty"`
+	Sent      string                 `protobuf:"bytes,5,opt,name=sent,proto3" json:"sent,omitempty"`            // the BLAKE3 hash of what was sent, in hex
+	Image     string                 `protobuf:"bytes,6,opt,name=image,proto3" json:"image,omitempty"`          // its hash, or its path
+	Committed uint32                 `protobuf:"varint,7,opt,name=committed,proto3" json:"committed,omitempty"` // jobs whose outputs it made
+	Software  string                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`   // NAME@VERSION
+	// Who may see the task, kept for when it has been removed. No answer has them.
+	Owner         string   `protobuf:"bytes,60,opt,name=owner,proto3" json:"owner,omitempty"`
+	Readers       []string `protobuf:"bytes,61,rep,name=readers,proto3" json:"readers,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2283,6 +2286,20 @@ func (x *Code) GetSoftware() string {
 		return x.Software
 	}
 	return ""
+}
+
+func (x *Code) GetOwner() string {
+	if x != nil {
+		return x.Owner
+	}
+	return ""
+}
+
+func (x *Code) GetReaders() []string {
+	if x != nil {
+		return x.Readers
+	}
+	return nil
 }
 
 // Omission is a step, a job or the rest of a task, that is in no output.
@@ -4126,7 +4143,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aLineage\x12!\n" +
 	"\x04code\x18\x01 \x03(\v2\r.tess.v1.CodeR\x04code\x12,\n" +
 	"\bleft_out\x18\x02 \x03(\v2\x11.tess.v1.OmissionR\aleftOut\x12\"\n" +
-	"\rmore_left_out\x18\x03 \x01(\x04R\vmoreLeftOut\"\xc9\x01\n" +
+	"\rmore_left_out\x18\x03 \x01(\x04R\vmoreLeftOut\"\xf9\x01\n" +
 	"\x04Code\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x19\n" +
 	"\bretry_of\x18\x02 \x01(\x04R\aretryOf\x12\x18\n" +
@@ -4135,7 +4152,9 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04sent\x18\x05 \x01(\tR\x04sent\x12\x14\n" +
 	"\x05image\x18\x06 \x01(\tR\x05image\x12\x1c\n" +
 	"\tcommitted\x18\a \x01(\rR\tcommitted\x12\x1a\n" +
-	"\bsoftware\x182 \x01(\tR\bsoftware\"\x8f\x01\n" +
+	"\bsoftware\x182 \x01(\tR\bsoftware\x12\x14\n" +
+	"\x05owner\x18< \x01(\tR\x05owner\x12\x18\n" +
+	"\areaders\x18= \x03(\tR\areaders\"\x8f\x01\n" +
 	"\bOmission\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x15\n" +
 	"\x03job\x18\x02 \x01(\rH\x00R\x03job\x88\x01\x01\x12\x17\n" +

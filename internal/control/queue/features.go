@@ -46,7 +46,8 @@ func (c *Command) past04() bool {
 
 // past05 reports whether release 0.5 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past05() bool {
-	return c.GetRefusal() != nil || c.GetControl().GetSettlesRules()
+	return c.GetRefusal() != nil || c.GetControl().GetSettlesRules() ||
+		len(c.GetSubmit().GetInfo().GetHiddenFrom()) > 0
 }
 
 // format is the oldest format of the records that can hold what c leaves.

@@ -1371,6 +1371,7 @@ type Info struct {
 	MaySkip         uint32                 `protobuf:"varint,45,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`                                                                                                 // steps, in the task and its retries together
 	RerunsCancelled uint32                 `protobuf:"varint,46,opt,name=reruns_cancelled,json=rerunsCancelled,proto3" json:"reruns_cancelled,omitempty"`                                                                         // in a retry: how many of its jobs are cancelled where they counted before
 	TakesOver       uint32                 `protobuf:"varint,47,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`                                                                                           // of those, how many are cancelled by its seal
+	HiddenFrom      []string               `protobuf:"bytes,70,rep,name=hidden_from,json=hiddenFrom,proto3" json:"hidden_from,omitempty"`                                                                                         // of a merge: those of its groups that may not see its source
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1592,6 +1593,13 @@ func (x *Info) GetTakesOver() uint32 {
 		return x.TakesOver
 	}
 	return 0
+}
+
+func (x *Info) GetHiddenFrom() []string {
+	if x != nil {
+		return x.HiddenFrom
+	}
+	return nil
 }
 
 // Progress is the part of a task that changes.
@@ -3826,7 +3834,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe1\x06\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x82\a\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -3856,7 +3864,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\bmay_skip\x18- \x01(\rR\amaySkip\x12)\n" +
 	"\x10reruns_cancelled\x18. \x01(\rR\x0frerunsCancelled\x12\x1d\n" +
 	"\n" +
-	"takes_over\x18/ \x01(\rR\ttakesOver\x1aA\n" +
+	"takes_over\x18/ \x01(\rR\ttakesOver\x12\x1f\n" +
+	"\vhidden_from\x18F \x03(\tR\n" +
+	"hiddenFrom\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x87\a\n" +

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"slices"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
@@ -208,7 +209,7 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 		Awaits: info.GetAwaits(), MaySkip: info.GetMaySkip(), RerunsCancelled: info.GetRerunsCancelled(),
 	})
 	if !spec.GetPrivate() {
-		t.progress.Readers = info.GetGroups()
+		t.progress.Readers = without(info.GetGroups(), info.GetHiddenFrom())
 	}
 	s.arrange(t, seal)
 	s.takeOver(t, seal, overtaken)
@@ -289,3 +290,14 @@ func (b *Bits) Add(job uint32) {
 }
 
 func (b Bits) has(job uint32) bool { return int(job/8) < len(b) && b[job/8]&(1<<(job%8)) != 0 }
+
+func without(groups, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(groups), func(g string) bool { return slices.Contains(others, g) })
+}
+
+// HideLike keeps a task from those of its groups that may not see another.
+func (i *Info) HideLike(other *Progress) {
+	if !i.GetSpec().GetPrivate() {
+		i.HiddenFrom = without(i.GetGroups(), other.GetReaders())
+	}
+}

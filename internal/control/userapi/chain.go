@@ -50,7 +50,7 @@ func (svc *Service) deferSplit(ctx context.Context, t *draft, risk *risk) (warni
 		if _, err := svc.rehearseSplit(ctx, trial, func(plan *queue.Plan) error { risk.add(plan); return nil }); err != nil {
 			return nil, err
 		}
-		warnings = leftOutWarnings(trial.inherited)
+		warnings = leftOutWarnings(ctx, t.r, trial.inherited)
 	}
 	for _, task := range spec.GetInputTasks() {
 		v, err := queue.Read(t.r, task)

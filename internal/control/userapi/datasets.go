@@ -251,7 +251,7 @@ func (svc *Service) ShowDataset(ctx context.Context, req *api.ShowDatasetRequest
 		if req.GetFrom() > 0 || err != nil {
 			return resp, err
 		}
-		if resp.Warnings, err = datasetWarnings(r, h); err != nil {
+		if resp.Warnings, err = datasetWarnings(ctx, r, h); err != nil {
 			return nil, err
 		}
 		resp.WarmBytes, err = svc.datasetWarmth(ctx, r, h)

@@ -2,6 +2,7 @@ package userapi
 
 import (
 	"cmp"
+	"context"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -215,6 +216,7 @@ func codeOf(v *queue.View) *api.Code {
 	code := &api.Code{
 		Task: v.ID, RetryOf: v.Info.GetRetryOf(), Committed: v.Progress.GetCommitted(),
 		Sent: hash(spec.GetBundle()), Image: cmp.Or(hash(spec.GetImage()), spec.GetProgram().GetImagePath()), Software: spec.GetSoftware(),
+		Owner: v.Progress.GetUser(), Readers: v.Progress.GetReaders(),
 	}
 	if !spec.GetPrivate() {
 		code.Command, code.Merge = spec.GetProgram().GetCommand(), spec.GetProgram().GetMerge()
@@ -223,8 +225,8 @@ func codeOf(v *queue.View) *api.Code {
 }
 
 // leftOutWarnings tells whoever builds on some outputs that they are not whole.
-func leftOutWarnings(lineage *api.Lineage) []string {
-	if summary := lineage.Summary(); summary != "" {
+func leftOutWarnings(ctx context.Context, r pebble.Reader, lineage *api.Lineage) []string {
+	if summary := visible(ctx, r, lineage, "").Summary(); summary != "" {
 		return []string{"this comes from incomplete results: " + summary}
 	}
 	return nil

@@ -221,7 +221,7 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 		if t.inherited, err = readLineage(r, req.GetTask()); err != nil {
 			return err
 		}
-		t.info.Warnings = leftOutWarnings(t.inherited)
+		t.info.Warnings = leftOutWarnings(ctx, r, t.inherited)
 		warnings = t.info.GetWarnings()
 		return svc.planTree(ctx, t)
 	})

@@ -138,7 +138,7 @@ func (t *draft) checkInputs(plan *queue.Plan) error {
 }
 
 // datasetWarnings says what a dataset that is made of outputs has lost, or never had.
-func datasetWarnings(r pebble.Reader, h *catalog.Header) ([]string, error) {
+func datasetWarnings(ctx context.Context, r pebble.Reader, h *catalog.Header) ([]string, error) {
 	source := h.GetSeal().GetSourceTask()
 	if source == 0 {
 		return nil, nil
@@ -153,7 +153,7 @@ func datasetWarnings(r pebble.Reader, h *catalog.Header) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	warnings := leftOutWarnings(lineage)
+	warnings := leftOutWarnings(ctx, r, lineage)
 	removed, err := removedJobs(chain)
 	if len(removed) == 0 || err != nil {
 		return warnings, err

@@ -90,6 +90,9 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 		if err != nil {
 			return nil, err
 		}
+		if err := checkMergeReader(ctx, r, chain[0]); err != nil {
+			return nil, err
+		}
 		status, err := queue.Status(r, req.GetTask(), chain[0].Progress)
 		if err != nil {
 			return nil, err
@@ -108,7 +111,8 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 		if status.GetState() != queue.Done {
 			lineage.unfinished = req.GetTask()
 		}
-		resp.Lineage, err = lineage.readAll([]uint64{req.GetTask()})
+		all, err := lineage.readAll([]uint64{req.GetTask()})
+		resp.Lineage = visible(ctx, r, all, status.GetUser())
 		return resp, err
 	})
 }
@@ -228,6 +232,9 @@ func (svc *Service) Rehearse(ctx context.Context, req *api.RehearseRequest) (*ap
 	return read(ctx, svc, func(r pebble.Reader) (*api.RehearseResponse, error) {
 		chain, err := readChain(ctx, r, req.GetTask())
 		if err != nil {
+			return nil, err
+		}
+		if err := checkMergeReader(ctx, r, chain[0]); err != nil {
 			return nil, err
 		}
 		job, err := chain.Job(req.GetJob())

@@ -179,6 +179,9 @@ func (svc *Service) submit(ctx context.Context, key string, digest []byte, plan 
 		if err := svc.resolveSoftware(ctx, r, t.info); err != nil {
 			return earlier, err
 		}
+		if err := svc.hideMerge(r, t.info); err != nil {
+			return earlier, err
+		}
 		if !svc.Known(queue.Chains) {
 			if t.info.NeedsChains() {
 				return earlier, errUpgrading
@@ -251,7 +254,7 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 			})
 			t.info.MaySkip = queue.Allowance(spec, t.steps)
 		}
-		warnings = slices.Concat(warnings, risk.warnings(), leftOutWarnings(t.inherited))
+		warnings = slices.Concat(warnings, risk.warnings(), leftOutWarnings(ctx, r, t.inherited))
 		t.info.Warnings = warnings
 		return err
 	})

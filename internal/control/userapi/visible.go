@@ -1,0 +1,83 @@
+package userapi
+
+import (
+	"context"
+	"errors"
+
+	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/platform/auth"
+)
+
+// visible returns a lineage with nothing but numbers and hashes of the tasks that the caller may not see, so it still says
+// what is incomplete. A removed task whose readers were never recorded is shown only to heir, who owns the lineage.
+func visible(ctx context.Context, r pebble.Reader, lineage *api.Lineage, heir string) *api.Lineage {
+	lineage = proto.CloneOf(lineage)
+	caller, seen := auth.Caller(ctx), map[uint64]bool{}
+	for _, c := range lineage.GetCode() {
+		if c.GetOwner() != "" {
+			seen[c.GetTask()] = mayRead(caller, c.GetOwner(), c.GetReaders())
+		}
+		c.Owner, c.Readers = "", nil
+	}
+	sees := func(task uint64) bool {
+		if _, known := seen[task]; !known {
+			p, err := queue.ReadProgress(r, task)
+			seen[task] = err == nil && checkReader(ctx, task, p) == nil || errors.Is(err, record.ErrNotFound) && mayControl(caller, heir)
+		}
+		return seen[task]
+	}
+	for i, c := range lineage.GetCode() {
+		if !sees(c.GetTask()) {
+			lineage.Code[i] = &api.Code{Task: c.GetTask(), RetryOf: c.GetRetryOf(), Committed: c.GetCommitted(), Sent: c.GetSent()}
+		}
+	}
+	for _, o := range lineage.GetLeftOut() {
+		if !sees(o.GetTask()) {
+			o.Inputs, o.Reason = nil, "left out, for a reason that only those who may see that task are told"
+		}
+	}
+	return lineage
+}
+
+// hideMerge hides a merge from the groups that may not see its source, whose environment, files and outputs it has.
+// Its retries are hidden as it is.
+func (svc *Service) hideMerge(r pebble.Reader, info *queue.Info) error {
+	if info.GetMerges() == "" {
+		return nil
+	}
+	model := info.GetRetryOf()
+	if model == 0 {
+		model = info.GetSources()[0]
+	}
+	p, err := queue.ReadProgress(r, model)
+	if err != nil {
+		return err
+	}
+	if info.HideLike(p); len(info.GetHiddenFrom()) > 0 && !svc.Known(queue.Safeguards) {
+		return errUpgrading
+	}
+	return nil
+}
+
+// checkMergeReader keeps what a merge has of its source from those who may not see that. A merge that was
+// logged before Info.hidden_from existed has all of its owner's groups as readers.
+func checkMergeReader(ctx context.Context, r pebble.Reader, v *queue.View) error {
+	if v.Info.GetMerges() == "" || mayControl(auth.Caller(ctx), v.Info.GetUser()) {
+		return nil
+	}
+	for _, source := range v.Info.GetSources() {
+		chain, err := readChain(ctx, r, source)
+		if err == nil {
+			err = checkMergeReader(ctx, r, chain[0])
+		}
+		if err != nil && !errors.Is(err, record.ErrNotFound) {
+			return err
+		}
+	}
+	return nil
+}
