@@ -36,7 +36,7 @@ func checkChain(spec *api.TaskSpec) error {
 		return nil
 	}
 	if err := glob.Check(spec.GetGlob()); err != nil {
-		return invalid("--glob %q: %v", spec.GetGlob(), err)
+		return invalid("--glob %.100q: %v", spec.GetGlob(), err)
 	}
 	files := cmp.Or(spec.GetFilesPerJob(), 1)
 	if spec.GetGather() || spec.GetSizePerJob() > 0 {

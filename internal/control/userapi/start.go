@@ -13,6 +13,7 @@ import (
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/syntax/glob"
 )
 
 const (
@@ -128,6 +129,9 @@ func (t *draft) resume(task uint64) (ready bool, err error) {
 // splitOutputs registers the files that a task runs over, which a repeat finds there, and divides them into its jobs.
 func (svc *Service) splitOutputs(ctx context.Context, t *draft, sources []*results) error {
 	spec := t.info.GetSpec()
+	if err := glob.Check(spec.GetGlob()); err != nil { // an earlier release may have accepted it
+		return invalid("--glob %.100q: %v", spec.GetGlob(), err)
+	}
 	files, err := svc.fetchSources(ctx, sources, spec.GetGlob())
 	if err != nil {
 		return err

@@ -10,7 +10,7 @@ import (
 	"github.com/bmatcuk/doublestar/v4"
 )
 
-// Check refuses a pattern that is malformed, or would match less than it seems to.
+// Check refuses a pattern that is malformed, would match less than it seems to, or would take long to match.
 func Check(pattern string) error {
 	if !doublestar.ValidatePattern(pattern) {
 		return errors.New("it is not a valid pattern")
@@ -20,7 +20,7 @@ func Check(pattern string) error {
 			return errors.New("** stands for any number of folders, so it needs slashes around it, as in plots/**/*.png")
 		}
 	}
-	return nil
+	return checkCost(pattern)
 }
 
 // Match reports whether a name fits a pattern that has passed Check.
@@ -53,6 +53,9 @@ func Base(pattern string) string {
 // Find returns the names that fit a pattern. As in a shell, ** does not lead through symbolic links.
 // A folder that cannot be read is an error, since it may hold some.
 func Find(files fs.FS, pattern string) ([]string, error) {
+	if err := checkCost(pattern); err != nil { // an earlier release may have accepted it
+		return nil, err
+	}
 	options := []doublestar.GlobOption{doublestar.WithFailOnIOErrors()}
 	if strings.Contains(pattern, "**") {
 		options = append(options, doublestar.WithNoFollow())

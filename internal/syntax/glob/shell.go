@@ -6,8 +6,6 @@ import (
 	"strings"
 )
 
-const mostAlternatives = 1024
-
 // Expand returns the patterns that the braces in one stand for. It must have passed Check.
 func Expand(pattern string) (expanded []string, _ error) {
 	for todo := []string{pattern}; len(todo) > 0; todo = todo[1:] {
