@@ -14,12 +14,17 @@ func (s *Scheduler) SetPilot(id uint64, m Machine) {
 	}
 	p.Machine.Deadline = m.Deadline
 	if m.OneUser && m.User != "" && p.Only == nil {
-		p.Only = s.state.Users[m.User]
-		if p.Only == nil {
-			p.Only = s.state.User(m.User, "")
-		}
+		p.Serve(s.user(m.User))
 		s.state.Refresh(p)
 	}
+}
+
+// user is for callers that do not know the user's group.
+func (s *Scheduler) user(name string) *state.User {
+	if u := s.state.Users[name]; u != nil {
+		return u
+	}
+	return s.state.User(name, "")
 }
 
 // RemovePilot stops giving a pilot work. Its attempts count as running until they are ended.
@@ -29,6 +34,9 @@ func (s *Scheduler) RemovePilot(id uint64) {
 		return
 	}
 	p.Gone = true
+	if p.Only != nil {
+		p.Only.Pilots--
+	}
 	s.SetCongested(id, false)
 	for _, r := range p.Runs {
 		s.state.Unlist(r)
@@ -72,10 +80,7 @@ func (s *Scheduler) Repack(region string, patience func(pilot uint64) float64) [
 
 // Recall adds to a user's account the core-seconds that they used under earlier leaders, decayed to now.
 func (s *Scheduler) Recall(name string, used float64) {
-	u := s.state.Users[name]
-	if u == nil {
-		u = s.state.User(name, "")
-	}
+	u := s.user(name)
 	s.state.Charge(u, 0, 0)
 	u.Used += used
 	s.state.Charge(u, 0, 0)

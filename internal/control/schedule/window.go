@@ -40,7 +40,19 @@ func (s *Scheduler) OpenTask(t Task) {
 		s.state.Reweigh(tk.Owner)
 	}
 	s.tasks[t.ID] = tk
-	s.state.Postpone(s.state.Feed(tk.Owner, t.Needs), state.Span{Task: tk, From: 0, To: t.Jobs})
+	s.Reread(t.ID)
+}
+
+// Reread has all of an open task's jobs read from the queue again.
+func (s *Scheduler) Reread(task uint64) {
+	t := s.tasks[task]
+	s.state.Postpone(s.state.Feed(t.Owner, t.Needs), state.Span{Task: t, From: 0, To: t.Jobs})
+}
+
+// HasWaiting reports whether an open task has units in the window, or jobs that have yet to be read.
+func (s *Scheduler) HasWaiting(task uint64) bool {
+	t := s.tasks[task]
+	return len(t.Waiting) > 0 || t.Outside > 0
 }
 
 // CloseTask forgets a task's waiting jobs. Its running attempts keep their pilots until they end.
@@ -75,6 +87,11 @@ func (s *Scheduler) Offer(spec Job) {
 
 func overlaps(j *state.Job, spec Job) bool {
 	return j.ID.Piece == spec.ID.Piece || j.ID.Piece < spec.End && spec.ID.Piece < j.End
+}
+
+// Offers reports whether a unit is in the window.
+func (s *Scheduler) Offers(id JobID) bool {
+	return s.find(id, func(j *state.Job) bool { return j.ID.Piece == id.Piece }) != nil
 }
 
 // Withdraw forgets a unit that no longer waits.
@@ -124,6 +141,7 @@ func (s *Scheduler) fill() (more bool) {
 			f.Spans = f.Spans[1:]
 		}
 		f.Outside -= int(sp.To - sp.From)
+		sp.Task.Outside -= int(sp.To - sp.From)
 		s.state.Requeue(f)
 		for _, j := range s.state.Queue.Waiting(sp.Task.ID, sp.From, sp.To) {
 			if s.runs[j.ID] != nil || s.find(j.ID.JobID, func(o *state.Job) bool { return overlaps(o, j) }) != nil {
@@ -167,7 +185,7 @@ func (s *Scheduler) newJob(t *state.Task, spec Job) *state.Job {
 	if piece {
 		j.Share = float32(spec.Share)
 		if len(j.Inputs) > 0 && spec.Share > 0 {
-			j.Features.Bytes = int64(j.BytesOf(j.Next, j.End) / spec.Share)
+			j.Features.Bytes = int64(min(j.BytesOf(j.Next, j.End)/spec.Share, 1<<62))
 		}
 	}
 	if spec.Steps > 1 && spec.Next > j.Next {

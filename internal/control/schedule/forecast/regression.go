@@ -17,7 +17,7 @@ const features = 4
 func (j Job) features() [features]float64 {
 	x := [features]float64{0: 1, 3: math.Log(float64(j.Cores))}
 	if j.Estimate > 0 {
-		x[1] = math.Log(j.Estimate)
+		x[1] = math.Log(plausible(j.Estimate))
 	}
 	if j.Bytes > 0 {
 		x[2] = math.Log(float64(j.Bytes))

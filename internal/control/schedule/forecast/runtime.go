@@ -31,10 +31,20 @@ type Model struct {
 // The usual spread of run times likewise counts as so many of a task's own jobs.
 const samples = 3
 
+// Run times and estimates are taken to lie between these, in seconds, so that no ratio or sum of them overflows.
+const shortest, longest = 1e-2, 1e8
+
+func plausible(seconds float64) float64 {
+	if seconds > shortest {
+		return min(seconds, longest)
+	}
+	return shortest
+}
+
 // basis is what a job's run time is taken to be proportional to, within its task.
 func (j Job) basis() float64 {
 	if j.Estimate > 0 {
-		return j.Estimate
+		return plausible(j.Estimate)
 	}
 	return float64(j.Bytes + 1)
 }
@@ -49,6 +59,7 @@ func (m *Model) regression(j Job) *regression {
 
 // Learn takes the run time of a job from start to end.
 func (m *Model) Learn(t *Task, j Job, seconds float64) {
+	seconds = min(seconds, longest)
 	m.typical.add(seconds)
 	miss := math.Log(seconds / m.Length(t, j))
 	if n := float64(t.Finished); n == 0 {
@@ -88,7 +99,7 @@ func (m *Model) Length(t *Task, j Job) float64 {
 	case j.Estimate > 0:
 		length = j.Estimate
 	}
-	return max(length, 1e-2)
+	return plausible(length)
 }
 
 // Typical is the mean run time of recent jobs.

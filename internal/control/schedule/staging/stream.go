@@ -72,7 +72,7 @@ func (p *Stager) considerStreaming(j *state.Job) {
 			continue
 		case j.Home != nil && (r.Idle() <= 0 || j.Home.Queued() <= r.Queued()): // a stall is only better than an idle slot
 			continue
-		case overflows && r.Through > 0 && !r.HasRoom(0, spec.Wanted): // one at a time may wait for room to gather
+		case overflows && !mayPassAnother(r):
 			continue
 		case !overflows && (staged && r.Tight() && !j.Express || !p.roomFor(r, j.Inputs, j.Bytes, ratio, p.untouchable(r, j.Express))):
 			continue
@@ -92,11 +92,21 @@ func (p *Stager) considerStreaming(j *state.Job) {
 		j.Streamed, j.Origin, j.Load = best, origin, float32(load)
 		origin.MissLoad += float64(j.Load)
 		if j.Spots[best.Index].Overflows {
-			j.Through = best.Space / 4
+			j.Through = best.Space / passingShare
 		}
 		best.MissLoad, best.Through = best.MissLoad+float64(j.Load), best.Through+j.Through
 		p.rehome(j)
 	}
+}
+
+// passingShare is the part of a region's caches that is set aside for a job whose inputs pass through them.
+const passingShare = 4
+
+// mayPassAnother reports whether r may set room aside for one more such job. The first may wait for room to gather.
+// Later ones must find their own, or they would keep it from starting. The last share is left to other jobs.
+func mayPassAnother(r *state.Region) bool {
+	return r.Through == 0 || r.Through+2*(r.Space/passingShare) <= r.Space &&
+		!slices.ContainsFunc(r.Caches, func(c *state.Cache) bool { return c.Spare(spec.Wanted) <= c.Capacity/passingShare })
 }
 
 // StreamLike lets a piece that was cut from j stream where j may.
@@ -110,7 +120,7 @@ func (p *Stager) StreamLike(piece, j *state.Job) {
 
 // MayRun reports whether j may start in r though it is not ready there.
 func (p *Stager) MayRun(j *state.Job, r *state.Region) bool {
-	return j.Streamed == r && (!j.Spots[r.Index].Overflows || r.HasRoom(0, p.untouchable(r, j.Express)))
+	return j.Streamed == r && (!j.Spots[r.Index].Overflows || r.Busy == 0 || r.HasRoom(0, p.untouchable(r, j.Express)))
 }
 
 // appetite is the share of each input that j needs room for, which may all be new. Until its task has shown otherwise, that is all.

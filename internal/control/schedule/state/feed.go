@@ -54,6 +54,7 @@ func (s *Grid) Postpone(f *feed, sp Span) {
 		f.Spans = append(f.Spans, sp)
 	}
 	f.Outside += int(sp.To - sp.From)
+	sp.Task.Outside += int(sp.To - sp.From)
 	s.Requeue(f)
 }
 

@@ -20,6 +20,7 @@ type User struct {
 	Running          int
 	Capped           bool // has as many jobs running as a user may
 	Tasks            int
+	Pilots           int // that serve only this user
 	Share            float64
 	Delayed          int     // transfers
 	Due              int     // jobs
@@ -50,6 +51,14 @@ func (s *Grid) User(name, group string) *User {
 	}
 	u.group = group
 	return u
+}
+
+// Serve has p take only u's jobs from now on. The grid keeps u until p has gone.
+func (p *Pilot) Serve(u *User) {
+	p.Only = u
+	if !p.Gone {
+		u.Pilots++
+	}
 }
 
 // Claim is what u's share would be once its jobs in the window have run.
@@ -129,7 +138,7 @@ func (s *Grid) ReviewShares() {
 			c.feeds = Without(c.feeds, f)
 		}
 		clear(u.feeds)
-		if u.Used > s.Config.Lease/1000 {
+		if u.Pilots > 0 || u.Used > s.Config.Lease/1000 {
 			return false
 		}
 		delete(s.Users, u.Name)
