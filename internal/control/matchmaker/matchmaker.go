@@ -5,7 +5,6 @@ import (
 	"context"
 	"net/http"
 	"path/filepath"
-	"sync"
 	"time"
 
 	"connectrpc.com/connect"
@@ -102,7 +101,7 @@ func Run(ctx context.Context, n *node.Node) error {
 	handle(path, h, api.Role_ROLE_ORIGIN)
 	stranded := &userapi.Stranded{Service: users}
 	view := &overview{node: n, log: log, members: members, live: dispatcher.Live, peers: forward.transport, auditor: auditor, stranded: stranded.Problem}
-	path, h = api.NewOverviewHandler(view)
+	path, h = api.NewOverviewHandler(view, connect.WithReadMaxBytes(1<<20))
 	handle(path, h, api.Role_ROLE_USER, api.Role_ROLE_ADMIN, api.Role_ROLE_MATCHMAKER)
 	n.Metrics.MustRegister(view)
 
@@ -118,16 +117,21 @@ func Run(ctx context.Context, n *node.Node) error {
 		func(ctx context.Context) error {
 			log.Lead(ctx, func(ctx context.Context) {
 				view.lead()
-				var loops sync.WaitGroup
-				defer loops.Wait()
-				loops.Go(func() { users.Lead(ctx) })
-				loops.Go(func() { stranded.Lead(ctx) })
-				loops.Go(func() { auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() }) })
-				loops.Go(func() { archive.Lead(ctx, known) })
-				loops.Go(func() { spaceCollections(ctx) })
-				loops.Go(func() { handOverWhenDrained(ctx, n.Name, log, m.registry) })
-				loops.Go(func() { trimTombstones(ctx, n, log, func() bool { return known(queue.Trimming) }) })
-				dispatcher.Lead(ctx)
+				err := runLoops(ctx,
+					users.Lead,
+					stranded.Lead,
+					func(ctx context.Context) {
+						auditor.lead(ctx, func() *api.Directory { return m.registry.State().GetDirectory() })
+					},
+					func(ctx context.Context) { archive.Lead(ctx, known) },
+					spaceCollections,
+					func(ctx context.Context) { handOverWhenDrained(ctx, n.Name, log, m.registry) },
+					func(ctx context.Context) { trimTombstones(ctx, n, log, func() bool { return known(queue.Trimming) }) },
+					dispatcher.Lead,
+				)
+				if err != nil {
+					panic(n.Restart(context.WithoutCancel(ctx), err)) // the log cannot be closed under that loop
+				}
 			})
 			return nil
 		},

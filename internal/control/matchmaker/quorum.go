@@ -35,11 +35,11 @@ func (q quorum) mount(forward *forwarder, members *registry.Service) {
 		}
 		return status
 	})
-	path, h := api.NewQuorumHandler(q)
+	limit := connect.WithReadMaxBytes(1 << 20)
+	path, h := api.NewQuorumHandler(q, limit)
 	n.Handle(path, h, auth.Control, api.Role_ROLE_ADMIN)
 	n.Mux.Handle("GET "+backupPath, forward.leaderOnly(n.Guard(serveBackup(q.log), auth.Control, api.Role_ROLE_ADMIN)))
 
-	limit := connect.WithReadMaxBytes(1 << 20)
 	_, logged := api.NewGridHandler(members, limit)
 	logged = forward.leaderOnly(n.Guard(logged, auth.Control, registry.Servers()...))
 	local := n.Guard(connect.NewUnaryHandlerSimple(api.GridJoinProcedure, q.readmit, limit), auth.Control, api.Role_ROLE_MATCHMAKER)

@@ -26,10 +26,14 @@ func (svc *Service) Lead(ctx context.Context) {
 	defer svc.settled.wakeAll()
 	defer svc.tombstoned.wakeAll()
 	var chores sync.WaitGroup
-	defer chores.Wait()
 	chores.Go(func() { svc.growTrees(ctx) })
 	chores.Go(func() { svc.startTasks(ctx) })
 	chores.Go(func() { svc.cleanUp(ctx) })
+	chores.Go(func() { svc.runTimers(ctx) })
+	chores.Wait()
+}
+
+func (svc *Service) runTimers(ctx context.Context) {
 	for swept := time.Now(); ; {
 		// Commits bring a merge up at once. This finds those that a store's absence, or another leader, left waiting.
 		svc.trees.add(svc.Queue.BlockedTasks())

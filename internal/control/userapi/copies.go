@@ -21,7 +21,7 @@ const hashPatience = 5 * time.Second
 
 // Replicas returns the handler of the origins' questions about each other's copies.
 func (svc *Service) Replicas() (path string, _ http.Handler) {
-	return api.NewReplicasHandler(svc, connect.WithInterceptors(connect.UnaryInterceptorFunc(svc.wordErrors)))
+	return api.NewReplicasHandler(svc, connect.WithReadMaxBytes(64<<20), connect.WithInterceptors(connect.UnaryInterceptorFunc(svc.wordErrors)))
 }
 
 // Compare implements api.ReplicasHandler.

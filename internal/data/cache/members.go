@@ -125,6 +125,8 @@ func (m *members) trustedBefore() (before []*api.Node) {
 func (m *members) run(ctx context.Context) error {
 	var watching sync.WaitGroup
 	defer watching.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // or a panic would wait for the others for ever
 	defer func() { m.current().cancel() }()
 	for {
 		changed := m.node.Changed()

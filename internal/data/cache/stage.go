@@ -88,6 +88,8 @@ func (s *stager) obey(orders *api.OrdersResponse) {
 func (s *stager) run(ctx context.Context) error {
 	var staging sync.WaitGroup
 	defer staging.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel() // or a panic would wait for the others for ever
 	for ctx.Err() == nil {
 		o, orderCtx := s.next(ctx)
 		if o == nil {

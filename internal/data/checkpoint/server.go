@@ -92,9 +92,9 @@ func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error
 // Run sends copies out of the region and drops old checkpoints, until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
 	var sending sync.WaitGroup
-	defer sending.Wait()
 	sending.Go(func() { s.uploader.run(ctx) })
 	s.expire(ctx, s.saveDir, s.parts)
+	sending.Wait()
 	return nil
 }
 

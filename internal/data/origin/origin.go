@@ -11,6 +11,7 @@ import (
 	"errors"
 	"fmt"
 
+	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
@@ -53,7 +54,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	s.sentBytes = promauto.With(n.Metrics).NewCounterVec(
 		prometheus.CounterOpts{Name: "tess_origin_sent_bytes_total", Help: "File bytes sent to each region's caches."}, []string{"region"})
 	n.Handle(content.Route, content.Handler(s.blocks), auth.Data, api.Role_ROLE_CACHE)
-	path, listing := api.NewArchiveHandler(s)
+	path, listing := api.NewArchiveHandler(s, connect.WithReadMaxBytes(64<<20))
 	n.Handle(path, listing, auth.Data, api.Role_ROLE_MATCHMAKER)
 	n.SetStatus(func() *api.NodeStatus { return &api.NodeStatus{Problems: s.trees.trouble.problems()} })
 	return n.Serve(ctx, s.followEgressCap, func(running context.Context) error {
