@@ -24,6 +24,56 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+// Trouble is why a pilot that is alive gets nowhere.
+type Trouble int32
+
+const (
+	Trouble_TROUBLE_UNSPECIFIED Trouble = 0
+	Trouble_TROUBLE_DISK        Trouble = 1 // a write has been out for a lease
+	Trouble_TROUBLE_STORES      Trouble = 2 // none has answered for about a lease
+)
+
+// Enum value maps for Trouble.
+var (
+	Trouble_name = map[int32]string{
+		0: "TROUBLE_UNSPECIFIED",
+		1: "TROUBLE_DISK",
+		2: "TROUBLE_STORES",
+	}
+	Trouble_value = map[string]int32{
+		"TROUBLE_UNSPECIFIED": 0,
+		"TROUBLE_DISK":        1,
+		"TROUBLE_STORES":      2,
+	}
+)
+
+func (x Trouble) Enum() *Trouble {
+	p := new(Trouble)
+	*p = x
+	return p
+}
+
+func (x Trouble) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Trouble) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_pilot_proto_enumTypes[0].Descriptor()
+}
+
+func (Trouble) Type() protoreflect.EnumType {
+	return &file_api_pilot_proto_enumTypes[0]
+}
+
+func (x Trouble) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Trouble.Descriptor instead.
+func (Trouble) EnumDescriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{0}
+}
+
 type Outcome int32
 
 const (
@@ -84,11 +134,11 @@ func (x Outcome) String() string {
 }
 
 func (Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_pilot_proto_enumTypes[0].Descriptor()
+	return file_api_pilot_proto_enumTypes[1].Descriptor()
 }
 
 func (Outcome) Type() protoreflect.EnumType {
-	return &file_api_pilot_proto_enumTypes[0]
+	return &file_api_pilot_proto_enumTypes[1]
 }
 
 func (x Outcome) Number() protoreflect.EnumNumber {
@@ -97,7 +147,7 @@ func (x Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Outcome.Descriptor instead.
 func (Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{0}
+	return file_api_pilot_proto_rawDescGZIP(), []int{1}
 }
 
 type Fault int32
@@ -133,11 +183,11 @@ func (x Fault) String() string {
 }
 
 func (Fault) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_pilot_proto_enumTypes[1].Descriptor()
+	return file_api_pilot_proto_enumTypes[2].Descriptor()
 }
 
 func (Fault) Type() protoreflect.EnumType {
-	return &file_api_pilot_proto_enumTypes[1]
+	return &file_api_pilot_proto_enumTypes[2]
 }
 
 func (x Fault) Number() protoreflect.EnumNumber {
@@ -146,7 +196,7 @@ func (x Fault) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Fault.Descriptor instead.
 func (Fault) EnumDescriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{1}
+	return file_api_pilot_proto_rawDescGZIP(), []int{2}
 }
 
 type Held_Phase int32
@@ -185,11 +235,11 @@ func (x Held_Phase) String() string {
 }
 
 func (Held_Phase) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_pilot_proto_enumTypes[2].Descriptor()
+	return file_api_pilot_proto_enumTypes[3].Descriptor()
 }
 
 func (Held_Phase) Type() protoreflect.EnumType {
-	return &file_api_pilot_proto_enumTypes[2]
+	return &file_api_pilot_proto_enumTypes[3]
 }
 
 func (x Held_Phase) Number() protoreflect.EnumNumber {
@@ -318,6 +368,7 @@ type SyncRequest struct {
 	User           string                 `protobuf:"bytes,10,opt,name=user,proto3" json:"user,omitempty"`                 // whom a one_user pilot serves
 	Peeked         []*Peeked              `protobuf:"bytes,20,rep,name=peeked,proto3" json:"peeked,omitempty"`
 	BacklogBytes   int64                  `protobuf:"varint,30,opt,name=backlog_bytes,json=backlogBytes,proto3" json:"backlog_bytes,omitempty"` // of inputs that the machine is fetching and has yet to get
+	Trouble        Trouble                `protobuf:"varint,40,opt,name=trouble,proto3,enum=tess.v1.Trouble" json:"trouble,omitempty"`          // while it lasts, the pilot should get no work
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -436,6 +487,13 @@ func (x *SyncRequest) GetBacklogBytes() int64 {
 	return 0
 }
 
+func (x *SyncRequest) GetTrouble() Trouble {
+	if x != nil {
+		return x.Trouble
+	}
+	return Trouble_TROUBLE_UNSPECIFIED
+}
+
 type Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -443,6 +501,7 @@ type Held struct {
 	Usage         *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`                            // so far
 	Movable       bool                   `protobuf:"varint,10,opt,name=movable,proto3" json:"movable,omitempty"`                      // it has saved, would save again and leave if asked, and has not been asked
 	TrimmedTo     uint32                 `protobuf:"varint,20,opt,name=trimmed_to,json=trimmedTo,proto3" json:"trimmed_to,omitempty"` // the end_step of the last Trim that it has heard, whatever it could give up
+	Stuck         bool                   `protobuf:"varint,40,opt,name=stuck,proto3" json:"stuck,omitempty"`                          // it cannot end while its pilot's trouble lasts
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -510,6 +569,13 @@ func (x *Held) GetTrimmedTo() uint32 {
 		return x.TrimmedTo
 	}
 	return 0
+}
+
+func (x *Held) GetStuck() bool {
+	if x != nil {
+		return x.Stuck
+	}
+	return false
 }
 
 type Usage struct {
@@ -773,7 +839,7 @@ type Skipped struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Step          uint32                 `protobuf:"varint,1,opt,name=step,proto3" json:"step,omitempty"` // of the job
 	EndStep       uint32                 `protobuf:"varint,2,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`
-	Inputs        []string               `protobuf:"bytes,3,rep,name=inputs,proto3" json:"inputs,omitempty"` // their paths, the first few if there are many
+	Inputs        []string               `protobuf:"bytes,3,rep,name=inputs,proto3" json:"inputs,omitempty"` // their paths, the first few if there are many; the later of very many steps have none, and no reason
 	Reason        string                 `protobuf:"bytes,4,opt,name=reason,proto3" json:"reason,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2098,7 +2164,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\aversion\x18\v \x01(\tR\aversion\x12\x1e\n" +
 	"\n" +
 	"unisolated\x18\f \x01(\bR\n" +
-	"unisolated\"\xac\x03\n" +
+	"unisolated\"\xd8\x03\n" +
 	"\vSyncRequest\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x10\n" +
 	"\x03seq\x18\x02 \x01(\x04R\x03seq\x12*\n" +
@@ -2112,8 +2178,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x04user\x18\n" +
 	" \x01(\tR\x04user\x12'\n" +
 	"\x06peeked\x18\x14 \x03(\v2\x0f.tess.v1.PeekedR\x06peeked\x12#\n" +
-	"\rbacklog_bytes\x18\x1e \x01(\x03R\fbacklogBytesB\x0e\n" +
-	"\f_time_left_s\"\x90\x02\n" +
+	"\rbacklog_bytes\x18\x1e \x01(\x03R\fbacklogBytes\x12*\n" +
+	"\atrouble\x18( \x01(\x0e2\x10.tess.v1.TroubleR\atroubleB\x0e\n" +
+	"\f_time_left_s\"\xa6\x02\n" +
 	"\x04Held\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12)\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x13.tess.v1.Held.PhaseR\x05phase\x12$\n" +
@@ -2121,7 +2188,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\amovable\x18\n" +
 	" \x01(\bR\amovable\x12\x1d\n" +
 	"\n" +
-	"trimmed_to\x18\x14 \x01(\rR\ttrimmedTo\"Z\n" +
+	"trimmed_to\x18\x14 \x01(\rR\ttrimmedTo\x12\x14\n" +
+	"\x05stuck\x18( \x01(\bR\x05stuck\"Z\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
@@ -2270,7 +2338,11 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x121\n" +
 	"\bresponse\x18\x02 \x01(\v2\x15.tess.v1.SyncResponseR\bresponse\x12\x12\n" +
 	"\x04code\x18\x03 \x01(\rR\x04code\x12\x14\n" +
-	"\x05error\x18\x04 \x01(\tR\x05error*\xa9\x02\n" +
+	"\x05error\x18\x04 \x01(\tR\x05error*H\n" +
+	"\aTrouble\x12\x17\n" +
+	"\x13TROUBLE_UNSPECIFIED\x10\x00\x12\x10\n" +
+	"\fTROUBLE_DISK\x10\x01\x12\x12\n" +
+	"\x0eTROUBLE_STORES\x10\x02*\xa9\x02\n" +
 	"\aOutcome\x12\x17\n" +
 	"\x13OUTCOME_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11OUTCOME_SUCCEEDED\x10\x01\x12\x12\n" +
@@ -2305,109 +2377,111 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 	return file_api_pilot_proto_rawDescData
 }
 
-var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
 var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_api_pilot_proto_goTypes = []any{
-	(Outcome)(0),         // 0: tess.v1.Outcome
-	(Fault)(0),           // 1: tess.v1.Fault
-	(Held_Phase)(0),      // 2: tess.v1.Held.Phase
-	(*Machine)(nil),      // 3: tess.v1.Machine
-	(*SyncRequest)(nil),  // 4: tess.v1.SyncRequest
-	(*Held)(nil),         // 5: tess.v1.Held
-	(*Usage)(nil),        // 6: tess.v1.Usage
-	(*Report)(nil),       // 7: tess.v1.Report
-	(*Skipped)(nil),      // 8: tess.v1.Skipped
-	(*Part)(nil),         // 9: tess.v1.Part
-	(*Piece)(nil),        // 10: tess.v1.Piece
-	(*Nodes)(nil),        // 11: tess.v1.Nodes
-	(*Trim)(nil),         // 12: tess.v1.Trim
-	(*SyncResponse)(nil), // 13: tess.v1.SyncResponse
-	(*Binding)(nil),      // 14: tess.v1.Binding
-	(*Shown)(nil),        // 15: tess.v1.Shown
-	(*Resume)(nil),       // 16: tess.v1.Resume
-	(*PushRequest)(nil),  // 17: tess.v1.PushRequest
-	(*Hangup)(nil),       // 18: tess.v1.Hangup
-	(*Ask)(nil),          // 19: tess.v1.Ask
-	(*PushResponse)(nil), // 20: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 21: tess.v1.PullRequest
-	(*PullResponse)(nil), // 22: tess.v1.PullResponse
-	(*Answer)(nil),       // 23: tess.v1.Answer
-	(*LineCall)(nil),     // 24: tess.v1.LineCall
-	(*LineReply)(nil),    // 25: tess.v1.LineReply
-	nil,                  // 26: tess.v1.Piece.CachesEntry
-	nil,                  // 27: tess.v1.Binding.LabelsEntry
-	nil,                  // 28: tess.v1.Shown.EnvEntry
-	(*Resources)(nil),    // 29: tess.v1.Resources
-	(*Peeked)(nil),       // 30: tess.v1.Peeked
-	(*AttemptID)(nil),    // 31: tess.v1.AttemptID
-	(*Stored)(nil),       // 32: tess.v1.Stored
-	(*Node)(nil),         // 33: tess.v1.Node
-	(*Directory)(nil),    // 34: tess.v1.Directory
-	(*Peek)(nil),         // 35: tess.v1.Peek
-	(*Program)(nil),      // 36: tess.v1.Program
-	(*Needs)(nil),        // 37: tess.v1.Needs
-	(*Input)(nil),        // 38: tess.v1.Input
-	(*Claims)(nil),       // 39: tess.v1.Claims
+	(Trouble)(0),         // 0: tess.v1.Trouble
+	(Outcome)(0),         // 1: tess.v1.Outcome
+	(Fault)(0),           // 2: tess.v1.Fault
+	(Held_Phase)(0),      // 3: tess.v1.Held.Phase
+	(*Machine)(nil),      // 4: tess.v1.Machine
+	(*SyncRequest)(nil),  // 5: tess.v1.SyncRequest
+	(*Held)(nil),         // 6: tess.v1.Held
+	(*Usage)(nil),        // 7: tess.v1.Usage
+	(*Report)(nil),       // 8: tess.v1.Report
+	(*Skipped)(nil),      // 9: tess.v1.Skipped
+	(*Part)(nil),         // 10: tess.v1.Part
+	(*Piece)(nil),        // 11: tess.v1.Piece
+	(*Nodes)(nil),        // 12: tess.v1.Nodes
+	(*Trim)(nil),         // 13: tess.v1.Trim
+	(*SyncResponse)(nil), // 14: tess.v1.SyncResponse
+	(*Binding)(nil),      // 15: tess.v1.Binding
+	(*Shown)(nil),        // 16: tess.v1.Shown
+	(*Resume)(nil),       // 17: tess.v1.Resume
+	(*PushRequest)(nil),  // 18: tess.v1.PushRequest
+	(*Hangup)(nil),       // 19: tess.v1.Hangup
+	(*Ask)(nil),          // 20: tess.v1.Ask
+	(*PushResponse)(nil), // 21: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 22: tess.v1.PullRequest
+	(*PullResponse)(nil), // 23: tess.v1.PullResponse
+	(*Answer)(nil),       // 24: tess.v1.Answer
+	(*LineCall)(nil),     // 25: tess.v1.LineCall
+	(*LineReply)(nil),    // 26: tess.v1.LineReply
+	nil,                  // 27: tess.v1.Piece.CachesEntry
+	nil,                  // 28: tess.v1.Binding.LabelsEntry
+	nil,                  // 29: tess.v1.Shown.EnvEntry
+	(*Resources)(nil),    // 30: tess.v1.Resources
+	(*Peeked)(nil),       // 31: tess.v1.Peeked
+	(*AttemptID)(nil),    // 32: tess.v1.AttemptID
+	(*Stored)(nil),       // 33: tess.v1.Stored
+	(*Node)(nil),         // 34: tess.v1.Node
+	(*Directory)(nil),    // 35: tess.v1.Directory
+	(*Peek)(nil),         // 36: tess.v1.Peek
+	(*Program)(nil),      // 37: tess.v1.Program
+	(*Needs)(nil),        // 38: tess.v1.Needs
+	(*Input)(nil),        // 39: tess.v1.Input
+	(*Claims)(nil),       // 40: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	29, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
-	3,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
-	5,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
-	7,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	30, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
-	31, // 5: tess.v1.Held.id:type_name -> tess.v1.AttemptID
-	2,  // 6: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
-	6,  // 7: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	31, // 8: tess.v1.Report.id:type_name -> tess.v1.AttemptID
-	0,  // 9: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	32, // 10: tess.v1.Report.stored:type_name -> tess.v1.Stored
-	6,  // 11: tess.v1.Report.usage:type_name -> tess.v1.Usage
-	1,  // 12: tess.v1.Report.fault:type_name -> tess.v1.Fault
-	9,  // 13: tess.v1.Report.part:type_name -> tess.v1.Part
-	8,  // 14: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
-	26, // 15: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
-	9,  // 16: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	33, // 17: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	31, // 18: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
-	14, // 19: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	31, // 20: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	31, // 21: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	31, // 22: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	34, // 23: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	31, // 24: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	35, // 25: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
-	12, // 26: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	31, // 27: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	36, // 28: tess.v1.Binding.program:type_name -> tess.v1.Program
-	37, // 29: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	38, // 30: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	38, // 31: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	16, // 32: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	27, // 33: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	38, // 34: tess.v1.Binding.image:type_name -> tess.v1.Input
-	15, // 35: tess.v1.Binding.software:type_name -> tess.v1.Shown
-	10, // 36: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	38, // 37: tess.v1.Shown.tree:type_name -> tess.v1.Input
-	28, // 38: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
-	33, // 39: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	19, // 40: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	18, // 41: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	39, // 42: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	4,  // 43: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	23, // 44: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	13, // 45: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	4,  // 46: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	13, // 47: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	11, // 48: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	17, // 49: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	21, // 50: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	20, // 51: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	22, // 52: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	51, // [51:53] is the sub-list for method output_type
-	49, // [49:51] is the sub-list for method input_type
-	49, // [49:49] is the sub-list for extension type_name
-	49, // [49:49] is the sub-list for extension extendee
-	0,  // [0:49] is the sub-list for field type_name
+	30, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	4,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
+	6,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
+	8,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
+	31, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	0,  // 5: tess.v1.SyncRequest.trouble:type_name -> tess.v1.Trouble
+	32, // 6: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	3,  // 7: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
+	7,  // 8: tess.v1.Held.usage:type_name -> tess.v1.Usage
+	32, // 9: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	1,  // 10: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
+	33, // 11: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	7,  // 12: tess.v1.Report.usage:type_name -> tess.v1.Usage
+	2,  // 13: tess.v1.Report.fault:type_name -> tess.v1.Fault
+	10, // 14: tess.v1.Report.part:type_name -> tess.v1.Part
+	9,  // 15: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
+	27, // 16: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	10, // 17: tess.v1.Piece.parts:type_name -> tess.v1.Part
+	34, // 18: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	32, // 19: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	15, // 20: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
+	32, // 21: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	32, // 22: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	32, // 23: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	35, // 24: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	32, // 25: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	36, // 26: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	13, // 27: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
+	32, // 28: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	37, // 29: tess.v1.Binding.program:type_name -> tess.v1.Program
+	38, // 30: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	39, // 31: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	39, // 32: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	17, // 33: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	28, // 34: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	39, // 35: tess.v1.Binding.image:type_name -> tess.v1.Input
+	16, // 36: tess.v1.Binding.software:type_name -> tess.v1.Shown
+	11, // 37: tess.v1.Binding.piece:type_name -> tess.v1.Piece
+	39, // 38: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	29, // 39: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	34, // 40: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	20, // 41: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	19, // 42: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	40, // 43: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	5,  // 44: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	24, // 45: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	14, // 46: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	5,  // 47: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	14, // 48: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	12, // 49: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	18, // 50: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	22, // 51: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	21, // 52: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	23, // 53: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	52, // [52:54] is the sub-list for method output_type
+	50, // [50:52] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -2424,7 +2498,7 @@ func file_api_pilot_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
-			NumEnums:      3,
+			NumEnums:      4,
 			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -157,9 +158,10 @@ func (o *pilotFlags) config() (cfg pilot.Config, err error) {
 			return cfg, usagef("--cloud: %w", err)
 		}
 	}
-	host, _ := os.Hostname() // the process id will do
+	host, _ := os.Hostname() // the rest will do
 	host, _, _ = strings.Cut(host, ".")
-	cfg.Name = cmp.Or(cfg.Name, fmt.Sprintf("%.50s-%d", cmp.Or(host, "pilot"), os.Getpid()))
+	// Containers on one host may share its name and their process ids.
+	cfg.Name = cmp.Or(cfg.Name, fmt.Sprintf("%.44s-%d-%.5s", cmp.Or(host, "pilot"), os.Getpid(), strings.ToLower(rand.Text())))
 	if o.lifetime > 0 {
 		cfg.End = time.Now().Add(o.lifetime)
 	}

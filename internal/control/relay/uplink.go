@@ -5,6 +5,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/dial"
 )
@@ -12,8 +14,10 @@ import (
 const (
 	// maxBatch bounds the requests in one push, so that a crowd does not delay a commit for long.
 	maxBatch = 2000
-	// maxBatchItems bounds the attempts that one push mentions, and so its size.
+	// maxBatchItems bounds the attempts that one push mentions.
 	maxBatchItems = 4000
+	// maxBatchBytes ends a push. With its last request it is still far under what the leader reads.
+	maxBatchBytes = 8 << 20
 	// longestPause keeps the search for a new leader well under the time of an election.
 	longestPause = 100 * time.Millisecond
 )
@@ -69,17 +73,19 @@ func signal(wake chan<- struct{}) {
 type batch struct {
 	polls   []*poll
 	items   int
+	bytes   int
 	hangups []*api.Hangup
 }
 
 // take moves requests from a lane to b, until it has limit. The caller holds r.mu.
 func (r *relay) take(b *batch, lane, limit int) {
-	for len(r.due[lane]) > 0 && len(b.polls) < limit && b.items < maxBatchItems {
+	for len(r.due[lane]) > 0 && len(b.polls) < limit && b.items < maxBatchItems && b.bytes < maxBatchBytes {
 		p := r.due[lane][0]
 		r.due[lane][0], r.due[lane] = nil, r.due[lane][1:]
 		if p.queued && !p.stale {
 			b.polls = append(b.polls, p)
 			p.pushes++
+			b.bytes += proto.Size(p.ask)
 			b.items += len(p.ask.Request.Held) + len(p.ask.Request.Reports)
 		}
 		p.queued = false

@@ -1,9 +1,11 @@
 package relay
 
 import (
+	"strings"
 	"testing"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/relayconn"
 )
 
 func TestAHangupWaitsForThePushThatCarriesItsRequest(t *testing.T) {
@@ -21,5 +23,19 @@ func TestAHangupWaitsForThePushThatCarriesItsRequest(t *testing.T) {
 	p.pushes--
 	if b := r.nextUrgent(); len(b.hangups) != 1 || b.hangups[0].Incarnation != 7 || b.hangups[0].Seq != 3 {
 		t.Errorf("after the first push, the next has the hangups %v", b.hangups)
+	}
+}
+
+func TestAPushIsCutByBytes(t *testing.T) {
+	r := &relay{}
+	for range 40 {
+		r.enqueue(&poll{ask: &api.Ask{Request: &api.SyncRequest{Reports: []*api.Report{{Reason: strings.Repeat("x", relayconn.MaxRequest)}}}}})
+	}
+	for left := 40; left > 0; {
+		b := r.nextUrgent()
+		if len(b.polls) == 0 || len(b.polls)*relayconn.MaxRequest > 32<<20 {
+			t.Fatalf("a push has %d of %d full requests", len(b.polls), left)
+		}
+		left -= len(b.polls)
 	}
 }

@@ -62,8 +62,15 @@ func newLoop(p *Pilot) *loop {
 // run keeps one request waiting at a relay, and replaces it whenever there is news.
 func (l *loop) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
-	defer l.working.Wait()
 	defer cancel()
+	l.health.notify(func() { signal(l.changed) })
+	err := l.serve(ctx)
+	cancel()
+	l.working.Wait() // not deferred: a panic must not wait for an attempt that is stuck
+	return err
+}
+
+func (l *loop) serve(ctx context.Context) error {
 	notice := l.notice.given
 	for ask := true; ; {
 		if ask {
@@ -125,6 +132,8 @@ func (l *loop) ask(ctx context.Context) {
 		req.Peeked = append(req.Peeked, answer)
 	}
 	l.peeks = nil
+	l.health.describe(req)
+	fit(req)
 	// Spread, so that pilots that came together do not renew together.
 	hold := lease/3 - rand.N(lease/12+1)
 	if limit := l.cfg.IdleExit; limit > 0 && len(l.slots) == 0 {

@@ -69,6 +69,7 @@ type Pilot struct {
 	machine *api.Machine
 	cvmfs   map[string]string // by repository, its folder
 	notice  *notice
+	health  health
 
 	uplink      *uplink
 	runner      *job.Runner
@@ -161,6 +162,9 @@ func (p *Pilot) Run(ctx context.Context) error {
 	data := newDataClients(p.uplink.dialer, p.uplink.region, p.uplink.directory)
 	defer data.close()
 	p.stores, p.checkpoints = data.stores, data.checkpoints
+	if err := p.watchHealth(ctx); err != nil {
+		return fmt.Errorf("watch the disk: %w", err)
+	}
 	for {
 		if err := p.lend(ctx, data.caches); !errors.Is(err, errGrown) {
 			return err

@@ -31,6 +31,7 @@ func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, r
 		hold = max(hold, api.Duration(p.uplink.directory().GetLayout().GetSettings().GetMaxWaitS()))
 	}
 	defer time.AfterFunc(hold, func() { cancel(errors.New("no two stores took its outputs within the grid's max_wait")) }).Stop()
+	defer p.health.callStores(b.GetId())()
 	stored, err := p.stores.Put(ctx, b.GetOutputCapability(), api.AttemptObject(b.GetId()), result)
 	switch {
 	case err == nil:
@@ -74,6 +75,7 @@ func (p *Pilot) loadPart(ctx context.Context, merge *api.Binding, part *api.Part
 		return p.checkpoints.LoadPart(ctx, merge.GetCheckpointCapability(), id, part, piece.GetCaches()[region].GetNodes(), dir, began)
 	}
 	object := api.AttemptObject(&api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: part.GetPiece(), Attempt: part.GetAttempt()})
+	defer p.health.callStores(id)()
 	manifest, err := p.stores.Extract(ctx, piece.GetPartsCapability(), &api.Stored{Object: object, ManifestHash: part.GetHash()}, dir)
 	switch {
 	case errors.Is(err, storeclient.ErrGone), errors.Is(err, parcel.ErrCorrupt):

@@ -54,6 +54,7 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 		report, result := s.attempt.Run(ctx)
 		vacate()
 		s.eviction.explain(report)
+		report.Fit()
 		if result != nil && ctx.Err() == nil {
 			s.enter(api.Held_PHASE_UPLOADING)
 			l.store(ctx, b, report, result)
@@ -107,9 +108,11 @@ func (s *slot) trim(end uint32) {
 	s.trimmedTo = end
 }
 
-func (s *slot) tell() {
+func (s *slot) tell() { signal(s.changed) }
+
+func signal(changed chan<- struct{}) {
 	select {
-	case s.changed <- struct{}{}:
+	case changed <- struct{}{}:
 	default:
 	}
 }

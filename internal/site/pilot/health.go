@@ -1,0 +1,189 @@
+package pilot
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/liveness"
+)
+
+// health finds out whether a pilot that is alive gets nowhere: its disk takes no writes, or no store answers it.
+// The leader then gives it no work, and has others run the attempts that are stuck. The zero health is sound.
+type health struct {
+	mu        sync.Mutex
+	diskHung  bool
+	noStores  bool
+	atStores  map[*storeCall]bool
+	onChanged func()
+}
+
+// A storeCall is an attempt's wait for the stores.
+type storeCall struct {
+	attempt attemptKey
+	began   time.Time
+}
+
+const (
+	// looksPerLease sets how often the disk, and silent stores, are tried.
+	looksPerLease = 4
+	// leastDiskPatience is what a sound disk may take to sync under load.
+	leastDiskPatience = 10 * time.Second
+)
+
+// watchHealth keeps p.health up to date until ctx ends.
+func (p *Pilot) watchHealth(ctx context.Context) error {
+	probe, err := os.CreateTemp(p.dir, "probe")
+	if err != nil {
+		return err
+	}
+	if err := os.Remove(probe.Name()); err != nil {
+		return errors.Join(err, probe.Close())
+	}
+	go func() {
+		defer probe.Close()
+		p.health.watchDisk(ctx, p.uplink.lease, func() {
+			// A disk that fails says so to the jobs too. Only one that never answers is for this to find.
+			_, _ = probe.WriteAt([]byte{1}, 0)
+			_ = probe.Sync()
+		})
+	}()
+	go p.health.watchStores(ctx, p.uplink.lease, p.storeAnswers)
+	return nil
+}
+
+// watchDisk takes the disk for hung while a write has been out for a lease. It counts
+// its looks and not the time, so that a pilot which was frozen does not blame its disk.
+func (h *health) watchDisk(ctx context.Context, lease func() time.Duration, write func()) {
+	for pause(ctx, max(lease(), leastDiskPatience)/looksPerLease) {
+		written := make(chan struct{})
+		go func() { write(); close(written) }()
+		for looks := 1; written != nil; looks++ {
+			select {
+			case <-written:
+				written = nil
+				h.set(&h.diskHung, false)
+			case <-time.After(max(lease(), leastDiskPatience) / looksPerLease):
+				h.set(&h.diskHung, looks >= looksPerLease)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// watchStores asks whether any store answers while an attempt is slow with them, and takes
+// them for out of reach from when none has for about a lease until one does.
+func (h *health) watchStores(ctx context.Context, lease func() time.Duration, answers func(context.Context) bool) {
+	for silences := 0; pause(ctx, lease()/looksPerLease); {
+		if silences == 0 && !h.slowWithStores(lease()/looksPerLease) || answers(ctx) {
+			silences = 0
+		} else {
+			silences++
+		}
+		h.set(&h.noStores, silences >= looksPerLease-1)
+	}
+}
+
+// storeAnswers reports whether any store gives a sign of life, to a probe or to another call. What it says does not matter:
+// one that is full, or will not take some job's output, is no fault of this machine's.
+func (p *Pilot) storeAnswers(ctx context.Context) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	calls, patience := p.stores.HTTP(), 2*liveness.Patience(p.uplink.lease())
+	stores := calls.Prefer(p.uplink.directory().Servers(api.Role_ROLE_STORE, ""), patience)
+	answers := make(chan bool, len(stores))
+	for i, store := range stores {
+		heard := calls.Heard(store.GetAddress())
+		go func() {
+			if pause(ctx, patience*time.Duration(i)/time.Duration(len(stores))) { // the first usually spares the others
+				_, _ = calls.Fetch(ctx, liveness.Request{Method: http.MethodGet, Address: store.GetAddress(), Path: "/healthz"}, patience)
+			}
+			answers <- calls.Heard(store.GetAddress()) != heard
+		}()
+	}
+	for range stores {
+		if <-answers {
+			return true
+		}
+	}
+	return false
+}
+
+// pause reports whether ctx outlasted it.
+func pause(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+func (h *health) set(fault *bool, to bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if *fault != to && h.onChanged != nil {
+		h.onChanged()
+	}
+	*fault = to
+}
+
+// notify has fn, which must not block, called at each change.
+func (h *health) notify(fn func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.onChanged = fn
+}
+
+// callStores notes that an attempt waits for the stores, until done is called.
+func (h *health) callStores(id *api.AttemptID) (done func()) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	call := &storeCall{keyOf(id), time.Now()}
+	if h.atStores == nil {
+		h.atStores = map[*storeCall]bool{}
+	}
+	h.atStores[call] = true
+	return func() {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		delete(h.atStores, call)
+	}
+}
+
+func (h *health) slowWithStores(limit time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for call := range h.atStores {
+		if time.Since(call.began) >= limit {
+			return true
+		}
+	}
+	return false
+}
+
+// describe adds any trouble to a request, and marks the attempts that it holds up.
+func (h *health) describe(req *api.SyncRequest) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	switch {
+	case h.diskHung:
+		req.Trouble = api.Trouble_TROUBLE_DISK
+	case h.noStores:
+		req.Trouble = api.Trouble_TROUBLE_STORES
+	default:
+		return
+	}
+	calling := map[attemptKey]bool{}
+	for call := range h.atStores {
+		calling[call.attempt] = true
+	}
+	for _, held := range req.GetHeld() {
+		held.Stuck = h.diskHung || calling[keyOf(held.GetId())]
+	}
+}

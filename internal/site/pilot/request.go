@@ -1,0 +1,29 @@
+package pilot
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/relayconn"
+)
+
+// maxRequest leaves room for the session, which goes with it.
+const maxRequest = relayconn.MaxRequest - 64<<10
+
+// fit makes a request small enough for a relay. The largest reports wait for a later one, and are listed as uploads meanwhile.
+func fit(req *api.SyncRequest) {
+	if proto.Size(req) <= maxRequest {
+		return
+	}
+	slices.SortFunc(req.Reports, func(a, b *api.Report) int { return cmp.Compare(proto.Size(a), proto.Size(b)) })
+	for over := proto.Size(req) - maxRequest; over > 0 && len(req.GetReports()) > 0; {
+		last := len(req.GetReports()) - 1
+		report := req.GetReports()[last]
+		held := report.AsUpload()
+		req.Reports, req.Held = req.GetReports()[:last], append(req.Held, held)
+		over -= proto.Size(report) - proto.Size(held)
+	}
+}

@@ -1,0 +1,22 @@
+package pilot
+
+import (
+	"strings"
+	"testing"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/relayconn"
+)
+
+func TestReportsThatDoNotFitWaitAsUploadsAndTheSmallestGoFirst(t *testing.T) {
+	req := &api.SyncRequest{}
+	for job, size := range []int{api.MaxReport, api.MaxReport, 10, api.MaxReport} {
+		req.Reports = append(req.Reports, &api.Report{Id: &api.AttemptID{Job: uint32(job)}, Reason: strings.Repeat("x", size)})
+	}
+	fit(req)
+	if proto.Size(req) > relayconn.MaxRequest || len(req.Reports) != 2 || req.Reports[0].Id.Job != 2 || len(req.Held) != 2 {
+		t.Errorf("the request has %d bytes, %d reports and %d held attempts", proto.Size(req), len(req.Reports), len(req.Held))
+	}
+}
