@@ -3,6 +3,8 @@ package dispatch
 import (
 	"slices"
 
+	"google.golang.org/protobuf/proto"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica"
@@ -11,9 +13,11 @@ import (
 )
 
 const (
-	// maxOps keeps a command well under the log's limit on size, and maxInFlight bounds what waits for the log.
-	maxOps      = 1000
-	maxInFlight = 16
+	// maxOps bounds the time to apply a command, maxBatchBytes keeps it under the log's limit with one operation more,
+	// and maxInFlight bounds what waits for the log.
+	maxOps        = 1000
+	maxBatchBytes = replica.MaxCommand / 4
+	maxInFlight   = 16
 )
 
 // A batch is operations on their way to the log.
@@ -31,7 +35,10 @@ func (r *reconciler) log(op *queue.Op, then func(accepted bool)) {
 // flush submits the pending operations, in order, as far as the log keeps up.
 func (r *reconciler) flush() {
 	for len(r.pending.ops) > 0 && len(r.inFlight) < maxInFlight {
-		n := min(len(r.pending.ops), maxOps)
+		n := 0
+		for size := 0; n < min(len(r.pending.ops), maxOps) && size < maxBatchBytes; n++ {
+			size += proto.Size(r.pending.ops[n])
+		}
 		b := batch{ops: slices.Clip(r.pending.ops[:n]), then: slices.Clip(r.pending.then[:n])}
 		r.pending.ops, r.pending.then = r.pending.ops[n:], r.pending.then[n:]
 		if len(r.pending.ops) == 0 {
@@ -71,13 +78,14 @@ func (r *reconciler) awaitBatches() {
 func (r *reconciler) propose(b schedule.Binding) {
 	p := r.pilots[b.Pilot]
 	if old := r.orphans[b.ID.JobID]; old != nil {
-		r.lose(old, "its pilot fell silent")
+		r.giveUp(old)
 	}
 	for _, id := range b.Preempts {
 		r.displace(r.attempts[id])
 	}
 	a := r.track(b.ID, r.tasks[b.ID.Task], p)
-	bound := &api.Attempt{Id: wireID(b.ID), Region: p.region, Site: p.site.name, Pilot: p.name, Host: p.request.GetMachine().GetHost()}
+	r.unlogged[a.wholeJob()] = append(r.unlogged[a.wholeJob()], a)
+	bound := &api.Attempt{Id: wireID(b.ID), Region: p.region, Site: p.site.name, Pilot: p.name, Host: api.Clip(p.request.GetMachine().GetHost())}
 	a.steps = b.Steps
 	if b.End-b.ID.Piece < b.Steps {
 		a.end, bound.EndStep, bound.Steps = b.End, b.End, b.Steps
@@ -91,8 +99,9 @@ func (r *reconciler) propose(b schedule.Binding) {
 			r.metrics.bound.Inc()
 			return
 		}
+		r.answered(a)
 		r.untrack(a)
-		r.offer(a.id.JobID, a.end)
+		r.offer(a.wholeJob())
 	})
 }
 

@@ -74,10 +74,17 @@ func TestASilentPilotLosesItsJobOnlyWhenAnotherTakesIt(t *testing.T) {
 }
 
 func TestARestartedPilotEndsItsOldLeaseAtOnce(t *testing.T) {
-	g := start(t, nil)
+	g := start(t, &api.Settings{LeaseS: 600})
 	g.submit(1)
 	old := g.pilot("p")
-	old.sync(holding(old.take()))
+	first := old.take()
+	g.awaitHeard(old, first)
+	ctx, die := context.WithCancel(t.Context())
+	req := old.request(holding(first))
+	req.HoldS = 60
+	go func() { _, _ = old.client.Sync(ctx, req) }()
+	g.eventually("its request waits", func() bool { return g.waitingAtRelay() == 1 })
+	die()
 	if b := g.pilot("p").take(); b.Id.Attempt != 2 {
 		t.Errorf("the new incarnation got %v", b.Id)
 	}

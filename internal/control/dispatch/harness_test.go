@@ -30,14 +30,17 @@ import (
 type grid struct {
 	*nodetest.Grid
 	*dispatch.Service
-	t          *testing.T
-	log        *replica.Replica
-	relay      *node.Node
-	stopRelay  func()
-	depose     func()
-	storesFull atomic.Bool
-	copies     atomic.Int32 // the receipts.Verdict on every output
-	pilots     uint64
+	t           *testing.T
+	log         *replica.Replica
+	relay       *node.Node
+	stopRelay   func()
+	depose      func()
+	storesFull  atomic.Bool
+	storesDown  atomic.Bool
+	beforeApply atomic.Pointer[func()] // of each command to the queue
+	bugs        map[string]float64     // what the counters of the dispatcher's own bugs must be at the end
+	copies      atomic.Int32           // the receipts.Verdict on every output
+	pilots      uint64
 }
 
 func start(t *testing.T, settings *api.Settings) *grid {
@@ -49,9 +52,10 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 	t.Parallel()
 	q := queue.New()
 	g := &grid{Grid: nodetest.New(t, settings), t: t}
-	g.log = replicatest.Start(t, map[byte]replica.Machine{queue.Tag: q, catalog.Tag: catalog.New()})
+	g.log = replicatest.Start(t, map[byte]replica.Machine{queue.Tag: hooked{q, g}, catalog.Tag: catalog.New()})
 	g.Service = dispatch.New(dispatch.Config{Node: g.Matchmaker, Log: g.log, Queue: q, Known: func(uint32) bool { return true }, Nodes: func() []*api.NodeState {
-		return []*api.NodeState{{Node: &api.Node{Role: api.Role_ROLE_STORE}, Status: &api.NodeStatus{Full: g.storesFull.Load()}}}
+		store := &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_STORE}, Up: !g.storesDown.Load(), Status: &api.NodeStatus{Full: g.storesFull.Load()}}
+		return []*api.NodeState{store, store}
 	}, Copies: func(_ context.Context, outputs []*api.Stored) []receipts.Verdict {
 		return slices.Repeat([]receipts.Verdict{receipts.Verdict(g.copies.Load())}, len(outputs))
 	}})
@@ -59,11 +63,34 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 		g.Matchmaker.Handle(pattern, wrap(h), auth.Control, roles...)
 	})
 	g.elect()
+	g.bugs = map[string]float64{"tess_dispatch_stranded_total": 0, "tess_dispatch_panics_total": 0}
+	t.Cleanup(g.checkBugs)
 	t.Cleanup(func() { g.depose() })
 	g.relay = g.Join(&api.Node{Name: "relay", Role: api.Role_ROLE_RELAY, Region: "r0"}, "")
 	g.stopRelay = g.Run(g.relay, func(ctx context.Context) error { return relay.Serve(ctx, g.relay) })
 	g.Settle(g.relay)
 	return g
+}
+
+// hooked is a queue that a test can slow down.
+type hooked struct {
+	*queue.Queue
+	g *grid
+}
+
+func (h hooked) Apply(b *pebble.Batch, now time.Time, cmd []byte) (any, error) {
+	if fn := h.g.beforeApply.Load(); fn != nil {
+		(*fn)()
+	}
+	return h.Queue.Apply(b, now, cmd)
+}
+
+func (g *grid) checkBugs() {
+	for _, family := range must(g.Matchmaker.Metrics.Gather()) {
+		if want, ok := g.bugs[family.GetName()]; ok && family.GetMetric()[0].GetCounter().GetValue() != want {
+			g.t.Errorf("%s is %v, want %v", family.GetName(), family.GetMetric()[0].GetCounter().GetValue(), want)
+		}
+	}
 }
 
 // elect starts a new generation.
@@ -152,6 +179,7 @@ type pilot struct {
 	id     uint64
 	seq    uint64
 	tags   []string
+	pieces bool
 }
 
 func (g *grid) pilot(name string) *pilot {
@@ -175,8 +203,8 @@ func (p *pilot) request(req *api.SyncRequest) *api.SyncRequest {
 	p.seq++
 	return &api.SyncRequest{
 		Incarnation: p.id, Seq: p.seq, HoldS: 0.05, DirectoryEpoch: p.g.Directory().GetEpoch(),
-		Machine: &api.Machine{Tags: p.tags, Total: &api.Resources{Cores: 1, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}},
-		Held:    req.GetHeld(), Reports: req.GetReports(), Leaving: req.GetLeaving(),
+		Machine: &api.Machine{Tags: p.tags, Pieces: p.pieces, Total: &api.Resources{Cores: 1, MemoryBytes: 1 << 30, DiskBytes: 1 << 30}},
+		Held:    req.GetHeld(), Reports: req.GetReports(), Leaving: req.GetLeaving(), Trouble: req.GetTrouble(),
 	}
 }
 

@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 
 	"example.org/tess/api"
@@ -29,6 +30,9 @@ type attempt struct {
 	seen       bool // its pilot has listed it
 	listed     bool // in the pilot's newest request
 
+	stuckSince float64     // its pilot's trouble has held it up since then, if this is set
+	stuck      api.Trouble // set once its job is offered to others for that
+
 	job *queue.Job // read ahead for its pilot's enrolment, and dropped then
 
 	phase   api.Held_Phase
@@ -48,17 +52,11 @@ func wireID(id schedule.AttemptID) *api.AttemptID {
 // follow takes the queue's changes, and the jobs that were read ahead for them.
 func (r *reconciler) follow(changes []queue.Change, jobs []*queue.Job) {
 	for i, c := range changes {
-		id := schedule.JobID{Task: c.Task.ID, Job: c.Job, Piece: c.First}
+		id := schedule.JobID{Task: c.Task.ID, Job: c.Job}
+		delete(r.suspects, id.Task)
 		switch c.Kind {
 		case queue.TaskRunnable:
-			if len(r.attempts) == 0 && !r.sched.Runnable() {
-				r.lastProgress = r.now // nothing was due until now
-			}
-			r.tasks[id.Task] = c.Task
-			r.admitSites(c.Task)
-			r.sched.CloseTask(id.Task)
-			r.sched.OpenTask(r.taskSpec(c.Task))
-			r.recallRuns(id.Task)
+			r.open(c.Task)
 		case queue.TaskStopped, queue.TaskEnded:
 			delete(r.tasks, id.Task)
 			delete(r.skipped, id.Task)
@@ -66,9 +64,9 @@ func (r *reconciler) follow(changes []queue.Change, jobs []*queue.Job) {
 			r.forgetSites(c.Task)
 			r.sched.CloseTask(id.Task)
 		case queue.JobWaiting:
-			r.offerFrom(jobs[i], id, allSteps)
+			r.offerChange(c, jobs[i], allSteps)
 		case queue.PieceWaiting:
-			r.offerFrom(jobs[i], id, c.End)
+			r.offerChange(c, jobs[i], c.End)
 		case queue.JobWithdrawn:
 			r.sched.WithdrawJob(id.Task, id.Job)
 		case queue.AttemptBound:
@@ -77,6 +75,18 @@ func (r *reconciler) follow(changes []queue.Change, jobs []*queue.Job) {
 			r.ended(c.Run, c.Blamed)
 		}
 	}
+}
+
+// open has the scheduler read a task's waiting jobs afresh.
+func (r *reconciler) open(t *queue.Task) {
+	if len(r.attempts) == 0 && !r.sched.Runnable() {
+		r.lastProgress = r.now // nothing was due until now
+	}
+	r.tasks[t.ID] = t
+	r.admitSites(t)
+	r.sched.CloseTask(t.ID)
+	r.sched.OpenTask(r.taskSpec(t))
+	r.recallRuns(t.ID)
 }
 
 func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
@@ -89,6 +99,7 @@ func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
 		a.bound = float64(at.GetStartedMs()-r.began.UnixMilli()) / 1000
 		r.inherited[p.region] = append(r.inherited[p.region], id)
 	} else {
+		r.answered(a)
 		r.pinRedone(a)
 	}
 	if at := run.GetAttempt(); at.GetEndStep() > 0 {
@@ -99,9 +110,24 @@ func (r *reconciler) bound(t *queue.Task, run *queue.Run) {
 }
 
 func (r *reconciler) track(id schedule.AttemptID, t *queue.Task, p *pilot) *attempt {
+	if r.attempts[id] != nil {
+		panic(fmt.Sprintf("attempt %v is bound twice", id))
+	}
 	a := &attempt{id: id, task: t, pilot: p, bound: r.now, end: allSteps}
 	r.attempts[id], p.attempts = a, append(p.attempts, a)
 	return a
+}
+
+// wholeJob names the job that a runs some steps of.
+func (a *attempt) wholeJob() schedule.JobID { return schedule.JobID{Task: a.id.Task, Job: a.id.Job} }
+
+// answered notes that the log has taken or refused a's binding.
+func (r *reconciler) answered(a *attempt) {
+	id := a.wholeJob()
+	r.unlogged[id] = slices.DeleteFunc(r.unlogged[id], func(other *attempt) bool { return other == a })
+	if len(r.unlogged[id]) == 0 {
+		delete(r.unlogged, id)
+	}
 }
 
 func (r *reconciler) untrack(a *attempt) {
@@ -117,6 +143,9 @@ func (r *reconciler) ended(run *queue.Run, blamed []*queue.Run) {
 	r.metrics.ended.WithLabelValues(outcome.String()).Inc()
 	if queue.Finished(outcome) {
 		r.lastProgress = r.now
+	}
+	if outcome == api.Outcome_OUTCOME_SUCCEEDED {
+		r.lastCommit = r.now
 	}
 	for _, earlier := range blamed {
 		if p := r.pilots[earlier.GetIncarnation()]; p != nil {

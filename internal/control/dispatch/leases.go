@@ -83,6 +83,9 @@ func (r *reconciler) forget(p *pilot) {
 func (r *reconciler) deadline(p *pilot) float64 {
 	lease := r.lease()
 	end := p.heard + lease*(1-1.0/sweepsPerLease)
+	if p.hungUp > 0 && p.site.pilots[p.name] != p { // it has been started again
+		return p.hungUp
+	}
 	switch region := r.contact[p.region]; {
 	case p.hungUp > 0:
 		end = min(end, p.hungUp+hangupLeases*lease)
@@ -98,6 +101,7 @@ func (r *reconciler) deadline(p *pilot) float64 {
 
 func (r *reconciler) expire(p *pilot) {
 	p.expired, p.open = true, false
+	delete(r.troubled, p)
 	r.disenrol(p)
 	if len(p.attempts) > 0 {
 		r.metrics.expired.Inc()
@@ -110,19 +114,27 @@ func (r *reconciler) expire(p *pilot) {
 // bound elsewhere, it carries on.
 func (r *reconciler) orphan(p *pilot) {
 	for _, a := range p.attempts {
-		if !a.logged || a.ending || r.orphans[a.id.JobID] == a {
-			continue
-		}
-		j := r.job(a.id.JobID)
-		r.pin(a, j)
-		r.sched.End(a.id, nil)
-		r.orphans[a.id.JobID] = a
-		if j != nil && j.State == queue.Running {
-			spec := unit(a.id.Task, j.Piece(a.id.Piece, a.end))
-			spec.CutFrom = spec.End // its place is taken as a whole
-			spec.Done = max(spec.Done, a.usage.GetSavedS())
-			r.sched.Offer(spec)
-		}
+		r.orphanAttempt(a)
+	}
+}
+
+func (r *reconciler) orphanAttempt(a *attempt) {
+	if !a.logged || a.ending || r.orphans[a.id.JobID] == a {
+		return
+	}
+	j := r.job(a.id.JobID)
+	r.pin(a, j)
+	r.sched.End(a.id, nil)
+	r.orphans[a.id.JobID] = a
+	r.offerOrphan(a, j)
+}
+
+func (r *reconciler) offerOrphan(a *attempt, j *queue.Job) {
+	if j != nil && j.State == queue.Running {
+		spec := r.waitingUnit(a.id.Task, j.Piece(a.id.Piece, a.end))
+		spec.CutFrom = spec.End // its place is taken as a whole
+		spec.Done = max(spec.Done, a.usage.GetSavedS())
+		r.sched.Offer(spec)
 	}
 }
 

@@ -5,8 +5,10 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/dial"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -15,11 +17,18 @@ const stuckLeases = 2
 
 // Live returns the regions and sites as they are now, and a problem if nothing commits though jobs are due to.
 func (s *Service) Live(ctx context.Context) (*api.GridState, error) {
-	return ask(ctx, s, (*reconciler).live)
+	state, err := ask(ctx, s, (*reconciler).live)
+	c := s.crash.Load()
+	if c == nil || time.Since(c.at) > stuckLeases*s.cfg.Node.Directory().Lease()+2*dial.MatchmakerSilence {
+		return state, err
+	}
+	state = cmp.Or(state, &api.GridState{})
+	state.Problems = append(state.Problems, fmt.Sprintf("the leader's dispatcher has crashed and starts again (%.200s); see its log, and if that goes on, cancel the newest tasks", c.cause))
+	return state, nil
 }
 
 func (r *reconciler) live() *api.GridState {
-	state := &api.GridState{}
+	state := &api.GridState{Problems: r.troubles()}
 	regions := map[string]*api.RegionState{}
 	for _, region := range r.dir.GetLayout().GetRegions() {
 		regions[region.GetName()] = &api.RegionState{Name: region.GetName(), Caches: map[string]*api.Traffic{}, LinkCapacityBytesPerS: r.sched.LinkRate(region.GetName())}
@@ -66,7 +75,7 @@ type tally struct{ pilots, unisolated, cores, computing, stalled uint32 }
 // recount brings p's part of its site's tally up to date.
 func (r *reconciler) recount(p *pilot) {
 	var now tally
-	if !p.expired && p.request != nil && (p.enrolled || len(p.attempts) > 0 || r.now < p.restUntil || p.site.draining && !p.request.GetLeaving() && p.hungUp == 0) {
+	if !p.expired && p.request != nil && (p.enrolled || r.troubled[p] || len(p.attempts) > 0 || r.now < p.restUntil || p.site.draining && !p.request.GetLeaving() && p.hungUp == 0) {
 		now.pilots, now.cores = 1, p.request.GetMachine().GetTotal().GetCores()
 		if m := p.request.GetMachine(); m.GetUnisolated() || m.GetOneUser() && m.GetVersion() == "" {
 			now.unisolated = 1

@@ -6,17 +6,19 @@ import (
 )
 
 type metrics struct {
-	bound, expired prometheus.Counter
-	ended          *prometheus.CounterVec
-	turns          prometheus.Histogram
+	bound, expired, stranded, panics prometheus.Counter
+	ended                            *prometheus.CounterVec
+	turns                            prometheus.Histogram
 }
 
 func newMetrics(registry prometheus.Registerer) *metrics {
 	with := promauto.With(registry)
 	return &metrics{
-		bound:   with.NewCounter(prometheus.CounterOpts{Name: "tess_dispatch_bound_total", Help: "Attempts bound by this matchmaker."}),
-		expired: with.NewCounter(prometheus.CounterOpts{Name: "tess_dispatch_leases_expired_total", Help: "Leases that ran out while their pilots held attempts."}),
-		ended:   with.NewCounterVec(prometheus.CounterOpts{Name: "tess_dispatch_ended_total", Help: "Attempts that ended while this matchmaker led."}, []string{"outcome"}),
+		bound:    with.NewCounter(prometheus.CounterOpts{Name: "tess_dispatch_bound_total", Help: "Attempts bound by this matchmaker."}),
+		expired:  with.NewCounter(prometheus.CounterOpts{Name: "tess_dispatch_leases_expired_total", Help: "Leases that ran out while their pilots held attempts."}),
+		stranded: with.NewCounter(prometheus.CounterOpts{Name: "tess_dispatch_stranded_total", Help: "Tasks whose waiting jobs the scheduler had forgotten. Any is a bug."}),
+		panics:   with.NewCounter(prometheus.CounterOpts{Name: "tess_dispatch_panics_total", Help: "Panics after which the dispatcher started again. Any is a bug."}),
+		ended:    with.NewCounterVec(prometheus.CounterOpts{Name: "tess_dispatch_ended_total", Help: "Attempts that ended while this matchmaker led."}, []string{"outcome"}),
 		turns: with.NewHistogram(prometheus.HistogramOpts{
 			Name: "tess_dispatch_turn_seconds", Help: "Length of one turn of the leader's loop.", Buckets: prometheus.ExponentialBuckets(1e-4, 4, 8),
 		}),

@@ -114,7 +114,7 @@ func (r *reconciler) hear(rel *relay, ask *api.Ask) {
 		// The pilot may have been started again. If the old one lives after all, its next request revives it.
 		old := p.site.pilots[p.name]
 		p.site.pilots[p.name] = p
-		if old != nil && old != p && !old.expired {
+		if old != nil && old != p && !old.expired && old.replaceable() {
 			r.expire(old)
 		}
 	}
@@ -125,6 +125,12 @@ func (r *reconciler) hear(rel *relay, ask *api.Ask) {
 	p.request, p.relay, p.open, p.fresh = req, rel, true, true
 	p.heard, p.hungUp, p.expired = r.now, 0, false
 	r.enqueue(p, u)
+}
+
+// replaceable reports whether a newcomer with p's name may be taken for its successor. Two machines can come by one name,
+// so a pilot that may be at work keeps its lease unless its connection has broken.
+func (p *pilot) replaceable() bool {
+	return p.hungUp > 0 || p.request != nil && !slices.ContainsFunc(p.attempts, func(a *attempt) bool { return a.seen })
 }
 
 // reconcile compares what p last said with what the log says, logs what follows, and answers p if there is news.
@@ -242,6 +248,12 @@ func (r *reconciler) takeRequest(p *pilot) {
 	if p.enrolled && p.request.GetLeaving() && len(p.attempts) > 0 {
 		r.sched.Reclaimed(p.site.name)
 	}
+	r.hearTrouble(p)
+	for _, h := range p.request.GetHeld() {
+		if a := r.own(p, h.GetId()); a != nil {
+			r.hearStuck(a, h)
+		}
+	}
 	r.enrol(p)
 	r.sched.SetCongested(p.id, p.request.GetBacklogBytes() > congestedBytes)
 	for _, h := range p.request.GetHeld() {
@@ -261,7 +273,7 @@ func (r *reconciler) takeRequest(p *pilot) {
 		}
 		if a.phase == api.Held_PHASE_UPLOADING {
 			r.sched.Release(a.id)
-		} else if !a.stalled {
+		} else if !a.stalled && !h.GetStuck() {
 			r.lastProgress = r.now
 		}
 	}
@@ -273,7 +285,7 @@ const congestedBytes = 100 << 20
 // enrol tells the scheduler whether p takes work, and of any attempts on it that the scheduler does not know.
 func (r *reconciler) enrol(p *pilot) {
 	req := p.request
-	takesWork := !req.GetLeaving() && !p.dismissed && !p.site.draining && p.hungUp == 0 && r.now >= p.restUntil
+	takesWork := !req.GetLeaving() && !p.dismissed && !p.site.draining && p.hungUp == 0 && r.now >= p.restUntil && !r.troubled[p]
 	// While a pilot stays enrolled, the scheduler itself has made every attempt that is new on it.
 	known := takesWork && p.enrolled
 	if known && req.TimeLeftS == nil && !req.GetMachine().GetOneUser() {
@@ -294,7 +306,10 @@ func (r *reconciler) enrol(p *pilot) {
 	for _, a := range p.attempts {
 		j := a.job
 		a.job = nil
-		if known || a.ending || r.sched.Counts(a.id, p.id) {
+		if a.stuck != api.Trouble_TROUBLE_UNSPECIFIED && !a.ending && r.orphans[a.id.JobID] == a && !r.sched.Offers(a.id.JobID) {
+			r.offerOrphan(a, r.job(a.id.JobID)) // its task has been read afresh since
+		}
+		if known || a.ending || a.stuck != api.Trouble_TROUBLE_UNSPECIFIED || r.sched.Counts(a.id, p.id) {
 			continue
 		}
 		r.withdrawOffer(a)

@@ -16,8 +16,12 @@ func (s *Service) vetReports(ctx context.Context, asks []*api.Ask) {
 	var requests []*api.SyncRequest
 	var claimed []*api.Stored
 	for _, a := range asks {
+		for _, h := range a.GetRequest().GetHeld() {
+			h.GetUsage().Fit()
+		}
 		for _, report := range a.GetRequest().GetReports() {
 			withReceipts := report.GetStored()
+			report.Fit()
 			s.vet(report)
 			if report.GetStored() != nil {
 				reports, requests, claimed = append(reports, report), append(requests, a.GetRequest()), append(claimed, withReceipts)
@@ -33,7 +37,7 @@ func (s *Service) vetReports(ctx context.Context, asks []*api.Ask) {
 		case verdict == receipts.Kept:
 		case verdict == receipts.Pending:
 			request.Reports = slices.DeleteFunc(request.Reports, func(r *api.Report) bool { return r == report })
-			request.Held = append(request.Held, &api.Held{Id: report.GetId(), Phase: api.Held_PHASE_UPLOADING, Usage: report.GetUsage()})
+			request.Held = append(request.Held, report.AsUpload())
 		case queue.Finished(report.GetOutcome()):
 			report.Stored, report.Outcome, report.Reason = nil, api.Outcome_OUTCOME_SYSTEM_FAULT, "the stores lost its output before it could commit"
 		default:

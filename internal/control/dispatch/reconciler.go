@@ -40,11 +40,13 @@ type reconciler struct {
 	tasks    map[uint64]*queue.Task     // those whose jobs may be bound
 	skipped  map[uint64]map[uint64]bool // by task: files that no origin has, and that its jobs go on without
 	attempts map[schedule.AttemptID]*attempt
-	orphans  map[schedule.JobID]*attempt // live in the log, but their pilots' leases have run out
-	pilots   map[uint64]*pilot           // by incarnation
-	due      [answerable + 1][]*pilot    // to be reconciled, by urgency
-	relays   map[string]*relay           // by session
-	contact  map[string]*contact         // by region
+	unlogged map[schedule.JobID][]*attempt // by whole job: those whose bindings are on their way to the log
+	orphans  map[schedule.JobID]*attempt   // live in the log, but their pilots' leases have run out
+	pilots   map[uint64]*pilot             // by incarnation
+	due      [answerable + 1][]*pilot      // to be reconciled, by urgency
+	troubled map[*pilot]bool               // those that say that they get nowhere
+	relays   map[string]*relay             // by session
+	contact  map[string]*contact           // by region
 	caches   map[string]*cache
 	sites    map[string]*site
 
@@ -56,12 +58,18 @@ type reconciler struct {
 	cursor  int      // the next in roll
 	toCheck int
 
+	toLookAt []uint64        // the tasks that this round of sweeps has yet to reach
+	suspects map[uint64]bool // tasks that the scheduler may have forgotten
+	judging  bool            // the write that will tell is on its way to the log
+
 	pending  batch
 	inFlight chan batch
 
 	lastSweep, nextSweep, nextLent float64
 	graceUntil                     float64 // no lease runs out before this
 	storesFull, keepUntold         bool
+	storesUp                       int
+	lastCommit                     float64
 	pieces                         bool    // every member knows them
 	lastProgress                   float64 // when a job last committed or computed, or none was due to
 }
@@ -75,6 +83,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 		wake: make(chan struct{}, 1), heavy: make(chan struct{}, 1), dir: cfg.Node.Directory(), inFlight: make(chan batch, maxInFlight),
 		views: map[uint64]*queue.View{}, holding: map[uint64]bool{}, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
 		attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
+		unlogged: map[schedule.JobID][]*attempt{}, suspects: map[uint64]bool{}, troubled: map[*pilot]bool{},
 		contact: map[string]*contact{}, inherited: map[string][]schedule.AttemptID{},
 		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, caches: map[string]*cache{}, sites: map[string]*site{},
 	}
@@ -240,7 +249,9 @@ func (r *reconciler) sweep() {
 	r.sweepSites()
 	r.sweepRelays()
 	r.sweepCaches()
+	r.sweepTasks()
 	stores, full := 0, 0
+	r.storesUp = 0
 	nodes := r.Nodes()
 	r.keepUntold = r.Known(queue.KeepUntold)
 	if r.Known(queue.Pieces) && !r.pieces {
@@ -250,6 +261,9 @@ func (r *reconciler) sweep() {
 	for _, n := range nodes {
 		if n.GetNode().GetRole() == api.Role_ROLE_STORE {
 			stores++
+			if n.GetUp() {
+				r.storesUp++
+			}
 			if n.GetStatus().GetFull() {
 				full++
 			}

@@ -8,8 +8,11 @@ package dispatch
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net/http"
+	"runtime/debug"
 	"sync/atomic"
+	"time"
 
 	"connectrpc.com/connect"
 
@@ -37,6 +40,13 @@ type Service struct {
 	cfg     Config
 	metrics *metrics
 	current atomic.Pointer[reconciler]
+	crash   atomic.Pointer[crash] // the newest
+}
+
+// A crash is a panic of the loop.
+type crash struct {
+	at    time.Time
+	cause string
 }
 
 // maxRequest bounds a relay's or a cache's request, in bytes.
@@ -74,7 +84,17 @@ func (s *Service) Lead(ctx context.Context) {
 	}
 }
 
-func (s *Service) runGeneration(ctx context.Context) error {
+// runGeneration turns a panic into an error. Its cause may be in the log, and would then end each leader in turn,
+// with none left to take the command that cancels it.
+func (s *Service) runGeneration(ctx context.Context) (err error) {
+	defer func() {
+		if p := recover(); p != nil {
+			err = fmt.Errorf("panic: %v", p)
+			s.crash.Store(&crash{time.Now(), err.Error()})
+			s.metrics.panics.Inc()
+			s.cfg.Node.Log.Error("the dispatcher has crashed; please report this bug", "panic", p, "stack", string(debug.Stack()))
+		}
+	}()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	r, err := newReconciler(ctx, s.cfg, s.metrics)

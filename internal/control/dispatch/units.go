@@ -20,29 +20,82 @@ func (r *reconciler) Waiting(task uint64, from, to uint32) (units []schedule.Job
 	v := r.view(task)
 	for n := from; v != nil && n < to; n++ {
 		if may, err := v.MayWait(n); r.check(err) && may {
-			if j, err := v.Job(n); r.check(err) && !r.holdForRules(j) {
-				for _, p := range j.WaitingPieces(0, allSteps) {
-					units = append(units, r.waitingUnit(task, p))
-				}
+			if j, err := v.Job(n); r.check(err) {
+				units = append(units, r.waitingUnits(j, 0, allSteps)...)
 			}
 		}
 	}
 	return units
 }
 
-// offer gives the scheduler what now waits of a job's steps from id.Piece up to end.
-func (r *reconciler) offer(id schedule.JobID, end uint32) { r.offerFrom(nil, id, end) }
-
-// offerFrom is offer for a job that may have been read already.
-func (r *reconciler) offerFrom(j *queue.Job, id schedule.JobID, end uint32) {
-	if j == nil {
-		j = r.job(id)
-	}
-	if j != nil && !r.holdForRules(j) {
-		for _, p := range j.WaitingPieces(id.Piece, end) {
-			r.sched.Offer(r.waitingUnit(id.Task, p))
+// offer gives the scheduler all that now waits of a job, in place of what it has.
+func (r *reconciler) offer(id schedule.JobID) {
+	delete(r.suspects, id.Task)
+	if j := r.job(id); j != nil {
+		for _, u := range r.waitingUnits(j, 0, allSteps) {
+			r.sched.Offer(u)
 		}
 	}
+}
+
+// offerChange gives the scheduler the steps up to end that a change says wait. Their job may have been read already.
+// A stopped task is opened for them: one job may be released from a held task, and one that runs goes on.
+func (r *reconciler) offerChange(c queue.Change, j *queue.Job, end uint32) {
+	if j == nil {
+		j = r.job(schedule.JobID{Task: c.Task.ID, Job: c.Job})
+	}
+	if j == nil {
+		return
+	}
+	for _, u := range r.waitingUnits(j, c.First, end) {
+		if r.tasks[c.Task.ID] == nil {
+			r.open(c.Task)
+		}
+		r.sched.Offer(u)
+	}
+}
+
+// waitingUnits is the one way from the log to the scheduler. It returns the steps from first up to end that wait in
+// the log, less those whose bindings are on their way there. If one of those is refused, the job is offered again.
+func (r *reconciler) waitingUnits(j *queue.Job, first, end uint32) (units []schedule.Job) {
+	pieces, id := j.WaitingPieces(first, end), schedule.JobID{Task: j.Task.ID, Job: j.Number}
+	if len(pieces) == 0 || r.holdForRules(j) {
+		return nil
+	}
+	if err := queue.CheckJobBytes(j.Sizes); err != nil {
+		r.fail(id, err.Error())
+		return nil
+	}
+	for _, a := range r.unlogged[id] {
+		pieces = without(pieces, a)
+	}
+	for _, p := range pieces {
+		units = append(units, r.waitingUnit(id.Task, p))
+	}
+	return units
+}
+
+// without returns what is left of some pieces beside a's steps. A merge counts as the step after the last.
+func without(pieces []*queue.Piece, a *attempt) (left []*queue.Piece) {
+	first, end := a.id.Piece, max(a.end, a.id.Piece+1)
+	for _, p := range pieces {
+		if end <= p.First || first >= max(p.End, p.First+1) {
+			left = append(left, p)
+			continue
+		}
+		if p.First < first {
+			left = append(left, p.Job.Piece(p.First, first))
+		}
+		if end < p.End {
+			left = append(left, p.Job.Piece(end, p.End))
+		}
+	}
+	return left
+}
+
+// fail ends a job that can never run.
+func (r *reconciler) fail(id schedule.JobID, reason string) {
+	r.log(&queue.Op{Fail: &queue.Fail{Task: id.Task, Job: id.Job, Reason: api.Clip(reason)}}, func(bool) { r.offer(id) })
 }
 
 // waitingUnit leaves out the inputs that the job will skip, or it would wait for them for ever.
@@ -60,14 +113,14 @@ func (r *reconciler) lacksInput(id schedule.JobID, file uint64, reason string) {
 	id.Piece = 0
 	r.sched.WithdrawJob(id.Task, id.Job)
 	if j := r.job(id); j == nil || j.MaySkip() == 0 || !j.Steps.PerInput {
-		r.log(&queue.Op{Fail: &queue.Fail{Task: id.Task, Job: id.Job, Reason: reason}}, func(bool) { r.offer(id, allSteps) })
+		r.fail(id, reason)
 		return
 	}
 	if r.skipped[id.Task] == nil {
 		r.skipped[id.Task] = map[uint64]bool{}
 	}
 	r.skipped[id.Task][file] = true
-	r.offer(id, allSteps)
+	r.offer(id)
 }
 
 func unit(task uint64, p *queue.Piece) schedule.Job {
@@ -79,6 +132,9 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		End: p.End, Steps: uint32(j.Steps.Count()), Share: 1, Room: p.Room,
 	}
 	u.Next, u.CutFrom = p.Progress()
+	if j.Task.Progress.GetHold() != "" { // the job would be held again at the end of a piece
+		u.CutFrom = u.End
+	}
 	u.Needs.Disk += p.Room
 	if j.Saves {
 		u.Needs.Time = 0 // it can carry on elsewhere

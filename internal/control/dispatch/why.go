@@ -55,6 +55,8 @@ func (r *reconciler) whyRunning(a *attempt) string {
 	switch {
 	case p.expired:
 		return fmt.Sprintf("%s has been silent for %s; the job goes to the next free slot unless that pilot returns first", where, human(r.now-p.heard))
+	case r.troubled[p] && (a.stuckSince > 0 || a.phase == api.Held_PHASE_UPLOADING):
+		return fmt.Sprintf("%s %s; if that lasts, the job goes to a pilot that can finish it, at no cost in tries", where, troubleWords(p.request.GetTrouble()))
 	case a.phase == api.Held_PHASE_UPLOADING:
 		return "it has ended on " + where + ", which is storing its output"
 	case a.usage.GetUnsaved() != "":
@@ -75,6 +77,9 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	}
 	if r.storesFull {
 		say("the stores are full, so no job starts until an admin frees space")
+	}
+	if len(r.troubled) > 0 {
+		say("%d pilots get no work, since their disks hang or they cannot reach the stores; `tess grid` names them", len(r.troubled))
 	}
 	if w.Pilots == 0 {
 		say("no pilot takes work at the moment; it starts when a site lends a machine")

@@ -82,6 +82,7 @@ func Open(t testing.TB, dir string, shape localgrid.Shape, program string) *Grid
 		t.Fatal(err)
 	}
 	t.Cleanup(func() {
+		g.checkLogs()
 		if t.Failed() {
 			g.printLogs()
 		}
@@ -95,6 +96,18 @@ func Open(t testing.TB, dir string, shape localgrid.Shape, program string) *Grid
 	}
 	t.Cleanup(g.Admin.Close)
 	return g
+}
+
+// checkLogs fails the test if a server has had to recover from a bug of its own.
+func (g *Grid) checkLogs() {
+	for _, p := range g.Processes() {
+		log, _ := os.ReadFile(g.LogPath(p.Name))
+		for line := range strings.Lines(string(log)) {
+			if strings.Contains(line, "please report this bug") {
+				g.t.Errorf("%s: %s", p.Name, line)
+			}
+		}
+	}
 }
 
 func (g *Grid) printLogs() {

@@ -1,0 +1,18 @@
+package dispatch
+
+import "context"
+
+// ForgetWaiting has the scheduler drop a task's first job, as a bug would.
+func (s *Service) ForgetWaiting(ctx context.Context, task uint64) bool {
+	forgot, _ := ask(ctx, s, func(r *reconciler) bool {
+		had := r.tasks[task] != nil && r.sched.HasWaiting(task)
+		r.sched.WithdrawJob(task, 0)
+		return had && !r.sched.HasWaiting(task)
+	})
+	return forgot
+}
+
+// Crash has the loop panic.
+func (s *Service) Crash(ctx context.Context) {
+	_, _ = ask(ctx, s, func(*reconciler) bool { panic("on purpose") })
+}
