@@ -65,15 +65,41 @@ func (p placer) place(local string) ([]string, error) {
 			return nil, unclear(local, best.name(), other.name())
 		}
 	}
+	if p.condor {
+		return p.placeInput(local, top, names)
+	}
 	// It arrives at the top too, as in a submission, if the jobs may look for it there and nothing else has that name.
 	sought := p.namesAlone(top) || !p.has(best.name()) && p.spells(typed)
-	if p.condor { // whose jobs get only the folders that they name, and other inputs under their last names
-		sought = len(p.namesakes(top)) == 0
-	}
 	if sought && !p.has(top) && !slices.Contains(names, top) {
 		names = append(names, top)
 	}
 	return names, nil
+}
+
+// placeInput settles the names of a file for the jobs of a submit file, which get only the inputs that they name.
+// A new file reaches them in a folder that they transfer, or else at the top, where it must not meet another.
+func (p placer) placeInput(local, top string, names []string) ([]string, error) {
+	transfers, name := condor.Transfers(p.has), names[0]
+	if p.has(name) {
+		return names, nil
+	}
+	atTop := true
+	switch {
+	case !strings.HasPrefix(name, condor.HereDir):
+		atTop = name == top
+	case !transfers.Known():
+		names = append(names, top)
+	case transfers.InFolder(name):
+		atTop = transfers.AtTop(name, false)
+	default:
+		names = []string{top}
+	}
+	for _, other := range p.namesakes(top) {
+		if atTop && transfers.AtTop(other, p.isFolder(other)) {
+			return nil, fmt.Errorf("%s is new, and would arrive as %s, as %s may: rename it, or say which is meant, as in --send-as %[3]s=%[1]s", local, top, other)
+		}
+	}
+	return slices.Compact(names), nil
 }
 
 // spots lists the ends of a path that fit the bundle and stand for no other local file, longest first.
@@ -133,6 +159,9 @@ func (p placer) placeNew(local, abs, top string) ([]string, error) {
 		if !isOther(source, abs) && (p.condor || !p.namesAlone(top)) {
 			return nil, unclear(local, name, "a new "+top)
 		}
+	}
+	if p.condor {
+		return p.placeInput(local, top, []string{top})
 	}
 	return []string{top}, nil
 }

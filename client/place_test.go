@@ -2,8 +2,11 @@ package client
 
 import (
 	"errors"
+	"maps"
 	"os"
+	"path"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -53,7 +56,7 @@ func TestAResentFileGoesWhereItsPathSaysOrIsRefused(t *testing.T) {
 		{sent: here + "a/in " + here + "b/in", command: condor.RunnerPath, send: "in", want: refused},
 		{sent: condor.RunnerPath, command: condor.RunnerPath, send: "run.sh", want: "run.sh"},
 		{sent: "config " + here + "plugin/config", command: condor.RunnerPath, send: "config", want: "config"},
-		{sent: here + "config " + here + "plugin/x", local: "config", command: condor.RunnerPath, send: "plugin/config", want: here + "plugin/config"},
+		{sent: here + "config " + here + "plugin/x", local: "config", command: condor.RunnerPath, send: "plugin/config", want: refused},
 		{sent: here + "data/a", command: condor.RunnerPath, send: "data/b", want: here + "data/b b"},
 	} {
 		dir := t.TempDir()
@@ -65,6 +68,50 @@ func TestAResentFileGoesWhereItsPathSaysOrIsRefused(t *testing.T) {
 		}
 		t.Chdir(filepath.Join(dir, c.in))
 		names, err := placer{sentOf(t, c.sent), []string{c.command}, c.command == condor.RunnerPath}.place(c.send)
+		if got := strings.Join(names, " "); err == nil && got != c.want || err != nil && (c.want != refused || !strings.Contains(err.Error(), refused)) {
+			t.Errorf("%+v: got %q, %v", c, got, err)
+		}
+	}
+}
+
+func TestANewFileReachesTheJobsOfASubmitFileAndMeetsNoInput(t *testing.T) {
+	const here, refused = condor.HereDir, "say which"
+	for _, c := range []struct{ inputs, send, want string }{
+		{"data", "data/b", here + "data/b"},
+		{"data/", "data/b", here + "data/b"},
+		{"data/a", "data/b", "b"},
+		{"data, other/x", "data/x", here + "data/x"},
+		{"data/a, other", "data/x", "x"},
+		{"data/a, other/x", "data/x", refused},
+		{"data/, other/x", "data/x", refused},
+		{"other", "x", "x"},
+		{"other/", "x", refused},
+		{"other/x", "x", refused},
+		{"other, other/x", "x", refused},
+		{"other/x", "other/x", here + "other/x"},
+	} {
+		dir := t.TempDir()
+		t.Chdir(dir)
+		err := errors.Join(os.Mkdir("data", 0o700), os.Mkdir("other", 0o700), os.WriteFile("data/a", nil, 0o600), os.WriteFile("other/x", nil, 0o600),
+			os.WriteFile("job.sub", []byte("shell = :\ntransfer_input_files = "+c.inputs+"\nqueue"), 0o600))
+		file, readErr := condor.Read("job.sub", dir)
+		if err := errors.Join(err, readErr); err != nil {
+			t.Fatal(err)
+		}
+		plan, err := file.Plan(dir, condor.Options{})
+		if err != nil {
+			t.Fatal(err)
+		}
+		sent := slices.Collect(maps.Keys(plan.Data))
+		for _, name := range []string{here + "data/a", here + "other/x"} {
+			if plan.Send[name]+plan.Send[path.Dir(name)] != "" {
+				sent = append(sent, name)
+			}
+		}
+		if err := os.WriteFile(c.send, nil, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		names, err := placer{sentOf(t, strings.Join(sent, " ")), condor.Command(), true}.place(c.send)
 		if got := strings.Join(names, " "); err == nil && got != c.want || err != nil && (c.want != refused || !strings.Contains(err.Error(), refused)) {
 			t.Errorf("%+v: got %q, %v", c, got, err)
 		}

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"maps"
 	"regexp"
@@ -81,10 +80,8 @@ func gatherTask(cmd *cobra.Command, given *taskOptions, taskFile, condorFile str
 	switch {
 	case taskFile != "":
 		options, err = readTaskFile(taskFile)
-	case condorFile != "" && (len(given.Command) > 0 || len(given.Dataset) > 0 || given.Count > 0):
-		err = errors.New("a submit file has its own command and jobs, so --condor takes no command, --dataset or --count")
 	case condorFile != "":
-		options, notes, err = readCondorFile(condorFile)
+		options, notes, err = readCondorFile(condorFile, given)
 	}
 	if err != nil {
 		return client.Submission{}, err

@@ -3,9 +3,7 @@ package cli
 import (
 	"bytes"
 	"cmp"
-	"errors"
 	"fmt"
-	"maps"
 	"path/filepath"
 	"reflect"
 	"regexp"
@@ -15,8 +13,6 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
-	"example.org/tess/client"
-	"example.org/tess/internal/syntax/condor"
 	"example.org/tess/internal/syntax/textfile"
 )
 
@@ -163,37 +159,4 @@ func (s *settings) UnmarshalYAML(node *yaml.Node) error {
 		*s = append(*s, pair[0].Value+"="+strings.Join(values, ","))
 	}
 	return nil
-}
-
-// readCondorFile turns an HTCondor submit file into listed jobs, and notes what works differently.
-func readCondorFile(path string) (o *taskOptions, notes []string, err error) {
-	dir, err := filepath.Abs(".")
-	if err != nil {
-		return nil, nil, err
-	}
-	file, err := condor.Read(path, dir)
-	if err != nil {
-		return nil, nil, err
-	}
-	plan, err := file.Plan(dir)
-	if err != nil {
-		return nil, nil, fmt.Errorf("%s: %w", path, err)
-	}
-	o = &taskOptions{
-		Name: file.Name, Image: file.Jobs[0].Image, Command: words{"sh", condor.RunnerPath}, Output: list{condor.Output},
-		files: []client.File{{Name: condor.RunnerPath, Data: []byte(condor.Runner)}},
-	}
-	for _, name := range slices.Sorted(maps.Keys(plan.Send)) {
-		o.files = append(o.files, client.File{Name: name, Path: plan.Send[name]})
-	}
-	for i, job := range file.Jobs {
-		if job.Image != o.Image {
-			return nil, nil, errors.New("container_image differs between jobs, and a task has one image: use a submit file for each")
-		}
-		o.Jobs = append(o.Jobs, jobOptions{
-			needOptions: needOptions{Cores: job.Cores, Memory: job.Memory, Disk: job.Disk, Time: job.Time, Arch: job.Arch},
-			Args:        words{plan.Scripts[i]},
-		})
-	}
-	return o, append(file.Notes, "tess get TASK DIR puts what HTCondor would bring back in DIR/JOB/"+condor.Output), nil
 }

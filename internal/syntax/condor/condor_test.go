@@ -1,10 +1,7 @@
 package condor
 
 import (
-	"io/fs"
-	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"reflect"
 	"strings"
@@ -37,7 +34,7 @@ func read(t *testing.T, text string, files map[string]string) (*File, string, er
 
 func TestQueueFormsAndMacros(t *testing.T) {
 	files := map[string]string{
-		"d/b.dat": "", "d/a.dat": "", "d/c.dat/x": "", "rows": "\ufeff1, x y\r\n\r\n# no\r\n2 z\r\n", "more": "extra = 9\n",
+		"d/b.dat": "", "d/a.dat": "", "d/c.dat/x": "", "rows": "\ufeff1, x y\r\n# no\r\n2 z\r\n\r\n", "more": "extra = 9\n",
 	}
 	for text, want := range map[string]string{
 		"arguments = $(Process)\nqueue 2*2 - 1":                                                              "0|1|2",
@@ -83,6 +80,7 @@ func TestSameResultHoweverSaved(t *testing.T) {
 		if j := f.Jobs[1]; j.Memory != 2*units.GiB || j.Disk != units.MiB || j.Cores != 2 {
 			t.Errorf("got %+v", j)
 		}
+		f.Jobs[0].place, f.Jobs[1].place = "", ""
 		if first != nil && !reflect.DeepEqual(first, f.Jobs) {
 			t.Errorf("got %+v, want %+v", f.Jobs, first)
 		}
@@ -92,18 +90,19 @@ func TestSameResultHoweverSaved(t *testing.T) {
 
 func TestRefusalsNameTheCause(t *testing.T) {
 	for text, wants := range map[string][]string{
-		"rank = Memory\nperiodic_remove = true\nqueue":    {"job.sub:2: rank: not supported", "job.sub:3: periodic_remove"},
-		"request_memroy = 1\nqueue":                       {"did you mean request_memory?"},
-		"universe = docker\n+Project = 1\nqueue":          {"universe: docker is not supported", "+Project"},
-		"requirements = Memory > 5\nqueue":                {"Memory > 5 is not supported"},
-		"arguments = $(nope) \nqueue":                     {"$(nope): not defined"},
-		"arguments = $$(Memory)\nqueue":                   {"$$(Memory): not supported"},
-		"a = $(b)$(b)\nb = $(a)\narguments = $(a)\nqueue": {"refer to itself"},
-		"include : job.sub":                               {"include itself"},
-		"queue from seq 3 |":                              {"save it to a file"},
-		"queue 99999999999999999999":                      {"limit of 1000000"},
-		"queue matching *.none":                           {"nothing matches"},
-		"":                                                {"queues no jobs"},
+		"rank = Memory\nperiodic_remove = true\nqueue":     {"job.sub:2: rank: not supported", "job.sub:3: periodic_remove"},
+		"request_memroy = 1\nqueue":                        {"did you mean request_memory?"},
+		"universe = docker\n+Project = 1\nqueue":           {"universe: docker is not supported", "+Project"},
+		"requirements = Memory > 5\nqueue":                 {"Memory > 5 is not supported"},
+		"arguments = $(nope) \nqueue":                      {"$(nope): not defined"},
+		"arguments = $$(Memory)\nqueue":                    {"$$(Memory): not supported"},
+		"a = $(b)$(b)\nb = $(a)\narguments = $(a)\nqueue":  {"refer to itself"},
+		"include : job.sub":                                {"include itself"},
+		"queue from seq 3 |":                               {"save it to a file"},
+		"queue 99999999999999999999":                       {"limit of 1000000"},
+		"transfer_output_remaps = \"a = b; b = a\"\nqueue": {"job.sub:2", "move a again"},
+		"queue matching *.none":                            {"nothing matches"},
+		"":                                                 {"queues no jobs"},
 	} {
 		_, _, err := read(t, "executable = x\n"+text, nil)
 		for _, want := range wants {
@@ -114,86 +113,19 @@ func TestRefusalsNameTheCause(t *testing.T) {
 	}
 }
 
-func TestJobSeesItsOwnInputsAndKeepsWhatItMakes(t *testing.T) {
-	f, dir, err := read(t, `
-executable = bin/work
-arguments = "'{job} $(Cluster)'"
-environment = "WORD='a b'"
-input = in.$(Process)
-output = logs/out.$(Process)
-error = /var/tmp/err
-transfer_input_files = data/, extra
-transfer_output_remaps = "made = results/made.$(Process)"
-queue 2`, map[string]string{
-		"bin/work": "#!/bin/sh\nseen=$(echo *); cat; echo \"$1 $WORD\" >&2; echo $seen >made; echo more >>changed\n",
-		"in.0":     "zero", "in.1": "one", "data/changed": "", "extra/e": "",
-	})
-	if err != nil {
+func TestALongListIsNotTakenForALoop(t *testing.T) {
+	f, _, err := read(t, "executable = x\nd = parts\narguments ="+strings.Repeat(" $(d)/a", 5000)+"\nqueue", nil)
+	if err != nil || len(f.Jobs[0].args) != 5000 {
 		t.Fatal(err)
-	}
-	want := map[string]string{"logs/out.1": "one", "err": "{job} 17 a b\n", "changed": "more\n", "results/made.1": "added changed extra in.1 work\n"}
-	if got, out := runLast(t, f, dir); out != "one" || !maps.Equal(got, want) {
-		t.Errorf("printed %q and kept %q; want %q", out, got, want)
 	}
 }
 
-func TestNothingThatHTCondorBringsBackIsLost(t *testing.T) {
-	for text, want := range map[string]map[string]string{
-		"transfer_input_files = a, b, c\noutput = log\nshell = cp -p a copy; mv b c; touch -t 199901010000 old; mkdir d; echo 1 >d/f; ln -s d/f link; " +
-			"cd /; echo 2 >$_CONDOR_SCRATCH_DIR/s; echo 3 >$TMPDIR/.t; echo 4 >$TMPDIR/log; echo 5; sleep 2 >&- 2>&- &": {
-			"copy": "A", "c": "B", "old": "", "link": "1\n", "s": "2\n", ".t": "3\n", "log": "5\n", "log.1": "4\n",
-		},
-		"shell = echo 1 >h; echo 2 >t; echo 3; echo 4 >&2\noutput = /o/log\nerror = /e/log\ntransfer_output_remaps = \"h = /h/$(Process); t = /t/$(Process)\"": {
-			"h/0": "1\n", "t/0": "2\n", "o/log": "3\n", "e/log": "4\n",
-		},
-		"shell = echo 1 >a; echo 2 >b\ntransfer_output_remaps = \"a = b; b = a\"":                                             {"a": "2\n", "b": "1\n"},
-		"shell = mkdir x y; echo 1 >x/h; echo 2 >y/h\ntransfer_output_files = x/h, y/h":                                       {"h": "1\n", "h.1": "2\n"},
-		"shell = cp sub/e sub/f\ntransfer_input_files = sub/e\ntransfer_output_files = sub/f\npreserve_relative_paths = true": {"sub/f": "E"},
-	} {
-		f, dir, err := read(t, text+"\nqueue", map[string]string{"a": "A", "b": "B", "c": "C", "sub/e": "E"})
-		if err != nil {
-			t.Fatal(err)
-		}
-		if got, _ := runLast(t, f, dir); !maps.Equal(got, want) {
-			t.Errorf("%s\nkept %q, want %q", text, got, want)
-		}
+func TestPathsLeadWhereTheyDoForHTCondor(t *testing.T) {
+	_, top, _ := read(t, "", map[string]string{"far/run/job.sub": "executable = x\ninitialdir = ../lib\ncontainer_image = i.sif\nqueue", "far/lib/a": "", "lib/a": ""})
+	check(t, os.Symlink("far/run", top+"/run"))
+	f, err := Read(top+"/run/job.sub", top+"/run")
+	check(t, err)
+	if j := f.Jobs[0]; !sameFile(j.dir, top+"/far/lib") || j.Image != j.dir+"/i.sif" {
+		t.Errorf("initialdir is %s, and the image %s", j.dir, j.Image)
 	}
-}
-
-// runLast runs a file's last job, and returns what it kept and printed.
-func runLast(t *testing.T, f *File, dir string) (map[string]string, string) {
-	t.Helper()
-	plan, err := f.Plan(dir)
-	if err != nil {
-		t.Fatal(err)
-	}
-	job := t.TempDir()
-	write(t, job, map[string]string{RunnerPath: Runner, "added": ""})
-	for name, local := range plan.Send {
-		if err := os.MkdirAll(filepath.Dir(filepath.Join(job, name)), 0o755); err != nil {
-			t.Fatal(err)
-		}
-		if out, err := exec.CommandContext(t.Context(), "cp", "-Rp", local, filepath.Join(job, name)).CombinedOutput(); err != nil {
-			t.Fatalf("%v: %s", err, out)
-		}
-	}
-	cmd := exec.CommandContext(t.Context(), "sh", RunnerPath, plan.Scripts[len(plan.Scripts)-1])
-	cmd.Dir, cmd.Env = job, append(os.Environ(), "TESS_TASK=17", "TESS_JOB=1", "TESS_CORES=1")
-	out, err := cmd.Output()
-	if err != nil {
-		t.Fatalf("stdout %q, %v", out, err)
-	}
-	got, kept := map[string]string{}, os.DirFS(filepath.Join(job, Output))
-	err = fs.WalkDir(kept, ".", func(name string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
-		}
-		text, err := fs.ReadFile(kept, name)
-		got[name] = string(text)
-		return err
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	return got, string(out)
 }

@@ -23,6 +23,8 @@ type Job struct {
 	Image        string // a local path, or one under /cvmfs
 	Arch         string // as Go names it
 
+	process        int    // its number in its cluster
+	place          string // the line that names its executable
 	dir            string // initialdir, which the other local paths are relative to
 	executable     string
 	installed      bool // the executable is on the machine, and is not sent
@@ -40,51 +42,6 @@ type Job struct {
 }
 
 type setter func(j *Job, value string) error
-
-// canonical folds the spellings that HTCondor treats as one.
-func canonical(name string) string {
-	name = strings.ToLower(name)
-	if attribute, ok := strings.CutPrefix(name, "my."); ok {
-		return "+" + attribute
-	}
-	switch name {
-	case "initial_dir", "job_iwd", "iwd":
-		return "initialdir"
-	case "jobbatchname", "+jobbatchname":
-		return "batch_name"
-	case "requestcpus", "requestmemory", "requestdisk", "requestgpus":
-		return "request_" + strings.TrimPrefix(name, "request")
-	case "+requestcpus", "+requestmemory", "+requestdisk":
-		return "request_" + strings.TrimPrefix(name, "+request")
-	case "args":
-		return "arguments"
-	case "env":
-		return "environment"
-	case "stdin":
-		return "input"
-	case "stdout":
-		return "output"
-	case "stderr":
-		return "error"
-	case "userlog":
-		return "log"
-	case "transferinputfiles", "transferoutputfiles":
-		return "transfer_" + strings.TrimSuffix(strings.TrimPrefix(name, "transfer"), "files") + "_files"
-	case "transferoutputremaps":
-		return "transfer_output_remaps"
-	case "transferexecutable":
-		return "transfer_executable"
-	case "shouldtransferfiles":
-		return "should_transfer_files"
-	case "whentotransferoutput":
-		return "when_to_transfer_output"
-	case "preserverelativepaths":
-		return "preserve_relative_paths"
-	case "containerimage":
-		return "container_image"
-	}
-	return name
-}
 
 func keywords() map[string]setter {
 	return map[string]setter{
@@ -114,7 +71,7 @@ func keywords() map[string]setter {
 		"+accountinggroup":        noted(accountNote),
 		"+projectname":            noted(accountNote),
 		"should_transfer_files":   oneOf("jobs share no file system with you", "yes", "if_needed"),
-		"when_to_transfer_output": oneOf("see --checkpoint for saving state", "on_exit", "on_success"),
+		"when_to_transfer_output": oneOf("a job that is interrupted starts afresh", "on_exit", "on_success"),
 		"universe":                oneOf("jobs are plain programs", "vanilla", "container"),
 		"notification":            setNotification,
 		"getenv":                  oneOf("name the variables under environment, with $ENV(NAME)", "false", "no"),
@@ -158,39 +115,6 @@ func setNotification(j *Job, v string) error {
 // noted accepts a keyword whose purpose tess serves in another way, and says so.
 func noted(note string) setter {
 	return func(j *Job, _ string) error { j.notes = append(j.notes, note); return nil }
-}
-
-func (p *parser) addJob(known map[string]setter) error {
-	job := Job{dir: p.dir}
-	names := slices.Sorted(maps.Keys(p.macros.job))
-	names = slices.AppendSeq(names, maps.Keys(p.macros.defined))
-	slices.Sort(names)
-	for _, name := range slices.Compact(names) {
-		set := known[name]
-		if set == nil {
-			continue
-		}
-		raw, _ := p.macros.lookup(name)
-		value, err := p.macros.expand(raw)
-		value = strings.TrimSpace(value)
-		if err == nil && value != "" {
-			err = set(&job, value)
-		}
-		if m := p.macros.defined[name]; err != nil && m != nil {
-			p.refuse(m, err)
-		} else if err != nil {
-			return fmt.Errorf("%s: %w", name, err)
-		}
-	}
-	if (job.executable == "") == (job.shell == "") && len(p.refusals) == 0 {
-		return errors.New("set either executable or shell before queue")
-	}
-	for _, note := range job.notes {
-		p.note(note)
-	}
-	p.file.Name = strings.ReplaceAll(job.batch, cluster, "")
-	p.file.Jobs = append(p.file.Jobs, job)
-	return nil
 }
 
 func oneOf(why string, values ...string) setter {
@@ -306,7 +230,16 @@ func setRemaps(j *Job, v string) error {
 		if strings.HasSuffix(to, "/") {
 			to += path.Base(from)
 		}
-		j.remaps[from] = to
+		if from = path.Clean(from); j.remaps[from] == "" { // the first rule for a name counts
+			j.remaps[from] = to
+		}
+	}
+	for _, from := range slices.Sorted(maps.Keys(j.remaps)) {
+		for to := path.Clean(j.remaps[from]); to != path.Dir(to); to = path.Dir(to) {
+			if to != from && j.remaps[to] != "" {
+				return fmt.Errorf("HTCondor would move %s again, by the rule for %s: give each file its final name", from, to)
+			}
+		}
 	}
 	return nil
 }
@@ -321,19 +254,30 @@ func setArguments(j *Job, v string) (err error) {
 }
 
 func setEnvironment(j *Job, v string) (err error) {
+	var entries []string
 	if strings.HasPrefix(v, `"`) {
-		j.env, err = splitQuoted(v)
+		entries, err = splitQuoted(v)
 	} else {
 		for entry := range strings.SplitSeq(strings.TrimSuffix(v, ";"), ";") {
-			j.env = append(j.env, strings.TrimLeft(entry, " \t"))
+			entries = append(entries, strings.TrimLeft(entry, " \t"))
 		}
 	}
-	for _, entry := range j.env {
+	for _, entry := range entries {
 		if name, _, ok := strings.Cut(entry, "="); !ok || name == "" {
 			return fmt.Errorf("%q is not NAME=VALUE", entry)
 		}
 	}
+	j.env = withSettings(j.env, entries)
 	return err
+}
+
+// withSettings lays some NAME=VALUE over others, and leaves both lists as they are.
+func withSettings(env, over []string) []string {
+	kept := slices.DeleteFunc(slices.Clone(env), func(old string) bool {
+		name := old[:strings.Index(old, "=")+1]
+		return slices.ContainsFunc(over, func(setting string) bool { return strings.HasPrefix(setting, name) })
+	})
+	return append(kept, over...)
 }
 
 // splitQuoted reads HTCondor's newer word syntax: the whole in double quotes, words with spaces

@@ -1,203 +1,203 @@
 package condor
 
 import (
+	"errors"
 	"fmt"
-	"go/ast"
-	goparser "go/parser"
-	"go/token"
-	"os"
-	"path/filepath"
 	"regexp"
-	"strconv"
+	"slices"
 	"strings"
 )
 
 // cluster stands for $(Cluster), the task's id, which is not known until the job runs.
-// Text files cannot contain it.
-const cluster = "\x00"
+const cluster = variableMark + "TESS_TASK" + variableMark
 
 // Macros that refer to each other can grow without bound, so one expansion has a budget.
 const (
-	maxLookups   = 1000
+	maxLookups   = 100_000
+	maxDepth     = 200
 	maxExpansion = 1 << 20
 )
 
-type macro struct{ name, value, place string }
+type macro struct {
+	name, value, place string
+	spent              bool // a queue statement has had it as a variable since
+}
 
 // macros holds the variables, whose names ignore case. Values expand when used, not when defined.
 type macros struct {
+	row     map[string]string // the queue statement's variables, which hide the others
 	defined map[string]*macro
-	job     map[string]string // the queue statement's variables, which hide the others
+	builtIn map[string]string // those of the job that is being queued, which any other hides
 	used    map[string]bool
 }
 
+// macroKey is the one spelling of a macro's name.
+func macroKey(name string) string {
+	name = strings.ToLower(name)
+	if attribute, ok := strings.CutPrefix(name, "my."); ok {
+		return "+" + attribute
+	}
+	return name
+}
+
+var plainReference = regexp.MustCompile(`\$\([^()]*\)`)
+
 func (m *macros) define(name, value, place string) *macro {
-	key := canonical(name)
-	value = reference.ReplaceAllStringFunc(value, func(ref string) string { // a macro may add to its earlier self
-		own, fallback, hasFallback := strings.Cut(strings.TrimSuffix(strings.TrimPrefix(ref, "$("), ")"), ":")
+	key := macroKey(name)
+	value = plainReference.ReplaceAllStringFunc(value, func(ref string) string { // a macro may add to its earlier self
+		own, fallback, hasFallback := strings.Cut(ref[2:len(ref)-1], ":")
 		switch old := m.defined[key]; {
-		case !strings.EqualFold(own, name):
-		case old != nil && len(old.value) < maxExpansion:
-			return old.value
-		case old == nil && hasFallback:
+		case macroKey(own) != key || !plainDefault.MatchString(fallback):
+		case old != nil && old.value == "" && hasFallback, old == nil && hasFallback && !predefined(key):
 			return fallback
+		case old != nil && !old.spent && len(old.value) < maxExpansion:
+			return old.value
 		}
 		return ref
 	})
-	m.defined[key] = &macro{name, value, place}
+	m.defined[key] = &macro{name: name, value: value, place: place}
 	return m.defined[key]
 }
 
-func (m *macros) lookup(name string) (string, bool) {
-	if m.used == nil {
-		m.used = map[string]bool{}
-	}
-	m.used[strings.ToLower(name)] = true
-	if value, ok := m.job[canonical(name)]; ok {
-		return value, true
-	}
-	if found := m.defined[canonical(name)]; found != nil {
-		return found.value, true
-	}
-	return "", false
+// predefined reports whether HTCondor has a value for a name that the file does not define.
+func predefined(key string) bool {
+	return slices.Contains([]string{
+		"cluster", "clusterid", "process", "procid", "itemindex", "row", "step", "jobid", "joblistid", "taskid", "node",
+		"arch", "opsys", "opsysver", "opsysandver", "opsysmajorver", "islinux", "iswindows", "spool",
+		"submit_file", "submit_time", "year", "month", "day",
+	}, key)
 }
 
-var reference = regexp.MustCompile(`\$(\$|\w*)\(([^()]*)\)`)
+func (m *macros) lookup(name string) (value string, found bool, _ error) {
+	key := macroKey(name)
+	m.used[key] = true
+	if value, ok := m.row[key]; ok {
+		return value, true, nil
+	}
+	if own := m.defined[key]; own != nil && own.spent {
+		return "", false, fmt.Errorf("the queue statement at %s has taken the name %s, and left it no value: define it again, or choose another name", own.place, name)
+	} else if own != nil {
+		return own.value, true, nil
+	}
+	value, found = m.builtIn[key]
+	switch {
+	case found || !predefined(key):
+		return value, found, nil
+	case m.builtIn != nil && strings.HasPrefix(key, "cluster"):
+		return "", false, errors.New("HTCondor starts a new cluster when the executable changes, and a task has one number: use a submit file for each executable")
+	}
+	return "", false, fmt.Errorf("HTCondor's own value of %s is not known here: define it, or choose another name", name)
+}
 
-// expand replaces references from the innermost outwards.
-func (m *macros) expand(text string) (string, error) {
-	const dollar = "\x00$\x00" // keeps $(DOLLAR) from starting a reference
-	for lookups := 0; strings.Contains(text, "$"); lookups++ {
-		at := reference.FindStringSubmatchIndex(text)
+// An expansion is the work of filling in one text.
+type expansion struct {
+	*macros
+	lookups, depth int
+}
+
+var errEndless = errors.New("keeps expanding: does it refer to itself?")
+
+// fill replaces the references in a text.
+func (m *macros) fill(text string) (string, error) { return (&expansion{macros: m}).expand(text) }
+
+// A badReference is the innermost reference that could not be filled.
+type badReference struct {
+	text string
+	err  error
+}
+
+func (b badReference) Error() string { return fmt.Sprintf("%.200s: %v", b.text, b.err) }
+
+var opening = regexp.MustCompile(`\$(\$|\w*)\(`)
+
+func (e *expansion) expand(text string) (string, error) {
+	e.depth++
+	defer func() { e.depth-- }()
+	var out strings.Builder
+	for {
+		at := opening.FindStringSubmatchIndex(text)
 		if at == nil {
-			break
+			return out.String() + text, nil
 		}
-		ref, function, argument := text[at[0]:at[1]], text[at[2]:at[3]], strings.TrimSpace(text[at[4]:at[5]])
-		if lookups > maxLookups || len(text) > maxExpansion {
-			return "", fmt.Errorf("%s keeps expanding: does it refer to itself?", ref)
+		function, rest := text[at[2]:at[3]], text[at[1]:]
+		if function == "" && strings.HasPrefix(rest, "(") { // a shell's arithmetic
+			out.WriteString(text[:at[1]])
+			text = rest
+			continue
 		}
-		value := dollar
-		if function != "" || !strings.EqualFold(argument, "DOLLAR") {
-			var err error
-			if value, err = m.call(function, argument, ref); err != nil {
-				return "", fmt.Errorf("%s: %w", ref, err)
+		end := closing(rest)
+		if end < 0 {
+			return "", badReference{text[at[0]:], errors.New("the bracket is not closed; " + asText)}
+		}
+		value, err := "", errEndless
+		if e.lookups++; e.lookups <= maxLookups && e.depth <= maxDepth && out.Len() <= maxExpansion {
+			value, err = e.call(function, rest[:end])
+		}
+		if errors.As(err, &badReference{}) {
+			return "", err
+		} else if err != nil {
+			return "", badReference{text[at[0] : at[1]+end+1], err}
+		}
+		out.WriteString(text[:at[0]] + value)
+		text = rest[end+1:]
+	}
+}
+
+// closing finds the bracket that closes one before the text.
+func closing(text string) int {
+	depth := 0
+	for i, r := range text {
+		switch r {
+		case '(':
+			depth++
+		case ')':
+			if depth--; depth < 0 {
+				return i
 			}
 		}
-		text = text[:at[0]] + value + text[at[1]:]
 	}
-	return strings.ReplaceAll(text, dollar, "$"), nil
+	return -1
 }
 
+const asText = "for text, write $(DOLLAR) in place of the $"
+
+// HTCondor leaves a reference as text if its name or its default has other characters than these.
 var (
-	pathFunction = regexp.MustCompile(`^F[pnx]+$`)
-	intFormat    = regexp.MustCompile(`^%0?\d{0,2}d$`)
+	plainName    = regexp.MustCompile(`^[\w./]+$`)
+	plainDefault = regexp.MustCompile(`^(?:[\w./$ ,\\:]|\([^)]*\))*$`)
+	deepBrackets = regexp.MustCompile(`\([^)]*\(`)
+	brackets     = regexp.MustCompile(`\([^()]*\)`)
+
+	errBrackets = errors.New("HTCondor ends this reference at an inner bracket: move the inner part to a macro of its own")
 )
 
-func (m *macros) call(function, argument, ref string) (string, error) {
-	switch function {
-	case "":
-		name, fallback, hasFallback := strings.Cut(argument, ":")
-		if value, ok := m.lookup(name); ok && (value != "" || !hasFallback) {
-			return value, nil
-		}
-		if !hasFallback {
-			return "", fmt.Errorf("not defined; define it, or write $(%s:) to mean nothing", name)
-		}
-		return fallback, nil
-	case "ENV":
-		name, fallback, hasFallback := strings.Cut(argument, ":")
-		if value, ok := os.LookupEnv(name); ok {
-			return value, nil
-		}
-		if !hasFallback {
-			return "", fmt.Errorf("%s is not in the environment", name)
-		}
-		return fallback, nil
-	case "BASENAME":
-		function = "Fnx"
-	case "DIRNAME":
-		function = "Fp"
+// variable works out $(NAME) or $(NAME:default).
+func (e *expansion) variable(body string) (string, error) {
+	name, fallback, hasFallback := strings.Cut(body, ":")
+	name, err := e.expand(name)
+	switch {
+	case err != nil:
+		return "", err
+	case !plainName.MatchString(name):
+		return "", errors.New("this is no macro's name; " + asText)
+	case !plainDefault.MatchString(brackets.ReplaceAllString(fallback, "")):
+		return "", errors.New("HTCondor would leave this as text, since a default may have only letters, digits, spaces and _ . / , : so move the default to a macro of its own")
+	case strings.EqualFold(name, "DOLLAR"):
+		return "$", nil
 	}
-	if function != "INT" && !pathFunction.MatchString(function) {
-		return "", fmt.Errorf("not supported; the functions are $ENV, $INT, $BASENAME, $DIRNAME and $F with p, n and x")
+	value, found, err := e.lookup(name)
+	if err != nil {
+		return "", err
+	} else if !found && !hasFallback {
+		return "", fmt.Errorf("not defined; define it, or write $(%s:) to mean nothing", name)
 	}
-	subject, format, hasFormat := strings.Cut(argument, ",")
-	if value, ok := m.lookup(strings.TrimSpace(subject)); ok {
-		if strings.Contains(value, "$(") || reference.MatchString(value) {
-			// Hand the value back to expand, which keeps the budget.
-			return strings.Replace(ref, "("+subject, "("+value, 1), nil
-		}
-		subject = value
+	deep := deepBrackets.MatchString(fallback)
+	fallback, err = e.expand(fallback) // even if it is not needed, so that its macros count as used
+	switch {
+	case value == "":
+		return fallback, err
+	case deep:
+		return "", errBrackets
 	}
-	if function != "INT" && hasFormat {
-		return "", fmt.Errorf("a second argument is not supported")
-	} else if function != "INT" {
-		return pathParts(subject, function), nil
-	}
-	format = strings.TrimSpace(format)
-	if !hasFormat {
-		format = "%d"
-	}
-	if n, ok := arithmetic(subject); ok && intFormat.MatchString(format) {
-		return fmt.Sprintf(format, n), nil
-	}
-	return "", fmt.Errorf("only whole numbers with + - * / %% and formats like %%04d are supported")
-}
-
-func pathParts(path, letters string) string {
-	dir, base := filepath.Split(path)
-	ext := filepath.Ext(base)
-	if ext == base { // as in .bashrc
-		ext = ""
-	}
-	if strings.Contains(letters, "p") && strings.Contains(letters, "x") {
-		return path
-	}
-	var out string
-	for i, part := range []string{dir, strings.TrimSuffix(base, ext), ext} {
-		if strings.Contains(letters, "pnx"[i:i+1]) {
-			out += part
-		}
-	}
-	return out
-}
-
-// arithmetic works out an expression of whole numbers, which HTCondor writes as Go does.
-func arithmetic(text string) (int64, bool) {
-	if n, err := strconv.ParseInt(strings.TrimSpace(text), 10, 64); err == nil { // 08 is no Go
-		return n, true
-	}
-	expr, err := goparser.ParseExpr(text)
-	n, ok := evaluate(expr)
-	return n, ok && err == nil
-}
-
-func evaluate(expr ast.Expr) (int64, bool) {
-	switch e := expr.(type) {
-	case *ast.BasicLit:
-		n, err := strconv.ParseInt(e.Value, 10, 64)
-		return n, err == nil
-	case *ast.UnaryExpr:
-		n, ok := evaluate(e.X)
-		return -n, ok && e.Op == token.SUB
-	case *ast.ParenExpr:
-		return evaluate(e.X)
-	case *ast.BinaryExpr:
-		x, okX := evaluate(e.X)
-		y, okY := evaluate(e.Y)
-		switch {
-		case !okX || !okY:
-		case e.Op == token.ADD:
-			return x + y, true
-		case e.Op == token.SUB:
-			return x - y, true
-		case e.Op == token.MUL:
-			return x * y, true
-		case e.Op == token.QUO && y != 0:
-			return x / y, true
-		case e.Op == token.REM && y != 0:
-			return x % y, true
-		}
-	}
-	return 0, false
+	return e.expand(value)
 }

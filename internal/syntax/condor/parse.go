@@ -3,6 +3,7 @@
 package condor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -30,7 +31,7 @@ type File struct {
 // Read parses a submit file. As in HTCondor, the paths in it are relative to dir, the directory
 // that the user submits from.
 func Read(path, dir string) (*File, error) {
-	p := &parser{dir: dir, macros: macros{defined: map[string]*macro{}}}
+	p := &parser{dir: dir, macros: macros{defined: map[string]*macro{}, used: map[string]bool{}}}
 	if err := p.include(path); err != nil {
 		return nil, err
 	}
@@ -39,7 +40,7 @@ func Read(path, dir string) (*File, error) {
 	}
 	// Only now is it known which unknown names were the user's own macros.
 	for _, m := range p.assigned {
-		if !p.macros.used[strings.ToLower(m.name)] {
+		if !p.macros.used[macroKey(m.name)] {
 			p.refuse(m, unsupported(m.name))
 		}
 	}
@@ -51,6 +52,7 @@ type parser struct {
 	macros   macros
 	assigned []*macro // those that are not keywords
 	includes int
+	cluster  jobCluster
 	file     File
 	refusals []error
 	refused  []*macro
@@ -82,6 +84,7 @@ type source struct {
 	path  string
 	lines []string
 	read  int
+	blank int  // the first empty line, if any has been read
 	start int  // the line on which the last statement began
 	rows  bool // it is a file of items, which has no comments
 }
@@ -90,6 +93,9 @@ func (s *source) next() (statement string, ok bool) {
 	for s.read < len(s.lines) {
 		line := strings.TrimSpace(s.lines[s.read])
 		s.read++
+		if line == "" {
+			s.blank = cmp.Or(s.blank, s.read)
+		}
 		if line == "" && ok {
 			break
 		} else if line == "" || strings.HasPrefix(line, "#") && !s.rows {
@@ -157,7 +163,7 @@ func (p *parser) statement(text string, src *source, open *branches) error {
 	case word == "queue":
 		return p.queue(rest, src)
 	case word == "include" && strings.HasPrefix(rest, ":"):
-		name, err := p.macros.expand(strings.TrimSpace(rest[1:]))
+		name, err := p.macros.fill(strings.TrimSpace(rest[1:]))
 		if err != nil {
 			return err
 		}
@@ -173,16 +179,22 @@ var errCommand = errors.New("reading a command's output is not supported: save i
 
 func (p *parser) assign(name, value, place string) {
 	m := p.macros.define(name, value, place)
-	if _, known := keywords()[canonical(name)]; !known {
+	if !isKeyword(name) {
 		p.assigned = append(p.assigned, m)
 	}
 }
 
-func within(dir, path string) string {
-	if filepath.IsAbs(path) {
-		return filepath.Clean(path)
+// within is the absolute path of a name in a folder. As for the system, .. after a link leads to the parent of its target.
+func within(dir, name string) string {
+	if !filepath.IsAbs(name) {
+		name = dir + "/" + name
 	}
-	return filepath.Join(dir, path)
+	if at := strings.LastIndex(name+"/", "/../"); at >= 0 {
+		if parent, err := filepath.EvalSymlinks(name[:at+3]); err == nil {
+			return filepath.Join(parent, name[at+3:])
+		}
+	}
+	return filepath.Clean(name)
 }
 
 // branches is the stack of open if statements.
@@ -214,7 +226,7 @@ func (b *branches) step(word string, condition func() (bool, error)) (err error)
 
 func (p *parser) condition(text string) (bool, error) {
 	text, negate := strings.CutPrefix(text, "!")
-	text, err := p.macros.expand(strings.TrimSpace(text))
+	text, err := p.macros.fill(strings.TrimSpace(text))
 	if err != nil {
 		return false, err
 	}
@@ -222,10 +234,10 @@ func (p *parser) condition(text string) (bool, error) {
 		return negate, nil
 	}
 	if name, ok := strings.CutPrefix(text, "defined "); ok {
-		value, _ := p.macros.lookup(strings.TrimSpace(name))
+		value, _, err := p.macros.lookup(strings.TrimSpace(name))
 		// What a macro has expanded to counts as defined, unless it is itself a name.
 		isName := macroName.MatchString(strings.TrimSpace(name))
-		return (value != "" || !isName) != negate, nil
+		return (value != "" || !isName) != negate, err
 	}
 	if text == "" {
 		return negate, nil

@@ -16,62 +16,104 @@ import (
 	"example.org/tess/internal/syntax/textfile"
 )
 
-var queueStatement = regexp.MustCompile(
-	`(?i)^(\d[-+*/\d\s]*)?\s*(?:([\w\s,]*?)\s*\b(in|from|matching(?:\s+(?:files|dirs)\b)?)\b\s*(\[[-\d\s:]*\])?\s*(.*))?$`)
+// A word of the statement ends at a space or a round bracket: files*.txt is a pattern.
+var (
+	queueStatement = regexp.MustCompile(`(?i)^([\d(][-+*/%()\d\s]*)?\s*(?:([\w\s,]*?)\s*\b(in|from|matching)([\s(].*))?$`)
+	leadingSlice   = regexp.MustCompile(`^\[[-\d\s]*:[-\d\s:]*\]|^\[-?\d+\](\s|$)`)
+	leadingKind    = regexp.MustCompile(`(?i)^(files|dirs|any)([\s(].*)$`)
+)
 
-// queue adds the jobs of: queue [N] [VARIABLES in|from|matching [SLICE] ITEMS].
-func (p *parser) queue(text string, src *source) error {
-	text, err := p.macros.expand(text)
-	if err != nil {
-		return err
-	}
+// A queueing is a queue statement that has been read.
+type queueing struct {
+	repeats int
+	names   []string // of its variables, if it has items
+	form    string   // in, from or matching
+	kind    string   // of what is to match
+	slice   string
+	items   string
+}
+
+// readQueue reads: queue [N] [VARIABLES in|from|matching [files|dirs] [SLICE] ITEMS].
+func readQueue(text string) (*queueing, error) {
 	m := queueStatement.FindStringSubmatch(strings.ReplaceAll(text, "\u00a0", " ")) // as pasted from a web page
 	if m == nil {
-		return fmt.Errorf(`cannot read "queue %s": expected queue [N] [NAME in|from|matching ...]`, text)
+		return nil, fmt.Errorf(`cannot read "queue %s": expected queue [N] [NAME in|from|matching ...]`, text)
 	}
-	repeats := 1
+	q := &queueing{repeats: 1, names: splitList(strings.ToLower(m[2])), form: strings.ToLower(m[3]), items: strings.TrimSpace(m[4])}
 	if m[1] != "" {
 		n, ok := arithmetic(m[1])
-		repeats = int(n)
-		if !ok || n < 0 {
-			return fmt.Errorf("%s is not a number of jobs up to the limit of %d", m[1], MaxJobs)
+		if q.repeats = int(n); !ok || n < 0 {
+			return nil, fmt.Errorf("%s is not a number of jobs up to the limit of %d", m[1], MaxJobs)
 		}
 	}
-	names, form := splitList(m[2]), strings.Fields(strings.ToLower(m[3]))
-	if len(names) == 0 {
-		names = []string{"item"}
+	if len(q.names) == 0 && q.form != "" {
+		q.names = []string{"item"}
 	}
-	items := []string{""}
-	if len(form) > 0 {
-		if items, err = p.items(form, m[5], src); err != nil {
-			return err
+	for {
+		if slice := leadingSlice.FindString(q.items); slice != "" && q.slice == "" {
+			q.slice, q.items = strings.TrimSpace(slice), strings.TrimSpace(q.items[len(slice):])
+		} else if m := leadingKind.FindStringSubmatch(q.items); m != nil && q.form == "matching" {
+			if q.kind != "" {
+				return nil, fmt.Errorf("both %s and %s say what is to match: write ./%[2]s for a file of that name", q.kind, m[1])
+			}
+			q.kind, q.items = strings.ToLower(m[1]), strings.TrimSpace(m[2])
+		} else {
+			return q, nil
 		}
 	}
-	from, to, stride, err := parseSlice(m[4], len(items))
+}
+
+// queue adds the jobs of a queue statement.
+func (p *parser) queue(text string, src *source) error {
+	place := src.place()
+	text, err := p.macros.fill(text)
 	if err != nil {
 		return err
 	}
-	if repeats > MaxJobs || len(p.file.Jobs)+repeats*((to-from+stride-1)/stride) > MaxJobs {
+	q, err := readQueue(text)
+	if err != nil {
+		return err
+	}
+	items := []string{""}
+	if q.form != "" {
+		if items, err = p.items(q, src); err != nil {
+			return err
+		}
+	} else if p.macros.defined["item"] != nil { // which HTCondor empties
+		p.spend([]string{"item"}, place)
+	}
+	from, to, stride, err := parseSlice(q.slice, len(items))
+	if err != nil {
+		return err
+	}
+	if q.repeats > MaxJobs || len(p.file.Jobs)+q.repeats*((to-from+stride-1)/stride) > MaxJobs {
 		return fmt.Errorf("more than the limit of %d jobs in one submit file", MaxJobs)
 	}
-	defer func() { p.macros.job = nil }()
-	known := keywords()
+	p.enterCluster()
+	settings := p.settings(q.names, place)
 	for row := from; row < to; row += stride {
-		for step := range repeats {
-			process, index := strconv.Itoa(len(p.file.Jobs)), strconv.Itoa(row)
-			p.macros.job = map[string]string{
-				"cluster": cluster, "clusterid": cluster, "process": process, "procid": process,
-				"itemindex": index, "row": index, "step": strconv.Itoa(step),
+		p.macros.row = bind(q.names, items[row])
+		for step := range q.repeats {
+			process, index := strconv.Itoa(p.cluster.jobs), strconv.Itoa(row)
+			p.macros.builtIn = map[string]string{"process": process, "procid": process, "itemindex": index, "row": index, "step": strconv.Itoa(step)}
+			if !p.cluster.later {
+				p.macros.builtIn["cluster"], p.macros.builtIn["clusterid"] = cluster, cluster
 			}
-			if len(form) > 0 {
-				bind(p.macros.job, names, items[row])
-			}
-			if err := p.addJob(known); err != nil {
+			if err := p.addJob(settings); err != nil {
 				return err
 			}
 		}
 	}
+	p.macros.row, p.macros.builtIn = nil, nil
+	p.spend(q.names, place)
 	return nil
+}
+
+// spend ends the macros of the same names as a queue statement's variables. HTCondor leaves nonsense in them.
+func (p *parser) spend(names []string, place string) {
+	for _, name := range names {
+		p.macros.defined[name] = &macro{name: name, place: place, spent: true}
+	}
 }
 
 func isSeparator(r rune) bool { return r == ',' || unicode.IsSpace(r) }
@@ -79,21 +121,26 @@ func isSeparator(r rune) bool { return r == ',' || unicode.IsSpace(r) }
 func splitList(text string) []string { return strings.FieldsFunc(text, isSeparator) }
 
 // bind gives each variable one field of the item, and the last one the rest.
-func bind(variables map[string]string, names []string, item string) {
+func bind(names []string, item string) map[string]string {
+	if len(names) == 0 {
+		return nil
+	}
+	variables := map[string]string{}
 	for _, name := range names[:len(names)-1] {
 		end := strings.IndexAny(item, ", \t")
 		if end < 0 {
 			end = len(item)
 		}
-		variables[canonical(name)] = item[:end]
+		variables[name] = item[:end]
 		item = strings.TrimSpace(item[min(end+1, len(item)):]) // one separator, so "a ,b" leaves ",b"
 	}
-	variables[canonical(names[len(names)-1])] = item
+	variables[names[len(names)-1]] = item
+	return variables
 }
 
-func (p *parser) items(form []string, text string, src *source) ([]string, error) {
-	lines := []string{text}
-	if first, listed := strings.CutPrefix(text, "("); listed {
+func (p *parser) items(q *queueing, src *source) ([]string, error) {
+	lines := []string{q.items}
+	if first, listed := strings.CutPrefix(q.items, "("); listed {
 		first, closed := strings.CutSuffix(first, ")")
 		lines = nil
 		first = strings.TrimSpace(first)
@@ -110,16 +157,16 @@ func (p *parser) items(form []string, text string, src *source) ([]string, error
 				lines = append(lines, line)
 			}
 		}
-	} else if form[0] == "from" {
-		return p.itemsFromFile(text)
+	} else if q.form == "from" {
+		return p.itemsFromFile(q.items)
 	}
-	switch form[0] {
+	switch q.form {
 	case "from":
 		return lines, nil
 	case "in":
 		return splitList(strings.Join(lines, " ")), nil
 	}
-	return p.matching(splitList(strings.Join(lines, " ")), form[len(form)-1])
+	return p.matching(splitList(strings.Join(lines, " ")), q.kind)
 }
 
 func (p *parser) itemsFromFile(name string) ([]string, error) {
@@ -133,6 +180,9 @@ func (p *parser) itemsFromFile(name string) ([]string, error) {
 	var items []string
 	src := &source{lines: strings.Split(string(text), "\n"), rows: true}
 	for item, ok := src.next(); ok; item, ok = src.next() {
+		if src.blank > 0 && src.blank < src.start {
+			return nil, fmt.Errorf("%s:%d is empty, and HTCondor would queue a job for it that is not in the file: remove the line", name, src.blank)
+		}
 		items = append(items, item)
 		if strings.HasPrefix(item, "#") {
 			p.note(name + ": a row that starts with # is a job like any other, as it is for condor_submit")

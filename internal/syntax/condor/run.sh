@@ -1,104 +1,164 @@
 # Runs one job of an HTCondor submit file as HTCondor would: in a directory that holds only its
 # own inputs, keeping what it leaves there. tess submit --condor sends this file with the task.
+# To set a variable that the job inherits would change the job's, so all of these start with _tess_.
 set -eu
-top=$PWD
-mkdir -p .condor/work .condor/seen .condor/kept
-# What --send added is for every job.
-for name in * .[!.]* ..?*; do
-	[ "$name" = .condor ] || { [ ! -e "$name" ] && [ ! -L "$name" ]; } || mv "./$name" .condor/work/
+_tess_top=$PWD _tess_own=$PWD/.condor _tess_task=$TESS_TASK _tess_path=$PATH
+PATH=/usr/bin:/bin:$PATH
+_tess_env=$(command -v env) _tess_nice=$(command -v nice || echo nice)
+mkdir -p .condor/work .condor/seen .condor/kept .condor/taken .condor/added
+for _tess_name in * .[!.]* ..?*; do
+	[ "$_tess_name" = .condor ] || { [ ! -e "$_tess_name" ] && [ ! -L "$_tess_name" ]; } || mv "./$_tess_name" .condor/added/
 done
 mkdir files
-cd .condor/work
-export _CONDOR_SCRATCH_DIR="$PWD" _CONDOR_JOB_IWD="$PWD" _CONDOR_JOB_AD="$top/.condor/job.ad"
+cd ./.condor/work
+unset OLDPWD
+export _CONDOR_SCRATCH_DIR="$PWD" _CONDOR_JOB_IWD="$PWD" _CONDOR_JOB_AD="$_tess_own/job.ad"
 export TMPDIR="$PWD" TMP="$PWD" TEMP="$PWD"
-printf 'ClusterId = %s\nProcId = %s\nRequestCpus = %s\n' "$TESS_TASK" "$TESS_JOB" "$TESS_CORES" >"$_CONDOR_JOB_AD"
 
 folder_for() { [ -d "${1%/*}" ] || mkdir -p "${1%/*}"; }
 
+# load NAME runs the lines that were too long for an argument.
+load() { . "$_tess_own/lines/$1"; }
+
+# copy FROM TO: a folder adds to the one that is there, and a file replaces the one.
+copy() {
+	if [ -d "$1" ]; then
+		mkdir -p "$2"
+		cp -Rp "$1/." "$2"
+	else
+		folder_for "$2"
+		[ ! -e "$2" ] || rm "$2"
+		cp -Rp "$1" "$2"
+	fi
+}
+
 # bring SENT NAME
-bring() {
-	folder_for "./$2"
-	cp -Rp "$top/.condor/in/$1" "./$2"
-}
+bring() { copy "$_tess_own/in/$1" "./$2"; }
 
-# follow copies a growing file from descriptor 5 until it is told to stop.
-follow() {
-	stop=
-	trap 'stop=1' TERM
-	until [ "$stop" ]; do
-		cat <&5
-		sleep 1 >/dev/null 2>&1 &
-		[ "$stop" ] || wait $! || :
-	done
-}
+# bring_files SENT... brings plain files to the top.
+bring_files() { (cd "$_tess_own/in" && cp -fp "$@" ../work/); }
 
-identity() { ls -dinL "./$1"; }
-
-# run STDIN STDOUT STDERR COMMAND...: a stream with a name goes to that file, and from there to the job's log.
-# No pipe is involved, so the job ends with its program, whatever that leaves running.
-run() {
-	from=$1 out=${2:+$top/files/$2} err=${3:+$top/files/$3} followers= status=0
-	shift 3
-	for name in * .[!.]* ..?*; do
-		[ ! -f "$name" ] || { identity "$name" >"../seen/$name"; touch -r "./$name" "../seen/$name"; }
-	done
-	exec 3>&1 4>&2 6</dev/null 7</dev/null
-	if [ "$out" ]; then
-		folder_for "$out"
-		exec 3>"$out" 6<"$out"
-		follow 5<&6 &
-		followers=$!
-	fi
-	if [ "$err" ] && [ "$err" = "$out" ]; then
-		exec 4>&3
-	elif [ "$err" ]; then
-		folder_for "$err"
-		exec 4>"$err" 7<"$err"
-		follow 5<&7 >&2 &
-		followers="$followers $!"
-	fi
-	"$@" <"$from" >&3 2>&4 3>&- 4>&- 6<&- 7<&- || status=$?
-	[ -z "$followers" ] || { kill $followers; wait; cat <&6; cat <&7 >&2; }
-	[ "$status" = 0 ] || exit "$status"
-}
-
-# keep PATH NAME sets a copy aside, in which links are replaced by what they lead to.
-keep() {
-	[ -e "./$1" ] || { echo "the job left no $1, which transfer_output_files names" >&2; exit 1; }
-	if [ -d "./$1" ] || [ -L "./$1" ]; then cp -RL "./$1" ../copy; else ln "./$1" ../copy; fi
-	(put ../copy "../kept/$2")
-}
-
-keep_new() {
-	for name in * .[!.]* ..?*; do
-		seen=../seen/$name
-		[ -f "$name" ] || continue
-		if [ ! -e "$seen" ] || [ "$name" -nt "$seen" ] || [ "$name" -ot "$seen" ] || [ "$(identity "$name")" != "$(cat "$seen")" ]; then
-			keep "$name" "$name"
+# ready PROCESS adds what --send gave every job, and describes the job. In a retry, the script has set TESS_TASK to the first task.
+ready() {
+	printf 'ClusterId = %s\nProcId = %s\nRequestCpus = %s\n' "$TESS_TASK" "$1" "$TESS_CORES" >"$_CONDOR_JOB_AD"
+	for _tess_name in ../added/* ../added/.[!.]* ../added/..?*; do
+		if [ -e "./${_tess_name##*/}" ] && [ -e "$_tess_name" ]; then
+			copy "$_tess_name" "./${_tess_name##*/}"
+		elif [ -e "$_tess_name" ] || [ -L "$_tess_name" ]; then
+			mv "$_tess_name" .
 		fi
 	done
 }
 
-# remap NAME NEW, where no new name means /dev/null.
+# follow copies a growing file from descriptor 5 until it is told to stop.
+follow() {
+	_tess_stop=
+	trap '_tess_stop=1' TERM
+	until [ "$_tess_stop" ]; do
+		cat <&5
+		sleep 1 >/dev/null 2>&1 &
+		[ "$_tess_stop" ] || wait $! || :
+	done
+}
+
+# each_file FUNCTION calls it with the name and the state of each file at the top. One stat serves many files.
+each_file() {
+	for _tess_name in * .[!.]* ..?*; do
+		[ ! -f "$_tess_name" ] || set -- "$@" "$_tess_name"
+		[ $# -le 200 ] || { with_states "$@"; set -- "$1"; }
+	done
+	[ $# = 1 ] || with_states "$@"
+}
+
+with_states() {
+	_tess_call=$1
+	shift
+	stat -L -c '%i %s %y' -- "$@" >../states
+	for _tess_file; do
+		read -r _tess_state
+		"$_tess_call" "$_tess_file" "$_tess_state"
+	done <../states
+}
+
+see() { echo "$2" >"../seen/$1"; }
+
+# run STDIN STDOUT STDERR COMMAND...: a stream with a name goes to that file, and from there to the job's log.
+# No pipe is involved, so the job ends with its program, whatever that leaves running.
+run() {
+	_tess_in=$1 _tess_out=${2:+$_tess_top/files/$2} _tess_err=${3:+$_tess_top/files/$3} _tess_followers= _tess_status=0
+	shift 3
+	each_file see
+	exec 3>&1 4>&2 6</dev/null 7</dev/null
+	if [ "$_tess_out" ]; then
+		folder_for "$_tess_out"
+		exec 3>"$_tess_out" 6<"$_tess_out"
+		follow 5<&6 &
+		_tess_followers=$!
+	fi
+	if [ "$_tess_err" ] && [ "$_tess_err" = "$_tess_out" ]; then
+		exec 4>&3
+	elif [ "$_tess_err" ]; then
+		folder_for "$_tess_err"
+		exec 4>"$_tess_err" 7<"$_tess_err"
+		follow 5<&7 >&2 &
+		_tess_followers="$_tess_followers $!"
+	fi
+	(
+		PATH=$_tess_path TESS_TASK=$_tess_task
+		exec "$@" <"$_tess_in" >&3 2>&4 3>&- 4>&- 6<&- 7<&-
+	) || _tess_status=$?
+	[ -z "$_tess_followers" ] || { kill $_tess_followers; wait; cat <&6; cat <&7 >&2; }
+	[ "$_tess_status" = 0 ] || exit "$_tess_status"
+}
+
+# take PATH NAME sets a copy aside, in which links are replaced by what they lead to.
+# A hard link will do for a file, unless it is on another file system.
+take() {
+	[ -e "$1" ] || { echo "the job left no ${1#./}, which transfer_output_files names" >&2; exit 1; }
+	if [ -d "$1" ]; then
+		cp -RL "$1" ../copy
+		chmod -R u+w ../copy
+	elif [ -L "$1" ] || ! ln "$1" ../copy 2>/dev/null; then
+		cp -L "$1" ../copy
+	fi
+	put ../copy "../taken/$2"
+}
+
+take_new() { each_file take_if_new; }
+
+take_if_new() {
+	_tess_seen=
+	[ ! -e "../seen/$1" ] || read -r _tess_seen <"../seen/$1"
+	[ "$_tess_seen" = "$2" ] || take "./$1" "$1"
+}
+
+# remap NAME NEW moves something that was just taken. No new name means /dev/null.
 remap() {
-	if [ -z "$2" ]; then rm -rf "../kept/$1"; elif [ -e "../kept/$1" ]; then (put "../kept/$1" "$top/files/$2"); fi
+	if [ -z "$2" ]; then rm -rf "../taken/$1"; elif [ -e "../taken/$1" ]; then put "../taken/$1" "$_tess_top/files/$2"; fi
+}
+
+# keep puts the rest of what was taken out of the reach of remap.
+keep() { merge ../taken ../kept; }
+
+merge() {
+	for _tess_each in "$1"/* "$1"/.[!.]* "$1"/..?*; do
+		[ ! -e "$_tess_each" ] || put "$_tess_each" "$2/${_tess_each##*/}"
+	done
 }
 
 # put FROM TO moves a file or folder. Folders merge, and a file never replaces another.
 put() {
 	if [ -d "$1" ] && [ -d "$2" ]; then
-		for from in "$1"/* "$1"/.[!.]* "$1"/..?*; do
-			[ ! -e "$from" ] || (put "$from" "$2/${from##*/}")
-		done
+		merge "$1" "$2"
 		rmdir "$1"
 		return
 	fi
-	to=$2 n=0
-	while [ -e "$to" ]; do to=$2.$((n += 1)); done
-	[ "$n" = 0 ] || echo "tess: two outputs are named ${2##*/}, so one is kept as ${to##*/}" >&2
-	folder_for "$to"
-	mv "$1" "$to"
+	_tess_to=$2 _tess_n=0
+	while [ -e "$_tess_to" ]; do _tess_to=$2.$((_tess_n += 1)); done
+	[ "$_tess_n" = 0 ] || echo "tess: two outputs are named ${2##*/}, so one is kept as ${_tess_to##*/}" >&2
+	folder_for "$_tess_to"
+	mv "$1" "$_tess_to"
 }
 
 eval "$1"
-put ../kept "$top/files"
+merge ../kept "$_tess_top/files"

@@ -1,8 +1,8 @@
 package condor
 
 import (
+	"crypto/sha256"
 	_ "embed"
-	"example.org/tess/internal/syntax/cmdline"
 	"fmt"
 	"maps"
 	"os"
@@ -10,16 +10,17 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+
+	"example.org/tess/internal/syntax/cmdline"
 )
 
-// Runner is the shell script that every job runs, with the job's entry of [Plan.Scripts] as its
-// argument. It must be sent under the name RunnerPath.
+// runner is the shell script that every job runs, with the job's entry of [Plan.Scripts] as its argument.
 //
 //go:embed run.sh
-var Runner string
+var runner string
 
 const (
-	// RunnerPath is where the Runner must be in a job's directory.
+	// RunnerPath is where the runner is in a job's directory.
 	RunnerPath = ".condor/run.sh"
 	// Output is the folder in which a job leaves what HTCondor would have brought back.
 	Output = "files"
@@ -30,20 +31,46 @@ const (
 	// NamelessPath is among the files of a task from the first releases, which sent inputs under numbers.
 	NamelessPath = ".condor/sent/0"
 
-	sentDir = ".condor/in/"
+	sentDir  = ".condor/in/"
+	linesDir = ".condor/lines/"
+
+	// Linux takes 128 KiB in one argument, so a longer part of a job's script than this travels as a file.
+	maxLines = 16 << 10
+	// variableMark is on both sides of the name of a variable of the runner's. Text files cannot contain it.
+	variableMark = "\x00"
 )
+
+// Options is what the command line adds to a submit file.
+type Options struct {
+	Env   []string          // NAME=VALUE, which win over the file's
+	Sent  map[string]string // local path by name, of what every job gets
+	Image bool
+}
 
 // Plan is what a task needs in order to run the jobs of a submit file.
 type Plan struct {
 	Scripts []string          // by job
 	Send    map[string]string // local path by name in the job's directory
-	dir     string            // the submit directory
+	Data    map[string]string // contents by name, of the other files to send
+
+	options Options
+	dir     string          // the submit directory
+	folders map[string]bool // by sent name, whether an input is one
+	ways    map[mark]bool   // how the inputs arrive
 }
 
-// Plan checks that the jobs' local files exist, and writes each job as a line for the [Runner].
+// Command is the task's command, to which each job adds its script.
+func Command() []string { return []string{shell, RunnerPath} }
+
+const shell = "/bin/sh"
+
+// Plan checks that the jobs' local files exist, and writes each job as a line for the runner.
 // A file that several jobs use is sent once.
-func (f *File) Plan(dir string) (*Plan, error) {
-	plan := &Plan{Send: map[string]string{}, dir: dir}
+func (f *File) Plan(dir string, options Options) (*Plan, error) {
+	plan := &Plan{
+		Send: map[string]string{}, Data: map[string]string{RunnerPath: runner},
+		options: options, dir: dir, folders: map[string]bool{}, ways: map[mark]bool{},
+	}
 	for i, job := range f.Jobs {
 		script, err := plan.script(job)
 		if err != nil {
@@ -51,6 +78,7 @@ func (f *File) Plan(dir string) (*Plan, error) {
 		}
 		plan.Scripts = append(plan.Scripts, script)
 	}
+	plan.addMarks()
 	return plan, nil
 }
 
@@ -59,50 +87,111 @@ func (p *Plan) script(job Job) (string, error) {
 	if job.stdin != "" && job.stdin != stdin {
 		inputs, stdin = append(slices.Clip(inputs), job.stdin), "./"+job.arrivesAs(job.stdin)
 	}
-	command := []string{job.executable}
-	switch {
-	case job.shell != "":
-		command = []string{"sh", "-c", job.shell}
-	case !job.installed:
-		// HTCondor looks for the executable in the submit directory, whatever initialdir says.
+	sendsExecutable := job.shell == "" && !job.installed
+	if sendsExecutable { // HTCondor looks for it in the submit directory, whatever initialdir says
 		inputs = append(slices.Clip(inputs), within(p.dir, job.executable))
-		command[0] = "./" + filepath.Base(job.executable)
 	}
-	lines, err := p.bring(job, inputs)
+	bring, arrivals, err := p.bring(job, inputs)
 	if err != nil {
 		return "", err
 	}
-	if job.shell == "" && !job.installed {
-		lines = append(lines, []string{"chmod", "+x", command[0]})
+	command, err := p.command(job, arrivals)
+	if err != nil {
+		return "", err
 	}
-	if len(job.env) > 0 {
-		command = slices.Concat([]string{"env", "--"}, job.env, command)
+	run := [][]string{{"ready", fmt.Sprint(job.process)}}
+	if sendsExecutable {
+		run = append(run, []string{"chmod", "+x", command[0]})
 	}
 	kept := keptNames(job)
-	lines = append(lines, slices.Concat([]string{"run", stdin, kept[job.stdout], kept[job.stderr]}, command, job.args))
-	if !job.listsOutputs {
-		lines = append(lines, []string{"keep_new"})
-	}
-	remaps := maps.Clone(job.remaps)
-	for _, output := range job.outputs {
-		if strings.HasSuffix(output, "/") && !job.keepPaths {
-			lines = append(lines, []string{"keep", output + ".", "."})
-			continue
+	run = append(run, slices.Concat([]string{"run", stdin, kept[job.stdout], kept[job.stderr]}, p.launch(job, command)))
+	var parts []string
+	for _, lines := range [][][]string{bring, run, keepLines(job, kept)} {
+		if len(lines) > 0 {
+			parts = append(parts, p.shorten(shellText(lines)))
 		}
-		name := job.arrivesAs(output)
-		lines = append(lines, []string{"keep", output, name})
-		for _, from := range []string{output, name} {
-			if to, ok := job.remaps[from]; ok { // at once, since a later output may have the same last name
-				lines = append(lines, []string{"remap", name, kept[to]})
-				delete(remaps, from)
-				break
+	}
+	return strings.Join(parts, "; "), nil
+}
+
+// command is the job's program and arguments. arrivals is what its directory holds at the top.
+func (p *Plan) command(job Job, arrivals map[string]string) ([]string, error) {
+	program := job.executable
+	switch top := topOf(program); {
+	case job.shell != "":
+		return []string{shell, "-c", job.shell}, nil
+	case !job.installed:
+		program = "./" + filepath.Base(program)
+	case filepath.IsAbs(program):
+	case arrivals[top] != "" || p.options.Sent[top] != "":
+		program = "./" + path.Clean(program)
+	case top != program || job.Image == "" && !p.options.Image: // in a container, HTCondor searches PATH
+		return nil, fmt.Errorf("%s: executable: with transfer_executable = false, HTCondor looks for %s among the job's inputs, and it is none of them: "+
+			"transfer it, give its absolute path, or run it with shell = to search PATH", job.place, program)
+	}
+	return append([]string{program}, job.args...), nil
+}
+
+// launch puts the job's environment before its command. It repeats the command line's variables, since a shell
+// drops or resets some on the way. PATH is left to the runner, because the pilot may have added software to it.
+func (p *Plan) launch(job Job, command []string) []string {
+	env := withSettings(job.env, p.options.Env)
+	env = slices.DeleteFunc(env, func(setting string) bool {
+		return strings.HasPrefix(setting, "PATH=") && slices.Contains(p.options.Env, setting)
+	})
+	if len(env) == 0 {
+		return command
+	}
+	if strings.Contains(command[0], "=") { // which env would take for a variable
+		command = append([]string{variableMark + "_tess_nice" + variableMark, "-n", "0", "--"}, command...)
+	}
+	return slices.Concat([]string{variableMark + "_tess_env" + variableMark, "--"}, env, command)
+}
+
+// keepLines returns the lines that bring a job's outputs back. Each is remapped by itself, since a later one may have the same name.
+func keepLines(job Job, kept map[string]string) (lines [][]string) {
+	sources := slices.Sorted(maps.Keys(job.remaps))
+	slices.Reverse(sources) // the rule for a file comes before that for its folder
+	remap := func(name string) {
+		for _, from := range sources {
+			if filepath.IsLocal(from) && from != "." && (name == "." || holds(name, from) || holds(from, name)) {
+				lines = append(lines, []string{"remap", from, kept[job.remaps[from]]})
 			}
 		}
 	}
-	for _, from := range slices.Sorted(maps.Keys(remaps)) {
-		lines = append(lines, []string{"remap", job.arrivesAs(from), kept[remaps[from]]})
+	if !job.listsOutputs {
+		lines = append(lines, []string{"take_new"})
+		remap(".")
+		return append(lines, []string{"keep"})
 	}
-	return shellText(lines), nil
+	for _, output := range job.outputs {
+		name, listed := job.arrivesAs(output), path.Clean(output)
+		from := output
+		if !path.IsAbs(from) {
+			from = "./" + from
+		}
+		if strings.HasSuffix(output, "/") && !job.keepPaths {
+			name = "."
+		}
+		lines = append(lines, []string{"take", from, name})
+		// A rule may also name an output as it is listed, unless something else arrives there.
+		if to := job.remaps[listed]; to != "" && name != listed && name != "." &&
+			!slices.ContainsFunc(job.outputs, func(other string) bool { return holds(job.arrivesAs(other), listed) && !strings.HasSuffix(other, "/") }) {
+			lines = append(lines, []string{"remap", name, kept[to]})
+		} else {
+			remap(name)
+		}
+		lines = append(lines, []string{"keep"})
+	}
+	return lines
+}
+
+// holds reports whether a path is a folder's own or lies in it.
+func holds(folder, name string) bool { return strings.HasPrefix(name+"/", folder+"/") }
+
+func topOf(name string) string {
+	top, _, _ := strings.Cut(path.Clean(name), "/")
+	return top
 }
 
 // arrivesAs is the name that a transferred file has on the other side.
@@ -111,40 +200,6 @@ func (j Job) arrivesAs(name string) string {
 		return path.Clean(name)
 	}
 	return path.Base(name)
-}
-
-// bring returns the lines that put a job's inputs in its directory.
-func (p *Plan) bring(job Job, inputs []string) (lines [][]string, err error) {
-	sources := map[string]string{}
-	for _, input := range inputs {
-		local := within(job.dir, input)
-		sent := sentName(p.dir, local)
-		if _, known := p.Send[sentDir+sent]; !known {
-			if _, err := os.Stat(local); err != nil {
-				return nil, err
-			}
-			p.Send[sentDir+sent] = local
-		}
-		switch name := job.arrivesAs(input); {
-		case strings.HasSuffix(input, "/") && job.keepPaths && filepath.IsLocal(input):
-			lines = append(lines, []string{"bring", sent + "/.", name + "/"})
-		case strings.HasSuffix(input, "/"):
-			lines = append(lines, []string{"bring", sent + "/.", "."})
-		case sources[name] == "":
-			sources[name], lines = local, append(lines, []string{"bring", sent, name})
-		case sources[name] != local:
-			return nil, fmt.Errorf("%s and %s would both arrive as %s: rename one, or set preserve_relative_paths", sources[name], local, name)
-		}
-	}
-	return lines, nil
-}
-
-// sentName is where a local file travels in sentDir.
-func sentName(dir, local string) string {
-	if relative, err := filepath.Rel(dir, local); err == nil && filepath.IsLocal(relative) {
-		return path.Join("here", relative)
-	}
-	return path.Join("root", local)
 }
 
 // keptNames says where within the Output folder each file goes that HTCondor would write at a path that the job names.
@@ -157,7 +212,7 @@ func keptNames(job Job) map[string]string {
 		if takers[path.Base(name)] == nil {
 			takers[path.Base(name)] = map[string]bool{}
 		}
-		if _, moves := job.remaps[name]; !moves {
+		if _, moves := job.remaps[path.Clean(name)]; !moves {
 			takers[path.Base(name)][within(job.dir, name)] = true
 		}
 	}
@@ -176,23 +231,43 @@ func keptNames(job Job) map[string]string {
 	return kept
 }
 
+// shorten sends a long script as a file, which jobs with the same one share, and returns the line that reads it.
+func (p *Plan) shorten(script string) string {
+	if len(script) <= maxLines {
+		return script
+	}
+	name := fmt.Sprintf("%x", sha256.Sum256([]byte(script)))
+	p.Data[linesDir+name] = script
+	return "load " + name
+}
+
 // shellText quotes the words. It also parts each brace from what follows, or tess would see placeholders.
 func shellText(lines [][]string) string {
 	commands := make([]string, len(lines))
 	for i, words := range lines {
 		quoted := make([]string, len(words))
 		for j, word := range words {
-			parts := strings.Split(word, cluster)
-			for k, part := range parts {
-				pieces := strings.SplitAfter(part, "{")
-				for l, piece := range pieces {
-					pieces[l] = cmdline.Quote(piece)
+			for k, part := range strings.Split(word, variableMark) {
+				if k%2 == 1 {
+					quoted[j] += `"$` + part + `"`
+				} else if part != "" || word == "" {
+					for piece := range strings.SplitAfterSeq(part, "{") {
+						quoted[j] += cmdline.Quote(piece)
+					}
 				}
-				parts[k] = strings.Join(pieces, "")
 			}
-			quoted[j] = strings.Join(parts, `"$TESS_TASK"`)
 		}
 		commands[i] = strings.Join(quoted, " ")
 	}
 	return strings.Join(commands, "; ")
+}
+
+// Retried returns a job's arguments for a retry, in which $(Cluster) must stay the id of the first task.
+// Those of a job that is not from a submit file stay as they are.
+func Retried(command, args []string, first uint64) []string {
+	setting := fmt.Sprintf("TESS_TASK=%d; ", first)
+	if len(command) != 2 || command[1] != RunnerPath || len(args) != 1 || strings.HasPrefix(args[0], setting) {
+		return args
+	}
+	return []string{setting + args[0]}
 }
