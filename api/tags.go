@@ -43,6 +43,9 @@ func TagSites(tag string) []string {
 	return nil
 }
 
+// IsPlainTag reports whether a tag is one that a site made up, and that users ask for with --require.
+func IsPlainTag(tag string) bool { return !TagOutlasts(tag, nil) }
+
 // TagOutlasts reports whether a task's tag stays when others replace its tags, as do those that its software or its sites need.
 func TagOutlasts(tag string, others []string) bool {
 	for _, oneOf := range []string{ArchTag, sitesTag} {

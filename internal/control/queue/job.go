@@ -175,6 +175,29 @@ func Override(base, own *api.Needs) *api.Needs {
 	return needs
 }
 
+// Requiring returns own with the plain tags of base added, which any tag of its own would displace in Override.
+// What Override does is part of what logged jobs mean, so this is done to needs before they are logged.
+func Requiring(base, own *api.Needs) *api.Needs {
+	if len(own.GetTags()) == 0 {
+		return own
+	}
+	own = proto.CloneOf(own)
+	for _, tag := range base.GetTags() {
+		if api.IsPlainTag(tag) && !slices.Contains(own.GetTags(), tag) {
+			own.Tags = append(own.Tags, tag)
+		}
+	}
+	return own
+}
+
+// Amended is Requiring, unless changes has plain tags of its own to replace those of base.
+func Amended(base, changes *api.Needs) *api.Needs {
+	if slices.ContainsFunc(changes.GetTags(), api.IsPlainTag) {
+		return changes
+	}
+	return Requiring(base, changes)
+}
+
 func (h *History) raised(needs *api.Needs) *api.Needs {
 	if h.GetMemoryRaises()+h.GetTimeRaises()+h.GetDiskRaises() == 0 {
 		return needs

@@ -203,10 +203,19 @@ func checkSweeps(spec *api.TaskSpec) error {
 			return invalid("--each %s has no usable values", name)
 		case len(slices.Compact(slices.Sorted(slices.Values(values)))) < len(values):
 			return invalid("--each %s has the same value twice", name)
-		case len(spec.GetJobs()) == 0 && !uses(spec.GetProgram().GetCommand(), "{"+name+"}"):
-			return invalid("the command does not use {%s}, so every value of --each %s would do the same", name, name)
+		case len(spec.GetJobs()) == 0: // a listed job is checked with its own arguments
+			if err := checkSwept(spec.GetProgram().GetCommand(), name); err != nil {
+				return err
+			}
 		}
 		names[name] = true
+	}
+	return nil
+}
+
+func checkSwept(command []string, name string) error {
+	if !uses(command, "{"+name+"}") {
+		return invalid("the command does not use {%s}, so every value of --each %s would do the same", name, name)
 	}
 	return nil
 }

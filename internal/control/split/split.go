@@ -138,13 +138,17 @@ func (s *splitter) listed(in Inputs) error {
 
 func (s *splitter) listedJob(job *api.JobSpec, in Inputs) (*queue.Plan, error) {
 	variant := in.variantOf(job)
-	plan := &queue.Plan{Args: job.GetArgs(), Needs: job.GetNeeds(), Dataset: variant.GetDataset(), Labels: variant.GetLabels(), Env: job.GetEnv()}
+	needs := queue.Requiring(s.spec.GetNeeds(), job.GetNeeds())
+	plan := &queue.Plan{Args: job.GetArgs(), Needs: needs, Dataset: variant.GetDataset(), Labels: variant.GetLabels(), Env: job.GetEnv()}
 	if proto.Size(plan) > maxSpecBytes || uses(job.GetArgs(), "\x00") {
 		return nil, invalid("its arguments are longer than %d bytes, or have a zero byte", maxSpecBytes)
 	}
 	err := cmp.Or(CheckNeeds(job.GetNeeds()), checkEnv(job.GetEnv()), s.braces.job(plan.GetDataset(), plan.GetLabels(), job))
 	for name := range job.GetLabels() {
 		err = cmp.Or(err, checkLabel(name))
+	}
+	for _, sweep := range s.spec.GetEach() {
+		err = cmp.Or(err, checkSwept(slices.Concat(s.spec.GetProgram().GetCommand(), job.GetArgs()), sweep.GetName()))
 	}
 	if err != nil {
 		return nil, err

@@ -60,7 +60,7 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 	proto.Merge(program, &api.Program{Env: source.GetProgram().GetEnv()})
 	proto.Merge(program, &api.Program{Env: req.GetEnv()})
 	program.Command = cmdline.Rename(req.GetCommand(), "{parts}", "{inputs}")
-	needs := queue.Override(&api.Needs{Tags: source.GetNeeds().GetTags()}, req.GetNeeds())
+	needs := queue.Override(&api.Needs{Tags: source.GetNeeds().GetTags()}, queue.Amended(source.GetNeeds(), req.GetNeeds()))
 	spec, err := Freeze(&api.TaskSpec{
 		Name:    cmp.Or(req.GetName(), fmt.Sprintf("merge of %d", req.GetTask())),
 		Program: program, Needs: needs, Count: 1, Private: source.GetPrivate(), NoHold: true,

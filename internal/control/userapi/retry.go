@@ -15,6 +15,7 @@ import (
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
+	"example.org/tess/internal/syntax/condor"
 )
 
 const anyArch = api.ArchTag + "any"
@@ -139,7 +140,7 @@ func (p *retryPlan) amends() bool { return p.req.GetBundle() != nil || p.req.Get
 
 // amend lays the request's needs over a task's or a job's.
 func (p *retryPlan) amend(needs *api.Needs) *api.Needs {
-	needs = queue.Override(needs, p.req.GetNeeds())
+	needs = queue.Override(needs, queue.Amended(needs, p.req.GetNeeds()))
 	if slices.Contains(needs.GetTags(), anyArch) { // it has displaced the old architecture, and no machine has it
 		needs.Tags = slices.DeleteFunc(needs.Tags, func(tag string) bool { return tag == anyArch })
 	}
@@ -184,7 +185,8 @@ func (p *retryPlan) consider(v *queue.View, job uint32) error {
 		return err
 	}
 	if plan.GetNeeds() != nil {
-		plan.Needs = p.amend(plan.GetNeeds())
+		plan.Needs = queue.Amended(p.info.GetSpec().GetNeeds(), p.amend(plan.GetNeeds()))
 	}
+	plan.Args = condor.Retried(p.info.GetSpec().GetProgram().GetCommand(), plan.GetArgs(), p.info.GetRetryOf())
 	return p.add(plan)
 }
