@@ -168,7 +168,7 @@ func (c *Core) receiveReport(env *Envelope) {
 	case env.Name == c.cfg.Name:
 		c.noteTwin(env)
 	case r.Round != g.round || c.ofOldCopy(env.Name, r):
-	case !g.pending && !env.Behind && c.unseats(r.Report):
+	case !g.pending && c.unseats(r.Report) && (!env.Behind || c.silence > claimTicks): // one that has just started may yet learn of the claim
 		c.cfg.Logger.Warn("the others listen to this matchmaker at another address", "address", r.Seat)
 		c.suspend()
 	default:

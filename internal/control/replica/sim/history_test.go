@@ -323,3 +323,20 @@ func TestAnEmptyDiskTakesNoSeatInAGroupThatARestoreHasReplaced(t *testing.T) {
 		}
 	})
 }
+
+// The others restart, forget that a member has claimed its address, and cannot catch up without it.
+func TestAMemberWhoseClaimIsForgottenClaimsAgain(t *testing.T) {
+	eachStory(t, 3, func(w *world) {
+		w.awaitWhole()
+		w.submitOne()
+		mover := w.leader()
+		others := slices.DeleteFunc(slices.Clone(w.members), func(m *member) bool { return m == mover })
+		w.cutOff([]*member{mover}, 300*time.Millisecond)
+		mover.life.call(request{kind: submit}, func() {}) // which makes its log the freshest
+		w.runFor(200 * time.Millisecond)
+		mover.move()
+		restartAll(w.members)
+		w.runUntil(time.Minute, func() bool { return mover.life.core.Status().Waiting == "" })
+		restartAll(others)
+	})
+}
