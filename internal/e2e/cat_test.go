@@ -44,7 +44,7 @@ func TestCatReadsThroughDamageAndTheLossOfTheOwner(t *testing.T) {
 		{2, "0-1023", cat("a.root", "--range", "9-5")},
 		{2, "0-1023", cat("a.root", "--range", "9")},
 		{2, "region", []string{"cat", "d", "run 1/a.root"}},
-		{1, "r9", cat("a.root", "--region", "r9")},
+		{1, "r9", []string{"cat", "d", "run 1/a.root", "--region", "r9"}},
 		{1, "b.root", cat("b.root")},
 	} {
 		if stdout, stderr, code := g.Try(c.args...); code != c.code || stdout != "" || !strings.Contains(stderr, c.says) {
