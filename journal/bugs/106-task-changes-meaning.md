@@ -6,7 +6,7 @@
 
 **Cause.** Pilots fill in placeholders and pick outputs, and a task did not say whose rules it was accepted under.
 
-**Fix.** A new task that 0.4 would read differently asks for a tag that its pilots lack. An older task has no such mark, and may be of 0.4 or 0.5. If its script fills differently under the two, the dispatcher holds it with the reason. Its owner's release gives it today's rules and the tag. Keeping more files than 0.4 would have is not held: it loses nothing.
+**Fix.** A new task that 0.4 would read differently asks for a tag that its pilots lack, and likewise for 0.5. An older task has no such mark, and may be of 0.4 or 0.5. If its script fills differently under the two, the dispatcher holds it with the reason. Its owner's release gives it today's rules and the tag. Keeping more files than 0.4 would have is not held: it loses nothing.
 
 **Test.** `split.TestTasksThatRelease04WouldMisreadAskForNewerPilots`, `dispatch.TestAnOldTaskWhoseMeaningIsUnknownIsHeldUntilItsOwnerChooses`, `cmdline.TestWhichScriptsFillAsIfPasted`.
 

@@ -63,15 +63,15 @@ func Freeze(spec *api.TaskSpec) (*api.TaskSpec, error) {
 	}
 	err := cmp.Or(checkSource(spec), checkChain(spec), checkProgram(spec.GetProgram()), checkEntries(spec), CheckNeeds(spec.GetNeeds()), checkSweeps(spec), checkLabels(spec))
 	frozen.Needs = withDefaults(frozen.GetNeeds())
-	if (spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "") && !slices.Contains(frozen.GetNeeds().GetTags(), api.ApptainerTag) {
-		frozen.Needs.Tags = append(frozen.Needs.Tags, api.ApptainerTag)
+	need := func(tag string, needed bool) {
+		if needed && !slices.Contains(frozen.GetNeeds().GetTags(), tag) {
+			frozen.Needs.Tags = append(frozen.Needs.Tags, tag)
+		}
 	}
-	if p := spec.GetProgram(); (p.GetEntries() != "" || p.GetStayUp()) && !slices.Contains(frozen.GetNeeds().GetTags(), api.EntriesTag) {
-		frozen.Needs.Tags = append(frozen.Needs.Tags, api.EntriesTag)
-	}
-	if misreadBy04(spec) && !slices.Contains(frozen.GetNeeds().GetTags(), api.PacksTag) {
-		frozen.Needs.Tags = append(frozen.Needs.Tags, api.PacksTag)
-	}
+	need(api.ApptainerTag, spec.GetImage() != nil || spec.GetProgram().GetImagePath() != "")
+	need(api.EntriesTag, spec.GetProgram().GetEntries() != "" || spec.GetProgram().GetStayUp())
+	need(api.PacksTag, misreadBy04(spec))
+	need(api.SafeguardsTag, misreadBy05(spec))
 	return frozen, err
 }
 

@@ -18,3 +18,10 @@ func misreadBy04(spec *api.TaskSpec) bool {
 			return len(j.GetArgs()) > 0 && cmdline.ScriptMayTakeValues(slices.Concat(p.GetCommand(), j.GetArgs()))
 		})
 }
+
+// misreadBy05 is the same for release 0.5, whose pilots left a checkpoint out of the new files, and hid software and sent programs in an image.
+func misreadBy05(spec *api.TaskSpec) bool {
+	p := spec.GetProgram()
+	return p.GetCheckpoint() != "" && len(p.GetOutputs()) == 0 && !p.GetDiscardFiles() ||
+		(spec.GetImage() != nil || p.GetImagePath() != "") && (spec.GetSoftware() != "" || spec.GetBundle() != nil)
+}

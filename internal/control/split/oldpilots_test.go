@@ -2,10 +2,20 @@ package split
 
 import (
 	"slices"
+	"strings"
 	"testing"
 
 	"example.org/tess/api"
 )
+
+func TestTasksThatRelease05WouldMisreadAskForNewerPilots(t *testing.T) {
+	for name, want := range map[string]bool{"": true, "out.root": false} {
+		frozen, err := Freeze(&api.TaskSpec{Count: 1, Program: &api.Program{Command: []string{"prog"}, Checkpoint: "state", Outputs: strings.Fields(name)}})
+		if err != nil || slices.Contains(frozen.GetNeeds().GetTags(), api.SafeguardsTag) != want {
+			t.Errorf("with a checkpoint and the output %q it needs %v: %v", name, frozen.GetNeeds(), err)
+		}
+	}
+}
 
 func TestTasksThatRelease04WouldMisreadAskForNewerPilots(t *testing.T) {
 	plain, named := []string{"prog", "{job}"}, []string{"out.root"}
