@@ -104,6 +104,12 @@ func (s *step) start(c *Start) error {
 	s.dropWaiter(t)
 	t.progress.Awaits = nil
 	if info.GetUnplanned() {
+		if c.GetNewBundle() {
+			c.Info.Bundle = s.claim(c.GetInfo().GetSpec().GetBundle())
+			if old := info.GetSpec().GetBundle(); old != nil {
+				s.unclaim(old)
+			}
+		}
 		info = c.GetInfo()
 		t = s.readmit(t, info)
 		s.arrange(t, c.GetSeal())

@@ -46,7 +46,7 @@ func (c *Command) past04() bool {
 
 // past05 reports whether release 0.5 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past05() bool {
-	return c.GetRefusal() != nil || c.GetControl().GetSettlesRules() ||
+	return c.GetRefusal() != nil || c.GetControl().GetSettlesRules() || c.GetStart().GetNewBundle() ||
 		len(c.GetSubmit().GetInfo().GetHiddenFrom()) > 0
 }
 

@@ -962,6 +962,7 @@ type Start struct {
 	Failure          string                 `protobuf:"bytes,7,opt,name=failure,proto3" json:"failure,omitempty"`
 	MaxQueued        uint64                 `protobuf:"varint,8,opt,name=max_queued,json=maxQueued,proto3" json:"max_queued,omitempty"`
 	MaxQueuedPerUser uint64                 `protobuf:"varint,9,opt,name=max_queued_per_user,json=maxQueuedPerUser,proto3" json:"max_queued_per_user,omitempty"`
+	NewBundle        bool                   `protobuf:"varint,80,opt,name=new_bundle,json=newBundle,proto3" json:"new_bundle,omitempty"` // info has another than the task was submitted with
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -1057,6 +1058,13 @@ func (x *Start) GetMaxQueuedPerUser() uint64 {
 		return x.MaxQueuedPerUser
 	}
 	return 0
+}
+
+func (x *Start) GetNewBundle() bool {
+	if x != nil {
+		return x.NewBundle
+	}
+	return false
 }
 
 // Register gives outputs their ids in the catalogue.
@@ -1371,6 +1379,8 @@ type Info struct {
 	MaySkip         uint32                 `protobuf:"varint,45,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`                                                                                                 // steps, in the task and its retries together
 	RerunsCancelled uint32                 `protobuf:"varint,46,opt,name=reruns_cancelled,json=rerunsCancelled,proto3" json:"reruns_cancelled,omitempty"`                                                                         // in a retry: how many of its jobs are cancelled where they counted before
 	TakesOver       uint32                 `protobuf:"varint,47,opt,name=takes_over,json=takesOver,proto3" json:"takes_over,omitempty"`                                                                                           // of those, how many are cancelled by its seal
+	BorrowsFiles    bool                   `protobuf:"varint,85,opt,name=borrows_files,json=borrowsFiles,proto3" json:"borrows_files,omitempty"`                                                                                  // a merge with none of its own: it starts with those that its source has by then
+	FilesSince      uint64                 `protobuf:"varint,86,opt,name=files_since,json=filesSince,proto3" json:"files_since,omitempty"`                                                                                        // the retry that brought those, if they changed while it waited
 	HiddenFrom      []string               `protobuf:"bytes,70,rep,name=hidden_from,json=hiddenFrom,proto3" json:"hidden_from,omitempty"`                                                                                         // of a merge: those of its groups that may not see its source
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
@@ -1591,6 +1601,20 @@ func (x *Info) GetRerunsCancelled() uint32 {
 func (x *Info) GetTakesOver() uint32 {
 	if x != nil {
 		return x.TakesOver
+	}
+	return 0
+}
+
+func (x *Info) GetBorrowsFiles() bool {
+	if x != nil {
+		return x.BorrowsFiles
+	}
+	return false
+}
+
+func (x *Info) GetFilesSince() uint64 {
+	if x != nil {
+		return x.FilesSince
 	}
 	return 0
 }
@@ -3795,7 +3819,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"max_queued\x18\x05 \x01(\x04R\tmaxQueued\x12-\n" +
 	"\x13max_queued_per_user\x18\x06 \x01(\x04R\x10maxQueuedPerUser\x12\x18\n" +
 	"\aabandon\x18\a \x01(\bR\aabandon\x12.\n" +
-	"\tinherited\x18( \x01(\v2\x10.tess.v1.LineageR\tinherited\"\xc6\x02\n" +
+	"\tinherited\x18( \x01(\v2\x10.tess.v1.LineageR\tinherited\"\xe5\x02\n" +
 	"\x05Start\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x14\n" +
 	"\x05first\x18\x02 \x01(\bR\x05first\x12)\n" +
@@ -3806,7 +3830,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\afailure\x18\a \x01(\tR\afailure\x12\x1d\n" +
 	"\n" +
 	"max_queued\x18\b \x01(\x04R\tmaxQueued\x12-\n" +
-	"\x13max_queued_per_user\x18\t \x01(\x04R\x10maxQueuedPerUser\"/\n" +
+	"\x13max_queued_per_user\x18\t \x01(\x04R\x10maxQueuedPerUser\x12\x1d\n" +
+	"\n" +
+	"new_bundle\x18P \x01(\bR\tnewBundle\"/\n" +
 	"\bRegister\x12#\n" +
 	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\"0\n" +
 	"\x04Page\x12\x12\n" +
@@ -3834,7 +3860,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x82\a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc8\a\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -3864,7 +3890,10 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\bmay_skip\x18- \x01(\rR\amaySkip\x12)\n" +
 	"\x10reruns_cancelled\x18. \x01(\rR\x0frerunsCancelled\x12\x1d\n" +
 	"\n" +
-	"takes_over\x18/ \x01(\rR\ttakesOver\x12\x1f\n" +
+	"takes_over\x18/ \x01(\rR\ttakesOver\x12#\n" +
+	"\rborrows_files\x18U \x01(\bR\fborrowsFiles\x12\x1f\n" +
+	"\vfiles_since\x18V \x01(\x04R\n" +
+	"filesSince\x12\x1f\n" +
 	"\vhidden_from\x18F \x03(\tR\n" +
 	"hiddenFrom\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +

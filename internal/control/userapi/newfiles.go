@@ -7,13 +7,15 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/platform/auth"
 )
 
 // A client lays new files over a task's, since only it can join two trees. So the leader checks that it started from
-// the newest, and names the waiting merges to which it must pass them on. A merge that they have not reached never starts.
+// the newest, and names the waiting merges with files of their own, to which it must pass them on. Such a merge that they have not
+// reached never starts. Any other takes its task's newest files as it starts.
 
 func bundleOf(v *queue.View) string { return v.Info.GetSpec().GetBundle().GetStored().GetObject() }
 
@@ -27,7 +29,10 @@ func lastSent(chain queue.Chain) int {
 }
 
 // filesSince is the id of that task or retry. Ids rise, so it also says which of two chains got files later.
-func filesSince(chain queue.Chain) uint64 { return chain[lastSent(chain)].ID }
+func filesSince(chain queue.Chain) uint64 {
+	v := chain[lastSent(chain)]
+	return max(v.ID, v.Info.GetFilesSince())
+}
 
 // checkLaidOver refuses a bundle that was made from other files than a task now has.
 func checkLaidOver(chain queue.Chain, object *string) error {
@@ -53,18 +58,26 @@ func checkFollows(r pebble.Reader, merge queue.Chain, retry uint64) error {
 	return err
 }
 
-// checkMergeFiles refuses to start a merge, or a retry of one, whose files are older than those of the task that it merges.
-func checkMergeFiles(r pebble.Reader, task uint64, info *queue.Info) error {
-	merge, err := queue.ReadChain(r, cmp.Or(info.GetRetryOf(), task))
+// takeMergeFiles gives a merge that is starting the newest files of the task that it merges, or refuses if it has older ones of its own.
+func (t *draft) takeMergeFiles(task uint64) error {
+	merge, err := queue.ReadChain(t.r, cmp.Or(t.info.GetRetryOf(), task))
 	if err != nil {
 		return err
 	}
-	source, err := queue.ReadChain(r, info.GetSources()[0])
-	if err == nil && filesSince(source) > filesSince(merge) {
+	source, err := queue.ReadChain(t.r, t.info.GetSources()[0])
+	switch {
+	case err != nil || filesSince(source) <= filesSince(merge):
+		return err
+	case !t.info.GetBorrowsFiles():
 		return record.Refuse(record.ErrTooEarly, "retry %d gave task %d new files, which this merge lacks: run `tess merge` again, or send them with `tess retry %d --send PATH`",
 			filesSince(source), source[0].ID, merge[0].ID)
 	}
-	return err
+	spec := t.info.GetSpec()
+	spec.Bundle, t.info.FilesSince = source[len(source)-1].Info.GetSpec().GetBundle(), filesSince(source)
+	if isTree(spec.GetBundle()) && !slices.Contains(spec.GetNeeds().GetTags(), api.PacksTag) {
+		spec.Needs.Tags = append(spec.Needs.Tags, api.PacksTag)
+	}
+	return nil
 }
 
 // mergesBehind lists the caller's waiting merges of a task that lack only the files which a retry laid over a bundle.
@@ -79,7 +92,7 @@ func (svc *Service) mergesBehind(ctx context.Context, r pebble.Reader, task, ret
 	}
 	for _, id := range svc.Queue.Waiters(task) {
 		v, err := queue.Read(r, id)
-		if record.IsRefusal(err) || err == nil && (v.Info.GetMerges() == "" || !mayControl(auth.Caller(ctx), v.Info.GetUser())) {
+		if record.IsRefusal(err) || err == nil && (v.Info.GetMerges() == "" || v.Info.GetBorrowsFiles() || !mayControl(auth.Caller(ctx), v.Info.GetUser())) {
 			continue
 		} else if err != nil {
 			return nil, err

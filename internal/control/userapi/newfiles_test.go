@@ -70,6 +70,9 @@ func TestNewFilesAreNeverLost(t *testing.T) {
 			g.prints(plain, "newnew")
 			g.prints(own, "newmine")
 			g.prints(further, "newnewnewnew")
+			if s := must(g.Admin.Status(t.Context(), g.id(plain)))(t); len(s.GetRetries()) > 0 {
+				t.Errorf("a merge with no files of its own was retried, as %v", s.GetRetries())
+			}
 		})
 	}
 
@@ -78,10 +81,12 @@ func TestNewFilesAreNeverLost(t *testing.T) {
 		ada, bob := grid{g.As("ada", "higgs"), t}, grid{g.As("bob", "higgs"), t}
 		write(ada, "false", "p")
 		task := ada.Run("submit", "--send", "p", "--output", "n", "--", "sh", "p")
-		merged := bob.merge(task)
+		write(bob, "", "own")
+		borrows, merged := bob.merge(task), bob.Run("merge", task, "--output", "n", "--send", "own", "--", "sh", "-c", "cat {parts} | tee {output}")
 		ada.refuses("1 failed", "wait", task)
 		write(ada, "printf 1 > n", "p")
 		ada.Run("retry", task, "--send", "p")
+		bob.prints(borrows, "1")
 		bob.refuses("which this merge lacks", "wait", merged)
 		write(bob, "", "p")
 		bob.Run("retry", merged, "--send", "p")

@@ -214,6 +214,7 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 		}
 		if status.GetState() != queue.Done {
 			t.info.Awaits, t.info.Unplanned = t.info.GetSources(), true
+			t.info.BorrowsFiles = req.GetBundle() == nil && svc.Known(queue.Safeguards)
 			t.info.Warnings = doubtOutput(source[0], t.info.GetMerges())
 			warnings = t.info.GetWarnings()
 			return cmp.Or(split.CheckBracesEarly(t.info.GetSpec()), t.add(&queue.Plan{}))

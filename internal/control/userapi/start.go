@@ -75,7 +75,7 @@ func (svc *Service) start(ctx context.Context, task uint64) error {
 			return ready, err
 		}
 		if t.info.GetMerges() != "" {
-			if err := checkMergeFiles(r, task, t.info); err != nil {
+			if err := t.takeMergeFiles(task); err != nil {
 				return true, err
 			}
 			return true, svc.planTree(ctx, t)
@@ -159,7 +159,7 @@ func (svc *Service) logStart(ctx context.Context, task uint64, t *draft) error {
 			c.Seal, c.Inherited = &t.seal, t.inherited
 		}
 		if len(pages) == 0 && t.info.GetUnplanned() {
-			c.Info, t.info.Unplanned = t.info, false
+			c.Info, c.NewBundle, t.info.Unplanned = t.info, t.info.GetFilesSince() > 0, false
 		}
 		if err := svc.proposeStart(ctx, cmp.Or(t.info.GetRetryOf(), task), c); err != nil {
 			return err
