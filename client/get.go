@@ -18,7 +18,9 @@ import (
 	"syscall"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/data/storeclient"
+	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/syntax/glob"
 )
 
@@ -83,6 +85,7 @@ type GetResult struct {
 // A second call resumes. A folder that holds another task's outputs is refused.
 func (c *Client) Get(ctx context.Context, task uint64, dir string, opts GetOptions) (GetResult, error) {
 	var result GetResult
+	dir = localpath.Clean(dir)
 	for _, pattern := range opts.Globs {
 		if err := glob.Check(pattern); err != nil {
 			return result, fmt.Errorf("%q: %w", pattern, err)
@@ -226,7 +229,9 @@ func claim(dir, task string) (_ *os.File, err error) {
 	}
 	owner, err := os.ReadFile(path)
 	if err == nil && len(owner) == 0 {
-		_, err = f.WriteString(task)
+		if _, err = f.WriteString(task); err == nil {
+			err = parcel.Sync(f)
+		}
 	} else if err == nil && string(owner) != task {
 		err = fmt.Errorf("%s holds the outputs of another task (%s): choose another folder", dir, owner)
 	}
@@ -282,8 +287,27 @@ func (m *manifestWriter) finish(lineage *api.Lineage) error {
 		Code: append([]*api.Code{}, lineage.GetCode()...), LeftOut: append([]*api.Omission{}, lineage.GetLeftOut()...), MoreLeftOut: lineage.GetMoreLeftOut(),
 	})
 	fmt.Fprintf(m.text, "\n],%s,\n\"complete\":%t}\n", bytes.Trim(fields, "{}"), len(m.missing) == 0 && !m.cut && lineage.Omissions() == 0)
-	if err := errors.Join(err, m.text.Flush(), m.file.Close()); err != nil {
+	dir := filepath.Dir(m.path)
+	if err := errors.Join(err, m.text.Flush(), parcel.Sync(m.file), m.file.Close(), syncFolders(dir)); err != nil {
 		return err
 	}
-	return os.Rename(m.file.Name(), m.path)
+	if err := os.Rename(m.file.Name(), m.path); err != nil {
+		return err
+	}
+	return syncFolders(dir)
+}
+
+// syncFolders puts on the disk the names in dir, and those that lead to it, which may be new too.
+func syncFolders(dir string) error {
+	dir, err := localpath.Abs(dir)
+	for above := false; err == nil; dir, above = filepath.Dir(dir), true {
+		var folder *os.File
+		if folder, err = os.Open(dir); err == nil {
+			err = errors.Join(parcel.Sync(folder), folder.Close())
+		}
+		if dir == "/" || above && (errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EROFS)) { // nothing was made there
+			return nil
+		}
+	}
+	return err
 }

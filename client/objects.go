@@ -92,7 +92,7 @@ type Output struct {
 }
 
 // Extract fetches and verifies into dir all that an attempt stored, or the files that fit some patterns.
-// A file gets its name only when it is whole, and a second call fetches only what is missing or has changed.
+// A file gets its name only when it is whole and on the disk, and a second call fetches only what is missing or has changed.
 func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir string, patterns ...string) ([]Output, error) {
 	stores, capability, err := c.access(job, attempt)
 	if err != nil {
@@ -117,7 +117,7 @@ func (c *Client) Extract(ctx context.Context, job Job, attempt *api.Attempt, dir
 			return outputs, nil
 		}
 	}
-	manifest, err := stores.Extract(ctx, capability, attempt.GetStored(), dir, names...)
+	manifest, err := stores.ExtractDurably(ctx, capability, attempt.GetStored(), dir, names...)
 	if err != nil {
 		return nil, storeError(err)
 	}

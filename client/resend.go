@@ -114,11 +114,6 @@ func (c *Client) resend(ctx context.Context, task uint64, send []File, merge []s
 	p := placer{sentFiles: sent, command: merge}
 	if merge == nil {
 		p.command, p.condor = slices.Concat(program.GetCommand(), program.GetMerge()), slices.Contains(program.GetCommand(), condor.RunnerPath)
-		for _, job := range sent.spec.GetJobs() {
-			if !p.condor { // whose arguments are scripts
-				p.command = append(p.command, job.GetArgs()...)
-			}
-		}
 	}
 	r := &resending{sentFiles: sent}
 	for _, f := range send {

@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -78,6 +79,10 @@ func wantArgs(least, most int) cobra.PositionalArgs {
 	return func(cmd *cobra.Command, args []string) error {
 		if len(args) < least || most >= 0 && len(args) > most {
 			return fmt.Errorf("usage: %s %s", cmd.Parent().CommandPath(), cmd.Use)
+		}
+		// The words of a merge's command may be anything.
+		if i := slices.Index(args, ""); i >= 0 && cmd.Name() != "merge" {
+			return fmt.Errorf("argument %d is empty: is a variable not set?", i+1)
 		}
 		return nil
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -16,7 +17,14 @@ func repeats(flag *pflag.Flag) bool { return flag.Value.Type() == "stringArray" 
 // guardFlags makes a single of every flag that does not repeat, in a command and those below it.
 func guardFlags(c *cobra.Command) {
 	guard := func(flag *pflag.Flag) {
-		if _, guarded := flag.Value.(*single); !guarded && !repeats(flag) {
+		switch flag.Value.(type) {
+		case *single, filled:
+			return
+		}
+		if namesWork(c) && flag.Name != "name" && flag.Name != "config" {
+			flag.Value = filled{flag.Value}
+		}
+		if !repeats(flag) {
 			flag.Value = &single{Value: flag.Value, flag: flag, lastWins: takesOverrides(c, flag)}
 		}
 	}
@@ -25,6 +33,24 @@ func guardFlags(c *cobra.Command) {
 	for _, sub := range c.Commands() {
 		guardFlags(sub)
 	}
+}
+
+// namesWork reports whether a command's flags say what is to be run or read, so that an empty one cannot stand for the default.
+func namesWork(c *cobra.Command) bool {
+	for c.HasParent() && c.Parent().HasParent() {
+		c = c.Parent()
+	}
+	return slices.Contains([]string{"submit", "merge", "retry", "get", "cat", "run-local", "dataset", "software"}, c.Name())
+}
+
+// filled is a flag that may not be empty, which is what an unset variable or a failed command gives.
+type filled struct{ pflag.Value }
+
+func (f filled) Set(text string) error {
+	if text == "" {
+		return errors.New("it is empty: give a value, or leave the flag out")
+	}
+	return f.Value.Set(text)
 }
 
 // takesOverrides reports whether a later value may replace a default that another program has put first. A factory puts
@@ -58,10 +84,14 @@ func (s settings) checkOnce() error {
 
 // valueOf is a flag's value without its guard.
 func valueOf(flag *pflag.Flag) pflag.Value {
-	if s, guarded := flag.Value.(*single); guarded {
-		return s.Value
+	value := flag.Value
+	if s, guarded := value.(*single); guarded {
+		value = s.Value
 	}
-	return flag.Value
+	if f, guarded := value.(filled); guarded {
+		value = f.Value
+	}
+	return value
 }
 
 func (s *single) Set(text string) error {

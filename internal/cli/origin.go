@@ -14,7 +14,7 @@ import (
 )
 
 func newOriginCommand() *cobra.Command {
-	var options node.Options
+	options := node.Options{Copies: []string{"trees", "spool"}}
 	var where archive.Config
 	var cfg origin.Config
 	var spool units.Size

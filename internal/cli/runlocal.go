@@ -3,11 +3,13 @@ package cli
 import (
 	"cmp"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
 	"example.org/tess/api"
 	"example.org/tess/client"
+	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/site/pilot"
 )
 
@@ -29,7 +31,10 @@ a region's caches. Its output appears as it runs. Nothing is saved or committed.
 		if err != nil {
 			return err
 		}
-		*dir = cmp.Or(*dir, "job-"+t.String())
+		*dir = localpath.Clean(cmp.Or(*dir, "job-"+t.String()))
+		if _, err := os.Lstat(*dir + "/stdout"); err == nil {
+			return usagef("%s holds the outputs of an earlier run: remove it, or name another folder with --dir", *dir)
+		}
 		report, err := pilot.RunLocal(cmd.Context(), pilot.Rehearsal{
 			Dialer: c.Dialer(), Job: job, Dir: *dir, Mounts: *mounts, Stdout: cmd.OutOrStdout(), Stderr: cmd.ErrOrStderr(),
 		})

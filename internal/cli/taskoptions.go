@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -203,7 +204,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	if strings.HasPrefix(o.Image, "/cvmfs/") { // the machines have it, so it is not sent
 		spec.Program.ImagePath, s.Image = o.Image, ""
 	}
-	err := errors.Join(o.applyChain(spec), needsErr, envErr, s.Check())
+	err := errors.Join(o.applyChain(spec), needsErr, envErr, s.Check(), o.checkImageEnv(spec))
 	if len(o.Command) == 0 {
 		err = errors.New("there is no command: put it after --, as in tess submit --count 3 -- echo hello")
 	}
@@ -215,7 +216,25 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	return s, err
 }
 
-func (o *taskOptions) mentions() []string { return slices.Concat(o.Command, o.Merge) }
+func (o *taskOptions) checkImageEnv(spec *api.TaskSpec) error {
+	if o.Image == "" {
+		return nil
+	}
+	err := api.CheckImageEnv(spec.GetProgram().GetEnv())
+	for _, job := range spec.GetJobs() {
+		err = cmp.Or(err, api.CheckImageEnv(job.GetEnv()))
+	}
+	return err
+}
+
+// mentions returns the words in which a sent path may be spelt out.
+func (o *taskOptions) mentions() []string {
+	words := slices.Concat(o.Command, o.Merge)
+	for _, job := range o.Jobs {
+		words = append(words, job.Args...)
+	}
+	return words
+}
 
 // sweeps is the flag --each.
 type sweeps []*api.Sweep

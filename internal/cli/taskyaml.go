@@ -23,14 +23,17 @@ var zero = regexp.MustCompile(`^\s*[-+]?(0[xob])?[0_.]+\s*[a-zA-Z]*\s*$`)
 // checkTaskYAML refuses a task file that decodes, but not to what its author will have meant.
 func checkTaskYAML(text []byte) error {
 	var file struct {
-		Options map[string]yaml.Node   `yaml:",inline"`
-		Jobs    []map[string]yaml.Node `yaml:"jobs"`
+		Jobs []map[string]yaml.Node `yaml:"jobs"`
 	}
 	if err := yaml.Unmarshal(text, &file); err != nil {
 		return err
 	}
+	var top map[string]yaml.Node // with the jobs as they were written
+	if err := yaml.Unmarshal(text, &top); err != nil {
+		return err
+	}
 	lines := strings.Split(string(text), "\n")
-	for _, options := range append(file.Jobs, file.Options) {
+	for _, options := range append(file.Jobs, top) {
 		for _, name := range positiveOptions() {
 			if node, given := options[name]; given && zero.MatchString(cmp.Or(node.Alias, &node).Value) {
 				return fmt.Errorf("line %d: %s must be more than 0", node.Line, name)
@@ -39,12 +42,34 @@ func checkTaskYAML(text []byte) error {
 		if node, given := options["count"]; given && node.Tag == "!!null" {
 			return fmt.Errorf("line %d: count has no value", node.Line)
 		}
+		if err := checkFilled(options); err != nil {
+			return err
+		}
 		for _, name := range []string{"command", "merge", "args"} {
 			if node, given := options[name]; given {
 				if err := cmp.Or(checkFolds(&node, lines), checkCommas(&node)); err != nil {
 					return err
 				}
 			}
+		}
+	}
+	return nil
+}
+
+// checkFilled refuses a key that came out blank, as from a template, where leaving it out would run other work.
+func checkFilled(options map[string]yaml.Node) error {
+	sources := []string{"dataset", "jobs", "input-task"} // of which even an empty list would become one job over nothing
+	isBlank := func(node *yaml.Node) bool {
+		node = cmp.Or(node.Alias, node)
+		return node.Kind == yaml.ScalarNode && node.Value == ""
+	}
+	for _, name := range append(sources, "inputs", "after", "glob", "each", "send", "image", "software", "key", "entries", "merge", "checkpoint", "require", "site", "cvmfs", "arch") {
+		given, ok := options[name]
+		node := cmp.Or(given.Alias, &given)
+		isList, isCommand := node.Kind == yaml.SequenceNode, name == "merge"
+		if ok && (isBlank(node) || isList && !isCommand && slices.ContainsFunc(node.Content, isBlank) ||
+			slices.Contains(sources, name) && (node.Tag == "!!null" || isList && len(node.Content) == 0)) {
+			return fmt.Errorf("line %d: %s is empty: give a value, or leave it out", given.Line, name)
 		}
 	}
 	return nil

@@ -85,7 +85,7 @@ func (f *Finder) Find(jobs []*api.JobSpec) (Inputs, error) {
 			}
 		}
 	}
-	for _, look := range []func() error{func() error { return f.search(f.Named) }, f.searchArchive, f.searchQualified, f.searchStored} {
+	for _, look := range []func() error{func() error { return f.search(f.Named, false) }, f.searchArchive, f.searchQualified, f.searchStored} {
 		if len(f.missing) == 0 {
 			break
 		}
@@ -169,11 +169,11 @@ func (f *Finder) searchStored() error {
 			stored = append(stored, h)
 		}
 	})
-	return cmp.Or(err, f.search(stored))
+	return cmp.Or(err, f.search(stored, true))
 }
 
-// search takes each file from the first version of a dataset that has it, and refuses one that two datasets differ on.
-func (f *Finder) search(datasets []*catalog.Header) error {
+// search refuses a file that two of the datasets differ on. With anyVersion, the first version of a name speaks for the rest.
+func (f *Finder) search(datasets []*catalog.Header, anyVersion bool) error {
 	type hit struct {
 		file *api.File
 		in   *catalog.Header
@@ -188,7 +188,7 @@ func (f *Finder) search(datasets []*catalog.Header) error {
 			first, found := hits[path]
 			if !found {
 				hits[path] = hit{file, h}
-			} else if first.file.GetId() != file.GetId() && first.in.GetDataset().GetName() != h.GetDataset().GetName() {
+			} else if first.file.GetId() != file.GetId() && (!anyVersion || first.in.GetDataset().GetName() != h.GetDataset().GetName()) {
 				return invalid("the input %q is in both %s and %s: write it as %[2]s:%[1]s, or name one with --dataset", path, first.in.Ref(), h.Ref())
 			}
 			return nil

@@ -24,21 +24,25 @@ var ErrLocal = errors.New("cannot write")
 // A file gets its name only once it is whole and verified. Files already there
 // with the right bytes are not fetched, and one that was cut short is resumed.
 func (m *Manifest) Unpack(root *os.Root, files []File, from func(offset int64) io.Reader) error {
+	return m.unpack(root, files, from, func(*os.File) error { return nil })
+}
+
+func (m *Manifest) unpack(root *os.Root, files []File, from func(int64) io.Reader, sync func(*os.File) error) error {
 	hasher, buf := blake3.New(32, nil), m.buffer()
 	for _, f := range files {
 		hasher.Reset()
-		if f.presentIn(root, hasher, buf) {
+		if f.presentIn(root, hasher, buf, sync) {
 			continue
 		}
 		hasher.Reset()
-		if err := f.unpack(root, from, hasher, buf); err != nil {
+		if err := f.unpack(root, from, hasher, buf, sync); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (f File) presentIn(root *os.Root, hasher *blake3.Hasher, buf []byte) bool {
+func (f File) presentIn(root *os.Root, hasher *blake3.Hasher, buf []byte, sync func(*os.File) error) bool {
 	if info, err := root.Lstat(f.Name); err != nil || !info.Mode().IsRegular() || info.Size() != f.Size {
 		return false
 	}
@@ -47,10 +51,10 @@ func (f File) presentIn(root *os.Root, hasher *blake3.Hasher, buf []byte) bool {
 		return false
 	}
 	defer r.Close()
-	return f.finish(io.Discard, r, hasher, 0, buf) == nil
+	return f.finish(io.Discard, r, hasher, 0, buf) == nil && sync(r) == nil
 }
 
-func (f File) unpack(root *os.Root, from func(int64) io.Reader, hasher *blake3.Hasher, buf []byte) error {
+func (f File) unpack(root *os.Root, from func(int64) io.Reader, hasher *blake3.Hasher, buf []byte, sync func(*os.File) error) error {
 	name, mode := partPrefix+f.Hash.String()[:32], os.FileMode(0o666)
 	if f.Executable {
 		mode = 0o777
@@ -74,6 +78,9 @@ func (f File) unpack(root *os.Root, from func(int64) io.Reader, hasher *blake3.H
 		if err := part.Truncate(f.Size); err != nil {
 			return f.local(err)
 		}
+	}
+	if err := sync(part); err != nil {
+		return f.local(errors.Join(err, root.Remove(name))) // what it reads as may not be what the disk has
 	}
 	if err := execfile.Close(part, f.Executable); err != nil {
 		return f.local(err)

@@ -29,6 +29,17 @@ func (c *Client) Manifest(ctx context.Context, capability string, stored *api.St
 // A file gets its name only once it is whole and verified. Calling it again resumes, within a file too.
 // A name that the object lacks is fs.ErrNotExist, and trouble with dir is parcel.ErrLocal.
 func (c *Client) Extract(ctx context.Context, capability string, stored *api.Stored, dir string, names ...string) (*parcel.Manifest, error) {
+	return c.extract(ctx, capability, stored, dir, names, (*parcel.Manifest).Unpack)
+}
+
+// ExtractDurably is Extract with [parcel.Manifest.UnpackDurably].
+func (c *Client) ExtractDurably(ctx context.Context, capability string, stored *api.Stored, dir string, names ...string) (*parcel.Manifest, error) {
+	return c.extract(ctx, capability, stored, dir, names, (*parcel.Manifest).UnpackDurably)
+}
+
+type unpacker func(*parcel.Manifest, *os.Root, []parcel.File, func(int64) io.Reader) error
+
+func (c *Client) extract(ctx context.Context, capability string, stored *api.Stored, dir string, names []string, unpack unpacker) (*parcel.Manifest, error) {
 	if err := os.MkdirAll(dir, 0o777); err != nil {
 		return nil, err
 	}
@@ -46,7 +57,7 @@ func (c *Client) Extract(ctx context.Context, capability string, stored *api.Sto
 		if len(names) > 0 {
 			files = slices.DeleteFunc(slices.Clone(files), func(f parcel.File) bool { return !slices.Contains(names, f.Name) })
 		}
-		return m.Unpack(root, files, s.reader(files...))
+		return unpack(m, root, files, s.reader(files...))
 	})
 	for _, name := range names {
 		if err == nil {

@@ -28,7 +28,9 @@ type Options struct {
 	Advertise string // the address that others use; by default Listen, with this host's name for a wildcard
 	Proxy     string
 	Capacity  int64 // a cache's size
-	Log       *slog.Logger
+	// Copies names the files and folders in Dir that hold what the grid can make again, by the grid's ids.
+	Copies []string
+	Log    *slog.Logger
 }
 
 // A Node is a server that has joined the grid.
@@ -36,7 +38,7 @@ type Node struct {
 	Name, Region, Site string
 	Role               api.Role
 	Address            string
-	Dir                string // the role's own, but for the files identity, history and lock
+	Dir                string // the role's own, but for the files identity, grid, history and lock
 	Log                *slog.Logger
 	Metrics            *prometheus.Registry
 	Keys               *auth.Keyring

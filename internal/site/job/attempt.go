@@ -43,14 +43,15 @@ type Attempt struct {
 	stdout *log
 	stderr *log
 
-	box      *sandbox.Sandbox
-	inputs   *inputs
-	promised int64   // of the disk, for what it writes
-	bundle   *item   // what was sent, if anything
-	shown    []stamp // of the files that the program is given
-	held     []*item // software to release at the end
-	sent     sentFiles
-	saver    *saver
+	box       *sandbox.Sandbox
+	inputs    *inputs
+	promised  int64   // of the disk, for what it writes
+	bundle    *item   // what was sent, if anything
+	imageRoot string  // where this machine has the job's image, if there is one
+	shown     []stamp // of the files that the program is given
+	held      []*item // software to release at the end
+	sent      sentFiles
+	saver     *saver
 	progress
 
 	counted  counted

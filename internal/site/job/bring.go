@@ -29,7 +29,7 @@ func (a *Attempt) bringSoftware(ctx context.Context, tenant *sandbox.Tenant) (er
 		return err
 	}
 	if image != nil {
-		tenant.Image = image.path
+		tenant.Image, a.imageRoot = image.path, image.path
 	}
 	software, err := a.bring(ctx, a.b.GetSoftware().GetTree(), use{name: "software", limits: large})
 	if software == nil {

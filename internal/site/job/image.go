@@ -7,10 +7,13 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"example.org/tess/api"
@@ -56,8 +59,16 @@ func (a *Attempt) tenant() (sandbox.Tenant, error) {
 			return t, err
 		}
 		t.Mounts[CVMFSRoot+repo] = dir
+		if rest, ok := strings.CutPrefix(a.b.GetProgram().GetImagePath(), CVMFSRoot+repo+"/"); ok {
+			a.imageRoot = dir + "/" + rest
+		}
 	}
 	if a.hasImage() {
+		software := maps.Clone(a.b.GetSoftware().GetEnv())
+		maps.DeleteFunc(software, func(name, _ string) bool { return isShellFunction(name) })
+		if err := cmp.Or(api.CheckImageEnv(a.b.GetProgram().GetEnv()), api.CheckImageEnv(software)); err != nil {
+			return t, blame("%v", err)
+		}
 		if a.runner.cfg.Apptainer == "" {
 			return t, errors.New("this machine has no Apptainer, which --image needs")
 		}
@@ -181,13 +192,41 @@ func (a *Attempt) inImage(cmd sandbox.Command) sandbox.Command {
 		image = a.box.Image()
 	}
 	args := []string{a.runner.cfg.Apptainer, "--silent", "exec", "--userns", "--no-eval", "--home", a.box.Home(), "--pwd", a.box.Inside(a.box.Work())}
-	for _, path := range a.box.Shown() {
+	for _, path := range a.binds(a.box.Shown()) {
 		args = append(args, "--bind", path)
 	}
 	cmd.Env = append(slices.Clone(cmd.Env), a.imageEnv(cmd)...)
 	cmd.Args = slices.Concat(args, []string{image}, cmd.Args)
 	return cmd
 }
+
+// binds picks what a program in an image gets of the paths that its sandbox shows, of which the first is the job's own.
+// What the task asked for takes the place of the image's files. What the machine adds never does.
+func (a *Attempt) binds(shown []string) []string {
+	software := a.b.GetSoftware()
+	return slices.DeleteFunc(slices.Clone(shown), func(path string) bool {
+		asked := path == shown[0] || strings.HasPrefix(path, CVMFSRoot) || path == software.GetPath() || path == software.GetPythonPath()
+		return !asked && !isVacant(a.imageRoot, path)
+	})
+}
+
+// isVacant reports whether an image is known to have nothing at a path, or only an empty folder.
+func isVacant(image, path string) bool {
+	root, err := os.OpenRoot(image)
+	if err != nil {
+		return false
+	}
+	defer root.Close()
+	f, err := root.OpenFile("."+path, os.O_RDONLY|syscall.O_DIRECTORY, 0)
+	if err == nil {
+		defer f.Close()
+		_, err = f.Readdirnames(1)
+	}
+	return errors.Is(err, io.EOF) || errors.Is(err, fs.ErrNotExist)
+}
+
+// isShellFunction reports whether a variable is a function that an activation script exported. Apptainer cannot set one.
+func isShellFunction(name string) bool { return strings.HasPrefix(name, "BASH_FUNC_") }
 
 // imageEnv repeats a command's variables in the way that makes them win over the image's. The image's PATH
 // stays, behind the software's, unless the task has its own.
@@ -197,7 +236,7 @@ func (a *Attempt) imageEnv(cmd sandbox.Command) (env []string) {
 	for _, setting := range cmd.Env {
 		if value, ok := strings.CutPrefix(setting, "PATH="); ok {
 			search = value
-		} else {
+		} else if !isShellFunction(setting) {
 			env = append(env, prefix+setting)
 		}
 	}

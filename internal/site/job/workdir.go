@@ -80,6 +80,9 @@ func (w workdir) unpack(bundle string) (sentFiles, error) {
 		if errors.Is(err, io.EOF) {
 			return names, nil
 		}
+		if err == nil && h.Typeflag == tar.TypeXGlobalHeader {
+			continue
+		}
 		if err == nil {
 			err = w.unpackEntry(h, archive)
 		}
@@ -107,6 +110,17 @@ func (w workdir) unpackEntry(h *tar.Header, content io.Reader) error {
 			return err
 		}
 		return w.Symlink(h.Linkname, name)
+	case tar.TypeLink:
+		if path.Clean(h.Linkname) == name {
+			return nil
+		}
+		first, err := w.Open(h.Linkname)
+		if err != nil {
+			return err
+		}
+		defer first.Close()
+		content = first
+		fallthrough
 	case tar.TypeReg:
 		if err := w.write(name, h.Mode&0o100 != 0, content); err != nil {
 			return err
@@ -117,6 +131,6 @@ func (w workdir) unpackEntry(h *tar.Header, content io.Reader) error {
 		}
 		return w.Chtimes(name, date, date)
 	default:
-		return errors.New(name + " is not a file, folder or symbolic link")
+		return errors.New(name + " is not a file, folder or link")
 	}
 }

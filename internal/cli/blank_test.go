@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"io"
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestWhatIsGivenEmptyIsRefused(t *testing.T) {
+	for _, line := range []string{
+		"submit --software= true", "submit --image= true", "submit --send= true", "submit --key= true", "submit --file= true", "submit --cvmfs= true",
+		"submit --merge= true", "merge 1 --software= -- true", "retry 1 --send=", "dataset add --glob= d", "software add hep ", "get 1 ", "dataset upload d ",
+	} {
+		var said strings.Builder
+		if code := Main(strings.Split(line, " "), io.Discard, &said); code != exitUsage || !strings.Contains(said.String(), "is empty") {
+			t.Errorf("%q: exit %d, %s", line, code, &said)
+		}
+	}
+}
+
+func TestATaskFileThatWouldRunOtherwiseIsRefused(t *testing.T) {
+	t.Chdir(t.TempDir())
+	for text, refusal := range map[string]string{
+		"dataset:": "dataset is empty", "dataset: []": "dataset is empty", "jobs:": "jobs is empty", "jobs: [{inputs: }]": "inputs is empty",
+		"software: ''": "software is empty", "input_task: []": "input-task is empty", "send: [a, '']": "send is empty",
+		"image: /cvmfs/r/i\nenv: {pt.min: 25}": `"pt.min" cannot be set`, "image: /cvmfs/r/i\njobs: [{env: {HOME: /x}}]": `"HOME" cannot be set`,
+		"send: []\nname: ''\nenv: {pt.min: 25}\njobs: [{inputs: [], args: ['']}]": "", "image: /cvmfs/r/i\nenv: {PT_MIN: ''}": "",
+	} {
+		if err := os.WriteFile("t.yaml", []byte("command: a\n"+text), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		o, err := readTaskFile("t.yaml")
+		if err == nil {
+			_, err = o.submission()
+		}
+		if (err == nil) != (refusal == "") || err != nil && !strings.Contains(err.Error(), refusal) {
+			t.Errorf("%q: %v, want %q", text, err, refusal)
+		}
+	}
+}

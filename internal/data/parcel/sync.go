@@ -1,0 +1,43 @@
+package parcel
+
+import (
+	"errors"
+	"io"
+	"os"
+	"path"
+	"syscall"
+)
+
+// UnpackDurably is Unpack for what may become the only copy. A file is on the disk before it has its name,
+// and all names under root are when it returns.
+func (m *Manifest) UnpackDurably(root *os.Root, files []File, from func(offset int64) io.Reader) error {
+	return m.unpackDurably(root, files, from, Sync)
+}
+
+func (m *Manifest) unpackDurably(root *os.Root, files []File, from func(int64) io.Reader, sync func(*os.File) error) error {
+	if err := m.unpack(root, files, from, sync); err != nil {
+		return err
+	}
+	synced := map[string]bool{}
+	for _, f := range files {
+		for dir := path.Dir(f.Name); !synced[dir]; dir = path.Dir(dir) {
+			synced[dir] = true
+			folder, err := root.Open(dir)
+			if err == nil {
+				err = errors.Join(sync(folder), folder.Close())
+			}
+			if err != nil {
+				return f.local(err)
+			}
+		}
+	}
+	return nil
+}
+
+// Sync puts a file or folder on the disk, as far as its file system has a way to be asked.
+func Sync(f *os.File) error {
+	if err := f.Sync(); !errors.Is(err, syscall.EINVAL) && !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	return nil
+}

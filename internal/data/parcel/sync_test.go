@@ -1,0 +1,35 @@
+package parcel
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+)
+
+func TestAFileIsOnTheDiskBeforeItsName(t *testing.T) {
+	dir := t.TempDir()
+	p, err := New([]Source{Bytes("had", []byte("1")), Bytes("sub/new", []byte("22"))}, nil)
+	root, rootErr := os.OpenRoot(dir)
+	if err := errors.Join(err, rootErr, os.WriteFile(dir+"/had", []byte("1"), 0o644)); err != nil {
+		t.Fatal(err)
+	}
+	defer root.Close()
+	data, _ := io.ReadAll(p.Open())
+	var synced []string
+	err = p.unpackDurably(root, p.Files, func(offset int64) io.Reader { return bytes.NewReader(data[offset:]) }, func(f *os.File) error {
+		name, _ := filepath.Rel(dir, f.Name())
+		if info, _ := os.Stat(f.Name()); strings.HasPrefix(name, partPrefix) && info != nil && info.Size() == 2 {
+			name = "the whole part"
+		}
+		synced = append(synced, name)
+		return nil
+	})
+	if want := []string{"had", "the whole part", ".", "sub"}; err != nil || !slices.Equal(synced, want) {
+		t.Errorf("synced %q, %v; want %q", synced, err, want)
+	}
+}
