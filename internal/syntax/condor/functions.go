@@ -58,6 +58,8 @@ func (e *expansion) subject(text string) (string, error) {
 		return "", err
 	} else if ok {
 		text = value
+	} else if macroKey(text) == "item" {
+		return "", errors.New("the queue statement has no variable of that name")
 	}
 	return e.expand(text)
 }

@@ -86,6 +86,7 @@ type jobCluster struct {
 	// HTCondor makes each job from the first of its cluster, and that from the first of the cluster before.
 	values map[string]string // by keyword
 	env    []string
+	quoted bool // the arguments have the newer form, as no arguments do, and that hides any of the older
 }
 
 // enterCluster starts a new cluster if HTCondor would, at a queue statement.
@@ -127,6 +128,7 @@ func (p *parser) addJob(settings []setting) error {
 	}
 	if p.cluster.jobs++; p.cluster.jobs == 1 {
 		p.cluster.values, p.cluster.env = values, job.env
+		p.cluster.quoted = !oldForm(values["arguments"])
 	}
 	p.file.Name = strings.ReplaceAll(job.batch, cluster, "")
 	p.file.Jobs = append(p.file.Jobs, job)
@@ -140,14 +142,28 @@ func (p *parser) value(s setting) (string, error) {
 		return "", err
 	}
 	value, err := p.macros.fill(raw)
-	value = strings.TrimSpace(value)
-	if first := p.cluster.values[s.keyword]; err == nil && value == "" && first != "" && !slices.Contains([]string{"environment", "executable", "shell"}, s.keyword) {
-		advice := "queue such jobs from a file of their own"
-		if s.keyword == "arguments" {
-			advice = "put the arguments in double quotes"
-		}
-		err = fmt.Errorf("it is empty for job %d, to which HTCondor would give an earlier job's value, %.80q: %s",
-			len(p.file.Jobs), strings.ReplaceAll(first, cluster, "$(Cluster)"), advice)
+	if err != nil {
+		return "", err
 	}
-	return value, err
+	value = strings.TrimSpace(value)
+	return value, p.cluster.checkOwn(s.keyword, value, len(p.file.Jobs))
 }
+
+// checkOwn refuses a job's value in place of which HTCondor would use an earlier job's.
+func (c *jobCluster) checkOwn(keyword, value string, job int) error {
+	first := c.values[keyword]
+	hidden, advice := value == "" && first != "", "queue such jobs from a file of their own"
+	switch keyword {
+	case "environment", "executable":
+		return nil
+	case "arguments":
+		hidden, advice = hidden || c.quoted && oldForm(value), "put the arguments of all jobs in double quotes"
+	}
+	if !hidden {
+		return nil
+	}
+	return fmt.Errorf("for job %d it is %.80q, and HTCondor would use an earlier job's value, %.80q: %s",
+		job, strings.ReplaceAll(value, cluster, "$(Cluster)"), strings.ReplaceAll(first, cluster, "$(Cluster)"), advice)
+}
+
+func oldForm(arguments string) bool { return arguments != "" && arguments[0] != '"' }

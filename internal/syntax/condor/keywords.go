@@ -245,9 +245,12 @@ func setRemaps(j *Job, v string) error {
 }
 
 func setArguments(j *Job, v string) (err error) {
-	if strings.HasPrefix(v, `"`) {
+	switch {
+	case !oldForm(v):
 		j.args, err = splitQuoted(v)
-	} else {
+	case strings.Contains(strings.ReplaceAll(v, `\"`, ""), `"`):
+		err = errors.New(`double quotes do not join words here: write the whole like "--cut 'pt > 20'", or \" for the character`)
+	default:
 		j.args = strings.Fields(strings.ReplaceAll(v, `\"`, `"`))
 	}
 	return err
