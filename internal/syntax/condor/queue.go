@@ -109,10 +109,10 @@ func (p *parser) queue(text string, src *source) error {
 	return nil
 }
 
-// spend ends the macros of the same names as a queue statement's variables. HTCondor leaves nonsense in them.
+// spend ends the macros of the same names as a queue statement's variables. HTCondor leaves a marker in them, which starts a cluster if it is the executable.
 func (p *parser) spend(names []string, place string) {
 	for _, name := range names {
-		p.macros.defined[name] = &macro{name: name, place: place, spent: true}
+		p.macros.defined[name] = &macro{name: name, value: "<Queue_item>", place: place, spent: true}
 	}
 }
 
