@@ -143,7 +143,7 @@ func (p *Plan) launch(job Job, command []string) []string {
 		return command
 	}
 	if strings.Contains(command[0], "=") { // which env would take for a variable
-		command = append([]string{variableMark + "_tess_nice" + variableMark, "-n", "0", "--"}, command...)
+		command = append([]string{variableMark + "_tess_nice" + variableMark, "-n", "0"}, command...)
 	}
 	return slices.Concat([]string{variableMark + "_tess_env" + variableMark, "--"}, env, command)
 }
