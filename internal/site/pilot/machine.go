@@ -24,8 +24,10 @@ func (p *Pilot) inspect() error {
 	cfg := &p.cfg
 	total := &api.Resources{Cores: cmp.Or(cfg.Lend.GetCores(), uint32(runtime.GOMAXPROCS(0)))}
 	var err error
+	crowd := filepath.Dir(filepath.Dir(p.dir))
 	p.boxes, err = sandbox.New(sandbox.Config{
 		Dir: filepath.Join(p.dir, "cells"), Mounts: cfg.Mounts, Hide: append([]string{p.dir}, cfg.Hide...),
+		Crowd: crowd, Others: func() []string { return otherPilots(crowd, p.dir) },
 		MaxIdle: int(total.Cores), NoNamespaces: cfg.NoNamespaces,
 	})
 	if err != nil {
@@ -64,6 +66,21 @@ func (p *Pilot) inspect() error {
 		p.log.Warn("jobs are not isolated on this machine", "why", why)
 	}
 	return nil
+}
+
+// otherPilots lists the folders of the pilots whose --dir is in crowd. One that has the default may be yet to make its own.
+func otherPilots(crowd, own string) (dirs []string) {
+	crowd, _ = filepath.EvalSymlinks(crowd)
+	entries, _ := os.ReadDir(crowd) // what the pilot cannot list, its jobs cannot either
+	for _, entry := range entries {
+		dir := filepath.Join(crowd, entry.Name())
+		if strings.HasPrefix(entry.Name(), "tess-pilot-") {
+			dirs = append(dirs, dir)
+		} else if work, err := filepath.EvalSymlinks(filepath.Join(dir, filepath.Base(own))); err == nil && entry.Name() != filepath.Base(filepath.Dir(own)) {
+			dirs = append(dirs, work)
+		}
+	}
+	return dirs
 }
 
 // toLend leaves some memory to the system and the pilot, and some of the free disk to the software that it keeps, and to others.

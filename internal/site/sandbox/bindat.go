@@ -14,11 +14,11 @@ import (
 )
 
 // bindAll binds each folder at the path that is its key, and lists those paths.
-func bindAll(plan []mount, folders map[string]string) (_ []mount, paths []string, err error) {
+func bindAll(plan []mount, who identity, folders map[string]string) (_ []mount, paths []string, err error) {
 	paths = slices.Sorted(maps.Keys(folders))
 	var bound []string
 	for _, at := range paths {
-		if plan, err = bindAt(plan, folders[at], at); err != nil {
+		if plan, err = bindAt(plan, who, folders[at], at); err != nil {
 			return nil, nil, err
 		}
 		// The host's links may have led two paths together, and a user's folder is no place to make a mount point.
@@ -32,7 +32,7 @@ func bindAll(plan []mount, folders map[string]string) (_ []mount, paths []string
 }
 
 // bindAt adds to a plan a folder that is shown at a path of a user's choosing, in place of whatever is there.
-func bindAt(plan []mount, source, target string) ([]mount, error) {
+func bindAt(plan []mount, who identity, source, target string) ([]mount, error) {
 	var above string // the nearest folder of the host's that exists, if the path lies among the host's files
 	if shown(plan, target) {
 		existing := target
@@ -57,31 +57,39 @@ func bindAt(plan []mount, source, target string) ([]mount, error) {
 	plan = slices.DeleteFunc(plan, func(m mount) bool { return within(m.Target, target) })
 	if above != "" {
 		var err error
-		if plan, err = rebuild(plan, above, target); err != nil {
-			return nil, err
+		if plan, err = rebuild(plan, who, above, above, func(name string) bool { return within(target, filepath.Join(above, name)) }); err != nil {
+			return nil, fmt.Errorf("cannot show software at %s: %w", target, err)
 		}
 	}
 	return append(plan, mount{Source: source, Target: target, Shared: true}), nil
 }
 
-// rebuild replaces a read-only folder by an empty one that shows each of its entries, so that target can be made in it.
-func rebuild(plan []mount, dir, target string) ([]mount, error) {
+// rebuild replaces the host's folder dir, which is shown at target, by an empty one that shows each of its present entries
+// but those that are left out. Mount points can be made in that, and what the host adds to dir never appears.
+func rebuild(plan []mount, who identity, dir, target string, leftOut func(name string) bool) ([]mount, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
-		return nil, fmt.Errorf("cannot show software at %s: %w", target, err)
+		return nil, err
 	}
-	shared := slices.ContainsFunc(plan, func(m mount) bool { return m.Shared && within(dir, m.Target) })
+	empty := mount{Kind: hidden, Target: target, file: identify(dir)}
+	if over := innermost(plan, target); !over.Shared || over.Target != target { // to name a folder is to open it
+		empty.Closed = who.closed(dir)
+	}
+	planned := map[string]bool{}
+	for _, m := range plan {
+		planned[m.Target] = planned[m.Target] || m.Kind != hidden
+	}
 	var kept []mount
 	for _, entry := range entries {
-		path := filepath.Join(dir, entry.Name())
-		if within(target, path) || slices.ContainsFunc(plan, func(m mount) bool { return m.Target == path }) {
+		from, at := filepath.Join(dir, entry.Name()), filepath.Join(target, entry.Name())
+		if leftOut(entry.Name()) || planned[at] {
 			continue
 		}
-		if to, err := os.Readlink(path); err == nil {
-			kept = append(kept, mount{Kind: symlink, Source: to, Target: path})
+		if to, err := os.Readlink(from); err == nil {
+			kept = append(kept, mount{Kind: symlink, Source: to, Target: at})
 		} else {
-			kept = append(kept, mount{Source: path, Target: path, Shared: shared})
+			kept = append(kept, mount{Source: from, Target: at, Entry: true, file: identify(from)})
 		}
 	}
-	return slices.Concat(plan, []mount{{Kind: hidden, Target: dir}}, kept), nil
+	return slices.Concat(kept, plan, []mount{empty}), nil // a cover stays on top of its entry
 }

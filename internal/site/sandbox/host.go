@@ -17,7 +17,6 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -31,6 +30,9 @@ type Config struct {
 	Mounts []string
 	// Hide lists paths that stay unseen even if they lie inside a mount.
 	Hide []string
+	// Crowd, if set, is a folder in which other pilots may work at any time, and Others lists their present folders, which stay unseen too.
+	Crowd  string
+	Others func() []string
 	// MaxIdle bounds the empty sandboxes kept for reuse.
 	MaxIdle int
 	// NoNamespaces behaves as if the machine forbade namespaces.
@@ -41,12 +43,12 @@ type Config struct {
 type Host struct {
 	dir       string
 	mounts    []mount
+	secrets   *secrets
 	who       identity
 	maxIdle   int
 	isolation error
-	cgroups   string   // the parent of the sandboxes' control groups, if they have any
-	watching  error    // why they have none
-	lender    *os.File // see rootAsNobody; nil unless needed and allowed
+	cgroups   string // the parent of the sandboxes' control groups, if they have any
+	watching  error  // why they have none
 
 	mu         sync.Mutex
 	idle       []*Sandbox  // oldest first
@@ -76,7 +78,10 @@ func New(cfg Config) (*Host, error) {
 	if h.who, err = currentIdentity(); err != nil {
 		return nil, err
 	}
-	if h.mounts, err = planMounts(cfg.Mounts, slices.Concat([]string{dir}, cfg.Hide, h.who.rootSecrets())); err != nil {
+	if h.mounts, err = planMounts(cfg.Mounts); err != nil {
+		return nil, err
+	}
+	if h.secrets, err = newSecrets(cfg, dir, h.who, h.mounts); err != nil {
 		return nil, err
 	}
 	if dir, err := claimCgroup(); err == nil {
@@ -110,9 +115,6 @@ func (h *Host) Close() {
 	}
 	h.mu.Unlock()
 	h.background.Wait()
-	if h.lender != nil {
-		_ = h.lender.Close()
-	}
 }
 
 func (h *Host) nextDir() string {

@@ -47,6 +47,21 @@ func (id identity) rootSecrets() []string {
 	return []string{"/etc/shadow", "/etc/shadow-", "/etc/gshadow", "/etc/gshadow-", "/etc/ssh", "/etc/ssl/private", "/etc/grid-security/hostkey.pem", "/etc/krb5.keytab", "/etc/munge"}
 }
 
+// closed returns the permissions on a folder that the pilot has and its programs lack, as those of "others".
+func (id identity) closed(dir string) fs.FileMode {
+	var s unix.Stat_t
+	if !id.Demote || unix.Stat(dir, &s) != nil {
+		return 0
+	}
+	switch {
+	case s.Uid == nobody:
+		s.Mode >>= 6
+	case s.Gid == nobody:
+		s.Mode >>= 3
+	}
+	return 0o005 &^ fs.FileMode(s.Mode)
+}
+
 // mapped reports whether the id map in file includes nobody.
 func mapped(file string) (bool, error) {
 	text, err := os.ReadFile(file)

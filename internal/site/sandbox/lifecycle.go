@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,7 +26,7 @@ type Sandbox struct {
 	scratch    []string
 	shown      []string
 	keep       map[string]bool // mount points inside scratch, and the folders above them
-	covered    []fileID        // the secrets that its mounts hide
+	host       []mount         // what it shows of the host's files
 	cgroup     cgroup
 	supervisor *os.Process
 	link       *link
@@ -117,14 +118,30 @@ func (c *Sandbox) TryDisk() error {
 	return errors.Join(err, f.Close(), os.Remove(f.Name()))
 }
 
+// hostMounts plans what a tenant's sandbox, if it were built now, would show of the host's files.
+func (h *Host) hostMounts(t Tenant) ([]mount, error) {
+	plan := slices.Clone(h.mounts)
+	for _, target := range slices.Sorted(maps.Keys(t.Mounts)) {
+		source, err := resolve(t.Mounts[target])
+		if err != nil {
+			return nil, err
+		}
+		plan = append(plan, mount{Source: source, Target: target, Shared: true})
+	}
+	if h.isolation != nil {
+		return plan, nil
+	}
+	return h.secrets.hide(plan)
+}
+
 func (h *Host) build(t Tenant) (*Sandbox, error) {
 	c := &Sandbox{dir: h.nextDir(), tenant: t, isolated: h.isolation == nil, keep: map[string]bool{}}
 	c.chown = c.isolated && h.who.Demote
-	c.covered = secretIDs(h.mounts)
-	plan := slices.Clone(h.mounts)
-	for target, source := range t.Mounts {
-		plan = append(plan, mount{Source: source, Target: target, Shared: true})
+	plan, err := h.hostMounts(t)
+	if err != nil {
+		return nil, err
 	}
+	c.host = slices.Clone(plan)
 	if len(t.Software) > 0 && !c.isolated {
 		return nil, errors.New("this machine cannot isolate jobs, which --software needs")
 	}
@@ -134,7 +151,7 @@ func (h *Host) build(t Tenant) (*Sandbox, error) {
 			c.shown = append(c.shown, m.Target)
 		}
 	}
-	plan, paths, err := bindAll(plan, t.Software)
+	plan, paths, err := bindAll(plan, h.who, t.Software)
 	if err != nil {
 		return nil, err
 	}
@@ -193,7 +210,7 @@ func (c *Sandbox) startSupervisor(h *Host, plan []mount) error {
 	// Without namespaces a supervisor must outlive the pilot to clean up, and be awake to do it.
 	attr := &syscall.SysProcAttr{Setsid: true, Pdeathsig: unix.SIGCONT}
 	if c.isolated {
-		attr, setup.Root, handed = h.who.namespaces(), c.dir+"/root", h.lendShared(plan, handed)
+		attr, setup.Root = h.who.namespaces(), c.dir+"/root"
 	}
 	err = c.startInCgroup(h, attr, handed)
 	closeAll(handed)
@@ -242,21 +259,6 @@ func (c *Sandbox) startInCgroup(h *Host, attr *syscall.SysProcAttr, handed []*os
 	}
 	c.supervisor, err = startSelf(attr, handed)
 	return err
-}
-
-// lendShared appends id-mapped copies of plan's shared folders to the supervisor's
-// files. A file system that has no such mounts is shown as it is.
-func (h *Host) lendShared(plan []mount, files []*os.File) []*os.File {
-	for i, m := range plan {
-		if !m.Shared || h.lender == nil || shown(systemMounts(), m.Source) {
-			continue
-		}
-		if tree, err := lend(m.Source, h.lender); err == nil {
-			plan[i].FD = supervisorFD + len(files)
-			files = append(files, tree)
-		}
-	}
-	return files
 }
 
 func (c *Sandbox) destroy() {

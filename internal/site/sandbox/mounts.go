@@ -35,8 +35,12 @@ type mount struct {
 	Source, Target string
 	// Shared marks what the operator chose to show.
 	Shared bool
-	// FD, if not zero, is a detached copy of Source to attach in its place.
-	FD int
+	// Entry marks one that was listed in a folder, and may have gone since.
+	Entry bool
+	// Closed has the permissions that a hidden folder lacks.
+	Closed fs.FileMode
+	// file tells what was at Source when the mount was planned, if that may be replaced.
+	file fileID
 }
 
 func resolve(path string) (string, error) {
@@ -53,7 +57,7 @@ func within(path, dir string) bool {
 }
 
 // planMounts lists what every sandbox of a host shows.
-func planMounts(shared, hide []string) ([]mount, error) {
+func planMounts(shared []string) ([]mount, error) {
 	plan := systemMounts()
 	for _, path := range shared {
 		source, err := resolve(path)
@@ -69,24 +73,6 @@ func planMounts(shared, hide []string) ([]mount, error) {
 			plan = append(plan, mount{Kind: symlink, Source: source, Target: abs})
 		}
 	}
-	var secrets []string
-	for _, path := range append(hide, "/etc/tess") {
-		// What the pilot cannot reach, its jobs cannot either.
-		if secret, err := resolve(path); err == nil {
-			secrets = append(secrets, secret)
-		} else if !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, fs.ErrPermission) && !errors.Is(err, unix.ENOTDIR) {
-			return nil, fmt.Errorf("cannot hide %s from jobs: %w", path, err)
-		}
-	}
-	slices.Sort(secrets) // a folder before what it holds
-	for _, secret := range secrets {
-		if slices.ContainsFunc(plan, func(m mount) bool { return m.Shared && m.Source == secret }) {
-			return nil, fmt.Errorf("cannot show %s to jobs: it holds the grid's credentials or other jobs; keep software in a folder of its own", secret)
-		}
-		if shown(plan, secret) {
-			plan = append(plan, mount{Kind: hidden, Target: secret})
-		}
-	}
 	return plan, nil
 }
 
@@ -96,27 +82,26 @@ type fileID struct {
 	born          unix.StatxTimestamp
 }
 
-// secretIDs says which files are now at plan's hidden paths. The kernel drops a mount
-// whose file is replaced, so a sandbox built over other files no longer hides these.
-func secretIDs(plan []mount) (ids []fileID) {
+// identify returns zero for a file that has gone.
+func identify(path string) fileID {
+	var s unix.Statx_t
+	_ = unix.Statx(unix.AT_FDCWD, path, unix.AT_NO_AUTOMOUNT, unix.STATX_INO|unix.STATX_BTIME, &s)
+	return fileID{unix.Mkdev(s.Dev_major, s.Dev_minor), s.Ino, s.Btime}
+}
+
+// innermost returns the entry that decides what is at path, or the zero mount.
+func innermost(plan []mount, path string) (over mount) {
 	for _, m := range plan {
-		if m.Kind == hidden {
-			var s unix.Statx_t
-			_ = unix.Statx(unix.AT_FDCWD, m.Target, 0, unix.STATX_INO|unix.STATX_BTIME, &s) // a file that has gone is zero
-			ids = append(ids, fileID{unix.Mkdev(s.Dev_major, s.Dev_minor), s.Ino, s.Btime})
+		if len(m.Target) >= len(over.Target) && within(path, m.Target) {
+			over = m
 		}
 	}
-	return ids
+	return over
 }
 
 // shown reports whether the innermost entry over path lets the host's file through.
 func shown(plan []mount, path string) bool {
-	var over mount
-	for _, m := range plan {
-		if within(path, m.Target) && len(m.Target) >= len(over.Target) {
-			over = m
-		}
-	}
+	over := innermost(plan, path)
 	return over.Target != "" && over.Kind != hidden
 }
 
@@ -160,7 +145,7 @@ func enterRoot(root string, plan []mount) error {
 	}
 	slices.SortStableFunc(plan, func(a, b mount) int { return cmp.Compare(len(a.Target), len(b.Target)) })
 	for _, m := range plan {
-		if err := m.attach(root); err != nil {
+		if err := m.attach(root); err != nil && (!m.Entry || !unreachable(err)) {
 			return fmt.Errorf("mount %s: %w", m.Target, err)
 		}
 	}
@@ -197,13 +182,7 @@ func enterRoot(root string, plan []mount) error {
 func (m mount) attach(root string) error {
 	target := root + m.Target
 	if m.Kind == hidden {
-		if info, err := os.Stat(target); err == nil && !info.IsDir() {
-			return unix.Mount("/dev/null", target, "", unix.MS_BIND, "")
-		}
-		if err := os.MkdirAll(target, 0o755); err != nil {
-			return err
-		}
-		return mountEmpty(target)
+		return m.cover(target)
 	}
 	if err := os.MkdirAll(filepath.Dir(target), 0o755); err != nil {
 		return err
@@ -217,17 +196,28 @@ func (m mount) attach(root string) error {
 	if err := mountPoint(m.Source, target); err != nil {
 		return err
 	}
-	return m.bind(target)
+	return unix.Mount(m.Source, target, "", unix.MS_BIND|unix.MS_REC, "")
 }
 
-func (m mount) bind(target string) error {
-	if m.FD == 0 {
-		return unix.Mount(m.Source, target, "", unix.MS_BIND|unix.MS_REC, "")
+// cover makes no mount point, since that would be in a folder of the host's.
+func (m mount) cover(target string) error {
+	switch info, err := os.Stat(target); {
+	case unreachable(err):
+		return nil
+	case err != nil:
+		return err
+	case !info.IsDir():
+		return unix.Mount("/dev/null", target, "", unix.MS_BIND, "")
 	}
-	if err := unix.MoveMount(m.FD, "", unix.AT_FDCWD, target, unix.MOVE_MOUNT_F_EMPTY_PATH); err != nil {
+	if err := mountEmpty(target); err != nil {
 		return err
 	}
-	return unix.Close(m.FD)
+	return os.Chmod(target, 0o755&^m.Closed)
+}
+
+// unreachable reports whether a path leads nowhere for the pilot, and so for its jobs.
+func unreachable(err error) bool {
+	return errors.Is(err, fs.ErrNotExist) || errors.Is(err, unix.EACCES) || errors.Is(err, unix.ENOTDIR)
 }
 
 // mountPoint makes target a file or a directory, like source.

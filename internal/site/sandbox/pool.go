@@ -33,11 +33,15 @@ func (t Tenant) equal(o Tenant) bool {
 
 // Acquire returns an empty sandbox, which the caller must Release.
 func (h *Host) Acquire(t Tenant) (*Sandbox, error) {
-	c := h.take(t, secretIDs(h.mounts))
+	host, err := h.hostMounts(t)
+	if err != nil {
+		return nil, fmt.Errorf("build a sandbox: %w", err)
+	}
+	c := h.take(t, host)
 	if c != nil {
 		return c, nil
 	}
-	c, err := h.build(t)
+	c, err = h.build(t)
 	if err != nil {
 		h.mu.Lock()
 		defer h.mu.Unlock()
@@ -48,12 +52,12 @@ func (h *Host) Acquire(t Tenant) (*Sandbox, error) {
 }
 
 // take returns t's idle sandbox, or else the spare, or nil. A sandbox counts as in use from now on.
-func (h *Host) take(t Tenant, secrets []fileID) *Sandbox {
+func (h *Host) take(t Tenant, host []mount) *Sandbox {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	h.inUse++
 	for _, c := range h.waiting() {
-		if !slices.Equal(c.covered, secrets) {
+		if maps.Equal(c.tenant.Mounts, t.Mounts) && !slices.Equal(c.host, host) { // the host's files have changed
 			h.retire(c)
 		}
 	}

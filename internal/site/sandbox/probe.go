@@ -35,12 +35,7 @@ func (h *Host) probe() error {
 	return nil
 }
 
-func (h *Host) buildAndWait() (_ *Sandbox, err error) {
-	if h.who.Demote && h.lender == nil && slices.ContainsFunc(h.mounts, func(m mount) bool { return m.Shared }) {
-		if h.lender, err = rootAsNobody(); err != nil {
-			return nil, err
-		}
-	}
+func (h *Host) buildAndWait() (*Sandbox, error) {
 	c, err := h.build(Tenant{})
 	if err != nil {
 		return nil, err
