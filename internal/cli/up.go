@@ -8,8 +8,10 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/registry"
 	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/syntax/cmdline"
 )
 
@@ -24,6 +26,7 @@ func bindShape(f *pflag.FlagSet, s *localgrid.Shape) {
 	f.IntVar(&s.Slots, "slots", s.Slots, "cores that each pilot offers")
 	f.StringArrayVar(&s.Mounts, "mount", s.Mounts, "a `path` that jobs see, read-only; may repeat")
 	f.BoolVar(&s.Factory, "factory", s.Factory, fmt.Sprintf("run a factory in each region, which starts up to %d more pilots while there is work", localgrid.FactoryPilots))
+	f.BoolVar(&s.AnyUser, "any-user", s.AnyUser, "run every user's jobs even if this machine cannot isolate them; any job can then read the admin's credential")
 	f.Var(&s.Lease, "lease", "how long a pilot may be silent before its jobs go to others")
 }
 
@@ -55,6 +58,24 @@ func shapeFor(dir string, given *pflag.FlagSet) (localgrid.Shape, error) {
 	return s, err
 }
 
+// isolation says why this machine cannot isolate jobs, if it cannot.
+func isolation() (why string, err error) {
+	dir, err := os.MkdirTemp("", "tess-up-")
+	if err != nil {
+		return "", err
+	}
+	defer os.RemoveAll(dir)
+	host, err := sandbox.New(sandbox.Config{Dir: dir + "/cells"})
+	if err != nil {
+		return "", err
+	}
+	defer host.Close()
+	if refusal := host.Isolation(); refusal != nil {
+		why = refusal.Error()
+	}
+	return why, nil
+}
+
 func newUpCommand() *cobra.Command {
 	var dir string
 	var detach bool
@@ -74,6 +95,15 @@ how to start each again. The same DIR later brings back the queue, the outputs, 
 			program, err := os.Executable()
 			if err != nil {
 				return err
+			}
+			unisolated, err := isolation()
+			if err != nil {
+				return err
+			}
+			if unisolated != "" && !shape.AnyUser {
+				shape.OnlyUser = api.FirstAdmin
+				fmt.Fprintf(cmd.ErrOrStderr(), "This machine cannot isolate jobs (%s), and any job could read the admin's credential.\n"+
+					"So only the admin's jobs run, unless you give --any-user.\n", unisolated)
 			}
 			g, err := localgrid.Up(cmd.Context(), dir, shape, program, detach)
 			if err != nil {

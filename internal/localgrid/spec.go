@@ -41,6 +41,7 @@ type Node struct {
 	Args                     []string       // the role's own flags
 	Env                      []string       // added to Spec.Env
 	Settings                 map[string]any // a factory's site.yaml, less join, dir and proxy
+	OnlyUser                 string         // the one user whom a pilot's or a factory's token serves
 	Later                    bool           // StartAll leaves it out
 }
 
@@ -62,7 +63,7 @@ func (n Node) matchmaker() bool { return api.ParseRole(n.Role) == api.Role_ROLE_
 // credential is the token that the node joins with: its own, or its site's.
 func (n Node) credential() *api.IssueTokenRequest {
 	if !n.server() {
-		return &api.IssueTokenRequest{Role: api.Role_ROLE_SITE, Name: n.Site}
+		return &api.IssueTokenRequest{Role: api.Role_ROLE_SITE, Name: n.Site, OnlyUser: n.OnlyUser}
 	}
 	return &api.IssueTokenRequest{Role: api.ParseRole(n.Role), Name: n.Name, Region: n.Region, Site: n.Site}
 }
@@ -74,6 +75,9 @@ func TokenPath(dir string, role api.Role, name string) string {
 
 func (n Node) tokenPath(dir string) string {
 	who := n.credential()
+	if who.OnlyUser != "" {
+		who.Name += "." + who.OnlyUser
+	}
 	return TokenPath(dir, who.Role, who.Name)
 }
 
@@ -88,7 +92,7 @@ func (n Node) process(dir string, program []string) Process {
 	case n.server():
 		p.Argv = append(p.Argv, "--listen", cmp.Or(n.Listen, n.Address), "--advertise", n.Address)
 	case n.Role == Pilot:
-		p.Argv = append(p.Argv, "--name", n.Name, "--hide", dir, "--any-user", "--idle-exit", "0")
+		p.Argv = append(p.Argv, "--name", n.Name, "--hide", dir, "--idle-exit", "0")
 	}
 	if n.Proxy != "" {
 		p.Argv = append(p.Argv, "--proxy", n.Proxy)

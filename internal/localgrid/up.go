@@ -45,6 +45,10 @@ type Shape struct {
 	Mounts    []string       `json:"mounts"`
 	Lease     units.Duration `json:"lease"`
 	Factory   bool           `json:"factory"`
+	// AnyUser runs every user's jobs even if they cannot be isolated.
+	AnyUser bool `json:"any_user"`
+	// OnlyUser, if set, is the one user whose jobs run. It is not remembered, since it depends on the machine.
+	OnlyUser string `json:"-"`
 }
 
 // DefaultShape is a small grid.
@@ -90,13 +94,16 @@ func (s Shape) spec(dir string) Spec {
 	var machine unix.Sysinfo_t
 	_ = unix.Sysinfo(&machine) // cannot fail with a good pointer
 	memory := max(units.Size(machine.Totalram)*units.Size(machine.Unit), units.Size(s.Slots)*memoryPerSlot)
-	var mounts []string
+	var shared []string
 	for _, path := range s.Mounts {
-		mounts = append(mounts, "--mount", path)
+		shared = append(shared, "--mount", path)
 	}
-	pilotArgs := append([]string{"--slots", strconv.Itoa(s.Slots), "--memory", memory.String()}, mounts...)
+	if s.AnyUser {
+		shared = append(shared, "--any-user")
+	}
+	pilotArgs := append([]string{"--slots", strconv.Itoa(s.Slots), "--memory", memory.String()}, shared...)
 	factory := map[string]any{"backend": "local", "max_pilots": FactoryPilots, "cycle": "1s", "pilot": map[string]any{
-		"cores": s.Slots, "memory": memory.String(), "idle": "10s", "notice": "5s", "args": append(mounts, "--hide", dir, "--any-user"),
+		"cores": s.Slots, "memory": memory.String(), "idle": "10s", "notice": "5s", "args": append(shared, "--hide", dir),
 	}}
 	for i := range s.Regions {
 		region := fmt.Sprintf("r%d", i)
@@ -105,9 +112,9 @@ func (s Shape) spec(dir string) Spec {
 		spec.Layout.Sites = append(spec.Layout.Sites, &api.Site{Name: site, Region: region})
 		add(2, region+"-relay-%d", Node{Role: "relay", Region: region})
 		add(s.Caches, region+"-cache-%d", Node{Role: "cache", Region: region, Args: []string{"--size", s.CacheSize.String()}})
-		add(s.Pilots, region+"-pilot-%d", Node{Role: Pilot, Region: region, Site: site, Args: pilotArgs})
+		add(s.Pilots, region+"-pilot-%d", Node{Role: Pilot, Region: region, Site: site, Args: pilotArgs, OnlyUser: s.OnlyUser})
 		if s.Factory {
-			add(1, region+"-factory-%d", Node{Role: Factory, Region: region, Site: site, Settings: factory})
+			add(1, region+"-factory-%d", Node{Role: Factory, Region: region, Site: site, Settings: factory, OnlyUser: s.OnlyUser})
 		}
 	}
 	return spec

@@ -56,7 +56,7 @@ func withPilot(spec localgrid.Spec, slots int) localgrid.Spec {
 	spec.Nodes = append(spec.Nodes,
 		localgrid.Node{Name: "store-0", Role: "store", Site: "a"}, localgrid.Node{Name: "store-1", Role: "store", Site: "b"},
 		localgrid.Node{Name: "relay", Role: "relay", Region: region},
-		localgrid.Node{Name: "pilot", Role: localgrid.Pilot, Region: region, Site: "s0", Args: []string{"--slots", strconv.Itoa(slots)}})
+		localgrid.Node{Name: "pilot", Role: localgrid.Pilot, Region: region, Site: "s0", Args: []string{"--any-user", "--slots", strconv.Itoa(slots)}})
 	return spec
 }
 

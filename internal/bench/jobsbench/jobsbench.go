@@ -61,6 +61,7 @@ func Run(ctx context.Context, o Options, report Report) (err error) {
 
 func (b *bench) onGrid(name string, pilots, slots int, measure func() error) (err error) {
 	shape := localgrid.DefaultShape()
+	shape.AnyUser = true
 	shape.Regions, shape.Pilots, shape.Slots = 1, pilots, slots
 	if b.grid, err = localgrid.Up(b.ctx, filepath.Join(b.Dir, name), shape, b.Tess, false); err != nil {
 		return err

@@ -78,6 +78,7 @@ func Open(t testing.TB, dir string, shape localgrid.Shape, program string) *Grid
 	t.Helper()
 	g := &Grid{t: t, program: program, Archive: shape.Archive, Work: t.TempDir()}
 	var err error
+	shape.AnyUser = true // tests run several users' jobs on any machine
 	if g.Grid, err = localgrid.Up(t.Context(), dir, shape, g.program, false); err != nil {
 		t.Fatal(err)
 	}
