@@ -72,8 +72,8 @@ func (a *Attempt) tenant() (sandbox.Tenant, error) {
 		if a.runner.cfg.Apptainer == "" {
 			return t, errors.New("this machine has no Apptainer, which --image needs")
 		}
-		if home := a.runner.apptainerHome(); home != "" {
-			t.Mounts[home] = home
+		for _, path := range apptainerFiles(a.runner.cfg.Apptainer, homes()) {
+			t.Mounts[path] = path
 		}
 	}
 	return t, nil
@@ -81,17 +81,6 @@ func (a *Attempt) tenant() (sandbox.Tenant, error) {
 
 func (a *Attempt) hasImage() bool {
 	return a.b.GetImage() != nil || a.b.GetProgram().GetImagePath() != ""
-}
-
-// apptainerHome is what must be shown for Apptainer to work beyond the system's files, if anything.
-func (r *Runner) apptainerHome() string {
-	if prefix := filepath.Dir(filepath.Dir(r.cfg.Apptainer)); prefix != "/" && !strings.HasPrefix(prefix+"/", "/usr/") {
-		return prefix
-	}
-	if _, err := os.Stat("/var/lib/apptainer"); err == nil {
-		return "/var/lib/apptainer"
-	}
-	return ""
 }
 
 // unpackImage replaces an image's file by its tree, once for all the jobs that

@@ -128,10 +128,10 @@ func (h *Host) hostMounts(t Tenant) ([]mount, error) {
 		}
 		plan = append(plan, mount{Source: source, Target: target, Shared: true})
 	}
-	if h.isolation != nil {
-		return plan, nil
+	if h.isolation == nil {
+		return h.secrets.hide(plan)
 	}
-	return h.secrets.hide(plan)
+	return plan, nil
 }
 
 func (h *Host) build(t Tenant) (*Sandbox, error) {

@@ -69,7 +69,7 @@ func follow(path string) (places []string, _ error) {
 			return nil, err
 		}
 		places = append(places, filepath.Join(dir, name))
-		if path, err = os.Readlink(filepath.Join(dir, name)); err != nil { // it is no link
+		if path, _ = os.Readlink(filepath.Join(dir, name)); path == "" { // it is no link
 			break
 		}
 		if !filepath.IsAbs(path) {

@@ -1,0 +1,28 @@
+package job
+
+import (
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+)
+
+func TestApptainerInAHomeBringsOnlyItsOwnFiles(t *testing.T) {
+	top := t.TempDir()
+	for _, dir := range []string{"bin", "me/bin", "me/etc/apptainer", "me/.local/bin", "me/conda/bin", "other/bin", "other/.ssh"} {
+		if err := os.MkdirAll(filepath.Join(top, dir, "apptainer"), 0o755); err != nil {
+			t.Fatal(err)
+		}
+	}
+	for prefix, want := range map[string][]string{
+		"":           {top + "/bin/apptainer"},
+		"/me":        {top + "/me/bin/apptainer", top + "/me/etc/apptainer"},
+		"/me/.local": {top + "/me/.local/bin/apptainer"},
+		"/other":     {top + "/other/bin/apptainer"},
+		"/me/conda":  {top + "/me/conda"},
+	} {
+		if got := apptainerFiles(top+prefix+"/bin/apptainer", []string{top + "/me"}); !slices.Equal(got, want) {
+			t.Errorf("under %q jobs see %q", prefix, got)
+		}
+	}
+}
