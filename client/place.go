@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 
+	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/syntax/condor"
 )
 
@@ -36,11 +37,11 @@ type placer struct {
 
 // place returns the names under which a local file or folder arrives.
 func (p placer) place(local string) ([]string, error) {
-	abs, err := filepath.Abs(local)
+	abs, err := localpath.Abs(local)
 	if err != nil {
 		return nil, err
 	}
-	top, typed := File{Path: local}.name(), filepath.Clean(local)
+	top, typed := File{Path: local}.name(), localpath.Clean(local)
 	switch {
 	case p.condor && p.has(condor.NamelessPath):
 		return nil, errors.New("an older tess submitted this task, and kept no names for its files: run tess submit --condor again")

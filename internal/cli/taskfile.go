@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/pflag"
 	"go.yaml.in/yaml/v3"
 
+	"example.org/tess/client"
 	"example.org/tess/internal/syntax/textfile"
 )
 
@@ -42,17 +43,27 @@ func readTaskFile(path string) (*taskOptions, error) {
 	if o.Jobs != nil && len(o.Jobs) == 0 {
 		return nil, fmt.Errorf("%s: the list of jobs is empty", path)
 	}
-	beside := func(local string) string {
-		if local == "" || filepath.IsAbs(local) {
-			return local
-		}
-		return filepath.Dir(path) + "/" + local
-	}
-	o.files, o.Send, o.Image = sendFiles(o.Send, o.mentions()), nil, beside(o.Image)
-	for i := range o.files {
-		o.files[i].Path = beside(o.files[i].Path)
-	}
+	o.folder, _ = filepath.Split(path)
+	o.fileSend, o.Send, o.Image = o.Send, nil, o.beside(o.Image)
 	return o, nil
+}
+
+// beside returns the local path that one in the task file stands for.
+func (o *taskOptions) beside(local string) string {
+	if local == "" || filepath.IsAbs(local) {
+		return local
+	}
+	return o.folder + local
+}
+
+// sent names the files to send, which it can do only once the whole command is known.
+func (o *taskOptions) sent() []client.File {
+	mentions := o.mentions()
+	files := sendFiles(o.fileSend, mentions)
+	for i := range files {
+		files[i].Path = o.beside(files[i].Path)
+	}
+	return slices.Concat(sendFiles(o.Send, mentions), files, o.files)
 }
 
 // overlay applies the flags that were given, which are in from, to the options of a file.
@@ -125,8 +136,8 @@ func (s *sweeps) UnmarshalYAML(node *yaml.Node) error {
 		if err := pair[1].Decode(&values); err != nil {
 			return err
 		}
-		if pair[1].Kind == yaml.ScalarNode { // in a list, a comma is part of its value
-			values = strings.Split(pair[1].Value, ",")
+		if value := cmp.Or(pair[1].Alias, pair[1]); value.Kind == yaml.ScalarNode { // in a list, a comma is part of its value
+			values = strings.Split(value.Value, ",")
 		}
 		if err := s.add(pair[0].Value, values); err != nil {
 			return fmt.Errorf("line %d: %w", pair[0].Line, err)
@@ -153,7 +164,7 @@ func (s *settings) UnmarshalYAML(node *yaml.Node) error {
 				pair[0].Line, pair[0].Value)
 		}
 		var values list
-		if err := values.UnmarshalYAML(pair[1]); err != nil {
+		if err := values.UnmarshalYAML(cmp.Or(pair[1].Alias, pair[1])); err != nil {
 			return err
 		}
 		*s = append(*s, pair[0].Value+"="+strings.Join(values, ","))

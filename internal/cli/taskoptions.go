@@ -65,7 +65,9 @@ type taskOptions struct {
 	NoHold       bool           `yaml:"no-hold"`
 	Private      bool           `yaml:"private"`
 
-	files []client.File // to send, once their names are settled
+	files    []client.File // to send, under names that are settled
+	folder   string        // of the task file, up to its last slash
+	fileSend list          // what the task file sends, relative to that
 }
 
 // jobOptions is a job listed in a task file.
@@ -200,7 +202,7 @@ func (o *taskOptions) submission() (client.Submission, error) {
 	if len(o.Dataset)+len(o.Jobs)+len(o.InputTask) == 0 {
 		spec.Count = max(o.Count, 1)
 	}
-	s := client.Submission{Spec: spec, Key: o.Key, Image: o.Image, Send: append(sendFiles(o.Send, o.mentions()), o.files...)}
+	s := client.Submission{Spec: spec, Key: o.Key, Image: o.Image, Send: o.sent()}
 	if strings.HasPrefix(o.Image, "/cvmfs/") { // the machines have it, so it is not sent
 		spec.Program.ImagePath, s.Image = o.Image, ""
 	}

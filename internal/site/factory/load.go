@@ -18,6 +18,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/site/factory/backend"
 	"example.org/tess/internal/syntax/textfile"
 	"example.org/tess/internal/syntax/units"
@@ -33,7 +34,7 @@ func Load(path string, parseArgs func([]string) error) (*Config, error) {
 		return nil, err
 	}
 	var err error
-	if l.base, err = filepath.Abs(filepath.Dir(path)); err != nil {
+	if l.base, err = localpath.Abs(filepath.Dir(localpath.Clean(path))); err != nil {
 		return nil, err
 	}
 	l.factory()
@@ -78,7 +79,7 @@ func (l *loader) resolve(key, path string) string {
 	if filepath.IsAbs(path) {
 		return path
 	}
-	return filepath.Join(l.base, path)
+	return localpath.From(l.base, path)
 }
 
 func (l *loader) factory() {

@@ -7,11 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
 
+	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/syntax/textfile"
 )
 
@@ -185,17 +185,7 @@ func (p *parser) assign(name, value, place string) {
 }
 
 // within is the absolute path of a name in a folder. As for the system, .. after a link leads to the parent of its target.
-func within(dir, name string) string {
-	if !filepath.IsAbs(name) {
-		name = dir + "/" + name
-	}
-	if at := strings.LastIndex(name+"/", "/../"); at >= 0 {
-		if parent, err := filepath.EvalSymlinks(name[:at+3]); err == nil {
-			return filepath.Join(parent, name[at+3:])
-		}
-	}
-	return filepath.Clean(name)
-}
+func within(dir, name string) string { return localpath.From(dir, name) }
 
 // branches is the stack of open if statements.
 type branches []struct{ taking, taken bool }
