@@ -53,6 +53,10 @@ func (p placer) place(local string) ([]string, error) {
 		return []string{top}, nil
 	}
 	spots := p.spots(abs, typed)
+	if transfers := condor.Transfers(p.has); p.condor && transfers.Known() && p.has(top) {
+		// A folder that no job transfers is no rival to the file at the top, where an earlier retry may have put this one.
+		spots = slices.DeleteFunc(spots, func(s spot) bool { return s.area != "" && !p.has(s.name()) && !transfers.InFolder(s.name()) })
+	}
 	if len(spots) == 0 {
 		return p.placeNew(local, abs, top)
 	}

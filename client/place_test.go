@@ -58,6 +58,7 @@ func TestAResentFileGoesWhereItsPathSaysOrIsRefused(t *testing.T) {
 		{sent: "config " + here + "plugin/config", command: condor.RunnerPath, send: "config", want: "config"},
 		{sent: here + "config " + here + "plugin/x", local: "config", command: condor.RunnerPath, send: "plugin/config", want: refused},
 		{sent: here + "data/a", command: condor.RunnerPath, send: "data/b", want: here + "data/b b"},
+		{sent: ".condor/marks/known b " + here + "data/a", command: condor.RunnerPath, send: "data/b", want: "b"},
 	} {
 		dir := t.TempDir()
 		for _, name := range append(strings.Fields(c.local), filepath.Join(c.in, c.send)) {
