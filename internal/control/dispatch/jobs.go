@@ -83,7 +83,7 @@ func (r *reconciler) open(t *queue.Task) {
 		r.lastProgress = r.now // nothing was due until now
 	}
 	r.tasks[t.ID] = t
-	r.admitSites(t)
+	r.admitSites(t.ID, t.Needs)
 	r.sched.CloseTask(t.ID)
 	r.sched.OpenTask(r.taskSpec(t))
 	r.recallRuns(t.ID)

@@ -9,27 +9,40 @@ import (
 
 // A task that is limited to some sites needs a tag that names them. A pilot has that tag if its token is one of those sites'.
 
-// admitSites gives a runnable task's tag to its sites.
-func (r *reconciler) admitSites(t *queue.Task) {
-	for _, tag := range t.Needs.GetTags() {
+// admitSites gives a tag of a runnable task, or of one of its jobs, to its sites.
+func (r *reconciler) admitSites(task uint64, needs *api.Needs) {
+	for _, tag := range needs.GetTags() {
 		for _, name := range api.TagSites(tag) {
 			s := r.site(name)
 			if s.tags[tag] == nil {
 				s.tags[tag] = map[uint64]bool{}
 				r.reenrol(s)
 			}
-			s.tags[tag][t.ID] = true
+			s.tags[tag][task] = true
 		}
 	}
 }
 
-// forgetSites is for a task that has ended. Pilots keep its tag until they next enrol, which does no harm.
+// admitJobSites is for a job that the scheduler is reading, which may name sites of its own.
+// It leaves the work to the next turn, since the scheduler cannot hear of pilots meanwhile.
+func (r *reconciler) admitJobSites(task uint64, needs *api.Needs) {
+	for _, tag := range needs.GetTags() {
+		if slices.ContainsFunc(api.TagSites(tag), func(name string) bool { return !r.site(name).tags[tag][task] }) {
+			r.post(func() {
+				if r.tasks[task] != nil {
+					r.admitSites(task, needs)
+				}
+			})
+			return
+		}
+	}
+}
+
+// forgetSites is for a task that has ended. Pilots keep its tags until they next enrol, which does no harm.
 func (r *reconciler) forgetSites(t *queue.Task) {
-	for _, tag := range t.Needs.GetTags() {
-		for _, name := range api.TagSites(tag) {
-			s := r.site(name)
-			delete(s.tags[tag], t.ID)
-			if len(s.tags[tag]) == 0 {
+	for _, s := range r.sites {
+		for tag, tasks := range s.tags {
+			if delete(tasks, t.ID); len(tasks) == 0 {
 				delete(s.tags, tag)
 			}
 		}

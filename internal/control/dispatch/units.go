@@ -100,6 +100,7 @@ func (r *reconciler) fail(id schedule.JobID, reason string) {
 
 // waitingUnit leaves out the inputs that the job will skip, or it would wait for them for ever.
 func (r *reconciler) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
+	r.admitJobSites(task, p.Needs)
 	u := unit(task, p)
 	if skipped := r.skipped[task]; skipped != nil {
 		u.Inputs = slices.DeleteFunc(u.Inputs, func(in schedule.Input) bool { return skipped[in.File] })

@@ -244,6 +244,11 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 	var warnings []string
 	result, err := svc.submit(ctx, req.GetKey(), digest, func(r pebble.Reader, t *draft) error {
 		t.info.Spec = frozen
+		for _, job := range spec.GetJobs() {
+			if err := svc.checkSites(job.GetNeeds()); err != nil {
+				return err
+			}
+		}
 		var err error
 		if len(spec.GetInputTasks()) > 0 {
 			warnings, err = svc.deferSplit(ctx, t, risk)
