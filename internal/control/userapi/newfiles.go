@@ -58,6 +58,9 @@ func checkFollows(r pebble.Reader, merge queue.Chain, retry uint64) error {
 	return err
 }
 
+// borrows reports whether neither a merge nor any retry of it was sent files.
+func borrows(merge queue.Chain) bool { return merge[0].Info.GetBorrowsFiles() && lastSent(merge) == 0 }
+
 // takeMergeFiles gives a merge that is starting the newest files of the task that it merges, or refuses if it has older ones of its own.
 func (t *draft) takeMergeFiles(task uint64) error {
 	merge, err := queue.ReadChain(t.r, cmp.Or(t.info.GetRetryOf(), task))
@@ -68,7 +71,7 @@ func (t *draft) takeMergeFiles(task uint64) error {
 	switch {
 	case err != nil || filesSince(source) <= filesSince(merge):
 		return err
-	case !t.info.GetBorrowsFiles():
+	case !borrows(merge):
 		return record.Refuse(record.ErrTooEarly, "retry %d gave task %d new files, which this merge lacks: run `tess merge` again, or send them with `tess retry %d --send PATH`",
 			filesSince(source), source[0].ID, merge[0].ID)
 	}
@@ -92,7 +95,7 @@ func (svc *Service) mergesBehind(ctx context.Context, r pebble.Reader, task, ret
 	}
 	for _, id := range svc.Queue.Waiters(task) {
 		v, err := queue.Read(r, id)
-		if record.IsRefusal(err) || err == nil && (v.Info.GetMerges() == "" || v.Info.GetBorrowsFiles() || !mayControl(auth.Caller(ctx), v.Info.GetUser())) {
+		if record.IsRefusal(err) || err == nil && (v.Info.GetMerges() == "" || !mayControl(auth.Caller(ctx), v.Info.GetUser())) {
 			continue
 		} else if err != nil {
 			return nil, err
@@ -101,7 +104,7 @@ func (svc *Service) mergesBehind(ctx context.Context, r pebble.Reader, task, ret
 		if err != nil {
 			return nil, err
 		}
-		if since := filesSince(merge); since > filesSince(source[:at]) && since < retry && !slices.Contains(merges, merge[0].ID) {
+		if since := filesSince(merge); !borrows(merge) && since > filesSince(source[:at]) && since < retry && !slices.Contains(merges, merge[0].ID) {
 			merges = append(merges, merge[0].ID)
 		}
 	}

@@ -83,6 +83,8 @@ func TestNewFilesAreNeverLost(t *testing.T) {
 		task := ada.Run("submit", "--send", "p", "--output", "n", "--", "sh", "p")
 		write(bob, "", "own")
 		borrows, merged := bob.merge(task), bob.Run("merge", task, "--output", "n", "--send", "own", "--", "sh", "-c", "cat {parts} | tee {output}")
+		bob.Run("cancel", borrows)
+		bob.Run("retry", borrows, "--cancelled")
 		ada.refuses("1 failed", "wait", task)
 		write(ada, "printf 1 > n", "p")
 		ada.Run("retry", task, "--send", "p")
