@@ -14,6 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/control/matchmaker"
+	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/platform/node"
 )
 
@@ -37,7 +38,7 @@ func processesPath(dir string) string { return filepath.Join(dir, "processes.jso
 // Prepare makes the grid's folder, or opens the one that is there. It starts nothing, so
 // a new folder can be copied to other machines, which each start their own nodes from it.
 func Prepare(dir string, spec Spec) (*Grid, error) {
-	dir, err := filepath.Abs(dir)
+	dir, err := localpath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}

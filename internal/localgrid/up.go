@@ -20,6 +20,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/syntax/units"
 )
@@ -123,7 +124,7 @@ func (s Shape) spec(dir string) Spec {
 // Up starts a grid of the shape in dir, running a copy of the tess binary at program, and returns once it is ready.
 // A grid that ran there before keeps its queue and outputs, and takes on the new shape.
 func Up(ctx context.Context, dir string, shape Shape, program string, detach bool) (*Grid, error) {
-	dir, err := filepath.Abs(dir)
+	dir, err := localpath.Abs(dir)
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +170,7 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 // resolve makes the shape's paths absolute and checks that they exist.
 func (s *Shape) resolve(dir string) (err error) {
 	own := filepath.Join(dir, "archive")
-	if s.Archive, err = filepath.Abs(cmp.Or(s.Archive, own)); err != nil {
+	if s.Archive, err = localpath.Abs(cmp.Or(s.Archive, own)); err != nil {
 		return err
 	}
 	if s.Archive == own {
@@ -184,7 +185,7 @@ func (s *Shape) resolve(dir string) (err error) {
 func (s *Shape) resolveMounts() (err error) {
 	s.Mounts = slices.Clone(s.Mounts)
 	for i := range s.Mounts {
-		if s.Mounts[i], err = filepath.Abs(s.Mounts[i]); err != nil {
+		if s.Mounts[i], err = localpath.Abs(s.Mounts[i]); err != nil {
 			return err
 		}
 		if _, err := os.Stat(s.Mounts[i]); err != nil {

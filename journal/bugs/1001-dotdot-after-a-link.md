@@ -6,7 +6,7 @@
 
 **Cause** `filepath.Abs`, `Join`, `Dir` and `Clean` remove `..` by text.
 
-**Fix** Package `localpath` resolves each link that `..` follows, as the kernel does. Paths that users give to send, add or fetch into go through it. So do those in a site's file. The folders and mounts of `tess up` and of pilots still remove `..` by text.
+**Fix** Package `localpath` resolves each link that `..` follows, as the kernel does. Paths that users give to send, add or fetch into go through it. So do those in a site's file, and the folders and mounts of `tess up` and of pilots.
 
 **Test** `TestAbsNamesWhatTheKernelOpens`, `TestDotDotLeavesTheFolderThatALinkLeadsTo`, `TestATaskFileSendsWhatItsPathsMean`.
 

@@ -15,6 +15,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/site/sandbox"
 )
@@ -128,7 +129,7 @@ func findRepositories(offers []string, isolated bool) (map[string]string, error)
 		if strings.Contains(repo, "/") || strings.Trim(repo, ".") == "" {
 			return nil, fmt.Errorf("--cvmfs: %q is not a repository's name, such as sft.cern.ch", repo)
 		}
-		dir, err := filepath.Abs(cmp.Or(dir, job.CVMFSRoot+repo))
+		dir, err := localpath.Abs(cmp.Or(dir, job.CVMFSRoot+repo))
 		if err != nil {
 			return nil, err
 		}
@@ -156,7 +157,7 @@ func findApptainer(named string, mounts []string) (string, error) {
 			return "", fmt.Errorf("--apptainer: %w", err)
 		}
 		if err == nil {
-			if path, err = filepath.Abs(path); err != nil {
+			if path, err = localpath.Abs(path); err != nil {
 				return "", err
 			}
 			return filepath.EvalSymlinks(path)

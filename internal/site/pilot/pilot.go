@@ -20,6 +20,7 @@ import (
 	"example.org/tess/internal/data/checkpoint"
 	"example.org/tess/internal/data/storeclient"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/site/cloud"
 	"example.org/tess/internal/site/job"
 	"example.org/tess/internal/site/sandbox"
@@ -84,7 +85,7 @@ func New(cfg Config) (*Pilot, error) {
 	if err != nil {
 		return nil, fmt.Errorf("make the pilot's folder: %w", err)
 	}
-	if p.dir, err = filepath.Abs(p.dir); err != nil {
+	if p.dir, err = localpath.Abs(p.dir); err != nil {
 		return nil, err
 	}
 	if p.lock, err = os.Open(p.dir); err != nil {

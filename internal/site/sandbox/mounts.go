@@ -11,6 +11,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"example.org/tess/internal/platform/localpath"
 )
 
 // Where an isolated program finds its own directories, and its image.
@@ -44,7 +46,7 @@ type mount struct {
 }
 
 func resolve(path string) (string, error) {
-	abs, err := filepath.Abs(path)
+	abs, err := localpath.Abs(path)
 	if err != nil {
 		return "", err
 	}
@@ -69,7 +71,7 @@ func planMounts(shared []string) ([]mount, error) {
 		}
 		plan = append(plan, mount{Source: source, Target: source, Shared: true})
 		// Software is found under either name, unless a mount shows the link already.
-		if abs, _ := filepath.Abs(path); abs != source && !shown(plan, abs) {
+		if abs, _ := localpath.Abs(path); abs != source && !shown(plan, abs) {
 			plan = append(plan, mount{Kind: symlink, Source: source, Target: abs})
 		}
 	}
