@@ -17,6 +17,7 @@ type pilot struct {
 	request      *api.SyncRequest // its newest; nil if this generation has had none
 	relay        *relay           // that holds the request
 	open         bool             // the request has had no answer
+	session      *api.Claims      // with which the request came
 	fresh        bool             // the request has yet to be acted on
 	due          urgency          // how soon it is to be reconciled
 	checked      float64          // when its lease was last looked at
@@ -110,9 +111,8 @@ func (r *reconciler) hear(rel *relay, ask *api.Ask) {
 		req.Machine = cmp.Or(req.GetMachine(), &api.Machine{})
 		req.Machine.OneUser, req.User = true, only
 	}
-	if p.request == nil && len(mentioned(req)) == 0 {
+	if old := p.site.pilots[p.name]; p.request == nil && len(mentioned(req)) == 0 && mayReplace(ask.GetPilot(), old) {
 		// The pilot may have been started again. If the old one lives after all, its next request revives it.
-		old := p.site.pilots[p.name]
 		p.site.pilots[p.name] = p
 		if old != nil && old != p && !old.expired && old.replaceable() {
 			r.expire(old)
@@ -123,7 +123,7 @@ func (r *reconciler) hear(rel *relay, ask *api.Ask) {
 		u = routine
 	}
 	p.request, p.relay, p.open, p.fresh = req, rel, true, true
-	p.heard, p.hungUp, p.expired = r.now, 0, false
+	p.session, p.heard, p.hungUp, p.expired = ask.GetPilot(), r.now, 0, false
 	r.enqueue(p, u)
 }
 
@@ -131,6 +131,12 @@ func (r *reconciler) hear(rel *relay, ask *api.Ask) {
 // so a pilot that may be at work keeps its lease unless its connection has broken.
 func (p *pilot) replaceable() bool {
 	return p.hungUp > 0 || p.request != nil && !slices.ContainsFunc(p.attempts, func(a *attempt) bool { return a.seen })
+}
+
+// mayReplace reports whether a session may take the place of the pilot that has its name. One user's may take only that user's.
+func mayReplace(session *api.Claims, old *pilot) bool {
+	only := session.GetOnlyUser()
+	return only == "" || old == nil || old.expired || old.session.GetOnlyUser() == only
 }
 
 // reconcile compares what p last said with what the log says, logs what follows, and answers p if there is news.
