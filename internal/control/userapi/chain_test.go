@@ -67,7 +67,7 @@ func TestChains(t *testing.T) {
 
 	t.Run("a chain can be held, cancelled and run after all", func(t *testing.T) {
 		g := all.with(t)
-		source := first(g, good, "--count", "3", "--after", first(g, good, "--require", "nowhere"))
+		source := first(g, good, "--count", "3", "--after", first(g, good, "--require", "arch=nowhere"))
 		admission := fmt.Sprint(g.id(source) - 1)
 		each := g.Run("submit", "--input-task", source, "--output", "n", "--", "cp", "{input}", "n")
 		merged := g.merge(each)
