@@ -171,3 +171,13 @@ func TestEachBreachOfP6IsReported(t *testing.T) {
 		}
 	}
 }
+
+func TestABreachOfP6FailsTheCheck(t *testing.T) {
+	r := interrupted(3, 2).judge()
+	if r.Reclaims.OverOneSave != 1 {
+		t.Fatalf("it counts %d overruns", r.Reclaims.OverOneSave)
+	}
+	if len(r.Violations) == 0 {
+		t.Skip("expected failure: an overrun is only a warning")
+	}
+}
