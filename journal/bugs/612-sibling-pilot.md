@@ -8,6 +8,6 @@
 
 **Fix.** The folder that holds a pilot's `--dir` is rebuilt without the other pilots' folders, so later ones never appear. Still open: a pilot of the same account whose `--dir` lies elsewhere in the mount. Nothing says where to look for it, and a mount may be too large to search.
 
-**Test.** `TestOtherPilotsFoldersStayHiddenInAMount`.
+**Test.** `TestOtherPilotsFoldersStayHiddenInAMount`, `TestAPilotFindsThoseBesideIt`; `TestAPilotFindsThoseElsewhereInAMount` is expected to fail.
 
 **Cost.** As for any secret inside a mount.
