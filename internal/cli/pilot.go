@@ -55,7 +55,7 @@ SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_
 	f := cmd.Flags()
 	f.StringVar(&o.join, "join", "", "a site's `token` from 'tess admin token issue', or @FILE, which keeps it out of the process list")
 	f.StringVar(&o.Dir, "dir", "", "a `folder` on a local disk for the jobs (default: a new one in TMPDIR)")
-	f.StringVar(&o.Name, "name", "", "a `name` that is unique within the site (default: the host's, and the process id)")
+	f.StringVar(&o.Name, "name", "", "a `name` that is unique within the site (default: the host's, the process id and random letters)")
 	f.Uint32Var(&o.slots, "slots", 0, "the `cores` to lend (default: all that this process may use)")
 	f.Var(&o.memory, "memory", "the memory to lend (default: 95% of what this process may use)")
 	f.Var(&o.disk, "disk", "the disk space to lend (default: 80% of what is free in --dir)")

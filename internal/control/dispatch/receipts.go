@@ -21,7 +21,6 @@ func (s *Service) vetReports(ctx context.Context, asks []*api.Ask) {
 		}
 		for _, report := range a.GetRequest().GetReports() {
 			withReceipts := report.GetStored()
-			report.Fit()
 			s.vet(report)
 			if report.GetStored() != nil {
 				reports, requests, claimed = append(reports, report), append(requests, a.GetRequest()), append(claimed, withReceipts)

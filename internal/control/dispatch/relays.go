@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/binding"
@@ -49,9 +50,10 @@ type answer struct {
 
 const (
 	maxAnswers = 500
-	maxReason  = 1024
 	// maxInputs ends a pull's bindings. Each input takes about a kilobyte on its way through the leader and the relay.
 	maxInputs = 10_000
+	// maxPullBytes ends them too, since a program and each input's path may be long.
+	maxPullBytes = 16 << 20
 )
 
 func (r *reconciler) relay(caller *api.Claims, session string) *relay {
@@ -112,9 +114,7 @@ const maxPartField = 256
 
 // vet makes a report fit for the log: small, and naming an object only if two stores vouch for it.
 func (s *Service) vet(report *api.Report) {
-	if runes := []rune(report.GetReason()); len(runes) > maxReason {
-		report.Reason = string(runes[:maxReason])
-	}
+	report.Fit()
 	if part := report.GetPart(); len(part.GetHash()) > maxPartField || len(part.GetRegion()) > maxPartField {
 		report.Part = nil
 	}
@@ -177,13 +177,14 @@ func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
 	}
 	err = s.cfg.Log.View(func(db pebble.Reader) error {
 		builder := binding.NewBuilder(db, s.cfg.Node.Keys, s.cfg.Node.Directory())
-		inputs := 0
+		inputs, bytes := 0, 0
+		full := func() bool { return inputs >= maxInputs || bytes >= maxPullBytes }
 		for _, a := range answers {
-			if inputs >= maxInputs {
+			if full() {
 				break
 			}
 			for _, id := range a.bind {
-				if inputs >= maxInputs {
+				if full() {
 					break
 				}
 				b, err := builder.Build(wireID(id))
@@ -193,6 +194,7 @@ func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
 					return err
 				}
 				a.response.Bindings, inputs = append(a.response.Bindings, b), inputs+len(b.GetInputs())
+				bytes += proto.Size(b)
 			}
 			out = append(out, &api.Answer{Incarnation: a.incarnation, Response: a.response})
 		}

@@ -26,6 +26,8 @@ func TestAnOldTaskWhoseMeaningIsUnknownIsHeldUntilItsOwnerChooses(t *testing.T) 
 		g.eventually("the task is held", func() bool { return strings.Contains(g.job(unknown).Reason, "release 0.4") })
 		g.command(&queue.Command{Kind: &queue.Command_Control{Control: &queue.Control{Action: queue.Control_ACTION_RELEASE, Task: unknown, SettlesRules: settles}}})
 	}
+	g.eventually("the task is held", func() bool { return g.job(unknown).State == queue.Held })
+	g.control(queue.Control_ACTION_RELEASE, unknown, 0)
 	release(false)
 	release(true)
 	if b := p.take(); b.GetId().GetTask() != unknown || !slices.Contains(b.GetNeeds().GetTags(), api.PacksTag) {

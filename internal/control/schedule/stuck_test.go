@@ -63,3 +63,22 @@ func TestJobsThatAreLargerThanTheCacheAllRunAndLeaveRoomForOthers(t *testing.T) 
 		g.pass(lease)
 	}
 }
+
+func TestAFullWindowTakesOnlySoManyInputsOfSmallTasks(t *testing.T) {
+	g := newRig(t, Config{Window: 10})
+	g.join(Machine{Region: "a", Cores: 1})
+	wide := Job{Inputs: make([]Input, 10_000)}
+	for i := range wide.Inputs {
+		wide.Inputs[i].File = uint64(i + 1)
+	}
+	for range 40 {
+		g.submit(Task{User: "u"}, wide)
+	}
+	more := true
+	for n := 0; more && n < 100; n++ {
+		_, more = g.Match()
+	}
+	if more || g.inputs > 150_000 {
+		t.Errorf("the window has %d inputs, and the scheduler is still busy: %v", g.inputs, more)
+	}
+}

@@ -148,7 +148,7 @@ func (s *Scheduler) fill() (more bool) {
 				continue
 			}
 			own := s.state.Feed(f.User, j.Needs)
-			crowded := (own != f || s.inputs >= inputsPerJob*limit) && full() && own.Windowed >= state.FeedFloor
+			crowded := (own != f || s.inputs >= inputsPerJob*limit) && full() && !own.Presses(sp.Task)
 			if crowded || len(own.Class.Shapes) == 0 {
 				s.state.Postpone(own, state.Span{Task: sp.Task, From: j.ID.Job, To: j.ID.Job + 1})
 			} else {
@@ -226,6 +226,7 @@ func (s *Scheduler) admit(j *state.Job) {
 	g.Window, t.Waiting = append(g.Window, j), append(t.Waiting, j)
 	j.Sibling, s.jobs[number] = s.jobs[number], j
 	j.Feed.Windowed++
+	j.Feed.Inputs += len(j.Inputs)
 	g.Requeue(j.Feed)
 	g.Index(j)
 	s.countWaiting(j, 1)
@@ -267,6 +268,7 @@ func (s *Scheduler) drop(j *state.Job) {
 	}
 	j.Sibling = nil
 	j.Feed.Windowed--
+	j.Feed.Inputs -= len(j.Inputs)
 	g.Requeue(j.Feed)
 }
 

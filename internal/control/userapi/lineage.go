@@ -120,14 +120,20 @@ func (l *lineageReader) read(task uint64) error {
 			continue
 		}
 		err := v.Histories(func(job uint32, h *queue.History) error {
+			var read *queue.Job
 			for _, o := range h.GetSkipped() {
 				o.Task, o.Job = task, &job
-				if len(o.GetInputs()) > 1 && !l.full() { // a step that reads several reads all its job's, and its report names only a few
-					whole, err := describeJob(l.r, chain, job, true)
+				if len(o.GetInputs()) != 1 && !l.full() {
+					var err error
+					if read == nil {
+						read, err = v.Job(job)
+					}
+					if err == nil {
+						err = nameLeftOut(l.r, read, o)
+					}
 					if err != nil {
 						return err
 					}
-					o.Inputs = whole.GetInputs()
 				}
 				l.leaveOut(o)
 			}

@@ -113,8 +113,11 @@ func (t *draft) readFrom(sources ...uint64) error {
 	return nil
 }
 
-// checkInputs refuses a job that reads an output which has been removed.
+// checkInputs refuses a job that reads an output which has been removed, or more than can be scheduled.
 func (t *draft) checkInputs(plan *queue.Plan) error {
+	if err := queue.CheckJobBytes(plan.GetSizes()); err != nil {
+		return err
+	}
 	if !t.partial {
 		return nil
 	}

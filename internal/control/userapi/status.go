@@ -208,6 +208,11 @@ func describeJob(r pebble.Reader, chain queue.Chain, number uint32, withInputs b
 	}
 	for _, o := range out.GetSkipped() {
 		o.Task, o.Job = chain[0].ID, &number
+		if bare(o) {
+			if err := completeSkipped(r, job, o); err != nil {
+				return nil, err
+			}
+		}
 	}
 	for i := 0; withInputs && i < len(job.Files); i++ {
 		f, err := catalog.File(r, job.Files[i])

@@ -72,7 +72,13 @@ func (svc *Service) whyJob(ctx context.Context, r pebble.Reader, chain queue.Cha
 		lines.say("job %s will not run: %s", name, job.Reason)
 	case job.State == queue.Committed:
 		lines.say("job %s has committed", name)
-		for _, o := range job.History.GetSkipped() {
+		const few = 10
+		skipped := job.History.GetSkipped()
+		for i, o := range skipped {
+			if i == few || bare(o) {
+				lines.say("it left out %d more, which `tess show %s` lists", len(skipped)-i, name)
+				break
+			}
 			lines.say("it left out a step: %s", o.GetReason())
 		}
 	default:

@@ -15,6 +15,7 @@ type feed struct {
 	Outside  int
 	counted  int // in Scheduler.outside
 	Windowed int
+	Inputs   int // of those in the window
 	pos      int // in Scheduler.feeds, or -1
 }
 
@@ -59,8 +60,11 @@ func (s *Grid) Postpone(f *feed, sp Span) {
 }
 
 // Pressing reports whether f has jobs that must enter the window even if it is full.
-func (f *feed) Pressing() bool {
-	return f.Windowed < FeedFloor || f.Windowed < maxSmall && f.Spans[0].Task.Small()
+func (f *feed) Pressing() bool { return f.Presses(f.Spans[0].Task) }
+
+// Presses reports whether a job of t in f must enter the window even if it is full.
+func (f *feed) Presses(t *Task) bool {
+	return f.Windowed < FeedFloor || f.Windowed < maxSmall && f.Inputs < maxSmall && t.Small()
 }
 
 // Requeue keeps f in the heap of feeds exactly when it has jobs to give that fit some pilot.
@@ -110,7 +114,7 @@ func (h *feedHeap) Pop() any {
 	return f
 }
 
-// Even a full window takes feedFloor jobs of each user and class, so no user hides another's work, and up to maxSmall of small tasks.
+// Even a full window takes feedFloor jobs of each user and class, so no user hides another's work, and those of small tasks up to maxSmall jobs or inputs.
 const (
 	FeedFloor = 8
 	maxSmall  = 100_000
