@@ -1,11 +1,9 @@
 package userapi_test
 
 import (
-	"context"
 	"fmt"
 	"strings"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"google.golang.org/protobuf/encoding/protowire"
@@ -49,9 +47,8 @@ func TestTheOverviewRefusesARequestThatIsTooLarge(t *testing.T) {
 	g := start(t, func(*api.Settings) {})
 	req := &api.GridRequest{}
 	req.ProtoReflect().SetUnknown(protowire.AppendBytes(protowire.AppendTag(nil, 1000, protowire.BytesType), make([]byte, 2<<20)))
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
-	defer cancel()
-	if _, err := g.Admin.Overview.Grid(ctx, req); connect.CodeOf(err) != connect.CodeResourceExhausted {
+	web, url, _ := g.Admin.Connect() // without the option that repeats a call
+	if _, err := api.NewOverviewClient(web, url).Grid(t.Context(), req); connect.CodeOf(err) != connect.CodeResourceExhausted {
 		t.Errorf("it answers with the error %v", err)
 	}
 }
