@@ -1218,10 +1218,11 @@ type NodeStatus struct {
 	SingleCopies         uint64                 `protobuf:"varint,4,opt,name=single_copies,json=singleCopies,proto3" json:"single_copies,omitempty"` // objects for which a store knows of no second copy
 	Problems             []string               `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`                              // for `tess grid --check`
 	CertificateExpiresMs int64                  `protobuf:"varint,6,opt,name=certificate_expires_ms,json=certificateExpiresMs,proto3" json:"certificate_expires_ms,omitempty"`
-	KeyId                uint32                 `protobuf:"varint,7,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"` // the newest key it holds
-	Vocabulary           uint32                 `protobuf:"varint,8,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"`    // of a matchmaker: rises with each release that adds commands to the log
-	Version              string                 `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`          // as `tess version` prints it
-	Holdings             string                 `protobuf:"bytes,40,opt,name=holdings,proto3" json:"holdings,omitempty"`        // of a store: changes whenever it may have lost a copy
+	KeyId                uint32                 `protobuf:"varint,7,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`                          // the newest key it holds
+	Vocabulary           uint32                 `protobuf:"varint,8,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"`                             // of a matchmaker: rises with each release that adds commands to the log
+	Version              string                 `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`                                   // as `tess version` prints it
+	Holdings             string                 `protobuf:"bytes,40,opt,name=holdings,proto3" json:"holdings,omitempty"`                                 // of a store: changes whenever it may have lost a copy
+	UnhandedSaves        uint64                 `protobuf:"varint,50,opt,name=unhanded_saves,json=unhandedSaves,proto3" json:"unhanded_saves,omitempty"` // jobs' last saves and parts that it has not handed to another store, as it must before it is retired
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1324,6 +1325,13 @@ func (x *NodeStatus) GetHoldings() string {
 		return x.Holdings
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetUnhandedSaves() uint64 {
+	if x != nil {
+		return x.UnhandedSaves
+	}
+	return 0
 }
 
 type WatchRequest struct {
@@ -2556,7 +2564,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
 	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xc2\x02\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xe9\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2572,7 +2580,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"vocabulary\x18\b \x01(\rR\n" +
 	"vocabulary\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12\x1a\n" +
-	"\bholdings\x18( \x01(\tR\bholdings\"h\n" +
+	"\bholdings\x18( \x01(\tR\bholdings\x12%\n" +
+	"\x0eunhanded_saves\x182 \x01(\x04R\runhandedSaves\"h\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.tess.v1.NodeStatusR\x06status\x12\x15\n" +

@@ -1588,9 +1588,10 @@ func (x *Shown) GetPythonPath() string {
 type Resume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Caches        []*Node                `protobuf:"bytes,2,rep,name=caches,proto3" json:"caches,omitempty"`  // of the region where it ran, unless a newer attempt names them
-	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"` // it is known to have stored that save, and may have stored later ones
-	Oldest        uint32                 `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"` // in the first of a list: saves of attempts before this one are of a history that a restore dropped
+	Caches        []*Node                `protobuf:"bytes,2,rep,name=caches,proto3" json:"caches,omitempty"`                 // of the region where it ran, unless a newer attempt names them
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                // it is known to have stored that save, and may have stored later ones
+	Oldest        uint32                 `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"`                // in the first of a list: saves of attempts before this one are of a history that a restore dropped
+	SavedS        float64                `protobuf:"fixed64,5,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"` // the run time that the save with that serial covers
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1649,6 +1650,13 @@ func (x *Resume) GetSerial() uint64 {
 func (x *Resume) GetOldest() uint32 {
 	if x != nil {
 		return x.Oldest
+	}
+	return 0
+}
+
+func (x *Resume) GetSavedS() float64 {
+	if x != nil {
+		return x.SavedS
 	}
 	return 0
 }
@@ -2301,12 +2309,13 @@ const file_api_pilot_proto_rawDesc = "" +
 	"pythonPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"y\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x01\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12%\n" +
 	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
-	"\x06oldest\x18\x04 \x01(\rR\x06oldest\"\x7f\n" +
+	"\x06oldest\x18\x04 \x01(\rR\x06oldest\x12\x17\n" +
+	"\asaved_s\x18\x05 \x01(\x01R\x06savedS\"\x7f\n" +
 	"\vPushRequest\x12#\n" +
 	"\rrelay_session\x18\x01 \x01(\tR\frelaySession\x12 \n" +
 	"\x04asks\x18\x02 \x03(\v2\f.tess.v1.AskR\x04asks\x12)\n" +

@@ -116,6 +116,9 @@ func reported(n *api.Node, status *api.NodeStatus) (problems []problem) {
 	if status.GetSingleCopies() > 0 {
 		problems = append(problems, problem{check: checkSingleCopy, text: fmt.Sprintf("%s holds %d outputs that have one copy", name, status.GetSingleCopies())})
 	}
+	if left := status.GetUnhandedSaves(); left > 0 && n.GetDraining() {
+		problems = append(problems, problem{check: checkServer, text: fmt.Sprintf("%s is draining, and has yet to hand %d saves and finished pieces to the stores", name, left)})
+	}
 	for _, text := range status.GetProblems() {
 		problems = append(problems, problem{check: checkServer, text: name + ": " + text})
 	}

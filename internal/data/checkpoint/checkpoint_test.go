@@ -92,7 +92,7 @@ func state(id *api.AttemptID, serial uint64) parceltest.Files {
 }
 
 func (r *region) keeper(job uint32, i int) *testCache {
-	return r.caches[keepers(attempt(job, 1), r.Directory().Servers(api.Role_ROLE_CACHE, "r0"))[i].Name]
+	return r.caches[keepers(jobPath(attempt(job, 1)), r.Directory().Servers(api.Role_ROLE_CACHE, "r0"))[i].Name]
 }
 
 // save returns once the given caches have the checkpoint, since Save may leave one to the background.
@@ -113,7 +113,7 @@ func (r *region) plant(id *api.AttemptID, serial uint64, on ...*testCache) {
 		req := liveness.Request{Address: c.Address, Path: Version{id.Attempt, serial, p.Hash}.path(id) + "?", Token: r.capability(id)}
 		err := liveness.ErrSilent
 		waittest.Until(r.t, "an answer from "+c.Name, func() bool {
-			err = r.client.send(r.t.Context(), req, p)
+			err = r.client.send(r.t.Context(), r.client.caches, req, p)
 			return !errors.Is(err, liveness.ErrSilent)
 		})
 		r.check(err)
@@ -206,6 +206,7 @@ func TestARestartedCacheCountsWhatItHolds(t *testing.T) {
 }
 
 func TestACapabilityReachesOnlyItsOwnJobAndAttempt(t *testing.T) {
+	t.Parallel()
 	r := newRegion(t, 1)
 	id := attempt(0, 2)
 	r.save(id, 1)

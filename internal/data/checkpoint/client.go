@@ -2,7 +2,7 @@
 //
 // A checkpoint is a parcel, filed by task, job, piece, attempt and serial on the two
 // caches that the piece hashes to. It never touches the log and is not synced to
-// disk: losing one only costs work. As far as a small share of the link allows, caches
+// disk: losing one only costs work. What no cache takes or can go on keeping goes to the stores. As far as a small share of the link allows, caches
 // send copies to the stores, for the day when a whole region loses its disks. Whoever loads one verifies all of it.
 //
 // The caches also keep parts: what the finished pieces of a job leave for its merge.
@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"sync"
 	"time"
 
 	"example.org/tess/api"
@@ -24,8 +25,10 @@ import (
 
 const (
 	copies = 2
-	// A save goes to no cache past this many in the job's order, and a load looks at no more.
+	// A save goes to no cache past this many in the job's order.
 	reach = 4
+	// mostStrays bounds the jobs whose strays a client remembers. Those that it forgets are left to expire.
+	mostStrays = 4096
 
 	routePrefix = "/v1/checkpoints/"
 )
@@ -60,11 +63,14 @@ type Client struct {
 	stores    *liveness.Client
 	region    string
 	directory func() *api.Directory
+
+	mu     sync.Mutex
+	strays map[string][]server // by jobPath: where saves lie that Discard would not find by itself
 }
 
 // NewClient returns a client for a pilot in region.
 func NewClient(caches, stores *liveness.Client, region string, directory func() *api.Directory) *Client {
-	return &Client{caches, stores, region, directory}
+	return &Client{caches: caches, stores: stores, region: region, directory: directory, strays: map[string][]server{}}
 }
 
 func (c *Client) patience() time.Duration { return liveness.Patience(c.directory().Lease()) }
@@ -74,21 +80,33 @@ func rank(path string, caches []*api.Node) []*api.Node {
 	return content.Rendezvous(content.Key(path), caches, func(n *api.Node) (string, int64) { return n.GetName(), n.GetCapacityBytes() })
 }
 
-func keepers(id *api.AttemptID, caches []*api.Node) []*api.Node {
-	return rank(jobPath(id), caches)[:min(len(caches), reach)]
+// keepers are the servers that take what is filed under a path. Those that are draining are left out, unless all are.
+func keepers(path string, servers []*api.Node) []*api.Node {
+	if staying := slices.DeleteFunc(slices.Clone(servers), (*api.Node).GetDraining); len(staying) > 0 {
+		servers = staying
+	}
+	return rank(path, servers)[:min(len(servers), reach)]
 }
 
 // targets are the caches to save to, best first.
 func (c *Client) targets(id *api.AttemptID) []*api.Node {
-	return c.willing(keepers(id, c.directory().Servers(api.Role_ROLE_CACHE, c.region)))
+	return c.willing(c.caches, jobPath(id), c.directory().Servers(api.Role_ROLE_CACHE, c.region))
 }
 
-// willing leaves out the caches that are draining, unless all are, and puts last those that have failed.
-func (c *Client) willing(caches []*api.Node) []*api.Node {
-	if staying := slices.DeleteFunc(slices.Clone(caches), (*api.Node).GetDraining); len(staying) > 0 {
-		caches = staying
+// willing returns the keepers, with those that have failed last.
+func (c *Client) willing(via *liveness.Client, path string, servers []*api.Node) []*api.Node {
+	return via.Prefer(keepers(path, servers), c.patience())
+}
+
+func (c *Client) noteStray(id *api.AttemptID, s server) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(c.strays) > mostStrays {
+		clear(c.strays)
 	}
-	return c.caches.Prefer(caches, c.patience())
+	if path := jobPath(id); !slices.Contains(c.strays[path], s) {
+		c.strays[path] = append(c.strays[path], s)
+	}
 }
 
 // Warm connects to the job's caches, so that a first save under a short notice needs no handshake.
@@ -99,9 +117,16 @@ func (c *Client) Warm(ctx context.Context, id *api.AttemptID) {
 	}
 }
 
-// Discard frees the checkpoints of a job that has committed or a piece that is done, as far as the caches answer.
+// Discard frees the checkpoints of a job that has committed or a piece that is done, as far as their servers answer.
 func (c *Client) Discard(ctx context.Context, capability string, id *api.AttemptID) {
 	for _, n := range c.targets(id) {
-		_, _ = c.caches.Fetch(ctx, liveness.Request{Method: http.MethodDelete, Address: n.GetAddress(), Path: jobPath(id), Token: capability}, c.patience())
+		c.noteStray(id, server{c.caches, n.GetAddress()})
+	}
+	c.mu.Lock()
+	servers := c.strays[jobPath(id)]
+	delete(c.strays, jobPath(id))
+	c.mu.Unlock()
+	for _, s := range servers {
+		_, _ = s.via.Fetch(ctx, liveness.Request{Method: http.MethodDelete, Address: s.address, Path: jobPath(id), Token: capability}, c.patience())
 	}
 }

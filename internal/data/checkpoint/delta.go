@@ -29,25 +29,25 @@ type overlap struct {
 }
 
 // send puts p where req says. Its path ends in a query, which may be empty.
-func (c *Client) send(ctx context.Context, req liveness.Request, p *parcel.Parcel) error {
+func (c *Client) send(ctx context.Context, via *liveness.Client, req liveness.Request, p *parcel.Parcel) error {
 	patience := c.patience()
 	if p.Size >= leastDelta && len(p.Files) > 1 {
-		if err := c.sendDelta(ctx, req, p, patience); liveness.Status(err) == 0 {
+		if err := sendDelta(ctx, via, req, p, patience); liveness.Status(err) == 0 {
 			return err
 		} // a refusal: the cache has no earlier save, or has just lost it
 	}
-	return c.sendWhole(ctx, req, p)
+	return c.sendWhole(ctx, via, req, p)
 }
 
-func (c *Client) sendWhole(ctx context.Context, req liveness.Request, p *parcel.Parcel) error {
+func (c *Client) sendWhole(ctx context.Context, via *liveness.Client, req liveness.Request, p *parcel.Parcel) error {
 	req.Method, req.Body, req.Size = http.MethodPut, p.Open(), p.Size
-	_, err := c.caches.Fetch(ctx, req, c.patience())
+	_, err := via.Fetch(ctx, req, c.patience())
 	return err
 }
 
-func (c *Client) sendDelta(ctx context.Context, req liveness.Request, p *parcel.Parcel, patience time.Duration) error {
+func sendDelta(ctx context.Context, via *liveness.Client, req liveness.Request, p *parcel.Parcel, patience time.Duration) error {
 	req.Method, req.Body, req.Size = http.MethodPost, io.NopCloser(bytes.NewReader(p.Head())), int64(len(p.Head()))
-	text, err := c.caches.Fetch(ctx, req, patience)
+	text, err := via.Fetch(ctx, req, patience)
 	var o overlap
 	if err == nil {
 		err = json.Unmarshal(text, &o)
@@ -58,7 +58,7 @@ func (c *Client) sendDelta(ctx context.Context, req liveness.Request, p *parcel.
 	base, _ := json.Marshal(o.Base) // cannot fail
 	req.Method, req.Path = http.MethodPut, req.Path+"&base="+url.QueryEscape(string(base))
 	req.Body, req.Size = p.OpenWithout(o.Has)
-	_, err = c.caches.Fetch(ctx, req, patience)
+	_, err = via.Fetch(ctx, req, patience)
 	return err
 }
 
@@ -97,7 +97,7 @@ func (b *base) fill(m *parcel.Manifest, rest io.Reader) io.Reader {
 	return io.MultiReader(parts...)
 }
 
-func (s *Server) compare(w http.ResponseWriter, r *http.Request, j job, _ uint32) {
+func (s *service) compare(w http.ResponseWriter, r *http.Request, j job, _ uint32) {
 	v, ok := parseVersion(w, r)
 	if !ok {
 		return
@@ -122,7 +122,7 @@ func (s *Server) compare(w http.ResponseWriter, r *http.Request, j job, _ uint32
 }
 
 // receive keeps a save whose body may leave out the files of the base that its request names.
-func (s *Server) receive(r *http.Request, heart *liveness.Heartbeat, j job, v Version) error {
+func (s *service) receive(r *http.Request, heart *liveness.Heartbeat, j job, v Version) error {
 	var files io.Reader = r.Body
 	m, err := parcel.ReadManifest(files, v.Hash)
 	if err != nil {

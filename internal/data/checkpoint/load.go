@@ -54,9 +54,6 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 	var failures []error
 	for len(resume) > 0 && len(failures) < mostFailures && ctx.Err() == nil {
 		found := l.search(ctx)
-		if found.blind || len(found.offers) == 0 || found.offers[0].Attempt < l.newest() {
-			found.offers = l.sorted(append(found.offers, l.offsiteCopies(ctx)...))
-		}
 		if len(found.offers) == 0 {
 			failures = append(failures, found.unheard...)
 			break
@@ -84,14 +81,17 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 	return nil, ErrNone
 }
 
-// search repeats its survey while a better save may lie with a cache that is unheard, and that is worth waiting for.
+// search repeats its survey while a better save may lie with a server that is unheard, and that is worth waiting for.
 func (l *loader) search(ctx context.Context) survey {
 	for round := 1; ; round++ {
 		// A cache that is slow, or behind a slow link, gets more time as the search goes on.
-		s := l.survey(ctx, max(l.patience(), time.Since(l.began)/2))
+		s := l.survey(ctx, max(l.patience(), min(time.Since(l.began), WaitLeases*l.directory().Lease())/2))
 		wait := waitForOne * l.patience()
 		if s.blind {
 			wait = max(2*wait, WaitLeases*l.directory().Lease())
+		}
+		if s.hidden { // waiting costs no more than doing the work again
+			wait = max(wait, l.atStake(s.offers))
 		}
 		if len(s.unheard) == 0 || time.Since(l.began) >= wait || dial.Pause(ctx, round+3, l.patience()/2) != nil {
 			return s

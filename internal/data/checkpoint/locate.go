@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
-	"sync"
 	"time"
 
 	"example.org/tess/api"
@@ -26,58 +25,81 @@ type offer struct {
 	server
 }
 
-// survey is what the caches say that they have of a job.
+// survey is what the servers say that they have of a job.
 type survey struct {
 	offers  []offer // best first
-	unheard []error // why the caches that may have a better one gave no answer
+	unheard []error // why the servers that may have a better one gave no answer
 	blind   bool    // they are enough to hide every copy of it, or it is known to have been stored
+	hidden  bool    // and one of them is where it was most likely put
 }
 
-// listing is one cache's answer.
+// listing is one server's answer.
 type listing struct {
-	address string
-	latest  *api.Resume // the newest attempt that may have saved there
-	offers  []offer
-	err     error
+	server
+	latest *api.Resume // the newest attempt that may have saved there
+	keeper bool        // it is where that attempt would save today. Any other has a save only if caches were full, or have changed.
+	offers []offer
+	err    error
 }
 
-// survey asks all the caches at once, and waits for those that may have a save of the best attempt so far, or of a better one.
+// survey asks every server that may have a save. The stores come last, since a cache lets go of one only after they have it.
 func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	var awaited, failed []listing
+	var caches, stores []listing
 	for _, r := range l.resume {
-		for _, n := range keepers(l.id, r.GetCaches()) {
-			if !slices.ContainsFunc(awaited, func(o listing) bool { return o.address == n.GetAddress() }) {
-				awaited = append(awaited, listing{address: n.GetAddress(), latest: r})
+		likely := keepers(jobPath(l.id), r.GetCaches())
+		for _, n := range r.GetCaches() {
+			if !slices.ContainsFunc(caches, func(o listing) bool { return o.address == n.GetAddress() }) {
+				caches = append(caches, listing{server: server{l.caches, n.GetAddress()}, latest: r, keeper: slices.Contains(likely, n)})
 			}
 		}
 	}
+	for _, n := range l.directory().Servers(api.Role_ROLE_STORE, "") {
+		stores = append(stores, listing{server: server{l.stores, n.GetAddress()}, latest: l.resume[0]})
+	}
+	failed := l.ask(ctx, &s, caches, patience)
+	failed = append(failed, l.ask(ctx, &s, stores, patience)...)
+	silent, lacking := map[*api.Resume]int{}, l.lacksKnownSave(s.offers)
+	for _, a := range failed {
+		if !s.mayBeBettered(a) || !a.keeper && !lacking && len(s.offers) > 0 && s.offers[0].Attempt == l.newest() {
+			continue
+		}
+		if a.keeper {
+			silent[a.latest]++
+		}
+		s.unheard = append(s.unheard, fmt.Errorf("%s: %w", a.address, a.err))
+		s.blind = s.blind || lacking || a.keeper && silent[a.latest] == min(copies, len(a.latest.GetCaches()))
+	}
+	s.hidden = s.blind && len(silent) > 0
+	return s
+}
+
+// mayBeBettered reports whether a server may have a save of the best attempt so far, or of a better one.
+func (s *survey) mayBeBettered(by listing) bool {
+	return len(s.offers) == 0 || by.latest.GetAttempt() >= s.offers[0].Attempt
+}
+
+// ask adds the offers of some servers to s. It asks all at once, waits for those that may better it, and returns those that failed.
+func (l *loader) ask(ctx context.Context, s *survey, awaited []listing, patience time.Duration) (failed []listing) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	answers := make(chan listing, len(awaited))
 	for _, a := range awaited {
 		go func() {
-			a.offers, a.err = l.list(ctx, server{l.caches, a.address}, patience)
+			a.offers, a.err = l.list(ctx, a.server, patience)
 			answers <- a
 		}()
 	}
-	matters := func(a listing) bool { return len(s.offers) == 0 || a.latest.GetAttempt() >= s.offers[0].Attempt }
-	for slices.ContainsFunc(awaited, matters) {
+	for slices.ContainsFunc(awaited, s.mayBeBettered) {
 		a := <-answers
 		awaited = slices.DeleteFunc(awaited, func(o listing) bool { return o.address == a.address })
 		s.offers = l.sorted(append(s.offers, a.offers...))
 		if a.err != nil {
 			failed = append(failed, a)
+		} else if len(a.offers) > 0 {
+			l.noteStray(l.id, a.server)
 		}
 	}
-	silent := map[*api.Resume]int{}
-	for _, a := range failed {
-		if matters(a) {
-			silent[a.latest]++
-			s.unheard = append(s.unheard, fmt.Errorf("%s: %w", a.address, a.err))
-			s.blind = s.blind || silent[a.latest] == min(copies, len(a.latest.GetCaches())) || l.lacksKnownSave(s.offers)
-		}
-	}
-	return s
+	return failed
 }
 
 // lacksKnownSave reports whether a save that is newer than the best offer has been told of by its attempt, or listed
@@ -97,23 +119,27 @@ func (l *loader) lacksKnownSave(offers []offer) bool {
 	})
 }
 
-// offsiteCopies asks the stores, which is not worth a second try.
-func (l *loader) offsiteCopies(ctx context.Context) (offers []offer) {
-	stores := l.directory().Servers(api.Role_ROLE_STORE, "")
-	answers := make([][]offer, len(stores))
-	var asking sync.WaitGroup
-	for i, n := range stores {
-		asking.Go(func() { answers[i], _ = l.list(ctx, server{l.stores, n.GetAddress()}, 2*l.patience()) })
+// atStake is about how much more work the newest save that has been told of covers than the best offer.
+func (l *loader) atStake(offers []offer) time.Duration {
+	var told, offered float64
+	for _, r := range l.resume {
+		told = max(told, r.GetSavedS())
+		if len(offers) > 0 && r.GetAttempt() <= offers[0].Attempt {
+			part := 1.0
+			if r.GetAttempt() == offers[0].Attempt && offers[0].Serial < r.GetSerial() {
+				part = float64(offers[0].Serial) / float64(r.GetSerial())
+			}
+			offered = max(offered, part*r.GetSavedS())
+		}
 	}
-	asking.Wait()
-	return slices.Concat(answers...)
+	return api.Duration(told - offered)
 }
 
 // list returns one server's copies of the saves that may be resumed.
 func (l *loader) list(ctx context.Context, s server, patience time.Duration) (offers []offer, err error) {
 	text, err := s.via.Fetch(ctx, liveness.Request{Method: http.MethodGet, Address: s.address, Path: jobPath(l.id), Token: l.capability}, patience)
-	if status := liveness.Status(err); status >= http.StatusBadRequest && status < http.StatusInternalServerError {
-		return nil, nil // waiting would not change that answer
+	if status := liveness.Status(err); status == http.StatusNotFound {
+		return nil, nil // it keeps no checkpoints. Any other refusal, as of a key that it has yet to hear of, does not say that it has none.
 	} else if err != nil {
 		return nil, err
 	}

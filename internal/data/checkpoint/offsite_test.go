@@ -49,6 +49,8 @@ func TestAJobOutlivesItsRegionsDisks(t *testing.T) {
 	}
 	for _, c := range r.caches {
 		c.stop()
+	}
+	for _, c := range r.caches {
 		r.check(os.RemoveAll(c.Dir + "/checkpoints"))
 		r.start(c)
 	}

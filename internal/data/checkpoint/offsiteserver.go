@@ -30,24 +30,29 @@ func (space Space) Reserve(int64) error {
 // Release has nothing to give back, since the space is measured.
 func (Space) Release(int64) {}
 
-// OffsiteServer keeps, in a store's process, the copies that caches send out of their regions.
-// Nothing tells it that a job has ended: the oldest copies give way.
-type OffsiteServer struct{ service }
+// OffsiteServer keeps, in a store's process, the copies that caches send out of their regions, and apart from
+// those the saves and parts that no cache keeps. It is not told of every job's end, so the oldest give way.
+type OffsiteServer struct {
+	*service
+	copies *saveDir
+}
 
-// NewOffsiteServer mounts the service on n. It keeps at most a hundredth of the store's space in dir.
+// NewOffsiteServer mounts the service on n. Copies take at most a hundredth of the store's space, in dir.
+// Beside it, saves that no cache keeps take a tenth, and such parts a twentieth.
 func NewOffsiteServer(n *node.Node, dir string, space Space) *OffsiteServer {
 	used, free := space()
-	s := &OffsiteServer{newService(n, dir, (used+free)/100, space)}
+	s := &OffsiteServer{copies: newSaveDir(dir, (used+free)/100, space)}
+	s.service = newService(n, api.Role_ROLE_STORE, dir+"-kept", (used+free)/10, space, s.copies)
 	n.Handle("POST "+batchPath, http.HandlerFunc(s.receive), auth.Data, api.Role_ROLE_CACHE)
 	return s
 }
 
-// Run finds the copies that are on disk, which the store's start does not wait for, and drops old ones until ctx ends.
+// Run finds what is on disk, which the store's start does not wait for, and looks after it until ctx ends.
 func (s *OffsiteServer) Run(ctx context.Context) error {
 	if err := s.open(); err != nil {
-		s.node.Log.Warn("copies of checkpoints cannot be kept", "error", err)
+		s.node.Log.Warn("checkpoints cannot be kept", "error", err)
 	}
-	s.expire(ctx, s.saveDir)
+	s.run(ctx)
 	return nil
 }
 
@@ -73,7 +78,7 @@ func (s *OffsiteServer) keepBatch(batch io.Reader) error {
 		body := io.LimitReader(batch, l.Size)
 		m, err := parcel.ReadManifest(body, l.Hash)
 		if err == nil {
-			err = s.saveDir.put(job{l.Task, l.Job, l.Piece}, Version{l.Attempt, l.Serial, l.Hash}, m, body, time.Now())
+			err = s.copies.put(job{l.Task, l.Job, l.Piece}, Version{l.Attempt, l.Serial, l.Hash}, m, body, time.Now())
 		}
 		if err != nil && !errors.Is(err, parcel.ErrCorrupt) && !errors.Is(err, errPastLimit) && !errors.Is(err, io.ErrUnexpectedEOF) {
 			return err

@@ -27,7 +27,7 @@ const (
 	mostSlowRounds = 10
 )
 
-// ErrLost says that no cache has a part, or that those which may have it have long been unreachable.
+// ErrLost says that no server has a part, or that those which may have it have long been unreachable.
 var ErrLost = errors.New("no cache has it")
 
 func partsPath(id *api.AttemptID) string {
@@ -41,7 +41,7 @@ func partPath(id *api.AttemptID, piece, attempt uint32, hash parcel.Hash) string
 // PutPart stores an attempt's part on the given caches, which are one region's.
 // Of another region's it passes over those that have lately failed, since the caller has its own to fall back on.
 func (c *Client) PutPart(ctx context.Context, capability string, id *api.AttemptID, region string, caches []*api.Node, p *parcel.Parcel) error {
-	caches, n := c.willing(rank(partsPath(id), caches)[:min(len(caches), reach)]), copies
+	caches, n := c.willing(c.caches, partsPath(id), caches), copies
 	if region != c.region {
 		caches = slices.DeleteFunc(caches, func(n *api.Node) bool { return c.caches.Avoided(n.GetAddress()) })
 		if p.Size > mostSentTwice {
@@ -49,44 +49,60 @@ func (c *Client) PutPart(ctx context.Context, capability string, id *api.Attempt
 		}
 	}
 	path := partPath(id, id.GetPiece(), id.GetAttempt(), p.Hash)
-	return c.replicate(ctx, caches, n, func(ctx context.Context, address string, _ bool) error {
-		return c.sendWhole(ctx, liveness.Request{Address: address, Path: path, Token: capability}, p)
+	stored, failed := c.replicate(ctx, c.caches, caches, n, func(ctx context.Context, address string, _ bool) error {
+		return c.sendWhole(ctx, c.caches, liveness.Request{Address: address, Path: path, Token: capability}, p)
 	})
+	if stored {
+		return nil
+	}
+	return explain(failed)
 }
 
-// LoadPart unpacks a part of id's job into dir, from whichever of its region's caches has it.
-// For caches that do not answer it waits until a lease after began, as one that is restarting would need.
+// LoadPart unpacks a part of id's job into dir, from whichever of its region's caches has it, or from a store that they handed it to.
+// For servers that do not answer it waits until WaitLeases after began, and for caches as long as the piece ran, if that is longer.
 // The wait starts again when a silent one shows life, as behind a full link: making the part again would only fill that more.
 func (c *Client) LoadPart(ctx context.Context, capability string, id *api.AttemptID, part *api.Part, caches []*api.Node, dir string, began time.Time) (*parcel.Manifest, error) {
 	hash := parcel.HashFrom(part.GetHash())
 	req := liveness.Request{Path: partPath(id, part.GetPiece(), part.GetAttempt(), hash), Token: capability}
-	caches = c.caches.Prefer(rank(partsPath(id), caches), c.patience())
-	wait := max(c.directory().Lease(), waitForOne*c.patience())
+	wait := max(WaitLeases*c.directory().Lease(), waitForOne*c.patience())
 	giveUp := began.Add(wait)
 	for round := 0; ; round++ {
-		var unheard []*api.Node
-		for _, n := range caches {
-			req.Address = n.GetAddress()
-			heard := c.caches.Heard(req.Address)
-			m, err := unpack(ctx, c.caches, req, hash, dir, c.patience()<<min(round, 2))
+		unheard, extra := false, time.Duration(0)
+		for _, s := range c.partHolders(id, caches) {
+			req.Address = s.address
+			heard := s.via.Heard(s.address)
+			m, err := unpack(ctx, s.via, req, hash, dir, c.patience()<<min(round, 2))
 			if err == nil || errors.Is(err, parcel.ErrLocal) {
 				return m, err
 			}
-			if errors.Is(err, liveness.ErrSilent) && c.caches.Heard(req.Address) > heard && round < mostSlowRounds {
+			if errors.Is(err, liveness.ErrSilent) && s.via.Heard(s.address) > heard && round < mostSlowRounds {
 				giveUp = time.Now().Add(wait)
 			}
 			if liveness.Status(err) != http.StatusNotFound && !errors.Is(err, parcel.ErrCorrupt) {
-				unheard = append(unheard, n)
+				unheard = true
+				if s.via == c.caches {
+					extra = max(api.Duration(part.GetRanS())-wait, 0)
+				}
 			}
 		}
-		caches = unheard
-		if ctx.Err() == nil && (len(caches) == 0 || round > 0 && time.Now().After(giveUp)) {
+		if ctx.Err() == nil && (!unheard || round > 0 && time.Now().After(giveUp.Add(extra))) {
 			return nil, ErrLost
 		}
 		if err := dial.Pause(ctx, round+3, c.patience()/2); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// partHolders lists all that may have a job's parts. The stores come last, since a cache lets go of one only after they have it.
+func (c *Client) partHolders(id *api.AttemptID, caches []*api.Node) (all []server) {
+	for _, n := range c.caches.Prefer(rank(partsPath(id), caches), c.patience()) {
+		all = append(all, server{c.caches, n.GetAddress()})
+	}
+	for _, n := range c.stores.Prefer(c.directory().Servers(api.Role_ROLE_STORE, ""), c.patience()) {
+		all = append(all, server{c.stores, n.GetAddress()})
+	}
+	return all
 }
 
 // DiscardParts frees the parts of a job that has committed, as far as the caches answer.
@@ -101,7 +117,7 @@ func (c *Client) DiscardParts(ctx context.Context, capability string, id *api.At
 	var asking sync.WaitGroup
 	for region, query := range byRegion {
 		caches := merge.GetCaches()[region].GetNodes()
-		for _, n := range rank(partsPath(id), caches)[:min(len(caches), reach)] {
+		for _, n := range caches {
 			req := liveness.Request{Method: http.MethodDelete, Address: n.GetAddress(), Path: partsPath(id) + "?" + query.Encode(), Token: capability}
 			asking.Go(func() { _, _ = c.caches.Fetch(ctx, req, c.patience()) })
 		}

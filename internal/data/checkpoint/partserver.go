@@ -5,14 +5,11 @@ import (
 	"math"
 	"net/http"
 	"strconv"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/tess/api"
-	"example.org/tess/internal/data/parcel"
 	"example.org/tess/internal/platform/auth"
-	"example.org/tess/internal/platform/liveness"
 )
 
 const (
@@ -24,7 +21,7 @@ const (
 )
 
 // serveParts lets a capability read all the parts of its own job, and write only its attempt's.
-func (s *Server) serveParts() {
+func (s *service) serveParts() {
 	s.node.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "tess_part_bytes", Help: "Bytes of finished pieces' outputs held for their merges."},
 		func() float64 { return float64(s.parts.usedBytes()) }))
@@ -37,6 +34,7 @@ func (s *Server) serveParts() {
 				http.Error(w, "the capability is not for this job's parts", http.StatusForbidden)
 				return
 			}
+			<-s.opened
 			h(w, r, id)
 		}), auth.Data, api.Role_ROLE_CAPABILITY)
 	}
@@ -53,7 +51,7 @@ func parsePart(w http.ResponseWriter, r *http.Request, id *api.AttemptID) (j job
 	return j, v, err == nil
 }
 
-func (s *Server) putPart(w http.ResponseWriter, r *http.Request, id *api.AttemptID) {
+func (s *service) putPart(w http.ResponseWriter, r *http.Request, id *api.AttemptID) {
 	j, v, ok := parsePart(w, r, id)
 	if !ok {
 		return
@@ -62,25 +60,16 @@ func (s *Server) putPart(w http.ResponseWriter, r *http.Request, id *api.Attempt
 		http.Error(w, "the capability is for another attempt", http.StatusForbidden)
 		return
 	}
-	lease := s.node.Directory().Lease()
-	heart := liveness.Beat(w, liveness.Patience(lease))
-	m, err := parcel.ReadManifest(r.Body, v.Hash)
-	if err == nil {
-		err = s.parts.put(j, v, m, heart.Watch(r.Body), time.Now().Add(-partKeptLeases*lease))
-	}
-	heart.Stop()
-	if err != nil {
-		refuse(w, err)
-	}
+	s.putWhole(w, r, s.partShelf(), j, v)
 }
 
-func (s *Server) getPart(w http.ResponseWriter, r *http.Request, id *api.AttemptID) {
+func (s *service) getPart(w http.ResponseWriter, r *http.Request, id *api.AttemptID) {
 	if j, v, ok := parsePart(w, r, id); ok {
 		s.parts.serve(w, r, j, v)
 	}
 }
 
-func (s *Server) discardParts(_ http.ResponseWriter, r *http.Request, id *api.AttemptID) {
+func (s *service) discardParts(_ http.ResponseWriter, r *http.Request, id *api.AttemptID) {
 	for _, text := range r.URL.Query()["piece"] {
 		if piece, err := strconv.ParseUint(text, 10, 32); err == nil {
 			s.parts.discard(job{id.GetTask(), id.GetJob(), uint32(piece)}, math.MaxUint32)

@@ -13,42 +13,58 @@ import (
 	"example.org/tess/internal/platform/liveness"
 )
 
-// ErrTooLarge says that no cache would ever take a save of that size.
-var ErrTooLarge = errors.New("the checkpoint is too large for the region's caches")
+// ErrTooLarge says that no cache or store would ever take a save of that size.
+var ErrTooLarge = errors.New("the checkpoint is too large for the region's caches and for the stores")
 
 // delivery is the sending of one copy.
 type delivery struct {
-	cache   *api.Node
+	server  *api.Node
 	suspect bool // the cache had failed before, and has not been seen well since
 	repeat  bool
 	first   bool
 	err     error
 }
 
-// Save stores the parcel on two caches, so that the loss of either costs nothing. Serials must rise within an attempt.
+// Save stores the parcel on two caches, so that the loss of either costs nothing, or if no cache takes it, on two stores.
+// Serials must rise within an attempt.
 //
-// It succeeds with one copy if no other cache takes one in time, or if ctx ends first. A copy that
+// It succeeds with one copy if no other server takes one in time, or if ctx ends first. A copy that
 // is late goes on in the background, where it fails harmlessly if the files change.
 func (c *Client) Save(ctx context.Context, capability string, id *api.AttemptID, serial uint64, p *parcel.Parcel) error {
-	return c.replicate(ctx, c.targets(id), copies, func(ctx context.Context, address string, first bool) error {
-		req := liveness.Request{Address: address, Path: Version{id.GetAttempt(), serial, p.Hash}.path(id) + "?", Token: capability}
-		if first { // that cache is to send it out of the region too
-			req.Path += offsiteParameter
-		}
-		return c.send(ctx, req, p)
-	})
+	saveTo := func(via *liveness.Client, servers []*api.Node) (stored bool, failed []*delivery) {
+		return c.replicate(ctx, via, servers, copies, func(ctx context.Context, address string, first bool) error {
+			req := liveness.Request{Address: address, Path: Version{id.GetAttempt(), serial, p.Hash}.path(id) + "?", Token: capability}
+			if first { // a cache is to send it out of the region too
+				req.Path += offsiteParameter
+			}
+			if via == c.stores {
+				c.noteStray(id, server{via, address})
+			}
+			return c.send(ctx, via, req, p)
+		})
+	}
+	stored, failed := saveTo(c.caches, c.targets(id))
+	if !stored && ctx.Err() == nil {
+		var more []*delivery
+		stored, more = saveTo(c.stores, c.willing(c.stores, jobPath(id), c.directory().Servers(api.Role_ROLE_STORE, "")))
+		failed = append(failed, more...)
+	}
+	if stored {
+		return nil
+	}
+	return explain(failed)
 }
 
 // A sender sends one copy. first is set for the best of the caches.
 type sender func(ctx context.Context, address string, first bool) error
 
-// replicate sends so many copies, to the first of the caches that take them.
-func (c *Client) replicate(ctx context.Context, caches []*api.Node, copies int, send sender) error {
+// replicate sends so many copies, to the first of the servers that take them. It reports whether any did.
+func (c *Client) replicate(ctx context.Context, via *liveness.Client, servers []*api.Node, copies int, send sender) (bool, []*delivery) {
 	sending, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer context.AfterFunc(ctx, cancel)()
 	var untried, awaited, failed []*delivery
-	for i, n := range caches {
-		untried = append(untried, &delivery{cache: n, suspect: c.caches.Avoided(n.GetAddress()), first: i == 0})
+	for i, n := range servers {
+		untried = append(untried, &delivery{server: n, suspect: via.Avoided(n.GetAddress()), first: i == 0})
 	}
 	ended, began := make(chan *delivery, 2*reach), time.Now()
 	var stored int
@@ -56,7 +72,7 @@ func (c *Client) replicate(ctx context.Context, caches []*api.Node, copies int, 
 	for stored < copies && len(untried)+len(awaited) > 0 {
 		for ; len(untried) > 0 && stored+len(awaited) < copies; untried = untried[1:] {
 			awaited = append(awaited, untried[0])
-			go c.deliver(sending, untried[0], send, ended)
+			go deliver(sending, via, untried[0], send, ended)
 		}
 		var late <-chan time.Time
 		if stored > 0 {
@@ -64,7 +80,7 @@ func (c *Client) replicate(ctx context.Context, caches []*api.Node, copies int, 
 		}
 		select {
 		case <-late:
-			c.caches.Avoid(awaited[0].cache.GetAddress(), c.patience())
+			via.Avoid(awaited[0].server.GetAddress(), c.patience())
 			awaited = nil
 		case d := <-ended:
 			awaited = slices.DeleteFunc(awaited, func(o *delivery) bool { return o == d })
@@ -72,21 +88,18 @@ func (c *Client) replicate(ctx context.Context, caches []*api.Node, copies int, 
 			case d.err == nil:
 				stored, took = stored+1, time.Since(began)
 			case d.mayBeAnOldConnection():
-				untried = slices.Insert(untried, 0, &delivery{cache: d.cache, repeat: true, first: d.first})
+				untried = slices.Insert(untried, 0, &delivery{server: d.server, repeat: true, first: d.first})
 			default:
 				failed = append(failed, d)
 			}
 		}
 	}
-	if stored > 0 {
-		return nil
-	}
-	return explain(failed)
+	return stored > 0, failed
 }
 
-func (c *Client) deliver(ctx context.Context, d *delivery, send sender, ended chan<- *delivery) {
-	if d.err = send(ctx, d.cache.GetAddress(), d.first); d.err == nil {
-		c.caches.Readmit(d.cache.GetAddress())
+func deliver(ctx context.Context, via *liveness.Client, d *delivery, send sender, ended chan<- *delivery) {
+	if d.err = send(ctx, d.server.GetAddress(), d.first); d.err == nil {
+		via.Readmit(d.server.GetAddress())
 	}
 	ended <- d
 }
@@ -106,9 +119,9 @@ func (d *delivery) mayBeAnOldConnection() bool {
 }
 
 func explain(failed []*delivery) error {
-	all, tooLarge := []error{errors.New("no cache took the checkpoint")}, len(failed) > 0
+	all, tooLarge := []error{errors.New("no server took the checkpoint")}, len(failed) > 0
 	for _, d := range failed {
-		all = append(all, fmt.Errorf("%s: %w", d.cache.GetName(), d.err))
+		all = append(all, fmt.Errorf("%s: %w", d.server.GetName(), d.err))
 		tooLarge = tooLarge && liveness.Status(d.err) == http.StatusRequestEntityTooLarge
 	}
 	if tooLarge {

@@ -26,8 +26,8 @@ const (
 )
 
 var (
-	errPastLimit = errors.New("past this cache's limit")
-	errFull      = errors.New("this cache's room for checkpoints, which grows with its --size, is full of other jobs' last saves")
+	errPastLimit = errors.New("past this server's limit")
+	errFull      = errors.New("this server's room for checkpoints, which grows with its --size, is full of other jobs' last saves")
 )
 
 // Room is the disk space that checkpoints share with a cache's blocks.
@@ -57,11 +57,15 @@ type saveDir struct {
 	dir   string
 	limit int64
 	room  Room
+	// handsOver keeps a job's last save from giving way before the stores have it.
+	handsOver bool
 
 	mu      sync.Mutex
 	jobs    map[job][]*saved // in attempt order
 	last    list.List        // each job's best save, oldest first
+	handed  list.List        // but for those that the stores have
 	outdone list.List        // the others, which are only to fall back on
+	wanted  int64            // room for want of which saves were refused
 	used    int64            // with the saves that are still arriving
 }
 
@@ -113,7 +117,7 @@ func (v *saveDir) path(j job, version Version) string {
 	return filepath.Join(v.dir, name)
 }
 
-// put keeps a save. Other jobs' last saves give way to it only if they are from before stale.
+// put keeps a save. Other jobs' last saves give way to it only if the stores have them or, without handsOver, if they are from before stale.
 func (v *saveDir) put(j job, version Version, m *parcel.Manifest, r io.Reader, stale time.Time) error {
 	// A save arrives beside the one that it replaces, so new jobs must leave room for that.
 	var margin int64
@@ -159,16 +163,22 @@ func (v *saveDir) reserve(j job, size, margin int64, stale time.Time) error {
 	for full() && v.outdone.Len() > 0 {
 		v.remove(v.outdone.Front().Value.(*saved))
 	}
-	for e := v.last.Front(); e != nil && full() && !e.Value.(*saved).at.After(stale); {
-		s := e.Value.(*saved)
-		e = e.Next()
-		if s.job != j {
-			v.remove(s)
+	giveWay := func(l *list.List, may func(*saved) bool) {
+		for e := l.Front(); e != nil && full() && may(e.Value.(*saved)); {
+			s := e.Value.(*saved)
+			e = e.Next()
+			if s.job != j {
+				v.remove(s)
+			}
 		}
 	}
+	giveWay(&v.handed, func(*saved) bool { return true })
+	giveWay(&v.last, func(s *saved) bool { return !v.handsOver && !s.at.After(stale) })
 	fits := !full()
 	if fits {
 		v.used += size
+	} else if v.handsOver {
+		v.wanted = min(max(v.wanted+size, v.used+size+margin-v.limit), v.limit)
 	}
 	v.mu.Unlock()
 	if !fits {
@@ -277,9 +287,11 @@ func (v *saveDir) discard(j job, attempt uint32) {
 func (v *saveDir) expire(before time.Time) {
 	v.mu.Lock()
 	defer v.mu.Unlock()
-	for e := v.last.Front(); e != nil && e.Value.(*saved).at.Before(before); e = v.last.Front() {
-		for j := e.Value.(*saved).job; len(v.jobs[j]) > 0; {
-			v.remove(v.jobs[j][0])
+	for _, l := range []*list.List{&v.last, &v.handed} {
+		for e := l.Front(); e != nil && e.Value.(*saved).at.Before(before); e = l.Front() {
+			for j := e.Value.(*saved).job; len(v.jobs[j]) > 0; {
+				v.remove(v.jobs[j][0])
+			}
 		}
 	}
 }

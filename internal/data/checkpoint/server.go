@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -20,7 +22,7 @@ import (
 )
 
 const (
-	// A checkpoint that is neither replaced nor discarded goes after this many leases: a day by default.
+	// A checkpoint that is neither replaced nor discarded outlasts the longest wait and the longest hold by this many leases: a day by default.
 	lifeInLeases = 1440
 	// For this many it does not give way to another job's. After that its job may well have been cancelled, or have moved.
 	keptLeases = 60
@@ -31,38 +33,72 @@ const (
 	offsiteParameter = "far"
 )
 
-// service is what caches and stores share: a saveDir, from which jobs may load.
+// service is what caches and stores share: jobs may save to either, and load from either.
 type service struct {
-	node    *node.Node
-	saveDir *saveDir
-	opened  chan struct{} // closed once the saveDir may be used
+	node      *node.Node
+	role      api.Role
+	began     time.Time
+	repairing atomic.Bool
+	saveDir   *saveDir
+	parts     *saveDir
+	loadsOf   []*saveDir    // where a job's saves are looked for
+	offsite   func(job)     // is told of a save that is to be copied out of the region
+	opened    chan struct{} // closed once the saveDirs may be used
 }
 
-func newService(n *node.Node, dir string, limit int64, room Room) service {
-	s := service{n, newSaveDir(dir, limit, room), make(chan struct{})}
+// newService keeps at most limit bytes of saves in dir, and half as many of parts beside it. It also serves the saves in others.
+func newService(n *node.Node, role api.Role, dir string, limit int64, room Room, others ...*saveDir) *service {
+	s := &service{node: n, role: role, began: time.Now(), saveDir: newSaveDir(dir, limit, room), parts: newSaveDir(dir+"-parts", limit/2, room), offsite: func(job) {}, opened: make(chan struct{})}
+	s.loadsOf = append([]*saveDir{s.saveDir}, others...)
 	s.handle("GET "+jobRoute, s.list)
 	s.handle("GET "+versionRoute, s.load)
+	s.handle("DELETE "+jobRoute, s.discard)
+	s.handle("POST "+versionRoute, s.compare)
+	s.handle("PUT "+versionRoute, s.save)
+	s.serveParts()
+	s.takeHandovers()
+	s.serveIncarnation()
+	n.AmendStatus(s.report)
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "tess_checkpoint_bytes", Help: "Bytes of checkpoints held."},
-		func() float64 { return float64(s.saveDir.usedBytes()) }))
+		func() (bytes float64) {
+			for _, v := range s.loadsOf {
+				bytes += float64(v.usedBytes())
+			}
+			return bytes
+		}))
 	return s
 }
 
-func (s service) open() error {
+func (s *service) saveDirs() []*saveDir { return append(slices.Clip(s.loadsOf), s.parts) }
+
+func (s *service) open() (err error) {
 	defer close(s.opened)
-	return s.saveDir.scan()
+	for _, v := range s.saveDirs() {
+		err = errors.Join(err, v.scan())
+	}
+	return err
 }
 
-// expire drops old checkpoints until ctx ends.
-func (s service) expire(ctx context.Context, saveDirs ...*saveDir) {
+// run hands over, repairs, and drops what no job can want any more, until ctx ends.
+func (s *service) run(ctx context.Context) {
+	peers, stores := s.node.Dialer.Bulk(s.role), s.node.Dialer.Bulk(api.Role_ROLE_STORE)
+	defer peers.CloseIdleConnections()
+	defer stores.CloseIdleConnections()
+	toPeers, toStores := liveness.NewClient(&http.Client{Transport: peers}), liveness.NewClient(&http.Client{Transport: stores})
+	var copying sync.WaitGroup
+	defer copying.Wait()
+	copying.Go(func() { s.handOver(ctx, toStores) })
+	copying.Go(func() { s.repair(ctx, toPeers, toStores) })
 	for {
-		lease := s.node.Directory().Lease()
 		select {
 		case <-ctx.Done():
 			return
-		case <-time.After(lease):
-			for _, v := range saveDirs {
-				v.expire(time.Now().Add(-lifeInLeases * lease))
+		case <-time.After(s.node.Directory().Lease()):
+			d := s.node.Directory()
+			maxWait := api.Duration(d.GetLayout().GetSettings().GetMaxWaitS())
+			for _, v := range s.saveDirs() {
+				v.expire(time.Now().Add(-maxWait).Add(-maxWait).Add(-lifeInLeases * d.Lease()))
 			}
 		}
 	}
@@ -70,22 +106,18 @@ func (s service) expire(ctx context.Context, saveDirs ...*saveDir) {
 
 // Server keeps checkpoints in a cache's process.
 type Server struct {
-	service
+	*service
 	uploader *uploader
-	parts    *saveDir
 }
 
 // NewServer mounts the service on n. It keeps at most limit bytes in dir, and half as many of parts beside it, all reserved from room.
 func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error) {
-	s := &Server{service: newService(n, dir, limit, room), parts: newSaveDir(dir+"-parts", limit/2, room)}
-	if err := errors.Join(s.open(), s.parts.scan()); err != nil {
+	s := &Server{service: newService(n, api.Role_ROLE_CACHE, dir, limit, room)}
+	if err := s.open(); err != nil {
 		return nil, fmt.Errorf("open checkpoints: %w", err)
 	}
 	s.uploader = &uploader{node: n, saveDir: s.saveDir, earned: map[job]float64{}}
-	s.handle("DELETE "+jobRoute, s.discard)
-	s.handle("POST "+versionRoute, s.compare)
-	s.handle("PUT "+versionRoute, s.save)
-	s.serveParts()
+	s.offsite, s.saveDir.handsOver, s.parts.handsOver = s.uploader.note, true, true
 	return s, nil
 }
 
@@ -93,13 +125,13 @@ func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error
 func (s *Server) Run(ctx context.Context) error {
 	var sending sync.WaitGroup
 	sending.Go(func() { s.uploader.run(ctx) })
-	s.expire(ctx, s.saveDir, s.parts)
+	s.run(ctx)
 	sending.Wait()
 	return nil
 }
 
 // handle lets a capability reach only its own job, and passes on its attempt number.
-func (s service) handle(pattern string, h func(http.ResponseWriter, *http.Request, job, uint32)) {
+func (s *service) handle(pattern string, h func(http.ResponseWriter, *http.Request, job, uint32)) {
 	s.node.Handle(pattern, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		id := auth.Caller(r.Context()).GetAttempt()
 		if id == nil || routePrefix+r.PathValue("task")+"/"+r.PathValue("job") != jobPath(id) {
@@ -122,18 +154,24 @@ func parseVersion(w http.ResponseWriter, r *http.Request) (v Version, ok bool) {
 	return v, true
 }
 
-func (s service) list(w http.ResponseWriter, _ *http.Request, j job, _ uint32) {
-	_ = json.NewEncoder(w).Encode(s.saveDir.versions(j)) // fails only if the caller has gone
+func (s *service) list(w http.ResponseWriter, _ *http.Request, j job, _ uint32) {
+	var versions []Version
+	for _, v := range s.loadsOf {
+		versions = append(versions, v.versions(j)...)
+	}
+	_ = json.NewEncoder(w).Encode(versions) // fails only if the caller has gone
 }
 
-func (s *Server) discard(_ http.ResponseWriter, _ *http.Request, j job, attempt uint32) {
-	s.saveDir.discard(j, attempt)
+func (s *service) discard(_ http.ResponseWriter, _ *http.Request, j job, attempt uint32) {
+	for _, v := range s.loadsOf {
+		v.discard(j, attempt)
+	}
 }
 
-func (s service) load(w http.ResponseWriter, r *http.Request, j job, _ uint32) {
-	v, ok := parseVersion(w, r)
-	if ok {
-		s.saveDir.serve(w, r, j, v)
+func (s *service) load(w http.ResponseWriter, r *http.Request, j job, _ uint32) {
+	if v, ok := parseVersion(w, r); ok {
+		i := slices.IndexFunc(s.loadsOf, func(in *saveDir) bool { return slices.Contains(in.versions(j), v) })
+		s.loadsOf[max(i, 0)].serve(w, r, j, v)
 	}
 }
 
@@ -148,7 +186,7 @@ func (v *saveDir) serve(w http.ResponseWriter, r *http.Request, j job, version V
 	http.ServeContent(w, r, "", time.Time{}, f)
 }
 
-func (s *Server) save(w http.ResponseWriter, r *http.Request, j job, attempt uint32) {
+func (s *service) save(w http.ResponseWriter, r *http.Request, j job, attempt uint32) {
 	v, ok := parseVersion(w, r)
 	if !ok {
 		return
@@ -163,7 +201,7 @@ func (s *Server) save(w http.ResponseWriter, r *http.Request, j job, attempt uin
 	if err != nil {
 		refuse(w, err)
 	} else if r.URL.Query().Has(offsiteParameter) {
-		s.uploader.note(j)
+		s.offsite(j)
 	}
 }
 

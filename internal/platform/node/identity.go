@@ -241,6 +241,9 @@ func (n *Node) poll(ctx context.Context) error {
 	if report := n.status.Load(); report != nil {
 		status = (*report)()
 	}
+	if amend := n.amend.Load(); amend != nil {
+		(*amend)(status)
+	}
 	status.CertificateExpiresMs, status.KeyId = c.certificate.Leaf.NotAfter.UnixMilli(), c.identity.Grant.Keys[0].Id
 	status.Version = api.Version()
 	if n.displaced(ctx, status) {

@@ -56,6 +56,7 @@ type Node struct {
 	displacedSince time.Time // of the watch loop
 	lock           *Lock
 	status         atomic.Pointer[func() *api.NodeStatus]
+	amend          atomic.Pointer[func(*api.NodeStatus)]
 	current        atomic.Pointer[credentials]
 }
 
@@ -131,6 +132,9 @@ func (n *Node) Changed() <-chan struct{} { return n.current.Load().changed }
 
 // SetStatus names the function whose result the node reports, a few times a lease.
 func (n *Node) SetStatus(status func() *api.NodeStatus) { n.status.Store(&status) }
+
+// AmendStatus names a function that adds to each status, for a second service in the role's process.
+func (n *Node) AmendStatus(amend func(*api.NodeStatus)) { n.amend.Store(&amend) }
 
 // Token makes this node's own token for its peers in an audience whose key it holds. It is revoked with the one that the
 // node joined with. A matchmaker's is not: its group says who is a member, and must elect the leader that admits a new token.

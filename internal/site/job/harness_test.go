@@ -32,7 +32,8 @@ type machine struct {
 	saved   []byte
 	version checkpoint.Version
 	// onSave, if set before a run, comes first in each save and may fail it.
-	onSave func(context.Context) error
+	onSave     func(context.Context) error
+	savedPiece uint32 // of the last save
 }
 
 func must(t testing.TB, err error) {
@@ -104,6 +105,7 @@ func (m *machine) Save(ctx context.Context, _ string, id *api.AttemptID, serial 
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	m.savedPiece = id.GetPiece()
 	m.version = checkpoint.Version{Attempt: id.GetAttempt(), Serial: serial, Hash: p.Hash}
 	m.saved, err = io.ReadAll(p.Open())
 	return err

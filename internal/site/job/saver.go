@@ -143,7 +143,7 @@ func (s *saver) try(current *save) (hopeless bool, err error) {
 	}
 	id, serial := s.a.b.GetId(), s.serial
 	if v := current.copyOf; v != nil {
-		id, serial = &api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Attempt: v.Attempt}, v.Serial
+		id, serial = &api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece(), Attempt: v.Attempt}, v.Serial
 	}
 	err = s.a.runner.cfg.Checkpoints.Save(s.ctx, s.a.b.GetCheckpointCapability(), id, serial, p)
 	return errors.Is(err, checkpoint.ErrTooLarge), err

@@ -1,0 +1,234 @@
+package checkpoint
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
+)
+
+// A server lets go of a job's last save, or of a part, only once the stores have it. It hands over all that it has when it drains,
+// and a cache hands over those that have lain longest when it needs their room.
+
+const (
+	handedPrefix = "/v2/handed-over/"
+	handedAtOnce = 16
+)
+
+// shelf is a saveDir as the server's routes know it.
+type shelf struct {
+	filedUnder func(*api.AttemptID) string
+	*saveDir
+	name       string
+	keptLeases time.Duration // for so many, what is on it does not give way
+}
+
+func (s *service) partShelf() shelf { return shelf{partsPath, s.parts, "parts", partKeptLeases} }
+
+func (s *service) shelves() []shelf {
+	return []shelf{{jobPath, s.saveDir, "saves", keptLeases}, s.partShelf()}
+}
+
+func (sh shelf) handedPath(v saved) string {
+	return fmt.Sprintf("%s%s/%d/%d/%d/%d/%d/%s", handedPrefix, sh.name, v.task, v.job.job, v.piece, v.Attempt, v.Serial, v.Hash)
+}
+
+// report lets the leader hold up the retirement or replacement of a server while progress could be lost with it.
+func (s *service) report(status *api.NodeStatus) {
+	select {
+	case <-s.opened:
+		status.UnhandedSaves = uint64(s.saveDir.unhanded() + s.parts.unhanded())
+	default:
+		status.UnhandedSaves = 1 // it has yet to look
+	}
+	if s.repairing.Load() {
+		status.Problems = append(status.Problems, "it is seeing to the second copies of its saves and finished pieces")
+	}
+}
+
+// handOver runs until ctx ends.
+func (s *service) handOver(ctx context.Context, toStores *liveness.Client) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(s.node.Directory().Lease() / turnsPerLease):
+		}
+		for _, sh := range s.shelves() {
+			err := forEach(s.due(sh), func(v saved) error { return s.handToStores(ctx, toStores, sh, v) })
+			if err != nil && ctx.Err() == nil {
+				s.node.Log.Warn("the stores did not take a job's progress", "error", err)
+			}
+		}
+	}
+}
+
+func (s *service) due(sh shelf) []saved {
+	d := s.node.Directory()
+	if d.Node(s.node.Name).GetDraining() {
+		return sh.unhandedSaves()
+	}
+	return sh.inTheWay(time.Now().Add(-sh.keptLeases * d.Lease()))
+}
+
+// forEach tries all, and returns the first error.
+func forEach(all []saved, send func(saved) error) error {
+	var sending errgroup.Group
+	sending.SetLimit(handedAtOnce)
+	for _, v := range all {
+		sending.Go(func() error { return send(v) })
+	}
+	return sending.Wait()
+}
+
+// handToStores makes one copy. The server with the other does the same.
+func (s *service) handToStores(ctx context.Context, client *liveness.Client, sh shelf, v saved) error {
+	stores := slices.DeleteFunc(s.node.Directory().Servers(api.Role_ROLE_STORE, ""), func(n *api.Node) bool { return n.GetDraining() || n.GetName() == s.node.Name })
+	err := s.copyTo(ctx, client, stores, copies, sh, v)
+	if err == nil {
+		sh.markHanded(v)
+	}
+	return err
+}
+
+// copyTo gives v to one of the servers, unless enough of them have it. It fails only if none then has it.
+// A save that is damaged or gone has nothing left to lose.
+func (s *service) copyTo(ctx context.Context, client *liveness.Client, servers []*api.Node, enough int, sh shelf, v saved) error {
+	patience, holders, failures := liveness.Patience(s.node.Directory().Lease()), 0, []error{errors.New("no server took it")}
+	var lacking []liveness.Request
+	for _, n := range client.Prefer(rank(sh.filedUnder(&api.AttemptID{Task: v.task, Job: v.job.job, Piece: v.piece}), servers), patience) {
+		req := liveness.Request{Method: http.MethodGet, Address: n.GetAddress(), Name: n.GetName(), Path: sh.handedPath(v), Token: s.node.Token(auth.Data)}
+		switch _, err := client.Fetch(ctx, req, patience); {
+		case err == nil:
+			holders++
+		case liveness.Status(err) == http.StatusNotFound:
+			lacking = append(lacking, req)
+		default:
+			failures = append(failures, fmt.Errorf("%s: %w", req.Name, err))
+		}
+		if holders == enough {
+			return nil
+		}
+	}
+	for _, req := range lacking {
+		err := sh.upload(ctx, client, req, v, patience)
+		if err == nil || errors.Is(err, fs.ErrNotExist) || liveness.Status(err) == http.StatusUnprocessableEntity {
+			return nil
+		}
+		failures = append(failures, fmt.Errorf("%s: %w", req.Name, err))
+	}
+	if holders > 0 {
+		return nil
+	}
+	return errors.Join(failures...)
+}
+
+func (sh shelf) upload(ctx context.Context, client *liveness.Client, req liveness.Request, v saved, patience time.Duration) error {
+	f, err := sh.open(v.job, v.Version)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return err
+	}
+	req.Method, req.Body, req.Size = http.MethodPut, io.NopCloser(f), info.Size()
+	_, err = client.Fetch(ctx, req, patience)
+	return err
+}
+
+// takeHandovers mounts the receiving side. A GET asks whether it has the save, or a later one of the same attempt.
+func (s *service) takeHandovers() {
+	for _, sh := range s.shelves() {
+		route := handedPrefix + sh.name + "/{task}/{job}/{piece}/{attempt}/{serial}/{hash}"
+		s.node.Handle(route, http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			<-s.opened
+			s.takeHandover(w, r, sh)
+		}), auth.Data, api.Role_ROLE_CACHE, s.role)
+	}
+}
+
+func (s *service) takeHandover(w http.ResponseWriter, r *http.Request, sh shelf) {
+	var j job
+	if _, err := fmt.Sscan(r.PathValue("task")+" "+r.PathValue("job")+" "+r.PathValue("piece"), &j.task, &j.job, &j.piece); err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	v, ok := parseVersion(w, r)
+	if !ok {
+		return
+	}
+	if r.Method != http.MethodPut {
+		if !slices.ContainsFunc(sh.versions(j), func(o Version) bool { return o == v || o.Attempt == v.Attempt && o.Serial > v.Serial }) {
+			http.NotFound(w, r)
+		}
+		return
+	}
+	s.putWhole(w, r, sh, j, v)
+}
+
+// putWhole keeps the parcel that is a request's body.
+func (s *service) putWhole(w http.ResponseWriter, r *http.Request, sh shelf, j job, v Version) {
+	lease := s.node.Directory().Lease()
+	heart := liveness.Beat(w, liveness.Patience(lease))
+	m, err := parcel.ReadManifest(r.Body, v.Hash)
+	if err == nil && r.ContentLength >= 0 && r.ContentLength != m.Size {
+		err = fmt.Errorf("%w: it has %d bytes of %d", parcel.ErrCorrupt, r.ContentLength, m.Size)
+	}
+	if err == nil {
+		err = sh.put(j, v, m, heart.Watch(r.Body), time.Now().Add(-sh.keptLeases*lease))
+	}
+	heart.Stop()
+	if err != nil {
+		refuse(w, err)
+	}
+}
+
+// inTheWay returns the oldest saves from before stale whose room has been wanted since the last call.
+func (v *saveDir) inTheWay(stale time.Time) (due []saved) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for e := v.last.Front(); e != nil && v.wanted > 0 && !e.Value.(*saved).at.After(stale); e = e.Next() {
+		s := e.Value.(*saved)
+		due, v.wanted = append(due, *s), v.wanted-s.size
+	}
+	v.wanted = 0
+	return due
+}
+
+func (v *saveDir) unhandedSaves() (all []saved) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for e := v.last.Front(); e != nil; e = e.Next() {
+		all = append(all, *e.Value.(*saved))
+	}
+	return all
+}
+
+func (v *saveDir) unhanded() int {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return v.last.Len()
+}
+
+func (v *saveDir) markHanded(handed saved) {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for _, s := range v.jobs[handed.job] {
+		if s.Version == handed.Version && s.in == &v.last {
+			s.moveTo(&v.handed)
+		}
+	}
+}

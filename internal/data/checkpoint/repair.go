@@ -1,0 +1,115 @@
+package checkpoint
+
+import (
+	"context"
+	"crypto/rand"
+	"encoding/json"
+	"errors"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/node"
+)
+
+// A job that waits makes no new saves, and a finished piece no new part, so their second copies must be made again for them.
+// Whenever one of a server's peers has restarted, come back or left, it sees to it that another has each of its own.
+
+const incarnationPath = "/v2/checkpoint-incarnation"
+
+// incarnation is one start of a server.
+type incarnation struct {
+	ID string        `json:"id"`
+	Up time.Duration `json:"up_ns"`
+}
+
+func (s *service) serveIncarnation() {
+	id := rand.Text()
+	s.node.Handle("GET "+incarnationPath, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		_ = json.NewEncoder(w).Encode(incarnation{id, time.Since(s.began)}) // fails only if the caller has gone
+	}), auth.Data, s.role)
+}
+
+// peers are the other caches of a cache's region, or a store's other stores, but for those that are draining.
+func (s *service) peers() []*api.Node {
+	region := s.node.Region
+	if s.role == api.Role_ROLE_STORE {
+		region = ""
+	}
+	return slices.DeleteFunc(s.node.Directory().Servers(s.role, region), func(n *api.Node) bool { return n.GetDraining() || n.GetName() == s.node.Name })
+}
+
+// incarnations has an entry for each peer, which is empty if it gave no answer.
+func (s *service) incarnations(ctx context.Context, client *liveness.Client, peers []*api.Node) map[string]incarnation {
+	answers := make([]incarnation, len(peers))
+	var asking sync.WaitGroup
+	for i, n := range peers {
+		req := liveness.Request{Method: http.MethodGet, Address: n.GetAddress(), Name: n.GetName(), Path: incarnationPath, Token: s.node.Token(auth.Data)}
+		asking.Go(func() {
+			if text, err := client.Fetch(ctx, req, liveness.Patience(s.node.Directory().Lease())); err == nil {
+				_ = json.Unmarshal(text, &answers[i]) // nonsense is no answer
+			}
+		})
+	}
+	asking.Wait()
+	byName := map[string]incarnation{}
+	for i, n := range peers {
+		byName[n.GetName()] = answers[i]
+	}
+	return byName
+}
+
+// repair runs until ctx ends.
+func (s *service) repair(ctx context.Context, toPeers, toStores *liveness.Client) {
+	var known map[string]incarnation
+	doubted, retry := s.began, time.Time{} // what came before doubted may have no other copy
+	for {
+		peers := s.peers()
+		seen, now := s.incarnations(ctx, toPeers, peers), time.Now()
+		for name, was := range known {
+			if is, stays := seen[name]; !stays || is.ID != was.ID && is.ID != "" {
+				doubted, retry = now, time.Time{}
+			}
+		}
+		for name, is := range seen {
+			if _, old := known[name]; !old && doubted.Before(now.Add(-is.Up)) {
+				doubted = now.Add(-is.Up)
+			}
+		}
+		known = seen
+		peers = slices.DeleteFunc(peers, func(n *api.Node) bool { return seen[n.GetName()].ID == "" })
+		if !doubted.IsZero() && len(peers) > 0 && now.After(retry) {
+			if err := s.copyAgain(ctx, toPeers, toStores, peers, doubted); err == nil {
+				doubted = time.Time{}
+			} else if retry = time.Now().Add(s.node.Directory().Lease()); ctx.Err() == nil {
+				s.node.Log.Warn("a job's progress has no second copy", "error", err)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(node.StatusInterval(s.node.Directory())):
+		}
+	}
+}
+
+// copyAgain has a peer hold each save and part from before a time, or the stores if no peer takes it.
+func (s *service) copyAgain(ctx context.Context, toPeers, toStores *liveness.Client, peers []*api.Node, before time.Time) (err error) {
+	defer s.repairing.Store(false)
+	for _, sh := range s.shelves() {
+		doubted := slices.DeleteFunc(sh.unhandedSaves(), func(v saved) bool { return v.at.After(before) })
+		s.repairing.Store(len(doubted) > 0)
+		err = errors.Join(err, forEach(doubted, func(v saved) error {
+			err := s.copyTo(ctx, toPeers, peers, 1, sh, v)
+			if err != nil && s.role == api.Role_ROLE_CACHE {
+				return s.handToStores(ctx, toStores, sh, v)
+			}
+			return err
+		}))
+	}
+	return err
+}
