@@ -68,7 +68,7 @@ func Run(ctx context.Context, s *scenario.Scenario, o Options) (*Result, error) 
 	w.loadWork()
 
 	before := heapInUse()
-	cfg := schedule.Config{Policy: o.Policy, Weights: o.Weights, Pieces: true, Lease: w.lease, HalfLife: s.HalfLifeS(), Links: map[string]float64{}, Egress: map[string]float64{}}
+	cfg := schedule.Config{Policy: o.Policy, Weights: o.Weights, Pieces: true, Lease: w.lease, Interval: s.CheckpointIntervalS, HalfLife: s.HalfLifeS(), Links: map[string]float64{}, Egress: map[string]float64{}}
 	for _, r := range s.Regions {
 		cfg.Links[r.Name] = r.LinkBytesPerS
 	}

@@ -79,7 +79,7 @@ func (w *world) loadWork() {
 		first := &w.Jobs[t.Jobs[0]]
 		spec := schedule.Task{
 			ID: uint64(i), User: string(t.User), Jobs: uint32(len(t.Jobs)), Needs: needs(first),
-			Submitted: t.SubmitS,
+			Submitted: t.SubmitS, Saving: schedule.Saving{ByStep: true},
 		}
 		for _, at := range t.Jobs {
 			src := &w.Jobs[at]
@@ -88,7 +88,7 @@ func (w *world) loadWork() {
 			for _, name := range src.Inputs {
 				j.inputs = append(j.inputs, int32(index[name]))
 			}
-			spec.Streams = spec.Streams || src.Streams()
+			spec.Streams, spec.Saving.ByStep = spec.Streams || src.Streams(), spec.Saving.ByStep && !src.Checkpoints
 			spec.Needs.Cores, spec.Needs.Memory = min(spec.Needs.Cores, src.Cores), min(spec.Needs.Memory, src.MemoryMB<<20)
 			if src.Tag != scenario.TagParked {
 				w.left++

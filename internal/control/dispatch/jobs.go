@@ -213,6 +213,7 @@ func (r *reconciler) Origin(file uint64) string {
 
 func (r *reconciler) taskSpec(t *queue.Task) schedule.Task {
 	spec := schedule.Task{ID: t.ID, User: t.User, Group: t.Group, Jobs: t.Jobs, Streams: t.Stream, Submitted: t.Submitted.Sub(r.began).Seconds()}
+	spec.Saving = schedule.Saving{ByStep: !t.Checkpoints, Every: t.SaveEveryS}
 	if !t.Mixed {
 		spec.Needs = needs(t.Needs)
 	}

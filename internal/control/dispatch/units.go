@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
@@ -140,6 +141,9 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 	if j.Saves {
 		u.Needs.Time = 0 // it can carry on elsewhere
 	}
+	if n := len(p.Earlier); n > 0 && p.Earlier[n-1].GetAttempt().GetUsage().GetUnsaved() != "" {
+		u.Saves = false // it went on with no saves kept, and may again
+	}
 	for i := range u.Inputs {
 		first, end := j.Steps.Reading(p.From + i)
 		u.Inputs[i].First, u.Inputs[i].End = uint32(first), uint32(end)
@@ -152,6 +156,9 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		if j.Saves && (run.Live() || a.GetUsage().GetSaves() > 0) {
 			u.Resume = a.GetRegion()
 		}
+		if !j.Saves && !queue.CostsTry(a.GetOutcome()) { // it takes at least as long as it ran before it was interrupted
+			u.Estimate = max(u.Estimate, longRun(a.GetUsage()))
+		}
 		if a.GetOutcome() == api.Outcome_OUTCOME_STOPPED {
 			u.Preempted++
 		}
@@ -163,6 +170,14 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		u.Resume = nearParts(j)
 	}
 	return u
+}
+
+// longRun is how long an attempt computed, if that was an hour or more. A shorter run says too little of its job's length.
+func longRun(u *api.Usage) float64 {
+	if ran := u.GetWallS() - u.GetStalledS(); ran >= time.Hour.Seconds() {
+		return ran
+	}
+	return 0
 }
 
 // share is a piece's part of its job's work, by the bytes that its steps read, or else by their number.

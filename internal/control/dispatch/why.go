@@ -95,7 +95,7 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		{w.LackDisk, "lack disk (it needs " + units.Size(n.Disk).Human() + " with its inputs)", lessDisk},
 		{w.LackTime, "have too little time left (it needs " + human(w.Time) + ")", "ask for less --time, or let it save with --checkpoint"},
 		{w.OtherUser, "serve another user", "they leave when that user has no more work"},
-		{w.Reclaimable, "may be reclaimed, and it cannot save its progress", "use --checkpoint or {input}"},
+		{w.Reclaimable, "may be reclaimed, and it cannot save its progress often enough", "use --checkpoint, --slices or {input}, or name such a site with --site"},
 	} {
 		if lack.pilots > 0 && w.Fit == 0 {
 			say("%d of %d pilots %s: %s", lack.pilots, w.Pilots, lack.what, lack.help)

@@ -10,14 +10,17 @@ import (
 
 // A Task is what never changes about an open task. It is shared, and must not be modified.
 type Task struct {
-	ID        uint64
-	User      string
-	Group     string     // the user's first, or empty
-	Jobs      uint32     // job numbers are below this; a retry does not use them all
-	Mixed     bool       // some job may fit a pilot that Needs does not
-	Needs     *api.Needs // of jobs that have none of their own
-	Stream    bool
-	Submitted time.Time
+	ID     uint64
+	User   string
+	Group  string     // the user's first, or empty
+	Jobs   uint32     // job numbers are below this; a retry does not use them all
+	Mixed  bool       // some job may fit a pilot that Needs does not
+	Needs  *api.Needs // of jobs that have none of their own
+	Stream bool
+	// Checkpoints is set if its program saves its own state, and SaveEveryS if its user has said how often.
+	Checkpoints bool
+	SaveEveryS  float64
+	Submitted   time.Time
 }
 
 // A Kind says what a Change is about.

@@ -17,6 +17,7 @@ type (
 	AttemptID = spec.AttemptID
 	Task      = spec.Task
 	Job       = spec.Job
+	Saving    = spec.Saving
 	Place     = spec.Place
 	Input     = spec.Input
 	Source    = spec.Source

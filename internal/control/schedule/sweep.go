@@ -117,6 +117,10 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 
 // place brings what j needs up to date, and posts it.
 func (s *Scheduler) place(j *state.Job) {
+	confined := j.Confined()
 	s.matcher.Review(j)
+	if j.Confined() != confined { // other regions may run it now
+		s.stager.ReviewJob(j)
+	}
 	s.matcher.Place(j)
 }

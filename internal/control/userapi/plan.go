@@ -20,26 +20,49 @@ import (
 // defaultSaveEvery is what a pilot takes a program's save_every_s of 0 for.
 const defaultSaveEvery = 5 * time.Minute
 
+// longUnsaved is how long work must go unsaved to be kept off reclaimable machines.
+const longUnsaved = time.Hour
+
 // risk works out what a reclaim would cost a task's jobs.
 type risk struct {
-	spec      *api.TaskSpec
-	jobs      int
-	steps     uint64
-	unsaved   int     // jobs that would start again from nothing
-	longest   float64 // of those, as far as the user has said
-	unbounded bool    // one of those has no time at all
+	spec        *api.TaskSpec
+	jobs        int
+	steps       uint64
+	unsaved     int     // jobs that would start again from nothing
+	longest     float64 // of those, as far as the user has said
+	unbounded   bool    // one of those has no time at all
+	longestStep float64 // of the other jobs, as far as the user has said
+	longestJob  float64
 }
 
 func (r *risk) add(plan *queue.Plan) {
-	steps := api.StepsOf(r.spec.GetProgram(), plan.GetArgs(), plan.GetSizes()).Count()
+	steps := api.StepsOf(r.spec.GetProgram(), plan.GetArgs(), plan.GetSizes())
+	own, shared := plan.GetNeeds(), r.spec.GetNeeds()
+	length := cmp.Or(own.GetEstimateS(), own.GetTimeS(), shared.GetEstimateS(), shared.GetTimeS())
 	r.jobs++
-	r.steps += uint64(steps)
-	if steps == 1 && r.spec.GetProgram().GetCheckpoint() == "" {
-		own, shared := plan.GetNeeds(), r.spec.GetNeeds()
-		length := cmp.Or(own.GetEstimateS(), own.GetTimeS(), shared.GetEstimateS(), shared.GetTimeS())
+	r.steps += uint64(steps.Count())
+	r.longestJob = max(r.longestJob, length)
+	switch {
+	case r.spec.GetProgram().GetCheckpoint() != "":
+	case steps.Count() == 1:
 		r.unsaved++
 		r.longest, r.unbounded = max(r.longest, length), r.unbounded || length == 0
+	default:
+		r.longestStep = max(r.longestStep, length*longestStep(steps, plan.GetSizes()))
 	}
+}
+
+// longestStep is the share of a job's time that its longest step takes, if that goes by bytes.
+func longestStep(steps api.Steps, sizes []int64) float64 {
+	if !steps.PerInput || len(sizes) == 0 {
+		return 1 / float64(max(steps.Count(), 1))
+	}
+	var most, all float64
+	for i, size := range sizes {
+		first, end := steps.Reading(i)
+		most, all = max(most, float64(size+1)/float64(end-first)), all+float64(size+1)
+	}
+	return most / all
 }
 
 func (r *risk) sentence() string {
@@ -63,11 +86,20 @@ func (r *risk) sentence() string {
 }
 
 // warnings leaves out jobs that are known to be shorter than a save's interval: saving would gain them nothing.
-func (r *risk) warnings() []string {
+func (r *risk) warnings() (warnings []string) {
 	if r.unbounded || r.longest > defaultSaveEvery.Seconds() {
-		return []string{r.sentence()}
+		warnings = append(warnings, r.sentence())
 	}
-	return nil
+	const keptOff = "which a reclaim would cost, so it keeps off reclaimable machines unless --site names them or no other fits"
+	if step := api.Duration(r.longestStep); step >= longUnsaved {
+		warnings = append(warnings, fmt.Sprintf("a step takes up to %s, %s; more --slices, --entries or --checkpoint would limit that", units.Duration(step).Human(), keptOff))
+	}
+	program := r.spec.GetProgram()
+	every := api.Duration(program.GetSaveEveryS())
+	if program.GetCheckpoint() != "" && every >= longUnsaved && (r.longestJob == 0 || r.longestJob >= longUnsaved.Seconds()) {
+		warnings = append(warnings, fmt.Sprintf("a job goes %s between saves, %s; a shorter --save-every would limit that", units.Duration(every).Human(), keptOff))
+	}
+	return warnings
 }
 
 // warmth adds up how much of some files each region holds.

@@ -145,13 +145,15 @@ func (m *Matcher) considerShort(j *state.Job) {
 // Review brings up to date what j needs of a machine. The caller places it again.
 func (m *Matcher) Review(j *state.Job) {
 	m.considerShort(j)
-	if j.Saves {
+	if j.Saves && j.Task.Saving == (spec.Saving{}) {
 		return
 	}
 	before := j.Need
+	if !j.Saves {
+		m.guessTime(j)
+	}
 	j.Need.Life = m.lifeNeeded(j)
 	m.Label(j)
-	m.guessTime(j)
 	if j.Need != before {
 		m.Unreserve(j)
 		j.Unpost()

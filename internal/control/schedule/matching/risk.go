@@ -1,25 +1,84 @@
 package matching
 
 import (
+	"cmp"
 	"math"
 	"slices"
+	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/schedule/state"
 )
 
-// A job that cannot save loses all its work with its machine. These rules say which machines it keeps off.
+// A job loses with its machine all that it has not saved. These rules say which machines it keeps off.
 
-// SaveLeases is the default interval between saves. A shorter job risks no more than one that saves.
-const SaveLeases = 5
+const (
+	// SaveLeases is the default interval between saves. A shorter job risks no more than one that saves.
+	SaveLeases = 5
+	// mostUnsaved, in such intervals, is the work that is never put at risk while a steady machine could do it. It is at most an hour.
+	mostUnsaved = 12
+	// firstChoice is the life that a job needs while a steady machine is idle. Unlike state.Steady it does not steer its inputs.
+	firstChoice = state.Steady / 2
+)
 
-// lifeNeeded is how long machines must last on average for j to risk one, rather than wait for one that is never reclaimed.
+// lifeNeeded is how long machines must last on average for j to have one.
+func (m *Matcher) lifeNeeded(j *state.Job) float32 {
+	unsaved, interval := unsavedTime(j), cmp.Or(m.Config.Interval, SaveLeases*m.Config.Lease)
+	switch {
+	case unsaved >= min(mostUnsaved*interval, time.Hour.Seconds()) && !namesSites(j) && (m.FitsSteady(j, nil) || m.awaitsPilots(j)):
+		return state.Steady
+	case !j.Saves:
+		return min(m.lifeWorthRisking(j), firstChoice)
+	case unsaved > SaveLeases*m.Config.Lease && m.Now-j.Entered < m.Config.Lease && // in case the idle cores are of no use to it
+		slices.ContainsFunc(j.Class.Shapes, func(sh *state.Shape) bool { return mayRunSteady(j, sh) && sh.Region.SteadyFree >= j.Need.Cores }):
+		return firstChoice
+	}
+	return 0
+}
+
+// unsavedTime is the longest that j is expected to go without a save.
+func unsavedTime(j *state.Job) float64 {
+	length, t := float64(j.Length), j.Task
+	// The first of a task's jobs to finish are its shortest, so its user's word counts until most have.
+	if 2*t.RunTimes.Finished <= t.Begun {
+		length = max(length, j.Features.Estimate*float64(j.Share)-j.Done)
+	}
+	switch {
+	case !j.Saves:
+		return length
+	case j.Merge():
+		return 0
+	case t.Saving.ByStep:
+		return length * j.LongestStep()
+	}
+	return min(length, t.Saving.Every)
+}
+
+// namesSites reports whether j's owner has chosen its sites, and so any risk that comes with them.
+func namesSites(j *state.Job) bool {
+	return slices.ContainsFunc(j.Class.Tags, func(tag string) bool { return api.TagSites(tag) != nil })
+}
+
+// awaitsPilots reports whether j is older than a scheduler that may not have heard of all the machines yet.
+func (m *Matcher) awaitsPilots(j *state.Job) bool {
+	return j.Task.Submitted < 0 && m.Now < m.Config.Lease
+}
+
+// mayRunSteady reports whether a shape's machines are never reclaimed, and are where j's inputs are or may be the first to arrive.
+func mayRunSteady(j *state.Job, sh *state.Shape) bool {
+	r := sh.Region
+	near := j.Spots[r.Index].Lack == 0 || j.Streamed == r || j.Home == nil
+	return sh.Site == nil && sh.Pilots > 0 && near && j.Need.Disk <= sh.Disk && !j.Spots[r.Index].Avoided
+}
+
+// lifeWorthRisking is how long machines must last on average for j, which cannot save, to risk one rather than wait for a steady one.
 //
 // A job of length l loses about l²/2L to machines that last L. Once there is no time left to start again, a reclaim of any
 // of its task's jobs holds the whole task up, so they all count.
-func (m *Matcher) lifeNeeded(j *state.Job) float32 {
+func (m *Matcher) lifeWorthRisking(j *state.Job) float32 {
 	length, wait := float64(j.Length), state.Never
 	for _, sh := range j.Class.Shapes {
-		if r := sh.Region; sh.Site == nil && sh.Pilots > 0 && (j.Spots[r.Index].Lack == 0 || j.Streamed == r) && j.Need.Disk <= sh.Disk && !j.Spots[r.Index].Avoided {
+		if r := sh.Region; mayRunSteady(j, sh) {
 			// It may be the last of those that find no free core there.
 			queue := max(r.Unsaved-float64(r.SteadyFree)*length, 0)
 			wait = min(wait, queue/float64(r.Steady))

@@ -4,6 +4,7 @@ package spec
 type Config struct {
 	Policy     string  // one of Policies; empty is the default
 	Lease      float64 // the pilots' lease, from which short timers derive
+	Interval   float64 // the default between saves, where time is scaled by more than the lease is; 0 is five leases
 	HalfLife   float64 // of fair-share usage
 	MaxRunning int     // jobs per user; 0 is no limit
 	Pieces     bool    // jobs may be cut into pieces

@@ -18,8 +18,9 @@ type Task struct {
 	ID          uint64
 	User, Group string
 	Jobs        uint32
-	Needs       Needs // what every one of its jobs needs at least
-	Streams     bool  // its jobs read only what they ask for
+	Needs       Needs  // what every one of its jobs needs at least
+	Streams     bool   // its jobs read only what they ask for
+	Saving      Saving // of those of its jobs that save
 	Submitted   float64
 }
 
@@ -44,6 +45,12 @@ type Job struct {
 	CutFrom    uint32  // the first step at which it may be cut
 	Share      float64 // its part of the job. Estimate is the whole job's, and Done the unit's.
 	Room       int64   // the part of Needs.Disk that is for Inputs
+}
+
+// Saving says how far apart the saves of a job that saves are. The zero value is for those that are as close as the default has them.
+type Saving struct {
+	ByStep bool    // only a finished step is a save
+	Every  float64 // or else, the interval that its user has set
 }
 
 // Place names a pilot and its machine.

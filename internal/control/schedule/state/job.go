@@ -98,6 +98,9 @@ func (j *Job) TaskWork() float64 {
 	return float64(j.Task.Jobs) * float64(j.Whole) * float64(j.Need.Cores)
 }
 
+// Confined reports whether j may have only machines that are never reclaimed, so that its inputs must go where there are some.
+func (j *Job) Confined() bool { return j.Need.Life == Steady }
+
 // Interrupted reports whether an attempt of j has ended by accident.
 func (j *Job) Interrupted() bool { return j.Earlier > j.Preempted }
 

@@ -159,10 +159,13 @@ func (s *Grid) countShape(sh *Shape, sign int) {
 // AssumedLife is how long a site's machines are taken to last until that has been measured: ten hours by default.
 func (s *Grid) AssumedLife() float64 { return 600 * s.Config.Lease }
 
+// Steady is the Life of machines that are never reclaimed.
+const Steady = math.MaxFloat32
+
 // Life is the mean time until one of a shape's machines is reclaimed.
 func (s *Grid) Life(sh *Shape) float32 {
 	if sh.Site == nil {
-		return math.MaxFloat32
+		return Steady
 	}
 	return float32(sh.Site.Life(s.AssumedLife()))
 }
@@ -190,7 +193,30 @@ func (s *Grid) reach(c *Class) *reach {
 }
 
 // Fits reports whether r has, or a factory could start, a pilot for j.
-func (s *Grid) Fits(j *Job, r *Region) bool { return s.reach(j.Class).fits(j, r, s.Now) }
+func (s *Grid) Fits(j *Job, r *Region) bool {
+	return s.reach(j.Class).fits(j, r, s.Now) && (!j.Confined() || s.FitsSteady(j, r))
+}
+
+// FitsSteady reports whether r, or any region if it is nil, has or could start a machine for j that is never reclaimed.
+func (s *Grid) FitsSteady(j *Job, r *Region) bool {
+	return slices.ContainsFunc(j.Class.Shapes, func(sh *Shape) bool {
+		in := sh.Region
+		switch {
+		case sh.Site != nil, r != nil && in != r, j.Need.Disk > sh.Disk, j.Need.Time > 0 && j.Need.Time > sh.Deadline-s.Now:
+			return false
+		case len(in.Caches) == 0 && j.Bytes > 0 && s.Planned(): // its inputs cannot get there
+			return false
+		case sh.Potential > 0:
+			return true
+		}
+		for p := range sh.members {
+			if j.Need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) {
+				return true
+			}
+		}
+		return false
+	})
+}
 
 func (c *reach) fits(j *Job, r *Region, now float64) bool {
 	most := &c.most[r.Index]

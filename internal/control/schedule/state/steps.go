@@ -51,6 +51,19 @@ func (j *Job) Part(first, end uint32) float64 {
 	return j.BytesOf(first, end) / max(j.BytesOf(j.Next, j.End), 1e-9)
 }
 
+// LongestStep is the share of j's run time that the longest of its steps is expected to take.
+func (j *Job) LongestStep() float64 {
+	if n := len(j.Inputs); n == 0 || j.Inputs[0].End == j.Inputs[n-1].End { // all its steps are alike
+		return 1 / float64(max(j.End-j.Next, 1))
+	}
+	var most float64
+	for _, in := range j.Inputs {
+		first := max(in.First, j.Next)
+		most = max(most, in.Overlap(first, first+1))
+	}
+	return most / max(j.BytesOf(j.Next, j.End), 1e-9)
+}
+
 // Stride is the distance between the cuts within an input.
 func (j *Job) Stride() uint32 { return (j.All + MaxCuts - 1) / MaxCuts }
 

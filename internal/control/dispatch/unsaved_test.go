@@ -1,0 +1,29 @@
+package dispatch
+
+import (
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+	"example.org/tess/internal/control/schedule"
+)
+
+func TestAJobThatWentOnUnsavedCountsAsOneThatCannotSave(t *testing.T) {
+	describe := func(program *api.Program, unsaved string) schedule.Job {
+		info := &queue.Info{Spec: &api.TaskSpec{Program: program}}
+		earlier := &queue.Run{Attempt: &api.Attempt{Id: &api.AttemptID{Attempt: 1}, Outcome: api.Outcome_OUTCOME_LOST, Usage: &api.Usage{Unsaved: unsaved, WallS: 7200}}}
+		j := queue.NewJob(info, &queue.Plan{}, &queue.History{Runs: []*queue.Run{earlier}})
+		j.Task = &queue.View{Info: info}
+		return unit(1, j.Piece(0, uint32(j.Steps.Count())))
+	}
+	if u := describe(&api.Program{}, ""); u.Estimate != 7200 {
+		t.Errorf("a job with no estimate that has lost two hours: %+v", u)
+	}
+	saver := &api.Program{Checkpoint: "state"}
+	if u := describe(saver, ""); !u.Saves {
+		t.Errorf("a job that saves: %+v", u)
+	}
+	if u := describe(saver, "too large"); u.Saves {
+		t.Errorf("a job that went on unsaved: %+v", u)
+	}
+}
