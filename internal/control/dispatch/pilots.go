@@ -148,7 +148,7 @@ func (r *reconciler) reconcile(p *pilot) {
 		p.fresh = false
 		r.takeRequest(p)
 	}
-	reply := answer{incarnation: p.id, response: &api.SyncResponse{Seq: p.request.GetSeq(), Peeks: p.settlePeeks()}}
+	reply := answer{incarnation: p.id, session: p.session, response: &api.SyncResponse{Seq: p.request.GetSeq(), Peeks: p.settlePeeks()}}
 	for _, a := range p.attempts {
 		switch {
 		case a.listed || !a.logged || a.ending:

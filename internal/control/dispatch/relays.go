@@ -46,6 +46,7 @@ type answer struct {
 	incarnation uint64
 	response    *api.SyncResponse
 	bind        []schedule.AttemptID
+	session     *api.Claims // of its pilot
 }
 
 const (
@@ -176,12 +177,17 @@ func (s *Service) reveal(answers []answer) (out []*api.Answer, err error) {
 		return nil, nil
 	}
 	err = s.cfg.Log.View(func(db pebble.Reader) error {
-		builder := binding.NewBuilder(db, s.cfg.Node.Keys, s.cfg.Node.Directory())
+		builders := map[string]*binding.Builder{} // by site token, with which the capabilities end
 		inputs, bytes := 0, 0
 		full := func() bool { return inputs >= maxInputs || bytes >= maxPullBytes }
 		for _, a := range answers {
 			if full() {
 				break
+			}
+			builder := builders[a.session.GetId()]
+			if builder == nil && len(a.bind) > 0 {
+				builder = binding.NewBuilder(db, s.cfg.Node.Keys.For(a.session), s.cfg.Node.Directory())
+				builders[a.session.GetId()] = builder
 			}
 			for _, id := range a.bind {
 				if full() {

@@ -14,6 +14,19 @@ func (g *grid) pilotOf(name, token, onlyUser string) *pilot {
 	return p
 }
 
+func TestAnAttemptsCapabilitiesAreItsSites(t *testing.T) {
+	g := start(t, nil)
+	for _, token := range []string{"first", "second"} {
+		g.submit(1)
+		b := g.pilotOf(token, token, "").take()
+		for _, capability := range []string{b.GetOutputCapability(), b.GetCheckpointCapability()} {
+			if id := must(auth.Peek(capability)).GetId(); id != token {
+				t.Errorf("a capability of the token %s ends with %q", token, id)
+			}
+		}
+	}
+}
+
 func TestOneUsersPilotDoesNotReplaceASharedOneOfItsName(t *testing.T) {
 	g := start(t, nil)
 	g.submitAs("bob", 1)
