@@ -65,6 +65,7 @@ SIGINT does the same within 2s. Under Slurm it also leaves before SLURM_JOB_END_
 	f.StringArrayVar(&o.CVMFS, "cvmfs", nil, "a `repository` under /cvmfs to offer, or REPOSITORY=FOLDER if it is mounted elsewhere; may repeat")
 	f.BoolVar(&o.Reclaimable, "reclaimable", true, "the machine may be taken back at any time; say false for one that stays, to attract jobs that cannot save")
 	f.BoolVar(&o.AnyUser, "any-user", false, "run even if the machine forbids the namespaces that keep jobs apart; any job can then read the site's token, and other users' jobs")
+	f.StringVar(&o.FallbackUser, "fallback-user", "", "if the machine cannot isolate jobs, serve only this `user`, whose jobs can then read the site's token")
 	f.BoolVar(&o.NoNamespaces, "no-namespaces", false, "do not isolate jobs, as if the machine forbade it")
 	f.Var((*units.Duration)(&o.Notice), "notice", "how long the machine stays after SIGTERM")
 	f.Var((*units.Duration)(&o.lifetime), "lifetime", "leave before this much time has passed (default: no limit)")

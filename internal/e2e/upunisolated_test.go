@@ -3,6 +3,7 @@ package e2e
 import (
 	"os/exec"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -33,6 +34,11 @@ func TestUpRunsOnlyTheAdminsJobsWhereItCannotIsolateThem(t *testing.T) {
 	if said := run(up...); !strings.Contains(said, "only the admin's jobs run") {
 		t.Errorf("it says %q", said)
 	}
+	for _, p := range must(localgrid.ReadProcesses(dir)) {
+		if argv := strings.Join(p.Argv, " "); p.Role == localgrid.Pilot && (strings.Contains(argv, "--any-user") || !strings.Contains(argv, "--fallback-user admin")) {
+			t.Errorf("a pilot runs as %s", argv)
+		}
+	}
 	bob, ran := filepath.Join(work, "bob.yaml"), filepath.Join(work, "ran")
 	run(program, "admin", "token", "issue", "user", "bob", "--save", bob)
 	run(program, "submit", "--config", bob, "--", "touch", ran)
@@ -44,4 +50,21 @@ func TestUpRunsOnlyTheAdminsJobsWhereItCannotIsolateThem(t *testing.T) {
 	run(program, "down", "--dir", dir)
 	run(append(up, "--any-user")...)
 	run(program, "wait", "--config", bob, "1")
+}
+
+func TestAPilotOfUpThatLosesItsNamespacesServesOnlyTheAdmin(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	pilot := named(g, localgrid.Pilot)[0]
+	g.Kill(pilot)
+	theirs := g.As("bob").Run("submit", "--", "true")
+	cmd := g.Command(t.Context(), append(g.Process(pilot).Argv[1:], "--any-user=false", "--fallback-user", "admin", "--no-namespaces")...)
+	if err := cmd.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = cmd.Wait() })
+	g.Run("submit", "--wait", "--count", "10", "--", "true")
+	for job, err := range g.Admin.Jobs(t.Context(), must(strconv.ParseUint(theirs, 10, 64)), "committed") {
+		t.Errorf("another user's job has run: %v, %v", job, err)
+	}
 }

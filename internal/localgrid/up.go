@@ -101,6 +101,8 @@ func (s Shape) spec(dir string) Spec {
 	}
 	if s.AnyUser {
 		shared = append(shared, "--any-user")
+	} else {
+		shared = append(shared, "--fallback-user", api.FirstAdmin)
 	}
 	pilotArgs := append([]string{"--slots", strconv.Itoa(s.Slots), "--memory", memory.String()}, shared...)
 	factory := map[string]any{"backend": "local", "max_pilots": FactoryPilots, "cycle": "1s", "pilot": map[string]any{

@@ -121,6 +121,9 @@ func (l *loop) ask(ctx context.Context) {
 		Incarnation: l.incarnation, Seq: l.seq, Machine: l.machine, BacklogBytes: l.runner.Backlog(),
 		TimeLeftS: l.timeLeft(), Leaving: l.notice.came(), DirectoryEpoch: l.uplink.directory().GetEpoch(),
 	}
+	if l.machine.GetOneUser() {
+		req.User = l.cfg.FallbackUser
+	}
 	for _, s := range l.slots {
 		s.describe(req)
 	}

@@ -63,7 +63,7 @@ func (p *Pilot) inspect() error {
 	}
 	p.machine = &api.Machine{Host: host, Total: total, Tags: slices.Compact(tags), Reclaimable: cfg.Reclaimable, Pieces: true, Version: api.Version()}
 	if why := p.boxes.Isolation(); why != nil {
-		p.machine.Unisolated = true
+		p.machine.Unisolated, p.machine.OneUser = true, cfg.FallbackUser != "" && !cfg.AnyUser
 		p.log.Warn("jobs are not isolated on this machine", "why", why)
 	}
 	return nil
