@@ -43,8 +43,13 @@ add, count = counter()
     "calibration.py": "GAIN = int(open('gain.txt').read())\ndef apply(x): return GAIN * x\n",
     "gain.txt": "7",
     "effect.py": "import decimal\ndecimal.getcontext().prec = 3\ndef third(): return str(decimal.Decimal(1) / 3)\n",
-    "plots.py": "import only_at_home\nfrom only_at_home import draw\ndef bins(): return 10\n",
-    "site-packages/only_at_home.py": "def draw(): pass\n",
+    "plots.py": "import only_at_home\nfrom only_at_home import draw\ndef bins(): return 10\n"
+    "import time\nSTYLE, STARTED = only_at_home.Style(), time.time()\nclass Mine(only_at_home.Style): pass\n",
+    "site-packages/only_at_home.py": "def draw(): pass\nclass Style: pass\n",
+    "selection.py": "import awkward as ak\n@ak.mixin_class(ak.behavior)\nclass Event:\n    CUT = 1\n"
+    "    def good(self): return (self.x > self.CUT).tolist()\n",
+    "registered.py": "import copyreg\nclass Cut:\n    PT = 1\ncopyreg.held = Cut\n",
+    "toys.py": "import random\nrandom.seed(1)\ndef draw(): return random.random()\n",
     "colorsys.py": "def mine(): return 'not the standard one'\n",
 }
 CASES = {
@@ -63,6 +68,11 @@ CASES = {
     "a file read at import": "import calibration\nfn = lambda: calibration.apply(2)",
     "an import's effect": "from effect import third as fn",
     "an unused package that the job lacks": "from plots import bins as fn",
+    "a name that is computed": "import cuts\ncuts.SCALE = 4\nfn = lambda: getattr(cuts, 'scale'.upper())",
+    "a behavior": "import awkward as ak, selection\nselection.Event.CUT = 2\n"
+    "fn = lambda: ak.zip({'x': [1, 2, 3]}, with_name='Event').good()",
+    "a class that a package holds": "import copyreg, registered\nregistered.Cut.PT = 2\n"
+    "fn = lambda: (registered.Cut.PT, copyreg.held.PT)",
     "an installed module's name": "import colorsys\nfn = lambda: colorsys.mine()",
     "a module from a path": "import importlib.util as u\nspec = u.spec_from_file_location('m', 'calibration.py')\n"
     "m = u.module_from_spec(spec)\nspec.loader.exec_module(m)\ndef fn():\n    m.GAIN = 9\n    return m.apply(2)",
@@ -121,3 +131,21 @@ with concurrent.futures.ThreadPoolExecutor(8) as pool:
     print(len(set(pool.map(lambda _: sending.dumps(cuts.Cut)[0], range(32)))))
 """
     assert at_home(tmp_path, script) == "1\n"
+
+
+def test_a_seed_at_a_modules_top_does_not_make_jobs_alike(tmp_path):
+    at_home(tmp_path, "from toys import draw as fn" + SEND)
+    assert float(python(tmp_path, RUN)) != float(python(tmp_path, RUN))
+
+
+def test_a_module_that_was_sent_finds_the_files_beside_it(tmp_path):
+    at_home(tmp_path, "import pkg\nfn = lambda: pkg.__file__" + SEND)
+    (tmp_path / "pkg").mkdir()
+    (tmp_path / "pkg/__init__.py").write_text(FILES["pkg/__init__.py"])
+    assert python(tmp_path, RUN) == "pkg/__init__.py\n"
+
+
+def test_compiled_files_do_not_change_what_is_sent(tmp_path):
+    (tmp_path / "cuts.py").write_text(FILES["cuts.py"])
+    script = "import cuts, zlib\nfrom tess import sending\nprint(zlib.crc32(sending.dumps(lambda: vars(cuts))[0]))"
+    assert int(python(tmp_path, script, PYTHONDONTWRITEBYTECODE="")) == int(python(tmp_path, script))

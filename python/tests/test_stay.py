@@ -35,7 +35,10 @@ def start(folder, script, *arguments, **env):
 def stay(folder, script):
     (folder / "steps").write_text("".join(f"0 {step} 0 0 \n" for step in range(3)))
     pipes = {"TESS_ASK": f"{folder}/asks", "TESS_STEP": f"{folder}/steps"}
-    return start(folder, script, "-m", "tess.stay", "script.py", "{slice}", **pipes)
+    (folder / "shared").mkdir()  # stands for /tmp, where other tests come and go
+    main = f"from tess import fresh; fresh.TEMPORARY = ['{folder}/shared']\n"
+    main += "import runpy; runpy.run_module('tess.stay', None, '__main__')"
+    return start(folder, script, "-c", main, "script.py", "{slice}", **pipes)
 
 
 def read(path):
@@ -61,6 +64,8 @@ def test_steps_draw_different_random_numbers(tmp_path):
     [
         ("sys.exit(3)", 3),
         ("os.kill(os.getpid(), 15)", -15),
+        ("open('../shared/scratch', 'w')", 0),
+        ("os.mkdir('locked', 0o500)", 0),
         ("open('options.py', 'a').write('#')", 0),
         ("import subprocess\nsubprocess.Popen(['tail', '-f', '/dev/null', f'--pid={os.getppid()}'])", 0),
     ],

@@ -147,7 +147,7 @@ def test_wait_and_get_warn_of_what_was_left_out(tmp_path):
 
 
 def test_a_shells_operator_is_refused_unless_it_is_quoted():
-    for command in ("a && b", "a|b", "a >out"):
+    for command in ("a && b", "a|b", "a >out", "a\nb"):
         with pytest.raises(tess.UsageError, match="no shell runs"):
             tess.submit(command)
-    tess.submit("""test 'a && b' != "pt>\\"20" -a x != \\;""").wait()
+    tess.submit("""test 'a && b' \\\n != "pt>\\"20" -a x != \\;""").wait()

@@ -22,6 +22,7 @@ from tess.protocol import steps
 # Slow to import, and known to keep nothing from then that should differ between runs, but for numpy's seed.
 SHAREABLE = {"ROOT", "awkward", "boost_histogram", "hist", "numba", "numpy", "pandas", "scipy", "uproot", "vector"}
 PR_SET_CHILD_SUBREAPER = 36
+TEMPORARY = ["/tmp", "/var/tmp", "/dev/shm"]
 
 Files: TypeAlias = dict[Path, tuple[int, ...]]
 
@@ -38,7 +39,7 @@ def run_steps() -> None:
             importlib.import_module(name)
     ctypes.CDLL(None).prctl(PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0)  # so that what a step leaves running is seen
     folders = [Path.cwd(), Path.home(), Path(os.environ["TMPDIR"])]
-    given = _files(folders)
+    given, elsewhere = _files(folders), _temporary()
     loop = steps()
     for _ in loop:
         for path in sorted(_files(folders).keys() - given.keys(), reverse=True):
@@ -49,7 +50,9 @@ def run_steps() -> None:
             loop.close()
             return _become(script, source)
         _end_like(child)
-        if not given.items() <= _files(folders).items() or _has_children():
+        left = _files(folders)
+        locked = any(stat.S_ISDIR(left[path][1]) and ~left[path][1] & 0o700 for path in left.keys() - given.keys())
+        if locked or not given.items() <= left.items() or _temporary() != elsewhere or _has_children():
             os._exit(0)  # the pilot starts the program again, in a clean folder
 
 
@@ -85,6 +88,15 @@ def _files(folders: list[Path]) -> Files:
                 info = path.lstat()
                 changed = 0 if stat.S_ISDIR(info.st_mode) else info.st_ctime_ns
                 found[path] = (info.st_ino, info.st_mode, changed and info.st_size, changed)
+    return found
+
+
+def _temporary() -> set[str]:
+    """Name this user's files in the usual temporary folders. They are not cleaned, as a machine may share them."""
+    found = set()
+    for folder in TEMPORARY:
+        with suppress(OSError), os.scandir(folder) as entries:
+            found |= {entry.path for entry in entries if entry.stat(follow_symlinks=False).st_uid == os.getuid()}
     return found
 
 

@@ -70,12 +70,16 @@ def _locate(name: str) -> tuple[str | None, list[str]]:
     return None, places
 
 
+def _text(file: Path) -> str:
+    return importlib.util.decode_source(file.read_bytes())
+
+
 def find_source(name: str) -> Source | None:
     """Return the source of an own module, or None for any other name."""
     file, folders = _locate(name)
     if not is_own(name, file, folders):
         return None
-    text = importlib.util.decode_source(Path(file).read_bytes()) if file and os.path.isfile(file) else ""
+    text = _text(Path(file)) if file and os.path.isfile(file) else ""
     return Source(file, text, bool(folders), name in sys.modules)
 
 
@@ -92,6 +96,18 @@ def imports(code: CodeType, package: str) -> Iterator[str]:
             yield from imports(constant, package)
 
 
+def mentions(code: CodeType) -> Iterator[tuple[str, bool]]:
+    """Yield each name that code may look up, and whether it does so among its own globals."""
+    for instruction in dis.get_instructions(code):
+        if instruction.opcode in dis.hasname:
+            yield instruction.argval, instruction.opname.endswith(("_GLOBAL", "_GLOBALS", "_NAME"))
+        if instruction.opname == "IMPORT_STAR" or instruction.argrepr == "INTRINSIC_IMPORT_STAR":
+            yield "__dict__", False
+    for constant in code.co_consts:
+        if isinstance(constant, CodeType):
+            yield from mentions(constant)
+
+
 class Importer(MetaPathFinder, Loader):
     """Imports the own modules in a job, before any installed one of the same name."""
 
@@ -102,10 +118,14 @@ class Importer(MetaPathFinder, Loader):
         if name not in self._sources:
             return None
         source = self._sources[name]
-        spec = ModuleSpec(name, self, origin=source.file, is_package=source.is_package)
+        places = [os.path.join(entry, *name.split(".")) for entry in sys.path]
+        files = (Path(place, "__init__.py") if source.is_package else Path(place + ".py") for place in places)
+        # A copy that was sent, or is in the software, has the module's data files beside it.
+        same = (str(file) for file in files if file.is_file() and _text(file) == source.text)
+        spec = ModuleSpec(name, self, origin=source.file and next(same, source.file), is_package=source.is_package)
         spec.has_location = source.file is not None
         if source.is_package:  # its compiled parts may be in the software, or have been sent
-            spec.submodule_search_locations = [os.path.join(entry, *name.split(".")) for entry in sys.path]
+            spec.submodule_search_locations = [place for place in places if os.path.isdir(place)]
         return spec
 
     def exec_module(self, module: ModuleType) -> None:

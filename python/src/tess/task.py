@@ -196,13 +196,13 @@ def _sweep(label: str, values: object) -> str:
 def _words(command: str | Sequence[Word]) -> list[str]:
     if not isinstance(command, str):
         return _texts("word", command)
-    words = shlex.split(command)
-    unquoted = re.sub(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""", "x", command, flags=re.DOTALL)
-    if operator := re.search(r"[|&;<>]", unquoted):
+    pieces = re.compile(r"""\\.|'[^']*'|"(?:\\.|[^"\\])*\"""", re.DOTALL)  # that are escaped or quoted
+    command = pieces.sub(lambda piece: "" if piece[0] == "\\\n" else piece[0], command).strip()
+    if operator := re.search(r"[|&;<>\n]", pieces.sub("x", command)):
         raise UsageError(
-            f'no shell runs the command, so its {operator[0]} does nothing: quote it, or give ["sh", "-c", ...]'
+            f'no shell runs the command, so its {operator[0]!r} does nothing: quote it, or give ["sh", "-c", ...]'
         )
-    return words
+    return shlex.split(command)
 
 
 def _task(task: Task | int) -> Task:
