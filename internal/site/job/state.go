@@ -36,7 +36,10 @@ func shapeOf(info fs.FileInfo) *shape {
 	return &shape{Mode: info.Mode() & (fs.ModeType | fs.ModePerm | fs.ModeSticky), Date: info.ModTime().UnixNano()}
 }
 
-// hasBytes is false for a folder or a symbolic link.
+// removed is the mode of a name that was sent, and that the program has removed from behind a link.
+const removed = fs.ModeIrregular
+
+// hasBytes is false for a folder, a symbolic link or what is removed.
 func (s *shape) hasBytes() bool { return s == nil || s.Mode.IsRegular() }
 
 // differs leaves dates aside, since a program that writes the same state again has not got anywhere.
@@ -50,6 +53,7 @@ type stateLister struct {
 	whole  map[string]bool   // the folders of which everything is taken
 	inodes map[uint64]string // the first name of each file that has several
 	links  []string          // that have yet to be followed
+	broken map[string]bool   // the missing names at which links end
 }
 
 // listState takes what is at the checkpoint's path, in name order. What its links lead to in the working directory comes with it.
@@ -59,7 +63,7 @@ func (a *Attempt) listState() ([]file, error) {
 		return nil, err
 	}
 	defer g.close()
-	l := &stateLister{gathering: g, whole: map[string]bool{}, inodes: map[uint64]string{}}
+	l := &stateLister{gathering: g, whole: map[string]bool{}, inodes: map[uint64]string{}, broken: map[string]bool{}}
 	at := path.Clean(a.b.GetProgram().GetCheckpoint())
 	if _, err := l.view.Stat(at); errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
@@ -67,7 +71,30 @@ func (a *Attempt) listState() ([]file, error) {
 	for err = l.reach(at, false); err == nil && len(l.links) > 0; l.links = l.links[1:] {
 		err = l.reach(l.links[0], true)
 	}
+	if err == nil && at != "." {
+		err = l.takeRemoved(at)
+	}
 	return l.sorted(), err
+}
+
+// takeRemoved notes what was sent and is now missing behind a link, since the next start gets all sent files again.
+// The checkpoint's own path needs no such notes: it is replaced whole.
+func (l *stateLister) takeRemoved(checkpoint string) error {
+	seen := map[string]bool{".": true}
+	for name := range l.sent {
+		for ; !seen[name]; name = path.Dir(name) { // a bundle need not list its folders
+			seen[name] = true
+			if !l.broken[name] && !l.whole[path.Dir(name)] || strings.HasPrefix(name, checkpoint+"/") {
+				continue
+			}
+			if _, err := l.work.Lstat(name); errors.Is(err, fs.ErrNotExist) {
+				l.found[name] = file{name: name, shape: &shape{Mode: removed}}
+			} else if err != nil {
+				return l.unreadable(name, err)
+			}
+		}
+	}
+	return nil
 }
 
 // reach takes the folders and links on the way to a name, and all that is there. Behind a link, that leaves out what was sent and is untouched.
@@ -82,6 +109,9 @@ func (l *stateLister) reach(name string, behindLink bool) error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist), errors.Is(err, syscall.ENOTDIR), errors.Is(err, syscall.ELOOP), errors.Is(err, syscall.ENAMETOOLONG):
 		info = nil // a link may be no more than a note
+		if inWork && errors.Is(err, fs.ErrNotExist) {
+			l.broken[at] = true
+		}
 	case errors.Is(err, sandbox.ErrReadOnly), err == nil && !inWork:
 		return errOutside(name)
 	case err != nil:
@@ -105,7 +135,7 @@ func (l *stateLister) takeAll(at string, info fs.FileInfo, behindLink bool) erro
 	case info.Mode()&fs.ModeSymlink != 0:
 		l.links = append(l.links, at)
 		return nil
-	case behindLink && l.sent.untouched(at, info), l.whole[at]:
+	case behindLink && l.sent.untouched(at, info) && info.Mode() == l.sent[at].Mode() && !l.sent[at].restored, l.whole[at]:
 		return nil
 	}
 	if err := l.take(at, info); err != nil || !info.IsDir() {
@@ -227,6 +257,8 @@ func (w workdir) put(f file) error {
 	switch {
 	case folder:
 		return w.mkdirs(f.name)
+	case f.shape != nil && f.shape.Mode == removed:
+		return nil
 	case !f.shape.hasBytes():
 		target := string(f.shape.Target)
 		if f.shape.InWork {
@@ -246,7 +278,7 @@ func (w workdir) put(f file) error {
 
 // reshape gives a piece of state its mode and date. An earlier release's save has neither.
 func (w workdir) reshape(name string, s *shape) error {
-	if s == nil {
+	if s == nil || s.Mode == removed {
 		return nil
 	}
 	dir, err := w.OpenFile(path.Dir(name), os.O_RDONLY|syscall.O_DIRECTORY, 0)

@@ -3,6 +3,7 @@ package job
 import (
 	"cmp"
 	"context"
+	"maps"
 	"os"
 	"strings"
 	"testing"
@@ -101,4 +102,28 @@ func TestAMachineThatCannotReadASaveGivesTheJobBack(t *testing.T) {
 	m.reclaim(b, "cue", time.Minute).ends(reclaimedOutcome, "reclaimed")
 	m.runner.cfg.Checkpoints = unreadable{m}
 	m.reclaim(b, "cue", time.Minute).ends(machineAtFault, "no such file")
+}
+
+func TestWhatWasSentAndIsRemovedBehindALinkStaysRemoved(t *testing.T) {
+	m := newMachine(t)
+	files := map[string]string{"cards/a": "", "cards/b": "", "cards/sub/c": "", "other": ""}
+	folders := map[string]string{"cards/": "", "cards/sub/": ""}
+	maps.Copy(folders, files)
+	for _, sent := range []*api.Input{m.bundle(files), m.tree(folders)} {
+		for script, want := range map[string]string{
+			`mkdir s; ln -s ../cards s/todo; rm -r s/todo/a s/todo/sub other`: "cards cards/b other",
+			`mkdir s; ln -s ../cards/a s/next; rm cards/a cards/b`:            "cards cards/b cards/sub cards/sub/c other",
+			`mkdir s; ln -s ../cards/sub/c s/next; rm -r cards`:               "other",
+			`ln -s cards s; mv s/a s/z; rm s/sub/c`:                           "cards cards/b cards/sub cards/z other",
+			`mkdir s; ln -s ../cards s/todo; chmod 0700 cards/a`:              "cards cards/b cards/sub cards/sub/c other",
+		} {
+			// It saves in place, and then once more for another machine.
+			b := saving(`if [ ! -e s ]; then `+script+`; exit 85; fi
+if [ $TESS_ATTEMPT = 1 ]; then trap 'touch s/moved; exit 85' TERM; echo cue >&2; sleep 600 & wait; fi
+rm s/moved; find cards other ! -type f -o ! -perm 700 | sort | xargs >out`, 600)
+			b.Program.Checkpoint, b.Bundle = "s", sent
+			m.reclaim(b, "cue", time.Minute).ends(reclaimedOutcome, "reclaimed")
+			m.run(b).gives(map[string]string{"out": want + "\n"})
+		}
+	}
 }
