@@ -1,6 +1,6 @@
 # One odd name dropped every variable in an image
 
-**Found by** an independent model tester of the clients.
+**Found by** an independent model tester of the clients, and as 1126 by one of the fixes.
 
 **How it showed** With `--env pt.min=25 --env SYST=up` the job committed with neither. `HOME` and `UID` were dropped singly.
 

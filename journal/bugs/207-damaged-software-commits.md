@@ -10,6 +10,6 @@
 
 **Test.** `TestNothingMadeFromDamagedSoftwareIsKept`, `TestNothingMadeFromARottenInputIsKept`, `TestACopyOfARottenSentFileIsNeverUsed`, `TestAGuardFindsWhatOnlyTheBytesShow`.
 
-**Cost.** One `lstat` of each file of the software after each step, one more read of a tree when it is unpacked, and one of each input for each job.
+**Cost.** One `lstat` of each file of the software after each step, one more read of a tree when it is unpacked, and one of each input for each job. A tester measured it with software of 60,000 files: 60 tiny jobs took 8.7 s, against 0.55 s on 0.5.0, or about 0.14 s more for each run.
 
 **Still open.** A device that changes a large file's bytes is found only at the next full read, and one that changes a job's own copy of a sent file is not.
