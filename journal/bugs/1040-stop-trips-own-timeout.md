@@ -6,10 +6,8 @@
 
 **Cause.** The stopped step was continued, and its ending taken at face value.
 
-**Fix.** A step or merge that was stopped for a second or more is killed and started again in the same attempt.
+**Fix.** A step, a merge or a `--checkpoint` program that was stopped for a second or more is killed and started again in the same attempt, the last from the save that it waited for. After a notice it is not asked for another.
 
-**Test.** `TestAStepThatWasStoppedForLongStartsAgain`.
+**Test.** `TestAStepThatWasStoppedForLongStartsAgain`, `TestAProgramThatWasStoppedForLongStartsAgainFromItsSave`. `TestAStoppedProgramSavesOnNotice` demanded a save from a program that had been stopped for a second, which is this bug. `TestAStoppedProgramSavesOnNoticeUnlessItWasStoppedForLong` replaces it.
 
-**Cost.** Up to 7.5 s of work for each such stop, and a restart of a program that stays up.
-
-**Still open.** A `--checkpoint` program that is paused for its save is still continued, unless it gave up a streamed read. Starting it again would cost up to an interval each time; that was not tried.
+**Cost.** Up to 7.5 s of work for each such stop, and a restart of a program that stays up. A `--checkpoint` program loses a sixteenth of an interval and its start-up, at every save if its state takes a second more than that sixteenth to send. It loses up to an interval if its pilot is paused across the interval's end. With `--save-signal` such a restart can repeat lines in the log, as any resume can (211).

@@ -10,6 +10,6 @@
 
 **Test.** `TestAReadThatWasHeldUpMustBeTakenWhole`, `TestOnlyWaitsForAColdOrSlowCacheAddUp`, `TestASaveAfterAReadThatTimedOutIsNotKept`, `TestAStepRunsAgainAtOnceIfOurStopTimedItsReadOut`.
 
-**Cost.** `curl | head` on cold data may run twice. A program that leaves a held-up read in order to save loses that save. A held-up response costs a look at the kernel's table of sockets. Not measured.
+**Cost.** `curl | head` on cold data may run again (see 1125). A program that leaves a held-up read in order to save loses that save (see 1130). A held-up response costs a look at the kernel's table of sockets. Not measured.
 
 **Still open.** A timeout on warm data with no wait sends the same packets as `head`. A reader that asks for `Connection: close`, and calls `shutdown` with bytes unread once all have come, leaves no trace in the kernel.

@@ -62,7 +62,8 @@ type Attempt struct {
 	signalled func() bool // whether box has had a signal from outside
 	probation *probation  // of the last run
 
-	stopped       bool // the program was, during this step, for long enough to time a read out
+	shortened     time.Duration // the interval between saves, while lost ones keep it below --save-every
+	stopped       bool          // the program was, during this step, for long enough to time a read out
 	vacated       bool
 	restartPoint  restartPoint
 	nextDiskCheck time.Time
@@ -214,8 +215,7 @@ func (a *Attempt) execute(parent context.Context) (outputs []file, err error) {
 	}
 	a.saver.flush(a.opts.Notice)
 	if errors.Is(err, stream.ErrGaveUp) {
-		// The next attempt would time out too, for as long as the caches lack those bytes, and that must not count against it.
-		_ = a.waitFor(ctx, a.meter.finishAbandoned) // the first error says more
+		_ = a.warmAbandoned(ctx) // the first error says more
 	}
 	return nil, err
 }

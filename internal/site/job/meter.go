@@ -34,9 +34,7 @@ type meter struct {
 	advanced   bool // a save holds progress of this attempt's own
 	unsaved    string
 
-	abandoned    *api.Input
-	abandonedAt  int64
-	abandonedFor int64 // how much of the rest is worth fetching
+	abandoned abandoned
 }
 
 func newMeter(source stream.Source) *meter { return &meter{source: source, start: time.Now()} }
@@ -159,23 +157,9 @@ func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 	})
 	err := m.copyTo(ctx, counted, in, offset, length)
 	if err != nil && left > 0 {
-		m.mu.Lock()
-		defer m.mu.Unlock()
-		m.abandoned, m.abandonedAt, m.abandonedFor = in, offset+length-left, min(left, max(3*(length-left), 1))
+		m.abandoned.note(in, offset, length-left, left)
 	}
 	return err
-}
-
-// finishAbandoned returns once the caches have the place at which a program's read last broke off, and
-// three times as much beyond as it had got. So a few attempts get through a read of any length, and head costs little.
-func (m *meter) finishAbandoned(ctx context.Context) error {
-	m.mu.Lock()
-	in, at, length := m.abandoned, m.abandonedAt, m.abandonedFor
-	m.mu.Unlock()
-	if in == nil {
-		return nil
-	}
-	return m.source.Copy(ctx, io.Discard, in, at, length)
 }
 
 // copy is the source's, counting the bytes.

@@ -70,6 +70,7 @@ type restartPoint struct {
 
 func (a *Attempt) markRestartPoint() {
 	a.restartPoint = restartPoint{a.stdout.mark(), a.stderr.mark(), a.ran}
+	a.meter.abandoned.take() // no read before it will be made again
 }
 
 // fallBack forgets all since the restartPoint.

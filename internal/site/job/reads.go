@@ -11,11 +11,14 @@ import (
 
 // reads is the streamed reads of one start of the program, or of all that a program that stays up does for an attempt.
 type reads struct {
-	end func()
+	end   func()
+	began time.Time
 
 	mu   sync.Mutex
 	err  error       // of the first that did not get its bytes
 	told func(error) // nil between steps
+	// scoutUntil is how long a run that has given a read up goes on. Its work is lost, but it shows what else must be warmed.
+	scoutUntil time.Time
 }
 
 func (r *reads) fail(err error) {
@@ -24,7 +27,10 @@ func (r *reads) fail(err error) {
 	if r.err == nil {
 		r.err = err
 	}
-	if r.told != nil {
+	if errors.Is(err, stream.ErrGaveUp) {
+		// As long again as it has run, so that each run gets twice as far.
+		r.scoutUntil = time.Now().Add(min(max(time.Since(r.began), time.Second), 10*time.Minute))
+	} else if r.told != nil {
 		r.told(err)
 	}
 }
@@ -35,13 +41,13 @@ func (r *reads) tell(told func(error)) {
 	r.told = told
 }
 
-// beginReads lets the program read, unless it is doing so. Until untold is called, failed hears of each read that does not get its bytes.
+// beginReads lets the program read, unless it is doing so. Until untold is called, failed hears of each read that the grid cannot serve.
 func (in *inputs) beginReads(failed func(error)) (untold func()) {
 	if in.session == nil {
 		return func() {}
 	}
 	if in.reading == nil {
-		in.reading = &reads{}
+		in.reading = &reads{began: time.Now()}
 		in.reading.end = in.session.Begin(in.reading.fail)
 	}
 	r := in.reading
@@ -65,6 +71,16 @@ func (in *inputs) failure() error {
 	in.reading.mu.Lock()
 	defer in.reading.mu.Unlock()
 	return in.reading.err
+}
+
+// scouting reports whether a run that is spoilt should go on all the same.
+func (in *inputs) scouting() bool {
+	if in.reading == nil {
+		return false
+	}
+	in.reading.mu.Lock()
+	defer in.reading.mu.Unlock()
+	return time.Now().Before(in.reading.scoutUntil)
 }
 
 // stopAt says from when the program is stopped, which its reads' timers do not know.

@@ -98,7 +98,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	var watching sync.WaitGroup
 	watching.Go(func() {
 		if err := w.loop(ctx); err != nil {
-			kill(err)
+			kill(cmp.Or(a.inputs.failure(), err)) // a spoilt run is not to blame for what it went on to do
 		}
 	})
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()

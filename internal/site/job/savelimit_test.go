@@ -101,21 +101,25 @@ func TestAProgramGoesOnWhenItsCachesAreGone(t *testing.T) {
 	}
 }
 
-func TestAStoppedProgramSavesOnNotice(t *testing.T) {
-	m, b := newMachine(t), tickers()["live"]
-	b.Program.Command[2] = `trap 'echo 150 > ckpt/n; exit 85' TERM; ` + b.GetProgram().GetCommand()[2]
-	given, deadline := make(chan struct{}), time.Now().Add(time.Minute)
-	var saves atomic.Int64
-	m.onSave = func(context.Context) error {
-		if saves.Add(1) == 1 {
-			time.Sleep(time.Second)
-			close(given)
-		}
-		return nil
-	}
-	m.runWith(b, Options{Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }}}).ends(reclaimedOutcome, "reclaimed")
-	if !strings.HasSuffix(strings.Trim(string(m.saved), "."), "150\n") {
-		t.Errorf("the last save is %q", m.saved)
+func TestAStoppedProgramSavesOnNoticeUnlessItWasStoppedForLong(t *testing.T) {
+	for _, stop := range []time.Duration{longStop / 4, 2 * longStop} {
+		t.Run(stop.String(), func(t *testing.T) {
+			m, b := newMachine(t), tickers()["live"]
+			b.Program.Command[2] = `trap 'echo 150 > ckpt/n; exit 85' TERM; ` + b.GetProgram().GetCommand()[2]
+			given, deadline := make(chan struct{}), time.Now().Add(time.Minute)
+			var saves atomic.Int64
+			m.onSave = func(context.Context) error {
+				if saves.Add(1) == 1 {
+					time.Sleep(stop)
+					close(given)
+				}
+				return nil
+			}
+			m.runWith(b, Options{Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }}}).ends(reclaimedOutcome, "reclaimed")
+			if m.saved == nil || strings.HasSuffix(strings.Trim(string(m.saved), "."), "150\n") != (stop < longStop) {
+				t.Errorf("the last save is %q", m.saved)
+			}
+		})
 	}
 }
 

@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"time"
@@ -76,25 +77,36 @@ func (a *Attempt) saveEvery() time.Duration {
 func (a *Attempt) runSaving(ctx context.Context, args []string) error {
 	every := a.saveEvery()
 	var wasted time.Duration // by the runs since the last save
-	slowToStart := false
+	slowToStart, lost := false, 0
 	for unsaved, interval, empty := 0, every, a.box.Clear; ; empty = a.box.ClearWork {
 		if err := a.populate(empty, a.state); err != nil {
 			return err
 		}
-		end, err := a.run(ctx, args, interval)
+		end, err := a.run(ctx, args, cmp.Or(a.shortened, interval))
 		saved := false
 		if err == nil && end.ExitCode == exitSaved {
 			saved, err = a.keepState(end)
 		}
 		switch {
+		case end.lostSave(err) && lost < mostLostSaves && !a.opts.Notice.given():
+			lost++
+			a.shorten(cmp.Or(a.shortened, interval))
+			a.fallBack()
+			if err := a.warmAbandoned(ctx); err != nil {
+				return err
+			}
 		case err != nil:
 			return err
 		case saved:
-			unsaved, interval, wasted = 0, every, 0
+			unsaved, interval, wasted, lost = 0, every, 0, 0
+			a.lengthen(a.shortened / 4)
 		case end.cutShort == 0 && end.ExitCode != exitSaved:
 			a.position = end.position
 			return end.failure()
 		case a.opts.Notice.given(): // it may have had no time to get anywhere
+		case a.shortened > 0: // nor is it to blame if it was asked too soon
+			a.lengthen(a.shortened)
+			a.fallBack()
 		default:
 			// The signal may have crossed the program's start or its end, so it runs again.
 			// Whatever it wrote since its last save may be partial.

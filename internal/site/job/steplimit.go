@@ -5,8 +5,6 @@ import (
 	"context"
 	"errors"
 	"time"
-
-	"example.org/tess/internal/site/stream"
 )
 
 // A finished step is a save only once a cache has it. The next step starts at once, so that a prompt save costs nothing,
@@ -42,8 +40,8 @@ func (a *Attempt) catchUp(ctx context.Context) error {
 	return nil
 }
 
-// longStop is how long a step may be stopped and still go on. The program's own timers run meanwhile, and one that
-// fires may cut its work short without a word. It has worked for only a grace, so it loses little by starting again.
+// longStop is how long a program may be stopped and still go on. The program's own timers run meanwhile, and one that
+// fires may cut its work short without a word. It has worked for only a grace or a lead since the save that it waits for, so it loses little by starting again.
 const longStop = time.Second
 
 var errStopped = errors.New("the program was stopped for a late save")
@@ -51,33 +49,9 @@ var errStopped = errors.New("the program was stopped for a late save")
 // followSaves steers a program that does not save by itself.
 func (w *watch) followSaves() error {
 	due := w.a.saver.due()
-	switch {
-	case due.Equal(w.until):
-	case !w.until.IsZero() && time.Since(w.until) >= longStop:
-		return errStopped
-	default:
-		w.until = due
-		w.send(0)
+	if due.Equal(w.until) {
+		return nil
 	}
-	return nil
-}
-
-// runUnstopped repeats a run for as long as a stop of ours spoils it, as it would the next attempt's.
-// Each stop needs a new save, so there is an end to that.
-func (a *Attempt) runUnstopped(ctx context.Context, run func() ([]file, error)) ([]file, error) {
-	for {
-		a.markRestartPoint()
-		a.stopped = false
-		outputs, err := run()
-		if !errors.Is(err, errStopped) && (!a.stopped || !errors.Is(err, stream.ErrGaveUp)) {
-			return outputs, err
-		}
-		if a.opts.Notice.given() {
-			return nil, reclaimed()
-		}
-		a.fallBack()
-		if err := a.catchUp(ctx); err != nil {
-			return nil, err
-		}
-	}
+	w.until = due
+	return w.send(0)
 }

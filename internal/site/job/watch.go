@@ -22,6 +22,7 @@ type watch struct {
 	steering chan sandbox.Steer
 	done     chan struct{} // closed when the run has ended
 
+	sentUntil   time.Time // what the supervisor was last told
 	nextMeasure time.Time
 	cpuBefore   time.Duration // used for earlier steps, by a program that stays up
 
@@ -47,6 +48,7 @@ func (a *Attempt) newWatch(interval time.Duration, record record) (w *watch, err
 	} else {
 		w.until = a.saver.due()
 	}
+	w.sentUntil = w.until
 	return w, err
 }
 
@@ -60,7 +62,7 @@ func (w *watch) loop(ctx context.Context) error {
 		if over := w.sleep(w.nap(limit)); over {
 			return nil
 		}
-		if err := w.record.spoilt(); err != nil {
+		if err := w.record.spoilt(); err != nil && (!w.a.inputs.scouting() || w.a.opts.Notice.given()) {
 			return err
 		}
 		// After a signal only a save is of any use, and notice will have the program make one.
@@ -138,14 +140,13 @@ func (w *watch) steer(ctx context.Context) error {
 		w.at = w.asked // it has done nothing that a restart would not do again
 	case w.live == nil:
 		w.until = time.Time{}
-		w.send(w.terminate())
-		return nil
+		return w.send(w.terminate())
 	default:
 		w.live.forget()
 		signal, w.asked, w.signalled, w.awaiting = w.live.signal, w.at, true, true
 	}
 	if w.grant(w.a.saver.stored(), w.awaiting) || signal != 0 {
-		w.send(signal)
+		return w.send(signal)
 	}
 	return nil
 }
@@ -174,8 +175,9 @@ func (w *watch) leave() error {
 	}
 	signal := w.terminate()
 	if w.allow(limit) || signal != 0 {
-		w.send(signal)
-	} else if !sending && !w.until.After(w.advanced) {
+		return w.send(signal)
+	}
+	if !sending && !w.until.After(w.advanced) {
 		return reclaimed()
 	}
 	return nil
@@ -190,12 +192,18 @@ func (w *watch) terminate() syscall.Signal {
 	return syscall.SIGTERM
 }
 
-func (w *watch) send(signal syscall.Signal) {
+// send tells the supervisor of a signal and of w.until. A program that has been stopped for long must not go on.
+func (w *watch) send(signal syscall.Signal) error {
+	if !w.sentUntil.IsZero() && time.Since(w.sentUntil) >= longStop {
+		return errStopped
+	}
+	w.sentUntil = w.until
 	w.a.inputs.stopAt(w.until)
 	select {
 	case w.steering <- sandbox.Steer{Signal: signal, Until: w.until}:
 	case <-w.done:
 	}
+	return nil
 }
 
 // sleep waits for nap, a notice, a stored save or the run's end, and counts the time that the program could use.

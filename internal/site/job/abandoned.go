@@ -1,0 +1,69 @@
+package job
+
+import (
+	"context"
+	"io"
+	"sync"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/site/stream"
+)
+
+// abandoned is the streamed reads that broke off in work which may have to be done again.
+type abandoned struct {
+	mu     sync.Mutex
+	rests  []rest
+	inputs map[*api.Input]bool // of which a read has ever broken off
+}
+
+// rest is what is worth fetching of a read that broke off.
+type rest struct {
+	in             *api.Input
+	offset, length int64
+}
+
+// note takes the place at which a read broke off, and three times as much beyond as it had got.
+// So a few runs get through a read of any length, and head costs little.
+func (a *abandoned) note(in *api.Input, offset, got, left int64) {
+	const most = 1 << 16
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.rests) == most {
+		a.rests = a.rests[1:] // the newest are the likeliest to be cold
+	}
+	a.rests = append(a.rests, rest{in, offset + got, min(left, max(3*got, 1))})
+	if a.inputs == nil {
+		a.inputs = map[*api.Input]bool{}
+	}
+	a.inputs[in] = true
+}
+
+// reach is how many inputs have had a read break off.
+func (a *abandoned) reach() int {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return len(a.inputs)
+}
+
+// take returns the reads' rests, and forgets them.
+func (a *abandoned) take() (rests []rest) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	rests, a.rests = a.rests, nil
+	return rests
+}
+
+// warm returns once the caches have had the reads' rests.
+func (a *abandoned) warm(ctx context.Context, source stream.Source) error {
+	for _, r := range a.take() {
+		if err := source.Copy(ctx, io.Discard, r.in, r.offset, r.length); err != nil {
+			return readFailure(r.in, err)
+		}
+	}
+	return nil
+}
+
+// warmAbandoned comes before work is done again, which would be held up too for as long as the caches lack those bytes.
+func (a *Attempt) warmAbandoned(ctx context.Context) error {
+	return a.waitFor(ctx, func(ctx context.Context) error { return a.meter.abandoned.warm(ctx, a.meter.source) })
+}

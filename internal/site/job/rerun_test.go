@@ -1,0 +1,99 @@
+package job
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+)
+
+// holdUp is a stall that holds a response up.
+const holdUp = 600 * time.Millisecond
+
+// cold is a source that holds up a read of an input until it has been warmed. Its reader then gets 2 MB, with a stall in them.
+type cold struct {
+	*machine
+	warmed sync.Map
+}
+
+func (c *cold) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+	if w == io.Discard {
+		c.warmed.Store(in, true)
+	}
+	if _, warm := c.warmed.Load(in); warm {
+		return c.machine.Copy(ctx, w, in, offset, length)
+	}
+	for _, stall := range []time.Duration{0, holdUp} {
+		time.Sleep(stall)
+		if err := c.machine.Copy(ctx, w, in, offset, 1<<20); err != nil {
+			return err
+		}
+	}
+	<-ctx.Done()
+	return ctx.Err()
+}
+
+func TestAJobMayReadTheStartOfManyColdFiles(t *testing.T) {
+	needCurl(t)
+	m := newMachine(t)
+	m.runner.cfg.Source = &cold{machine: m}
+	// curl would not notice that head has gone until it got more, so it is killed.
+	b := shell(`for u; do mkfifo p; curl -s "$u" >p & head -c 1500000 <p | wc -c; kill $!; wait; rm p; done`, "{inputs}")
+	b.Program.Stream = true
+	for i := range 8 {
+		b.Inputs = append(b.Inputs, m.input(fmt.Sprint(i), strings.Repeat("A", 3<<20)))
+	}
+	m.run(b).gives(map[string]string{"stdout": strings.Repeat("1500000\n", 8)})
+}
+
+// hiccuping is a source that holds up its first read.
+type hiccuping struct {
+	*machine
+	once sync.Once
+}
+
+func (h *hiccuping) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+	h.once.Do(func() { time.Sleep(holdUp) })
+	return h.machine.Copy(ctx, w, in, offset, length)
+}
+
+func TestAProgramWhoseSaveWasSpoiltIsAskedSooner(t *testing.T) {
+	needCurl(t)
+	m := newMachine(t)
+	m.runner.cfg.Source = &hiccuping{machine: m}
+	// It leaves a read when it is asked to save, and notes how long it had run.
+	b := saving(`if [ -e ckpt/n ]; then cp ckpt/n out; exit; fi; t=$(date +%s%N)
+trap '[ $(($(date +%s%N) - t)) -lt 5000000000 ] && echo sooner >ckpt/n || echo late >ckpt/n; exit 85' TERM
+curl -s $1 | sleep 600 & wait`, 6)
+	b.Program.Command, b.Program.Stream = append(b.Program.Command, "{input}"), true
+	b.Inputs = []*api.Input{m.input("a", strings.Repeat("A", 30<<20))}
+	m.run(b).gives(map[string]string{"out": "sooner\n"})
+}
+
+func TestAProgramThatWasStoppedForLongStartsAgainFromItsSave(t *testing.T) {
+	// It has a timer of its own.
+	const loop = `n=$(cat ckpt/n 2>/dev/null || echo 0)
+t=$(date +%s); while [ $n -lt 30 ]; do sleep 0.05; n=$((n+1)); u=$t; t=$(date +%s); [ $((t-u)) -lt 3 ] || n=99; done; echo $n >out`
+	for name, b := range map[string]*api.Binding{
+		"exits": saving(`trap 'echo $n >ckpt/n; exit 85' TERM; `+loop, 1),
+		"live":  savingLive(`trap 'echo $n >new; mv new ckpt/n' USR1; ` + loop),
+	} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			var stored atomic.Bool
+			m.onSave = func(context.Context) error {
+				if !stored.Swap(true) {
+					time.Sleep(4 * longStop)
+				}
+				return nil
+			}
+			m.run(b).gives(map[string]string{"out": "30\n"})
+		})
+	}
+}
