@@ -13,6 +13,9 @@ import (
 // These are the rules of a proven append. A cache may hold the bytes of any entry that has been read, so a listing
 // shares such an entry only on proof: a sound stamp that was seen with those bytes, or their hash. An adler32 is none.
 
+// CopiesDiffer stands for the hash of a file whose origins have different bytes.
+const CopiesDiffer = "\x00"
+
 // A sighting is a listed file, with what the origins have said of it.
 type sighting struct {
 	*api.File
@@ -25,9 +28,14 @@ type sighting struct {
 
 func (p *Place) sight(f *api.File, floor uint32, claimant string) sighting {
 	v := sighting{File: f, stamps: f.GetStamps(), hash: f.GetHash(), floor: floor, claimant: claimant}
-	v.lagging = p.lagging(v)
+	if !v.agreed() {
+		v.lagging = p.lagging(v)
+	}
 	return v
 }
+
+// agreed reports whether every copy that has a stamp was just read, and all had the same bytes.
+func (v sighting) agreed() bool { return len(v.hash) > 0 && string(v.hash) != CopiesDiffer }
 
 // registerProven is register under these rules.
 func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64 {
@@ -90,6 +98,8 @@ func (p *Place) find(v sighting, read func(id uint64) *api.File) (_ *Registratio
 			if bytes.Equal(v.hash, entry.GetHash()) {
 				return s, entry, false
 			}
+		case slices.ContainsFunc(api.StampedBy(v.stamps), func(o string) bool { return s.GetStamps()[o] == 0 && !s.lags(o) }):
+			doubt = true // a copy that was never compared may be the newer one
 		case all || some && !superseded:
 			return s, entry, doubt || !all
 		default:
@@ -158,7 +168,7 @@ func (s *Registration) note(v sighting, read bool) {
 	proved, uncompared := map[string]uint64{}, &Registration{Stamps: s.GetUncompared()}
 	for key, stamp := range v.stamps {
 		origin := api.StampOrigin(key)
-		if s.GetStamps()[origin] != 0 || !read && !s.lags(origin) {
+		if s.GetStamps()[origin] != 0 || v.agreed() || !read && !s.lags(origin) {
 			proved[key] = stamp
 		} else {
 			uncompared.stamp(map[string]uint64{key: stamp})
@@ -168,27 +178,37 @@ func (s *Registration) note(v sighting, read bool) {
 	s.stamp(proved)
 }
 
-// Doubtful reports whether a file of the archive may be one that has been read, and its stamps do not settle it.
+// Doubtful reports whether a file of the archive may be one that has been read, and its stamps do not settle it,
+// or whether a mirror seems to lag: a stamp also changes with a file's mode or disk.
 func Doubtful(r pebble.Reader, f *api.File, claimant string) (bool, error) {
 	place := &Place{}
 	if found, err := record.Get(r, placeKey(f), place); !found {
 		return false, err
 	}
 	floor, failure := VersionFloor(r)
-	_, _, doubt := place.find(place.sight(f, floor, claimant), func(id uint64) *api.File {
+	v := place.sight(f, floor, claimant)
+	_, _, doubt := place.find(v, func(id uint64) *api.File {
 		entry, err := File(r, id)
 		if err != nil {
 			failure = err
 		}
 		return entry
 	})
-	return doubt, failure
+	return doubt || len(v.lagging) > 0, failure
 }
 
-// Lags reports whether an origin's copy is one that an entry was made to replace.
+// Lags reports whether an origin's copy is one that an entry was made to replace, and is not known to have the same bytes.
 func Lags(r pebble.Reader, entry *api.File, origin string, stamps map[string]uint64) (bool, error) {
 	place := &Place{}
 	_, err := record.Get(r, placeKey(entry), place)
+	for _, s := range place.GetRegistrations() {
+		if len(entry.GetHash()) == 0 || s.GetStamps()[origin] == 0 || s.changed(origin, stamps) {
+			continue
+		}
+		if seen, err := File(r, s.GetFile()); err != nil || bytes.Equal(seen.GetHash(), entry.GetHash()) {
+			return false, err
+		}
+	}
 	return slices.ContainsFunc(place.GetRegistrations(), func(s *Registration) bool {
 		return s.GetFile() == entry.GetId() && s.lags(origin) && !s.changed(origin, stamps)
 	}), err

@@ -25,8 +25,12 @@ func TestAProvenAppendSharesAnEntryOnlyWhileAllEvidenceAgrees(t *testing.T) {
 		"a mirror that proves it":    "a=1 b=1 > 1; read a=1; a=2 b=1 > 2 a; read a=2; read b=2; a=2 b=2 > 2",
 		"only the old is left":       "a=1 b=1 > 1; read a=1; a=2 b=1 > 2 a; b=1 > 1",
 		"an unread list lets any in": "old; a=1 b=1 > 1; a=2 b=1 > 2 a; > 2",
-		"a copy never compared":      "a=1 > 1; read a=1; a=1 b=1 > 1; b=1 > 2",
-		"whose change still shows":   "a=1 > 1; read a=1; a=1 b=1 > 1; a=1 b=2 > 2 b",
+		"a copy never compared":      "a=1 > 1; read a=1; a=1 b=1 > 2; b=1 > 2",
+		"read from a list":           "> 1; read a=1; a=1 b=2 hash=0 > 2",
+		"a copy compared later":      "> 1; read a=1; a=1 b=1 hash=1 > 1; a=1 b=1 > 1; b=1 > 1",
+		"a new mode, the same bytes": "a=1 b=1 > 1; read a=1; a=2 b=1 hash=1 > 2; a=2 b=1 > 2",
+		"copies that differ":         "a=1 b=1 > 1; read a=1; a=2 b=1 hash=0 > 2 a",
+		"whose change still shows":   "a=1 > 1; read a=1; a=1 b=1 hash=1 > 1; a=1 b=2 > 2 b",
 		"a restore":                  "> 1; restore; > 2; > 2; restore; a=1 > 3",
 		"a restore after the read":   "a=1 > 1; read a=1; restore; a=1 > 1",
 	} {
@@ -67,6 +71,28 @@ func TestAProvenAppendSharesAnEntryOnlyWhileAllEvidenceAgrees(t *testing.T) {
 					t.Errorf("%s, at %q: got %s", name, step, got)
 				}
 			}
+		}
+	}
+}
+
+func TestAMirrorLagsOnlyWhileTheBytesMayDiffer(t *testing.T) {
+	for hash, want := range map[byte]bool{1: false, 2: true} {
+		f := newFixture(t)
+		var id uint64
+		for i, read := range []byte{1, hash} {
+			file := &api.File{Path: "p", Size: 10, Stamps: map[string]uint64{"a": uint64(i + 1), "b": 1}}
+			if doubt, err := Doubtful(f.db, file, ""); err != nil || doubt != (i == 1) {
+				t.Errorf("listing %d is doubtful: %v, %v", i, doubt, err)
+			}
+			name := fmt.Sprint("d", i)
+			f.check(f.apply(&Command{Kind: &Command_ProvenAppend{&Append{Key: name, Name: name, Files: []*api.File{file}, Seal: &Seal{}}}}).Err)
+			id = f.ids(name, 0)[0]
+			f.apply(&Command{Kind: &Command_SetHash{&api.SetHashRequest{File: id, Hash: []byte{read}}}})
+		}
+		entry, err := File(f.db, id)
+		f.check(err)
+		if lags, err := Lags(f.db, entry, "b", map[string]uint64{"b": 1}); err != nil || lags != want {
+			t.Errorf("with hash %d the mirror lags: %v, %v", hash, lags, err)
 		}
 	}
 }

@@ -83,7 +83,7 @@ func (svc *Service) fetchHashes(ctx context.Context, files []*api.File) {
 	_ = turns.Wait()
 }
 
-// presentHash returns nil if an origin does not tell, and a hash that no file has if the copies differ.
+// presentHash returns nil if an origin does not tell, and catalog.CopiesDiffer if the copies differ.
 func (svc *Service) presentHash(ctx context.Context, f *api.File, round string) (hash []byte) {
 	origins := slices.DeleteFunc(svc.Directory().Servers(api.Role_ROLE_ORIGIN, ""), func(n *api.Node) bool { return f.GetStamps()[n.GetName()] == 0 })
 	for len(origins) > 0 {
@@ -94,7 +94,7 @@ func (svc *Service) presentHash(ctx context.Context, f *api.File, round string) 
 			case len(answer.GetHash()) == 0:
 				return nil
 			case hash != nil && !bytes.Equal(hash, answer.GetHash()):
-				return []byte{0}
+				return []byte(catalog.CopiesDiffer)
 			default:
 				hash = answer.GetHash()
 			}
