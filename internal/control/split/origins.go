@@ -13,7 +13,8 @@ import (
 const severalDatasets = ","
 
 // noteOrigins gives each file that has been found the variants in which it lies: in the datasets that the task names if there
-// are any, and else in the one that it was taken from.
+// are any, and else in the one that it was taken from. That holds only if every file was taken from one, or a side file would
+// give its dataset to jobs over the archive.
 func (f *Finder) noteOrigins() (map[uint64][]*catalog.Variant, error) {
 	origins, groups := map[uint64][]*catalog.Variant{}, [][]*catalog.Header{f.Named}
 	if len(f.Named) == 0 {
@@ -41,6 +42,12 @@ func (f *Finder) noteOrigins() (map[uint64][]*catalog.Variant, error) {
 			if err != nil {
 				return nil, err
 			}
+		}
+	}
+	for _, found := range f.found {
+		if len(f.Named) == 0 && len(origins[found.File]) == 0 {
+			clear(origins)
+			break
 		}
 	}
 	return origins, nil

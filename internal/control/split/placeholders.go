@@ -113,7 +113,12 @@ func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []str
 		return nil
 	}
 	var why string
-	switch near := cmdline.Resembled(b.Name, slices.Concat(filled, c.labels)); {
+	known := slices.Concat(filled, c.labels)
+	near := cmdline.Resembled(b.Name, known)
+	if b.Title && near != b.Name && slices.Contains(slices.Concat(labels, c.labels), near) { // N_{jets} is no slip for a label jet
+		near = ""
+	}
+	switch {
 	case s.fills == nil && (near != "" || slices.Contains(reserved(), b.Name)):
 		why = "nothing is filled in there"
 		if variable, isEnv := strings.CutPrefix(s.what, "--env "); isEnv {
@@ -125,6 +130,8 @@ func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []str
 		why = "the task has no --entries"
 	case slices.Contains(reserved(), b.Name) || b.Name == "first" || b.Name == "last":
 		why = "it has no meaning there"
+	case slices.Contains(known, b.Head):
+		why = "{" + b.Head + "} takes no format or expression, so work that out in the program or a shell"
 	case near != "":
 		why = "it may be a misspelling of {" + near + "}"
 	case b.Bare:

@@ -11,8 +11,10 @@ import (
 
 // A Brace is a name in braces, which may be meant as a placeholder.
 type Brace struct {
-	Name string
-	Bare bool // it stands as an argument, an option's value or a part of a path, where no other language would have put it
+	Name  string
+	Bare  bool   // it stands as an argument, an option's value or a part of a path, where no other language would have put it
+	Title bool   // it is a symbol's subscript or superscript, as in p_{T}, and no part of a file's name
+	Head  string // the name that starts it, if it is a format or an expression, as {job:04d} is
 }
 
 var (
@@ -20,8 +22,13 @@ var (
 	name   = regexp.MustCompile(`^[A-Za-z_]\w*$`)
 	// These tell an argument or a file's name from code, and from a title such as p_{T}.
 	isPlain     = regexp.MustCompile(`^[\w{}./=:,+-]+$`)
-	startsValue = regexp.MustCompile(`(^|[=/])$`)
+	startsValue = regexp.MustCompile(`(^|[=/]|^-[A-Za-z])$`)
 	endsPath    = regexp.MustCompile(`^[\w{}-]*(\.\w|/)`)
+	endsSymbol  = regexp.MustCompile(`(\^|((^|[^\w-])[A-Za-z]{1,2}|#[A-Za-z]+|\^\{[^{}]*\})_)$`)
+	endsFile    = regexp.MustCompile(`^[\w{}/-]*\.\w`)
+	inMacroCall = regexp.MustCompile(`\.(C|cxx|cc|cpp)\+*\(([^(){}]*,|\{\w+\},)* ?"?$`)
+	expression  = regexp.MustCompile(`^([A-Za-z_]\w*)[-+*/%:.!\[][^,;]+$`)
+	runsSed     = regexp.MustCompile(`(^|[\s/;|&(])sed(\s|$)`)
 	// ownBraces finds a program that takes {word} as its own code or marker.
 	ownBraces = regexp.MustCompile(`(^|[\s/;|&(])([gmn]?awk|[jy]q|xargs|parallel|perl|tclsh)(\s|$)`)
 )
@@ -29,6 +36,7 @@ var (
 // Braces lists the names in braces of a command, less a shell's own ${name}.
 func Braces(words []string) (braces []Brace) {
 	script, foreign := scriptIndex(words), slices.ContainsFunc(words, ownBraces.MatchString)
+	sed := slices.ContainsFunc(words, runsSed.MatchString) // whose commands are single letters
 	for i, word := range words {
 		arguments := []string{word}
 		if i == script {
@@ -37,14 +45,21 @@ func Braces(words []string) (braces []Brace) {
 		bare := map[string]bool{}
 		for _, argument := range arguments {
 			for _, m := range braced.FindAllStringSubmatchIndex(argument, -1) {
-				if before, after := argument[:m[0]], argument[m[1]:]; !foreign && isPlain.MatchString(argument) && (startsValue.MatchString(before) || endsPath.MatchString(after)) {
-					bare[argument[m[2]:m[3]]] = true
+				before, inside, after := argument[:m[0]], argument[m[2]:m[3]], argument[m[1]:]
+				plain := isPlain.MatchString(argument) && (startsValue.MatchString(before) || endsPath.MatchString(after))
+				if own := foreign || sed && len(inside) == 1 && strings.HasSuffix(before, "/"); !own && (plain || inMacroCall.MatchString(before)) {
+					bare[inside] = true
 				}
 			}
 		}
 		for _, m := range braced.FindAllStringSubmatchIndex(word, -1) {
 			if inside := word[m[2]:m[3]]; !strings.HasSuffix(word[:m[0]], "$") {
-				braces = append(braces, Brace{inside, bare[inside] && name.MatchString(inside)})
+				b := Brace{Name: inside, Title: endsSymbol.MatchString(word[:m[0]]) && !endsFile.MatchString(word[m[1]:])}
+				b.Bare = bare[inside] && name.MatchString(inside) && !b.Title
+				if parts := expression.FindStringSubmatch(inside); parts != nil && !foreign {
+					b.Head = parts[1]
+				}
+				braces = append(braces, b)
 			}
 		}
 	}

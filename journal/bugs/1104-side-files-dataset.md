@@ -1,0 +1,15 @@
+# 1104: listed jobs took the dataset of a side file
+
+**Found by** an independent model tester of the fixes.
+
+**How it showed.** Jobs over files of the archive and one upload had the upload's `{dataset}`, and a merge was split by it.
+
+**Cause.** The fix of 405 counted only inputs that were found in a dataset.
+
+**Fix.** In a task that names no dataset, jobs have one only if every input of the task was taken from one.
+
+**Test.** `userapi.TestListedJobsOverTheArchive`.
+
+**Cost.** Such a task's jobs get no labels from their inputs either, as in 0.5.0.
+
+**Still open.** If all inputs are uploads, a job with a side file has both names, and is merged apart from one without it.
