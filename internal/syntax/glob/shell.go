@@ -49,10 +49,14 @@ func expandFirst(pattern string) (alternatives []string) {
 }
 
 // CoversVisible is Covers for a pattern without braces, with a shell's rule that no wildcard stands for a leading dot.
+// A folder that fits is taken whole, but under a pattern with ** only its visible names are.
 func CoversVisible(pattern, name string) bool {
 	for ; name != "." && name != "/"; name = path.Dir(name) {
 		if Match(pattern, name) && matchElements(strings.Split(pattern, "/"), strings.Split(name, "/")) {
 			return true
+		}
+		if strings.Contains(pattern, "**") && strings.HasPrefix(path.Base(name), ".") {
+			break
 		}
 	}
 	return false

@@ -23,6 +23,7 @@ func TestNoWildcardStandsForALeadingDot(t *testing.T) {
 		"r/**/*.root r/a/1.root": true, "r/**/*.root r/1.root": true, "r/**/*.root r/a/._1.root": false, "r/**/*.root r/.snapshot/a/1.root": false,
 		"*.root .root": false, "?x .x": false, "[.]x .x": false, "r/* r/.snapshot/x": false, "r/.* r/.snapshot/x": true,
 		"**/.s/*.root a/.s/1.root": true, "**/.s/*.root .s/.s/1.root": false, "r/* r/a/.kept": true, ".r/*.root .r/1.root": true,
+		"r/** r/a/1": true, "r/** r/.snapshot/1": false, "r/**/* r/a/._1": false, "r/**/.s r/a/.s/1": true, ".r/** .r/1": true,
 	} {
 		if pattern, name, _ := strings.Cut(pair, " "); CoversVisible(pattern, name) != want {
 			t.Errorf("%s covers %s: %v", pattern, name, !want)
