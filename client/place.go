@@ -35,6 +35,20 @@ type placer struct {
 	condor  bool     // it runs through the script of a submit file
 }
 
+// placeAmong is place for one of several paths. One that lies in another of them gets there with that folder,
+// so it can only have been named again for its copy at the top, as in a submission.
+func (p placer) placeAmong(local string, send []File) ([]string, error) {
+	names, err := p.place(local)
+	top := File{Path: local}.name()
+	if err != nil && !p.condor && p.has(top) && slices.ContainsFunc(send, func(f File) bool {
+		below, inside := strings.CutPrefix(localpath.Clean(local), localpath.Clean(f.Path)+"/")
+		return inside && f.Name == "" && p.has(path.Join(f.name(), below))
+	}) {
+		return []string{top}, nil
+	}
+	return names, err
+}
+
 // place returns the names under which a local file or folder arrives.
 func (p placer) place(local string) ([]string, error) {
 	abs, err := localpath.Abs(local)
@@ -67,7 +81,7 @@ func (p placer) place(local string) ([]string, error) {
 		case copied:
 			names = append(names, other.name())
 		case doubtful || !p.prefers(best, other, typed):
-			return nil, unclear(local, best.name(), other.name())
+			return nil, fmt.Errorf("%w, or --send-as %s=%s, or both", unclear(local, best.name(), other.name()), other.name(), local)
 		}
 	}
 	if p.condor {

@@ -75,6 +75,20 @@ func TestAResentFileGoesWhereItsPathSaysOrIsRefused(t *testing.T) {
 	}
 }
 
+func TestAFileResentBesideItsFolderReplacesItsCopyAtTheTop(t *testing.T) {
+	t.Chdir(t.TempDir())
+	if err := errors.Join(os.Mkdir("lib", 0o700), os.WriteFile("lib/u", nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	p, send := placer{sentFiles: sentOf(t, "u=1 lib/u=1")}, []File{{Path: "lib/u"}, {Path: "lib/"}}
+	if names, err := p.placeAmong("lib/u", send); err != nil || !slices.Equal(names, []string{"u"}) {
+		t.Errorf("beside its folder: got %q, %v", names, err)
+	}
+	if _, err := p.placeAmong("lib/u", send[:1]); err == nil || !strings.Contains(err.Error(), "--send-as u=lib/u") {
+		t.Errorf("alone: got %v, want advice for each copy", err)
+	}
+}
+
 func TestANewFileReachesTheJobsOfASubmitFileAndMeetsNoInput(t *testing.T) {
 	const here, refused = condor.HereDir, "say which"
 	for _, c := range []struct{ inputs, send, want string }{

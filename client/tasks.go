@@ -101,6 +101,9 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	if resp.GetRepeated() {
 		sender.giveBack(ctx)
 		warnings = append(warnings, c.outdated(ctx, resp.GetTask(), append(spec.GetDatasets(), spec.GetSoftware())...)...)
+		if s.Key != "" {
+			warnings = append(warnings, unversioned(resp.GetTask(), spec)...)
+		}
 	}
 	resp.Warnings = append(resp.Warnings, warnings...)
 	return resp, nil
