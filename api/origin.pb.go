@@ -83,6 +83,7 @@ type ListResponse struct {
 	EmptyFolders  []string               `protobuf:"bytes,4,rep,name=empty_folders,json=emptyFolders,proto3" json:"empty_folders,omitempty"`
 	Inodes        []uint64               `protobuf:"fixed64,5,rep,packed,name=inodes,proto3" json:"inodes,omitempty"` // for each file: the same for all paths that lead to it, or 0
 	Linked        []bool                 `protobuf:"varint,6,rep,packed,name=linked,proto3" json:"linked,omitempty"`  // for each file: its path is known to pass a symlink
+	EmptyParts    []*EmptyPart           `protobuf:"bytes,7,rep,name=empty_parts,json=emptyParts,proto3" json:"empty_parts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +160,74 @@ func (x *ListResponse) GetLinked() []bool {
 	return nil
 }
 
+func (x *ListResponse) GetEmptyParts() []*EmptyPart {
+	if x != nil {
+		return x.EmptyParts
+	}
+	return nil
+}
+
+// EmptyPart is a folder that is empty on one data server of a cluster.
+type EmptyPart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
+	Server        string                 `protobuf:"bytes,2,opt,name=server,proto3" json:"server,omitempty"`
+	Ordinary      bool                   `protobuf:"varint,3,opt,name=ordinary,proto3" json:"ordinary,omitempty"` // another server has entries in it, and it is not the top of what this one exports
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EmptyPart) Reset() {
+	*x = EmptyPart{}
+	mi := &file_api_origin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EmptyPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EmptyPart) ProtoMessage() {}
+
+func (x *EmptyPart) ProtoReflect() protoreflect.Message {
+	mi := &file_api_origin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EmptyPart.ProtoReflect.Descriptor instead.
+func (*EmptyPart) Descriptor() ([]byte, []int) {
+	return file_api_origin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *EmptyPart) GetPath() string {
+	if x != nil {
+		return x.Path
+	}
+	return ""
+}
+
+func (x *EmptyPart) GetServer() string {
+	if x != nil {
+		return x.Server
+	}
+	return ""
+}
+
+func (x *EmptyPart) GetOrdinary() bool {
+	if x != nil {
+		return x.Ordinary
+	}
+	return false
+}
+
 type Unproven struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Path          string                 `protobuf:"bytes,1,opt,name=path,proto3" json:"path,omitempty"`
@@ -169,7 +238,7 @@ type Unproven struct {
 
 func (x *Unproven) Reset() {
 	*x = Unproven{}
-	mi := &file_api_origin_proto_msgTypes[2]
+	mi := &file_api_origin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -181,7 +250,7 @@ func (x *Unproven) String() string {
 func (*Unproven) ProtoMessage() {}
 
 func (x *Unproven) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[2]
+	mi := &file_api_origin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -194,7 +263,7 @@ func (x *Unproven) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unproven.ProtoReflect.Descriptor instead.
 func (*Unproven) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{2}
+	return file_api_origin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Unproven) GetPath() string {
@@ -221,7 +290,7 @@ type HashRequest struct {
 
 func (x *HashRequest) Reset() {
 	*x = HashRequest{}
-	mi := &file_api_origin_proto_msgTypes[3]
+	mi := &file_api_origin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -233,7 +302,7 @@ func (x *HashRequest) String() string {
 func (*HashRequest) ProtoMessage() {}
 
 func (x *HashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[3]
+	mi := &file_api_origin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -246,7 +315,7 @@ func (x *HashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashRequest.ProtoReflect.Descriptor instead.
 func (*HashRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{3}
+	return file_api_origin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *HashRequest) GetFile() *File {
@@ -274,7 +343,7 @@ type HashResponse struct {
 
 func (x *HashResponse) Reset() {
 	*x = HashResponse{}
-	mi := &file_api_origin_proto_msgTypes[4]
+	mi := &file_api_origin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +355,7 @@ func (x *HashResponse) String() string {
 func (*HashResponse) ProtoMessage() {}
 
 func (x *HashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[4]
+	mi := &file_api_origin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +368,7 @@ func (x *HashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HashResponse.ProtoReflect.Descriptor instead.
 func (*HashResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{4}
+	return file_api_origin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *HashResponse) GetHash() []byte {
@@ -333,7 +402,7 @@ type CompareRequest struct {
 
 func (x *CompareRequest) Reset() {
 	*x = CompareRequest{}
-	mi := &file_api_origin_proto_msgTypes[5]
+	mi := &file_api_origin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -345,7 +414,7 @@ func (x *CompareRequest) String() string {
 func (*CompareRequest) ProtoMessage() {}
 
 func (x *CompareRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[5]
+	mi := &file_api_origin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -358,7 +427,7 @@ func (x *CompareRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareRequest.ProtoReflect.Descriptor instead.
 func (*CompareRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{5}
+	return file_api_origin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CompareRequest) GetFile() uint64 {
@@ -384,7 +453,7 @@ type CompareResponse struct {
 
 func (x *CompareResponse) Reset() {
 	*x = CompareResponse{}
-	mi := &file_api_origin_proto_msgTypes[6]
+	mi := &file_api_origin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -396,7 +465,7 @@ func (x *CompareResponse) String() string {
 func (*CompareResponse) ProtoMessage() {}
 
 func (x *CompareResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[6]
+	mi := &file_api_origin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -409,7 +478,7 @@ func (x *CompareResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareResponse.ProtoReflect.Descriptor instead.
 func (*CompareResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{6}
+	return file_api_origin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CompareResponse) GetAnswers() map[string]*HashResponse {
@@ -428,7 +497,7 @@ type VouchRequest struct {
 
 func (x *VouchRequest) Reset() {
 	*x = VouchRequest{}
-	mi := &file_api_origin_proto_msgTypes[7]
+	mi := &file_api_origin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -440,7 +509,7 @@ func (x *VouchRequest) String() string {
 func (*VouchRequest) ProtoMessage() {}
 
 func (x *VouchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[7]
+	mi := &file_api_origin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -453,7 +522,7 @@ func (x *VouchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchRequest.ProtoReflect.Descriptor instead.
 func (*VouchRequest) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{7}
+	return file_api_origin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *VouchRequest) GetFile() uint64 {
@@ -472,7 +541,7 @@ type VouchResponse struct {
 
 func (x *VouchResponse) Reset() {
 	*x = VouchResponse{}
-	mi := &file_api_origin_proto_msgTypes[8]
+	mi := &file_api_origin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -484,7 +553,7 @@ func (x *VouchResponse) String() string {
 func (*VouchResponse) ProtoMessage() {}
 
 func (x *VouchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_origin_proto_msgTypes[8]
+	mi := &file_api_origin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -497,7 +566,7 @@ func (x *VouchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VouchResponse.ProtoReflect.Descriptor instead.
 func (*VouchResponse) Descriptor() ([]byte, []int) {
-	return file_api_origin_proto_rawDescGZIP(), []int{8}
+	return file_api_origin_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *VouchResponse) GetVouched() bool {
@@ -514,14 +583,20 @@ const file_api_origin_proto_rawDesc = "" +
 	"\x10api/origin.proto\x12\atess.v1\x1a\x10api/common.proto\"H\n" +
 	"\vListRequest\x12\x14\n" +
 	"\x05paths\x18\x01 \x03(\tR\x05paths\x12#\n" +
-	"\rallow_missing\x18\x02 \x01(\bR\fallowMissing\"\xd1\x01\n" +
+	"\rallow_missing\x18\x02 \x01(\bR\fallowMissing\"\x86\x02\n" +
 	"\fListResponse\x12#\n" +
 	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\x12\x18\n" +
 	"\amissing\x18\x02 \x03(\tR\amissing\x12-\n" +
 	"\bunproven\x18\x03 \x03(\v2\x11.tess.v1.UnprovenR\bunproven\x12#\n" +
 	"\rempty_folders\x18\x04 \x03(\tR\femptyFolders\x12\x16\n" +
 	"\x06inodes\x18\x05 \x03(\x06R\x06inodes\x12\x16\n" +
-	"\x06linked\x18\x06 \x03(\bR\x06linked\"4\n" +
+	"\x06linked\x18\x06 \x03(\bR\x06linked\x123\n" +
+	"\vempty_parts\x18\a \x03(\v2\x12.tess.v1.EmptyPartR\n" +
+	"emptyParts\"S\n" +
+	"\tEmptyPart\x12\x12\n" +
+	"\x04path\x18\x01 \x01(\tR\x04path\x12\x16\n" +
+	"\x06server\x18\x02 \x01(\tR\x06server\x12\x1a\n" +
+	"\bordinary\x18\x03 \x01(\bR\bordinary\"4\n" +
 	"\bUnproven\x12\x12\n" +
 	"\x04path\x18\x01 \x01(\tR\x04path\x12\x14\n" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\"F\n" +
@@ -563,39 +638,41 @@ func file_api_origin_proto_rawDescGZIP() []byte {
 	return file_api_origin_proto_rawDescData
 }
 
-var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_origin_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_origin_proto_goTypes = []any{
 	(*ListRequest)(nil),     // 0: tess.v1.ListRequest
 	(*ListResponse)(nil),    // 1: tess.v1.ListResponse
-	(*Unproven)(nil),        // 2: tess.v1.Unproven
-	(*HashRequest)(nil),     // 3: tess.v1.HashRequest
-	(*HashResponse)(nil),    // 4: tess.v1.HashResponse
-	(*CompareRequest)(nil),  // 5: tess.v1.CompareRequest
-	(*CompareResponse)(nil), // 6: tess.v1.CompareResponse
-	(*VouchRequest)(nil),    // 7: tess.v1.VouchRequest
-	(*VouchResponse)(nil),   // 8: tess.v1.VouchResponse
-	nil,                     // 9: tess.v1.CompareResponse.AnswersEntry
-	(*File)(nil),            // 10: tess.v1.File
+	(*EmptyPart)(nil),       // 2: tess.v1.EmptyPart
+	(*Unproven)(nil),        // 3: tess.v1.Unproven
+	(*HashRequest)(nil),     // 4: tess.v1.HashRequest
+	(*HashResponse)(nil),    // 5: tess.v1.HashResponse
+	(*CompareRequest)(nil),  // 6: tess.v1.CompareRequest
+	(*CompareResponse)(nil), // 7: tess.v1.CompareResponse
+	(*VouchRequest)(nil),    // 8: tess.v1.VouchRequest
+	(*VouchResponse)(nil),   // 9: tess.v1.VouchResponse
+	nil,                     // 10: tess.v1.CompareResponse.AnswersEntry
+	(*File)(nil),            // 11: tess.v1.File
 }
 var file_api_origin_proto_depIdxs = []int32{
-	10, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
-	2,  // 1: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
-	10, // 2: tess.v1.HashRequest.file:type_name -> tess.v1.File
-	9,  // 3: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
-	4,  // 4: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
-	0,  // 5: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
-	3,  // 6: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
-	5,  // 7: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
-	7,  // 8: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
-	1,  // 9: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
-	4,  // 10: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
-	6,  // 11: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
-	8,  // 12: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	11, // 0: tess.v1.ListResponse.files:type_name -> tess.v1.File
+	3,  // 1: tess.v1.ListResponse.unproven:type_name -> tess.v1.Unproven
+	2,  // 2: tess.v1.ListResponse.empty_parts:type_name -> tess.v1.EmptyPart
+	11, // 3: tess.v1.HashRequest.file:type_name -> tess.v1.File
+	10, // 4: tess.v1.CompareResponse.answers:type_name -> tess.v1.CompareResponse.AnswersEntry
+	5,  // 5: tess.v1.CompareResponse.AnswersEntry.value:type_name -> tess.v1.HashResponse
+	0,  // 6: tess.v1.Archive.List:input_type -> tess.v1.ListRequest
+	4,  // 7: tess.v1.Archive.Hash:input_type -> tess.v1.HashRequest
+	6,  // 8: tess.v1.Replicas.Compare:input_type -> tess.v1.CompareRequest
+	8,  // 9: tess.v1.Replicas.Vouch:input_type -> tess.v1.VouchRequest
+	1,  // 10: tess.v1.Archive.List:output_type -> tess.v1.ListResponse
+	5,  // 11: tess.v1.Archive.Hash:output_type -> tess.v1.HashResponse
+	7,  // 12: tess.v1.Replicas.Compare:output_type -> tess.v1.CompareResponse
+	9,  // 13: tess.v1.Replicas.Vouch:output_type -> tess.v1.VouchResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_origin_proto_init() }
@@ -610,7 +687,7 @@ func file_api_origin_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_origin_proto_rawDesc), len(file_api_origin_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

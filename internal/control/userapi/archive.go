@@ -56,7 +56,10 @@ func (svc *Service) listArchive(ctx context.Context, paths []string) (files []*a
 			return nil, tooManyListed()
 		}
 	}
-	files, err = distinct(withoutAliases(listed))
+	if files, err = svc.withoutAliases(ctx, listed); err != nil {
+		return nil, err
+	}
+	files, err = distinct(files)
 	for _, f := range files {
 		// What every origin has, one that joins later is presumed to have too.
 		if len(f.GetOrigins()) == len(origins) {
@@ -126,14 +129,14 @@ func (svc *Service) checkEmptyFolders(ctx context.Context, l originListing, name
 	listed, sorted := pathsOf(l.files), slices.Sorted(slices.Values(named))
 	_, err := browse(ctx, svc, func(r pebble.Reader) (none struct{}, _ error) {
 		for _, folder := range l.empty {
-			if _, isNamed := slices.BinarySearch(sorted, folder.path); isNamed {
-				return none, invalid("the folder %q is empty at the origin %s; %s", folder.path, folder.origin, advice)
+			if _, isNamed := slices.BinarySearch(sorted, folder.path); isNamed && !folder.ordinary {
+				return none, invalid("the folder %q is empty at %s; %s", folder.path, folder.where, advice)
 			}
 			gone, err := catalog.FirstUnder(r, folder.path, func(path string) bool { return !listed[path] && wanted(path) })
 			if err != nil {
 				return none, err
 			} else if gone != "" {
-				return none, invalid("the folder %q is empty at the origin %s, and has had %q; %s", folder.path, folder.origin, gone, advice)
+				return none, invalid("the folder %q is empty at %s, and has had %q; %s", folder.path, folder.where, gone, advice)
 			}
 		}
 		return none, nil

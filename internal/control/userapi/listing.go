@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/catalog"
 )
 
 // maxListed bounds the memory of one listing. A longer list comes from the user in parts.
@@ -24,7 +25,10 @@ type listedFile struct {
 }
 
 // An emptyFolder may be where a disk belongs that is not mounted.
-type emptyFolder struct{ origin, path string }
+type emptyFolder struct {
+	where, path string
+	ordinary    bool // as a cluster leaves one wherever a data server's last file in it is deleted
+}
 
 // originListing is what some origins have of the paths asked for.
 type originListing struct {
@@ -101,7 +105,11 @@ func (svc *Service) listOrigin(ctx context.Context, origin *api.Node, paths []st
 			l.unproven[u.GetPath()] = u.GetCause()
 		}
 		for _, path := range page.GetEmptyFolders() {
-			l.empty = append(l.empty, emptyFolder{origin.GetName(), path})
+			l.empty = append(l.empty, emptyFolder{where: "the origin " + origin.GetName(), path: path})
+		}
+		for _, part := range page.GetEmptyParts() {
+			where := fmt.Sprintf("the data server %s of the origin %s", part.GetServer(), origin.GetName())
+			l.empty = append(l.empty, emptyFolder{where, part.GetPath(), part.GetOrdinary()})
 		}
 		for i, f := range page.GetFiles() {
 			if keep != nil && !keep(f.GetPath()) {
@@ -121,8 +129,8 @@ func (svc *Service) listOrigin(ctx context.Context, origin *api.Node, paths []st
 }
 
 // withoutAliases keeps one path of each file: the first that passes no symlink, or else the first. A path that is an
-// alias at one origin is one at all, since a mirror may have copied what a link leads to.
-func withoutAliases(listed []listedFile) (files []*api.File) {
+// alias at one origin is one at all that have the same bytes there, since a mirror may have copied what a link leads to.
+func (svc *Service) withoutAliases(ctx context.Context, listed []listedFile) (files []*api.File, _ error) {
 	linked := map[string]int{}
 	for _, f := range listed {
 		if f.linked {
@@ -136,19 +144,43 @@ func withoutAliases(listed []listedFile) (files []*api.File) {
 		origin string
 		number uint64
 	}
-	kept, aliases := map[inode]string{}, map[string]bool{}
+	kept, aliases, separate := map[inode]string{}, map[string]bool{}, map[string]bool{}
 	for _, f := range listed {
 		key := inode{f.GetOrigins()[0], f.inode}
 		if first, ok := kept[key]; ok && first != f.GetPath() {
 			aliases[f.GetPath()] = true
-		} else if f.inode != 0 {
+			continue
+		}
+		separate[f.GetPath()] = true
+		if f.inode != 0 {
 			kept[key] = f.GetPath()
 		}
 	}
+	var disputed []*api.File
 	for _, f := range listed {
 		if !aliases[f.GetPath()] {
 			files = append(files, f.File)
+		} else if separate[f.GetPath()] {
+			disputed = append(disputed, f.File)
 		}
 	}
-	return files
+	return files, svc.checkAliases(ctx, disputed)
+}
+
+// checkAliases refuses to leave out paths that are links at only some origins, unless all their copies are seen to be equal.
+func (svc *Service) checkAliases(ctx context.Context, copies []*api.File) error {
+	files, err := distinct(copies)
+	if err != nil {
+		return err
+	}
+	svc.fetchHashes(ctx, files)
+	for _, f := range files {
+		const disputed = "%q is a link to another of these files at only some of %v, and its copies %s"
+		if string(f.GetHash()) == catalog.CopiesDiffer {
+			return invalid(disputed, f.GetPath(), f.GetOrigins(), "differ: wait for the mirror to catch up")
+		} else if len(f.GetHash()) == 0 || slices.ContainsFunc(f.GetOrigins(), func(o string) bool { return f.GetStamps()[o] == 0 }) {
+			return invalid(disputed, f.GetPath(), f.GetOrigins(), "could not be compared in time: name only one path to each file")
+		}
+	}
+	return nil
 }

@@ -13,8 +13,11 @@ import (
 func TestTheArchivesOwnChecksumIsBinding(t *testing.T) {
 	t.Parallel()
 	var s *site
-	var asked atomic.Int64
-	s = newSite(t, func(files http.Handler, w http.ResponseWriter, r *http.Request) {
+	var asked, gets atomic.Int64
+	s = newSpoolingSite(t, 1<<30, func(files http.Handler, w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet {
+			gets.Add(1)
+		}
 		if r.Header.Get("Want-Digest") != "" && asked.Add(1) == 1 {
 			w.WriteHeader(http.StatusServiceUnavailable)
 			return
@@ -26,5 +29,8 @@ func TestTheArchivesOwnChecksumIsBinding(t *testing.T) {
 	s.mustBeSetAside("its archive says")
 	if s.setHashes.Load() > 0 {
 		t.Error("the rotten bytes gave the file its hash")
+	}
+	if gets.Load() != 2 {
+		t.Errorf("%d readings, want 2", gets.Load())
 	}
 }

@@ -29,13 +29,15 @@ func (s *server) List(ctx context.Context, req *api.ListRequest, stream *connect
 	const pageSize = 4096
 	page := &api.ListResponse{}
 	found := func(e archive.Entry) error {
-		if e.EmptyFolder {
+		if e.EmptyOn != "" {
+			page.EmptyParts = append(page.EmptyParts, &api.EmptyPart{Path: e.Path, Server: e.EmptyOn, Ordinary: e.Ordinary})
+		} else if e.EmptyFolder {
 			page.EmptyFolders = append(page.EmptyFolders, e.Path)
 		} else {
 			page.Files = append(page.Files, &api.File{Path: e.Path, Size: e.Size, Stamps: stamps(s.Name, e)})
 			page.Inodes, page.Linked = append(page.Inodes, e.Inode), append(page.Linked, e.Linked)
 		}
-		if len(page.Files)+len(page.EmptyFolders) < pageSize {
+		if len(page.Files)+len(page.EmptyFolders)+len(page.EmptyParts) < pageSize {
 			return nil
 		}
 		defer page.Reset()

@@ -25,6 +25,8 @@ func (t *trees) read(ctx context.Context, file *api.File, offset, length int64) 
 		return nil, fmt.Errorf("origin %s: %w: %w", t.node.Name, err, content.ErrUnavailable)
 	case err != nil && ctx.Err() != nil:
 		return nil, err
+	case errors.Is(err, archive.ErrUnproven) && !t.vouched(file): // one user's list may be what is wrong
+		return nil, t.trouble.mention(fmt.Errorf("cannot find a file of a user's list: %w", err))
 	case err != nil:
 		return nil, t.trouble.note(fmt.Errorf("cannot read the archive: %w", err))
 	case size != file.GetSize():

@@ -36,6 +36,7 @@ type trouble struct {
 	latest     verdict            // of the failures that may pass
 	asked      int                // calls that wait for the archive
 	quietSince time.Time
+	mentioned  time.Time
 }
 
 // asking notes a call that waits for the archive. Call ended when it does, and say whether the archive answered.
@@ -91,6 +92,17 @@ func (t *trouble) note(err error) error {
 		t.node.Log.Warn(err.Error())
 	}
 	t.latest = verdict{err: err, at: time.Now()}
+	return err
+}
+
+// mention logs err, at most once a lease, and returns it. It is not reported, since the origin may be sound.
+func (t *trouble) mention(err error) error {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if time.Since(t.mentioned) > t.node.Directory().Lease() {
+		t.node.Log.Warn(err.Error())
+		t.mentioned = time.Now()
+	}
 	return err
 }
 

@@ -47,7 +47,9 @@ type Archive interface {
 // Entry is a file in a listing. It is the same whether the file is listed alone or in its folder.
 type Entry struct {
 	Path        string
-	EmptyFolder bool // and no file
+	EmptyFolder bool   // and no file
+	EmptyOn     string // the data server on which it is empty, in a cluster
+	Ordinary    bool   // another has entries in it, and it is not the top of what this one exports
 	Size        int64
 	// Stamp and Mark change when the file is replaced, and each is 0 if the archive does not tell. Stamp is of
 	// its times or tag, and Mark of its inode and of its other copies. Catalogues keep both, so neither can be redefined.

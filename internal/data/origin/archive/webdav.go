@@ -199,8 +199,19 @@ func (d webDAV) descend(ctx context.Context, name string, servers []webDAV, list
 			}
 		}
 	}
-	if slices.ContainsFunc(listings, func(l davListing) bool { return l.folder && len(l.files)+len(l.folders) == 0 }) {
-		if err := found(Entry{Path: name, EmptyFolder: true}); err != nil {
+	for i, l := range listings {
+		if !l.folder || len(l.files)+len(l.folders) > 0 {
+			continue
+		}
+		empty := Entry{Path: name, EmptyFolder: true}
+		if s := servers[i]; s.inCluster {
+			empty.EmptyOn = s.base.Host
+			if name != "." && len(files)+len(folders) > 0 {
+				_, err := s.entries(ctx, path.Dir(name)) // a server lists nothing above its exports
+				empty.Ordinary = err == nil
+			}
+		}
+		if err := found(empty); err != nil {
 			return err
 		}
 	}

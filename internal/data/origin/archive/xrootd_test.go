@@ -132,7 +132,11 @@ func TestRealXRootDClusterIsListedWholeOrNotAtAll(t *testing.T) {
 	check(t, os.Rename(top+"/data2/run", top+"/unmounted"))
 	refusesToList(t, a, "run", "is it mounted?")
 	answers(t, a, "run/lost", ErrUnproven)
-	check(t, os.Rename(top+"/unmounted", top+"/data2/run"))
+	check(t, os.Mkdir(top+"/data2/run", 0o755))
+	if e := entry(t, a, "run", "run"); !e.Ordinary || !strings.HasSuffix(e.EmptyOn, fmt.Sprint(port+2)) {
+		t.Errorf("a folder that one server has emptied is %+v", e)
+	}
+	check(t, errors.Join(os.Remove(top+"/data2/run"), os.Rename(top+"/unmounted", top+"/data2/run")))
 	answers(t, a, "run/absent", ErrMissing)
 
 	member(3, append(env, "EXPORT=/run/era/b")...)

@@ -1,0 +1,45 @@
+package userapi_test
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+)
+
+func TestALinkAtOneOriginHidesNoOtherBytes(t *testing.T) {
+	t.Parallel()
+	g, b := start(t, func(*api.Settings) {}), t.TempDir()
+	g.Write(g.Archive, "calib/v1/f", []byte("1"))
+	g.Write(b, "calib/v1/f", []byte("1"))
+	g.check(os.Symlink("v1", b+"/calib/v2"))
+	g.addOrigin("b", b)
+	for data, refusal := range map[string]string{"22": "two sizes", "2": "its copies differ"} {
+		g.Write(g.Archive, "calib/v2/f", []byte(data))
+		g.refuses(refusal, "dataset", "add", "d", "calib")
+	}
+	g.Write(g.Archive, "calib/v2/f", []byte("1"))
+	g.adds("calib/v1/f", "calib")
+}
+
+func TestListedJobsOverTheArchive(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	g.Write(g.Archive, "data/a", []byte("1"))
+	g.add("data")
+	g.Write(g.Work, "sf", []byte("2"))
+	g.Run("dataset", "upload", "calib", "sf")
+	t.Run("do not take a side file's dataset", func(t *testing.T) {
+		g.Write(g.Work, "t.yaml", []byte("command: echo {dataset}\njobs: [{inputs: [data/a, sf]}]"))
+		g.with(t).refuses("no one dataset", "submit", "--file", g.Work+"/t.yaml")
+	})
+	t.Run("are said to be a repeat", func(t *testing.T) {
+		g.Write(g.Work, "t.yaml", []byte("command: cat {inputs}\njobs: [{inputs: data/a}]"))
+		for _, want := range []bool{false, true} {
+			if _, said, _ := g.Try("submit", "--key", "k", "--file", "t.yaml"); strings.Contains(said, "as they were then") != want {
+				t.Errorf("as a repeat: %v; it said %q", want, said)
+			}
+		}
+	})
+}
