@@ -119,7 +119,7 @@ func (c *Client) resend(ctx context.Context, task uint64, send []File, merge []s
 	for _, f := range send {
 		names := []string{f.name()}
 		if f.Name == "" {
-			if names, err = p.place(f.Path); err != nil {
+			if names, err = p.placeAmong(f.Path, send); err != nil {
 				return nil, invalid(err)
 			}
 		}
