@@ -1,0 +1,69 @@
+#!/usr/bin/env python3
+"""Runs the script of each open bug with the tess on PATH. Each is expected to fail.
+
+A script exits 1 if its bug shows, 0 if it does not, and 2 if it broke. With CONTROL=1 it leaves the trigger out.
+"""
+
+import argparse
+import os
+import re
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+HERE = Path(__file__).resolve().parent
+LIMIT_S = 300
+SHOWS, GONE, BROKE = "expected failure", "did not show", "BROKE"
+# A script's own waits can run out on a busy machine. More than this share means that the product or a library changed.
+MAY_BREAK = 0.1
+
+
+def run(script: Path, logs: Path) -> str:
+    env = {**os.environ, "TESS_SRC": str(HERE.parent), "GOMAXPROCS": "4", "PYTHONDONTWRITEBYTECODE": "1"}
+    log, began = logs / f"{script.name}.log", time.monotonic()
+    with log.open("w") as out:
+        interpreter = "bash" if script.suffix == ".sh" else sys.executable
+        case = subprocess.Popen([interpreter, script], env=env, stdin=subprocess.DEVNULL, stdout=out, stderr=out)
+        for ending in (signal.SIGINT, signal.SIGKILL):  # the first lets it stop its grid
+            try:
+                case.wait(LIMIT_S if ending == signal.SIGINT else 30)
+            except subprocess.TimeoutExpired:
+                case.send_signal(ending)
+    verdict = {0: GONE, 1: SHOWS}.get(case.wait(), BROKE)
+    last = (log.read_text(errors="replace").strip().splitlines() or [""])[-1]
+    print(f"{verdict:16} {time.monotonic() - began:4.0f}s {script.name}: {last[:160]}", flush=True)
+    return verdict
+
+
+def bug(script: Path) -> str:
+    return script.name.partition("-")[0]
+
+
+def listed() -> set[str]:
+    """Return the numbers under the README's "Known issues"."""
+    section = (HERE.parent / "README.md").read_text().partition("\n## Known issues")[2].partition("\n## ")[0]
+    return set(re.findall(r"^\| (\d+) \|", section, re.MULTILINE))
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("bugs", nargs="*", help="numbers; by default all")
+    parser.add_argument("-j", type=int, default=max((os.cpu_count() or 1) // 2, 1), help="how many run at once")
+    options = parser.parse_args()
+    scripts = sorted(HERE.glob("[0-9]*"))
+    if unlisted := {bug(script) for script in scripts} - listed():
+        sys.exit(f"the README's known issues lack {', '.join(sorted(unlisted))}")
+    chosen = [script for script in scripts if bug(script) in options.bugs or not options.bugs]
+    logs = Path(tempfile.mkdtemp(prefix="tess-known-issues-"))
+    with ThreadPoolExecutor(options.j) as pool:
+        verdicts = list(pool.map(lambda script: run(script, logs), chosen))
+    print(*(f"{verdict}: {verdicts.count(verdict)};" for verdict in (SHOWS, GONE, BROKE)), "logs in", logs)
+    sys.exit(verdicts.count(BROKE) > MAY_BREAK * len(verdicts))
+
+
+if __name__ == "__main__":
+    main()
