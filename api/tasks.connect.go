@@ -47,6 +47,8 @@ const (
 	TasksUnreserveProcedure = "/tess.v1.Tasks/Unreserve"
 	// TasksSubmitProcedure is the fully-qualified name of the Tasks's Submit RPC.
 	TasksSubmitProcedure = "/tess.v1.Tasks/Submit"
+	// TasksRecallProcedure is the fully-qualified name of the Tasks's Recall RPC.
+	TasksRecallProcedure = "/tess.v1.Tasks/Recall"
 	// TasksPlanProcedure is the fully-qualified name of the Tasks's Plan RPC.
 	TasksPlanProcedure = "/tess.v1.Tasks/Plan"
 	// TasksMergeProcedure is the fully-qualified name of the Tasks's Merge RPC.
@@ -94,6 +96,8 @@ type TasksClient interface {
 	// Unreserve frees an upload that no task or dataset uses, and leaves any other alone.
 	Unreserve(context.Context, *UnreserveRequest) (*UnreserveResponse, error)
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
+	// Recall gives the task that a request made under a key, or task 0. It needs no uploads, and makes nothing.
+	Recall(context.Context, *RecallRequest) (*SubmitResponse, error)
 	// Plan says what Submit would do, and does nothing. The spec's uploads may be left out.
 	Plan(context.Context, *PlanRequest) (*PlanResponse, error)
 	// Merge submits one task, a tree of jobs, that reduces a task's outputs to one per dataset and labels, once that is done.
@@ -137,6 +141,12 @@ func NewTasksClient(httpClient connect.HTTPClient, baseURL string, opts ...conne
 			httpClient,
 			baseURL+TasksSubmitProcedure,
 			connect.WithSchema(tasksMethods.ByName("Submit")),
+			connect.WithClientOptions(opts...),
+		),
+		recall: connect.NewClient[RecallRequest, SubmitResponse](
+			httpClient,
+			baseURL+TasksRecallProcedure,
+			connect.WithSchema(tasksMethods.ByName("Recall")),
 			connect.WithClientOptions(opts...),
 		),
 		plan: connect.NewClient[PlanRequest, PlanResponse](
@@ -201,6 +211,7 @@ type tasksClient struct {
 	reserve   *connect.Client[ReserveRequest, Reservation]
 	unreserve *connect.Client[UnreserveRequest, UnreserveResponse]
 	submit    *connect.Client[SubmitRequest, SubmitResponse]
+	recall    *connect.Client[RecallRequest, SubmitResponse]
 	plan      *connect.Client[PlanRequest, PlanResponse]
 	merge     *connect.Client[MergeRequest, SubmitResponse]
 	status    *connect.Client[StatusRequest, TaskStatus]
@@ -233,6 +244,15 @@ func (c *tasksClient) Unreserve(ctx context.Context, req *UnreserveRequest) (*Un
 // Submit calls tess.v1.Tasks.Submit.
 func (c *tasksClient) Submit(ctx context.Context, req *SubmitRequest) (*SubmitResponse, error) {
 	response, err := c.submit.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// Recall calls tess.v1.Tasks.Recall.
+func (c *tasksClient) Recall(ctx context.Context, req *RecallRequest) (*SubmitResponse, error) {
+	response, err := c.recall.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -327,6 +347,8 @@ type TasksHandler interface {
 	// Unreserve frees an upload that no task or dataset uses, and leaves any other alone.
 	Unreserve(context.Context, *UnreserveRequest) (*UnreserveResponse, error)
 	Submit(context.Context, *SubmitRequest) (*SubmitResponse, error)
+	// Recall gives the task that a request made under a key, or task 0. It needs no uploads, and makes nothing.
+	Recall(context.Context, *RecallRequest) (*SubmitResponse, error)
 	// Plan says what Submit would do, and does nothing. The spec's uploads may be left out.
 	Plan(context.Context, *PlanRequest) (*PlanResponse, error)
 	// Merge submits one task, a tree of jobs, that reduces a task's outputs to one per dataset and labels, once that is done.
@@ -366,6 +388,12 @@ func NewTasksHandler(svc TasksHandler, opts ...connect.HandlerOption) (string, h
 		TasksSubmitProcedure,
 		svc.Submit,
 		connect.WithSchema(tasksMethods.ByName("Submit")),
+		connect.WithHandlerOptions(opts...),
+	)
+	tasksRecallHandler := connect.NewUnaryHandlerSimple(
+		TasksRecallProcedure,
+		svc.Recall,
+		connect.WithSchema(tasksMethods.ByName("Recall")),
 		connect.WithHandlerOptions(opts...),
 	)
 	tasksPlanHandler := connect.NewUnaryHandlerSimple(
@@ -430,6 +458,8 @@ func NewTasksHandler(svc TasksHandler, opts ...connect.HandlerOption) (string, h
 			tasksUnreserveHandler.ServeHTTP(w, r)
 		case TasksSubmitProcedure:
 			tasksSubmitHandler.ServeHTTP(w, r)
+		case TasksRecallProcedure:
+			tasksRecallHandler.ServeHTTP(w, r)
 		case TasksPlanProcedure:
 			tasksPlanHandler.ServeHTTP(w, r)
 		case TasksMergeProcedure:
@@ -467,6 +497,10 @@ func (UnimplementedTasksHandler) Unreserve(context.Context, *UnreserveRequest) (
 
 func (UnimplementedTasksHandler) Submit(context.Context, *SubmitRequest) (*SubmitResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Submit is not implemented"))
+}
+
+func (UnimplementedTasksHandler) Recall(context.Context, *RecallRequest) (*SubmitResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Tasks.Recall is not implemented"))
 }
 
 func (UnimplementedTasksHandler) Plan(context.Context, *PlanRequest) (*PlanResponse, error) {

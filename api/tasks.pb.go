@@ -678,6 +678,75 @@ func (x *SubmitRequest) GetSpec() *TaskSpec {
 	return nil
 }
 
+// RecallRequest has one of spec, merge and intent. An upload in it needs only its manifest's note and unpacked_bytes.
+type RecallRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	Spec          *TaskSpec              `protobuf:"bytes,2,opt,name=spec,proto3" json:"spec,omitempty"`
+	Merge         *MergeRequest          `protobuf:"bytes,3,opt,name=merge,proto3" json:"merge,omitempty"`
+	Intent        []byte                 `protobuf:"bytes,4,opt,name=intent,proto3" json:"intent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecallRequest) Reset() {
+	*x = RecallRequest{}
+	mi := &file_api_tasks_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecallRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecallRequest) ProtoMessage() {}
+
+func (x *RecallRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecallRequest.ProtoReflect.Descriptor instead.
+func (*RecallRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *RecallRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *RecallRequest) GetSpec() *TaskSpec {
+	if x != nil {
+		return x.Spec
+	}
+	return nil
+}
+
+func (x *RecallRequest) GetMerge() *MergeRequest {
+	if x != nil {
+		return x.Merge
+	}
+	return nil
+}
+
+func (x *RecallRequest) GetIntent() []byte {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
 type SubmitResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -690,7 +759,7 @@ type SubmitResponse struct {
 
 func (x *SubmitResponse) Reset() {
 	*x = SubmitResponse{}
-	mi := &file_api_tasks_proto_msgTypes[9]
+	mi := &file_api_tasks_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -702,7 +771,7 @@ func (x *SubmitResponse) String() string {
 func (*SubmitResponse) ProtoMessage() {}
 
 func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[9]
+	mi := &file_api_tasks_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -715,7 +784,7 @@ func (x *SubmitResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SubmitResponse.ProtoReflect.Descriptor instead.
 func (*SubmitResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{9}
+	return file_api_tasks_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SubmitResponse) GetTask() uint64 {
@@ -755,7 +824,7 @@ type PlanRequest struct {
 
 func (x *PlanRequest) Reset() {
 	*x = PlanRequest{}
-	mi := &file_api_tasks_proto_msgTypes[10]
+	mi := &file_api_tasks_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +836,7 @@ func (x *PlanRequest) String() string {
 func (*PlanRequest) ProtoMessage() {}
 
 func (x *PlanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[10]
+	mi := &file_api_tasks_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +849,7 @@ func (x *PlanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanRequest.ProtoReflect.Descriptor instead.
 func (*PlanRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{10}
+	return file_api_tasks_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PlanRequest) GetSpec() *TaskSpec {
@@ -809,7 +878,7 @@ type PlanResponse struct {
 
 func (x *PlanResponse) Reset() {
 	*x = PlanResponse{}
-	mi := &file_api_tasks_proto_msgTypes[11]
+	mi := &file_api_tasks_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +890,7 @@ func (x *PlanResponse) String() string {
 func (*PlanResponse) ProtoMessage() {}
 
 func (x *PlanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[11]
+	mi := &file_api_tasks_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +903,7 @@ func (x *PlanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanResponse.ProtoReflect.Descriptor instead.
 func (*PlanResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{11}
+	return file_api_tasks_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PlanResponse) GetJobs() uint32 {
@@ -932,13 +1001,14 @@ type MergeRequest struct {
 	Software          string                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`                                                                 // defaults to that of `task`
 	Text              []string               `protobuf:"bytes,60,rep,name=text,proto3" json:"text,omitempty"`                                                                         // as in TaskSpec
 	LaidOver          *string                `protobuf:"bytes,61,opt,name=laid_over,json=laidOver,proto3,oneof" json:"laid_over,omitempty"`                                           // as in ControlRequest
+	Intent            []byte                 `protobuf:"bytes,90,opt,name=intent,proto3" json:"intent,omitempty"`                                                                     // any digest of what its sender asked for, by which Recall finds it
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
 
 func (x *MergeRequest) Reset() {
 	*x = MergeRequest{}
-	mi := &file_api_tasks_proto_msgTypes[12]
+	mi := &file_api_tasks_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1020,7 @@ func (x *MergeRequest) String() string {
 func (*MergeRequest) ProtoMessage() {}
 
 func (x *MergeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[12]
+	mi := &file_api_tasks_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1033,7 @@ func (x *MergeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MergeRequest.ProtoReflect.Descriptor instead.
 func (*MergeRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{12}
+	return file_api_tasks_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MergeRequest) GetKey() string {
@@ -1071,6 +1141,13 @@ func (x *MergeRequest) GetLaidOver() string {
 	return ""
 }
 
+func (x *MergeRequest) GetIntent() []byte {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
 type RehearseRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
@@ -1082,7 +1159,7 @@ type RehearseRequest struct {
 
 func (x *RehearseRequest) Reset() {
 	*x = RehearseRequest{}
-	mi := &file_api_tasks_proto_msgTypes[13]
+	mi := &file_api_tasks_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1094,7 +1171,7 @@ func (x *RehearseRequest) String() string {
 func (*RehearseRequest) ProtoMessage() {}
 
 func (x *RehearseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[13]
+	mi := &file_api_tasks_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1107,7 +1184,7 @@ func (x *RehearseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearseRequest.ProtoReflect.Descriptor instead.
 func (*RehearseRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{13}
+	return file_api_tasks_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RehearseRequest) GetTask() uint64 {
@@ -1142,7 +1219,7 @@ type RehearseResponse struct {
 
 func (x *RehearseResponse) Reset() {
 	*x = RehearseResponse{}
-	mi := &file_api_tasks_proto_msgTypes[14]
+	mi := &file_api_tasks_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1154,7 +1231,7 @@ func (x *RehearseResponse) String() string {
 func (*RehearseResponse) ProtoMessage() {}
 
 func (x *RehearseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[14]
+	mi := &file_api_tasks_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1167,7 +1244,7 @@ func (x *RehearseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RehearseResponse.ProtoReflect.Descriptor instead.
 func (*RehearseResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{14}
+	return file_api_tasks_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RehearseResponse) GetBinding() *Binding {
@@ -1201,7 +1278,7 @@ type StatusRequest struct {
 
 func (x *StatusRequest) Reset() {
 	*x = StatusRequest{}
-	mi := &file_api_tasks_proto_msgTypes[15]
+	mi := &file_api_tasks_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1213,7 +1290,7 @@ func (x *StatusRequest) String() string {
 func (*StatusRequest) ProtoMessage() {}
 
 func (x *StatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[15]
+	mi := &file_api_tasks_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1226,7 +1303,7 @@ func (x *StatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StatusRequest.ProtoReflect.Descriptor instead.
 func (*StatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{15}
+	return file_api_tasks_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StatusRequest) GetTask() uint64 {
@@ -1272,7 +1349,7 @@ type TaskStatus struct {
 
 func (x *TaskStatus) Reset() {
 	*x = TaskStatus{}
-	mi := &file_api_tasks_proto_msgTypes[16]
+	mi := &file_api_tasks_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1361,7 @@ func (x *TaskStatus) String() string {
 func (*TaskStatus) ProtoMessage() {}
 
 func (x *TaskStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[16]
+	mi := &file_api_tasks_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1374,7 @@ func (x *TaskStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TaskStatus.ProtoReflect.Descriptor instead.
 func (*TaskStatus) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{16}
+	return file_api_tasks_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TaskStatus) GetTask() uint64 {
@@ -1461,7 +1538,7 @@ type ListTasksRequest struct {
 
 func (x *ListTasksRequest) Reset() {
 	*x = ListTasksRequest{}
-	mi := &file_api_tasks_proto_msgTypes[17]
+	mi := &file_api_tasks_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1550,7 @@ func (x *ListTasksRequest) String() string {
 func (*ListTasksRequest) ProtoMessage() {}
 
 func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[17]
+	mi := &file_api_tasks_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1563,7 @@ func (x *ListTasksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksRequest.ProtoReflect.Descriptor instead.
 func (*ListTasksRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{17}
+	return file_api_tasks_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListTasksRequest) GetAllUsers() bool {
@@ -1527,7 +1604,7 @@ type ListTasksResponse struct {
 
 func (x *ListTasksResponse) Reset() {
 	*x = ListTasksResponse{}
-	mi := &file_api_tasks_proto_msgTypes[18]
+	mi := &file_api_tasks_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1539,7 +1616,7 @@ func (x *ListTasksResponse) String() string {
 func (*ListTasksResponse) ProtoMessage() {}
 
 func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[18]
+	mi := &file_api_tasks_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1552,7 +1629,7 @@ func (x *ListTasksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListTasksResponse.ProtoReflect.Descriptor instead.
 func (*ListTasksResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{18}
+	return file_api_tasks_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListTasksResponse) GetTasks() []*TaskStatus {
@@ -1585,7 +1662,7 @@ type JobsRequest struct {
 
 func (x *JobsRequest) Reset() {
 	*x = JobsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[19]
+	mi := &file_api_tasks_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1597,7 +1674,7 @@ func (x *JobsRequest) String() string {
 func (*JobsRequest) ProtoMessage() {}
 
 func (x *JobsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[19]
+	mi := &file_api_tasks_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1610,7 +1687,7 @@ func (x *JobsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsRequest.ProtoReflect.Descriptor instead.
 func (*JobsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{19}
+	return file_api_tasks_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JobsRequest) GetTask() uint64 {
@@ -1667,7 +1744,7 @@ type JobsResponse struct {
 
 func (x *JobsResponse) Reset() {
 	*x = JobsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[20]
+	mi := &file_api_tasks_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1679,7 +1756,7 @@ func (x *JobsResponse) String() string {
 func (*JobsResponse) ProtoMessage() {}
 
 func (x *JobsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[20]
+	mi := &file_api_tasks_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1692,7 +1769,7 @@ func (x *JobsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobsResponse.ProtoReflect.Descriptor instead.
 func (*JobsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{20}
+	return file_api_tasks_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *JobsResponse) GetJobs() []*Job {
@@ -1742,7 +1819,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_api_tasks_proto_msgTypes[21]
+	mi := &file_api_tasks_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +1831,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[21]
+	mi := &file_api_tasks_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +1844,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{21}
+	return file_api_tasks_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Job) GetJob() uint32 {
@@ -1869,7 +1946,7 @@ type Attempt struct {
 
 func (x *Attempt) Reset() {
 	*x = Attempt{}
-	mi := &file_api_tasks_proto_msgTypes[22]
+	mi := &file_api_tasks_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1881,7 +1958,7 @@ func (x *Attempt) String() string {
 func (*Attempt) ProtoMessage() {}
 
 func (x *Attempt) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[22]
+	mi := &file_api_tasks_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,7 +1971,7 @@ func (x *Attempt) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Attempt.ProtoReflect.Descriptor instead.
 func (*Attempt) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{22}
+	return file_api_tasks_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Attempt) GetId() *AttemptID {
@@ -2004,7 +2081,7 @@ type ShowRequest struct {
 
 func (x *ShowRequest) Reset() {
 	*x = ShowRequest{}
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2016,7 +2093,7 @@ func (x *ShowRequest) String() string {
 func (*ShowRequest) ProtoMessage() {}
 
 func (x *ShowRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[23]
+	mi := &file_api_tasks_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2029,7 +2106,7 @@ func (x *ShowRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowRequest.ProtoReflect.Descriptor instead.
 func (*ShowRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{23}
+	return file_api_tasks_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ShowRequest) GetTask() uint64 {
@@ -2053,7 +2130,7 @@ type ShowResponse struct {
 
 func (x *ShowResponse) Reset() {
 	*x = ShowResponse{}
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2142,7 @@ func (x *ShowResponse) String() string {
 func (*ShowResponse) ProtoMessage() {}
 
 func (x *ShowResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[24]
+	mi := &file_api_tasks_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2155,7 @@ func (x *ShowResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowResponse.ProtoReflect.Descriptor instead.
 func (*ShowResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{24}
+	return file_api_tasks_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ShowResponse) GetStatus() *TaskStatus {
@@ -2135,7 +2212,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2147,7 +2224,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[25]
+	mi := &file_api_tasks_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,7 +2237,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{25}
+	return file_api_tasks_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Lineage) GetCode() []*Code {
@@ -2204,7 +2281,7 @@ type Code struct {
 
 func (x *Code) Reset() {
 	*x = Code{}
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2216,7 +2293,7 @@ func (x *Code) String() string {
 func (*Code) ProtoMessage() {}
 
 func (x *Code) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[26]
+	mi := &file_api_tasks_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2229,7 +2306,7 @@ func (x *Code) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Code.ProtoReflect.Descriptor instead.
 func (*Code) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{26}
+	return file_api_tasks_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Code) GetTask() uint64 {
@@ -2316,7 +2393,7 @@ type Omission struct {
 
 func (x *Omission) Reset() {
 	*x = Omission{}
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2405,7 @@ func (x *Omission) String() string {
 func (*Omission) ProtoMessage() {}
 
 func (x *Omission) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[27]
+	mi := &file_api_tasks_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2418,7 @@ func (x *Omission) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Omission.ProtoReflect.Descriptor instead.
 func (*Omission) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{27}
+	return file_api_tasks_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Omission) GetTask() uint64 {
@@ -2389,7 +2466,7 @@ type WhyRequest struct {
 
 func (x *WhyRequest) Reset() {
 	*x = WhyRequest{}
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2401,7 +2478,7 @@ func (x *WhyRequest) String() string {
 func (*WhyRequest) ProtoMessage() {}
 
 func (x *WhyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[28]
+	mi := &file_api_tasks_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2414,7 +2491,7 @@ func (x *WhyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyRequest.ProtoReflect.Descriptor instead.
 func (*WhyRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{28}
+	return file_api_tasks_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WhyRequest) GetTask() uint64 {
@@ -2440,7 +2517,7 @@ type WhyResponse struct {
 
 func (x *WhyResponse) Reset() {
 	*x = WhyResponse{}
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2529,7 @@ func (x *WhyResponse) String() string {
 func (*WhyResponse) ProtoMessage() {}
 
 func (x *WhyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[29]
+	mi := &file_api_tasks_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2542,7 @@ func (x *WhyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WhyResponse.ProtoReflect.Descriptor instead.
 func (*WhyResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{29}
+	return file_api_tasks_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *WhyResponse) GetLines() []string {
@@ -2486,6 +2563,7 @@ type ControlRequest struct {
 	Cancelled     bool                   `protobuf:"varint,40,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                    // retry: cancelled jobs too
 	Force         bool                   `protobuf:"varint,41,opt,name=force,proto3" json:"force,omitempty"`                            // rm: even outputs that a dataset is made of
 	LaidOver      *string                `protobuf:"bytes,61,opt,name=laid_over,json=laidOver,proto3,oneof" json:"laid_over,omitempty"` // retry: the object of the bundle that `bundle` was made from, or "". It is refused if that has been replaced.
+	Intent        []byte                 `protobuf:"bytes,90,opt,name=intent,proto3" json:"intent,omitempty"`                           // any digest of what its sender asked for, by which Recall finds it
 	Follows       uint64                 `protobuf:"varint,62,opt,name=follows,proto3" json:"follows,omitempty"`                        // retry of a merge: the merged task's retry whose files `bundle` passes on. It is refused if a later one has others.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2493,7 +2571,7 @@ type ControlRequest struct {
 
 func (x *ControlRequest) Reset() {
 	*x = ControlRequest{}
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2505,7 +2583,7 @@ func (x *ControlRequest) String() string {
 func (*ControlRequest) ProtoMessage() {}
 
 func (x *ControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[30]
+	mi := &file_api_tasks_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2518,7 +2596,7 @@ func (x *ControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRequest.ProtoReflect.Descriptor instead.
 func (*ControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{30}
+	return file_api_tasks_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ControlRequest) GetAction() string {
@@ -2584,6 +2662,13 @@ func (x *ControlRequest) GetLaidOver() string {
 	return ""
 }
 
+func (x *ControlRequest) GetIntent() []byte {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
 func (x *ControlRequest) GetFollows() uint64 {
 	if x != nil {
 		return x.Follows
@@ -2603,7 +2688,7 @@ type ControlResponse struct {
 
 func (x *ControlResponse) Reset() {
 	*x = ControlResponse{}
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2615,7 +2700,7 @@ func (x *ControlResponse) String() string {
 func (*ControlResponse) ProtoMessage() {}
 
 func (x *ControlResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[31]
+	mi := &file_api_tasks_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2628,7 +2713,7 @@ func (x *ControlResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlResponse.ProtoReflect.Descriptor instead.
 func (*ControlResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{31}
+	return file_api_tasks_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ControlResponse) GetChanged() uint32 {
@@ -2670,7 +2755,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2682,7 +2767,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[32]
+	mi := &file_api_tasks_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2695,7 +2780,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{32}
+	return file_api_tasks_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *UsageRequest) GetBy() string {
@@ -2728,7 +2813,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2740,7 +2825,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[33]
+	mi := &file_api_tasks_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2753,7 +2838,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{33}
+	return file_api_tasks_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *UsageResponse) GetRows() []*UsageRow {
@@ -2779,7 +2864,7 @@ type UsageRow struct {
 
 func (x *UsageRow) Reset() {
 	*x = UsageRow{}
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2791,7 +2876,7 @@ func (x *UsageRow) String() string {
 func (*UsageRow) ProtoMessage() {}
 
 func (x *UsageRow) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[34]
+	mi := &file_api_tasks_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2804,7 +2889,7 @@ func (x *UsageRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRow.ProtoReflect.Descriptor instead.
 func (*UsageRow) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{34}
+	return file_api_tasks_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UsageRow) GetName() string {
@@ -2868,7 +2953,7 @@ type VisitsRequest struct {
 
 func (x *VisitsRequest) Reset() {
 	*x = VisitsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2880,7 +2965,7 @@ func (x *VisitsRequest) String() string {
 func (*VisitsRequest) ProtoMessage() {}
 
 func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[35]
+	mi := &file_api_tasks_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2893,7 +2978,7 @@ func (x *VisitsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsRequest.ProtoReflect.Descriptor instead.
 func (*VisitsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{35}
+	return file_api_tasks_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *VisitsRequest) GetSite() string {
@@ -2934,7 +3019,7 @@ type VisitsResponse struct {
 
 func (x *VisitsResponse) Reset() {
 	*x = VisitsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2946,7 +3031,7 @@ func (x *VisitsResponse) String() string {
 func (*VisitsResponse) ProtoMessage() {}
 
 func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[36]
+	mi := &file_api_tasks_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2959,7 +3044,7 @@ func (x *VisitsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitsResponse.ProtoReflect.Descriptor instead.
 func (*VisitsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{36}
+	return file_api_tasks_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *VisitsResponse) GetVisits() []*Visit {
@@ -2989,7 +3074,7 @@ type Visit struct {
 
 func (x *Visit) Reset() {
 	*x = Visit{}
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3001,7 +3086,7 @@ func (x *Visit) String() string {
 func (*Visit) ProtoMessage() {}
 
 func (x *Visit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[37]
+	mi := &file_api_tasks_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3014,7 +3099,7 @@ func (x *Visit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Visit.ProtoReflect.Descriptor instead.
 func (*Visit) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{37}
+	return file_api_tasks_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Visit) GetUser() string {
@@ -3072,7 +3157,7 @@ type AddDatasetRequest struct {
 
 func (x *AddDatasetRequest) Reset() {
 	*x = AddDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3084,7 +3169,7 @@ func (x *AddDatasetRequest) String() string {
 func (*AddDatasetRequest) ProtoMessage() {}
 
 func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[38]
+	mi := &file_api_tasks_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3097,7 +3182,7 @@ func (x *AddDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddDatasetRequest.ProtoReflect.Descriptor instead.
 func (*AddDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{38}
+	return file_api_tasks_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *AddDatasetRequest) GetName() string {
@@ -3184,7 +3269,7 @@ type Dataset struct {
 
 func (x *Dataset) Reset() {
 	*x = Dataset{}
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3196,7 +3281,7 @@ func (x *Dataset) String() string {
 func (*Dataset) ProtoMessage() {}
 
 func (x *Dataset) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[39]
+	mi := &file_api_tasks_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3209,7 +3294,7 @@ func (x *Dataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Dataset.ProtoReflect.Descriptor instead.
 func (*Dataset) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{39}
+	return file_api_tasks_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Dataset) GetName() string {
@@ -3264,7 +3349,7 @@ type RemoveDatasetRequest struct {
 
 func (x *RemoveDatasetRequest) Reset() {
 	*x = RemoveDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3361,7 @@ func (x *RemoveDatasetRequest) String() string {
 func (*RemoveDatasetRequest) ProtoMessage() {}
 
 func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[40]
+	mi := &file_api_tasks_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +3374,7 @@ func (x *RemoveDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDatasetRequest.ProtoReflect.Descriptor instead.
 func (*RemoveDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{40}
+	return file_api_tasks_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RemoveDatasetRequest) GetName() string {
@@ -3315,7 +3400,7 @@ type ListArchiveRequest struct {
 
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3327,7 +3412,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[41]
+	mi := &file_api_tasks_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3340,7 +3425,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{41}
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -3359,7 +3444,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3456,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3469,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -3402,7 +3487,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3414,7 +3499,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3427,7 +3512,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 type ListDatasetsResponse struct {
@@ -3439,7 +3524,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3451,7 +3536,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3464,7 +3549,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -3485,7 +3570,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3497,7 +3582,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3510,7 +3595,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -3546,7 +3631,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3558,7 +3643,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3571,7 +3656,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -3613,7 +3698,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3625,7 +3710,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3638,7 +3723,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -3672,7 +3757,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3684,7 +3769,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3697,7 +3782,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -3725,7 +3810,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3737,7 +3822,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3750,7 +3835,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{49}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -3783,7 +3868,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3795,7 +3880,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3808,7 +3893,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{50}
+	return file_api_tasks_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -3828,7 +3913,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3840,7 +3925,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3853,7 +3938,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{51}
+	return file_api_tasks_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -3880,7 +3965,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3892,7 +3977,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3905,7 +3990,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{52}
+	return file_api_tasks_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -3988,7 +4073,12 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x11UnreserveResponse\"H\n" +
 	"\rSubmitRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
-	"\x04spec\x18\x02 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\"p\n" +
+	"\x04spec\x18\x02 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\"\x8d\x01\n" +
+	"\rRecallRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12%\n" +
+	"\x04spec\x18\x02 \x01(\v2\x11.tess.v1.TaskSpecR\x04spec\x12+\n" +
+	"\x05merge\x18\x03 \x01(\v2\x15.tess.v1.MergeRequestR\x05merge\x12\x16\n" +
+	"\x06intent\x18\x04 \x01(\fR\x06intent\"p\n" +
 	"\x0eSubmitResponse\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x12\n" +
 	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x12\x1a\n" +
@@ -4014,7 +4104,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x1a<\n" +
 	"\x0eWarmBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xa2\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xba\x04\n" +
 	"\fMergeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x16\n" +
@@ -4032,7 +4122,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x13skip_failed_percent\x18) \x01(\x01R\x11skipFailedPercent\x12\x1a\n" +
 	"\bsoftware\x182 \x01(\tR\bsoftware\x12\x12\n" +
 	"\x04text\x18< \x03(\tR\x04text\x12 \n" +
-	"\tlaid_over\x18= \x01(\tH\x00R\blaidOver\x88\x01\x01\x1a6\n" +
+	"\tlaid_over\x18= \x01(\tH\x00R\blaidOver\x88\x01\x01\x12\x16\n" +
+	"\x06intent\x18Z \x01(\fR\x06intent\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
@@ -4169,7 +4260,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x03job\x18\x02 \x01(\rH\x00R\x03job\x88\x01\x01B\x06\n" +
 	"\x04_job\"#\n" +
 	"\vWhyResponse\x12\x14\n" +
-	"\x05lines\x18\x01 \x03(\tR\x05lines\"\xaf\x02\n" +
+	"\x05lines\x18\x01 \x03(\tR\x05lines\"\xc7\x02\n" +
 	"\x0eControlRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -4179,7 +4270,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06bundle\x18\x06 \x01(\v2\x0f.tess.v1.UploadR\x06bundle\x12\x1c\n" +
 	"\tcancelled\x18( \x01(\bR\tcancelled\x12\x14\n" +
 	"\x05force\x18) \x01(\bR\x05force\x12 \n" +
-	"\tlaid_over\x18= \x01(\tH\x00R\blaidOver\x88\x01\x01\x12\x18\n" +
+	"\tlaid_over\x18= \x01(\tH\x00R\blaidOver\x88\x01\x01\x12\x16\n" +
+	"\x06intent\x18Z \x01(\fR\x06intent\x12\x18\n" +
 	"\afollows\x18> \x01(\x04R\afollowsB\f\n" +
 	"\n" +
 	"_laid_over\"~\n" +
@@ -4281,11 +4373,12 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x06hold_s\x18\x02 \x01(\x01R\x05holdS\"D\n" +
 	"\x12TombstonesResponse\x12\x1a\n" +
 	"\bprefixes\x18\x01 \x03(\tR\bprefixes\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\x04R\x04last2\xc4\x05\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last2\xff\x05\n" +
 	"\x05Tasks\x128\n" +
 	"\aReserve\x12\x17.tess.v1.ReserveRequest\x1a\x14.tess.v1.Reservation\x12B\n" +
 	"\tUnreserve\x12\x19.tess.v1.UnreserveRequest\x1a\x1a.tess.v1.UnreserveResponse\x129\n" +
-	"\x06Submit\x12\x16.tess.v1.SubmitRequest\x1a\x17.tess.v1.SubmitResponse\x123\n" +
+	"\x06Submit\x12\x16.tess.v1.SubmitRequest\x1a\x17.tess.v1.SubmitResponse\x129\n" +
+	"\x06Recall\x12\x16.tess.v1.RecallRequest\x1a\x17.tess.v1.SubmitResponse\x123\n" +
 	"\x04Plan\x12\x14.tess.v1.PlanRequest\x1a\x15.tess.v1.PlanResponse\x127\n" +
 	"\x05Merge\x12\x15.tess.v1.MergeRequest\x1a\x17.tess.v1.SubmitResponse\x125\n" +
 	"\x06Status\x12\x16.tess.v1.StatusRequest\x1a\x13.tess.v1.TaskStatus\x12B\n" +
@@ -4323,7 +4416,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 61)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -4334,176 +4427,181 @@ var file_api_tasks_proto_goTypes = []any{
 	(*UnreserveRequest)(nil),     // 6: tess.v1.UnreserveRequest
 	(*UnreserveResponse)(nil),    // 7: tess.v1.UnreserveResponse
 	(*SubmitRequest)(nil),        // 8: tess.v1.SubmitRequest
-	(*SubmitResponse)(nil),       // 9: tess.v1.SubmitResponse
-	(*PlanRequest)(nil),          // 10: tess.v1.PlanRequest
-	(*PlanResponse)(nil),         // 11: tess.v1.PlanResponse
-	(*MergeRequest)(nil),         // 12: tess.v1.MergeRequest
-	(*RehearseRequest)(nil),      // 13: tess.v1.RehearseRequest
-	(*RehearseResponse)(nil),     // 14: tess.v1.RehearseResponse
-	(*StatusRequest)(nil),        // 15: tess.v1.StatusRequest
-	(*TaskStatus)(nil),           // 16: tess.v1.TaskStatus
-	(*ListTasksRequest)(nil),     // 17: tess.v1.ListTasksRequest
-	(*ListTasksResponse)(nil),    // 18: tess.v1.ListTasksResponse
-	(*JobsRequest)(nil),          // 19: tess.v1.JobsRequest
-	(*JobsResponse)(nil),         // 20: tess.v1.JobsResponse
-	(*Job)(nil),                  // 21: tess.v1.Job
-	(*Attempt)(nil),              // 22: tess.v1.Attempt
-	(*ShowRequest)(nil),          // 23: tess.v1.ShowRequest
-	(*ShowResponse)(nil),         // 24: tess.v1.ShowResponse
-	(*Lineage)(nil),              // 25: tess.v1.Lineage
-	(*Code)(nil),                 // 26: tess.v1.Code
-	(*Omission)(nil),             // 27: tess.v1.Omission
-	(*WhyRequest)(nil),           // 28: tess.v1.WhyRequest
-	(*WhyResponse)(nil),          // 29: tess.v1.WhyResponse
-	(*ControlRequest)(nil),       // 30: tess.v1.ControlRequest
-	(*ControlResponse)(nil),      // 31: tess.v1.ControlResponse
-	(*UsageRequest)(nil),         // 32: tess.v1.UsageRequest
-	(*UsageResponse)(nil),        // 33: tess.v1.UsageResponse
-	(*UsageRow)(nil),             // 34: tess.v1.UsageRow
-	(*VisitsRequest)(nil),        // 35: tess.v1.VisitsRequest
-	(*VisitsResponse)(nil),       // 36: tess.v1.VisitsResponse
-	(*Visit)(nil),                // 37: tess.v1.Visit
-	(*AddDatasetRequest)(nil),    // 38: tess.v1.AddDatasetRequest
-	(*Dataset)(nil),              // 39: tess.v1.Dataset
-	(*RemoveDatasetRequest)(nil), // 40: tess.v1.RemoveDatasetRequest
-	(*ListArchiveRequest)(nil),   // 41: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 42: tess.v1.ListArchiveResponse
-	(*ListDatasetsRequest)(nil),  // 43: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 44: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 45: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 46: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 47: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 48: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 49: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 50: tess.v1.SetHashResponse
-	(*TombstonesRequest)(nil),    // 51: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 52: tess.v1.TombstonesResponse
-	nil,                          // 53: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 54: tess.v1.JobSpec.EnvEntry
-	nil,                          // 55: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 56: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 57: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 58: tess.v1.Job.LabelsEntry
-	nil,                          // 59: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 60: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 61: tess.v1.Program
-	(*Needs)(nil),                // 62: tess.v1.Needs
-	(*Stored)(nil),               // 63: tess.v1.Stored
-	(*Manifest)(nil),             // 64: tess.v1.Manifest
-	(*Node)(nil),                 // 65: tess.v1.Node
-	(*Binding)(nil),              // 66: tess.v1.Binding
-	(*Directory)(nil),            // 67: tess.v1.Directory
-	(*AttemptID)(nil),            // 68: tess.v1.AttemptID
-	(Outcome)(0),                 // 69: tess.v1.Outcome
-	(*Usage)(nil),                // 70: tess.v1.Usage
-	(*File)(nil),                 // 71: tess.v1.File
-	(*Input)(nil),                // 72: tess.v1.Input
+	(*RecallRequest)(nil),        // 9: tess.v1.RecallRequest
+	(*SubmitResponse)(nil),       // 10: tess.v1.SubmitResponse
+	(*PlanRequest)(nil),          // 11: tess.v1.PlanRequest
+	(*PlanResponse)(nil),         // 12: tess.v1.PlanResponse
+	(*MergeRequest)(nil),         // 13: tess.v1.MergeRequest
+	(*RehearseRequest)(nil),      // 14: tess.v1.RehearseRequest
+	(*RehearseResponse)(nil),     // 15: tess.v1.RehearseResponse
+	(*StatusRequest)(nil),        // 16: tess.v1.StatusRequest
+	(*TaskStatus)(nil),           // 17: tess.v1.TaskStatus
+	(*ListTasksRequest)(nil),     // 18: tess.v1.ListTasksRequest
+	(*ListTasksResponse)(nil),    // 19: tess.v1.ListTasksResponse
+	(*JobsRequest)(nil),          // 20: tess.v1.JobsRequest
+	(*JobsResponse)(nil),         // 21: tess.v1.JobsResponse
+	(*Job)(nil),                  // 22: tess.v1.Job
+	(*Attempt)(nil),              // 23: tess.v1.Attempt
+	(*ShowRequest)(nil),          // 24: tess.v1.ShowRequest
+	(*ShowResponse)(nil),         // 25: tess.v1.ShowResponse
+	(*Lineage)(nil),              // 26: tess.v1.Lineage
+	(*Code)(nil),                 // 27: tess.v1.Code
+	(*Omission)(nil),             // 28: tess.v1.Omission
+	(*WhyRequest)(nil),           // 29: tess.v1.WhyRequest
+	(*WhyResponse)(nil),          // 30: tess.v1.WhyResponse
+	(*ControlRequest)(nil),       // 31: tess.v1.ControlRequest
+	(*ControlResponse)(nil),      // 32: tess.v1.ControlResponse
+	(*UsageRequest)(nil),         // 33: tess.v1.UsageRequest
+	(*UsageResponse)(nil),        // 34: tess.v1.UsageResponse
+	(*UsageRow)(nil),             // 35: tess.v1.UsageRow
+	(*VisitsRequest)(nil),        // 36: tess.v1.VisitsRequest
+	(*VisitsResponse)(nil),       // 37: tess.v1.VisitsResponse
+	(*Visit)(nil),                // 38: tess.v1.Visit
+	(*AddDatasetRequest)(nil),    // 39: tess.v1.AddDatasetRequest
+	(*Dataset)(nil),              // 40: tess.v1.Dataset
+	(*RemoveDatasetRequest)(nil), // 41: tess.v1.RemoveDatasetRequest
+	(*ListArchiveRequest)(nil),   // 42: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 43: tess.v1.ListArchiveResponse
+	(*ListDatasetsRequest)(nil),  // 44: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 45: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 46: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 47: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 48: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 49: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 50: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 51: tess.v1.SetHashResponse
+	(*TombstonesRequest)(nil),    // 52: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 53: tess.v1.TombstonesResponse
+	nil,                          // 54: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 55: tess.v1.JobSpec.EnvEntry
+	nil,                          // 56: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 57: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 58: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 59: tess.v1.Job.LabelsEntry
+	nil,                          // 60: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 61: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 62: tess.v1.Program
+	(*Needs)(nil),                // 63: tess.v1.Needs
+	(*Stored)(nil),               // 64: tess.v1.Stored
+	(*Manifest)(nil),             // 65: tess.v1.Manifest
+	(*Node)(nil),                 // 66: tess.v1.Node
+	(*Binding)(nil),              // 67: tess.v1.Binding
+	(*Directory)(nil),            // 68: tess.v1.Directory
+	(*AttemptID)(nil),            // 69: tess.v1.AttemptID
+	(Outcome)(0),                 // 70: tess.v1.Outcome
+	(*Usage)(nil),                // 71: tess.v1.Usage
+	(*File)(nil),                 // 72: tess.v1.File
+	(*Input)(nil),                // 73: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	61, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	62, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	62, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	63, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	62, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	53, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	54, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	63, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	64, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	65, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	63, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	54, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	55, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	64, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	65, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	66, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
-	0,  // 13: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	55, // 14: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	66, // 15: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	62, // 16: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
-	3,  // 17: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
-	3,  // 18: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	56, // 19: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	66, // 20: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	67, // 21: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
-	16, // 22: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
-	21, // 23: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	65, // 24: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	57, // 25: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
-	22, // 26: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	58, // 27: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
-	27, // 28: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	68, // 29: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	69, // 30: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	70, // 31: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	63, // 32: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
-	16, // 33: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
-	0,  // 34: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
-	3,  // 35: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	65, // 36: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
-	25, // 37: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
-	26, // 38: tess.v1.Lineage.code:type_name -> tess.v1.Code
-	27, // 39: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	62, // 40: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
-	3,  // 41: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
-	34, // 42: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
-	37, // 43: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	68, // 44: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	71, // 45: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
-	3,  // 46: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	71, // 47: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
-	39, // 48: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
-	39, // 49: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	59, // 50: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	71, // 51: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	72, // 52: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	67, // 53: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	60, // 54: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	4,  // 55: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 56: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	8,  // 57: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	10, // 58: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	12, // 59: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	15, // 60: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	17, // 61: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	19, // 62: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	13, // 63: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	23, // 64: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	28, // 65: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	30, // 66: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	32, // 67: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	35, // 68: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	38, // 69: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	40, // 70: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	41, // 71: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	43, // 72: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	45, // 73: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	47, // 74: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	49, // 75: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	51, // 76: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	5,  // 77: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 78: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	9,  // 79: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	11, // 80: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	9,  // 81: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	16, // 82: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	18, // 83: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	20, // 84: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	14, // 85: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	24, // 86: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	29, // 87: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	31, // 88: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	33, // 89: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	36, // 90: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	39, // 91: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	39, // 92: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	42, // 93: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	44, // 94: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	46, // 95: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	48, // 96: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	50, // 97: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	52, // 98: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	77, // [77:99] is the sub-list for method output_type
-	55, // [55:77] is the sub-list for method input_type
-	55, // [55:55] is the sub-list for extension type_name
-	55, // [55:55] is the sub-list for extension extendee
-	0,  // [0:55] is the sub-list for field type_name
+	0,  // 13: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
+	13, // 14: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
+	0,  // 15: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
+	56, // 16: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	67, // 17: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	63, // 18: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	3,  // 19: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
+	3,  // 20: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
+	57, // 21: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	67, // 22: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	68, // 23: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	17, // 24: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
+	22, // 25: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
+	66, // 26: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	58, // 27: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	23, // 28: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
+	59, // 29: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	28, // 30: tess.v1.Job.skipped:type_name -> tess.v1.Omission
+	69, // 31: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	70, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	71, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	64, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	17, // 35: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
+	0,  // 36: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
+	3,  // 37: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
+	66, // 38: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	26, // 39: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
+	27, // 40: tess.v1.Lineage.code:type_name -> tess.v1.Code
+	28, // 41: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
+	63, // 42: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	3,  // 43: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
+	35, // 44: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
+	38, // 45: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
+	69, // 46: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	72, // 47: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	3,  // 48: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
+	72, // 49: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	40, // 50: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
+	40, // 51: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
+	60, // 52: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	72, // 53: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	73, // 54: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	68, // 55: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	61, // 56: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	4,  // 57: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 58: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	8,  // 59: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	9,  // 60: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	11, // 61: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	13, // 62: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	16, // 63: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	18, // 64: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	20, // 65: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	14, // 66: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	24, // 67: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	29, // 68: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	31, // 69: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	33, // 70: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	36, // 71: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	39, // 72: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	41, // 73: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	42, // 74: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	44, // 75: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	46, // 76: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	48, // 77: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	50, // 78: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	52, // 79: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	5,  // 80: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 81: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	10, // 82: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	10, // 83: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	12, // 84: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	10, // 85: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	17, // 86: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	19, // 87: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	21, // 88: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	15, // 89: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	25, // 90: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	30, // 91: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	32, // 92: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	34, // 93: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	37, // 94: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	40, // 95: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	40, // 96: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	43, // 97: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	45, // 98: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	47, // 99: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	49, // 100: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	51, // 101: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	53, // 102: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	80, // [80:103] is the sub-list for method output_type
+	57, // [57:80] is the sub-list for method input_type
+	57, // [57:57] is the sub-list for extension type_name
+	57, // [57:57] is the sub-list for extension extendee
+	0,  // [0:57] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -4514,18 +4612,18 @@ func file_api_tasks_proto_init() {
 	file_api_common_proto_init()
 	file_api_grid_proto_init()
 	file_api_pilot_proto_init()
-	file_api_tasks_proto_msgTypes[12].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[20].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[21].OneofWrappers = []any{}
 	file_api_tasks_proto_msgTypes[28].OneofWrappers = []any{}
-	file_api_tasks_proto_msgTypes[30].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[29].OneofWrappers = []any{}
+	file_api_tasks_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   61,
+			NumMessages:   62,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -69,11 +69,6 @@ func keyed[R any](key string, call func(key string) (R, error)) (R, error) {
 // Submit uploads the submission's files and submits it. Once it returns nil, the task is durable.
 // If it sends binaries or an image for one CPU architecture, its jobs run only on that.
 func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse, error) {
-	if after := s.Spec.GetAfter(); len(after) > 0 { // the first releases would ignore it, and start the task at once
-		if lineage, err := c.Lineage(ctx, after[0]); lineage == nil {
-			return nil, cmp.Or(err, errors.New("this grid cannot wait for a task until its matchmakers are upgraded"))
-		}
-	}
 	local, err := gather(s.Send, s.Image)
 	if err != nil {
 		return nil, err
@@ -85,6 +80,11 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 	var resp *api.SubmitResponse
 	sender := &sending{Client: c, private: spec.GetPrivate()}
 	err = sender.untilFound(ctx, func() error {
+		if after := spec.GetAfter(); len(after) > 0 { // the first releases would ignore it, and start the task at once
+			if lineage, err := c.Lineage(ctx, after[0]); lineage == nil {
+				return cmp.Or(err, errors.New("this grid cannot wait for a task until its matchmakers are upgraded"))
+			}
+		}
 		bundle, image, err := sender.send(ctx, local, spec.GetSoftware())
 		if err != nil {
 			return err
@@ -95,6 +95,13 @@ func (c *Client) Submit(ctx context.Context, s Submission) (*api.SubmitResponse,
 		})
 		return err
 	})
+	if err != nil {
+		resp, err = c.recall(ctx, s.Key, err, func(req *api.RecallRequest) error {
+			bundle, image, err := describeFiles(ctx, s.Send, s.Image)
+			req.Spec, spec.Bundle, spec.Image = spec, cmp.Or(bundle, spec.GetBundle()), cmp.Or(image, spec.GetImage())
+			return err
+		})
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +137,35 @@ func (c *Client) Plan(ctx context.Context, s Submission) (*api.PlanResponse, err
 // Merge submits a tree of jobs that reduces a task's outputs, once it is done, to one for each dataset and
 // variation. The jobs get that task's files with send laid over them, and its image unless one is named.
 func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
+	intent, err := intentOf(ctx, req.GetKey(), req, send, image)
+	if err != nil {
+		return nil, err
+	}
 	req = proto.CloneOf(req)
+	req.Intent = intent
+	resp, err := c.merge(ctx, proto.CloneOf(req), send, image)
+	if err != nil {
+		resp, err = c.recall(ctx, req.GetKey(), err, func(ask *api.RecallRequest) error {
+			if intent != nil {
+				ask.Intent = intent
+				return nil
+			}
+			local, err := gather(nil, image)
+			if err == nil {
+				ask.Merge = req
+				req.Needs, _ = withArch(req.GetNeeds(), local.arch, local.archFile)
+				req.Image, err = local.image.describe(ctx)
+			}
+			return err
+		})
+	}
+	if resp.GetRepeated() && req.GetSoftware() != "" {
+		resp.Warnings = append(resp.Warnings, c.outdated(ctx, resp.GetTask(), req.GetSoftware())...)
+	}
+	return resp, err
+}
+
+func (c *Client) merge(ctx context.Context, req *api.MergeRequest, send []File, image string) (*api.SubmitResponse, error) {
 	local, over, err := c.gatherMerge(ctx, req, send, image)
 	if err != nil {
 		return nil, err
@@ -150,9 +185,6 @@ func (c *Client) Merge(ctx context.Context, req *api.MergeRequest, send []File, 
 	})
 	if resp.GetRepeated() {
 		sender.giveBack(ctx)
-		if req.GetSoftware() != "" {
-			resp.Warnings = append(resp.Warnings, c.outdated(ctx, resp.GetTask(), req.GetSoftware())...)
-		}
 	} else if err == nil {
 		c.note(over.notes...)
 	}
@@ -185,16 +217,30 @@ func (c *Client) Control(ctx context.Context, req *api.ControlRequest, send []Fi
 	if len(send) == 0 {
 		return c.control(ctx, req)
 	}
+	key := req.GetKey()
+	var err error
+	if req.Intent, err = intentOf(ctx, key, req, send, ""); err != nil {
+		return nil, err
+	}
 	over, err := c.resend(ctx, req.GetTask(), send, nil)
+	if err == nil {
+		var resp *api.ControlResponse
+		if resp, err = c.retryWith(ctx, req, over); err == nil {
+			return resp, nil
+		}
+	}
+	first, err := c.recall(ctx, key, err, func(ask *api.RecallRequest) error { ask.Intent = req.GetIntent(); return nil })
 	if err != nil {
 		return nil, err
 	}
-	return c.retryWith(ctx, req, over)
+	return &api.ControlResponse{Changed: first.GetJobs(), RetryTask: first.GetTask(), Warnings: first.GetWarnings()}, nil
 }
 
 func (c *Client) control(ctx context.Context, req *api.ControlRequest) (*api.ControlResponse, error) {
-	req.Key = cmp.Or(req.GetKey(), NewKey())
-	return c.Tasks.Control(ctx, req)
+	return keyed(req.GetKey(), func(key string) (*api.ControlResponse, error) {
+		req.Key = key
+		return c.Tasks.Control(ctx, req)
+	})
 }
 
 // Status counts a task's jobs by state, following its retries.

@@ -88,6 +88,9 @@ func newControlCommand(action, done, short string, amend amendment) *cobra.Comma
 				}
 			}
 			resp, err := withNotes(cmd, c).Control(cmd.Context(), req, send)
+			if unknown, ok := errors.AsType[*client.UnknownOutcomeError](err); ok { // these commands have no --key
+				err = fmt.Errorf("%w\nIt may have taken effect: see `tess status %d`", unknown.Err, req.GetTask())
+			}
 			failures = append(failures, blameUsage(err))
 			if exitCode(err) == exitLater {
 				break

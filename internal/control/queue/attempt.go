@@ -389,5 +389,9 @@ func (s *step) unblock(u *Unblock) {
 	for _, f := range u.GetFiles() {
 		h.Sizes = append(h.Sizes, f.GetSize())
 	}
-	s.settle(t, u.GetJob(), h, waiting)
+	to := waiting
+	if ByHand(h.GetReason()) {
+		to = held
+	}
+	s.settle(t, u.GetJob(), h, to)
 }

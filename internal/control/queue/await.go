@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"errors"
 	"maps"
 	"slices"
 
@@ -40,11 +41,37 @@ func (q *Queue) dropWaiter(t *task) {
 func (q *Queue) Awaiting() []uint64 {
 	q.mu.Lock()
 	defer q.mu.Unlock()
+	return q.awaitingTasks()
+}
+
+func (q *Queue) awaitingTasks() []uint64 {
 	all := map[uint64]bool{}
 	for _, waiters := range q.waiters {
 		maps.Copy(all, waiters)
 	}
-	return slices.Collect(maps.Keys(all))
+	return slices.Sorted(maps.Keys(all))
+}
+
+// RoomToStart returns the limits under which an unplanned task may start with so many jobs, or why it may not.
+// Jobs that await other tasks do not count, since they may be waiting for this one.
+func (q *Queue) RoomToStart(user string, jobs uint32, s *api.Settings) (all, perUser uint64, err error) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	all, perUser = s.GetMaxQueued(), s.GetMaxQueuedPerUser()
+	info := &Info{User: user, Total: jobs}
+	if err := q.checkRoom(info, all, perUser); !errors.Is(err, record.ErrFull) {
+		return all, perUser, err
+	}
+	for _, id := range q.awaitingTasks() {
+		t := q.open[id]
+		if all > 0 {
+			all += uint64(t.progress.awaiting())
+		}
+		if perUser > 0 && t.User == user {
+			perUser += uint64(t.progress.awaiting())
+		}
+	}
+	return all, perUser, q.checkRoom(info, all, perUser)
 }
 
 // announce tells that a task may have settled or be able to start, and with it those that follow it.
@@ -72,6 +99,27 @@ func (s *step) stranded(t *task) bool {
 	w, err := NewStatuses(s.Batch).Wait(t.ID, t.progress)
 	s.Check(err)
 	return w.Held
+}
+
+// timeHolds notes since when each task that awaits others has been held, and fails those that have been for too long.
+func (s *step) timeHolds(c *Sweep) {
+	statuses := NewStatuses(s.Batch)
+	for _, id := range s.awaitingTasks() {
+		t := s.open[id]
+		p := t.progress
+		w, err := statuses.Wait(id, p)
+		s.Check(err)
+		switch noted := p.GetStrandedAge() != 0; {
+		case w.Held && !noted:
+			p.StrandedAge = s.age + c.GetElapsedMs()
+			s.touch(t)
+		case !w.Held && noted:
+			p.StrandedAge = 0
+			s.touch(t)
+		case w.Held && c.GetMaxWaitMs() > 0 && s.age-max(p.GetStrandedAge(), p.GetSinceAge()) >= c.GetMaxWaitMs():
+			s.moveAll(t, failed, blocked)
+		}
+	}
 }
 
 // start changes nothing in a task that has started or ended.
@@ -102,7 +150,8 @@ func (s *step) start(c *Start) error {
 		return nil
 	}
 	s.dropWaiter(t)
-	t.progress.Awaits = nil
+	t.progress.Awaits, t.progress.StrandedAge = nil, 0
+	holds := s.heldByHand(t)
 	if info.GetUnplanned() {
 		if c.GetNewBundle() {
 			c.Info.Bundle = s.claim(c.GetInfo().GetSpec().GetBundle())
@@ -115,6 +164,9 @@ func (s *step) start(c *Start) error {
 		s.arrange(t, c.GetSeal())
 	} else {
 		s.moveAll(t, waiting, blocked)
+	}
+	for _, h := range holds {
+		s.holdNew(t, h.job, h.reason)
 	}
 	info.Awaits = nil
 	s.Put(infoKey(t.ID), info)

@@ -13,9 +13,6 @@ import (
 	"example.org/tess/internal/control/record"
 )
 
-// HeldBy starts the reason for a hold that a person has asked for.
-const HeldBy = "held by "
-
 func (c *Control) keyed() record.Key {
 	digest := sha256.Sum256(fmt.Appendf(nil, "%d %v %q %q", c.GetAction(), c.GetJobs(), c.GetBy(), c.GetKey()))
 	return append(controlKeys(c.GetTask()), digest[:16]...)
@@ -75,6 +72,10 @@ func (s *step) controlJob(t *task, job uint32, at phase, c *Control) bool {
 		to, reason = cancelled, "cancelled by "+c.GetBy()
 	case c.GetAction() == Control_ACTION_HOLD && (at == waiting || at == running):
 		to, reason = held, HeldBy+c.GetBy()
+	case c.GetAction() == Control_ACTION_HOLD && (at == blocked || at == held) && c.GetLasting():
+		return !ByHand(t.progress.GetHold()) && s.noteHold(t, job, HeldBy+c.GetBy())
+	case c.GetAction() == Control_ACTION_RELEASE && at == blocked && c.GetLasting():
+		return s.noteHold(t, job, "")
 	case c.GetAction() == Control_ACTION_RELEASE && at == held:
 		// One job may be let out of a held task, to try it.
 		defer func(hold string) { t.progress.Hold = hold }(t.progress.GetHold())
@@ -95,14 +96,21 @@ func (s *step) controlTask(t *task, c *Control) (changed uint32) {
 		if c.GetSettlesRules() && t.progress.HeldForRules() {
 			s.settleRules(t)
 		}
+		var stillBlocked uint32
+		if c.GetLasting() {
+			stillBlocked = s.liftHolds(t)
+		}
 		changed = s.moveAll(t, waiting, held)
 		if changed > 0 || t.progress.GetHold() != "" {
-			changed += t.progress.awaiting()
+			stillBlocked = max(stillBlocked, t.progress.awaiting())
 			t.progress.Hold, t.progress.Trusted = "", true
 			s.restartWait(t)
 			s.feed.add(Change{Kind: TaskRunnable, Task: t.Task, Waiting: t.progress.GetWaiting()})
 		}
-		return changed
+		return changed + stillBlocked
+	}
+	if hold := t.progress.GetHold(); c.GetAction() == Control_ACTION_HOLD && c.GetLasting() && hold != "" && !ByHand(hold) {
+		changed, t.progress.Hold = t.progress.GetHeld(), "" // the person's hold takes its place
 	}
 	for _, job := range slices.Sorted(maps.Keys(t.live)) {
 		s.controlJob(t, job, running, c)
@@ -162,6 +170,9 @@ func (s *step) remove(c *Control, p *Progress, chain []uint64) (uint32, error) {
 		jobs := p.GetCommitted() + p.GetFailed() + p.GetCancelled()
 		for _, id := range chain {
 			s.removeTask(id)
+			if !c.GetLasting() {
+				s.DeleteAll(controlKeys(id))
+			}
 			if c.GetRecorded() {
 				catalog.MarkDeleted(&s.Txn, &catalog.Tombstoned{Objects: api.TaskObjects(id), Source: c.GetTask()})
 			}
@@ -198,7 +209,7 @@ func (s *step) checkUnread(what string, reads func(*task) bool) error {
 	return nil
 }
 
-// removeTask leaves only the task's key, so that a late repeat of its submission still runs nothing.
+// removeTask leaves only the task's keys, so that a late repeat of a request gets the first answer.
 func (s *step) removeTask(id uint64) {
 	info := &Info{}
 	s.Get(infoKey(id), info)
@@ -213,7 +224,6 @@ func (s *step) removeTask(id uint64) {
 	s.Delete(listKeys("").U64(^id))
 	s.DeleteAll(plansKey(id))
 	s.DeleteAll(changingKeys(id))
-	s.DeleteAll(controlKeys(id))
 }
 
 func (s *step) removeJob(id uint64, job uint32) bool {

@@ -47,6 +47,8 @@ func (c *Command) past04() bool {
 // past05 reports whether release 0.5 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past05() bool {
 	return c.GetRefusal() != nil || c.GetControl().GetSettlesRules() || c.GetStart().GetNewBundle() ||
+		c.GetControl().GetLasting() || c.GetSweep().GetTimesHolds() || c.GetSubmit().GetSeal().GetKeepsJobHolds() ||
+		len(c.GetSubmit().GetInfo().GetIntent()) > 0 ||
 		len(c.GetSubmit().GetInfo().GetHiddenFrom()) > 0
 }
 

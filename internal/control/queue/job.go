@@ -131,7 +131,12 @@ func (v *View) reason(at phase, h *History) string {
 			return h.GetReason()
 		}
 		return "its task was cancelled"
+	case blocked:
+		return h.GetReason()
 	case failed:
+		if ByHand(h.GetReason()) {
+			return waitedTooLong
+		}
 		return cmp.Or(h.GetReason(), waitedTooLong)
 	default:
 		return ""

@@ -1166,9 +1166,10 @@ func (x *Page) GetPlans() []byte {
 
 type Seal struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
-	Absent        []byte                 `protobuf:"bytes,1,opt,name=absent,proto3" json:"absent,omitempty"`   // bit j: the task has no job j
-	Blocked       []byte                 `protobuf:"bytes,2,opt,name=blocked,proto3" json:"blocked,omitempty"` // bit j: job j waits for its parts
-	Held          []byte                 `protobuf:"bytes,40,opt,name=held,proto3" json:"held,omitempty"`      // bit j: a retry takes job j over, and it stays held
+	Absent        []byte                 `protobuf:"bytes,1,opt,name=absent,proto3" json:"absent,omitempty"`                                        // bit j: the task has no job j
+	Blocked       []byte                 `protobuf:"bytes,2,opt,name=blocked,proto3" json:"blocked,omitempty"`                                      // bit j: job j waits for its parts
+	Held          []byte                 `protobuf:"bytes,40,opt,name=held,proto3" json:"held,omitempty"`                                           // bit j: a retry takes job j over, and it stays held
+	KeepsJobHolds bool                   `protobuf:"varint,80,opt,name=keeps_job_holds,json=keepsJobHolds,proto3" json:"keeps_job_holds,omitempty"` // so does one that is blocked here, and a hold that the grid put on its task is dropped
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1222,6 +1223,13 @@ func (x *Seal) GetHeld() []byte {
 		return x.Held
 	}
 	return nil
+}
+
+func (x *Seal) GetKeepsJobHolds() bool {
+	if x != nil {
+		return x.KeepsJobHolds
+	}
+	return false
 }
 
 // Plan is what one job has of its own. A job with nothing has no plan.
@@ -1382,6 +1390,7 @@ type Info struct {
 	BorrowsFiles    bool                   `protobuf:"varint,85,opt,name=borrows_files,json=borrowsFiles,proto3" json:"borrows_files,omitempty"`                                                                                  // a merge with none of its own: it starts with those that its source has by then
 	FilesSince      uint64                 `protobuf:"varint,86,opt,name=files_since,json=filesSince,proto3" json:"files_since,omitempty"`                                                                                        // the retry that brought those, if they changed while it waited
 	HiddenFrom      []string               `protobuf:"bytes,70,rep,name=hidden_from,json=hiddenFrom,proto3" json:"hidden_from,omitempty"`                                                                                         // of a merge: those of its groups that may not see its source
+	Intent          []byte                 `protobuf:"bytes,90,opt,name=intent,proto3" json:"intent,omitempty"`                                                                                                                   // as in Keyed
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1626,6 +1635,13 @@ func (x *Info) GetHiddenFrom() []string {
 	return nil
 }
 
+func (x *Info) GetIntent() []byte {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
+}
+
 // Progress is the part of a task that changes.
 type Progress struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
@@ -1658,8 +1674,9 @@ type Progress struct {
 	Awaits          []uint64               `protobuf:"varint,41,rep,packed,name=awaits,proto3" json:"awaits,omitempty"` // these three repeat Info too
 	MaySkip         uint32                 `protobuf:"varint,42,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`
 	RerunsCancelled uint32                 `protobuf:"varint,43,opt,name=reruns_cancelled,json=rerunsCancelled,proto3" json:"reruns_cancelled,omitempty"`
-	Skipped         uint32                 `protobuf:"varint,44,opt,name=skipped,proto3" json:"skipped,omitempty"` // steps that its committed jobs left out
-	Added           uint32                 `protobuf:"varint,45,opt,name=added,proto3" json:"added,omitempty"`     // jobs that it gained when it started
+	Skipped         uint32                 `protobuf:"varint,44,opt,name=skipped,proto3" json:"skipped,omitempty"`                            // steps that its committed jobs left out
+	Added           uint32                 `protobuf:"varint,45,opt,name=added,proto3" json:"added,omitempty"`                                // jobs that it gained when it started
+	StrandedAge     int64                  `protobuf:"varint,90,opt,name=stranded_age,json=strandedAge,proto3" json:"stranded_age,omitempty"` // while it awaits others: since when every sweep has found it held, or 0
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1907,6 +1924,13 @@ func (x *Progress) GetSkipped() uint32 {
 func (x *Progress) GetAdded() uint32 {
 	if x != nil {
 		return x.Added
+	}
+	return 0
+}
+
+func (x *Progress) GetStrandedAge() int64 {
+	if x != nil {
+		return x.StrandedAge
 	}
 	return 0
 }
@@ -2232,6 +2256,7 @@ type Control struct {
 	Key           string                 `protobuf:"bytes,5,opt,name=key,proto3" json:"key,omitempty"`
 	Recorded      bool                   `protobuf:"varint,40,opt,name=recorded,proto3" json:"recorded,omitempty"`                             // its key is kept even if it changes nothing, and a removal of jobs is counted
 	SettlesRules  bool                   `protobuf:"varint,80,opt,name=settles_rules,json=settlesRules,proto3" json:"settles_rules,omitempty"` // a release of a task that is held with UnknownRules gives it today's rules
+	Lasting       bool                   `protobuf:"varint,81,opt,name=lasting,proto3" json:"lasting,omitempty"`                               // a hold outlasts a job's wait and the grid's own holds, until a release; a removal keeps the keys of earlier actions
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2311,6 +2336,13 @@ func (x *Control) GetRecorded() bool {
 func (x *Control) GetSettlesRules() bool {
 	if x != nil {
 		return x.SettlesRules
+	}
+	return false
+}
+
+func (x *Control) GetLasting() bool {
+	if x != nil {
+		return x.Lasting
 	}
 	return false
 }
@@ -2937,7 +2969,8 @@ func (x *Unblock) GetFailure() string {
 type Sweep struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	MaxWaitMs     int64                  `protobuf:"varint,1,opt,name=max_wait_ms,json=maxWaitMs,proto3" json:"max_wait_ms,omitempty"`
-	ElapsedMs     int64                  `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"` // since this leader's last sweep, by its monotonic clock
+	ElapsedMs     int64                  `protobuf:"varint,2,opt,name=elapsed_ms,json=elapsedMs,proto3" json:"elapsed_ms,omitempty"`     // since this leader's last sweep, by its monotonic clock
+	TimesHolds    bool                   `protobuf:"varint,80,opt,name=times_holds,json=timesHolds,proto3" json:"times_holds,omitempty"` // a task that awaits others fails by how long it has been held, not by how long it has waited
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2984,6 +3017,13 @@ func (x *Sweep) GetElapsedMs() int64 {
 		return x.ElapsedMs
 	}
 	return 0
+}
+
+func (x *Sweep) GetTimesHolds() bool {
+	if x != nil {
+		return x.TimesHolds
+	}
+	return false
 }
 
 // TrimTombstones forgets tombstones that a later one covers.
@@ -3527,6 +3567,7 @@ type Keyed struct {
 	Task          uint64                 `protobuf:"varint,1,opt,name=task,proto3" json:"task,omitempty"`
 	Digest        []byte                 `protobuf:"bytes,2,opt,name=digest,proto3" json:"digest,omitempty"`
 	Total         uint32                 `protobuf:"varint,3,opt,name=total,proto3" json:"total,omitempty"`
+	Intent        []byte                 `protobuf:"bytes,80,opt,name=intent,proto3" json:"intent,omitempty"` // the client's digest of a request whose bundle also has another task's files, which may change or go
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3580,6 +3621,13 @@ func (x *Keyed) GetTotal() uint32 {
 		return x.Total
 	}
 	return 0
+}
+
+func (x *Keyed) GetIntent() []byte {
+	if x != nil {
+		return x.Intent
+	}
+	return nil
 }
 
 // Refusal is the final answer to a request that had a key. It is both the command and the record.
@@ -3837,11 +3885,12 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\"0\n" +
 	"\x04Page\x12\x12\n" +
 	"\x04last\x18\x01 \x01(\rR\x04last\x12\x14\n" +
-	"\x05plans\x18\x02 \x01(\fR\x05plans\"L\n" +
+	"\x05plans\x18\x02 \x01(\fR\x05plans\"t\n" +
 	"\x04Seal\x12\x16\n" +
 	"\x06absent\x18\x01 \x01(\fR\x06absent\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\fR\ablocked\x12\x12\n" +
-	"\x04held\x18( \x01(\fR\x04held\"\xc2\x03\n" +
+	"\x04held\x18( \x01(\fR\x04held\x12&\n" +
+	"\x0fkeeps_job_holds\x18P \x01(\bR\rkeepsJobHolds\"\xc2\x03\n" +
 	"\x04Plan\x12\x10\n" +
 	"\x03job\x18\x01 \x01(\rR\x03job\x12\x14\n" +
 	"\x05files\x18\x02 \x03(\x04R\x05files\x12\x14\n" +
@@ -3860,7 +3909,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc8\a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe0\a\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -3895,10 +3944,11 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\vfiles_since\x18V \x01(\x04R\n" +
 	"filesSince\x12\x1f\n" +
 	"\vhidden_from\x18F \x03(\tR\n" +
-	"hiddenFrom\x1aA\n" +
+	"hiddenFrom\x12\x16\n" +
+	"\x06intent\x18Z \x01(\fR\x06intent\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\x87\a\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xaa\a\n" +
 	"\bProgress\x12\x18\n" +
 	"\awaiting\x18\x01 \x01(\rR\awaiting\x12\x18\n" +
 	"\ablocked\x18\x02 \x01(\rR\ablocked\x12\x18\n" +
@@ -3932,7 +3982,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\bmay_skip\x18* \x01(\rR\amaySkip\x12)\n" +
 	"\x10reruns_cancelled\x18+ \x01(\rR\x0frerunsCancelled\x12\x18\n" +
 	"\askipped\x18, \x01(\rR\askipped\x12\x14\n" +
-	"\x05added\x18- \x01(\rR\x05added\"P\n" +
+	"\x05added\x18- \x01(\rR\x05added\x12!\n" +
+	"\fstranded_age\x18Z \x01(\x03R\vstrandedAge\"P\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
 	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xd9\x04\n" +
@@ -3965,7 +4016,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
 	"\x04live\x18\x02 \x01(\bR\x04live\x12!\n" +
 	"\x04part\x18\x03 \x01(\v2\r.tess.v1.PartR\x04part\x12.\n" +
-	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xb8\x02\n" +
+	"\x06counts\x18\x04 \x01(\v2\x16.tess.queue.v1.HistoryR\x06counts\"\xd2\x02\n" +
 	"\aControl\x125\n" +
 	"\x06action\x18\x01 \x01(\x0e2\x1d.tess.queue.v1.Control.ActionR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -3973,7 +4024,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x02by\x18\x04 \x01(\tR\x02by\x12\x10\n" +
 	"\x03key\x18\x05 \x01(\tR\x03key\x12\x1a\n" +
 	"\brecorded\x18( \x01(\bR\brecorded\x12#\n" +
-	"\rsettles_rules\x18P \x01(\bR\fsettlesRules\"k\n" +
+	"\rsettles_rules\x18P \x01(\bR\fsettlesRules\x12\x18\n" +
+	"\alasting\x18Q \x01(\bR\alasting\"k\n" +
 	"\x06Action\x12\x16\n" +
 	"\x12ACTION_UNSPECIFIED\x10\x00\x12\x11\n" +
 	"\rACTION_CANCEL\x10\x01\x12\x0f\n" +
@@ -4025,11 +4077,13 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12#\n" +
 	"\x05files\x18\x03 \x03(\v2\r.tess.v1.FileR\x05files\x12\x18\n" +
-	"\afailure\x18\x04 \x01(\tR\afailure\"F\n" +
+	"\afailure\x18\x04 \x01(\tR\afailure\"g\n" +
 	"\x05Sweep\x12\x1e\n" +
 	"\vmax_wait_ms\x18\x01 \x01(\x03R\tmaxWaitMs\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"*\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\x12\x1f\n" +
+	"\vtimes_holds\x18P \x01(\bR\n" +
+	"timesHolds\"*\n" +
 	"\x0eTrimTombstones\x12\x18\n" +
 	"\anumbers\x18\x01 \x03(\x04R\anumbers\"E\n" +
 	"\bRestored\x12\x1a\n" +
@@ -4070,11 +4124,12 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05weeks\x18\a \x03(\rR\x05weeks\x12%\n" +
 	"\x0evisit_archives\x18\x1e \x01(\x04R\rvisitArchives\x12*\n" +
 	"\x11visits_closed_age\x18\x1f \x01(\x03R\x0fvisitsClosedAge\x12%\n" +
-	"\x0eusage_archives\x18F \x01(\x04R\rusageArchives\"I\n" +
+	"\x0eusage_archives\x18F \x01(\x04R\rusageArchives\"a\n" +
 	"\x05Keyed\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x16\n" +
 	"\x06digest\x18\x02 \x01(\fR\x06digest\x12\x14\n" +
-	"\x05total\x18\x03 \x01(\rR\x05total\"e\n" +
+	"\x05total\x18\x03 \x01(\rR\x05total\x12\x16\n" +
+	"\x06intent\x18P \x01(\fR\x06intent\"e\n" +
 	"\aRefusal\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x18\n" +
 	"\arequest\x18\x02 \x01(\fR\arequest\x12\x12\n" +

@@ -197,7 +197,7 @@ func (s *step) seal(id uint64, info *Info, seal *Seal) {
 	s.Set(listKeys("").U64(^id), nil)
 	s.Set(waitTimer.key(s.age, id), nil)
 	if info.GetKey() != "" {
-		s.Put(info.keyed(), &Keyed{Task: id, Digest: info.GetDigest(), Total: info.GetTotal()})
+		s.Put(info.keyed(), &Keyed{Task: id, Digest: info.GetDigest(), Total: info.GetTotal(), Intent: info.GetIntent()})
 	}
 	overtaken := s.overtaken(info, seal)
 	if info.GetRetryOf() != 0 {
@@ -260,14 +260,16 @@ func (s *step) takeOver(t *task, seal *Seal, jobs []openJob) {
 	cancel := &Control{Action: Control_ACTION_CANCEL, By: fmt.Sprint("retry ", t.ID)}
 	for _, old := range jobs {
 		hold := old.task.progress.GetHold()
+		if seal.GetKeepsJobHolds() && !ByHand(hold) {
+			hold = ""
+		}
 		if Bits(seal.GetHeld()).has(old.job) {
 			t.progress.Hold = cmp.Or(t.progress.GetHold(), hold)
-			switch {
-			case t.states[old.job].phase() != waiting:
-			case hold != "":
+			switch waits := t.states[old.job].phase() == waiting; {
+			case hold != "" && waits:
 				s.move(t, old.job, held)
-			default:
-				s.store(t, old.job, &History{Reason: s.history(old.task, old.job).GetReason()}, held)
+			case hold == "" && (waits || seal.GetKeepsJobHolds()):
+				s.holdNew(t, old.job, s.history(old.task, old.job).GetReason())
 			}
 		}
 		if at := old.task.states[old.job].phase(); at == waiting || at == running {

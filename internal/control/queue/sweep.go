@@ -35,7 +35,10 @@ func (s *step) sweep(c *Sweep) (more bool) {
 		s.Get(infoKey(id), info)
 		s.dropDraft(id, info)
 	})
-	each(waitTimer, c.GetMaxWaitMs(), func(id uint64) { s.expire(s.open[id], c.GetMaxWaitMs()) })
+	each(waitTimer, c.GetMaxWaitMs(), func(id uint64) { s.expire(s.open[id], c) })
+	if c.GetTimesHolds() && c.GetElapsedMs() > 0 {
+		s.timeHolds(c)
+	}
 	s.counters.Age += c.GetElapsedMs()
 	return more
 }
@@ -50,10 +53,10 @@ func (s *step) timers(t timer, end record.Key, limit int) (ids []uint64) {
 }
 
 // expire fails the jobs that have waited or been held for too long, and sets the timer for the next that will have.
-func (s *step) expire(t *task, maxWaitMs int64) {
-	p := t.progress
+func (s *step) expire(t *task, c *Sweep) {
+	p, maxWaitMs := t.progress, c.GetMaxWaitMs()
 	oldest, failedBefore := s.age, p.GetFailed()
-	if len(p.GetAwaits()) > 0 && s.age-p.GetSinceAge() >= maxWaitMs && s.stranded(t) {
+	if !c.GetTimesHolds() && len(p.GetAwaits()) > 0 && s.age-p.GetSinceAge() >= maxWaitMs && s.stranded(t) {
 		s.moveAll(t, failed, blocked)
 	}
 	for job, st := range t.states {

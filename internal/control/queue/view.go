@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -70,6 +71,15 @@ func Earlier(r pebble.Reader, user, key string, digest []byte) (Result, error) {
 		return Result{}, err
 	}
 	return k.answer(key, digest), nil
+}
+
+// Intended is the answer to a user's request that had this key and intent. It is zero if there was none.
+func Intended(r pebble.Reader, user, key string, intent []byte) (Result, error) {
+	var k Keyed
+	if found, err := record.Get(r, keyedKey(user, key), &k); !found || len(intent) == 0 || !bytes.Equal(k.GetIntent(), intent) {
+		return Result{}, err
+	}
+	return k.answer(key, k.GetDigest()), nil
 }
 
 func (v *View) state(job uint32) (st state, err error) {

@@ -3,6 +3,7 @@ package userapi
 import (
 	"cmp"
 	"context"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2"
 
@@ -31,7 +32,8 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	}
 	caller := auth.Caller(ctx)
 	c := &queue.Control{Action: action, Task: req.GetTask(), Jobs: req.GetJobs(), By: caller.GetName(), Key: req.GetKey(), Recorded: svc.Known(queue.Chains)}
-	c.SettlesRules = action == queue.Control_ACTION_RELEASE && svc.Known(queue.Safeguards)
+	c.Lasting = action != queue.Control_ACTION_CANCEL && svc.Known(queue.Safeguards)
+	c.SettlesRules = action == queue.Control_ACTION_RELEASE && c.GetLasting()
 	if action == queue.Control_ACTION_REMOVE {
 		unlock, err := svc.outputs.lock(ctx, req.GetTask())
 		if err != nil {
@@ -45,7 +47,9 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 			return &api.ControlResponse{Changed: changed}, err
 		}
 		chain, err := queue.ReadChain(r, req.GetTask())
-		if err != nil {
+		if req.GetAction() == "retry" && errors.Is(err, record.ErrNotFound) {
+			return repeatedRetry(ctx, r, req, err)
+		} else if err != nil {
 			return nil, err
 		}
 		v := chain[0]
@@ -53,8 +57,14 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 			return nil, record.Refuse(record.ErrDenied, "task %d is another user's", v.ID)
 		}
 		for _, job := range req.GetJobs() {
-			if _, state, err := chain.Find(job); state == "" {
+			at, state, err := chain.Find(job)
+			if state == "" {
 				return nil, cmp.Or(err, record.Refuse(record.ErrNotFound, "task %d has no job %d; jobs count from 0", v.ID, job))
+			}
+			if action == queue.Control_ACTION_HOLD && !c.GetLasting() {
+				if err := checkUnblocked(at, job); err != nil {
+					return nil, err
+				}
 			}
 		}
 		if action == queue.Control_ACTION_REMOVE {
@@ -70,4 +80,13 @@ func (svc *Service) Control(ctx context.Context, req *api.ControlRequest) (*api.
 	}
 	result, err := svc.propose(ctx, &queue.Command{Kind: &queue.Command_Control{Control: c}})
 	return &api.ControlResponse{Changed: result.Count, Warnings: warnings}, err
+}
+
+// checkUnblocked refuses a hold that matchmakers of release 0.5 would drop.
+func checkUnblocked(v *queue.View, job uint32) error {
+	j, err := v.Job(job)
+	if err == nil && j.Blocked {
+		return record.Refuse(record.ErrTooEarly, "job %d waits for others, and cannot be held alone until every matchmaker is upgraded: hold its whole task", job)
+	}
+	return err
 }

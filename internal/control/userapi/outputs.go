@@ -181,9 +181,9 @@ func (svc *Service) listOutputs(ctx context.Context, req *api.AddDatasetRequest,
 
 // Merge implements api.TasksHandler.
 func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.SubmitResponse, error) {
-	laidOver := req.LaidOver
-	req.LaidOver = nil // a repeat may be laid over later files
-	digest, err := svc.identify(req, req.GetBundle(), req.GetImage())
+	laidOver, intent := req.LaidOver, req.GetIntent()
+	req.LaidOver, req.Intent = nil, nil // a repeat may be laid over later files
+	digest, err := svc.identify(ctx, req.GetKey(), req, req.GetBundle(), req.GetImage())
 	if err != nil {
 		return nil, err
 	}
@@ -202,7 +202,7 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 		if err != nil {
 			return err
 		}
-		if err := checkLaidOver(source, laidOver); err != nil {
+		if err := cmp.Or(checkLaidOver(source, laidOver), svc.noteIntent(t, intent)); err != nil {
 			return err
 		}
 		if t.info.Spec, err = split.MergeSpec(req, source[len(source)-1].Info.GetSpec()); err != nil {
@@ -226,6 +226,9 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 		warnings = t.info.GetWarnings()
 		return svc.planTree(ctx, t)
 	})
+	if err == nil && result.Repeat {
+		warnings, err = svc.firstWarnings(result.ID)
+	}
 	return &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}, err
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strings"
 
 	"github.com/cockroachdb/pebble/v2"
 	"google.golang.org/protobuf/proto"
@@ -22,9 +21,9 @@ const anyArch = api.ArchTag + "any"
 
 // retry submits some of a task's jobs again, under the same numbers, as a task of its owner.
 func (svc *Service) retry(ctx context.Context, req *api.ControlRequest) (*api.ControlResponse, error) {
-	laidOver := req.LaidOver
-	req.LaidOver = nil // a repeat is laid over the first one's files
-	digest, err := svc.identify(req, req.GetBundle())
+	laidOver, intent := req.LaidOver, req.GetIntent()
+	req.LaidOver, req.Intent = nil, nil // a repeat is laid over the first one's files
+	digest, err := svc.identify(ctx, req.GetKey(), req, req.GetBundle())
 	if err = cmp.Or(err, split.CheckNeeds(req.GetNeeds())); err != nil {
 		return nil, err
 	}
@@ -47,12 +46,18 @@ func (svc *Service) retry(ctx context.Context, req *api.ControlRequest) (*api.Co
 			return err
 		}
 		p := &retryPlan{draft: t, req: req, named: named, asked: slices.Sorted(slices.Values(req.GetJobs()))}
-		err = p.plan(chain)
+		p.keepsJobHolds = svc.Known(queue.Safeguards)
+		err = cmp.Or(svc.noteIntent(t, intent), p.plan(chain))
+		t.seal.KeepsJobHolds = p.keepsJobHolds && p.stayHeld > 0
 		if p.stayHeld > 0 {
 			warnings = []string{fmt.Sprintf("%s still held, until `tess release %d`", jobsAre(p.stayHeld), chain[0].ID)}
 		}
+		t.info.Warnings = warnings
 		return err
 	})
+	if err == nil && result.Repeat {
+		warnings, err = svc.firstWarnings(result.ID)
+	}
 	resp := &api.ControlResponse{Changed: result.Count, RetryTask: result.ID, Warnings: warnings}
 	if err == nil && laidOver != nil {
 		err = svc.Log.View(func(r pebble.Reader) (err error) {
@@ -99,6 +104,8 @@ type retryPlan struct {
 	named    *queue.View
 	asked    []uint32
 	stayHeld uint32
+
+	keepsJobHolds bool // every member knows that field of a seal
 }
 
 func (p *retryPlan) plan(chain queue.Chain) error {
@@ -115,7 +122,7 @@ func (p *retryPlan) plan(chain queue.Chain) error {
 	state := queue.Failed
 	for _, v := range chain {
 		info.MaySkip = max(info.GetMaySkip(), v.Info.GetMaySkip())
-		if p.req.GetCancelled() || p.amends() && (v.Progress.GetHeld() > 0 || v.Progress.GetHold() != "" || len(v.Progress.GetAwaits()) > 0) {
+		if p.req.GetCancelled() || p.amends() && (v.Progress.GetHeld()+v.Progress.GetBlocked() > 0 || v.Progress.GetHold() != "") {
 			state = ""
 		}
 	}
@@ -157,9 +164,13 @@ func (p *retryPlan) consider(v *queue.View, job uint32) error {
 	}
 	state, err := v.State(job)
 	hold := v.Progress.GetHold()
-	held := state == queue.Held || hold != ""
+	if err != nil || state == queue.Committed {
+		return err
+	}
+	byHand, err := v.HeldByHand(job)
+	held := state == queue.Held || hold != "" || byHand
 	switch {
-	case err != nil || state == queue.Committed:
+	case err != nil:
 		return err
 	case state == queue.Failed:
 	case state == queue.Cancelled && p.req.GetCancelled():
@@ -167,7 +178,7 @@ func (p *retryPlan) consider(v *queue.View, job uint32) error {
 	case state != queue.Cancelled && p.amends() && (held || len(v.Progress.GetAwaits()) > 0):
 		p.info.RerunsCancelled++
 		p.info.TakesOver++
-		if held && (hold == "" || strings.HasPrefix(hold, queue.HeldBy)) { // what a person has held is theirs to release
+		if held && (hold == "" || queue.ByHand(hold) || byHand && p.keepsJobHolds) { // what a person has held is theirs to release
 			(*queue.Bits)(&p.seal.Held).Add(job)
 			p.stayHeld++
 		}

@@ -87,7 +87,7 @@ func (svc *Service) start(ctx context.Context, task uint64) error {
 		err = svc.splitOutputs(ctx, t, sources)
 	}
 	if err == nil && ready && t.info.GetUnplanned() {
-		err = svc.Queue.CheckRoom(t.info.GetUser(), t.info.GetTotal()-1, svc.settings())
+		t.maxQueued, t.maxQueuedPerUser, err = svc.Queue.RoomToStart(t.info.GetUser(), t.info.GetTotal(), svc.settings())
 	}
 	switch {
 	case ready && record.IsRefusal(err) && !errors.Is(err, record.ErrFull):
@@ -151,9 +151,8 @@ func (svc *Service) splitOutputs(ctx context.Context, t *draft, sources []*resul
 }
 
 func (svc *Service) logStart(ctx context.Context, task uint64, t *draft) error {
-	settings := svc.settings()
 	for pages, first := t.pager.Take(), true; first || len(pages) > 0; first = false {
-		c := &queue.Start{Task: task, First: first, MaxQueued: settings.GetMaxQueued(), MaxQueuedPerUser: settings.GetMaxQueuedPerUser()}
+		c := &queue.Start{Task: task, First: first, MaxQueued: t.maxQueued, MaxQueuedPerUser: t.maxQueuedPerUser}
 		c.Pages, pages = nextChunk(pages)
 		if len(pages) == 0 {
 			c.Seal, c.Inherited = &t.seal, t.inherited

@@ -4,19 +4,16 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
-	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/receipts"
-	"example.org/tess/internal/control/record"
 	"example.org/tess/internal/control/split"
 	"example.org/tess/internal/platform/auth"
 	"example.org/tess/internal/syntax/units"
@@ -65,32 +62,6 @@ func (svc *Service) checkUpload(u *api.Upload) error {
 	}
 }
 
-// identify checks those of a request's bundle and image that are given, and returns a digest that tells the
-// request from any other. An upload counts by its content, since each try makes a new object.
-func (svc *Service) identify(request proto.Message, software ...*api.Upload) ([]byte, error) {
-	for _, u := range software {
-		if u == nil {
-			continue
-		}
-		if len(u.GetManifest().GetMembers()) != 1 || len(u.GetManifest().GetNote()) > maxKey {
-			return nil, invalid("a bundle or an image must be an upload of one file")
-		}
-		if err := svc.checkUpload(u); err != nil {
-			return nil, err
-		}
-		defer func(stored *api.Stored, m *api.Manifest, packs []string) {
-			u.Stored, u.Manifest, u.Packs = stored, m, packs
-		}(u.GetStored(), u.GetManifest(), u.GetPacks())
-		u.Stored, u.Packs = nil, nil
-		if len(u.GetManifest().GetNote()) > 0 {
-			u.Manifest = &api.Manifest{Note: u.GetManifest().GetNote()}
-		}
-	}
-	encoded, err := record.Encode(request)
-	sum := sha256.Sum256(append(encoded, request.ProtoReflect().Descriptor().Name()...))
-	return sum[:], err
-}
-
 // A draft is a task that has been planned and not yet logged.
 type draft struct {
 	info  *queue.Info
@@ -103,6 +74,8 @@ type draft struct {
 	inherited *api.Lineage
 	steps     uint64 // counted only if a share of them may fail
 	partial   bool   // some outputs of its sources have been removed
+
+	maxQueued, maxQueuedPerUser uint64 // the limits on its start
 }
 
 func (t *draft) close() {
@@ -236,7 +209,7 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 	if err != nil {
 		return nil, err
 	}
-	digest, err := svc.identify(spec, spec.GetBundle(), spec.GetImage())
+	digest, err := svc.identify(ctx, req.GetKey(), spec, spec.GetBundle(), spec.GetImage())
 	if err != nil {
 		return nil, err
 	}
@@ -263,19 +236,10 @@ func (svc *Service) Submit(ctx context.Context, req *api.SubmitRequest) (*api.Su
 		t.info.Warnings = warnings
 		return err
 	})
-	resp := &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}
-	if result.Repeat && err == nil {
-		err = svc.Log.View(func(r pebble.Reader) error {
-			v, err := queue.Read(r, result.ID)
-			if err == nil {
-				resp.Warnings = v.Info.GetWarnings()
-			} else if !errors.Is(err, record.ErrNotFound) {
-				return err
-			}
-			return nil
-		})
+	if err == nil && result.Repeat {
+		warnings, err = svc.firstWarnings(result.ID)
 	}
-	return resp, err
+	return &api.SubmitResponse{Task: result.ID, Jobs: result.Count, Warnings: warnings, Repeated: result.Repeat}, err
 }
 
 // splitTask freezes a spec's datasets into the draft, and calls emit with each job.

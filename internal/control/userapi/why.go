@@ -55,6 +55,9 @@ func (svc *Service) whyJob(ctx context.Context, r pebble.Reader, chain queue.Cha
 	if err != nil {
 		return err
 	}
+	if job.Blocked && job.Reason != "" {
+		lines.say("job %s is %s, and will not run until `tess release %[1]s`", name, job.Reason)
+	}
 	switch {
 	case job.Blocked && len(job.Task.Progress.GetAwaits()) > 0:
 		lines.say("job %s has not started: %s", name, cmp.Or(wait.Reason, aboutToStart))
