@@ -3,6 +3,7 @@ package userapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -36,10 +37,25 @@ func filesSince(chain queue.Chain) uint64 {
 
 // checkLaidOver refuses a bundle that was made from other files than a task now has.
 func checkLaidOver(chain queue.Chain, object *string) error {
-	if object != nil && *object != bundleOf(chain[len(chain)-1]) {
-		return justSent(chain)
+	holder, err := holderOfFiles(chain)
+	if err == nil && object != nil && *object != bundleOf(holder[len(holder)-1]) {
+		return justSent(holder)
 	}
-	return nil
+	return err
+}
+
+// holderOfFiles is the chain whose newest files a task has, or as a merge with none of its own would start with.
+func holderOfFiles(chain queue.Chain) (queue.Chain, error) {
+	for borrows(chain) && chain[len(chain)-1].Info.GetUnplanned() {
+		source, err := chain[0].Merged()
+		if errors.Is(err, record.ErrNotFound) {
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		chain = source
+	}
+	return chain, nil
 }
 
 func justSent(chain queue.Chain) error {

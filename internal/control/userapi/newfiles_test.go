@@ -76,6 +76,22 @@ func TestNewFilesAreNeverLost(t *testing.T) {
 		})
 	}
 
+	t.Run("when a waiting merge is sent another file", func(t *testing.T) {
+		g := all.with(t)
+		write(g, "false", "p")
+		write(g, "old", "word", "style")
+		gate := g.Run("submit", "--require", "arch=none", "--", "true")
+		task := g.Run("submit", "--send", "p", "--send", "word", "--output", "n", "--after", gate, "--", "sh", "p")
+		merged := g.Run("merge", task, "--output", "n", "--", "sh", "-c", "cat {parts} word | tee {output}")
+		write(g, "touch n", "p")
+		write(g, "new", "word")
+		g.Run("retry", task, "--send", "p", "--send", "word")
+		g.Run("retry", merged, "--send", "style")
+		g.Run("cancel", gate)
+		g.Run("retry", gate, "--cancelled", "--arch", "any")
+		g.prints(merged, "new")
+	})
+
 	t.Run("a merge that they have not reached fails", func(t *testing.T) {
 		g := all.with(t)
 		ada, bob := grid{g.As("ada", "higgs"), t}, grid{g.As("bob", "higgs"), t}

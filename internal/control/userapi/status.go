@@ -103,6 +103,9 @@ func (svc *Service) Show(ctx context.Context, req *api.ShowRequest) (*api.ShowRe
 				return nil, err
 			}
 		}
+		if whole, err = holderOfFiles(whole); err != nil {
+			return nil, err
+		}
 		resp := &api.ShowResponse{Status: svc.withRunTime(status), Spec: chain[0].Info.GetSpec(), Bundle: whole[len(whole)-1].Info.GetSpec().GetBundle()}
 		if b := resp.GetBundle(); b != nil {
 			resp.BundleCapability, resp.Stores = svc.grantRead(ctx, b.GetStored().GetObject()), svc.Directory().Servers(api.Role_ROLE_STORE, "")
