@@ -3,6 +3,8 @@
 One entry for each design decision: the problem, the options with their numbers, the choice, and what failed. An entry speaks of the code
 as it was then; [names](names.md) says what has been renamed since. The [manual](../README.md#documents) describes tess as it is.
 
+[`bugs/`](bugs) has a file for each cause of a bug that was fixed: who found it, how it showed, the fix, its test and its cost.
+
 ## Scheduling
 
 - [The baseline](baseline.md)
