@@ -163,9 +163,11 @@ func moved(value, prefix string, folders ...string) string {
 	for _, folder := range folders {
 		paths = append(paths, regexp.QuoteMeta(strings.ToValidUTF8(folder, "?")))
 	}
-	// The longest must win, in case one holds another. A path starts a word, or follows an option such as -I.
+	// The longest must win, in case one holds another. In its word, a path may follow an option such as -I, spare slashes, or a sign
+	// such as ! that no slash comes before. After anything else it is the end of a longer path.
 	const edge = `\s:;,='"()\[\]{}|@`
-	start := regexp.MustCompile(`((?:^|[` + edge + `])(?:-[\w-]+|//)?)(?:` + strings.Join(paths, "|") + `)(/|$|[` + edge + `])`)
+	const lead = `(?:^|[` + edge + `])(?:[^/` + edge + `]*[!#%&*+<>?^\x60])?(?:-[\w-]*|/*)`
+	start := regexp.MustCompile(`(` + lead + `)(?:` + strings.Join(paths, "|") + `)(/|$|[!&*<>?\x60` + edge + `])`)
 	start.Longest()
 	var out strings.Builder
 	value = strings.ToValidUTF8(value, "?")

@@ -1,7 +1,9 @@
 package client
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
@@ -12,21 +14,32 @@ import (
 	"example.org/tess/internal/data/filetree"
 )
 
+// The choices for links that lead out of software.
+const (
+	CopyLinks = "copy" // their targets take their places
+	KeepLinks = "keep" // jobs follow them on the machine that they run on
+)
+
 // A linker makes each link in software lead, in a job, to what it leads to here.
 type linker struct {
 	*tree
 	info    *api.SoftwareInfo
 	folders map[string]string // the names of those that were added, by their real paths
+	options SoftwareOptions
 }
 
 // mendLinks replaces the links that a job could not follow. The folder dir is what jobs see at prefix.
 // Links into the machines' own folders stay, as do those that lead nowhere here.
-func (t *tree) mendLinks(dir, prefix string, info *api.SoftwareInfo) error {
+func (t *tree) mendLinks(dir, prefix string, info *api.SoftwareInfo, o SoftwareOptions) error {
+	if o.Links != "" && o.Links != CopyLinks && o.Links != KeepLinks {
+		return fmt.Errorf("--links may be %s or %s, not %q", CopyLinks, KeepLinks, o.Links)
+	}
 	root, err := filepath.EvalSymlinks(dir)
 	if err != nil {
 		return err
 	}
-	l := linker{tree: t, info: info, folders: map[string]string{}}
+	l := linker{tree: t, info: info, folders: map[string]string{}, options: o}
+	var undecided []error
 	l.folders[root], _ = l.nameAt(prefix)
 	for seen, again := map[string]bool{}, true; again; {
 		again = false
@@ -38,14 +51,25 @@ func (t *tree) mendLinks(dir, prefix string, info *api.SoftwareInfo) error {
 			if l.holds(e) {
 				continue
 			}
-			if err := l.mend(e, root); err != nil {
+			if err := l.mend(e, root); errors.Is(err, errLeadsOut) {
+				undecided = append(undecided, err)
+			} else if err != nil {
 				return err
 			}
 			again = true // a folder may have brought more
 		}
 	}
+	if len(undecided) > 0 {
+		return fmt.Errorf("%w\nremove such links (%d in all), or choose: --links copy uploads what they lead to, and --links keep suits paths that the grid's machines have",
+			errors.Join(undecided[:min(len(undecided), linksNamed)]...), len(undecided))
+	}
 	return nil
 }
+
+// linksNamed bounds the links in a refusal.
+const linksNamed = 20
+
+var errLeadsOut = errors.New("a link out of the software")
 
 // below returns the name of a path within a folder, if it is there.
 func below(folder, local string) (name string, ok bool) {
@@ -101,7 +125,7 @@ func (l linker) holds(link entry) bool {
 	return known != "." && err == nil && os.SameFile(here, there)
 }
 
-// mend points a link at where jobs see its target, or else puts the target in its place.
+// mend points a link at where jobs see its target, or else does with it what the user chose.
 func (l linker) mend(link entry, root string) error {
 	target, err := filepath.EvalSymlinks(link.Local)
 	if err != nil {
@@ -117,6 +141,15 @@ func (l linker) mend(link entry, root string) error {
 		link.Target = []byte(target)
 		return nil
 	}
+	switch l.options.Links {
+	case "":
+		return fmt.Errorf("%s is %w, to %s", link.Local, errLeadsOut, target)
+	case KeepLinks:
+		if !path.IsAbs(string(link.GetTarget())) {
+			link.Target = []byte(target)
+		}
+		return nil
+	}
 	if _, around := below(target, root); around {
 		return fmt.Errorf("%s is a link to %s, which contains the software: remove the link, or add that folder", link.Local, target)
 	}
@@ -125,5 +158,22 @@ func (l linker) mend(link entry, root string) error {
 	if err := l.follow(target, link.Path(), nil); err != nil {
 		return fmt.Errorf("%s is a link out of the software, so its target is added: %w", link.Local, err)
 	}
-	return nil
+	return l.checkShared(link, target)
+}
+
+// checkShared refuses what a link has brought, if only its owner may read it and the software is for others too.
+func (l linker) checkShared(link entry, target string) error {
+	if l.options.Private {
+		return nil
+	}
+	return filepath.WalkDir(target, func(local string, e fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		info, err := e.Info()
+		if err == nil && info.Mode()&0o044 == 0 {
+			return fmt.Errorf("the link %s would share %s, which only its owner may read: remove the link, or add --private", link.Local, local)
+		}
+		return err
+	})
 }

@@ -18,6 +18,7 @@ import (
 type SoftwareOptions struct {
 	At      string // where jobs see it; the default is the path that it was built for
 	Private bool   // hidden from the user's groups
+	Links   string // what to do with links that lead out of it: CopyLinks or KeepLinks; by default they are refused
 	// Progress, if set, is told how many bytes are stored, of those that the grid lacks. Calls do not overlap.
 	Progress func(stored, of int64)
 }
@@ -31,7 +32,7 @@ type AddedSoftware struct {
 // AddSoftware stores a conda environment, a virtual environment or any folder under a name that tasks can ask for.
 // It sends only what the user has not stored before, which includes what an interrupted call stored.
 func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOptions) (*AddedSoftware, error) {
-	t, info, err := readSoftware(ctx, dir, o.At)
+	t, info, err := readSoftware(ctx, dir, o)
 	if err != nil {
 		return nil, err
 	}
@@ -51,7 +52,7 @@ func (c *Client) AddSoftware(ctx context.Context, name, dir string, o SoftwareOp
 }
 
 // readSoftware lists what a folder brings, and says how jobs are to see it.
-func readSoftware(ctx context.Context, dir, at string) (*tree, *api.SoftwareInfo, error) {
+func readSoftware(ctx context.Context, dir string, o SoftwareOptions) (*tree, *api.SoftwareInfo, error) {
 	dir, err := localpath.Abs(dir)
 	if err != nil {
 		return nil, nil, invalid(err)
@@ -66,7 +67,7 @@ func readSoftware(ctx context.Context, dir, at string) (*tree, *api.SoftwareInfo
 	if len(t.entries) == 0 {
 		return nil, nil, invalid(fmt.Errorf("%s is empty", dir))
 	}
-	prefix := filepath.Clean(cmp.Or(at, t.prefix(dir)))
+	prefix := filepath.Clean(cmp.Or(o.At, t.prefix(dir)))
 	info := &api.SoftwareInfo{Path: prefix}
 	if info.Env, err = t.activate(ctx, dir, prefix); err != nil {
 		return nil, nil, err
@@ -77,7 +78,7 @@ func readSoftware(ctx context.Context, dir, at string) (*tree, *api.SoftwareInfo
 	if err := api.CheckSoftwarePaths(info.GetPath(), info.GetPythonPath()); err != nil {
 		return nil, nil, invalid(err)
 	}
-	if err := t.mendLinks(dir, prefix, info); err != nil {
+	if err := t.mendLinks(dir, prefix, info, o); err != nil {
 		return nil, nil, invalid(err)
 	}
 	info.Files, info.Bytes = uint64(len(t.entries)), t.bytes

@@ -32,7 +32,7 @@ func lay(t *testing.T, files map[string]string) string {
 
 func TestAnEmptyPathIsNotTheWorkingDirectory(t *testing.T) {
 	t.Chdir(lay(t, map[string]string{".ssh/id": "secret"}))
-	if _, info, err := readSoftware(t.Context(), "", ""); err == nil {
+	if _, info, err := readSoftware(t.Context(), "", SoftwareOptions{}); err == nil {
 		t.Errorf("it is added as %v", info)
 	}
 	if _, err := gather([]File{{}}, ""); err == nil {
@@ -43,7 +43,7 @@ func TestAnEmptyPathIsNotTheWorkingDirectory(t *testing.T) {
 func TestDotDotLeavesTheFolderThatALinkLeadsTo(t *testing.T) {
 	root := lay(t, map[string]string{"far/run/x": "", "far/lib/cuts": "new", "home/lib/cuts": "old", "home/run": "->$/far/run"})
 	t.Chdir(root + "/home/run")
-	software, _, softwareErr := readSoftware(t.Context(), "../lib", "")
+	software, _, softwareErr := readSoftware(t.Context(), "../lib", SoftwareOptions{})
 	sent, sentErr := gather([]File{{Path: root + "/home/run/../lib"}}, "")
 	if err := errors.Join(softwareErr, sentErr); err != nil {
 		t.Fatal(err)
@@ -64,7 +64,7 @@ func TestCondaVariablesAreThoseOfActivation(t *testing.T) {
 		"env-2024/etc/conda/activate.d/a.sh": `unset GONE; export PDF=/package:$PDF REAL=$/env-2024/share ` +
 			`FLAGS="-I$CONDA_PREFIX/include $CONDA_PREFIX:$CONDA_PREFIX" OTHER=$/env-data:/mnt$/env`,
 	})
-	_, info, err := readSoftware(t.Context(), root+"/env", "/opt/e")
+	_, info, err := readSoftware(t.Context(), root+"/env", SoftwareOptions{At: "/opt/e"})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -89,7 +89,7 @@ func TestSoftwareLinksLeadToTheSameFilesInAJob(t *testing.T) {
 		"env/bin/sort": "->$/build/sort", "env/share": "->../pkg/share", "env/bin/sh": "->/bin/sh", "env/bin/theirs": "->/no/such",
 		"loop/up": "->..",
 	})
-	all, _, err := readSoftware(t.Context(), root+"/env", "/opt/e")
+	all, _, err := readSoftware(t.Context(), root+"/env", SoftwareOptions{At: "/opt/e", Links: CopyLinks})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -107,8 +107,40 @@ func TestSoftwareLinksLeadToTheSameFilesInAJob(t *testing.T) {
 			t.Errorf("%s is %q, not %q", name, got, want)
 		}
 	}
-	if _, _, err := readSoftware(t.Context(), root+"/loop", ""); err == nil {
+	if _, _, err := readSoftware(t.Context(), root+"/loop", SoftwareOptions{Links: CopyLinks}); err == nil {
 		t.Error("a link brings the folder around the software")
+	}
+}
+
+func TestALinkOutOfSoftwareBringsNothingUnasked(t *testing.T) {
+	root := lay(t, map[string]string{"globus/key": "secret", "ana/globus": "->../globus"})
+	if err := os.Chmod(root+"/globus/key", 0o600); err != nil {
+		t.Fatal(err)
+	}
+	for _, links := range []string{"", CopyLinks} {
+		if _, _, err := readSoftware(t.Context(), root+"/ana", SoftwareOptions{Links: links}); err == nil || !strings.Contains(err.Error(), "ana/globus") {
+			t.Errorf("--links %q: %v", links, err)
+		}
+	}
+	if all, _, err := readSoftware(t.Context(), root+"/ana", SoftwareOptions{Links: CopyLinks, Private: true}); err != nil || !all.has("globus/key") {
+		t.Errorf("a private copy: %v", err)
+	}
+	all, _, err := readSoftware(t.Context(), root+"/ana", SoftwareOptions{Links: KeepLinks})
+	if err != nil || len(all.entries) != 1 || string(all.entries["globus"].GetTarget()) != root+"/globus" {
+		t.Errorf("kept: %v, %v", all, err)
+	}
+}
+
+func TestAPathMovesWhateverLeadsUpToIt(t *testing.T) {
+	for _, lead := range []string{"sqlite:///", "file://", "!!", "+", "a>", "x?", "*", "-I", "${X:-", "/usr:"} {
+		if got := moved(lead+"/my/env/x", "/opt", "/my/env"); got != lead+"/opt/x" {
+			t.Errorf("after %s: %s", lead, got)
+		}
+	}
+	for _, other := range []string{"/mnt/my/env", "/c++/my/env", "../my/env", "~/my/env", "é/my/env", "a-/my/env", "/my/env+2"} {
+		if got := moved(other, "/opt", "/my/env"); got != other {
+			t.Errorf("%s becomes %s", other, got)
+		}
 	}
 }
 

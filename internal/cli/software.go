@@ -33,6 +33,7 @@ It may have at most %s in %d files.`, units.Size(api.MaxSoftwareBytes), api.MaxS
 	var o client.SoftwareOptions
 	asJSON := jsonFlag(cmd)
 	cmd.Flags().StringVar(&o.At, "at", "", "show it to jobs at this `PATH` (default: the one in its scripts, or else where it is)")
+	cmd.Flags().StringVar(&o.Links, "links", "", "`HOW` to add links that lead out of it: copy their targets, or keep them for the machines to follow (default: refuse them)")
 	cmd.Flags().BoolVar(&o.Private, "private", false, "hide it from your groups")
 	return onGrid(cmd, func(c *client.Client, args []string) error {
 		bar := newProgress(cmd.ErrOrStderr())
