@@ -14,6 +14,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/syntax/cmdline"
+	"example.org/tess/internal/syntax/condor"
 	"example.org/tess/internal/syntax/units"
 )
 
@@ -232,6 +233,9 @@ func (o *taskOptions) checkImageEnv(spec *api.TaskSpec) error {
 // mentions returns the words in which a sent path may be spelt out.
 func (o *taskOptions) mentions() []string {
 	words := slices.Concat(o.Command, o.Merge)
+	if slices.Equal(o.Command, condor.Command()) { // its jobs' args are scripts, and a sent file arrives only at the top
+		return words
+	}
 	for _, job := range o.Jobs {
 		words = append(words, job.Args...)
 	}
