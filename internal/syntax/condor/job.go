@@ -141,11 +141,19 @@ func (p *parser) value(s setting) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	value, err := p.macros.fill(raw)
-	if err != nil {
-		return "", err
+	_, unused := unread[s.keyword]
+	idle := unused || s.keyword == "batch_name" // no job sees it, so it need not be what HTCondor would have
+	if own := p.macros.builtIn; idle {
+		defer func() { p.macros.builtIn = own }()
+		p.macros.builtIn = map[string]string{"cluster": cluster, "clusterid": cluster}
+		maps.Copy(p.macros.builtIn, own)
 	}
-	value = strings.TrimSpace(value)
+	value, err := p.macros.fill(raw)
+	if value = strings.TrimSpace(value); err != nil && unused {
+		return raw, nil
+	} else if err != nil || idle {
+		return value, err
+	}
 	return value, p.cluster.checkOwn(s.keyword, value, len(p.file.Jobs))
 }
 

@@ -43,7 +43,29 @@ type Job struct {
 
 type setter func(j *Job, value string) error
 
+// unread has the note for each keyword whose value is never used.
+var unread = map[string]string{
+	"log":                   "log: no event log is written; tess show lists each attempt",
+	"max_retries":           "max_retries: a job that fails always gets 3 tries; tess retry gives it more",
+	"priority":              "priority: jobs start in the order that the grid finds best",
+	"notify_user":           "notify_user: tess sends no mail; see tess wait",
+	"stream_output":         streamNote,
+	"stream_error":          streamNote,
+	"accounting_group":      accountNote,
+	"accounting_group_user": accountNote,
+	"+accountinggroup":      accountNote,
+	"+projectname":          accountNote,
+}
+
 func keywords() map[string]setter {
+	known := readKeywords()
+	for keyword, note := range unread {
+		known[keyword] = noted(note)
+	}
+	return known
+}
+
+func readKeywords() map[string]setter {
 	return map[string]setter{
 		"executable":  func(j *Job, v string) error { j.executable = v; return nil },
 		"shell":       func(j *Job, v string) error { j.shell = v; return nil },
@@ -52,10 +74,6 @@ func keywords() map[string]setter {
 		"output":      func(j *Job, v string) error { j.stdout = v; return nil },
 		"error":       func(j *Job, v string) error { j.stderr = v; return nil },
 		"batch_name":  func(j *Job, v string) error { j.batch = strings.Trim(v, `"`); return nil },
-		"log":         noted("log: no event log is written; tess show lists each attempt"),
-		"max_retries": noted("max_retries: a job that fails always gets 3 tries; tess retry gives it more"),
-		"priority":    noted("priority: jobs start in the order that the grid finds best"),
-		"notify_user": noted("notify_user: tess sends no mail; see tess wait"),
 		"arguments":   setArguments,
 		"environment": setEnvironment,
 
@@ -64,12 +82,6 @@ func keywords() map[string]setter {
 		"transfer_output_remaps":  setRemaps,
 		"transfer_executable":     func(j *Job, v string) error { sent, err := parseBool(v); j.installed = !sent; return err },
 		"preserve_relative_paths": func(j *Job, v string) (err error) { j.keepPaths, err = parseBool(v); return err },
-		"stream_output":           noted(streamNote),
-		"stream_error":            noted(streamNote),
-		"accounting_group":        noted(accountNote),
-		"accounting_group_user":   noted(accountNote),
-		"+accountinggroup":        noted(accountNote),
-		"+projectname":            noted(accountNote),
 		"should_transfer_files":   oneOf("jobs share no file system with you", "yes", "if_needed"),
 		"when_to_transfer_output": oneOf("a job that is interrupted starts afresh", "on_exit", "on_success"),
 		"universe":                oneOf("jobs are plain programs", "vanilla", "container"),

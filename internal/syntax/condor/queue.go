@@ -214,20 +214,30 @@ func (p *parser) matching(patterns []string, kind string) ([]string, error) {
 }
 
 func (p *parser) glob(pattern string) ([]string, error) {
-	var paths []string
-	for field, err := range expand.FieldsSeq(&expand.Config{
-		Env: expand.ListEnviron("PWD=" + p.dir), ReadDir2: os.ReadDir, NullGlob: true,
-	}, &syntax.Word{Parts: []syntax.WordPart{&syntax.Lit{Value: strings.NewReplacer("{", `\{`, "~", `\~`).Replace(pattern)}}}) {
-		if err != nil {
-			return nil, err
+	paths := []string{""}
+	for element := range strings.SplitAfterSeq(pattern, "/") { // one at a time, since package expand removes ".." by text
+		name, folder := strings.CutSuffix(element, "/")
+		var longer []string
+		for _, above := range paths {
+			if name == "" {
+				longer = append(longer, above+element)
+				continue
+			}
+			for field, err := range expand.FieldsSeq(&expand.Config{
+				Env: expand.ListEnviron("PWD=" + within(p.dir, above)), ReadDir2: os.ReadDir, NullGlob: true,
+			}, &syntax.Word{Parts: []syntax.WordPart{&syntax.Lit{Value: strings.NewReplacer("{", `\{`, "~", `\~`).Replace(name)}}}) {
+				if err != nil {
+					return nil, err
+				}
+				local := within(p.dir, above+field)
+				if info, err := os.Stat(local); err == nil && info.IsDir() {
+					longer = append(longer, above+field+"/")
+				} else if _, err := os.Lstat(local); err == nil && !folder {
+					longer = append(longer, above+field)
+				}
+			}
 		}
-		if _, err := os.Lstat(within(p.dir, field)); err != nil {
-			continue
-		}
-		if info, err := os.Stat(within(p.dir, field)); err == nil && info.IsDir() && !strings.HasSuffix(field, "/") {
-			field += "/"
-		}
-		paths = append(paths, field)
+		paths = longer
 	}
 	slices.Sort(paths)
 	return paths, nil
