@@ -14,7 +14,7 @@ import (
 )
 
 func newOriginCommand() *cobra.Command {
-	options := node.Options{Copies: []string{"trees", "spool"}}
+	options := node.Options{Copies: origin.Folders()}
 	var where archive.Config
 	var cfg origin.Config
 	var spool units.Size
@@ -34,8 +34,10 @@ func newOriginCommand() *cobra.Command {
 		if where.Location == "" {
 			return usagef("say where the files are with --archive")
 		}
-		_, err := archive.Open(where) // before the join, which may wait
-		return err
+		if _, err := archive.Open(where); err != nil || where.Remote() { // before the join, which may wait
+			return err
+		}
+		return origin.CheckApart(options.Dir, where.Location)
 	}
 	f := cmd.Flags()
 	f.StringVar(&where.Location, "archive", "", "the archive's `location`: a folder, http(s)://HOST/PATH, or s3+https://HOST/BUCKET/PREFIX?region=us-east-1")

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"example.org/tess/internal/data/parcel"
+	"example.org/tess/internal/platform/node"
 )
 
 const (
@@ -92,7 +93,9 @@ func (v *saveDir) scan() error {
 		}
 		info, gone := e.Info()
 		if errors.Join(badName, gone, s.Hash.UnmarshalText([]byte(hash))) != nil {
-			_ = os.Remove(filepath.Join(v.dir, e.Name())) // unfinished, or of another format
+			if node.CopyForm.MatchString("checkpoints/" + e.Name()) { // unfinished, or of another format
+				_ = os.Remove(filepath.Join(v.dir, e.Name()))
+			}
 			continue
 		}
 		s.size, s.at = info.Size(), info.ModTime()

@@ -44,7 +44,7 @@ type spooled struct {
 }
 
 func openSpool(dir string, capacity int64) (*spool, error) {
-	if err := errors.Join(os.RemoveAll(dir), os.MkdirAll(dir, 0o700)); err != nil {
+	if err := clearTemporary(dir); err != nil {
 		return nil, err
 	}
 	if capacity == DefaultSpool {

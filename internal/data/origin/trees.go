@@ -55,8 +55,7 @@ func openTrees(life context.Context, n *node.Node, cfg Config) (_ *trees, err er
 	t.wholeBytes = metrics.NewCounter(prometheus.CounterOpts{Name: "tess_origin_hashed_bytes_total", Help: "Bytes read to hash files, or to spool slow ones."})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{Name: "tess_origin_bad_replicas", Help: "Files that are not what the catalogue says."},
 		func() float64 { return float64(t.trouble.count()) })
-	unfinished := filepath.Join(t.dir, "new")
-	return t, errors.Join(os.RemoveAll(unfinished), os.MkdirAll(unfinished, 0o700))
+	return t, clearTemporary(filepath.Join(t.dir, "new"))
 }
 
 // key depends on all of an entry that never changes, so that no tree can be taken for another file's.

@@ -3,9 +3,13 @@ package node
 import (
 	"bytes"
 	"crypto/sha256"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"regexp"
+	"slices"
 
 	"github.com/google/renameio/v2"
 )
@@ -13,37 +17,66 @@ import (
 // gridFile names the grid whose copies a folder holds. It outlasts the identity, which an operator may delete.
 const gridFile = "grid"
 
+var (
+	// CopyForm matches the path in its folder of each copy that an origin or a cache writes.
+	CopyForm = regexp.MustCompile(`^(trees/[0-9a-f]{3}/[0-9a-f]{29,}|(trees/new|spool)/\d+|` +
+		`secret\.v1|index|segments/[0-9a-f]+(-[0-9a-f]+){2}|checkpoints/(arriving|(piece\d+-)?v\d+)-\d[^/]*)$`)
+	// serverMarks are what an origin and a cache of any release make as they start.
+	serverMarks = []string{"trees/new", "secret.v1"}
+)
+
 // keepOwnCopies removes the copies that are not known to be of the grid with this authority, since each grid
 // gives the same ids to other files. A node that has joined vouches for its own.
 func (n *Node) keepOwnCopies(copies []string, ca []byte, joined bool) error {
 	path, grid := filepath.Join(n.Dir, gridFile), fmt.Appendf(nil, "%x\n", sha256.Sum256(ca))
-	if noted, _ := os.ReadFile(path); len(copies) == 0 || bytes.Equal(noted, grid) {
+	noted, _ := os.ReadFile(path)
+	if len(copies) == 0 || bytes.Equal(noted, grid) {
 		return nil
 	}
-	for _, name := range copies {
-		name = filepath.Join(n.Dir, name)
-		if _, err := os.Lstat(name); joined || os.IsNotExist(err) {
-			continue
-		}
-		n.Log.Warn("removing copies that may be another grid's", "path", name)
-		if err := removeCopies(name); err != nil {
+	if joined {
+		_ = renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(n.Dir)) // without the note, the copies go only if the identity does
+		return nil
+	}
+	files, err := listCopies(n.Dir, copies, noted != nil || slices.ContainsFunc(serverMarks, func(mark string) bool {
+		_, err := os.Lstat(filepath.Join(n.Dir, mark))
+		return err == nil
+	}))
+	if err != nil {
+		return err
+	}
+	if len(files) > 0 {
+		n.Log.Warn("removing copies that may be another grid's", "dir", n.Dir, "files", len(files))
+	}
+	for _, file := range slices.Backward(files) { // a cache's mark goes last
+		if err := os.Remove(file); err != nil {
 			return err
 		}
 	}
-	if err := renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(n.Dir)); !joined {
-		return err
-	}
-	return nil // without the note, the copies go only if the identity does
+	return renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(n.Dir))
 }
 
-// removeCopies removes a file, or empties a folder, which may be a disk of its own.
-func removeCopies(path string) error {
-	if info, err := os.Stat(path); err != nil || !info.IsDir() {
-		return os.Remove(path)
+// listCopies returns the files at or below some names in dir. It refuses one that no server wrote, as is any if none has used dir.
+func listCopies(dir string, names []string, used bool) (files []string, err error) {
+	for _, top := range names {
+		err = fs.WalkDir(os.DirFS(dir), top, func(name string, e fs.DirEntry, err error) error {
+			switch {
+			case errors.Is(err, fs.ErrNotExist):
+				return nil
+			case err != nil:
+				return err
+			case e.IsDir() && name == top+"/lost+found": // the folder is a disk of its own
+				return fs.SkipDir
+			case e.IsDir():
+				return nil
+			case !used || !CopyForm.MatchString(name):
+				return fmt.Errorf("tess did not write %s, and this server needs %s for itself: give --dir a folder of its own", filepath.Join(dir, name), filepath.Join(dir, top))
+			}
+			files = append(files, filepath.Join(dir, name))
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
 	}
-	entries, err := os.ReadDir(path)
-	for i := 0; i < len(entries) && err == nil; i++ {
-		err = os.RemoveAll(filepath.Join(path, entries[i].Name()))
-	}
-	return err
+	return files, nil
 }

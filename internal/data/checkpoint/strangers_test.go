@@ -1,0 +1,15 @@
+package checkpoint
+
+import (
+	"errors"
+	"os"
+	"testing"
+)
+
+func TestAScanRemovesOnlyWhatAServerWrote(t *testing.T) {
+	dir := t.TempDir()
+	err := errors.Join(os.WriteFile(dir+"/model.pt", nil, 0o600), os.WriteFile(dir+"/arriving-17", nil, 0o600), (&saveDir{dir: dir}).scan())
+	if left, _ := os.ReadDir(dir); err != nil || len(left) != 1 || left[0].Name() != "model.pt" {
+		t.Errorf("left %v, %v", left, err)
+	}
+}
