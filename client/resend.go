@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 
@@ -115,6 +116,13 @@ func (c *Client) resend(ctx context.Context, task uint64, send []File, merge []s
 	if merge == nil {
 		p.command, p.condor = slices.Concat(program.GetCommand(), program.GetMerge()), slices.Contains(program.GetCommand(), condor.RunnerPath)
 	}
+	if merge == nil && !p.condor && sent.spec.GetCount() == 0 && len(sent.spec.GetDatasets()) == 0 {
+		args, err := c.argsSpelling(ctx, task, send)
+		if err != nil {
+			return nil, err
+		}
+		p.command = append(p.command, args...)
+	}
 	r := &resending{sentFiles: sent}
 	for _, f := range send {
 		names := []string{f.name()}
@@ -129,6 +137,31 @@ func (c *Client) resend(ctx context.Context, task uint64, send []File, merge []s
 		}
 	}
 	return r, nil
+}
+
+// argsSpelling returns, for each path that a task's listed jobs spell out, one argument that does.
+func (c *Client) argsSpelling(ctx context.Context, task uint64, send []File) (args []string, _ error) {
+	for _, f := range send {
+		typed := localpath.Clean(f.Path)
+		if f.Name != "" || !filepath.IsLocal(typed) || !strings.Contains(typed, "/") {
+			continue
+		}
+	pages:
+		for from := new(uint32); from != nil; {
+			page, err := c.Tasks.Jobs(ctx, &api.JobsRequest{Task: task, From: *from, Search: strings.ToValidUTF8(typed, " "), WithoutInputs: true})
+			if err != nil {
+				return nil, err
+			}
+			for _, job := range page.GetJobs() {
+				if i := slices.IndexFunc(job.GetArgs(), func(arg string) bool { return strings.Contains(arg, typed) }); i >= 0 {
+					args = append(args, job.GetArgs()[i])
+					break pages
+				}
+			}
+			from = page.Next
+		}
+	}
+	return args, nil
 }
 
 func (r *resending) describe(f File) string {
