@@ -1001,6 +1001,7 @@ type MergeRequest struct {
 	Software          string                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`                                                                 // defaults to that of `task`
 	Text              []string               `protobuf:"bytes,60,rep,name=text,proto3" json:"text,omitempty"`                                                                         // as in TaskSpec
 	LaidOver          *string                `protobuf:"bytes,61,opt,name=laid_over,json=laidOver,proto3,oneof" json:"laid_over,omitempty"`                                           // as in ControlRequest
+	DropsRequired     bool                   `protobuf:"varint,63,opt,name=drops_required,json=dropsRequired,proto3" json:"drops_required,omitempty"`                                 // as in ControlRequest
 	Intent            []byte                 `protobuf:"bytes,90,opt,name=intent,proto3" json:"intent,omitempty"`                                                                     // any digest of what its sender asked for, by which Recall finds it
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
@@ -1139,6 +1140,13 @@ func (x *MergeRequest) GetLaidOver() string {
 		return *x.LaidOver
 	}
 	return ""
+}
+
+func (x *MergeRequest) GetDropsRequired() bool {
+	if x != nil {
+		return x.DropsRequired
+	}
+	return false
 }
 
 func (x *MergeRequest) GetIntent() []byte {
@@ -2556,15 +2564,16 @@ type ControlRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Action        string                 `protobuf:"bytes,1,opt,name=action,proto3" json:"action,omitempty"` // cancel, hold, release, retry or rm
 	Task          uint64                 `protobuf:"varint,2,opt,name=task,proto3" json:"task,omitempty"`
-	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`                        // empty is the whole task
-	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`                                  // a repeat changes nothing, and gets the first answer
-	Needs         *Needs                 `protobuf:"bytes,5,opt,name=needs,proto3" json:"needs,omitempty"`                              // retry: non-zero fields replace those of the task and of each job
-	Bundle        *Upload                `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`                            // retry: replaces what was sent
-	Cancelled     bool                   `protobuf:"varint,40,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                    // retry: cancelled jobs too
-	Force         bool                   `protobuf:"varint,41,opt,name=force,proto3" json:"force,omitempty"`                            // rm: even outputs that a dataset is made of
-	LaidOver      *string                `protobuf:"bytes,61,opt,name=laid_over,json=laidOver,proto3,oneof" json:"laid_over,omitempty"` // retry: the object of the bundle that `bundle` was made from, or "". It is refused if that has been replaced.
-	Intent        []byte                 `protobuf:"bytes,90,opt,name=intent,proto3" json:"intent,omitempty"`                           // any digest of what its sender asked for, by which Recall finds it
-	Follows       uint64                 `protobuf:"varint,62,opt,name=follows,proto3" json:"follows,omitempty"`                        // retry of a merge: the merged task's retry whose files `bundle` passes on. It is refused if a later one has others.
+	Jobs          []uint32               `protobuf:"varint,3,rep,packed,name=jobs,proto3" json:"jobs,omitempty"`                                  // empty is the whole task
+	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`                                            // a repeat changes nothing, and gets the first answer
+	Needs         *Needs                 `protobuf:"bytes,5,opt,name=needs,proto3" json:"needs,omitempty"`                                        // retry: non-zero fields replace those of the task and of each job
+	Bundle        *Upload                `protobuf:"bytes,6,opt,name=bundle,proto3" json:"bundle,omitempty"`                                      // retry: replaces what was sent
+	Cancelled     bool                   `protobuf:"varint,40,opt,name=cancelled,proto3" json:"cancelled,omitempty"`                              // retry: cancelled jobs too
+	Force         bool                   `protobuf:"varint,41,opt,name=force,proto3" json:"force,omitempty"`                                      // rm: even outputs that a dataset is made of
+	LaidOver      *string                `protobuf:"bytes,61,opt,name=laid_over,json=laidOver,proto3,oneof" json:"laid_over,omitempty"`           // retry: the object of the bundle that `bundle` was made from, or "". It is refused if that has been replaced.
+	Intent        []byte                 `protobuf:"bytes,90,opt,name=intent,proto3" json:"intent,omitempty"`                                     // any digest of what its sender asked for, by which Recall finds it
+	DropsRequired bool                   `protobuf:"varint,63,opt,name=drops_required,json=dropsRequired,proto3" json:"drops_required,omitempty"` // retry: the plain tags that were required go, even if `needs` has none to replace them
+	Follows       uint64                 `protobuf:"varint,62,opt,name=follows,proto3" json:"follows,omitempty"`                                  // retry of a merge: the merged task's retry whose files `bundle` passes on. It is refused if a later one has others.
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2667,6 +2676,13 @@ func (x *ControlRequest) GetIntent() []byte {
 		return x.Intent
 	}
 	return nil
+}
+
+func (x *ControlRequest) GetDropsRequired() bool {
+	if x != nil {
+		return x.DropsRequired
+	}
+	return false
 }
 
 func (x *ControlRequest) GetFollows() uint64 {
@@ -4104,7 +4120,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\bwarnings\x18\v \x03(\tR\bwarnings\x1a<\n" +
 	"\x0eWarmBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xba\x04\n" +
+	"\x05value\x18\x02 \x01(\x03R\x05value:\x028\x01\"\xe1\x04\n" +
 	"\fMergeRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x16\n" +
@@ -4122,7 +4138,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x13skip_failed_percent\x18) \x01(\x01R\x11skipFailedPercent\x12\x1a\n" +
 	"\bsoftware\x182 \x01(\tR\bsoftware\x12\x12\n" +
 	"\x04text\x18< \x03(\tR\x04text\x12 \n" +
-	"\tlaid_over\x18= \x01(\tH\x00R\blaidOver\x88\x01\x01\x12\x16\n" +
+	"\tlaid_over\x18= \x01(\tH\x00R\blaidOver\x88\x01\x01\x12%\n" +
+	"\x0edrops_required\x18? \x01(\bR\rdropsRequired\x12\x16\n" +
 	"\x06intent\x18Z \x01(\fR\x06intent\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
@@ -4260,7 +4277,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x03job\x18\x02 \x01(\rH\x00R\x03job\x88\x01\x01B\x06\n" +
 	"\x04_job\"#\n" +
 	"\vWhyResponse\x12\x14\n" +
-	"\x05lines\x18\x01 \x03(\tR\x05lines\"\xc7\x02\n" +
+	"\x05lines\x18\x01 \x03(\tR\x05lines\"\xee\x02\n" +
 	"\x0eControlRequest\x12\x16\n" +
 	"\x06action\x18\x01 \x01(\tR\x06action\x12\x12\n" +
 	"\x04task\x18\x02 \x01(\x04R\x04task\x12\x12\n" +
@@ -4271,7 +4288,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\tcancelled\x18( \x01(\bR\tcancelled\x12\x14\n" +
 	"\x05force\x18) \x01(\bR\x05force\x12 \n" +
 	"\tlaid_over\x18= \x01(\tH\x00R\blaidOver\x88\x01\x01\x12\x16\n" +
-	"\x06intent\x18Z \x01(\fR\x06intent\x12\x18\n" +
+	"\x06intent\x18Z \x01(\fR\x06intent\x12%\n" +
+	"\x0edrops_required\x18? \x01(\bR\rdropsRequired\x12\x18\n" +
 	"\afollows\x18> \x01(\x04R\afollowsB\f\n" +
 	"\n" +
 	"_laid_over\"~\n" +

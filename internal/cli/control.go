@@ -45,7 +45,7 @@ func newRetryCommand() *cobra.Command {
 		if req.Needs, err = o.needs(); err != nil {
 			return nil, usageError{err}
 		}
-		req.Cancelled = o.cancelled
+		req.Cancelled, req.DropsRequired = o.cancelled, o.dropsRequired()
 		return o.files()
 	})
 	cmd.Long = `Run failed jobs again as a linked task, under the same job numbers, and print its id.

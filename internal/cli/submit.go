@@ -221,6 +221,7 @@ for each dataset and variation, and tess get fetches only those. The jobs have t
 		}
 		req.Task, req.Command, req.Key, req.Name, req.Text = t.task, command, o.Key, o.Name, s.Spec.GetText()
 		req.Needs, req.Software, req.Env = s.Spec.GetNeeds(), o.Software, s.Spec.GetProgram().GetEnv()
+		req.DropsRequired = o.dropsRequired()
 		req.SkipFailed, req.SkipFailedPercent = s.Spec.GetSkipFailed(), s.Spec.GetSkipFailedPercent()
 		task, err := withNotes(cmd, c).Merge(cmd.Context(), req, send, s.Image)
 		return announce(cmd, c, task, err, *wait)

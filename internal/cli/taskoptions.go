@@ -137,6 +137,11 @@ func (o *taskOptions) addFlags(f *pflag.FlagSet) {
 	o.addSoftwareFlags(f)
 }
 
+// dropsRequired reports whether --require was given with only such tags as --arch and --site make. It replaces the task's all the same.
+func (o *needOptions) dropsRequired() bool {
+	return len(o.Require) > 0 && !slices.ContainsFunc(o.Require, api.IsPlainTag)
+}
+
 func (o *needOptions) needs() (*api.Needs, error) {
 	for i, size := range []units.Size{o.Memory, o.Disk} {
 		if size > 0 && size < units.MB {

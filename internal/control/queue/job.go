@@ -203,6 +203,14 @@ func Amended(base, changes *api.Needs) *api.Needs {
 	return Requiring(base, changes)
 }
 
+// WithoutRequired returns needs with no plain tags.
+func WithoutRequired(needs *api.Needs) *api.Needs {
+	if needs = proto.CloneOf(needs); needs != nil {
+		needs.Tags = slices.DeleteFunc(needs.Tags, api.IsPlainTag)
+	}
+	return needs
+}
+
 func (h *History) raised(needs *api.Needs) *api.Needs {
 	if h.GetMemoryRaises()+h.GetTimeRaises()+h.GetDiskRaises() == 0 {
 		return needs

@@ -3,6 +3,7 @@ package split
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"path"
 	"slices"
 	"strings"
@@ -58,9 +59,16 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 		program.ImagePath = source.GetProgram().GetImagePath()
 	}
 	proto.Merge(program, &api.Program{Env: source.GetProgram().GetEnv()})
+	for _, name := range UninheritedEnv(req, source) {
+		delete(program.Env, name)
+	}
 	proto.Merge(program, &api.Program{Env: req.GetEnv()})
 	program.Command = cmdline.Rename(req.GetCommand(), "{parts}", "{inputs}")
-	needs := queue.Override(&api.Needs{Tags: source.GetNeeds().GetTags()}, queue.Amended(source.GetNeeds(), req.GetNeeds()))
+	inherited := &api.Needs{Tags: source.GetNeeds().GetTags()}
+	if req.GetDropsRequired() {
+		inherited = queue.WithoutRequired(inherited)
+	}
+	needs := queue.Override(inherited, queue.Amended(inherited, req.GetNeeds()))
 	spec, err := Freeze(&api.TaskSpec{
 		Name:    cmp.Or(req.GetName(), fmt.Sprintf("merge of %d", req.GetTask())),
 		Program: program, Needs: needs, Count: 1, Private: source.GetPrivate(), NoHold: true,
@@ -72,6 +80,16 @@ func MergeSpec(req *api.MergeRequest, source *api.TaskSpec) (*api.TaskSpec, erro
 		spec.Count = 0
 	}
 	return spec, err
+}
+
+// UninheritedEnv names the variables of a task that its merge does not get, since it runs in an image that cannot take them.
+func UninheritedEnv(req *api.MergeRequest, source *api.TaskSpec) []string {
+	if req.GetImage() == nil && source.GetImage() == nil && source.GetProgram().GetImagePath() == "" {
+		return nil
+	}
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(source.GetProgram().GetEnv())), func(name string) bool {
+		return api.CheckImageEnv(map[string]string{name: ""}) == nil
+	})
 }
 
 // Tree plans the merge of a task's jobs that have not failed, with one result for each variant. The jobs that make the results

@@ -143,10 +143,15 @@ func (p *retryPlan) plan(chain queue.Chain) error {
 	return record.Refuse(record.ErrTooEarly, "there is nothing to retry: %s", what)
 }
 
-func (p *retryPlan) amends() bool { return p.req.GetBundle() != nil || p.req.GetNeeds() != nil }
+func (p *retryPlan) amends() bool {
+	return p.req.GetBundle() != nil || p.req.GetNeeds() != nil || p.req.GetDropsRequired()
+}
 
 // amend lays the request's needs over a task's or a job's.
 func (p *retryPlan) amend(needs *api.Needs) *api.Needs {
+	if p.req.GetDropsRequired() {
+		needs = queue.WithoutRequired(needs)
+	}
 	needs = queue.Override(needs, queue.Amended(needs, p.req.GetNeeds()))
 	if slices.Contains(needs.GetTags(), anyArch) { // it has displaced the old architecture, and no machine has it
 		needs.Tags = slices.DeleteFunc(needs.Tags, func(tag string) bool { return tag == anyArch })
