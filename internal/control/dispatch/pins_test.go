@@ -42,6 +42,13 @@ func (c *teller) snapshot() {
 	c.tell(&api.TellRequest{Reset_: true, Files: []uint64{1}, Parts: []uint64{content.AllParts}})
 }
 
+// stayUp does what a real cache does all the time. What a silent one holds counts as lost, and no job is bound on it.
+func (c *teller) stayUp() {
+	if c.tell(&api.TellRequest{}).NeedSnapshot {
+		c.snapshot()
+	}
+}
+
 // mayEvict asks to evict file 1.
 func (c *teller) mayEvict() bool {
 	resp := c.tell(&api.TellRequest{Files: []uint64{1}, Parts: []uint64{0}, Evicting: []uint64{1}})
@@ -62,7 +69,10 @@ func boundOnWarmFile(t *testing.T, settings *api.Settings) (*grid, *teller, *pil
 	c, p := &teller{g: g, client: g.cache()}, g.pilot("p")
 	c.snapshot()
 	g.submit(1, 1)
-	return g, c, p, p.take()
+	return g, c, p, p.until("a job is bound", nil, func(r *api.SyncResponse) bool {
+		c.stayUp()
+		return len(r.Bindings) > 0
+	}).Bindings[0]
 }
 
 func TestABoundJobsFileIsRetainedAndStaysWarm(t *testing.T) {
