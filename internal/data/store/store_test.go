@@ -191,17 +191,22 @@ func TestAnObjectWithNoGoodCopyIsReportedUntilItIsDeleted(t *testing.T) {
 	t.Parallel()
 	g := newGrid(t, Config{}, "s0", "s1", "s2")
 	victim := g.putMany(1, 3)[1]
-	holders := g.holders(victim)
 	reported := func() bool {
 		return slices.ContainsFunc(g.stores, func(s *testStore) bool {
 			return strings.Contains(fmt.Sprint(g.Status(s.Name).GetProblems()), victim.Object)
 		})
 	}
-	for _, s := range holders {
+	// While one holder is down, the other may make a copy on the third store. So the copies are counted once all have stopped.
+	for _, s := range g.stores {
 		s.stop()
 	}
-	for _, s := range holders {
-		parceltest.Flip(t, s.Dir, output(victim.Object)["result"])
+	holders := slices.DeleteFunc(slices.Clone(g.stores), func(s *testStore) bool {
+		return !parceltest.Flip(t, s.Dir, output(victim.Object)["result"])
+	})
+	if len(holders) < 2 {
+		t.Fatalf("found %d copies to damage", len(holders))
+	}
+	for _, s := range g.stores {
 		g.start(s)
 	}
 	waittest.Until(t, "the report", reported)
