@@ -95,6 +95,23 @@ func (d webDAV) survey(ctx context.Context, name string, manager *url.URL) (c cl
 	return c, nil
 }
 
+// otherHolder follows up a "not found" from the data server that a manager has picked, since a manager goes on naming
+// one that once had the name. Its ErrMissing has yet to be proven.
+func (d webDAV) otherHolder(ctx context.Context, name string, picked davListing) (davListing, error) {
+	if managed, _ := d.managed(ctx, picked); !managed {
+		return davListing{}, missing(name)
+	}
+	d.memberScheme.Store(&picked.referral.member.Scheme)
+	c, _ := d.survey(ctx, name, picked.referral.manager) // the proof says why it fails
+	for _, m := range c.members {
+		if l, err := m.propfind(ctx, name, m.url(name)); !errors.Is(err, ErrMissing) {
+			l.referral = picked.referral
+			return l, err
+		}
+	}
+	return davListing{}, missing(name)
+}
+
 // listCluster joins what the data servers have under a name. Each lists only the files on its own disks.
 func (d webDAV) listCluster(ctx context.Context, name string, manager *url.URL, found func(Entry) error) error {
 	c, err := d.survey(ctx, name, manager)

@@ -56,6 +56,8 @@ func (s *server) propfind(ctx context.Context, name string, u *url.URL) (l davLi
 	case code == http.StatusMultiStatus:
 	case code/100 == 3 && !strings.HasSuffix(u.Path, "/"):
 		return s.propfind(ctx, name, s.url(name+"/"))
+	case code == http.StatusNotFound && referralOf(resp) != nil:
+		return davListing{referral: referralOf(resp), at: resp.Request.URL, xrootd: isXRootD(resp)}, s.refusal(name, resp)
 	case code == http.StatusNotFound, code == http.StatusTooManyRequests, code/100 == 5 && code != http.StatusNotImplemented:
 		return l, s.refusal(name, resp)
 	default:

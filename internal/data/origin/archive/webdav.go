@@ -75,6 +75,9 @@ func readWords(file string, least, most int, what string) ([]string, error) {
 
 func (d webDAV) List(ctx context.Context, name string, found func(Entry) error) error {
 	top, err := d.propfind(ctx, name, d.url(name))
+	if errors.Is(err, ErrMissing) {
+		top, err = d.otherHolder(ctx, name, top)
+	}
 	if refused, ok := errors.AsType[unlisted](err); ok { // perhaps a plain HTTP server, which can still tell of a file
 		file, err := d.plainFile(ctx, name, refused)
 		if err != nil {

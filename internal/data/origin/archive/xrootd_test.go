@@ -159,3 +159,37 @@ func TestRealXRootDClusterIsListedWholeOrNotAtAll(t *testing.T) {
 	put(t, roster, line(1)+"\n"+line(3)+" /run/era/b\n")
 	listsFiles(t, a, "run", 4)
 }
+
+// The manager remembers which servers had a name, and goes on sending requests to one that no longer has.
+func TestRealXRootDClusterListsWhatOneOfItsHoldersHasGivenUp(t *testing.T) {
+	t.Parallel()
+	top, port := xrootdFolder(t), nodetest.FreePorts(t, 4)
+	for _, name := range []string{"1/run/a", "1/copied", "1/gone", "1/other", "2/run/b", "2/copied", "2/gone", "2/other"} {
+		put(t, top+"/data"+name, "x")
+	}
+	env := []string{"TLS_DIR=" + top}
+	xrootd(t, env, "manager", top+"/server0", port+3, port)
+	disks := map[string]string{fmt.Sprint(port + 1): top + "/data1", fmt.Sprint(port + 2): top + "/data2"}
+	for at, disk := range disks {
+		xrootd(t, env, "member", top+"/server"+at, port+3, at, disk)
+	}
+	a := open(t, Config{Location: fmt.Sprint("https://localhost:", port), CA: top + "/cert.pem"})
+	d := a.(*guarded).backend.(webDAV)
+	waittest.Until(t, "the cluster to form", func() bool {
+		servers, _ := d.dataServers(t.Context(), fmt.Sprint("localhost:", port), "", 0)
+		return len(servers) == 2
+	})
+	for _, name := range []string{"run", "copied"} {
+		picked, err := d.propfind(t.Context(), name, d.url(name))
+		check(t, err)
+		check(t, os.RemoveAll(disks[picked.at.Port()]+"/"+name))
+		for range 6 { // it may take the servers in turn
+			listsFiles(t, a, name, 1)
+		}
+	}
+	listsFiles(t, a, "gone", 1)
+	for _, disk := range disks {
+		check(t, os.Remove(disk+"/gone"))
+	}
+	answers(t, a, "gone", ErrMissing)
+}
