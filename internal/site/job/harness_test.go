@@ -91,7 +91,8 @@ func (m *machine) Copy(_ context.Context, w io.Writer, in *api.Input, offset, le
 	if !ok {
 		return content.ErrUnavailable
 	}
-	_, err := io.WriteString(w, data[offset:offset+length])
+	// In blocks, like a cache. To copy a large file whole first can take so long that it counts as a stall.
+	_, err := io.Copy(w, io.NewSectionReader(strings.NewReader(data), offset, length))
 	return err
 }
 
