@@ -57,21 +57,22 @@ func bindAt(plan []mount, who identity, source, target string) ([]mount, error) 
 	plan = slices.DeleteFunc(plan, func(m mount) bool { return within(m.Target, target) })
 	if above != "" {
 		var err error
-		if plan, err = rebuild(plan, who, above, above, func(name string) bool { return within(target, filepath.Join(above, name)) }); err != nil {
+		if plan, err = rebuild(plan, who, above, mount{Target: above}, func(name string) bool { return within(target, filepath.Join(above, name)) }); err != nil {
 			return nil, fmt.Errorf("cannot show software at %s: %w", target, err)
 		}
 	}
 	return append(plan, mount{Source: source, Target: target, Shared: true}), nil
 }
 
-// rebuild replaces the host's folder dir, which is shown at target, by an empty one that shows each of its present entries
+// rebuild replaces the host's folder dir, which is shown at empty.Target, by an empty one that shows each of its present entries
 // but those that are left out. Mount points can be made in that, and what the host adds to dir never appears.
-func rebuild(plan []mount, who identity, dir, target string, leftOut func(name string) bool) ([]mount, error) {
+func rebuild(plan []mount, who identity, dir string, empty mount, leftOut func(name string) bool) ([]mount, error) {
 	entries, err := os.ReadDir(dir)
 	if err != nil {
 		return nil, err
 	}
-	empty := mount{Kind: hidden, Target: target, file: identify(dir)}
+	target := empty.Target
+	empty.Kind, empty.file = hidden, identify(dir)
 	if over := innermost(plan, target); !over.Shared || over.Target != target { // to name a folder is to open it
 		empty.Closed = who.closed(dir)
 	}

@@ -41,6 +41,8 @@ type mount struct {
 	Entry bool
 	// Closed has the permissions that a hidden folder lacks.
 	Closed fs.FileMode
+	// Own marks a hidden folder that is on the sandbox's disk, not in memory.
+	Own bool
 	// file tells what was at Source when the mount was planned, if that may be replaced.
 	file fileID
 }
@@ -147,7 +149,7 @@ func enterRoot(root string, plan []mount) error {
 	}
 	slices.SortStableFunc(plan, func(a, b mount) int { return cmp.Compare(len(a.Target), len(b.Target)) })
 	for _, m := range plan {
-		if err := m.attach(root); err != nil && (!m.Entry || !unreachable(err)) {
+		if err := m.attach(root); err != nil {
 			return fmt.Errorf("mount %s: %w", m.Target, err)
 		}
 	}
@@ -184,7 +186,11 @@ func enterRoot(root string, plan []mount) error {
 func (m mount) attach(root string) error {
 	target := root + m.Target
 	if m.Kind == hidden {
-		return m.cover(target)
+		return m.cover(root, target)
+	}
+	bind := func() error { return unix.Mount(m.Source, target, "", unix.MS_BIND|unix.MS_REC, "") }
+	if m.Entry {
+		return attachEntry(m.Source, target, bind)
 	}
 	if err := os.MkdirAll(filepath.Dir(target), 0o755); err != nil {
 		return err
@@ -198,11 +204,11 @@ func (m mount) attach(root string) error {
 	if err := mountPoint(m.Source, target); err != nil {
 		return err
 	}
-	return unix.Mount(m.Source, target, "", unix.MS_BIND|unix.MS_REC, "")
+	return bind()
 }
 
 // cover makes no mount point, since that would be in a folder of the host's.
-func (m mount) cover(target string) error {
+func (m mount) cover(root, target string) error {
 	switch info, err := os.Stat(target); {
 	case unreachable(err):
 		return nil
@@ -211,7 +217,11 @@ func (m mount) cover(target string) error {
 	case !info.IsDir():
 		return unix.Mount("/dev/null", target, "", unix.MS_BIND, "")
 	}
-	if err := mountEmpty(target); err != nil {
+	empty := mountEmpty
+	if m.Own {
+		empty = func(dir string) error { return mountOwn(root, dir) }
+	}
+	if err := empty(target); err != nil {
 		return err
 	}
 	return os.Chmod(target, 0o755&^m.Closed)
@@ -234,7 +244,9 @@ func mountPoint(source, target string) error {
 	if info.IsDir() {
 		return os.Mkdir(target, 0o755)
 	}
-	return unix.Mknod(target, unix.S_IFREG|0o644, 0)
+	// A listing gives the kind of the mount point.
+	kind := map[fs.FileMode]uint32{fs.ModeNamedPipe: unix.S_IFIFO, fs.ModeSocket: unix.S_IFSOCK}[info.Mode().Type()]
+	return unix.Mknod(target, cmp.Or(kind, unix.S_IFREG)|0o644, 0)
 }
 
 func mountEmpty(dir string) error {

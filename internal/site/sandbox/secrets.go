@@ -13,9 +13,11 @@ import (
 // secrets is what no sandbox shows, whichever mount brings it in.
 //
 // The kernel drops a mount over a file that is replaced, and none can cover a file that is yet to be made. So the folder
-// that holds a secret is rebuilt without it. That costs a mount for each entry, and what stays put is only covered.
+// that holds a secret is rebuilt without it, where mayRebuild allows, and so are those above it. That costs a mount for
+// each entry. What stays put is only covered.
 type secrets struct {
 	who    identity
+	dir    string   // holds the sandboxes
 	fixed  []string // covered
 	named  []string // left out
 	crowd  string   // see Config
@@ -27,7 +29,7 @@ type secrets struct {
 
 // newSecrets refuses a mount that is itself a secret. dir holds the sandboxes.
 func newSecrets(cfg Config, dir string, who identity, plan []mount) (*secrets, error) {
-	s := &secrets{who: who, fixed: append(who.rootSecrets(), dir, "/etc/tess"), others: cfg.Others, places: map[string]bool{}}
+	s := &secrets{who: who, dir: dir, fixed: append(who.rootSecrets(), dir, "/etc/tess"), others: cfg.Others, places: map[string]bool{}}
 	for _, path := range cfg.Hide {
 		path, err := filepath.Abs(path)
 		if err != nil {
@@ -95,8 +97,18 @@ func (s *secrets) gaps(plan []mount) (map[string][]string, error) {
 	}
 	gaps, places := map[string][]string{}, slices.Collect(maps.Keys(s.places))
 	maps.DeleteFunc(s.places, func(_ string, keep bool) bool { return !keep })
+	for _, path := range slices.Concat(s.named, places) { // a folder or a link on the way may be replaced too
+		for dir := filepath.Dir(path); dir != "/"; dir = filepath.Dir(dir) {
+			if at, err := filepath.EvalSymlinks(dir); err == nil {
+				gaps[at] = nil
+			}
+		}
+	}
 	if s.crowd != "" && len(targets(plan, s.crowd)) > 0 {
 		gaps[s.crowd], places = nil, append(places, s.others()...)
+		for _, dir := range s.vacant() {
+			gaps[dir] = nil
+		}
 	}
 	for _, place := range places {
 		gaps[filepath.Dir(place)] = append(gaps[filepath.Dir(place)], filepath.Base(place))
@@ -108,6 +120,22 @@ func (s *secrets) gaps(plan []mount) (map[string][]string, error) {
 		}
 	}
 	return gaps, nil
+}
+
+// vacant lists the empty folders of a crowd that may be rebuilt. A pilot leaves such a folder, and may start in it again.
+func (s *secrets) vacant() (dirs []string) {
+	if ok, _ := mayRebuild(s.crowd, s.dir); !ok { // hide reports the error
+		return nil
+	}
+	entries, _ := os.ReadDir(s.crowd)
+	for _, entry := range entries {
+		if dir := filepath.Join(s.crowd, entry.Name()); entry.IsDir() {
+			if names, err := firstNames(dir, 1); err == nil && len(names) == 0 {
+				dirs = append(dirs, dir)
+			}
+		}
+	}
+	return dirs
 }
 
 func exists(path string) bool {
@@ -143,14 +171,14 @@ func (s *secrets) hide(plan []mount) ([]mount, error) {
 	}
 	for _, dir := range slices.Sorted(maps.Keys(gaps)) { // a folder before what it holds
 		for _, at := range targets(plan, dir) {
-			rebuilt, err := rebuild(plan, s.who, dir, at, func(name string) bool { return slices.Contains(gaps[dir], name) })
+			rebuilt, err := s.without(plan, dir, at, gaps[dir])
 			if err == nil {
 				plan = rebuilt
 			} else if !unreachable(err) {
 				return nil, fmt.Errorf("cannot hide what lies in %s from jobs: %w", dir, err)
 			}
 		}
-		// These are left if the pilot may not list the folder, or if a mount is of the secret itself.
+		// These are left if the folder was not rebuilt, or if a mount is of the secret itself.
 		for _, name := range slices.Sorted(slices.Values(gaps[dir])) {
 			if at, err := resolve(filepath.Join(dir, name)); err == nil {
 				plan = cover(plan, at)
@@ -158,6 +186,14 @@ func (s *secrets) hide(plan []mount) ([]mount, error) {
 		}
 	}
 	return plan, nil
+}
+
+// without leaves names out of the folder dir, which is shown at target, if it may be rebuilt.
+func (s *secrets) without(plan []mount, dir, target string, names []string) ([]mount, error) {
+	if ok, err := mayRebuild(dir, s.dir); !ok {
+		return plan, err
+	}
+	return rebuild(plan, s.who, dir, mount{Target: target, Own: true}, func(name string) bool { return slices.Contains(names, name) })
 }
 
 func cover(plan []mount, path string) []mount {
