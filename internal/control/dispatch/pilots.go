@@ -3,6 +3,7 @@ package dispatch
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
@@ -291,7 +292,9 @@ const congestedBytes = 100 << 20
 // enrol tells the scheduler whether p takes work, and of any attempts on it that the scheduler does not know.
 func (r *reconciler) enrol(p *pilot) {
 	req := p.request
-	takesWork := !req.GetLeaving() && !p.dismissed && !p.site.draining && p.hungUp == 0 && r.now >= p.restUntil && !r.troubled[p]
+	// A relay of 0.5.0 lets a pilot outstay its site's token, and then no server accepts its attempts' capabilities.
+	ended := p.session.GetEndsMs() != 0 && p.session.GetEndsMs() < time.Now().UnixMilli()
+	takesWork := !ended && !req.GetLeaving() && !p.dismissed && !p.site.draining && p.hungUp == 0 && r.now >= p.restUntil && !r.troubled[p]
 	// While a pilot stays enrolled, the scheduler itself has made every attempt that is new on it.
 	known := takesWork && p.enrolled
 	if known && req.TimeLeftS == nil && !req.GetMachine().GetOneUser() {
