@@ -31,12 +31,28 @@ func apptainerFiles(program string, homes []string) []string {
 	case prefix == "/" && slices.Contains([]string{"/bin", "/sbin"}, filepath.Dir(program)) || strings.HasPrefix(prefix+"/", "/usr/"):
 		paths = []string{"/var/lib/apptainer"}
 	case isPersonal(prefix, homes):
-		paths = []string{program}
+		paths = append(apptainerHelpers(prefix), program)
 		for _, part := range []string{"etc", "libexec", "var", "var/lib"} {
 			paths = append(paths, filepath.Join(prefix, part, "apptainer"))
 		}
 	}
-	return slices.DeleteFunc(paths, func(path string) bool { _, err := os.Stat(path); return err != nil })
+	return slices.DeleteFunc(paths, missing)
+}
+
+// apptainerHelpers lists the programs under prefix by which Apptainer opens images, and their libraries if there are any such.
+func apptainerHelpers(prefix string) (paths []string) {
+	for _, name := range []string{"unsquashfs", "mksquashfs", "squashfuse", "squashfuse_ll", "fuse-overlayfs", "fuse2fs", "gocryptfs"} {
+		paths = append(paths, filepath.Join(prefix, "bin", name))
+	}
+	if paths = slices.DeleteFunc(paths, missing); len(paths) > 0 {
+		paths = append(paths, filepath.Join(prefix, "lib"))
+	}
+	return paths
+}
+
+func missing(path string) bool {
+	_, err := os.Stat(path)
+	return err != nil
 }
 
 // isPersonal reports whether dir is somebody's home or their .local, or holds one of homes.

@@ -26,3 +26,16 @@ func TestApptainerInAHomeBringsOnlyItsOwnFiles(t *testing.T) {
 		}
 	}
 }
+
+func TestApptainerInAHomeBringsTheHelpersBesideIt(t *testing.T) {
+	prefix := t.TempDir() + "/.local"
+	for _, dir := range []string{"bin/apptainer", "bin/unsquashfs", "bin/squashfuse_ll", "bin/private", "lib", "share"} {
+		if err := os.MkdirAll(filepath.Join(prefix, dir), 0o755); err != nil {
+			t.Fatal(err)
+		}
+	}
+	want := []string{prefix + "/bin/apptainer", prefix + "/bin/squashfuse_ll", prefix + "/bin/unsquashfs", prefix + "/lib"}
+	if got := apptainerFiles(prefix+"/bin/apptainer", nil); !slices.Equal(slices.Sorted(slices.Values(got)), want) {
+		t.Errorf("jobs see %q", got)
+	}
+}
