@@ -61,6 +61,7 @@ type Demo struct {
 	Progress func(*api.TaskStatus) // is called while a task runs
 
 	dir    string
+	tool   string // what jobs run
 	grid   *localgrid.Grid
 	client *client.Client
 }
@@ -74,9 +75,14 @@ func (d *Demo) Run(ctx context.Context) (err error) {
 	if err := d.writeArchive(); err != nil {
 		return err
 	}
+	// Jobs run a copy, since root's may run only what everybody may.
+	d.tool = filepath.Join(d.dir, "bin", "tess")
+	if err := errors.Join(localgrid.Install(d.Program, d.tool), os.Chmod(d.tool, 0o755)); err != nil {
+		return err
+	}
 	shape := localgrid.DefaultShape()
 	shape.AnyUser = true // all of its users are the one who runs it
-	shape.Archive, shape.Mounts = filepath.Join(d.dir, "archive"), []string{d.Program}
+	shape.Archive, shape.Mounts = filepath.Join(d.dir, "archive"), []string{d.tool}
 	shape.Pilots, shape.CacheSize, shape.Lease = 5, 256*units.MiB, units.Duration(6*time.Second)
 	d.Say("Starting a grid of %d regions, each with %d caches and %d pilots...", shape.Regions, shape.Caches, shape.Pilots)
 	if d.grid, err = localgrid.Up(ctx, filepath.Join(d.dir, "grid"), shape, d.Program, false); err != nil {
@@ -111,7 +117,7 @@ func (d *Demo) writeArchive() error {
 	return err
 }
 
-func (d *Demo) adder() []string { return []string{d.Program, JobCommand, "add", "{output}", "{parts}"} }
+func (d *Demo) adder() []string { return []string{d.tool, JobCommand, "add", "{output}", "{parts}"} }
 
 func (d *Demo) analyse(ctx context.Context) (uint64, error) {
 	dataset, err := d.client.AddDataset(ctx, "dimuon", "dimuon/")
@@ -122,7 +128,7 @@ func (d *Demo) analyse(ctx context.Context) (uint64, error) {
 	task, err := d.client.Submit(ctx, client.Submission{Spec: &api.TaskSpec{
 		Name: "dimuon mass", Datasets: []string{"dimuon"}, FilesPerJob: 3, Each: []*api.Sweep{{Name: "cut", Values: cuts()}},
 		Program: &api.Program{
-			Command: []string{d.Program, JobCommand, "fill", "{cut}", "{input}"}, Outputs: []string{output}, Merge: d.adder(),
+			Command: []string{d.tool, JobCommand, "fill", "{cut}", "{input}"}, Outputs: []string{output}, Merge: d.adder(),
 		},
 	}})
 	if err != nil {
