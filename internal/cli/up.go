@@ -58,9 +58,12 @@ func shapeFor(dir string, given *pflag.FlagSet) (localgrid.Shape, error) {
 	return s, err
 }
 
-// isolation says why this machine cannot isolate jobs, if it cannot.
-func isolation() (why string, err error) {
-	dir, err := os.MkdirTemp("", "tess-up-")
+// isolation says why this machine cannot isolate the jobs of a grid in that folder, if it cannot.
+func isolation(grid string) (why string, err error) {
+	if err := os.MkdirAll(grid, 0o700); err != nil {
+		return "", err
+	}
+	dir, err := os.MkdirTemp(grid, "probe-")
 	if err != nil {
 		return "", err
 	}
@@ -96,7 +99,7 @@ how to start each again. The same DIR later brings back the queue, the outputs, 
 			if err != nil {
 				return err
 			}
-			unisolated, err := isolation()
+			unisolated, err := isolation(dir)
 			if err != nil {
 				return err
 			}
