@@ -87,7 +87,14 @@ func readOriginal(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskS
 	if s.GetRetryOf() != 0 {
 		return nil, record.Refuse(record.ErrTooEarly, "task %d is a retry, and so only a part of task %d: name that one", task, s.GetRetryOf())
 	}
-	return s, err
+	if err != nil {
+		return nil, err
+	}
+	chain, err := queue.ReadChain(r, task)
+	if err != nil {
+		return nil, err
+	}
+	return s, checkMergeReader(ctx, r, chain[0])
 }
 
 // results is the outputs of a task's committed jobs. Each keeps its job's dataset and labels, so that later tasks never mix them.
