@@ -32,6 +32,8 @@ type attempt struct {
 
 	stuckSince float64     // its pilot's trouble has held it up since then, if this is set
 	stuck      api.Trouble // set once its job is offered to others for that
+	movesTo    []string    // if set, only these sites' pilots are offered it
+	reprieves  int         // how often stuckSince has started afresh
 
 	job *queue.Job // read ahead for its pilot's enrolment, and dropped then
 
@@ -145,7 +147,7 @@ func (r *reconciler) ended(run *queue.Run, blamed []*queue.Run) {
 		r.lastProgress = r.now
 	}
 	if outcome == api.Outcome_OUTCOME_SUCCEEDED {
-		r.lastCommit = r.now
+		r.site(run.GetAttempt().GetSite()).lastCommit = r.now
 	}
 	for _, earlier := range blamed {
 		if p := r.pilots[earlier.GetIncarnation()]; p != nil {

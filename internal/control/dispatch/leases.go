@@ -3,6 +3,7 @@ package dispatch
 import (
 	"slices"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 )
 
@@ -74,6 +75,7 @@ func (r *reconciler) checkLease(p *pilot) {
 
 func (r *reconciler) forget(p *pilot) {
 	delete(r.pilots, p.id)
+	delete(r.ailments, p)
 	if p.site.pilots[p.name] == p {
 		p.site.forget(p)
 	}
@@ -134,6 +136,13 @@ func (r *reconciler) offerOrphan(a *attempt, j *queue.Job) {
 		spec := r.waitingUnit(a.id.Task, j.Piece(a.id.Piece, a.end))
 		spec.CutFrom = spec.End // its place is taken as a whole
 		spec.Done = max(spec.Done, a.usage.GetSavedS())
+		if a.movesTo != nil {
+			tag := api.SitesTag(a.movesTo)
+			r.admitJobSites(a.id.Task, &api.Needs{Tags: []string{tag}})
+			if !slices.Contains(spec.Needs.Tags, tag) {
+				spec.Needs.Tags = append(slices.Clip(spec.Needs.Tags), tag)
+			}
+		}
 		r.sched.Offer(spec)
 	}
 }

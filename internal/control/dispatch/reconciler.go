@@ -45,6 +45,7 @@ type reconciler struct {
 	pilots   map[uint64]*pilot             // by incarnation
 	due      [answerable + 1][]*pilot      // to be reconciled, by urgency
 	troubled map[*pilot]bool               // those that say that they get nowhere
+	ailments map[*pilot]api.Trouble        // what each of them last said, even if it has fallen silent since
 	relays   map[string]*relay             // by session
 	contact  map[string]*contact           // by region
 	caches   map[string]*cache
@@ -69,7 +70,7 @@ type reconciler struct {
 	graceUntil                     float64 // no lease runs out before this
 	storesFull, keepUntold         bool
 	storesUp                       int
-	lastCommit                     float64
+	storesHealing                  float64 // until when a pilot that regains the stores brings no news
 	pieces                         bool    // every member knows them
 	lastProgress                   float64 // when a job last committed or computed, or none was due to
 }
@@ -84,7 +85,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 		views: map[uint64]*queue.View{}, holding: map[uint64]bool{}, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
 		attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
 		unlogged: map[schedule.JobID][]*attempt{}, suspects: map[uint64]bool{}, troubled: map[*pilot]bool{},
-		contact: map[string]*contact{}, inherited: map[string][]schedule.AttemptID{},
+		ailments: map[*pilot]api.Trouble{}, contact: map[string]*contact{}, inherited: map[string][]schedule.AttemptID{},
 		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, caches: map[string]*cache{}, sites: map[string]*site{},
 	}
 	r.settings = r.dir.GetLayout().GetSettings()

@@ -10,16 +10,18 @@ import (
 
 // A site keeps the account of what it has lent, and of what it could.
 type site struct {
-	name       string
-	lent       float64 // core-seconds that have yet to be logged
-	fault      string  // why one of its pilots was last rested, unless a job has succeeded there since
-	faultUntil float64 // or until this time, by which a pilot that is still bad is resting again
-	tally      tally
-	factories  map[string]*factory
-	pilots     map[string]*pilot // the newest incarnation of each name
-	versions   map[string]uint32 // of the pilots in its tally
-	draining   bool
-	tags       map[string]map[uint64]bool // that it has for the tasks that are limited to it
+	name         string
+	lent         float64 // core-seconds that have yet to be logged
+	fault        string  // why one of its pilots was last rested, unless a job has succeeded there since
+	faultUntil   float64 // or until this time, by which a pilot that is still bad is resting again
+	lastCommit   float64 // when a job last committed there
+	disksHealing float64 // until when a pilot whose disk answers again brings no news
+	tally        tally
+	factories    map[string]*factory
+	pilots       map[string]*pilot // the newest incarnation of each name
+	versions     map[string]uint32 // of the pilots in its tally
+	draining     bool
+	tags         map[string]map[uint64]bool // that it has for the tasks that are limited to it
 }
 
 func (r *reconciler) site(name string) *site {

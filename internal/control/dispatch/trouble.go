@@ -16,8 +16,12 @@ import (
 const (
 	// stuckForLeases is how long an attempt is left to a pilot that has said that it is stuck.
 	stuckForLeases = 2
-	// blindMoves is how often a job may move for want of stores while no job commits anywhere. The next pilot may be cut off too.
+	// blindMoves is how often a job may move to any pilot for want of stores. The next one may be cut off too.
 	blindMoves = 2
+	// mostMoves is how often it may move for that at all, which is far from the losses at which a job fails.
+	mostMoves = 10
+	// mostReprieves bounds how long pilots that keep falling ill and recovering can hold up another's job.
+	mostReprieves = 10
 	// troubledShown is how many such pilots get a line each among the grid's problems.
 	troubledShown = 5
 )
@@ -36,12 +40,44 @@ func troubleWords(t api.Trouble) string {
 
 // hearTrouble notes whether p now says that it gets nowhere.
 func (r *reconciler) hearTrouble(p *pilot) {
-	switch trouble := p.request.GetTrouble(); {
-	case trouble == api.Trouble_TROUBLE_UNSPECIFIED:
+	trouble, was := p.request.GetTrouble(), r.ailments[p]
+	if trouble == api.Trouble_TROUBLE_UNSPECIFIED {
 		delete(r.troubled, p)
-	case !r.troubled[p]:
+		delete(r.ailments, p)
+		if was != trouble {
+			r.reprieve(p.site, was)
+		}
+		return
+	}
+	r.ailments[p] = trouble
+	if !r.troubled[p] {
 		r.troubled[p] = true
 		r.Node.Log.Warn("a pilot gets no work, since it "+troubleWords(trouble), "site", p.site.name, "pilot", p.name)
+	}
+}
+
+// reprieve is for when a pilot of s has recovered from a trouble. Those that shared it are about to notice the same, so
+// their attempts are left to them afresh, or the first would take the others' jobs. A disk is shared only within a site.
+func (r *reconciler) reprieve(s *site, trouble api.Trouble) {
+	stores, healing := trouble == api.Trouble_TROUBLE_STORES, &s.disksHealing
+	if stores {
+		healing = &r.storesHealing
+	}
+	if r.now < *healing {
+		return
+	}
+	*healing = r.now + r.lease()/2
+	for p := range r.troubled {
+		if r.ailments[p] != trouble || !stores && p.site != s {
+			continue
+		}
+		for _, a := range p.attempts {
+			if a.stuckSince > 0 && a.reprieves < mostReprieves {
+				a.reprieves++
+				a.stuckSince, a.stuck, a.movesTo = r.now, api.Trouble_TROUBLE_UNSPECIFIED, nil
+				r.withdrawOffer(a)
+			}
+		}
 	}
 }
 
@@ -49,34 +85,53 @@ func (r *reconciler) hearTrouble(p *pilot) {
 func (r *reconciler) hearStuck(a *attempt, h *api.Held) {
 	trouble := a.pilot.request.GetTrouble()
 	if !h.GetStuck() || trouble == api.Trouble_TROUBLE_STORES && r.storesUp < 2 {
-		a.stuckSince, a.stuck = 0, api.Trouble_TROUBLE_UNSPECIFIED
+		a.stuckSince, a.stuck, a.movesTo = 0, api.Trouble_TROUBLE_UNSPECIFIED, nil
 		return
 	}
 	if a.stuckSince == 0 {
 		a.stuckSince = r.now
 	}
-	if a.stuck == api.Trouble_TROUBLE_UNSPECIFIED && r.now >= a.stuckSince+stuckForLeases*r.lease() && r.worthMoving(a, trouble) {
-		a.stuck = trouble
-		r.orphanAttempt(a)
+	if a.stuck == api.Trouble_TROUBLE_UNSPECIFIED && r.now >= a.stuckSince+stuckForLeases*r.lease() {
+		if sites, worth := r.whereToMove(a, trouble); worth {
+			a.stuck, a.movesTo = trouble, sites
+			r.orphanAttempt(a)
+		}
+	}
+	// No other pilot has taken it, and this one cannot end it. One that is cut off from the stores can.
+	if wait := r.settings.GetMaxWaitS(); a.stuck == api.Trouble_TROUBLE_DISK && wait > 0 && r.now >= a.stuckSince+wait {
+		r.giveUp(a)
 	}
 }
 
-// worthMoving reports whether another pilot may do better. Where all are cut off alike, a finished job keeps its output.
-func (r *reconciler) worthMoving(a *attempt, trouble api.Trouble) bool {
-	if trouble != api.Trouble_TROUBLE_STORES || r.lastCommit > a.stuckSince {
-		return true
+// whereToMove reports whether another pilot may do better, and at which sites, if not at all of them.
+// Where all that the job may run on are cut off alike, it keeps its output.
+func (r *reconciler) whereToMove(a *attempt, trouble api.Trouble) (sites []string, worth bool) {
+	if trouble != api.Trouble_TROUBLE_STORES {
+		return nil, true
 	}
 	j := r.job(a.id.JobID)
 	if j == nil {
-		return false
+		return nil, false
 	}
-	moves := 0
-	for _, run := range j.Piece(a.id.Piece, a.end).Earlier {
+	piece, moves := j.Piece(a.id.Piece, a.end), 0
+	for _, run := range piece.Earlier {
 		if run.GetAttempt().GetReason() == stuckReason(trouble) {
 			moves++
 		}
 	}
-	return moves < blindMoves
+	if moves < blindMoves || moves >= mostMoves {
+		return nil, moves < blindMoves
+	}
+	for name, s := range r.sites {
+		barred := slices.ContainsFunc(piece.Needs.GetTags(), func(tag string) bool {
+			only := api.TagSites(tag)
+			return only != nil && !slices.Contains(only, name)
+		})
+		if s.lastCommit > a.stuckSince && !barred {
+			sites = append(sites, name)
+		}
+	}
+	return sites, sites != nil
 }
 
 func stuckReason(t api.Trouble) string { return "its pilot " + troubleWords(t) }
