@@ -101,22 +101,27 @@ func TestAProgramGoesOnWhenItsCachesAreGone(t *testing.T) {
 	}
 }
 
+// The program that must save is moved, since only a move waits for its answer however busy the machine is.
 func TestAStoppedProgramSavesOnNoticeUnlessItWasStoppedForLong(t *testing.T) {
-	for _, stop := range []time.Duration{longStop / 4, 2 * longStop} {
-		t.Run(stop.String(), func(t *testing.T) {
+	for _, c := range []struct {
+		stop time.Duration
+		move bool
+	}{{longStop / 4, true}, {2 * longStop, true}, {2 * longStop, false}} {
+		t.Run(fmt.Sprint(c.stop, " move ", c.move), func(t *testing.T) {
 			m, b := newMachine(t), tickers()["live"]
 			b.Program.Command[2] = `trap 'echo 150 > ckpt/n; exit 85' TERM; ` + b.GetProgram().GetCommand()[2]
 			given, deadline := make(chan struct{}), time.Now().Add(time.Minute)
 			var saves atomic.Int64
 			m.onSave = func(context.Context) error {
 				if saves.Add(1) == 1 {
-					time.Sleep(stop)
+					time.Sleep(c.stop)
 					close(given)
 				}
 				return nil
 			}
-			m.runWith(b, Options{Notice: Notice{Given: given, Deadline: func() time.Time { return deadline }}}).ends(reclaimedOutcome, "reclaimed")
-			if m.saved == nil || strings.HasSuffix(strings.Trim(string(m.saved), "."), "150\n") != (stop < longStop) {
+			notice := Notice{Given: given, Deadline: func() time.Time { return deadline }, Move: func() bool { return c.move }}
+			m.runWith(b, Options{Notice: notice}).ends(reclaimedOutcome, "reclaimed")
+			if m.saved == nil || strings.HasSuffix(strings.Trim(string(m.saved), "."), "150\n") != (c.stop < longStop) {
 				t.Errorf("the last save is %q", m.saved)
 			}
 		})
