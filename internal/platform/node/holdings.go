@@ -17,13 +17,9 @@ import (
 // gridFile names the grid whose copies a folder holds. It outlasts the identity, which an operator may delete.
 const gridFile = "grid"
 
-var (
-	// CopyForm matches the path in its folder of each copy that an origin or a cache writes.
-	CopyForm = regexp.MustCompile(`^(trees/[0-9a-f]{3}/[0-9a-f]{29,}|(trees/new|spool)/\d+|` +
-		`secret\.v1|index|segments/[0-9a-f]+(-[0-9a-f]+){2}|checkpoints/(arriving|(piece\d+-)?v\d+)-\d[^/]*)$`)
-	// serverMarks are what an origin and a cache of any release make as they start.
-	serverMarks = []string{"trees/new", "secret.v1"}
-)
+// CopyForm matches the path in its folder of each copy that an origin or a cache writes.
+var CopyForm = regexp.MustCompile(`^(trees/[0-9a-f]{3}/[0-9a-f]{29,}|(trees/new|spool)/\d+|` +
+	`secret\.v1|index|segments/[0-9a-f]+(-[0-9a-f]+){2}|checkpoints/(arriving|(piece\d+-)?v\d+)-\d[^/]*)$`)
 
 // keepOwnCopies removes the copies that are not known to be of the grid with this authority, since each grid
 // gives the same ids to other files. A node that has joined vouches for its own.
@@ -37,7 +33,8 @@ func (n *Node) keepOwnCopies(copies []string, ca []byte, joined bool) error {
 		_ = renameio.WriteFile(path, grid, 0o600, renameio.WithTempDir(n.Dir)) // without the note, the copies go only if the identity does
 		return nil
 	}
-	files, err := listCopies(n.Dir, copies, noted != nil || slices.ContainsFunc(serverMarks, func(mark string) bool {
+	marks := []string{"trees/new", "secret.v1"} // an origin and a cache of any release make these as they start
+	files, err := listCopies(n.Dir, copies, noted != nil || slices.ContainsFunc(marks, func(mark string) bool {
 		_, err := os.Lstat(filepath.Join(n.Dir, mark))
 		return err == nil
 	}))

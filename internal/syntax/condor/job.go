@@ -52,11 +52,12 @@ type setting struct {
 	keyword string
 	set     setter
 	macro   *macro
+	unread  bool // its value is never used
 }
 
 // settings finds the keywords that are set for a queue statement with these variables.
 func (p *parser) settings(variables []string, place string) (found []setting) {
-	known := keywords()
+	known, notes := keywords(), unread()
 	for _, keyword := range slices.Sorted(maps.Keys(known)) {
 		for _, name := range spellings(keyword) {
 			m := p.macros.defined[name]
@@ -64,7 +65,7 @@ func (p *parser) settings(variables []string, place string) (found []setting) {
 				m = &macro{name: name, place: place}
 			}
 			if m != nil {
-				found = append(found, setting{keyword, known[keyword], m})
+				found = append(found, setting{keyword, known[keyword], m, notes[keyword] != ""})
 				break
 			}
 		}
@@ -141,15 +142,14 @@ func (p *parser) value(s setting) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	_, unused := unread[s.keyword]
-	idle := unused || s.keyword == "batch_name" // no job sees it, so it need not be what HTCondor would have
+	idle := s.unread || s.keyword == "batch_name" // no job sees it, so it need not be what HTCondor would have
 	if own := p.macros.builtIn; idle {
 		defer func() { p.macros.builtIn = own }()
 		p.macros.builtIn = map[string]string{"cluster": cluster, "clusterid": cluster}
 		maps.Copy(p.macros.builtIn, own)
 	}
 	value, err := p.macros.fill(raw)
-	if value = strings.TrimSpace(value); err != nil && unused {
+	if value = strings.TrimSpace(value); err != nil && s.unread {
 		return raw, nil
 	} else if err != nil || idle {
 		return value, err

@@ -44,22 +44,24 @@ type Job struct {
 type setter func(j *Job, value string) error
 
 // unread has the note for each keyword whose value is never used.
-var unread = map[string]string{
-	"log":                   "log: no event log is written; tess show lists each attempt",
-	"max_retries":           "max_retries: a job that fails always gets 3 tries; tess retry gives it more",
-	"priority":              "priority: jobs start in the order that the grid finds best",
-	"notify_user":           "notify_user: tess sends no mail; see tess wait",
-	"stream_output":         streamNote,
-	"stream_error":          streamNote,
-	"accounting_group":      accountNote,
-	"accounting_group_user": accountNote,
-	"+accountinggroup":      accountNote,
-	"+projectname":          accountNote,
+func unread() map[string]string {
+	return map[string]string{
+		"log":                   "log: no event log is written; tess show lists each attempt",
+		"max_retries":           "max_retries: a job that fails always gets 3 tries; tess retry gives it more",
+		"priority":              "priority: jobs start in the order that the grid finds best",
+		"notify_user":           "notify_user: tess sends no mail; see tess wait",
+		"stream_output":         streamNote,
+		"stream_error":          streamNote,
+		"accounting_group":      accountNote,
+		"accounting_group_user": accountNote,
+		"+accountinggroup":      accountNote,
+		"+projectname":          accountNote,
+	}
 }
 
 func keywords() map[string]setter {
 	known := readKeywords()
-	for keyword, note := range unread {
+	for keyword, note := range unread() {
 		known[keyword] = noted(note)
 	}
 	return known
