@@ -6,7 +6,7 @@
 
 **Cause.** Members sent to whichever address last spoke for an id, so one copy acknowledged entries and the other voted without them.
 
-**Fix.** An id takes part from one address. A folder that starts elsewhere is given a new id. Without a leader it claims the old one, and recovers only once every other member has stopped listening to the old address. The old copy neither reports nor asks to join, and exits when it reaches the new one.
+**Fix.** An id takes part from one address. A folder that starts elsewhere is given a new id. Without a leader it claims the old one, and recovers only once every other member has stopped listening to the old address. The old copy does not report, evicts no member that is at work, and exits when it reaches the new one.
 
 **Test.** `TestTheOldCopyOfAMovedMemberDoesNotVote`, `TestEveryMemberMovesAtOnce`, `TestSeedsWithEarlyDisksAndMovedMembers`.
 

@@ -123,7 +123,9 @@ func (g *historyGuard) checkServer(ctx context.Context, caller *api.Claims, seen
 		return err
 	}
 	sign := fmt.Sprintf("%s %s has seen a later one", caller.Role.Word(), caller.Name)
-	if !g.node.Directory().Refuses(caller) && (g.log.Small() || g.mostObject(caller.Name)) {
+	// That a server has left for another group says nothing about the age of these disks.
+	oneIsEnough := lacks && g.log.Small() || g.log.AlwaysSmall()
+	if !g.node.Directory().Refuses(caller) && (oneIsEnough || g.mostObject(caller.Name)) {
 		return g.outdate(sign)
 	}
 	return fmt.Errorf("this server has followed matchmakers with another history than these. If these are the right ones, stop it and delete the file %q in its folder",

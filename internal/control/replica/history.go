@@ -47,6 +47,13 @@ func (r *Replica) Small() bool {
 	return r.core.Small()
 }
 
+// AlwaysSmall reports whether the group is Small, and did not get so by removing members.
+func (r *Replica) AlwaysSmall() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.core.AlwaysSmall()
+}
+
 // Outdate stops the member, for a sign that its history is not the grid's. From
 // then on its disk takes no part, until it has been replaced with the others' state.
 func (r *Replica) Outdate(sign string) { r.do(func() { r.core.Outdate(sign) }) }

@@ -81,6 +81,7 @@ type Core struct {
 
 	lost     []uint64 // ids declared lost and not heard since; replaced, never changed
 	outdated bool     // until the disk is discarded
+	wasLarge bool     // this run has taken part in a group of three or more
 
 	silence    int    // ticks since the leader was heard
 	led        uint64 // the tick at which its last Raft message came

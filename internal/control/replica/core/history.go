@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+
+	"go.etcd.io/raft/v3"
 )
 
 // Recovery asks the members that a disk lists. A disk from when the group had one or two voters lists only those that
@@ -45,7 +47,20 @@ func (c *Core) Lacks(m Mark) bool {
 }
 
 // Small reports whether the disks that may be put back at one time could be all that this member asks.
-func (c *Core) Small() bool { return c.applied.GetMembership().voters() <= 2 }
+// That is a doubt about the disk at the start, so a group that shrinks while this member takes part does not become small.
+func (c *Core) Small() bool { return c.fewVoters() && !c.wasLarge }
+
+// AlwaysSmall reports whether the group is small, and did not get so by removing members.
+func (c *Core) AlwaysSmall() bool {
+	m := c.applied.GetMembership()
+	return c.Small() && len(m.GetMembers())+len(m.GetRemoved()) <= 2
+}
+
+func (c *Core) fewVoters() bool { return c.applied.GetMembership().voters() <= 2 }
+
+func (c *Core) noteSize() {
+	c.wasLarge = c.wasLarge || c.lead != raft.None && !c.behind() && c.known.voters() > 2
+}
 
 // Outdate stops the member, for a sign that its history is not the grid's.
 func (c *Core) Outdate(sign string) {
@@ -57,7 +72,7 @@ func (c *Core) Outdate(sign string) {
 // includes this member, and its log holds no change.
 func (c *Core) indispensable() bool {
 	m := c.applied.GetMembership()
-	return c.Small() && m.isVoter(c.id()) && c.work.lastChange <= m.Since.Index && c.work.snapshot == nil
+	return c.fewVoters() && m.isVoter(c.id()) && c.work.lastChange <= m.Since.Index && c.work.snapshot == nil
 }
 
 // noteNewer judges the disk by a membership that it has not applied. Any start from
@@ -129,7 +144,7 @@ func (c *Core) barred() string {
 		return fmt.Sprintf("the matchmaker at %s belongs to another group of this grid, and only one may run. "+
 			"Restore a backup on one matchmaker, with all others stopped, and then start those with empty folders", g.rival.address)
 	case c.leftBehind():
-		return fmt.Sprintf("it has moved to %s, and this is its old folder; to move it back, empty the folder", g.movedTo)
+		return fmt.Sprintf("it has moved to %s, and this is its old folder; it takes part again if the member stays silent there", g.movedTo)
 	case c.ticks < g.twin.until:
 		return fmt.Sprintf("it is still running at %s; stop one of the two", g.twin.address)
 	}

@@ -23,8 +23,9 @@ func (c *Core) DeclareLost(name string) error {
 }
 
 // noteReturn ends a declaration when its member is heard, and those of ids that have left the group.
+// The recovery for which it was made goes on without that member anyway, and a message then may be a late one of the dead process.
 func (c *Core) noteReturn(name string) {
-	if len(c.lost) > 0 {
+	if len(c.lost) > 0 && (!c.recovery.pending || !c.recovery.lost[name]) {
 		c.setLost(slices.DeleteFunc(slices.Clone(c.lost), func(id uint64) bool {
 			m := c.known.byID(id)
 			return m == nil || m.Name == name

@@ -77,6 +77,7 @@ func MembershipAfter(e *pb.Entry) (*Membership, error) {
 // A join is a request to be admitted. Its sender repeats it until it is.
 type join struct {
 	id      uint64
+	was     uint64 // the id on its disk
 	address string
 	empty   bool
 	knows   *Membership // nil from release 0.5
@@ -90,7 +91,7 @@ type removal struct {
 
 func (c *Core) noteJoin(env *Envelope) {
 	if id := env.GetProbe().Join; id != 0 && c.leader != nil {
-		c.leader.joins[env.Name] = join{id, env.Address, env.Group == 0, env.GetProbe().Membership, c.ticks + ElectionTicks/4}
+		c.leader.joins[env.Name] = join{id, env.From, env.Address, env.Group == 0, env.GetProbe().Membership, c.ticks + ElectionTicks/4}
 	}
 }
 
@@ -194,7 +195,9 @@ func (c *Core) admitOne() bool {
 			m := &Member{Id: j.id, Name: name, Address: j.address}
 			return c.change(pb.ConfChangeAddLearnerNode, m, members.with(name, m))
 		case !j.empty && j.address != old.Address && j.knows != nil && j.knows.Since.Index < members.Since.Index:
-			delete(joins, name) // it may be the old copy of a member that has moved, and will stop asking when it learns that
+			delete(joins, name) // it may be the old copy of a member that has moved, and will wait when it learns that
+		case !j.empty && j.address != old.Address && j.was != old.Id && !c.longSilent(old.Id):
+			// An old copy must not evict a member that is away for a moment.
 		case !c.active(old.Id) && c.canRemove(old):
 			// A second process with the name of a working member must not evict it.
 			return c.change(pb.ConfChangeRemoveNode, old, members.with(name, nil))

@@ -14,12 +14,18 @@ import (
 // That needs a leader. A member that has long been without one claims its id for its new address instead. Each of the
 // others stops listening to the old address before it reports, and recovery ends only when all have. To Raft the
 // old process has then crashed, and the new one is its restart from an older disk.
+//
+// Neither is asked for until an answer has come to the new address. And a move can be given up: once the member has
+// long been silent at its new address, the old folder gets a new id, which is safe from any disk.
 
 // ErrMoved is why the old copy of a member that has moved stops.
 var ErrMoved = errors.New("this folder is the old copy of a matchmaker that has moved")
 
 // claimTicks leaves the others the time to elect a leader that can replace this member.
 const claimTicks = 3 * ElectionTicks
+
+// returnTicks is how long a member that has moved may be silent before its old folder replaces it.
+const returnTicks = 10 * ElectionTicks
 
 // A caller is what was last heard from an address, whoever that is.
 type caller struct {
@@ -108,6 +114,15 @@ func (c *Core) noteMove() {
 func (c *Core) leftBehind() bool {
 	there, ok := c.callers[c.recovery.movedTo]
 	return c.recovery.movedTo != "" && (!ok || there.name == c.cfg.Name)
+}
+
+// longSilent reports whether id has taken no part for returnTicks of this leader's time in office.
+func (c *Core) longSilent(id uint64) bool {
+	since := c.elected
+	if p := c.peers[id]; p != nil {
+		since = max(since, p.active)
+	}
+	return c.ticks > since+returnTicks
 }
 
 // ofOldCopy reports whether r comes from where the named member was before it moved and got its present id.

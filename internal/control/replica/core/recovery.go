@@ -43,6 +43,8 @@ type recovery struct {
 	rival     rival
 	twin      rival  // another process with this member's name
 	movedTo   string // where the member has gone from this disk and address
+	stayedAt  uint64 // the last tick at which it had not
+	reached   bool   // a probe has been answered, so the others can reach this address
 
 	led    uint64 // the last tick at which a report told of a leader that is free to change the membership
 	probed uint64 // the tick of the last probe
@@ -95,6 +97,10 @@ func (c *Core) behind() bool {
 
 func (c *Core) tickRecovery() {
 	maps.DeleteFunc(c.callers, func(_ string, p caller) bool { return c.ticks-p.contacted >= ElectionTicks })
+	if c.recovery.movedTo == "" {
+		c.recovery.stayedAt = c.ticks
+	}
+	c.noteSize()
 	if c.ticks == ElectionTicks {
 		clear(c.recovery.seeds)
 	}
@@ -113,7 +119,13 @@ func (c *Core) probe() {
 	g := &c.recovery
 	g.probed = c.ticks
 	p := &Probe{Round: g.round, Membership: c.known}
-	if !c.outdated && !c.leftBehind() {
+	switch {
+	case c.outdated || !g.reached:
+	case c.leftBehind():
+		if c.ticks > g.stayedAt+returnTicks {
+			p.Join = g.spare
+		}
+	default:
 		if !c.isMember() || g.pending && (c.ticks > ElectionTicks || c.moved()) {
 			p.Join = g.spare
 		}
@@ -161,6 +173,7 @@ func (c *Core) receiveReport(env *Envelope) {
 	g, r := &c.recovery, report{env.GetReport(), env.From, env.Address, env.Lost}
 	c.learn(r.Membership)
 	delete(g.seeds, env.Address)
+	g.reached = g.reached || r.Round == g.round
 	if r.Led && r.LastChange <= r.Membership.GetSince().GetIndex() {
 		g.led = c.ticks
 	}
@@ -190,7 +203,7 @@ func (c *Core) learn(m *Membership) {
 		return
 	}
 	// A change at an index where this member has applied another entry is of another history, and the smaller group yields.
-	if m != c.applied.GetMembership() && m.Since.Index <= c.applied.GetPosition().GetIndex() && !c.Small() && !c.outdated {
+	if m != c.applied.GetMembership() && m.Since.Index <= c.applied.GetPosition().GetIndex() && !c.fewVoters() && !c.outdated {
 		return
 	}
 	c.keepClaims(m)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -51,6 +52,7 @@ type life struct {
 	busyUntil   time.Duration // it ticks and sends, and what arrives waits
 	staged      bool
 	stagedApart bool // what is staged is of a history apart
+	startedFew  bool // its disk had a state, with one or two voters
 	lastNow     int64
 	clients     []func() // tell them that the connection broke
 }
@@ -92,6 +94,8 @@ func (m *member) start() {
 	m.life = l
 	saved, err := l.disk.Load()
 	must(err)
+	voters := slices.DeleteFunc(slices.Clone(saved.Applied.GetMembership().GetMembers()), func(x *core.Member) bool { return !x.Voter })
+	l.startedFew = saved.Applied != nil && len(voters) <= 2
 	l.core = core.New(core.Config{
 		Name: m.name, Address: m.address, Seeds: m.seeds, KeepLog: m.keepLog,
 		Rand: rand.New(rand.NewPCG(m.rand.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler), SkipRecovery: m.noRecovery,
@@ -164,7 +168,7 @@ func (l *life) do(event func()) {
 func (l *life) end(err error) {
 	l.note("%s at %s ends: %v", l.name, l.address, err)
 	switch {
-	case errors.Is(err, core.ErrOutdated) && l.harmed:
+	case errors.Is(err, core.ErrOutdated) && l.harmed && l.startedFew:
 		l.tally["outdated"]++
 		must(l.disk.MarkOutdated())
 		l.after(time.Second, l.start)
