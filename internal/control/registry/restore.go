@@ -37,10 +37,10 @@ func (r Restorer) Apply(b *pebble.Batch, now time.Time, _ []byte) (any, error) {
 	return nil, b.Set([]byte(stateKey), raw, nil)
 }
 
-// Readmits reports whether claims and req are those of a matchmaker exactly as the
-// state records it, so that granting them changes nothing and needs no leader.
+// Readmits reports whether claims and req are those of a matchmaker at the address that the state records, so that
+// granting them needs no leader. Its token may be one that it has not joined with; that is logged once there is a leader.
 func (s *State) Readmits(claims *api.Claims, req *api.JoinRequest) bool {
 	n := s.GetDirectory().Node(claims.Name)
 	return n.GetRole() == api.Role_ROLE_MATCHMAKER && claims.Role == n.Role && req.Role == n.Role &&
-		req.Address == n.Address && s.NodeTokens[n.Name] == claims.Id && !s.Directory.Refuses(claims)
+		req.Address == n.Address && !s.Directory.Refuses(claims)
 }
