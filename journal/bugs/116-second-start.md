@@ -6,7 +6,7 @@
 
 **Cause.** The last to join sets the address, reports count by name, and the first process never joined again. A restore that brought back a moved server's old address had the same effect.
 
-**Fix.** A server that finds another address under its name reports that, which fails the check. After a lease, if no server of its name is there, it joins again. A matchmaker only reports it.
+**Fix.** A server that finds another address under its name reports that, which fails the check. After a lease, if no server of its name is there, it joins again.
 
 **Test.** `TestAServerThatWasStartedTwiceSaysSoAndGetsItsAddressBack`.
 

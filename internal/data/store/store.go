@@ -135,7 +135,7 @@ func (s *server) draining() bool { return s.Directory().Node(s.Name).GetDraining
 
 // generation is that of storeclient.Holding.
 func (s *server) generation() string {
-	return fmt.Sprintf("%s.%d", s.boot, s.disk.Rebuilds()+s.revivals.Load())
+	return fmt.Sprintf("%s.%d", s.boot, s.disk.Rebuilds()+s.revivals.Load()+s.Displacements())
 }
 
 // holdings changes whenever the store may have lost a copy.

@@ -9,8 +9,12 @@ import (
 	"example.org/tess/api"
 )
 
+// Displacements counts the times that this node has found another address under its name. What
+// callers sent to that name meanwhile is not here. It rises before the node takes its address back.
+func (n *Node) Displacements() uint64 { return n.displacements.Load() }
+
 // displaced adds to status that the directory gives another address for this node, as after a second start or a restore. It reports whether this node
-// should join again, since that has lasted for a lease and no server of its name is there. A matchmaker never does: its old copy is fenced.
+// should join again, since that has lasted for a lease and no server of its name is there.
 func (n *Node) displaced(ctx context.Context, status *api.NodeStatus) (rejoin bool) {
 	entry := n.Directory().Node(n.Name)
 	listed := entry.GetAddress()
@@ -21,8 +25,9 @@ func (n *Node) displaced(ctx context.Context, status *api.NodeStatus) (rejoin bo
 	status.Problems = append(status.Problems, fmt.Sprintf("it runs at %s, but callers are sent to %s: if it was started again at that address, stop one of the two", n.Address, listed))
 	if n.displacedSince.IsZero() {
 		n.displacedSince = time.Now()
+		n.displacements.Add(1)
 	}
-	if n.Role == api.Role_ROLE_MATCHMAKER || time.Since(n.displacedSince) < n.Directory().Lease() {
+	if time.Since(n.displacedSince) < n.Directory().Lease() {
 		return false
 	}
 	ctx, cancel := context.WithTimeout(ctx, StatusInterval(n.Directory()))

@@ -54,6 +54,7 @@ type Node struct {
 	witness        *witness
 	capacity       int64
 	displacedSince time.Time // of the watch loop
+	displacements  atomic.Uint64
 	lock           *Lock
 	status         atomic.Pointer[func() *api.NodeStatus]
 	amend          atomic.Pointer[func(*api.NodeStatus)]
@@ -147,11 +148,14 @@ func (n *Node) Token(a auth.Audience) string {
 	return n.Keys.SignOldest(a, claims)
 }
 
-// MatchmakerAddresses lists those of the directory and of the invitation.
+// MatchmakerAddresses lists those of the directory and of the invitation, and a matchmaker's own.
 func (n *Node) MatchmakerAddresses() []string {
 	addresses := slices.Clone(n.invitation.GetMatchmakers())
 	if c := n.current.Load(); c != nil {
 		addresses = append(addresses, api.Addresses(c.identity.Grant.Directory.Servers(api.Role_ROLE_MATCHMAKER, ""))...)
+		if n.Role == api.Role_ROLE_MATCHMAKER { // after a move it may be the only one, and not listed yet
+			addresses = append(addresses, n.Address)
+		}
 	}
 	slices.Sort(addresses)
 	return slices.Compact(addresses)
