@@ -39,3 +39,11 @@ func TestPatternsPickFilesOfTheArchiveAndOutputs(t *testing.T) {
 	}
 	g.refuses("no output", "get", task, "out", "*.typo")
 }
+
+func TestAPatternThatIsSlowToMatchIsRefused(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	task := g.Run("submit", "--wait", "--", "sh", "-c", "for i in $(seq 1000); do : > "+strings.Repeat("a", 245)+"$i; done")
+	slow := strings.Repeat("{,}", 10) + "*" + strings.Repeat("a", 125) + "b"
+	g.refuses("too long to match", "submit", "--input-task", task, "--glob", slow, "--", "cat", "{input}")
+}

@@ -53,6 +53,7 @@ func readOutput(chain queue.Chain, number uint32) (*output, error) {
 func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted string, pick func(o *output, name string) bool) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(storeCalls)
+	budget := &matchBudget{now: time.Now}
 	for _, o := range outputs {
 		group.Go(func() error {
 			manifest, err := svc.stores.Manifest(ctx, svc.readCapability(o.stored.GetObject()), o.stored)
@@ -64,7 +65,9 @@ func (svc *Service) fetchFiles(ctx context.Context, outputs []*output, wanted st
 			var names []string
 			for _, f := range manifest.Files {
 				names = append(names, f.Name)
-				if !pick(o, f.Name) {
+				if picked, err := budget.match(ctx, func() bool { return pick(o, f.Name) }); err != nil {
+					return err
+				} else if !picked {
 					continue
 				}
 				if (f.Name == "stdout" || f.Name == "stderr") && f.Size == svc.settings().GetMaxLogBytes()+int64(len(api.LogCut)) {

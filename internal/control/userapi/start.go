@@ -17,20 +17,20 @@ import (
 )
 
 const (
-	startsAtOnce = 8
-	startPause   = 5 * time.Second // at least, after a start that the stores or a full queue have put off
+	startsAtOnce  = 8
+	startsPerUser = startsAtOnce / 2
+	startPause    = 5 * time.Second // at least, after a start that the stores or a full queue have put off
 )
 
 // startTasks starts each task whose awaited tasks are done. One task is never started twice at once, since the pages
 // of its jobs would mix.
 func (svc *Service) startTasks(ctx context.Context) {
 	svc.starts.add(svc.Queue.Awaiting())
-	var due []uint64
+	due := newStartQueue()
 	again, done := map[uint64]bool{}, make(chan uint64) // again has each task that is due or being started
-	working := 0
 	for {
-		for ; working < startsAtOnce && len(due) > 0; due, working = due[1:], working+1 {
-			go func(task uint64) { svc.tryStart(ctx, task); done <- task }(due[0])
+		for task, ok := due.take(); ok; task, ok = due.take() {
+			go func() { svc.tryStart(ctx, task); done <- task }()
 		}
 		select {
 		case <-svc.starts.ready:
@@ -38,23 +38,35 @@ func (svc *Service) startTasks(ctx context.Context) {
 				_, known := again[task]
 				again[task] = known
 				if !known {
-					due = append(due, task)
+					due.add(svc.ownerOf(task), task)
 				}
 			}
 		case task := <-done:
-			working--
-			if again[task] {
-				again[task], due = false, append(due, task)
+			if user := due.finish(task); again[task] {
+				again[task] = false
+				due.add(user, task)
 			} else {
 				delete(again, task)
 			}
 		case <-ctx.Done():
-			for range working {
+			for range len(due.working) {
 				<-done
 			}
 			return
 		}
 	}
+}
+
+// ownerOf names a task's user, or nobody if it cannot be read, which its start will find too.
+func (svc *Service) ownerOf(task uint64) (user string) {
+	_ = svc.Log.View(func(r pebble.Reader) error {
+		v, err := queue.Read(r, task)
+		if err == nil {
+			user = v.Info.GetUser()
+		}
+		return err
+	})
+	return user
 }
 
 func (svc *Service) tryStart(ctx context.Context, task uint64) {
