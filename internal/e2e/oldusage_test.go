@@ -65,7 +65,10 @@ func foundAged(t *testing.T, old string) *aged {
 	a.Write(a.Work, "aged", a.age(must(os.ReadFile(filepath.Join(a.Work, "young")))))
 	a.restore("aged")
 	a.Grid = a.Using(a.program) // the operator's, as the changelog asks
-	a.awaitCheck()
+	a.Eventually("the check's only complaint is that no matchmaker is upgraded", func() bool {
+		stdout, _, code := a.Try("grid", "--check")
+		return code == 1 && strings.HasPrefix(stdout, "the matchmakers are of an older release") && strings.Count(strings.TrimSpace(stdout), "\n") == 0
+	})
 	return a
 }
 
