@@ -218,6 +218,9 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 		if t.info.Spec, err = split.MergeSpec(req, source[len(source)-1].Info.GetSpec()); err != nil {
 			return err
 		}
+		for _, name := range split.UninheritedEnv(req, source[len(source)-1].Info.GetSpec()) {
+			t.info.Warnings = append(t.info.Warnings, fmt.Sprintf("the merge does not get the task's %s, which an image cannot take: if it needs it, start its command with env %[1]s=VALUE", name))
+		}
 		t.info.Merges, t.info.FanIn = path.Clean(req.GetOutput()), req.GetFanIn()
 		if err := t.readFrom(req.GetTask()); err != nil {
 			return err
@@ -225,14 +228,14 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 		if status.GetState() != queue.Done {
 			t.info.Awaits, t.info.Unplanned = t.info.GetSources(), true
 			t.info.BorrowsFiles = req.GetBundle() == nil && svc.Known(queue.Safeguards)
-			t.info.Warnings = doubtOutput(source[0], t.info.GetMerges())
+			t.info.Warnings = append(t.info.Warnings, doubtOutput(source[0], t.info.GetMerges())...)
 			warnings = t.info.GetWarnings()
 			return cmp.Or(split.CheckBracesEarly(t.info.GetSpec()), t.add(&queue.Plan{}))
 		}
 		if t.inherited, err = readLineage(r, req.GetTask()); err != nil {
 			return err
 		}
-		t.info.Warnings = leftOutWarnings(ctx, r, t.inherited)
+		t.info.Warnings = append(t.info.Warnings, leftOutWarnings(ctx, r, t.inherited)...)
 		warnings = t.info.GetWarnings()
 		return svc.planTree(ctx, t)
 	})
