@@ -50,6 +50,8 @@ add, count = counter()
     "    def good(self): return (self.x > self.CUT).tolist()\n",
     "registered.py": "import copyreg\nclass Cut:\n    PT = 1\ncopyreg.held = Cut\n",
     "toys.py": "import random\nrandom.seed(1)\ndef draw(): return random.random()\n",
+    "hooks.py": "import warnings\nMARK = '>'\nwarnings.formatwarning = lambda *_: MARK\n"
+    "def shown(): return warnings.formatwarning()\n",
     "colorsys.py": "def mine(): return 'not the standard one'\n",
 }
 CASES = {
@@ -73,6 +75,10 @@ CASES = {
     "fn = lambda: ak.zip({'x': [1, 2, 3]}, with_name='Event').good()",
     "a class that a package holds": "import copyreg, registered\nregistered.Cut.PT = 2\n"
     "fn = lambda: (registered.Cut.PT, copyreg.held.PT)",
+    "a hook's setting": "from hooks import shown as fn",
+    "a format string": "import cuts\nfn = lambda: '{c.SCALE}'.format(c=cuts)",
+    "equal arrays": "import numpy as np\nA, B = np.ma.zeros(2000), np.ma.zeros(2000)\n"
+    "def fn():\n    A[0] = 1\n    return B[0]",
     "an installed module's name": "import colorsys\nfn = lambda: colorsys.mine()",
     "a module from a path": "import importlib.util as u\nspec = u.spec_from_file_location('m', 'calibration.py')\n"
     "m = u.module_from_spec(spec)\nspec.loader.exec_module(m)\ndef fn():\n    m.GAIN = 9\n    return m.apply(2)",

@@ -92,6 +92,7 @@ class _Reach:
     held: set[str] = field(default_factory=set)  # those of them that it has as objects
     attributes: set[str] = field(default_factory=set)
     globals: set[tuple[str, str]] = field(default_factory=set)
+    hooked: set[tuple[str, str]] = field(default_factory=set)  # the globals that any function in a source names
 
     def read(self, code: CodeType, home: str, package: str) -> None:
         for name in modules.imports(code, package):
@@ -105,7 +106,10 @@ class _Reach:
             if not is_global or name in _REFLECTION | _OWN_REFLECTION:
                 self.attributes.add(name)
 
-    def has(self, module: str, name: str) -> bool:
+    def has(self, module: str, name: str, value: object) -> bool:
+        # Hooks that an import installs, and format strings, read settings that no sent code names.
+        if ((module, name) in self.hooked or module in self.held) and (_plain(value) or name == "__getattr__"):
+            return True
         if any((module, word) in self.globals for word in (name, *_OWN_REFLECTION)):
             return True
         return module in self.held and not self.attributes.isdisjoint({name, *_REFLECTION, *_OWN_REFLECTION})
@@ -114,7 +118,15 @@ class _Reach:
 def _constant(value: object) -> bool:
     if type(value) is tuple:
         return all(map(_constant, value))
-    return type(value) in (str, bytes, int, float, bool, type(None))
+    return type(value) in (str, int, float, bool, type(None))
+
+
+def _plain(value: Any, depth: int = 5) -> bool:
+    """Tell numbers and texts, and the usual collections of them."""
+    if type(value) in (dict, list, set, frozenset, tuple):
+        items = [*value, *value.values()] if type(value) is dict else value
+        return depth > 0 and all(_plain(item, depth - 1) for item in items)
+    return _constant(value)
 
 
 class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
@@ -128,14 +140,16 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
         self._sets: dict[int, tuple[int, object]] = {}
         self._named: Counter[str] = Counter()
         self._constants: dict[object, object] = {}
+        self._code_bytes: set[bytes] = set()
         self._reach = reach
         self.classes: dict[str, type] = {}
 
     def persistent_id(self, value: Any) -> object:
         """Write what changes with the session in one way: which equal constants are one object, and a set's order."""
-        if type(value) in (str, bytes, tuple) and _constant(value):
+        # Other bytes stay apart, since numpy may use them as an array's memory.
+        if (type(value) in (str, tuple) and _constant(value)) or (type(value) is bytes and value in self._code_bytes):
             return self._constants.setdefault((type(value), repr(value) if type(value) is tuple else value), value)
-        if type(value) not in (set, frozenset) or not all(map(_constant, value)):
+        if type(value) not in (set, frozenset) or not all(_constant(item) or type(item) is bytes for item in value):
             return None
         if type(value) is set and id(value) in self._sets:
             return [self._sets[id(value)][0]]
@@ -157,6 +171,7 @@ class _Pickler(cloudpickle.Pickler):  # type: ignore[misc]
             return _cached, (value.__wrapped__, value.cache_parameters())
         if kind is CodeType:
             self._reach.read(value, "", "")
+            self._code_bytes |= {value.co_code, value.co_linetable, value.co_exceptiontable}
         reduced = super().reducer_override(value)
         if isinstance(value, type) and isinstance(reduced, tuple) and is_class_maker(reduced[0].__name__):
             return self._class(value, *reduced)
@@ -229,12 +244,16 @@ def _gather(
                 sources[name], parent = source, name.rpartition(".")[0]
                 package = name if source.is_package else parent
                 reach.modules |= {parent, *modules.imports(source.code(), package)}
+                inner = (code for code in source.code().co_consts if isinstance(code, CodeType))
+                reach.hooked |= {(name, word) for code in inner for word, _ in modules.mentions(code)}
                 if not source.imported:
                     reach.read(source.code(), name, package)
         found = [(name, key, item) for name in sources if name in own for key, item in _globals(own[name])]
         if not (
             new := [
-                (name, key, item) for name, key, item in found if (name, key) not in values and reach.has(name, key)
+                (name, key, item)
+                for name, key, item in found
+                if (name, key) not in values and reach.has(name, key, item)
             ]
         ):
             return sources, values
