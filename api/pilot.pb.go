@@ -913,7 +913,8 @@ type Part struct {
 	Serial        uint64                 `protobuf:"varint,5,opt,name=serial,proto3" json:"serial,omitempty"`
 	Hash          []byte                 `protobuf:"bytes,6,opt,name=hash,proto3" json:"hash,omitempty"` // of its manifest
 	Size          int64                  `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
-	RanS          float64                `protobuf:"fixed64,8,opt,name=ran_s,json=ranS,proto3" json:"ran_s,omitempty"` // its steps' run time, over all attempts
+	RanS          float64                `protobuf:"fixed64,8,opt,name=ran_s,json=ranS,proto3" json:"ran_s,omitempty"`          // its steps' run time, over all attempts
+	WaitedS       float64                `protobuf:"fixed64,9,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"` // in a binding: how long earlier merges may have waited for it
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1000,6 +1001,13 @@ func (x *Part) GetSize() int64 {
 func (x *Part) GetRanS() float64 {
 	if x != nil {
 		return x.RanS
+	}
+	return 0
+}
+
+func (x *Part) GetWaitedS() float64 {
+	if x != nil {
+		return x.WaitedS
 	}
 	return 0
 }
@@ -1588,10 +1596,11 @@ func (x *Shown) GetPythonPath() string {
 type Resume struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Attempt       uint32                 `protobuf:"varint,1,opt,name=attempt,proto3" json:"attempt,omitempty"`
-	Caches        []*Node                `protobuf:"bytes,2,rep,name=caches,proto3" json:"caches,omitempty"`                 // of the region where it ran, unless a newer attempt names them
-	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                // it is known to have stored that save, and may have stored later ones
-	Oldest        uint32                 `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"`                // in the first of a list: saves of attempts before this one are of a history that a restore dropped
-	SavedS        float64                `protobuf:"fixed64,5,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"` // the run time that the save with that serial covers
+	Caches        []*Node                `protobuf:"bytes,2,rep,name=caches,proto3" json:"caches,omitempty"`                    // of the region where it ran, unless a newer attempt names them
+	Serial        uint64                 `protobuf:"varint,3,opt,name=serial,proto3" json:"serial,omitempty"`                   // it is known to have stored that save, and may have stored later ones
+	Oldest        uint32                 `protobuf:"varint,4,opt,name=oldest,proto3" json:"oldest,omitempty"`                   // in the first of a list: saves of attempts before this one are of a history that a restore dropped
+	SavedS        float64                `protobuf:"fixed64,5,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`    // the run time that the save with that serial covers
+	WaitedS       float64                `protobuf:"fixed64,6,opt,name=waited_s,json=waitedS,proto3" json:"waited_s,omitempty"` // in the first of a list: how long earlier attempts may have waited for the last save
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1657,6 +1666,13 @@ func (x *Resume) GetOldest() uint32 {
 func (x *Resume) GetSavedS() float64 {
 	if x != nil {
 		return x.SavedS
+	}
+	return 0
+}
+
+func (x *Resume) GetWaitedS() float64 {
+	if x != nil {
+		return x.WaitedS
 	}
 	return 0
 }
@@ -2237,7 +2253,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x04step\x18\x01 \x01(\rR\x04step\x12\x19\n" +
 	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x16\n" +
 	"\x06inputs\x18\x03 \x03(\tR\x06inputs\x12\x16\n" +
-	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xbe\x01\n" +
+	"\x06reason\x18\x04 \x01(\tR\x06reason\"\xd9\x01\n" +
 	"\x04Part\x12\x14\n" +
 	"\x05piece\x18\x01 \x01(\rR\x05piece\x12\x19\n" +
 	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x18\n" +
@@ -2246,7 +2262,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x06serial\x18\x05 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04hash\x18\x06 \x01(\fR\x04hash\x12\x12\n" +
 	"\x04size\x18\a \x01(\x03R\x04size\x12\x13\n" +
-	"\x05ran_s\x18\b \x01(\x01R\x04ranS\"\xff\x02\n" +
+	"\x05ran_s\x18\b \x01(\x01R\x04ranS\x12\x19\n" +
+	"\bwaited_s\x18\t \x01(\x01R\awaitedS\"\xff\x02\n" +
 	"\x05Piece\x12\x19\n" +
 	"\bend_step\x18\x01 \x01(\rR\aendStep\x12\x14\n" +
 	"\x05steps\x18\x02 \x01(\rR\x05steps\x12\x1f\n" +
@@ -2309,13 +2326,14 @@ const file_api_pilot_proto_rawDesc = "" +
 	"pythonPath\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x92\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x01\n" +
 	"\x06Resume\x12\x18\n" +
 	"\aattempt\x18\x01 \x01(\rR\aattempt\x12%\n" +
 	"\x06caches\x18\x02 \x03(\v2\r.tess.v1.NodeR\x06caches\x12\x16\n" +
 	"\x06serial\x18\x03 \x01(\x04R\x06serial\x12\x16\n" +
 	"\x06oldest\x18\x04 \x01(\rR\x06oldest\x12\x17\n" +
-	"\asaved_s\x18\x05 \x01(\x01R\x06savedS\"\x7f\n" +
+	"\asaved_s\x18\x05 \x01(\x01R\x06savedS\x12\x19\n" +
+	"\bwaited_s\x18\x06 \x01(\x01R\awaitedS\"\x7f\n" +
 	"\vPushRequest\x12#\n" +
 	"\rrelay_session\x18\x01 \x01(\tR\frelaySession\x12 \n" +
 	"\x04asks\x18\x02 \x03(\v2\f.tess.v1.AskR\x04asks\x12)\n" +

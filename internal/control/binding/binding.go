@@ -4,6 +4,7 @@ package binding
 
 import (
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -97,6 +98,10 @@ func (b *Builder) piece(p *queue.Piece) *api.Piece {
 	name(piece.GetHome())
 	if p.Merges() {
 		piece.Parts = job.Parts()
+		waited := waitedS(p.Earlier, lastPartMs(job))
+		for _, part := range piece.Parts {
+			part.WaitedS = waited
+		}
 	}
 	for _, part := range piece.GetParts() {
 		name(part.GetRegion())
@@ -157,6 +162,7 @@ func (b *Builder) input(id uint64) (*api.Input, error) {
 // resumes names the earlier attempts that may have saved. One that was lost may have saved without telling.
 // What came before a failure of the program is kept too: the next try goes on from its last save.
 func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run) (resumes []*api.Resume) {
+	var savedMs int64
 	saved, named := 0, map[string]bool{}
 	for _, run := range slices.Backward(earlier) {
 		a := run.GetAttempt()
@@ -170,11 +176,44 @@ func (b *Builder) resumes(id *api.AttemptID, earlier []*queue.Run) (resumes []*a
 		}
 		resumes = append(resumes, r)
 		if told {
+			savedMs = max(savedMs, a.GetEndedMs())
 			saved++
 			if saved == maxResumes {
 				break
 			}
 		}
 	}
+	if len(resumes) > 0 {
+		resumes[0].WaitedS = waitedS(earlier, savedMs)
+	}
 	return resumes
+}
+
+// mostWaits is so many attempts in a row that the history may have forgotten others.
+const mostWaits = 32
+
+// waitedS is the time taken by the attempts that came after the last progress. Each may have spent it waiting for caches,
+// and a wait that began afresh with each attempt would never end on pilots that last less than it.
+func waitedS(earlier []*queue.Run, progressMs int64) (seconds float64) {
+	waits := 0
+	for _, run := range earlier {
+		if a := run.GetAttempt(); a.GetEndedMs() > progressMs {
+			seconds += float64(max(a.GetEndedMs()-a.GetStartedMs(), 0)) / 1000
+			waits++
+		}
+	}
+	if waits >= mostWaits {
+		return math.MaxInt32
+	}
+	return seconds
+}
+
+// lastPartMs is when the last of a job's pieces was finished.
+func lastPartMs(job *queue.Job) (last int64) {
+	for _, run := range job.History.GetRuns() {
+		if a := run.GetAttempt(); a.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE {
+			last = max(last, a.GetEndedMs())
+		}
+	}
+	return last
 }

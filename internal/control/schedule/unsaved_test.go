@@ -106,3 +106,29 @@ func TestANewLeaderHearsOfAllMachinesBeforeItRisksALongJob(t *testing.T) {
 	g.Advance(g.state.Now + lease)
 	g.expect([2]uint64{task, spot})
 }
+
+func TestALongJobLeavesTheOnlySteadyMachineIfItFailedThere(t *testing.T) {
+	for _, estimate := range []float64{1800, 7200} {
+		g := newRig(t, Config{})
+		g.hold("a")
+		bad := g.join(Machine{Region: "a", Cores: 1})
+		spot := g.join(Machine{Region: "a", Cores: 2, Reclaimable: true})
+		failed := Job{Estimate: estimate, Avoid: []Place{g.state.Pilots[bad].Machine.Place}}
+		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), spot})
+		other := g.join(Machine{Region: "a", Cores: 1})
+		g.expect([2]uint64{g.submit(Task{User: "u"}, failed), other})
+	}
+}
+
+func TestALongJobWaitsForAFactorysSteadyPilotsOnlyAsLongAsItWouldRun(t *testing.T) {
+	g := newRig(t, Config{})
+	g.SetSupply("f", Machine{Region: "a", Cores: 1, Memory: 64 * gib, Disk: 64 * gib}, 10)
+	spot := g.join(Machine{Region: "a", Cores: 1, Reclaimable: true})
+	task, began := g.submit(Task{User: "u"}, Job{Estimate: 7200}), g.state.Now
+	for g.state.Now < began+7000 {
+		g.expect()
+		g.Advance(g.state.Now + lease)
+	}
+	g.Advance(began + 10_000)
+	g.expect([2]uint64{task, spot})
+}

@@ -119,7 +119,8 @@ func (l *loader) lacksKnownSave(offers []offer) bool {
 	})
 }
 
-// atStake is about how much more work the newest save that has been told of covers than the best offer.
+// atStake is about how much more work the newest save that has been told of covers than the best offer,
+// less what earlier attempts have waited for it.
 func (l *loader) atStake(offers []offer) time.Duration {
 	var told, offered float64
 	for _, r := range l.resume {
@@ -132,7 +133,7 @@ func (l *loader) atStake(offers []offer) time.Duration {
 			offered = max(offered, part*r.GetSavedS())
 		}
 	}
-	return api.Duration(told - offered)
+	return api.Duration(max(told-offered-l.resume[0].GetWaitedS(), 0))
 }
 
 // list returns one server's copies of the saves that may be resumed.

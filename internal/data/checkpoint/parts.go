@@ -59,7 +59,8 @@ func (c *Client) PutPart(ctx context.Context, capability string, id *api.Attempt
 }
 
 // LoadPart unpacks a part of id's job into dir, from whichever of its region's caches has it, or from a store that they handed it to.
-// For servers that do not answer it waits until WaitLeases after began, and for caches as long as the piece ran, if that is longer.
+// For servers that do not answer it waits until WaitLeases after began, and for caches as long as the piece ran,
+// less what earlier merges have waited, if that is longer.
 // The wait starts again when a silent one shows life, as behind a full link: making the part again would only fill that more.
 func (c *Client) LoadPart(ctx context.Context, capability string, id *api.AttemptID, part *api.Part, caches []*api.Node, dir string, began time.Time) (*parcel.Manifest, error) {
 	hash := parcel.HashFrom(part.GetHash())
@@ -81,7 +82,7 @@ func (c *Client) LoadPart(ctx context.Context, capability string, id *api.Attemp
 			if liveness.Status(err) != http.StatusNotFound && !errors.Is(err, parcel.ErrCorrupt) {
 				unheard = true
 				if s.via == c.caches {
-					extra = max(api.Duration(part.GetRanS())-wait, 0)
+					extra = max(api.Duration(max(part.GetRanS()-part.GetWaitedS(), 0))-wait, 0)
 				}
 			}
 		}

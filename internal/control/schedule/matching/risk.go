@@ -25,6 +25,8 @@ const (
 func (m *Matcher) lifeNeeded(j *state.Job) float32 {
 	unsaved, interval := unsavedTime(j), cmp.Or(m.Config.Interval, SaveLeases*m.Config.Lease)
 	switch {
+	case m.SteadyOnesFailed(j):
+		return 0
 	case unsaved >= min(mostUnsaved*interval, time.Hour.Seconds()) && !namesSites(j) && (m.FitsSteady(j, nil) || m.awaitsPilots(j)):
 		return state.Steady
 	case !j.Saves:

@@ -12,7 +12,8 @@ import (
 type Novelty int
 
 const (
-	SamePilot Novelty = iota
+	noPilot Novelty = iota - 1
+	SamePilot
 	sameHost
 	otherHost
 )
@@ -31,10 +32,26 @@ func (j *Job) novelty(at spec.Place) Novelty {
 const avoidLeases = 240
 
 // Newest returns the most novelty that a waiting job can find in r, or in any region if r is nil.
-func (s *Grid) Newest(j *Job, r *Region) (most Novelty) {
+func (s *Grid) Newest(j *Job, r *Region) Novelty {
+	return max(s.newest(j, r, j.Need.Life), SamePilot)
+}
+
+// SteadyOnesFailed reports whether keeping j to steady machines would send it back to where it failed, when it could go elsewhere.
+func (s *Grid) SteadyOnesFailed(j *Job) bool {
+	if len(j.Avoid) == 0 {
+		return false
+	}
+	steady := s.newest(j, nil, Steady)
+	return steady != noPilot && steady < s.newest(j, nil, 0)
+}
+
+// newest counts only machines that last for life.
+func (s *Grid) newest(j *Job, r *Region, life float32) Novelty {
 	if s.Now-j.Entered > avoidLeases*s.Config.Lease {
 		return SamePilot
 	}
+	most, need := noPilot, j.Need
+	need.Life = life
 	for _, sh := range j.Class.Shapes {
 		if in := sh.Region; r != nil && in != r || len(in.Caches) == 0 && j.Spots[in.Index].Lane == nil {
 			continue
@@ -50,7 +67,7 @@ func (s *Grid) Newest(j *Job, r *Region) (most Novelty) {
 			if most >= hoped {
 				break
 			}
-			if j.Need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) {
+			if need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) {
 				most = max(most, j.novelty(p.Machine.Place))
 			}
 		}

@@ -197,6 +197,9 @@ func (s *Grid) Fits(j *Job, r *Region) bool {
 	return s.reach(j.Class).fits(j, r, s.Now) && (!j.Confined() || s.FitsSteady(j, r))
 }
 
+// supplyLeases is the least that a job waits for a factory's steady pilots, which may never start. A longer job waits its own length.
+const supplyLeases = 60
+
 // FitsSteady reports whether r, or any region if it is nil, has or could start a machine for j that is never reclaimed.
 func (s *Grid) FitsSteady(j *Job, r *Region) bool {
 	return slices.ContainsFunc(j.Class.Shapes, func(sh *Shape) bool {
@@ -206,7 +209,7 @@ func (s *Grid) FitsSteady(j *Job, r *Region) bool {
 			return false
 		case len(in.Caches) == 0 && j.Bytes > 0 && s.Planned(): // its inputs cannot get there
 			return false
-		case sh.Potential > 0:
+		case sh.Potential > 0 && s.Now-j.Entered < max(float64(j.Length), supplyLeases*s.Config.Lease):
 			return true
 		}
 		for p := range sh.members {
