@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"net/http"
 	"slices"
+	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,7 +20,7 @@ import (
 )
 
 // A server lets go of a job's last save, or of a part, only once the stores have it. It hands over all that it has when it drains,
-// and a cache hands over those that have lain longest when it needs their room.
+// and a cache hands over those that have lain longest when it needs their room. What no store takes from a draining cache goes to its peers.
 
 const (
 	handedPrefix = "/v2/handed-over/"
@@ -52,34 +53,54 @@ func (s *service) report(status *api.NodeStatus) {
 	default:
 		status.UnhandedSaves = 1 // it has yet to look
 	}
+	if err := s.refusal.Load(); err != nil && s.draining() {
+		status.Problems = append(status.Problems, "it cannot hand over the progress of "+strings.ReplaceAll((*err).Error(), "\n", "; "))
+	}
 	if s.repairing.Load() {
 		status.Problems = append(status.Problems, "it is seeing to the second copies of its saves and finished pieces")
 	}
 }
 
 // handOver runs until ctx ends.
-func (s *service) handOver(ctx context.Context, toStores *liveness.Client) {
+func (s *service) handOver(ctx context.Context, toPeers, toStores *liveness.Client) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(s.node.Directory().Lease() / turnsPerLease):
 		}
+		var refusal *error
 		for _, sh := range s.shelves() {
-			err := forEach(s.due(sh), func(v saved) error { return s.handToStores(ctx, toStores, sh, v) })
+			err := forEach(s.due(sh), func(v saved) error { return s.hand(ctx, toPeers, toStores, sh, v) })
 			if err != nil && ctx.Err() == nil {
 				s.node.Log.Warn("the stores did not take a job's progress", "error", err)
+				refusal = &err
 			}
 		}
+		s.refusal.Store(refusal)
 	}
 }
 
+func (s *service) draining() bool { return s.node.Directory().Node(s.node.Name).GetDraining() }
+
+// hand gives v to the stores. A draining cache falls back on those that stay, since no store may ever have room for it.
+func (s *service) hand(ctx context.Context, toPeers, toStores *liveness.Client, sh shelf, v saved) error {
+	err := s.handToStores(ctx, toStores, sh, v)
+	if err == nil {
+		return nil
+	}
+	if s.role == api.Role_ROLE_CACHE && s.draining() && s.copyTo(ctx, toPeers, s.peers(), copies, sh, v) == nil {
+		sh.markHanded(v)
+		return nil
+	}
+	return fmt.Errorf("job %d.%d: %w", v.task, v.job.job, err)
+}
+
 func (s *service) due(sh shelf) []saved {
-	d := s.node.Directory()
-	if d.Node(s.node.Name).GetDraining() {
+	if s.draining() {
 		return sh.unhandedSaves()
 	}
-	return sh.inTheWay(time.Now().Add(-sh.keptLeases * d.Lease()))
+	return sh.inTheWay(time.Now().Add(-sh.keptLeases * s.node.Directory().Lease()))
 }
 
 // forEach tries all, and returns the first error.

@@ -39,6 +39,7 @@ type service struct {
 	role      api.Role
 	began     time.Time
 	repairing atomic.Bool
+	refusal   atomic.Pointer[error] // why its drain has not ended
 	saveDir   *saveDir
 	parts     *saveDir
 	loadsOf   []*saveDir    // where a job's saves are looked for
@@ -88,7 +89,7 @@ func (s *service) run(ctx context.Context) {
 	toPeers, toStores := liveness.NewClient(&http.Client{Transport: peers}), liveness.NewClient(&http.Client{Transport: stores})
 	var copying sync.WaitGroup
 	defer copying.Wait()
-	copying.Go(func() { s.handOver(ctx, toStores) })
+	copying.Go(func() { s.handOver(ctx, toPeers, toStores) })
 	copying.Go(func() { s.repair(ctx, toPeers, toStores) })
 	for {
 		select {
