@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
 	"slices"
 	"sync"
@@ -17,9 +18,13 @@ import (
 )
 
 // A job that waits makes no new saves, and a finished piece no new part, so their second copies must be made again for them.
-// Whenever one of a server's peers has restarted, come back or left, it sees to it that another has each of its own.
+// Whenever one of a server's peers has restarted, come back, left or stayed silent, it sees to it that another has each of its own.
 
-const incarnationPath = "/v2/checkpoint-incarnation"
+const (
+	incarnationPath = "/v2/checkpoint-incarnation"
+	// goneLeases is how long a peer is silent before its copies count as lost.
+	goneLeases = 2
+)
 
 // incarnation is one start of a server.
 type incarnation struct {
@@ -63,10 +68,29 @@ func (s *service) incarnations(ctx context.Context, client *liveness.Client, pee
 	return byName
 }
 
+// silences says since when each peer has given no answer. The time is zero once it has been taken for gone.
+type silences map[string]time.Time
+
+// note takes in a round of answers, and reports whether a peer's silence has just reached limit.
+func (m silences) note(seen map[string]incarnation, now time.Time, limit time.Duration) (gone bool) {
+	maps.DeleteFunc(m, func(name string, _ time.Time) bool { is, stays := seen[name]; return !stays || is.ID != "" })
+	for name, is := range seen {
+		switch since, was := m[name]; {
+		case is.ID != "":
+		case !was:
+			m[name] = now
+		case !since.IsZero() && now.Sub(since) >= limit:
+			m[name], gone = time.Time{}, true
+		}
+	}
+	return gone
+}
+
 // repair runs until ctx ends.
 func (s *service) repair(ctx context.Context, toPeers, toStores *liveness.Client) {
 	var known map[string]incarnation
 	doubted, retry := s.began, time.Time{} // what came before doubted may have no other copy
+	silent := silences{}
 	for {
 		peers := s.peers()
 		seen, now := s.incarnations(ctx, toPeers, peers), time.Now()
@@ -79,6 +103,9 @@ func (s *service) repair(ctx context.Context, toPeers, toStores *liveness.Client
 			if _, old := known[name]; !old && doubted.Before(now.Add(-is.Up)) {
 				doubted = now.Add(-is.Up)
 			}
+		}
+		if silent.note(seen, now, goneLeases*s.node.Directory().Lease()) {
+			doubted, retry = now, time.Time{}
 		}
 		known = seen
 		peers = slices.DeleteFunc(peers, func(n *api.Node) bool { return seen[n.GetName()].ID == "" })

@@ -1,0 +1,16 @@
+package checkpoint
+
+import (
+	"testing"
+
+	"example.org/tess/internal/platform/waittest"
+)
+
+func TestWhatADeadCacheHeldGetsASecondCopyAgain(t *testing.T) {
+	t.Parallel()
+	r := newRegion(t, 3)
+	first, second, third := r.keeper(0, 0), r.keeper(0, 1), r.keeper(0, 2)
+	r.plant(attempt(0, 1), 1, first, second)
+	first.stop()
+	waittest.Until(t, "a copy on the third cache", func() bool { return len(third.files()) == 1 })
+}
