@@ -50,6 +50,7 @@ func newMachine(t testing.TB, change ...func(*sandbox.Config, *Config)) *machine
 	m := &machine{t: t, files: map[uint64]string{}, reads: map[uint64]int{}, settings: &api.Settings{LeaseS: 60}}
 	box := sandbox.Config{Dir: t.TempDir(), MaxIdle: 4}
 	cfg := Config{Dir: t.TempDir(), Source: m, Checkpoints: m, Settings: func() *api.Settings { return m.settings }, SoftwareBytes: 1 << 20, StartTime: 2 * time.Second}
+	cfg.StopSlack = time.Hour // or a starved machine would start programs again; see longStopsCount
 	for _, f := range change {
 		f(&box, &cfg)
 	}
@@ -206,3 +207,9 @@ func (o outcome) ends(want api.Outcome, reason string) {
 		o.t.Errorf("got %v %q with %.200q, want %v with %q", o.GetOutcome(), o.GetReason(), o.files, want, reason)
 	}
 }
+
+// longStopsCount has a program start again after a long stop, as on a real pilot.
+func longStopsCount(_ *sandbox.Config, cfg *Config) { cfg.StopSlack = 0 }
+
+// noStallCounts keeps a starved machine's own stalls from spoiling a test's reads. A stop of the program still does.
+func noStallCounts(_ *sandbox.Config, cfg *Config) { cfg.StreamSlack = time.Hour }

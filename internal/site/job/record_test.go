@@ -165,7 +165,7 @@ func TestASaveAfterAReadThatTimedOutIsNotKept(t *testing.T) {
 
 func TestAProgramThatStaysUpMayReadAtAnyTime(t *testing.T) {
 	needCurl(t)
-	m := newMachine(t)
+	m := newMachine(t, noStallCounts)
 	// It leaves one read open and unread, and reads its last input again after it has asked for a step.
 	b := staying(m, `curl -s "$input" | sleep 600 & echo >out; echo >"$TESS_ASK"
 while :; do curl -sf -r 0-0 "$input" >next || echo error >next; read -r job slice first last input <"$TESS_STEP"; mv next out; echo >"$TESS_ASK"; done`)
@@ -177,7 +177,7 @@ while :; do curl -sf -r 0-0 "$input" >next || echo error >next; read -r job slic
 
 func TestAStepRunsAgainAtOnceIfOurStopTimedItsReadOut(t *testing.T) {
 	needCurl(t)
-	m := newMachine(t)
+	m := newMachine(t, noStallCounts, longStopsCount)
 	m.settings.LeaseS = 24
 	reading := make(chan struct{})
 	m.onSave = func(ctx context.Context) error {
@@ -201,7 +201,7 @@ func TestAStepRunsAgainAtOnceIfOurStopTimedItsReadOut(t *testing.T) {
 }
 
 func TestAStepThatWasStoppedForLongStartsAgain(t *testing.T) {
-	m := newMachine(t)
+	m := newMachine(t, longStopsCount)
 	m.settings.LeaseS = 8
 	var stored atomic.Bool
 	m.onSave = func(context.Context) error {

@@ -85,7 +85,7 @@ t=$(date +%s); while [ $n -lt 30 ]; do sleep 0.05; n=$((n+1)); u=$t; t=$(date +%
 		"live":  savingLive(`trap 'echo $n >new; mv new ckpt/n' USR1; ` + loop),
 	} {
 		t.Run(name, func(t *testing.T) {
-			m := newMachine(t)
+			m := newMachine(t, longStopsCount)
 			var stored atomic.Bool
 			m.onSave = func(context.Context) error {
 				if !stored.Swap(true) {

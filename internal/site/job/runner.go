@@ -46,6 +46,9 @@ type Config struct {
 	// StartTime is how long a program may take to catch its signals; 0 is 30 s.
 	// On an overloaded machine even a small one has been seen to need several seconds.
 	StartTime time.Duration
+	// StreamSlack and StopSlack lengthen the stalls of a read, and the stops of a program, that spoil a run. They are
+	// for tests of other things, which a starved machine would otherwise fail.
+	StreamSlack, StopSlack time.Duration
 	// CVMFS says where each repository on offer is.
 	CVMFS map[string]string
 	// Apptainer is the full path of the program that runs images, if there is one.
@@ -72,6 +75,7 @@ func NewRunner(cfg Config) (*Runner, error) {
 	}
 	cfg.StartTime = cmp.Or(cfg.StartTime, answerTime)
 	r := &Runner{cfg: cfg, software: newSoftware(filepath.Join(cfg.Dir, "software"), cfg.SoftwareBytes)}
+	r.streams.Slack = cfg.StreamSlack
 	r.parking.boxes, r.parking.software = cfg.Sandboxes, r.software
 	r.files = newSharedFiles(filepath.Join(cfg.Dir, "inputs"), cfg.DiskBytes, cfg.KeepInputs)
 	return r, cmp.Or(os.MkdirAll(r.software.dir, 0o700), os.MkdirAll(r.files.dir, 0o700))

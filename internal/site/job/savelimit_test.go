@@ -108,7 +108,7 @@ func TestAStoppedProgramSavesOnNoticeUnlessItWasStoppedForLong(t *testing.T) {
 		move bool
 	}{{longStop / 4, true}, {2 * longStop, true}, {2 * longStop, false}} {
 		t.Run(fmt.Sprint(c.stop, " move ", c.move), func(t *testing.T) {
-			m, b := newMachine(t), tickers()["live"]
+			m, b := newMachine(t, longStopsCount), tickers()["live"]
 			b.Program.Command[2] = `trap 'echo 150 > ckpt/n; exit 85' TERM; ` + b.GetProgram().GetCommand()[2]
 			given, deadline := make(chan struct{}), time.Now().Add(time.Minute)
 			var saves atomic.Int64

@@ -203,7 +203,7 @@ func (w *watch) terminate() syscall.Signal {
 
 // send tells the supervisor of a signal and of w.until. A program that has been stopped for long must not go on.
 func (w *watch) send(signal syscall.Signal) error {
-	if !w.sentUntil.IsZero() && time.Since(w.sentUntil) >= longStop {
+	if !w.sentUntil.IsZero() && time.Since(w.sentUntil) >= longStop+w.a.runner.cfg.StopSlack {
 		w.a.longestStart = cmp.Or(w.a.longestStart, w.firstSave)
 		return errStopped
 	}

@@ -72,8 +72,9 @@ func (r *response) heldUp() bool {
 // held is heldUp with run.mu. The waits for a sound cache add up too, but a reader that leaves such a one has had enough, like head.
 func (r *response) held() bool {
 	waited := r.waited + r.stall()
-	return max(r.longest, r.stall()) >= patience || r.run.pausedSince(r.began.Add(-patience)) ||
-		waited >= patience && (r.missed || float64(r.bytes) < slowSource*waited.Seconds())
+	long := patience + r.run.slack
+	return max(r.longest, r.stall()) >= long || r.run.pausedSince(r.began.Add(-patience)) ||
+		waited >= long && (r.missed || float64(r.bytes) < slowSource*waited.Seconds())
 }
 
 // end says whether the program took the whole response. There need be none.

@@ -20,6 +20,7 @@ type run struct {
 	ctx      context.Context
 	requests sync.WaitGroup
 	failed   func(error)
+	slack    time.Duration
 
 	mu   sync.Mutex
 	open map[*response]bool
@@ -34,8 +35,8 @@ type run struct {
 	resumed time.Time // the end of its last long stop
 }
 
-func newRun(ctx context.Context, failed func(error)) *run {
-	r := &run{ctx: ctx, failed: failed, open: map[*response]bool{}, dropped: map[asked]time.Time{}, ticked: time.Now()}
+func newRun(ctx context.Context, slack time.Duration, failed func(error)) *run {
+	r := &run{ctx: ctx, slack: slack, failed: failed, open: map[*response]bool{}, dropped: map[asked]time.Time{}, ticked: time.Now()}
 	go func() {
 		ticker := time.NewTicker(tick)
 		defer ticker.Stop()
@@ -56,7 +57,7 @@ func newRun(ctx context.Context, failed func(error)) *run {
 // noteTime needs r.mu. Whoever runs first after a freeze finds it.
 func (r *run) noteTime() {
 	now := time.Now()
-	if now.Sub(r.ticked) >= patience {
+	if now.Sub(r.ticked) >= patience+r.slack {
 		r.thawed = now
 	}
 	if !r.stopAt.IsZero() && now.Sub(r.stopAt) >= patience {

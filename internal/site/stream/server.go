@@ -38,6 +38,9 @@ type Source interface {
 
 // Server serves the sessions of one pilot. The zero value is ready, and listens from the first Open on.
 type Server struct {
+	// Slack lengthens the stalls and pauses that count as holding a read up.
+	Slack time.Duration
+
 	buffers sync.Pool // of groups
 
 	mu       sync.Mutex
@@ -101,7 +104,7 @@ func (s *Session) URL(i int) string {
 // hears of reads that did not get their bytes as soon as that is known. Only Settle and Doubts tell that there are none.
 func (s *Session) Begin(failed func(error)) (end func()) {
 	ctx, cancel := context.WithCancel(context.Background())
-	r := newRun(ctx, failed)
+	r := newRun(ctx, s.server.Slack, failed)
 	s.setRun(r)
 	return func() {
 		s.setRun(nil)
