@@ -92,7 +92,6 @@ class _Reach:
     held: set[str] = field(default_factory=set)  # those of them that it has as objects
     attributes: set[str] = field(default_factory=set)
     globals: set[tuple[str, str]] = field(default_factory=set)
-    hooked: set[tuple[str, str]] = field(default_factory=set)  # the globals that any function in a source names
 
     def read(self, code: CodeType, home: str, package: str) -> None:
         for name in modules.imports(code, package):
@@ -108,7 +107,7 @@ class _Reach:
 
     def has(self, module: str, name: str, value: object) -> bool:
         # Hooks that an import installs, and format strings, read settings that no sent code names.
-        if ((module, name) in self.hooked or module in self.held) and (_plain(value) or name == "__getattr__"):
+        if module in self.held and (_plain(value) or name == "__getattr__"):
             return True
         if any((module, word) in self.globals for word in (name, *_OWN_REFLECTION)):
             return True
@@ -244,8 +243,6 @@ def _gather(
                 sources[name], parent = source, name.rpartition(".")[0]
                 package = name if source.is_package else parent
                 reach.modules |= {parent, *modules.imports(source.code(), package)}
-                inner = (code for code in source.code().co_consts if isinstance(code, CodeType))
-                reach.hooked |= {(name, word) for code in inner for word, _ in modules.mentions(code)}
                 if not source.imported:
                     reach.read(source.code(), name, package)
         found = [(name, key, item) for name in sources if name in own for key, item in _globals(own[name])]
