@@ -62,7 +62,6 @@ type Attempt struct {
 	signalled func() bool // whether box has had a signal from outside
 	probation *probation  // of the last run
 
-	longestStart  time.Duration // what a program that a stop made start again had taken to its first live save
 	shortened     time.Duration // the interval between saves, while lost ones keep it below --save-every
 	stopped       bool          // the program was, during this step, for long enough to time a read out
 	vacated       bool

@@ -1,7 +1,6 @@
 package job
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -20,7 +19,6 @@ type watch struct {
 	record   record
 	pace                // its interval is zero if the program does not save
 	live     *liveSaves // nil unless it saves without exiting
-	startUp  startUp
 	steering chan sandbox.Steer
 	done     chan struct{} // closed when the run has ended
 
@@ -30,7 +28,6 @@ type watch struct {
 
 	// Times count only while the program is neither stalled on a read, stopped nor frozen.
 	worked      time.Duration // since the run began
-	firstSave   time.Duration // from then to its first live save
 	afterSignal time.Duration // since SIGTERM
 	terminated  bool
 	signalled   bool          // it has been asked to save
@@ -48,7 +45,6 @@ func (a *Attempt) newWatch(interval time.Duration, record record) (w *watch, err
 		w.until, w.margin = w.advanced, a.runner.late.margin(0, interval, w.advanced)
 		w.grant(a.saver.stored(), false)
 		w.live, err = a.openLiveSaves(record)
-		w.startUp.longest = a.longestStart
 	} else {
 		w.until = a.saver.due()
 	}
@@ -103,8 +99,6 @@ func (w *watch) nap(limit time.Duration) time.Duration {
 		return nap // it is stopped until the saver has news
 	case w.lastChance > 0:
 		nap = min(nap, time.Until(w.until))
-	case w.startUp.longest > 0:
-		nap = min(nap, w.lead(), time.Second)
 	case w.awaiting:
 		nap = min(nap, w.at-w.asked, w.lead()/2, time.Second)
 	default:
@@ -129,7 +123,6 @@ func (w *watch) steer(ctx context.Context) error {
 		} else if taken {
 			// The interval may have been stretched to let the program start, which it now has.
 			w.interval = w.a.saveEvery()
-			w.firstSave = cmp.Or(w.firstSave, w.worked)
 		}
 	}
 	if (w.awaiting || w.terminated) && w.at-w.a.position > 2*w.interval {
@@ -141,8 +134,6 @@ func (w *watch) steer(ctx context.Context) error {
 		return w.leave()
 	case w.terminated:
 		return nil
-	case w.startUp.longest > 0:
-		signal = w.awaitStart()
 	case w.toAsk() > 0:
 	case !w.awaiting && w.a.saver.stored() < w.asked: // one that is slow to answer would never be stopped
 	case w.starting():
@@ -204,7 +195,6 @@ func (w *watch) terminate() syscall.Signal {
 // send tells the supervisor of a signal and of w.until. A program that has been stopped for long must not go on.
 func (w *watch) send(signal syscall.Signal) error {
 	if !w.sentUntil.IsZero() && time.Since(w.sentUntil) >= longStop+w.a.runner.cfg.StopSlack {
-		w.a.longestStart = cmp.Or(w.a.longestStart, w.firstSave)
 		return errStopped
 	}
 	w.sentUntil = w.until
