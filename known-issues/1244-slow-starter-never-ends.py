@@ -7,6 +7,7 @@ import os
 import signal
 import threading
 import time
+from pathlib import Path
 
 import python_lib as lib
 
@@ -35,7 +36,7 @@ def caches():
     mine = os.path.join(os.getcwd(), "grid", "nodes", "r0-cache").encode()
     for pid in filter(str.isdigit, os.listdir("/proc")):
         try:
-            words = open(f"/proc/{pid}/cmdline", "rb").read().split(b"\0")
+            words = Path(f"/proc/{pid}/cmdline").read_bytes().split(b"\0")
         except OSError:
             continue
         if words[1:2] == [b"cache"] and any(word.startswith(mine) for word in words):
@@ -51,7 +52,7 @@ def slow(handles, over):
 
 
 def case():
-    open("p.py", "w").write(PROGRAM)
+    Path("p.py").write_text(PROGRAM)
     over = threading.Event()
     brake = threading.Thread(target=slow, args=([] if lib.CONTROL else list(caches()), over))
     brake.start()
