@@ -93,7 +93,7 @@ func (m *machine) Copy(_ context.Context, w io.Writer, in *api.Input, offset, le
 		return content.ErrUnavailable
 	}
 	// In blocks, like a cache. To copy a large file whole first can take so long that it counts as a stall.
-	_, err := io.Copy(w, io.NewSectionReader(strings.NewReader(data), offset, length))
+	_, err := io.Copy(w, io.LimitReader(strings.NewReader(data[offset:offset+length]), length))
 	return err
 }
 

@@ -19,7 +19,7 @@ import (
 func TestAProgramWaitsForCachesThatAreRestarting(t *testing.T) {
 	for name, b := range tickers() {
 		t.Run(name, func(t *testing.T) {
-			m := newMachine(t)
+			m := newMachine(t, longStopsCount)
 			var ticks, first, ahead atomic.Int64
 			var since time.Time
 			m.settings.LeaseS = 2

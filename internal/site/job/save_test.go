@@ -136,7 +136,7 @@ func TestASlowStartCostsNoTryAndNoRestart(t *testing.T) {
 	for _, b := range []*api.Binding{saving(slow, 0.6), savingLive(slow)} {
 		t.Run("signal "+b.GetProgram().GetSaveSignal(), func(t *testing.T) {
 			var printed strings.Builder
-			newMachine(t, defaultStart).runWith(b, Options{Stderr: &printed}).gives(map[string]string{"out": "started\n"})
+			newMachine(t, longStopsCount, defaultStart).runWith(b, Options{Stderr: &printed}).gives(map[string]string{"out": "started\n"})
 			if printed.String() != "cue\n" {
 				t.Errorf("it printed %q", printed.String())
 			}

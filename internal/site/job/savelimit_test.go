@@ -68,7 +68,7 @@ func TestAProgramWaitsForASlowSave(t *testing.T) {
 	command[2] = strings.Replace(command[2], "echo $n > new; mv new", "[ -e slow ] || { touch slow; sleep 0.4; }; echo $n > new; mv new", 1)
 	for name, b := range all {
 		t.Run(name, func(t *testing.T) {
-			m := newMachine(t)
+			m := newMachine(t, longStopsCount)
 			var ticks, saves, ahead atomic.Int64
 			m.onSave = func(context.Context) error {
 				if saves.Add(1) == 1 {
@@ -106,7 +106,7 @@ func TestAStoppedProgramSavesOnNoticeUnlessItWasStoppedForLong(t *testing.T) {
 	for _, c := range []struct {
 		stop time.Duration
 		move bool
-	}{{longStop / 4, true}, {2 * longStop, true}, {2 * longStop, false}} {
+	}{{longStop / 4, true}, {longStop / 4, false}, {2 * longStop, true}, {2 * longStop, false}} {
 		t.Run(fmt.Sprint(c.stop, " move ", c.move), func(t *testing.T) {
 			m, b := newMachine(t, longStopsCount), tickers()["live"]
 			b.Program.Command[2] = `trap 'echo 150 > ckpt/n; exit 85' TERM; ` + b.GetProgram().GetCommand()[2]
@@ -213,7 +213,7 @@ func TestStepsWaitForASlowSave(t *testing.T) {
 	for _, steps := range []int{3, 30} {
 		for _, staysUp := range []bool{false, true} {
 			t.Run(fmt.Sprint(steps, " steps, staying up ", staysUp), func(t *testing.T) {
-				m := newMachine(t)
+				m := newMachine(t, longStopsCount)
 				m.settings.LeaseS = 0.4
 				body := fmt.Sprintf(`for i in $(seq %d); do sleep 0.01; printf . >&2; done; echo >out`, 60/steps)
 				b := staying(m, body)
