@@ -114,7 +114,7 @@ func (s *Service) SetNodeState(ctx context.Context, req *api.SetNodeStateRequest
 			return fmt.Errorf("%s was removed or replaced meanwhile: see `tess grid`", req.Name)
 		}
 		if target.Role == api.Role_ROLE_STORE && req.State != api.SetNodeStateRequest_STATE_ACTIVE {
-			if err := s.storeMayLeave(next.Directory, target, removing); err != nil {
+			if err := s.storeMayLeave(state.Directory, next.Directory, target, removing); err != nil {
 				return err
 			}
 		}
@@ -137,24 +137,22 @@ func staying(d *api.Directory, leaver *api.Node) int {
 }
 
 // storeMayLeave refuses a change that would stop commits, or remove a store that may hold an object's only copy.
-func (s *Service) storeMayLeave(d *api.Directory, target *api.Node, removing bool) error {
+// The stores were asked about their copies under the directory asked. Their regular reports may be older than those answers, and have no say.
+func (s *Service) storeMayLeave(asked, d *api.Directory, target *api.Node, removing bool) error {
 	name := target.Name
 	if active := staying(d, target); active < 2 {
 		return fmt.Errorf("every output needs two stores, and %d would be left; add one first", active)
 	}
+	alike := func(a, b *api.Node) bool { return a.Name == b.Name && a.Draining == b.Draining }
+	if removing && !slices.EqualFunc(asked.Servers(target.Role, ""), d.Servers(target.Role, ""), alike) {
+		return errors.New("the stores changed meanwhile: wait for `tess grid --check` to pass, and ask again")
+	}
 	for _, n := range s.Nodes() {
-		if removing && n.Node.Name == name && n.Up && (!n.Node.Draining || !s.knows(name, d.Epoch) || n.Status.GetSingleCopies() > 0) {
+		if removing && n.Node.Name == name && n.Up && !target.Draining {
 			return fmt.Errorf("%s may hold outputs that have no two copies elsewhere; drain it and wait for `tess grid --check` to pass", name)
 		}
 	}
 	return nil
-}
-
-// knows reports whether a server's last report was made under this directory.
-func (s *Service) knows(name string, epoch uint64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.heard[name].epoch == epoch
 }
 
 // RotateKey implements api.AdminHandler.

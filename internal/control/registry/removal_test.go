@@ -98,3 +98,35 @@ func TestABackupThatRevokedTheEmptyIDIsMended(t *testing.T) {
 		t.Errorf("%q are revoked: %v", got, err)
 	}
 }
+
+// drainedStore returns a grid with four stores, of which a is draining, and last reported single copies from before that.
+func drainedStore(t *testing.T) *nodetest.Grid {
+	g := nodetest.New(t, nil)
+	for _, name := range []string{"a", "b", "c", "d"} {
+		g.Join(&api.Node{Name: name, Role: api.Role_ROLE_STORE}, "")
+	}
+	_, err := g.Registry.Watch(auth.WithCaller(t.Context(), &api.Claims{Name: "a", Id: "a"}), &api.WatchRequest{Status: &api.NodeStatus{SingleCopies: 1}})
+	must(t, err)
+	_, err = g.Registry.SetNodeState(t.Context(), &api.SetNodeStateRequest{Name: "a", State: api.SetNodeStateRequest_STATE_DRAINING})
+	must(t, err)
+	return g
+}
+
+func TestAnOldReportDoesNotStopTheRemovalOfADrainedStore(t *testing.T) {
+	g := drainedStore(t)
+	g.Registry.MayRemoveStore = func(context.Context, string) error { return nil }
+	if _, err := g.Registry.SetNodeState(t.Context(), removal("a")); err != nil || g.Directory().Node("a") != nil {
+		t.Errorf("it is still there: %v", err)
+	}
+}
+
+func TestAStoreStaysIfAnotherIsDrainedWhileItsCopiesAreCounted(t *testing.T) {
+	g := drainedStore(t)
+	g.Registry.MayRemoveStore = func(ctx context.Context, _ string) error {
+		_, err := g.Registry.SetNodeState(ctx, &api.SetNodeStateRequest{Name: "b", State: api.SetNodeStateRequest_STATE_DRAINING})
+		return err
+	}
+	if _, err := g.Registry.SetNodeState(t.Context(), removal("a")); err == nil || g.Directory().Node("a") == nil || !g.Directory().Node("b").Draining {
+		t.Errorf("the removal gave %v, and left %v", err, g.Directory().Nodes)
+	}
+}

@@ -40,7 +40,6 @@ type Service struct {
 // report is a server's last word to this member.
 type report struct {
 	at     time.Time
-	epoch  uint64
 	status *api.NodeStatus
 }
 
@@ -122,7 +121,7 @@ func (s *Service) Watch(ctx context.Context, req *api.WatchRequest) (*api.WatchR
 		return nil, connect.NewError(connect.CodeFailedPrecondition, fmt.Errorf("%s has not joined", name))
 	}
 	s.mu.Lock()
-	s.heard[name] = report{time.Now(), req.Epoch, req.Status}
+	s.heard[name] = report{time.Now(), req.Status}
 	s.mu.Unlock()
 	if state.revokesAll() || state.misjudges(name, req.Status) {
 		if state, err = s.change(ctx, func(next *State) error { next.learn(name, req.Status); return nil }); err != nil {
