@@ -62,9 +62,11 @@ def test_only_the_columns_named_are_fetched(archive):
     task = tess.map(len, "wide", columns=["x3"], entries_per_step=100_000)
     assert task.result() == 100_000
     attempts = json.loads(subprocess.check_output(["tess", "show", "--json", str(task.id)]))["jobs"][0]["attempts"]
-    assert (
-        0 < sum(attempt["usage"]["read_bytes"] for attempt in attempts) < (archive / "wide/a.root").stat().st_size / 10
-    )
+    # The job is in as many pieces as slots came free. Each opens the file, and one has the entries.
+    *others, most = sorted(attempt["usage"]["read_bytes"] for attempt in attempts)
+    column = (archive / "wide/a.root").stat().st_size / 20
+    assert 0 < most < 1.25 * column
+    assert all(read < column / 4 for read in others)
 
 
 def test_an_exception_comes_back_with_its_traceback_and_file():
