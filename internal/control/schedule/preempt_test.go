@@ -39,6 +39,32 @@ func TestAWideJobPreemptsNarrowOnesAndNoSlotIdlesMeanwhile(t *testing.T) {
 	t.Error("the wide job never started")
 }
 
+func TestAShortWaitForInputsDoesNotPinAJobThatOutlastsTheTypicalOne(t *testing.T) {
+	g := newRig(t, Config{})
+	g.join(Machine{Region: "a", Cores: 2})
+	g.submit(Task{User: "narrow"}, many(state.SmallTask+1, Job{Saves: true, Estimate: 1})...)
+	for range state.SmallTask {
+		g.match()
+		g.finish(1)
+	}
+	g.match()
+	g.submit(Task{User: "wide"}, Job{Estimate: 1, Needs: Needs{Cores: 2}})
+	const stalled = 5
+	for began := g.state.Now; g.state.Now < began+100*stalled; {
+		g.Advance(g.state.Now + 1)
+		for _, b := range g.running {
+			g.SetMovable(b.ID, stalled)
+		}
+		if bound := g.match(); len(bound) > 0 {
+			if ran := g.state.Now - began; len(bound[0].Preempts) != 1 || ran < 10*stalled {
+				t.Errorf("bound %+v after %v s", bound, ran)
+			}
+			return
+		}
+	}
+	t.Error("the wide job never started")
+}
+
 // lateLongJob submits a long job when all four slots' jobs are nearly done, and returns what is then bound.
 func lateLongJob(t *testing.T, running Job, saved bool) []Binding {
 	g := newRig(t, Config{})

@@ -117,7 +117,7 @@ func (s *Scheduler) boundJob(t Task, spec Job, tell func(*state.Job)) *state.Job
 // inputs for stalled seconds, which a restart would cost again.
 func (s *Scheduler) SetMovable(id AttemptID, stalled float64) {
 	if v := s.runs[id]; v != nil && v.Index > 0 {
-		v.Movable = stalled < s.state.Length/10
+		v.Movable = stalled < max(s.state.Length, s.state.Now-v.Started)/10
 	}
 }
 

@@ -35,8 +35,9 @@ func TestADisplacedJobResumesFromItsSaveAndUsesNoTry(t *testing.T) {
 	// Small tasks never give way, so this one has 21 jobs. The first goes on saving until it has been moved.
 	narrow := g.Run("submit", "--count", "21", "--require", "two", "--checkpoint", "state", "--save-every", "1s", "--", "sh", "-c",
 		`trap 'echo $TESS_ATTEMPT >> state; exit 85' TERM; [ $TESS_JOB = 0 ] || exit 0; [ $TESS_ATTEMPT = 1 ] || exec tail -n 1 state; sleep 600 & wait`)
-	g.Eventually("only the first job is left", func() bool {
-		return strings.Count(g.Run("jobs", narrow, "--state", "committed"), fmt.Sprint("\n", narrow, ".")) == 20
+	// It may already give way to one of its own task, and then commits with them.
+	g.Eventually("the other jobs have committed", func() bool {
+		return strings.Count(g.Run("jobs", narrow, "--state", "committed"), fmt.Sprint("\n", narrow, ".")) >= 20
 	})
 	g.Run("wait", g.Run("submit", "--count", "1", "--require", "two", "--cores", "2", "--", "true"))
 	g.Run("wait", narrow)
