@@ -94,7 +94,7 @@ func (c *braceCheck) job(dataset string, labels map[string]string, own *api.JobS
 	return nil
 }
 
-var anyBrace = regexp.MustCompile(`\{[^{} ]+\}`)
+var anyBrace = regexp.MustCompile(`\{[^{}]+\}`)
 
 func reserved() []string {
 	return []string{"input", "inputs", "job", "dataset", "slice", "slices", "output", "parts"}
@@ -130,8 +130,8 @@ func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []str
 		why = "the task has no --entries"
 	case slices.Contains(reserved(), b.Name) || b.Name == "first" || b.Name == "last":
 		why = "it has no meaning there"
-	case slices.Contains(known, b.Head):
-		why = "{" + b.Head + "} takes no format or expression, so work that out in the program or a shell"
+	case b.Formula.Of(known) != "":
+		why = "{" + b.Formula.Of(known) + "} takes no format or expression, so work that out in the program or a shell"
 	case near != "":
 		why = "it may be a misspelling of {" + near + "}"
 	case b.Bare:
@@ -139,7 +139,7 @@ func (c *braceCheck) brace(s site, b cmdline.Brace, dataset string, labels []str
 	default:
 		return nil
 	}
-	return invalid("{%s} is not filled in %s: %s. If it is meant as text, add --text %[1]s", b.Name, s.what, why)
+	return invalid("{%s} is not filled in %s: %s. If it is meant as text, add --text %s", b.Name, s.what, why, cmdline.Join([]string{b.Name}))
 }
 
 // CheckBraces refuses a merge whose jobs, of these variants, would get a placeholder as text.

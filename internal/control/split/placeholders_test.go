@@ -70,3 +70,39 @@ func TestALabelThatSomeInputsLackIsRefused(t *testing.T) {
 		t.Errorf("got %v", err)
 	}
 }
+
+func TestAFormulaOfAPlaceholderIsRefusedAndOtherLanguagesAreNot(t *testing.T) {
+	check := func(script string) error {
+		spec := &api.TaskSpec{Program: &api.Program{Command: []string{"sh", "-c", script}}}
+		return CheckBraces(spec, []*catalog.Variant{{Labels: map[string]string{"mass": "1", "n": "2", "jet": "3"}}})
+	}
+	for _, formula := range []string{
+		"job:04d", "1000+job", "job + 1", "(job+1)*10", "2*job + 1:03d", "slice/slices", "mass:.1f", "job:>4", "job!r", "inputs[0]", "input.name", "int(mass)*2",
+	} {
+		for _, script := range []string{
+			`a "%s"`, `a "x_%s.root" | awk '{print $2}'`, `awk -v "s=%s" '{print s}'`, `ls | xargs a "%s"`, `awk 'BEGIN{srand(%s)}'`, `S="%s"; jq . f`,
+		} {
+			script = strings.Replace(script, "%s", "{"+formula+"}", 1)
+			if err := check(script); err == nil || !strings.Contains(err.Error(), "takes no format") {
+				t.Errorf("%s: got %v", script, err)
+			}
+		}
+	}
+	for _, script := range []string{`a "{ job }"`, `a {offset+job}`, `a {input%.root} | awk 1`, `a {job:4} | jq .`, `a --seed {seed} | awk 1`} {
+		if check(script) == nil {
+			t.Errorf("%s is accepted", script)
+		}
+	}
+	for _, script := range []string{
+		`awk '{n++} {mass+=$1} {n[$1]++} { n = n + 1 } END {print n} END { print -n } END {print mass / n} END {print(n)} END {exit n}'`,
+		`P='{n++}'; awk "$P"`, `A=$(which awk ); $A '{n++}'`, "awk -f - <<'E'\n{n++}\nE", `find . -exec awk '{n++}' {} +`,
+		`jq '{job:1}, {job:.id}, {job: .id}, { job }, {name}'`, `ls | xargs -I{f} cp {f} d`, `parallel a {1} {/.} {#} ::: b`,
+		`perl -e '$h{ job } = 1; s{job/out}{x}; map { $_ + 1 } @a'`, `a '{"job": 1}' '{job: 1}' '{ "n" : 2 }'`,
+		`{ job; }; f() { ./job -n 1; }; echo ${job:-1} ${n%.x} $(({job} + 1)) {1..{n}}`, "{ job -n\n}",
+		`a 'N_{b-jet}' '#it{Z + jet}' '#splitline{jet mass}{Events / job}' '#bf{mass (GeV)}'`, `python3 -c 'print(f"{a + 1} {b:04d}")'`,
+	} {
+		if err := check(script); err != nil {
+			t.Errorf("%s: %v", script, err)
+		}
+	}
+}

@@ -11,14 +11,14 @@ import (
 
 // A Brace is a name in braces, which may be meant as a placeholder.
 type Brace struct {
-	Name  string
-	Bare  bool   // it stands as an argument, an option's value or a part of a path, where no other language would have put it
-	Title bool   // it is a symbol's subscript or superscript, as in p_{T}, and no part of a file's name
-	Head  string // the name that starts it, if it is a format or an expression, as {job:04d} is
+	Name    string
+	Bare    bool // it stands as an argument, an option's value or a part of a path, where no other language would have put it
+	Title   bool // it is a symbol's subscript or superscript, as in p_{T}, and no part of a file's name
+	Formula Formula
 }
 
 var (
-	braced = regexp.MustCompile(`\{([^{}\s]+)\}`)
+	braced = regexp.MustCompile(`\{([^{}\n]+)\}`)
 	name   = regexp.MustCompile(`^[A-Za-z_]\w*$`)
 	// These tell an argument or a file's name from code, and from a title such as p_{T}.
 	isPlain     = regexp.MustCompile(`^[\w{}./=:,+-]+$`)
@@ -27,7 +27,7 @@ var (
 	endsSymbol  = regexp.MustCompile(`(\^|((^|[^\w-])[A-Za-z]{1,2}|#[A-Za-z]+|\^\{[^{}]*\})_)$`)
 	endsFile    = regexp.MustCompile(`^[\w{}/-]*\.\w`)
 	inMacroCall = regexp.MustCompile(`\.(C|cxx|cc|cpp)\+*\(([^(){}]*,|\{\w+\},)* ?"?$`)
-	expression  = regexp.MustCompile(`^([A-Za-z_]\w*)[-+*/%:.!\[][^,;]+$`)
+	endsMacro   = regexp.MustCompile(`[#\\][A-Za-z]+(\[\d+\]|\{[^{}]*\})?$`)
 	runsSed     = regexp.MustCompile(`(^|[\s/;|&(])sed(\s|$)`)
 	// ownBraces finds a program that takes {word} as its own code or marker.
 	ownBraces = regexp.MustCompile(`(^|[\s/;|&(])([gmn]?awk|[jy]q|xargs|parallel|perl|tclsh)(\s|$)`)
@@ -37,28 +37,27 @@ var (
 func Braces(words []string) (braces []Brace) {
 	script, foreign := scriptIndex(words), slices.ContainsFunc(words, ownBraces.MatchString)
 	sed := slices.ContainsFunc(words, runsSed.MatchString) // whose commands are single letters
-	for i, word := range words {
-		arguments := []string{word}
+	for i, whole := range commandArguments(words) {
+		word, arguments := whole.text, []argument{whole}
 		if i == script {
-			arguments = argumentsOf(word, shellOf(words[:i]))
+			arguments = argumentsOf(word, shellOf(words[:i]), foreign)
 		}
-		bare := map[string]bool{}
-		for _, argument := range arguments {
-			for _, m := range braced.FindAllStringSubmatchIndex(argument, -1) {
-				before, inside, after := argument[:m[0]], argument[m[2]:m[3]], argument[m[1]:]
-				plain := isPlain.MatchString(argument) && (startsValue.MatchString(before) || endsPath.MatchString(after))
-				if own := foreign || sed && len(inside) == 1 && strings.HasSuffix(before, "/"); !own && (plain || inMacroCall.MatchString(before)) {
+		bare, outside := map[string]bool{}, map[string]bool{}
+		for _, a := range arguments {
+			for _, m := range braced.FindAllStringSubmatchIndex(a.text, -1) {
+				before, inside, after := a.text[:m[0]], a.text[m[2]:m[3]], a.text[m[1]:]
+				plain := isPlain.MatchString(a.text) && (startsValue.MatchString(before) || endsPath.MatchString(after))
+				if own := a.code || sed && len(inside) == 1 && strings.HasSuffix(before, "/"); !own && (plain || inMacroCall.MatchString(before)) {
 					bare[inside] = true
 				}
+				outside[inside] = outside[inside] || !a.code
 			}
 		}
 		for _, m := range braced.FindAllStringSubmatchIndex(word, -1) {
-			if inside := word[m[2]:m[3]]; !strings.HasSuffix(word[:m[0]], "$") {
-				b := Brace{Name: inside, Title: endsSymbol.MatchString(word[:m[0]]) && !endsFile.MatchString(word[m[1]:])}
+			if before, inside := word[:m[0]], word[m[2]:m[3]]; !strings.HasSuffix(before, "$") {
+				b := Brace{Name: inside, Title: endsSymbol.MatchString(before) && !endsFile.MatchString(word[m[1]:])}
 				b.Bare = bare[inside] && name.MatchString(inside) && !b.Title
-				if parts := expression.FindStringSubmatch(inside); parts != nil && !foreign {
-					b.Head = parts[1]
-				}
+				b.Formula = formulaOf(inside, foreign && !outside[inside], b.Title || endsMacro.MatchString(before))
 				braces = append(braces, b)
 			}
 		}
@@ -66,8 +65,23 @@ func Braces(words []string) (braces []Brace) {
 	return braces
 }
 
-// argumentsOf lists, without their quotes, the words of a script's commands and the files of its redirections.
-func argumentsOf(script, shell string) (arguments []string) {
+type argument struct {
+	text string
+	code bool // it may be meant for a program that has braces of its own
+}
+
+func commandArguments(words []string) (arguments []argument) {
+	code := false
+	for _, word := range words {
+		code = code || ownBraces.MatchString(word)
+		arguments = append(arguments, argument{word, code})
+	}
+	return arguments
+}
+
+// argumentsOf lists, without their quotes, the words of a script's commands, its assignments and the files of its redirections.
+// If the script runs a program with braces of its own, any variable, and so any command that is named by one, may carry that program's code.
+func argumentsOf(script, shell string, foreign bool) (arguments []argument) {
 	file, err := parse(script, shell)
 	if err != nil {
 		return nil
@@ -75,13 +89,18 @@ func argumentsOf(script, shell string) (arguments []string) {
 	for node := range syntax.Preorder(file) {
 		switch node := node.(type) {
 		case *syntax.CallExpr:
+			var words []string
 			for _, word := range node.Args {
-				arguments = append(arguments, literal(script, word))
+				words = append(words, literal(script, word))
+			}
+			for _, a := range commandArguments(words) {
+				a.code = a.code || foreign && node.Args[0].Lit() == ""
+				arguments = append(arguments, a)
 			}
 		case *syntax.Assign:
-			arguments = append(arguments, literal(script, node.Value))
+			arguments = append(arguments, argument{literal(script, node.Value), foreign})
 		case *syntax.Redirect:
-			arguments = append(arguments, literal(script, node.Word))
+			arguments = append(arguments, argument{literal(script, node.Word), foreign && node.Op == syntax.WordHdoc})
 		}
 	}
 	return arguments

@@ -1,0 +1,13 @@
+# 1243: `{1000+job}`, `{job + 1}`, and `{job:04d}` beside awk, reached every job as text
+
+**Found by** an independent model tester of the fixes.
+
+**How it showed.** All jobs committed with one seed.
+
+**Cause.** The fix of 1107 needed the name first and no space, and checked nothing in a command that had awk, jq, xargs or perl anywhere.
+
+**Fix.** Arithmetic and formats are read as such, with a known name anywhere in them. Such a program now excuses only its own arguments, and there only what could be its code.
+
+**Test.** `split.TestAFormulaOfAPlaceholderIsRefusedAndOtherLanguagesAreNot`.
+
+**Cost.** More braces need `--text` where they are meant as text.
