@@ -336,7 +336,9 @@ type HashResponse struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Hash          []byte                 `protobuf:"bytes,1,opt,name=hash,proto3" json:"hash,omitempty"` // empty if the origin has no good copy of that size
 	Pending       bool                   `protobuf:"varint,2,opt,name=pending,proto3" json:"pending,omitempty"`
-	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"` // the archive is sending nothing
+	Stalled       bool                   `protobuf:"varint,3,opt,name=stalled,proto3" json:"stalled,omitempty"`   // the archive is sending nothing
+	Failed        bool                   `protobuf:"varint,4,opt,name=failed,proto3" json:"failed,omitempty"`     // the archive could not be read, which may pass
+	Unproven      bool                   `protobuf:"varint,5,opt,name=unproven,proto3" json:"unproven,omitempty"` // the file was not found, and a disk may be unmounted
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -388,6 +390,20 @@ func (x *HashResponse) GetPending() bool {
 func (x *HashResponse) GetStalled() bool {
 	if x != nil {
 		return x.Stalled
+	}
+	return false
+}
+
+func (x *HashResponse) GetFailed() bool {
+	if x != nil {
+		return x.Failed
+	}
+	return false
+}
+
+func (x *HashResponse) GetUnproven() bool {
+	if x != nil {
+		return x.Unproven
 	}
 	return false
 }
@@ -447,6 +463,7 @@ func (x *CompareRequest) GetRound() string {
 type CompareResponse struct {
 	state         protoimpl.MessageState   `protogen:"open.v1"`
 	Answers       map[string]*HashResponse `protobuf:"bytes,1,rep,name=answers,proto3" json:"answers,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // by origin; one that is down has none
+	Awaited       []string                 `protobuf:"bytes,2,rep,name=awaited,proto3" json:"awaited,omitempty"`                                                                           // origins whose copy must be compared, and has not been
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -484,6 +501,13 @@ func (*CompareResponse) Descriptor() ([]byte, []int) {
 func (x *CompareResponse) GetAnswers() map[string]*HashResponse {
 	if x != nil {
 		return x.Answers
+	}
+	return nil
+}
+
+func (x *CompareResponse) GetAwaited() []string {
+	if x != nil {
+		return x.Awaited
 	}
 	return nil
 }
@@ -602,16 +626,19 @@ const file_api_origin_proto_rawDesc = "" +
 	"\x05cause\x18\x02 \x01(\tR\x05cause\"F\n" +
 	"\vHashRequest\x12!\n" +
 	"\x04file\x18\x01 \x01(\v2\r.tess.v1.FileR\x04file\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\tR\x05round\"V\n" +
+	"\x05round\x18\x02 \x01(\tR\x05round\"\x8a\x01\n" +
 	"\fHashResponse\x12\x12\n" +
 	"\x04hash\x18\x01 \x01(\fR\x04hash\x12\x18\n" +
 	"\apending\x18\x02 \x01(\bR\apending\x12\x18\n" +
-	"\astalled\x18\x03 \x01(\bR\astalled\":\n" +
+	"\astalled\x18\x03 \x01(\bR\astalled\x12\x16\n" +
+	"\x06failed\x18\x04 \x01(\bR\x06failed\x12\x1a\n" +
+	"\bunproven\x18\x05 \x01(\bR\bunproven\":\n" +
 	"\x0eCompareRequest\x12\x12\n" +
 	"\x04file\x18\x01 \x01(\x04R\x04file\x12\x14\n" +
-	"\x05round\x18\x02 \x01(\tR\x05round\"\xa5\x01\n" +
+	"\x05round\x18\x02 \x01(\tR\x05round\"\xbf\x01\n" +
 	"\x0fCompareResponse\x12?\n" +
-	"\aanswers\x18\x01 \x03(\v2%.tess.v1.CompareResponse.AnswersEntryR\aanswers\x1aQ\n" +
+	"\aanswers\x18\x01 \x03(\v2%.tess.v1.CompareResponse.AnswersEntryR\aanswers\x12\x18\n" +
+	"\aawaited\x18\x02 \x03(\tR\aawaited\x1aQ\n" +
 	"\fAnswersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12+\n" +
 	"\x05value\x18\x02 \x01(\v2\x15.tess.v1.HashResponseR\x05value:\x028\x01\"\"\n" +

@@ -77,6 +77,8 @@ const (
 	DatasetsRemoveDatasetProcedure = "/tess.v1.Datasets/RemoveDataset"
 	// DatasetsListArchiveProcedure is the fully-qualified name of the Datasets's ListArchive RPC.
 	DatasetsListArchiveProcedure = "/tess.v1.Datasets/ListArchive"
+	// DatasetsFindAliasesProcedure is the fully-qualified name of the Datasets's FindAliases RPC.
+	DatasetsFindAliasesProcedure = "/tess.v1.Datasets/FindAliases"
 	// DatasetsListDatasetsProcedure is the fully-qualified name of the Datasets's ListDatasets RPC.
 	DatasetsListDatasetsProcedure = "/tess.v1.Datasets/ListDatasets"
 	// DatasetsShowDatasetProcedure is the fully-qualified name of the Datasets's ShowDataset RPC.
@@ -654,6 +656,8 @@ type DatasetsClient interface {
 	RemoveDataset(context.Context, *RemoveDatasetRequest) (*Dataset, error)
 	// ListArchive asks the origins for the files at or under some paths, and adds nothing.
 	ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error)
+	// FindAliases says which paths lead to a file that another of them leads to, at the origins that answer.
+	FindAliases(context.Context, *FindAliasesRequest) (*FindAliasesResponse, error)
 	ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error)
 	ShowDataset(context.Context, *ShowDatasetRequest) (*ShowDatasetResponse, error)
 	// Open gives what is needed to read one file through a region's caches.
@@ -689,6 +693,12 @@ func NewDatasetsClient(httpClient connect.HTTPClient, baseURL string, opts ...co
 			connect.WithSchema(datasetsMethods.ByName("ListArchive")),
 			connect.WithClientOptions(opts...),
 		),
+		findAliases: connect.NewClient[FindAliasesRequest, FindAliasesResponse](
+			httpClient,
+			baseURL+DatasetsFindAliasesProcedure,
+			connect.WithSchema(datasetsMethods.ByName("FindAliases")),
+			connect.WithClientOptions(opts...),
+		),
 		listDatasets: connect.NewClient[ListDatasetsRequest, ListDatasetsResponse](
 			httpClient,
 			baseURL+DatasetsListDatasetsProcedure,
@@ -715,6 +725,7 @@ type datasetsClient struct {
 	addDataset    *connect.Client[AddDatasetRequest, Dataset]
 	removeDataset *connect.Client[RemoveDatasetRequest, Dataset]
 	listArchive   *connect.Client[ListArchiveRequest, ListArchiveResponse]
+	findAliases   *connect.Client[FindAliasesRequest, FindAliasesResponse]
 	listDatasets  *connect.Client[ListDatasetsRequest, ListDatasetsResponse]
 	showDataset   *connect.Client[ShowDatasetRequest, ShowDatasetResponse]
 	open          *connect.Client[OpenRequest, OpenResponse]
@@ -741,6 +752,15 @@ func (c *datasetsClient) RemoveDataset(ctx context.Context, req *RemoveDatasetRe
 // ListArchive calls tess.v1.Datasets.ListArchive.
 func (c *datasetsClient) ListArchive(ctx context.Context, req *ListArchiveRequest) (*ListArchiveResponse, error) {
 	response, err := c.listArchive.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// FindAliases calls tess.v1.Datasets.FindAliases.
+func (c *datasetsClient) FindAliases(ctx context.Context, req *FindAliasesRequest) (*FindAliasesResponse, error) {
+	response, err := c.findAliases.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -781,6 +801,8 @@ type DatasetsHandler interface {
 	RemoveDataset(context.Context, *RemoveDatasetRequest) (*Dataset, error)
 	// ListArchive asks the origins for the files at or under some paths, and adds nothing.
 	ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error)
+	// FindAliases says which paths lead to a file that another of them leads to, at the origins that answer.
+	FindAliases(context.Context, *FindAliasesRequest) (*FindAliasesResponse, error)
 	ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error)
 	ShowDataset(context.Context, *ShowDatasetRequest) (*ShowDatasetResponse, error)
 	// Open gives what is needed to read one file through a region's caches.
@@ -812,6 +834,12 @@ func NewDatasetsHandler(svc DatasetsHandler, opts ...connect.HandlerOption) (str
 		connect.WithSchema(datasetsMethods.ByName("ListArchive")),
 		connect.WithHandlerOptions(opts...),
 	)
+	datasetsFindAliasesHandler := connect.NewUnaryHandlerSimple(
+		DatasetsFindAliasesProcedure,
+		svc.FindAliases,
+		connect.WithSchema(datasetsMethods.ByName("FindAliases")),
+		connect.WithHandlerOptions(opts...),
+	)
 	datasetsListDatasetsHandler := connect.NewUnaryHandlerSimple(
 		DatasetsListDatasetsProcedure,
 		svc.ListDatasets,
@@ -838,6 +866,8 @@ func NewDatasetsHandler(svc DatasetsHandler, opts ...connect.HandlerOption) (str
 			datasetsRemoveDatasetHandler.ServeHTTP(w, r)
 		case DatasetsListArchiveProcedure:
 			datasetsListArchiveHandler.ServeHTTP(w, r)
+		case DatasetsFindAliasesProcedure:
+			datasetsFindAliasesHandler.ServeHTTP(w, r)
 		case DatasetsListDatasetsProcedure:
 			datasetsListDatasetsHandler.ServeHTTP(w, r)
 		case DatasetsShowDatasetProcedure:
@@ -863,6 +893,10 @@ func (UnimplementedDatasetsHandler) RemoveDataset(context.Context, *RemoveDatase
 
 func (UnimplementedDatasetsHandler) ListArchive(context.Context, *ListArchiveRequest) (*ListArchiveResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.ListArchive is not implemented"))
+}
+
+func (UnimplementedDatasetsHandler) FindAliases(context.Context, *FindAliasesRequest) (*FindAliasesResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Datasets.FindAliases is not implemented"))
 }
 
 func (UnimplementedDatasetsHandler) ListDatasets(context.Context, *ListDatasetsRequest) (*ListDatasetsResponse, error) {

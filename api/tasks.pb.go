@@ -3156,19 +3156,20 @@ func (x *Visit) GetEndedMs() int64 {
 // AddDatasetRequest has exactly one of paths, files, from_task and upload.
 // A long list of files comes in several requests with one key, sorted by path in byte order across all of them.
 type AddDatasetRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Paths         []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"` // files, folders or patterns, which every origin is asked to list
-	Files         []*File                `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"` // or path, size and optionally adler32 and origins, taken on trust
-	Key           string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
-	Offset        uint64                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`                     // how many files earlier requests carried
-	More          bool                   `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`                         // another request follows; the reply is empty
-	FromTask      uint64                 `protobuf:"varint,7,opt,name=from_task,json=fromTask,proto3" json:"from_task,omitempty"` // a complete task; its outputs are named JOB/NAME
-	Glob          string                 `protobuf:"bytes,8,opt,name=glob,proto3" json:"glob,omitempty"`                          // which of them; empty is all but stdout and stderr
-	Upload        *Upload                `protobuf:"bytes,9,opt,name=upload,proto3" json:"upload,omitempty"`                      // every member becomes a file
-	Private       bool                   `protobuf:"varint,10,opt,name=private,proto3" json:"private,omitempty"`                  // an upload is hidden from the user's groups
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Name             string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Paths            []string               `protobuf:"bytes,2,rep,name=paths,proto3" json:"paths,omitempty"` // files, folders or patterns, which every origin is asked to list
+	Files            []*File                `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"` // or path, size and optionally adler32 and origins, taken on trust
+	Key              string                 `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
+	Offset           uint64                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`                                                // how many files earlier requests carried
+	More             bool                   `protobuf:"varint,6,opt,name=more,proto3" json:"more,omitempty"`                                                    // another request follows; the reply is empty
+	FromTask         uint64                 `protobuf:"varint,7,opt,name=from_task,json=fromTask,proto3" json:"from_task,omitempty"`                            // a complete task; its outputs are named JOB/NAME
+	Glob             string                 `protobuf:"bytes,8,opt,name=glob,proto3" json:"glob,omitempty"`                                                     // which of them; empty is all but stdout and stderr
+	Upload           *Upload                `protobuf:"bytes,9,opt,name=upload,proto3" json:"upload,omitempty"`                                                 // every member becomes a file
+	Private          bool                   `protobuf:"varint,10,opt,name=private,proto3" json:"private,omitempty"`                                             // an upload is hidden from the user's groups
+	SkipEmptyFolders bool                   `protobuf:"varint,11,opt,name=skip_empty_folders,json=skipEmptyFolders,proto3" json:"skip_empty_folders,omitempty"` // the empty folders below the paths are known to be unused
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *AddDatasetRequest) Reset() {
@@ -3267,6 +3268,13 @@ func (x *AddDatasetRequest) GetUpload() *Upload {
 func (x *AddDatasetRequest) GetPrivate() bool {
 	if x != nil {
 		return x.Private
+	}
+	return false
+}
+
+func (x *AddDatasetRequest) GetSkipEmptyFolders() bool {
+	if x != nil {
+		return x.SkipEmptyFolders
 	}
 	return false
 }
@@ -3407,16 +3415,113 @@ func (x *RemoveDatasetRequest) GetKey() string {
 	return ""
 }
 
-type ListArchiveRequest struct {
+type FindAliasesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Paths         []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *FindAliasesRequest) Reset() {
+	*x = FindAliasesRequest{}
+	mi := &file_api_tasks_proto_msgTypes[42]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindAliasesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindAliasesRequest) ProtoMessage() {}
+
+func (x *FindAliasesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[42]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindAliasesRequest.ProtoReflect.Descriptor instead.
+func (*FindAliasesRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+}
+
+func (x *FindAliasesRequest) GetPaths() []string {
+	if x != nil {
+		return x.Paths
+	}
+	return nil
+}
+
+type FindAliasesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Aliases       []string               `protobuf:"bytes,1,rep,name=aliases,proto3" json:"aliases,omitempty"`        // to leave out, as they were given
+	Unanswered    bool                   `protobuf:"varint,2,opt,name=unanswered,proto3" json:"unanswered,omitempty"` // no origin told
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindAliasesResponse) Reset() {
+	*x = FindAliasesResponse{}
+	mi := &file_api_tasks_proto_msgTypes[43]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindAliasesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindAliasesResponse) ProtoMessage() {}
+
+func (x *FindAliasesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[43]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindAliasesResponse.ProtoReflect.Descriptor instead.
+func (*FindAliasesResponse) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+}
+
+func (x *FindAliasesResponse) GetAliases() []string {
+	if x != nil {
+		return x.Aliases
+	}
+	return nil
+}
+
+func (x *FindAliasesResponse) GetUnanswered() bool {
+	if x != nil {
+		return x.Unanswered
+	}
+	return false
+}
+
+type ListArchiveRequest struct {
+	state            protoimpl.MessageState `protogen:"open.v1"`
+	Paths            []string               `protobuf:"bytes,1,rep,name=paths,proto3" json:"paths,omitempty"`
+	SkipEmptyFolders bool                   `protobuf:"varint,2,opt,name=skip_empty_folders,json=skipEmptyFolders,proto3" json:"skip_empty_folders,omitempty"` // as in AddDatasetRequest
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
 func (x *ListArchiveRequest) Reset() {
 	*x = ListArchiveRequest{}
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3428,7 +3533,7 @@ func (x *ListArchiveRequest) String() string {
 func (*ListArchiveRequest) ProtoMessage() {}
 
 func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[42]
+	mi := &file_api_tasks_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3441,7 +3546,7 @@ func (x *ListArchiveRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveRequest.ProtoReflect.Descriptor instead.
 func (*ListArchiveRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{42}
+	return file_api_tasks_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *ListArchiveRequest) GetPaths() []string {
@@ -3449,6 +3554,13 @@ func (x *ListArchiveRequest) GetPaths() []string {
 		return x.Paths
 	}
 	return nil
+}
+
+func (x *ListArchiveRequest) GetSkipEmptyFolders() bool {
+	if x != nil {
+		return x.SkipEmptyFolders
+	}
+	return false
 }
 
 type ListArchiveResponse struct {
@@ -3460,7 +3572,7 @@ type ListArchiveResponse struct {
 
 func (x *ListArchiveResponse) Reset() {
 	*x = ListArchiveResponse{}
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3472,7 +3584,7 @@ func (x *ListArchiveResponse) String() string {
 func (*ListArchiveResponse) ProtoMessage() {}
 
 func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[43]
+	mi := &file_api_tasks_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3485,7 +3597,7 @@ func (x *ListArchiveResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListArchiveResponse.ProtoReflect.Descriptor instead.
 func (*ListArchiveResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{43}
+	return file_api_tasks_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *ListArchiveResponse) GetFiles() []*File {
@@ -3503,7 +3615,7 @@ type ListDatasetsRequest struct {
 
 func (x *ListDatasetsRequest) Reset() {
 	*x = ListDatasetsRequest{}
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3515,7 +3627,7 @@ func (x *ListDatasetsRequest) String() string {
 func (*ListDatasetsRequest) ProtoMessage() {}
 
 func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[44]
+	mi := &file_api_tasks_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3528,7 +3640,7 @@ func (x *ListDatasetsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsRequest.ProtoReflect.Descriptor instead.
 func (*ListDatasetsRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{44}
+	return file_api_tasks_proto_rawDescGZIP(), []int{46}
 }
 
 type ListDatasetsResponse struct {
@@ -3540,7 +3652,7 @@ type ListDatasetsResponse struct {
 
 func (x *ListDatasetsResponse) Reset() {
 	*x = ListDatasetsResponse{}
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3552,7 +3664,7 @@ func (x *ListDatasetsResponse) String() string {
 func (*ListDatasetsResponse) ProtoMessage() {}
 
 func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[45]
+	mi := &file_api_tasks_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3565,7 +3677,7 @@ func (x *ListDatasetsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListDatasetsResponse.ProtoReflect.Descriptor instead.
 func (*ListDatasetsResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{45}
+	return file_api_tasks_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *ListDatasetsResponse) GetDatasets() []*Dataset {
@@ -3586,7 +3698,7 @@ type ShowDatasetRequest struct {
 
 func (x *ShowDatasetRequest) Reset() {
 	*x = ShowDatasetRequest{}
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3598,7 +3710,7 @@ func (x *ShowDatasetRequest) String() string {
 func (*ShowDatasetRequest) ProtoMessage() {}
 
 func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[46]
+	mi := &file_api_tasks_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3611,7 +3723,7 @@ func (x *ShowDatasetRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetRequest.ProtoReflect.Descriptor instead.
 func (*ShowDatasetRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{46}
+	return file_api_tasks_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *ShowDatasetRequest) GetName() string {
@@ -3647,7 +3759,7 @@ type ShowDatasetResponse struct {
 
 func (x *ShowDatasetResponse) Reset() {
 	*x = ShowDatasetResponse{}
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3771,7 @@ func (x *ShowDatasetResponse) String() string {
 func (*ShowDatasetResponse) ProtoMessage() {}
 
 func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[47]
+	mi := &file_api_tasks_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3784,7 @@ func (x *ShowDatasetResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShowDatasetResponse.ProtoReflect.Descriptor instead.
 func (*ShowDatasetResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{47}
+	return file_api_tasks_proto_rawDescGZIP(), []int{49}
 }
 
 func (x *ShowDatasetResponse) GetDataset() *Dataset {
@@ -3714,7 +3826,7 @@ type OpenRequest struct {
 
 func (x *OpenRequest) Reset() {
 	*x = OpenRequest{}
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3726,7 +3838,7 @@ func (x *OpenRequest) String() string {
 func (*OpenRequest) ProtoMessage() {}
 
 func (x *OpenRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[48]
+	mi := &file_api_tasks_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3739,7 +3851,7 @@ func (x *OpenRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenRequest.ProtoReflect.Descriptor instead.
 func (*OpenRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{48}
+	return file_api_tasks_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *OpenRequest) GetDataset() string {
@@ -3773,7 +3885,7 @@ type OpenResponse struct {
 
 func (x *OpenResponse) Reset() {
 	*x = OpenResponse{}
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3785,7 +3897,7 @@ func (x *OpenResponse) String() string {
 func (*OpenResponse) ProtoMessage() {}
 
 func (x *OpenResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[49]
+	mi := &file_api_tasks_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3798,7 +3910,7 @@ func (x *OpenResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OpenResponse.ProtoReflect.Descriptor instead.
 func (*OpenResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{49}
+	return file_api_tasks_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *OpenResponse) GetInput() *Input {
@@ -3826,7 +3938,7 @@ type SetHashRequest struct {
 
 func (x *SetHashRequest) Reset() {
 	*x = SetHashRequest{}
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3838,7 +3950,7 @@ func (x *SetHashRequest) String() string {
 func (*SetHashRequest) ProtoMessage() {}
 
 func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[50]
+	mi := &file_api_tasks_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3851,7 +3963,7 @@ func (x *SetHashRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashRequest.ProtoReflect.Descriptor instead.
 func (*SetHashRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{50}
+	return file_api_tasks_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *SetHashRequest) GetFile() uint64 {
@@ -3884,7 +3996,7 @@ type SetHashResponse struct {
 
 func (x *SetHashResponse) Reset() {
 	*x = SetHashResponse{}
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3896,7 +4008,7 @@ func (x *SetHashResponse) String() string {
 func (*SetHashResponse) ProtoMessage() {}
 
 func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[51]
+	mi := &file_api_tasks_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3909,7 +4021,7 @@ func (x *SetHashResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetHashResponse.ProtoReflect.Descriptor instead.
 func (*SetHashResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{51}
+	return file_api_tasks_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *SetHashResponse) GetHash() []byte {
@@ -3929,7 +4041,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3941,7 +4053,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[52]
+	mi := &file_api_tasks_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3954,7 +4066,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{52}
+	return file_api_tasks_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -3981,7 +4093,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3993,7 +4105,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[53]
+	mi := &file_api_tasks_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4006,7 +4118,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{53}
+	return file_api_tasks_proto_rawDescGZIP(), []int{55}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -4327,7 +4439,7 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x05pilot\x18\x03 \x01(\tR\x05pilot\x12\x1d\n" +
 	"\n" +
 	"started_ms\x18\x04 \x01(\x03R\tstartedMs\x12\x19\n" +
-	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\x94\x02\n" +
+	"\bended_ms\x18\x05 \x01(\x03R\aendedMs\"\xc2\x02\n" +
 	"\x11AddDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05paths\x18\x02 \x03(\tR\x05paths\x12#\n" +
@@ -4339,7 +4451,8 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x04glob\x18\b \x01(\tR\x04glob\x12'\n" +
 	"\x06upload\x18\t \x01(\v2\x0f.tess.v1.UploadR\x06upload\x12\x18\n" +
 	"\aprivate\x18\n" +
-	" \x01(\bR\aprivate\"\x94\x01\n" +
+	" \x01(\bR\aprivate\x12,\n" +
+	"\x12skip_empty_folders\x18\v \x01(\bR\x10skipEmptyFolders\"\x94\x01\n" +
 	"\aDataset\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\rR\aversion\x12\x14\n" +
@@ -4350,8 +4463,16 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x14RemoveDatasetRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\"*\n" +
+	"\x12FindAliasesRequest\x12\x14\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\"O\n" +
+	"\x13FindAliasesResponse\x12\x18\n" +
+	"\aaliases\x18\x01 \x03(\tR\aaliases\x12\x1e\n" +
+	"\n" +
+	"unanswered\x18\x02 \x01(\bR\n" +
+	"unanswered\"X\n" +
 	"\x12ListArchiveRequest\x12\x14\n" +
-	"\x05paths\x18\x01 \x03(\tR\x05paths\":\n" +
+	"\x05paths\x18\x01 \x03(\tR\x05paths\x12,\n" +
+	"\x12skip_empty_folders\x18\x02 \x01(\bR\x10skipEmptyFolders\":\n" +
 	"\x13ListArchiveResponse\x12#\n" +
 	"\x05files\x18\x01 \x03(\v2\r.tess.v1.FileR\x05files\"\x15\n" +
 	"\x13ListDatasetsRequest\"D\n" +
@@ -4408,12 +4529,13 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\aControl\x12\x17.tess.v1.ControlRequest\x1a\x18.tess.v1.ControlResponse2}\n" +
 	"\bAccounts\x126\n" +
 	"\x05Usage\x12\x15.tess.v1.UsageRequest\x1a\x16.tess.v1.UsageResponse\x129\n" +
-	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\x9e\x03\n" +
+	"\x06Visits\x12\x16.tess.v1.VisitsRequest\x1a\x17.tess.v1.VisitsResponse2\xe8\x03\n" +
 	"\bDatasets\x12:\n" +
 	"\n" +
 	"AddDataset\x12\x1a.tess.v1.AddDatasetRequest\x1a\x10.tess.v1.Dataset\x12@\n" +
 	"\rRemoveDataset\x12\x1d.tess.v1.RemoveDatasetRequest\x1a\x10.tess.v1.Dataset\x12H\n" +
-	"\vListArchive\x12\x1b.tess.v1.ListArchiveRequest\x1a\x1c.tess.v1.ListArchiveResponse\x12K\n" +
+	"\vListArchive\x12\x1b.tess.v1.ListArchiveRequest\x1a\x1c.tess.v1.ListArchiveResponse\x12H\n" +
+	"\vFindAliases\x12\x1b.tess.v1.FindAliasesRequest\x1a\x1c.tess.v1.FindAliasesResponse\x12K\n" +
 	"\fListDatasets\x12\x1c.tess.v1.ListDatasetsRequest\x1a\x1d.tess.v1.ListDatasetsResponse\x12H\n" +
 	"\vShowDataset\x12\x1b.tess.v1.ShowDatasetRequest\x1a\x1c.tess.v1.ShowDatasetResponse\x123\n" +
 	"\x04Open\x12\x14.tess.v1.OpenRequest\x1a\x15.tess.v1.OpenResponse2\x8e\x01\n" +
@@ -4434,7 +4556,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 62)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -4478,97 +4600,99 @@ var file_api_tasks_proto_goTypes = []any{
 	(*AddDatasetRequest)(nil),    // 39: tess.v1.AddDatasetRequest
 	(*Dataset)(nil),              // 40: tess.v1.Dataset
 	(*RemoveDatasetRequest)(nil), // 41: tess.v1.RemoveDatasetRequest
-	(*ListArchiveRequest)(nil),   // 42: tess.v1.ListArchiveRequest
-	(*ListArchiveResponse)(nil),  // 43: tess.v1.ListArchiveResponse
-	(*ListDatasetsRequest)(nil),  // 44: tess.v1.ListDatasetsRequest
-	(*ListDatasetsResponse)(nil), // 45: tess.v1.ListDatasetsResponse
-	(*ShowDatasetRequest)(nil),   // 46: tess.v1.ShowDatasetRequest
-	(*ShowDatasetResponse)(nil),  // 47: tess.v1.ShowDatasetResponse
-	(*OpenRequest)(nil),          // 48: tess.v1.OpenRequest
-	(*OpenResponse)(nil),         // 49: tess.v1.OpenResponse
-	(*SetHashRequest)(nil),       // 50: tess.v1.SetHashRequest
-	(*SetHashResponse)(nil),      // 51: tess.v1.SetHashResponse
-	(*TombstonesRequest)(nil),    // 52: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 53: tess.v1.TombstonesResponse
-	nil,                          // 54: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 55: tess.v1.JobSpec.EnvEntry
-	nil,                          // 56: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 57: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 58: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 59: tess.v1.Job.LabelsEntry
-	nil,                          // 60: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 61: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 62: tess.v1.Program
-	(*Needs)(nil),                // 63: tess.v1.Needs
-	(*Stored)(nil),               // 64: tess.v1.Stored
-	(*Manifest)(nil),             // 65: tess.v1.Manifest
-	(*Node)(nil),                 // 66: tess.v1.Node
-	(*Binding)(nil),              // 67: tess.v1.Binding
-	(*Directory)(nil),            // 68: tess.v1.Directory
-	(*AttemptID)(nil),            // 69: tess.v1.AttemptID
-	(Outcome)(0),                 // 70: tess.v1.Outcome
-	(*Usage)(nil),                // 71: tess.v1.Usage
-	(*File)(nil),                 // 72: tess.v1.File
-	(*Input)(nil),                // 73: tess.v1.Input
+	(*FindAliasesRequest)(nil),   // 42: tess.v1.FindAliasesRequest
+	(*FindAliasesResponse)(nil),  // 43: tess.v1.FindAliasesResponse
+	(*ListArchiveRequest)(nil),   // 44: tess.v1.ListArchiveRequest
+	(*ListArchiveResponse)(nil),  // 45: tess.v1.ListArchiveResponse
+	(*ListDatasetsRequest)(nil),  // 46: tess.v1.ListDatasetsRequest
+	(*ListDatasetsResponse)(nil), // 47: tess.v1.ListDatasetsResponse
+	(*ShowDatasetRequest)(nil),   // 48: tess.v1.ShowDatasetRequest
+	(*ShowDatasetResponse)(nil),  // 49: tess.v1.ShowDatasetResponse
+	(*OpenRequest)(nil),          // 50: tess.v1.OpenRequest
+	(*OpenResponse)(nil),         // 51: tess.v1.OpenResponse
+	(*SetHashRequest)(nil),       // 52: tess.v1.SetHashRequest
+	(*SetHashResponse)(nil),      // 53: tess.v1.SetHashResponse
+	(*TombstonesRequest)(nil),    // 54: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 55: tess.v1.TombstonesResponse
+	nil,                          // 56: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 57: tess.v1.JobSpec.EnvEntry
+	nil,                          // 58: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 59: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 60: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 61: tess.v1.Job.LabelsEntry
+	nil,                          // 62: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 63: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 64: tess.v1.Program
+	(*Needs)(nil),                // 65: tess.v1.Needs
+	(*Stored)(nil),               // 66: tess.v1.Stored
+	(*Manifest)(nil),             // 67: tess.v1.Manifest
+	(*Node)(nil),                 // 68: tess.v1.Node
+	(*Binding)(nil),              // 69: tess.v1.Binding
+	(*Directory)(nil),            // 70: tess.v1.Directory
+	(*AttemptID)(nil),            // 71: tess.v1.AttemptID
+	(Outcome)(0),                 // 72: tess.v1.Outcome
+	(*Usage)(nil),                // 73: tess.v1.Usage
+	(*File)(nil),                 // 74: tess.v1.File
+	(*Input)(nil),                // 75: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	62, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	63, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	64, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	65, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	63, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	54, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	55, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	64, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	65, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	66, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	65, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	56, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	57, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	66, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	67, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	68, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,  // 13: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	13, // 14: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	0,  // 15: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	56, // 16: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	67, // 17: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	63, // 18: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	58, // 16: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	69, // 17: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	65, // 18: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	3,  // 19: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	3,  // 20: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	57, // 21: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	67, // 22: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	68, // 23: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	59, // 21: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	69, // 22: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	70, // 23: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
 	17, // 24: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	22, // 25: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	66, // 26: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	58, // 27: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	68, // 26: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	60, // 27: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	23, // 28: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	59, // 29: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	61, // 29: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
 	28, // 30: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	69, // 31: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	70, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	71, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	64, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	71, // 31: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	72, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	73, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	66, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
 	17, // 35: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,  // 36: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	3,  // 37: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	66, // 38: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	68, // 38: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
 	26, // 39: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
 	27, // 40: tess.v1.Lineage.code:type_name -> tess.v1.Code
 	28, // 41: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	63, // 42: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	65, // 42: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	3,  // 43: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
 	35, // 44: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	38, // 45: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	69, // 46: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	72, // 47: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	71, // 46: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	74, // 47: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	3,  // 48: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	72, // 49: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	74, // 49: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
 	40, // 50: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
 	40, // 51: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	60, // 52: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	72, // 53: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	73, // 54: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	68, // 55: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	61, // 56: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	62, // 52: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	74, // 53: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	75, // 54: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	70, // 55: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	63, // 56: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
 	4,  // 57: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
 	6,  // 58: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
 	8,  // 59: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
@@ -4586,37 +4710,39 @@ var file_api_tasks_proto_depIdxs = []int32{
 	36, // 71: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
 	39, // 72: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
 	41, // 73: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	42, // 74: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	44, // 75: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	46, // 76: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	48, // 77: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	50, // 78: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	52, // 79: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	5,  // 80: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 81: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	10, // 82: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	10, // 83: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	12, // 84: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	10, // 85: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	17, // 86: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	19, // 87: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	21, // 88: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	15, // 89: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	25, // 90: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	30, // 91: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	32, // 92: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	34, // 93: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	37, // 94: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	40, // 95: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	40, // 96: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	43, // 97: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	45, // 98: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	47, // 99: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	49, // 100: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	51, // 101: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	53, // 102: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	80, // [80:103] is the sub-list for method output_type
-	57, // [57:80] is the sub-list for method input_type
+	44, // 74: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	42, // 75: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	46, // 76: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	48, // 77: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	50, // 78: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	52, // 79: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	54, // 80: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	5,  // 81: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 82: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	10, // 83: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	10, // 84: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	12, // 85: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	10, // 86: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	17, // 87: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	19, // 88: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	21, // 89: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	15, // 90: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	25, // 91: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	30, // 92: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	32, // 93: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	34, // 94: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	37, // 95: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	40, // 96: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	40, // 97: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	45, // 98: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	43, // 99: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	47, // 100: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	49, // 101: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	51, // 102: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	53, // 103: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	55, // 104: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	81, // [81:105] is the sub-list for method output_type
+	57, // [57:81] is the sub-list for method input_type
 	57, // [57:57] is the sub-list for extension type_name
 	57, // [57:57] is the sub-list for extension extendee
 	0,  // [0:57] is the sub-list for field type_name
@@ -4641,7 +4767,7 @@ func file_api_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   62,
+			NumMessages:   64,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -6,7 +6,6 @@ import (
 	"crypto/rand"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -108,34 +107,15 @@ func (svc *Service) presentHash(ctx context.Context, f *api.File, round string) 
 func (svc *Service) fetchStamps(ctx context.Context, files []*api.File) {
 	ctx, cancel := context.WithTimeout(ctx, proofPatience)
 	defer cancel()
-	origins := svc.Directory().Servers(api.Role_ROLE_ORIGIN, "")
-	var mu sync.Mutex
-	var all sync.WaitGroup
-	for _, origin := range origins {
-		all.Go(func() {
-			var turns errgroup.Group
-			turns.SetLimit(proofTurns)
-			for run := range slices.Chunk(files, proofRun) {
-				turns.Go(func() error {
-					asked := make(map[string]*api.File, len(run))
-					for _, f := range run {
-						asked[f.GetPath()] = f
-					}
-					l, err := svc.listOrigin(ctx, origin, slices.Collect(maps.Keys(asked)), nil)
-					mu.Lock()
-					defer mu.Unlock()
-					for _, listed := range l.files {
-						if f := asked[listed.GetPath()]; f != nil && f.GetSize() == listed.GetSize() {
-							proto.Merge(f, &api.File{Stamps: listed.GetStamps()})
-						}
-					}
-					return err
-				})
-			}
-			if err := turns.Wait(); err != nil {
-				svc.Node.Log.Warn("an origin did not say whether listed files have changed, so they may be fetched again", "origin", origin.GetName(), "error", err)
-			}
-		})
+	asked := make(map[string]*api.File, len(files))
+	for _, f := range files {
+		asked[f.GetPath()] = f
 	}
-	all.Wait()
+	svc.lookUp(ctx, slices.Sorted(maps.Keys(asked)), func(_ string, l originListing) {
+		for _, listed := range l.files {
+			if f := asked[listed.GetPath()]; f.GetSize() == listed.GetSize() {
+				proto.Merge(f, &api.File{Stamps: listed.GetStamps()})
+			}
+		}
+	})
 }
