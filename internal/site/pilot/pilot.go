@@ -72,6 +72,7 @@ type Pilot struct {
 	machine *api.Machine
 	cvmfs   map[string]string // by repository, its folder
 	notice  *notice
+	alarm   func(time.Duration, func()) *time.Timer
 	health  health
 
 	uplink      *uplink
@@ -82,7 +83,7 @@ type Pilot struct {
 
 // New checks the machine and claims the pilot's folder. The caller must Close it.
 func New(cfg Config) (*Pilot, error) {
-	p := &Pilot{cfg: cfg, log: slog.With("pilot", cfg.Name), dir: filepath.Join(cfg.Dir, "tess-work"), notice: newNotice()}
+	p := &Pilot{cfg: cfg, log: slog.With("pilot", cfg.Name), dir: filepath.Join(cfg.Dir, "tess-work"), notice: newNotice(), alarm: time.AfterFunc}
 	err := os.MkdirAll(p.dir, 0o700)
 	if err != nil {
 		return nil, fmt.Errorf("make the pilot's folder: %w", err)
@@ -146,7 +147,7 @@ func (p *Pilot) Run(ctx context.Context) error {
 	ctx, cancel := p.notice.until(ctx)
 	defer cancel()
 	if !p.cfg.End.IsZero() {
-		drain := time.AfterFunc(time.Until(p.cfg.End)-p.drainTime(), func() { p.LeaveBy(p.cfg.End, "its time is up") })
+		drain := p.alarm(time.Until(p.cfg.End)-p.drainTime(), func() { p.LeaveBy(p.cfg.End, "its time is up") })
 		defer drain.Stop()
 	}
 	if p.cfg.Cloud != nil {

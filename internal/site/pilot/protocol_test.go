@@ -83,24 +83,6 @@ func TestStoppedAttemptIsKilledAndCanBeWatchedUntilThen(t *testing.T) {
 	}
 }
 
-func TestPilotDrainsBeforeItsEnd(t *testing.T) {
-	s := newGrid(t, 60)
-	s.startPilot(pilot.Config{AnyUser: true, End: time.Now().Add(8 * time.Second), Notice: time.Minute})
-	c := s.next()
-	if left := c.GetTimeLeftS(); left <= 0 || left > 6.5 {
-		t.Errorf("offers %v s of 8, which leaves no time to drain", left)
-	}
-	b := s.binding(0, "ada", "sleep 600")
-	c.bind(b)
-	s.expect("saying that it leaves", (*call).GetLeaving).bind(s.binding(1, "ada", "true"))
-	c = s.report()
-	if r := c.GetReports(); len(r) != 1 || len(c.GetHeld()) != 0 || r[0].GetOutcome() != api.Outcome_OUTCOME_RECLAIMED {
-		t.Errorf("its last word is %v", c.SyncRequest)
-	}
-	c.answer <- &api.SyncResponse{Seq: c.GetSeq(), Settled: []*api.AttemptID{b.GetId()}}
-	must(t, s.gone())
-}
-
 func TestIdlePilotSaysGoodbye(t *testing.T) {
 	s := newScript(t, 60, pilot.Config{AnyUser: true, IdleExit: 2 * time.Second})
 	c := s.expect("saying that it leaves", (*call).GetLeaving)

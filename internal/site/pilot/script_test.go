@@ -79,7 +79,7 @@ func newGrid(t *testing.T, lease float64) *script {
 	return s
 }
 
-func (s *script) startPilot(cfg pilot.Config) {
+func (s *script) startPilot(cfg pilot.Config, prepare ...func(*pilot.Pilot)) {
 	t := s.t
 	var err error
 	cfg.Invitation, err = auth.ReadInvitation(s.grid.Invitation(&api.Node{Name: "s0", Role: api.Role_ROLE_SITE, Site: "s0"}))
@@ -87,6 +87,9 @@ func (s *script) startPilot(cfg pilot.Config) {
 	cfg.Dir, cfg.Name, cfg.Lend = t.TempDir(), "p", &api.Resources{Cores: 4}
 	s.pilot, err = pilot.New(cfg)
 	must(t, err)
+	for _, step := range prepare {
+		step(s.pilot)
+	}
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
