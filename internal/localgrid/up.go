@@ -20,6 +20,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/client"
 	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/execfile"
 	"example.org/tess/internal/platform/localpath"
 	"example.org/tess/internal/platform/node"
 	"example.org/tess/internal/syntax/units"
@@ -266,13 +267,14 @@ func Install(from, to string) error {
 	if err := os.MkdirAll(filepath.Dir(to), 0o755); err != nil {
 		return err
 	}
-	target, err := renameio.NewPendingFile(to, renameio.WithPermissions(0o755), renameio.WithTempDir(filepath.Dir(to)))
+	target, err := os.CreateTemp(filepath.Dir(to), "."+filepath.Base(to))
 	if err != nil {
 		return err
 	}
-	defer target.Cleanup() //nolint:errcheck // nothing is left to clean after the rename
-	if _, err := io.Copy(target, source); err != nil {
+	defer os.Remove(target.Name()) //nolint:errcheck // nothing is left to remove after the rename
+	_, err = io.Copy(target, source)
+	if err := errors.Join(err, target.Chmod(0o755), target.Sync(), execfile.Close(target, true)); err != nil {
 		return err
 	}
-	return target.CloseAtomicallyReplace()
+	return os.Rename(target.Name(), to)
 }

@@ -31,12 +31,7 @@ func newSite(t *testing.T, dir, config string, command func(...string) *exec.Cmd
 	shape.Pilots, shape.Lease = 0, units.Duration(3*time.Second)
 	s := &site{gridtest.Start(t, shape), t, dir, command}
 	for name, from := range map[string]string{"tess": gridtest.Build(t), "token": localgrid.TokenPath(s.Dir, api.Role_ROLE_SITE, "r0-s0")} {
-		content, err := os.ReadFile(from)
-		s.check(err)
-		syscall.ForkLock.RLock() // a child that inherits the open file would keep it from being run
-		err = os.WriteFile(filepath.Join(dir, name), content, 0o755)
-		syscall.ForkLock.RUnlock()
-		s.check(err)
+		s.check(localgrid.Install(from, filepath.Join(dir, name)))
 	}
 	s.check(os.WriteFile(dir+"/site.yaml", []byte("join: '@token'\ncycle: 200ms\ntimeout: 5s\n"+config), 0o644))
 	return s
