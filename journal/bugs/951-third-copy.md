@@ -8,7 +8,7 @@
 
 **Fix.** No repair runs on a list of peers that lacks a store of the directory. Stores say which objects are being uploaded through them, and repair looks at those again afterwards.
 
-**Test.** `TestASurveyMakesNoCopyOfWhatIsBeingUploaded`, and the old test.
+**Test.** `TestASurveyMakesNoCopyOfWhatIsBeingUploaded`, `TestNoRepairRunsOnAViewThatLacksAStore`, and the old test.
 
 **Cost.** One optional field in the stores' answers to each other. Speed is not measured.
 

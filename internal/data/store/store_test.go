@@ -33,7 +33,11 @@ func TestAnUploadIsAtTwoSitesWhenItReturns(t *testing.T) {
 	all := g.putMany(1, 60)
 	for _, stored := range all {
 		if h := g.holders(stored); len(h) != 2 || h[0].Site == h[1].Site {
-			t.Fatalf("%s is on %d stores, or at one site", stored.Object, len(h))
+			var names []string
+			for _, holder := range h {
+				names = append(names, holder.Name+" at "+holder.Site)
+			}
+			t.Fatalf("%s has %d receipts, and is on %q", stored.Object, len(stored.Receipts), names)
 		}
 	}
 	g.mustRead(all)

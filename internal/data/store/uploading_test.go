@@ -1,12 +1,15 @@
 package store
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/storeclient"
@@ -47,4 +50,16 @@ func TestASurveyMakesNoCopyOfWhatIsBeingUploaded(t *testing.T) {
 	if n := len(g.holders(stored)); n != 2 {
 		t.Errorf("it is on %d stores", n)
 	}
+}
+
+func TestNoRepairRunsOnAViewThatLacksAStore(t *testing.T) {
+	t.Parallel()
+	g := newGridOn(t, &api.Settings{LeaseS: 3600}, anyAddress, Config{}, "s0", "s0", "s1")
+	s := &server{Node: g.stores[0].Node, asked: prometheus.NewCounter(prometheus.CounterOpts{Name: "asked"})}
+	v := &view{peers: map[string]peerView{g.stores[1].Name: {}}}
+	if err := (repair{server: s, view: v}).batch(t.Context(), nil, nil); !errors.Is(err, errPeerChanged) {
+		t.Errorf("with one of two peers: %v", err)
+	}
+	v.peers[g.stores[2].Name] = peerView{}
+	check(t, repair{server: s, view: v}.batch(t.Context(), nil, nil))
 }
