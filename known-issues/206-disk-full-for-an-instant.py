@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A pilot's disk is full for a few milliseconds, in which a job's write fails, and the program exits 0.
+"""A pilot's disk is full for a moment in which the pilot is paused. A job's write fails, and the program exits 0.
 Right: its output is whole. CONTROL=1 leaves the disk to the pilot."""
 
 from known_lib import *
@@ -19,9 +19,11 @@ def main():
         other = os.open(f"/proc/{pilot.pid}/root{pilot.dir}/other", os.O_CREAT | os.O_WRONLY)
         os.posix_fallocate(other, 0, 30_000_000)
         if not CONTROL:
+            pilot.signal(signal.SIGSTOP)
             os.pwrite(other, bytes(20_000_000), 30_000_000)  # as much as fits
-            time.sleep(0.012)
+            time.sleep(0.1)
         os.ftruncate(other, 0)
+        pilot.signal(signal.SIGCONT)
         a.ok("wait", task, "--timeout", "60s")
         a.ok("get", task, g.work / "out")
         size = (g.work / "out/0/out").stat().st_size

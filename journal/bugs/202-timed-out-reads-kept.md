@@ -13,3 +13,7 @@
 **Cost.** `curl | head` on cold data may run again (see 1125). A program that leaves a held-up read in order to save loses that save (see 1130). A held-up response costs a look at the kernel's table of sockets. Not measured.
 
 **Still open.** A timeout on warm data with no wait sends the same packets as `head`. A reader that asks for `Connection: close`, and calls `shutdown` with bytes unread once all have come, leaves no trace in the kernel.
+
+**Why the first cannot be fixed.** Take `curl --limit-rate 2M --max-time 1 URL | wc -c`, and `curl --limit-rate 2M URL | head -c 2M | wc -c`. Each reads about 2 MB in a second with no wait for the grid, closes with bytes unread, and ends with exit code 0.
+The first count is wrong and the second is right, and only the user's intent tells them apart. So a rule that spoils the first spoils the second at every attempt, and `head`, or a reader that has found its record, could never commit.
+The grid has no part in the short count: the reader was the slower side throughout, and would stop at the same place on any server. What the grid does hold up is caught.

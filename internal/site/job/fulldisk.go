@@ -10,15 +10,19 @@ import (
 )
 
 const (
-	// How often a machine that runs programs asks how much room its disk has, and tries to write to it.
+	// How often, at least, a machine that runs programs asks how much room its disk has, and tries to write to it.
 	diskLook  = 50 * time.Millisecond
 	diskProbe = time.Second
+	// It asks as often as that room could be filled, up to once a quickestLook.
+	bytesPerMs   = 10 << 20
+	quickestLook = time.Millisecond
 )
 
 // diskWatch counts the times that the machine's disk was found full. The runs share it, since the first to
 // end may free the room that another has lacked. It is safe for concurrent use.
 type diskWatch struct {
 	found atomic.Uint64
+	room  atomic.Int64 // at the last look
 
 	mu                  sync.Mutex
 	nextLook, nextProbe time.Time
@@ -28,11 +32,9 @@ type diskWatch struct {
 func (d *diskWatch) watch(ctx context.Context, box *sandbox.Sandbox) (full func() bool) {
 	before := d.found.Load()
 	go func() {
-		ticker := time.NewTicker(diskLook)
-		defer ticker.Stop()
 		for {
 			select {
-			case <-ticker.C:
+			case <-time.After(d.period()):
 				if look, probe := d.due(); look {
 					d.look(box, probe)
 				}
@@ -44,12 +46,16 @@ func (d *diskWatch) watch(ctx context.Context, box *sandbox.Sandbox) (full func(
 	return func() bool { return d.found.Load() != before }
 }
 
+func (d *diskWatch) period() time.Duration {
+	return max(time.Duration(min(d.room.Load()/bytesPerMs, diskLook.Milliseconds()))*time.Millisecond, quickestLook)
+}
+
 func (d *diskWatch) due() (look, probe bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	now := time.Now()
 	if look = now.After(d.nextLook); look {
-		d.nextLook = now.Add(diskLook / 2)
+		d.nextLook = now.Add(d.period() / 2)
 	}
 	if probe = look && now.After(d.nextProbe); probe {
 		d.nextProbe = now.Add(diskProbe)
@@ -59,7 +65,8 @@ func (d *diskWatch) due() (look, probe bool) {
 
 // look asks the file system how much room it has. Only a probe shows a quota.
 func (d *diskWatch) look(box *sandbox.Sandbox, probe bool) {
-	if box.DiskFull() {
+	room := box.DiskRoom()
+	if d.room.Store(room); room == 0 {
 		d.found.Add(1)
 	} else if probe {
 		d.note(box.TryDisk())

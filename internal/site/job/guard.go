@@ -20,16 +20,20 @@ import (
 // rereadShare is how many times as long as it took to read some files again must pass before the next time.
 const rereadShare = 50
 
+// quickRead is a time for reading them again that any run can spare.
+const quickRead = 20 * time.Millisecond
+
 // A guard tells whether files that stay on the machine from job to job are still what was verified. Any write through
 // the file system changes a file's ctime, which cannot be set back, and such a file is read again. A failing device changes
-// nothing but the bytes, so all are read again as often as 2% of the time allows. It is safe for concurrent use.
+// nothing but the bytes, so all are read again after each run, or for short runs as often as 2% of the time allows. It is safe for concurrent use.
 type guard struct {
 	mu       sync.Mutex
 	files    []guarded
 	err      error         // never cleared
 	began    time.Time     // the last check
 	took     time.Duration // and how long it did
-	nextRead time.Time
+	read     time.Time     // the last check that read all the files
+	readTook time.Duration
 }
 
 // guarded is a file, folder or link as it was verified.
@@ -67,7 +71,7 @@ func guardTree(top string) (*guard, error) {
 		f.sums, err = f.read([]rangeSum{{length: f.size}})
 		return err
 	})
-	g.nextRead = time.Now().Add(rereadShare * time.Since(began))
+	g.read, g.readTook = began, time.Since(began)
 	return g, err
 }
 
@@ -129,53 +133,70 @@ func (f *guarded) check(reread bool) error {
 	return stamp{path: f.path}.damaged()
 }
 
-// check fails if anything has changed before now. Callers that come together share one look. There need be no guard.
-func (g *guard) check() error { return g.checkSince(func() time.Duration { return 0 }) }
-
-// glance is check for a job that will check again before its work is taken, so a recent look will do.
-func (g *guard) glance() error {
-	return g.checkSince(func() time.Duration {
-		if g.took < 10*time.Millisecond {
-			return 0
-		}
-		return rereadShare * g.took
-	})
-}
-
-func (g *guard) checkSince(age func() time.Duration) error {
+// check fails if anything has changed before now, at the end of so much work. Callers that come together share one look. There need be no guard.
+func (g *guard) check(work time.Duration) error {
 	if g == nil {
 		return nil
 	}
 	asked := time.Now()
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.err != nil || g.began.After(asked.Add(-age())) {
+	if g.readTook <= max(work/rereadShare, quickRead) && !g.read.After(asked) {
+		return g.look(true)
+	}
+	return g.lookSince(asked)
+}
+
+// glance is check for a job that will check again before its work is taken, so a recent look will do.
+func (g *guard) glance() error {
+	if g == nil {
+		return nil
+	}
+	asked := time.Now()
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.took >= 10*time.Millisecond {
+		asked = asked.Add(-rereadShare * g.took)
+	}
+	return g.lookSince(asked)
+}
+
+// lookSince needs g.mu.
+func (g *guard) lookSince(t time.Time) error {
+	if g.began.After(t) {
+		return g.err
+	}
+	return g.look(time.Since(g.read) > (rereadShare+1)*g.readTook)
+}
+
+// look needs g.mu.
+func (g *guard) look(reread bool) error {
+	if g.err != nil {
 		return g.err
 	}
 	began := time.Now()
-	reread := began.After(g.nextRead)
 	err := filetree.InFolders(context.Background(), len(g.files), func(i int) error { return g.files[i].check(reread) })
 	if err != nil && !errors.Is(err, errDamaged) {
 		return err
 	}
 	g.err, g.began, g.took = err, began, time.Since(began)
 	if reread {
-		g.nextRead = time.Now().Add(rereadShare * g.took)
+		g.read, g.readTook = began, g.took
 	}
 	return g.err
 }
 
 // checkFiles fails if anything that the program was given has changed on this machine. The next job then fetches it anew.
-func (a *Attempt) checkFiles() error {
+func (a *Attempt) checkFiles(work time.Duration) error {
 	var first error
 	for _, it := range a.held {
 		if it == a.bundle {
 			continue // the program has a copy, which was checked when it was made
 		}
-		if err := it.guard.check(); err != nil {
+		if err := it.guard.check(work); err != nil {
 			it.spoil()
 			first = cmp.Or(first, err)
 		}
 	}
-	return cmp.Or(first, intact(a.shown...), a.inputs.check())
+	return cmp.Or(first, intact(a.shown...), a.inputs.check(work))
 }

@@ -63,17 +63,40 @@ func TestNothingMadeFromARottenInputIsKept(t *testing.T) {
 	r.run(b).gives(map[string]string{"stdout": "a"})
 }
 
-func TestAGuardFindsWhatOnlyTheBytesShow(t *testing.T) {
+// rottenTree is a guard of a file whose bytes have changed, and nothing else.
+func rottenTree(t *testing.T) *guard {
 	dir := t.TempDir()
 	name := filepath.Join(dir, "file")
 	must(t, cmp.Or(os.WriteFile(name, []byte("bytes"), 0o644), os.Symlink("file", dir+"/link")))
 	g, err := guardTree(dir)
-	must(t, cmp.Or(err, os.Link(name, t.TempDir()+"/shared"), g.check(), rot(name)))
+	must(t, cmp.Or(err, os.Link(name, t.TempDir()+"/shared"), g.check(0), rot(name)))
 	info, err := os.Stat(name)
 	must(t, err)
-	g.files[1].changed, g.nextRead = ctime(info), time.Time{}
-	if err := g.check(); !errors.Is(err, errDamaged) {
-		t.Errorf("got %v", err)
+	g.files[1].changed = ctime(info)
+	return g
+}
+
+func TestAGuardFindsWhatOnlyTheBytesShow(t *testing.T) {
+	for name, c := range map[string]struct{ lastRead, readTook, work time.Duration }{
+		"its turn has come": {lastRead: time.Hour, readTook: time.Minute},
+		"the run was long":  {readTook: time.Minute, work: time.Hour},
+		"the files are few": {readTook: quickRead},
+	} {
+		g := rottenTree(t)
+		g.read, g.readTook = time.Now().Add(-c.lastRead-time.Nanosecond), c.readTook
+		if err := g.check(c.work); !errors.Is(err, errDamaged) {
+			t.Errorf("%s: got %v", name, err)
+		}
+	}
+}
+
+func TestAGuardFindsRotInLargeFilesAfterAShortRun(t *testing.T) {
+	g := rottenTree(t)
+	g.readTook = time.Minute
+	if err := g.check(time.Second); err == nil {
+		t.Skip("expected failure: they are not read again so soon")
+	} else if !errors.Is(err, errDamaged) {
+		t.Error(err)
 	}
 }
 

@@ -185,7 +185,7 @@ func (a *Attempt) inImage(cmd sandbox.Command) sandbox.Command {
 		args = append(args, "--bind", path)
 	}
 	cmd.Env = append(slices.Clone(cmd.Env), a.imageEnv(cmd)...)
-	cmd.Args = slices.Concat(args, []string{image}, cmd.Args)
+	cmd.Args, cmd.Contained = slices.Concat(args, []string{image}, cmd.Args), true
 	return cmd
 }
 

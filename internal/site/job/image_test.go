@@ -62,6 +62,14 @@ func TestImagesWithRealApptainer(t *testing.T) {
 		if o := m.reclaim(b, "cue", time.Minute); o.GetUsage().GetSaves() != 2 { // the one that it loaded is stored again
 			t.Errorf("SIGTERM and exit 85 did not cross Apptainer: %v", o.Report)
 		}
+		// It is still starting, though Apptainer catches every signal.
+		b = saving(`sleep 1; echo >out`, 0.1)
+		b.Image = image
+		patience := m.runner.cfg.StartTime
+		m.runner.cfg.StartTime = time.Hour
+		m.run(b).gives(map[string]string{"out": "\n"})
+		m.runner.cfg.StartTime = patience
+
 		b = staying(m, `echo $n $(cat /marker "$input") >out`)
 		b.Image = image
 		m.run(b).gives(map[string]string{"out": "1 inside A\n2 inside B\n"})

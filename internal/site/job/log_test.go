@@ -63,15 +63,18 @@ func TestASoleStepIsSavedBeforeItsMergeOnlyIfItMayBe(t *testing.T) {
 	}
 }
 
-// It is expected to fail: the log is saved a moment after the state, and the pilot cannot tell which lines came first.
 func TestALiveSaveHoldsOnlyWhatWasPrintedBeforeIt(t *testing.T) {
-	m := newMachine(t)
-	b := savingLive(`[ ! -e ckpt/n ] || { echo after; echo >out; exit; }
-trap 'trap "" USR1 TERM; echo >new; mv new ckpt/n; echo after; sleep 2; echo cue >&2' USR1; sleep 600 & wait; sleep 600`)
-	m.reclaim(b, "cue", 0).ends(reclaimedOutcome, "reclaimed")
-	if got := m.run(b).files["stdout"]; got == "after\nafter\n" {
-		t.Skip("expected failure: a line is repeated")
-	} else if got != "after\n" {
-		t.Errorf("it printed %q", got)
+	for name, rename := range map[string]string{"beside": "ckpt/new", "from another folder": "new"} {
+		t.Run(name, func(t *testing.T) {
+			m := newMachine(t)
+			b := savingLive(`[ ! -e ckpt/n ] || { echo after; echo >out; exit; }
+trap 'trap "" USR1 TERM; echo >` + rename + `; echo before; mv ` + rename + ` ckpt/n; echo after' USR1; sleep 600 & wait; sleep 600`)
+			given := make(chan struct{})
+			m.onSave = func(context.Context) error { close(given); m.onSave = nil; return nil }
+			notice := Notice{Given: given, Deadline: func() time.Time { return time.Now().Add(time.Minute) }}
+			m.runWith(b, Options{Notice: notice}).ends(reclaimedOutcome, "reclaimed")
+			b.Resume, b.Id.Attempt = []*api.Resume{{Attempt: 1}}, 2
+			m.run(b).gives(map[string]string{"stdout": "before\nafter\n", "out": "\n"})
+		})
 	}
 }

@@ -37,7 +37,7 @@ func (a *Attempt) packPart(report *api.Report) (*parcel.Parcel, error) {
 	for _, done := range a.done {
 		outputs = append(outputs, done.outputs...)
 	}
-	p, err := a.packWith(outputs, func() (*parcel.Parcel, error) { return a.snapshot().parcel(nil) })
+	p, err := a.packWith(outputs, func() (*parcel.Parcel, error) { return a.snapshot(a.printed()).parcel(nil) })
 	if err != nil {
 		return nil, err
 	}

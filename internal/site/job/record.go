@@ -21,11 +21,12 @@ var errSignalled = errors.New("the job's processes got a signal from outside")
 type record struct {
 	a        *Attempt
 	diskFull func() bool
+	checked  *time.Time // when its work was last taken, or it began
 }
 
 // startRecord begins the record of a run, which lasts until ctx ends.
 func (a *Attempt) startRecord(ctx context.Context) record {
-	return record{a, a.runner.disk.watch(ctx, a.box)}
+	return record{a, a.runner.disk.watch(ctx, a.box), new(time.Now())}
 }
 
 // spoilt returns why the run cannot be trusted, as far as that is known without a look.
@@ -40,7 +41,9 @@ func (r record) spoilt() error {
 // check must pass before any of the run's work is taken. A save that the program vouches for stands in spite of a signal.
 func (r record) check(saved bool) error {
 	r.a.runner.disk.look(r.a.box, true)
-	if err := cmp.Or(r.a.checkFiles(), r.spoilt()); err != nil {
+	work := time.Since(*r.checked)
+	*r.checked = time.Now()
+	if err := cmp.Or(r.a.checkFiles(work), r.spoilt()); err != nil {
 		return err
 	}
 	if !saved && r.a.signalled() {

@@ -272,7 +272,7 @@ func (a *Attempt) putSent(empty func() error) (err error) {
 			own = a.runner.software.takeCopy(a.b.GetUser(), tree)
 		}
 		a.sent, err = lend(context.Background(), a.box, tree, own)
-		if err = cmp.Or(err, a.bundle.guard.check()); errors.Is(err, filetree.ErrDamaged) {
+		if err = cmp.Or(err, a.bundle.guard.check(0)); errors.Is(err, filetree.ErrDamaged) {
 			a.sent = nil // or a later job would take the copy for sound
 			a.bundle.spoil()
 			a.runner.software.dropCopies()

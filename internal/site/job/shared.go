@@ -120,8 +120,8 @@ func (f *sharedFile) spoilt() bool {
 }
 
 // check fails if the file, which has arrived, is no longer what did. The next job then fetches it anew.
-func (f *sharedFile) check() error {
-	err := f.guard.check()
+func (f *sharedFile) check(work time.Duration) error {
+	err := f.guard.check(work)
 	if errors.Is(err, errDamaged) {
 		f.damaged.Store(true)
 	}

@@ -60,7 +60,7 @@ func (w *watch) loop(ctx context.Context) error {
 	limit := api.Duration(w.a.b.GetNeeds().GetTimeS())
 	for {
 		if over := w.sleep(w.nap(limit)); over {
-			return nil
+			return w.live.release()
 		}
 		if err := w.record.spoilt(); err != nil && (!w.a.inputs.scouting() || w.a.opts.Notice.given()) {
 			return err
@@ -194,7 +194,7 @@ func (w *watch) terminate() syscall.Signal {
 
 // send tells the supervisor of a signal and of w.until. A program that has been stopped for long must not go on.
 func (w *watch) send(signal syscall.Signal) error {
-	if !w.sentUntil.IsZero() && time.Since(w.sentUntil) >= longStop+w.a.runner.cfg.StopSlack {
+	if !w.sentUntil.IsZero() && w.a.isLongStop(time.Since(w.sentUntil)) {
 		return errStopped
 	}
 	w.sentUntil = w.until

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -32,6 +33,7 @@ type Sandbox struct {
 	link       *link
 	alarms     alarms
 	outlets    atomic.Pointer[[]*outputCopier] // of the last run
+	contained  atomic.Bool                     // likewise; see Command
 	ready      bool
 	broken     bool
 	dirty      bool
@@ -102,10 +104,18 @@ func (c *Sandbox) DiskUsed() int64 {
 	return total
 }
 
-// DiskFull reports whether the file system under the sandbox has next to no room left, for bytes or for files. It may be called during Run.
-func (c *Sandbox) DiskFull() bool {
+// DiskRoom returns how many more bytes the file system under the sandbox takes until it has next to no room left,
+// for bytes or for files. It may be called during Run.
+func (c *Sandbox) DiskRoom() int64 {
 	var fs unix.Statfs_t
-	return unix.Statfs(c.dir, &fs) == nil && (fs.Blocks > 0 && int64(fs.Bavail)*fs.Bsize < 1<<20 || fs.Files > 0 && fs.Ffree < 16)
+	switch {
+	case unix.Statfs(c.dir, &fs) != nil:
+	case fs.Files > 0 && fs.Ffree < 16:
+		return 0
+	case fs.Blocks > 0:
+		return max(int64(fs.Bavail)*fs.Bsize-1<<20, 0)
+	}
+	return math.MaxInt64
 }
 
 // TryDisk writes a small file beside the sandbox's folders, and removes it. It may be called during Run.

@@ -30,18 +30,22 @@ func descendants() []int { return below(os.Getpid()) }
 func below(ancestor int) []int {
 	pids := []int{ancestor}
 	for i := 0; i < len(pids); i++ {
-		// Errors here mean that a process ended meanwhile.
-		threads, _ := os.ReadDir(fmt.Sprintf("/proc/%d/task", pids[i]))
-		for _, thread := range threads {
-			list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%s/children", pids[i], thread.Name()))
-			for field := range strings.FieldsSeq(string(list)) {
-				if pid, err := strconv.Atoi(field); err == nil {
-					pids = append(pids, pid)
-				}
-			}
+		for _, thread := range numbered(fmt.Sprintf("/proc/%d/task", pids[i])) {
+			pids = append(pids, children(pids[i], thread)...)
 		}
 	}
 	return pids[1:]
+}
+
+// children lists those that one thread has started, oldest first.
+func children(pid, thread int) (pids []int) {
+	list, _ := os.ReadFile(fmt.Sprintf("/proc/%d/task/%d/children", pid, thread)) // it may have ended
+	for field := range strings.FieldsSeq(string(list)) {
+		if child, err := strconv.Atoi(field); err == nil {
+			pids = append(pids, child)
+		}
+	}
+	return pids
 }
 
 // memoryUsed returns the memory that the processes hold and the

@@ -20,6 +20,8 @@ type Command struct {
 	// Memory, if not zero, is the most that all its processes may hold, in bytes.
 	Memory int64
 
+	// Contained says that Args start a container runtime, which starts the program in another root.
+	Contained bool `json:"-"`
 	// Until, if set, is when all its processes are stopped, as by SIGSTOP.
 	Until time.Time `json:"-"`
 	// Steering is read while the program runs.
@@ -48,6 +50,7 @@ type Result struct {
 // Cancelling ctx kills them. An error means that the sandbox failed, not the program.
 func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	c.dirty = true
+	c.contained.Store(cmd.Contained)
 	defer c.alarms.noteRun()
 	cmd.Env = append([]string{"HOME=" + c.Home(), "TMPDIR=" + c.Inside(c.dir+"/tmp")}, cmd.Env...)
 	var copying sync.WaitGroup

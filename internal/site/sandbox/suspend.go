@@ -89,12 +89,11 @@ func (c *Sandbox) Listens(signal syscall.Signal) bool {
 		text, _ := os.ReadFile("/proc/" + pid + "/" + file) // a process that has gone does not listen
 		return string(text)
 	}
-	supervisor := strconv.Itoa(c.supervisor.Pid)
-	// The program is the supervisor's oldest child; later ones are orphans that it has adopted.
-	pid, _, started := strings.Cut(read(supervisor, "task/"+supervisor+"/children"), " ")
+	program, started := c.program()
 	if !started {
 		return false
 	}
+	pid := strconv.Itoa(program)
 	status := read(pid, "status")
 	has := func(field string, signal syscall.Signal) bool { return inMask(status, field, signal) }
 	// A shell blocks every signal while it starts a command, which on a busy machine takes long.

@@ -1,0 +1,31 @@
+package sandbox
+
+import (
+	"fmt"
+	"os"
+)
+
+// program returns the first process of the running program, if that has been started.
+func (c *Sandbox) program() (pid int, started bool) {
+	// It is the supervisor's oldest child; later ones are orphans that it has adopted.
+	all := children(c.supervisor.Pid, c.supervisor.Pid)
+	if len(all) == 0 {
+		return 0, false
+	}
+	runtime := all[0]
+	if !c.contained.Load() {
+		return runtime, true
+	}
+	// The runtime's helpers keep its root, and the child that will be the program is a copy of it until then.
+	differs := func(pid int, link string) bool {
+		own, ownErr := os.Stat(fmt.Sprintf("/proc/%d/%s", pid, link))
+		parents, parentsErr := os.Stat(fmt.Sprintf("/proc/%d/%s", runtime, link))
+		return ownErr == nil && parentsErr == nil && !os.SameFile(own, parents)
+	}
+	for _, pid := range below(runtime) {
+		if differs(pid, "root") && differs(pid, "exe") {
+			return pid, true
+		}
+	}
+	return 0, false
+}
