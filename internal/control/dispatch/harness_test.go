@@ -180,6 +180,9 @@ type pilot struct {
 	seq    uint64
 	tags   []string
 	pieces bool
+
+	actedOn uint64            // the newest answer's request
+	gotAt   map[string]uint64 // by attempt: the request during which its binding first came
 }
 
 func (g *grid) pilot(name string) *pilot {
@@ -187,7 +190,7 @@ func (g *grid) pilot(name string) *pilot {
 	session := g.Keyring().Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_PILOT, Name: name, Site: "s0", Region: "r0"})
 	conns := relayconn.NewClient(g.Matchmaker.Dialer, 10*time.Second)
 	g.t.Cleanup(conns.Close)
-	return &pilot{g: g, id: g.pilots, client: relayClient{conns, g.relay.Address, session}}
+	return &pilot{g: g, id: g.pilots, gotAt: map[string]uint64{}, client: relayClient{conns, g.relay.Address, session}}
 }
 
 type relayClient struct {
@@ -208,8 +211,22 @@ func (p *pilot) request(req *api.SyncRequest) *api.SyncRequest {
 	}
 }
 
+// sync returns what a real pilot would act on. A relay may pass on the answer to an earlier request, which can
+// repeat a binding that has arrived since, or be older than the last answer.
 func (p *pilot) sync(req *api.SyncRequest) *api.SyncResponse {
-	return must(p.client.Sync(p.g.t.Context(), p.request(req)))
+	resp := must(p.client.Sync(p.g.t.Context(), p.request(req)))
+	if resp.GetSeq() < p.actedOn {
+		return &api.SyncResponse{}
+	}
+	p.actedOn = resp.GetSeq()
+	resp.Bindings = slices.DeleteFunc(resp.Bindings, func(b *api.Binding) bool {
+		gotAt, got := p.gotAt[api.AttemptObject(b.Id)]
+		if !got {
+			p.gotAt[api.AttemptObject(b.Id)] = p.seq
+		}
+		return got && resp.GetSeq() <= gotAt
+	})
+	return resp
 }
 
 // until repeats a request until a response passes.
@@ -234,12 +251,15 @@ func holding(b *api.Binding) *api.SyncRequest {
 // succeed reports a success that the named stores vouch for, until it is settled.
 func (p *pilot) succeed(b *api.Binding, stores ...string) *api.SyncResponse {
 	p.g.t.Helper()
+	return p.until("the report is settled", p.success(b, stores...), func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
+}
+
+func (p *pilot) success(b *api.Binding, stores ...string) *api.SyncRequest {
 	stored := &api.Stored{Object: api.AttemptObject(b.Id), ManifestHash: []byte{1}}
 	for _, store := range stores {
 		stored.Receipts = append(stored.Receipts, p.g.Keyring().Receipt(store, stored))
 	}
-	req := &api.SyncRequest{Reports: []*api.Report{{Id: b.Id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored, Usage: &api.Usage{SavedS: 1}}}}
-	return p.until("the report is settled", req, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
+	return &api.SyncRequest{Reports: []*api.Report{{Id: b.Id, Outcome: api.Outcome_OUTCOME_SUCCEEDED, Stored: stored, Usage: &api.Usage{SavedS: 1}}}}
 }
 
 func (g *grid) expectCommitted(task uint64, attempt uint32) {

@@ -116,6 +116,10 @@ func (r *reconciler) expire(p *pilot) {
 // bound elsewhere, it carries on.
 func (r *reconciler) orphan(p *pilot) {
 	for _, a := range p.attempts {
+		if a.movesTo != nil { // there is no output left to keep, so any site will do
+			a.movesTo = nil
+			r.withdrawOffer(a)
+		}
 		r.orphanAttempt(a)
 	}
 }

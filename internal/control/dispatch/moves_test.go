@@ -74,3 +74,42 @@ func TestAJobOnAHungDiskThatNobodyTakesIsGivenUpAfterMaxWait(t *testing.T) {
 	p := g.pilot("only")
 	p.until("its attempt is stopped", stuck(p.take(), api.Trouble_TROUBLE_DISK), func(r *api.SyncResponse) bool { return len(r.Stop) == 1 })
 }
+
+func TestAJobThatIsCutOffAgainMovesToASiteThatCommitsLater(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 3})
+	task, p := g.submit(1), g.pilot("first")
+	b := p.take()
+	for i := range 2 {
+		next := g.pilot(fmt.Sprint("p", i))
+		if b, p = next.takeFrom(p, stuck(b, api.Trouble_TROUBLE_STORES), time.Minute), next; b == nil {
+			t.Fatal("the job did not move")
+		}
+	}
+	req := stuck(b, api.Trouble_TROUBLE_STORES)
+	p.until("it is named", req, func(*api.SyncResponse) bool { return strings.Contains(g.problems(), "pilot p1 ") })
+	gone := g.pilotAt("s1", "gone")
+	g.submit(1)
+	report := gone.success(gone.takeFrom(p, req, time.Minute), "a", "b")
+	report.Leaving = true
+	gone.until("the report is settled", report, func(r *api.SyncResponse) bool { return len(r.Settled) > 0 })
+	late := g.pilotAt("s2", "late")
+	if b = late.takeFrom(p, req, 8*time.Second); b != nil { // meanwhile the job is offered to s1
+		t.Fatalf("a pilot of a site where nothing has committed got %v", b.Id)
+	}
+	g.submit(1)
+	late.succeed(late.takeFrom(p, req, time.Minute), "a", "b")
+	if b = late.takeFrom(p, req, time.Minute); b.GetId().GetTask() != task {
+		t.Fatalf("the site that committed last got %v", b.GetId())
+	}
+}
+
+func TestAJobThatWasStuckOnStoresIsGivenUpOnceItsDiskHangs(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 2, MaxWaitS: 5})
+	g.submit(1)
+	p := g.pilot("only")
+	b := p.take()
+	for end := time.Now().Add(5 * time.Second); time.Now().Before(end); {
+		p.sync(stuck(b, api.Trouble_TROUBLE_STORES))
+	}
+	p.until("its attempt is stopped", stuck(b, api.Trouble_TROUBLE_DISK), func(r *api.SyncResponse) bool { return len(r.Stop) == 1 })
+}

@@ -155,7 +155,7 @@ func (r *reconciler) reconcile(p *pilot) {
 		case a.listed || !a.logged || a.ending:
 		case a.seen:
 			r.lose(a, "its pilot dropped it without a report")
-		case p.request.GetLeaving():
+		case p.request.GetLeaving() || r.troubled[p]:
 			r.end(a, &queue.Op{Undo: wireID(a.id)})
 		default:
 			reply.bind = append(reply.bind, a.id)

@@ -91,15 +91,27 @@ func (r *reconciler) hearStuck(a *attempt, h *api.Held) {
 	if a.stuckSince == 0 {
 		a.stuckSince = r.now
 	}
-	if a.stuck == api.Trouble_TROUBLE_UNSPECIFIED && r.now >= a.stuckSince+stuckForLeases*r.lease() {
-		if sites, worth := r.whereToMove(a, trouble); worth {
-			a.stuck, a.movesTo = trouble, sites
-			r.orphanAttempt(a)
-		}
+	if r.now >= a.stuckSince+stuckForLeases*r.lease() {
+		r.offerStuck(a, trouble)
 	}
 	// No other pilot has taken it, and this one cannot end it. One that is cut off from the stores can.
 	if wait := r.settings.GetMaxWaitS(); a.stuck == api.Trouble_TROUBLE_DISK && wait > 0 && r.now >= a.stuckSince+wait {
 		r.giveUp(a)
+	}
+}
+
+// offerStuck brings the offer of a's job up to date: other sites may have committed, or its pilot's trouble may have changed.
+func (r *reconciler) offerStuck(a *attempt, trouble api.Trouble) {
+	sites, worth := r.whereToMove(a, trouble)
+	if !worth {
+		trouble = api.Trouble_TROUBLE_UNSPECIFIED
+	}
+	if trouble != a.stuck || !slices.Equal(sites, a.movesTo) {
+		r.withdrawOffer(a)
+		a.stuck, a.movesTo = trouble, sites
+	}
+	if worth {
+		r.orphanAttempt(a)
 	}
 }
 
@@ -131,6 +143,7 @@ func (r *reconciler) whereToMove(a *attempt, trouble api.Trouble) (sites []strin
 			sites = append(sites, name)
 		}
 	}
+	slices.Sort(sites)
 	return sites, sites != nil
 }
 

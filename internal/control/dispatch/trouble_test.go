@@ -103,3 +103,18 @@ func (g *grid) awaitHeard(p *pilot, b *api.Binding) {
 		return seen[0].GetUsage().GetReadBytes() == 1
 	})
 }
+
+func TestAJobThatAPilotHasYetToStartWhenItReportsTroubleGoesToAnother(t *testing.T) {
+	g := start(t, &api.Settings{LeaseS: 600})
+	task, sick := g.submit(1), g.pilot("sick")
+	sick.take() // as if this answer were lost
+	sick.until("the binding is taken back", &api.SyncRequest{Trouble: api.Trouble_TROUBLE_STORES}, func(r *api.SyncResponse) bool {
+		if len(r.Bindings) > 0 {
+			t.Fatalf("a pilot in trouble got %v", r.Bindings[0].Id)
+		}
+		return g.job(task).Waiting
+	})
+	if b := g.pilot("sound").take(); b.GetTries() != 0 {
+		t.Errorf("it cost %d tries", b.GetTries())
+	}
+}
