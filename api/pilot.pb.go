@@ -593,6 +593,7 @@ type Usage struct {
 	SaveSerial      uint64                 `protobuf:"varint,12,opt,name=save_serial,json=saveSerial,proto3" json:"save_serial,omitempty"` // of the newest save of its own that it has stored
 	NextStep        uint32                 `protobuf:"varint,20,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`       // of the job: the first that it has not finished, earlier attempts' saves included
 	EndStep         uint32                 `protobuf:"varint,21,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`          // if set, it has given up this step and all later ones, and will not merge
+	FailedEnd       uint32                 `protobuf:"varint,22,opt,name=failed_end,json=failedEnd,proto3" json:"failed_end,omitempty"`    // if set, the steps from next_step up to this one failed here, and another machine is to try them; the merge counts as one more
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -714,6 +715,13 @@ func (x *Usage) GetNextStep() uint32 {
 func (x *Usage) GetEndStep() uint32 {
 	if x != nil {
 		return x.EndStep
+	}
+	return 0
+}
+
+func (x *Usage) GetFailedEnd() uint32 {
+	if x != nil {
+		return x.FailedEnd
 	}
 	return 0
 }
@@ -1370,6 +1378,7 @@ type Binding struct {
 	Piece                *Piece                 `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`                     // unset if it runs the whole job
 	Tries                uint32                 `protobuf:"varint,31,opt,name=tries,proto3" json:"tries,omitempty"`                    // how many the job, or this piece, has used
 	MaySkip              uint32                 `protobuf:"varint,32,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"` // how many failed steps this attempt's result may leave out, on the job's last try or for want of an input
+	Confirmed            *Confirmed             `protobuf:"bytes,33,opt,name=confirmed,proto3" json:"confirmed,omitempty"`             // if set, a failure of any other step does not count, and ends the attempt with Usage.failed_end
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1523,6 +1532,118 @@ func (x *Binding) GetMaySkip() uint32 {
 	return 0
 }
 
+func (x *Binding) GetConfirmed() *Confirmed {
+	if x != nil {
+		return x.Confirmed
+	}
+	return nil
+}
+
+// Confirmed says which failures on a job's last try are not just one machine's.
+type Confirmed struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Steps         []*StepRange           `protobuf:"bytes,1,rep,name=steps,proto3" json:"steps,omitempty"`                           // that have failed on other pilots
+	BySuccess     bool                   `protobuf:"varint,2,opt,name=by_success,json=bySuccess,proto3" json:"by_success,omitempty"` // so is any that follows a success in this attempt, since the job has moved often enough
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Confirmed) Reset() {
+	*x = Confirmed{}
+	mi := &file_api_pilot_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Confirmed) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Confirmed) ProtoMessage() {}
+
+func (x *Confirmed) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Confirmed.ProtoReflect.Descriptor instead.
+func (*Confirmed) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Confirmed) GetSteps() []*StepRange {
+	if x != nil {
+		return x.Steps
+	}
+	return nil
+}
+
+func (x *Confirmed) GetBySuccess() bool {
+	if x != nil {
+		return x.BySuccess
+	}
+	return false
+}
+
+type StepRange struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint32                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	End           uint32                 `protobuf:"varint,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StepRange) Reset() {
+	*x = StepRange{}
+	mi := &file_api_pilot_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StepRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StepRange) ProtoMessage() {}
+
+func (x *StepRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_pilot_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StepRange.ProtoReflect.Descriptor instead.
+func (*StepRange) Descriptor() ([]byte, []int) {
+	return file_api_pilot_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *StepRange) GetFirst() uint32 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *StepRange) GetEnd() uint32 {
+	if x != nil {
+		return x.End
+	}
+	return 0
+}
+
 // Shown is software that a job sees, read-only.
 type Shown struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -1536,7 +1657,7 @@ type Shown struct {
 
 func (x *Shown) Reset() {
 	*x = Shown{}
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1548,7 +1669,7 @@ func (x *Shown) String() string {
 func (*Shown) ProtoMessage() {}
 
 func (x *Shown) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[12]
+	mi := &file_api_pilot_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1561,7 +1682,7 @@ func (x *Shown) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Shown.ProtoReflect.Descriptor instead.
 func (*Shown) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{12}
+	return file_api_pilot_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Shown) GetTree() *Input {
@@ -1607,7 +1728,7 @@ type Resume struct {
 
 func (x *Resume) Reset() {
 	*x = Resume{}
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1619,7 +1740,7 @@ func (x *Resume) String() string {
 func (*Resume) ProtoMessage() {}
 
 func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[13]
+	mi := &file_api_pilot_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1632,7 +1753,7 @@ func (x *Resume) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Resume.ProtoReflect.Descriptor instead.
 func (*Resume) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{13}
+	return file_api_pilot_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Resume) GetAttempt() uint32 {
@@ -1688,7 +1809,7 @@ type PushRequest struct {
 
 func (x *PushRequest) Reset() {
 	*x = PushRequest{}
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1821,7 @@ func (x *PushRequest) String() string {
 func (*PushRequest) ProtoMessage() {}
 
 func (x *PushRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[14]
+	mi := &file_api_pilot_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1834,7 @@ func (x *PushRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRequest.ProtoReflect.Descriptor instead.
 func (*PushRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{14}
+	return file_api_pilot_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *PushRequest) GetRelaySession() string {
@@ -1748,7 +1869,7 @@ type Hangup struct {
 
 func (x *Hangup) Reset() {
 	*x = Hangup{}
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1760,7 +1881,7 @@ func (x *Hangup) String() string {
 func (*Hangup) ProtoMessage() {}
 
 func (x *Hangup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[15]
+	mi := &file_api_pilot_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1773,7 +1894,7 @@ func (x *Hangup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Hangup.ProtoReflect.Descriptor instead.
 func (*Hangup) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{15}
+	return file_api_pilot_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *Hangup) GetIncarnation() uint64 {
@@ -1800,7 +1921,7 @@ type Ask struct {
 
 func (x *Ask) Reset() {
 	*x = Ask{}
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1812,7 +1933,7 @@ func (x *Ask) String() string {
 func (*Ask) ProtoMessage() {}
 
 func (x *Ask) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[16]
+	mi := &file_api_pilot_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1825,7 +1946,7 @@ func (x *Ask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Ask.ProtoReflect.Descriptor instead.
 func (*Ask) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{16}
+	return file_api_pilot_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Ask) GetPilot() *Claims {
@@ -1850,7 +1971,7 @@ type PushResponse struct {
 
 func (x *PushResponse) Reset() {
 	*x = PushResponse{}
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1862,7 +1983,7 @@ func (x *PushResponse) String() string {
 func (*PushResponse) ProtoMessage() {}
 
 func (x *PushResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[17]
+	mi := &file_api_pilot_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1875,7 +1996,7 @@ func (x *PushResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushResponse.ProtoReflect.Descriptor instead.
 func (*PushResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{17}
+	return file_api_pilot_proto_rawDescGZIP(), []int{19}
 }
 
 type PullRequest struct {
@@ -1889,7 +2010,7 @@ type PullRequest struct {
 
 func (x *PullRequest) Reset() {
 	*x = PullRequest{}
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +2022,7 @@ func (x *PullRequest) String() string {
 func (*PullRequest) ProtoMessage() {}
 
 func (x *PullRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[18]
+	mi := &file_api_pilot_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +2035,7 @@ func (x *PullRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullRequest.ProtoReflect.Descriptor instead.
 func (*PullRequest) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{18}
+	return file_api_pilot_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PullRequest) GetRelaySession() string {
@@ -1948,7 +2069,7 @@ type PullResponse struct {
 
 func (x *PullResponse) Reset() {
 	*x = PullResponse{}
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1960,7 +2081,7 @@ func (x *PullResponse) String() string {
 func (*PullResponse) ProtoMessage() {}
 
 func (x *PullResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[19]
+	mi := &file_api_pilot_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1973,7 +2094,7 @@ func (x *PullResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PullResponse.ProtoReflect.Descriptor instead.
 func (*PullResponse) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{19}
+	return file_api_pilot_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PullResponse) GetGeneration() uint64 {
@@ -2000,7 +2121,7 @@ type Answer struct {
 
 func (x *Answer) Reset() {
 	*x = Answer{}
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2012,7 +2133,7 @@ func (x *Answer) String() string {
 func (*Answer) ProtoMessage() {}
 
 func (x *Answer) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[20]
+	mi := &file_api_pilot_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2025,7 +2146,7 @@ func (x *Answer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Answer.ProtoReflect.Descriptor instead.
 func (*Answer) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{20}
+	return file_api_pilot_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Answer) GetIncarnation() uint64 {
@@ -2055,7 +2176,7 @@ type LineCall struct {
 
 func (x *LineCall) Reset() {
 	*x = LineCall{}
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2067,7 +2188,7 @@ func (x *LineCall) String() string {
 func (*LineCall) ProtoMessage() {}
 
 func (x *LineCall) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[21]
+	mi := &file_api_pilot_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2080,7 +2201,7 @@ func (x *LineCall) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineCall.ProtoReflect.Descriptor instead.
 func (*LineCall) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{21}
+	return file_api_pilot_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *LineCall) GetId() uint64 {
@@ -2116,7 +2237,7 @@ type LineReply struct {
 
 func (x *LineReply) Reset() {
 	*x = LineReply{}
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2128,7 +2249,7 @@ func (x *LineReply) String() string {
 func (*LineReply) ProtoMessage() {}
 
 func (x *LineReply) ProtoReflect() protoreflect.Message {
-	mi := &file_api_pilot_proto_msgTypes[22]
+	mi := &file_api_pilot_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2141,7 +2262,7 @@ func (x *LineReply) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LineReply.ProtoReflect.Descriptor instead.
 func (*LineReply) Descriptor() ([]byte, []int) {
-	return file_api_pilot_proto_rawDescGZIP(), []int{22}
+	return file_api_pilot_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *LineReply) GetId() uint64 {
@@ -2218,7 +2339,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x13\n" +
-	"\x0fPHASE_UPLOADING\x10\x03\"\x85\x03\n" +
+	"\x0fPHASE_UPLOADING\x10\x03\"\xa4\x03\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -2236,7 +2357,9 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\vsave_serial\x18\f \x01(\x04R\n" +
 	"saveSerial\x12\x1b\n" +
 	"\tnext_step\x18\x14 \x01(\rR\bnextStep\x12\x19\n" +
-	"\bend_step\x18\x15 \x01(\rR\aendStepJ\x04\b\a\x10\b\"\xf0\x02\n" +
+	"\bend_step\x18\x15 \x01(\rR\aendStep\x12\x1d\n" +
+	"\n" +
+	"failed_end\x18\x16 \x01(\rR\tfailedEndJ\x04\b\a\x10\b\"\xf0\x02\n" +
 	"\x06Report\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12*\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12'\n" +
@@ -2295,7 +2418,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12\x1c\n" +
 	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12#\n" +
 	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\x12#\n" +
-	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\xb6\x05\n" +
+	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\xe8\x05\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -2314,10 +2437,18 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bsoftware\x182 \x01(\v2\x0e.tess.v1.ShownR\bsoftware\x12$\n" +
 	"\x05piece\x18\x1e \x01(\v2\x0e.tess.v1.PieceR\x05piece\x12\x14\n" +
 	"\x05tries\x18\x1f \x01(\rR\x05tries\x12\x19\n" +
-	"\bmay_skip\x18  \x01(\rR\amaySkip\x1a9\n" +
+	"\bmay_skip\x18  \x01(\rR\amaySkip\x120\n" +
+	"\tconfirmed\x18! \x01(\v2\x12.tess.v1.ConfirmedR\tconfirmed\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc3\x01\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"T\n" +
+	"\tConfirmed\x12(\n" +
+	"\x05steps\x18\x01 \x03(\v2\x12.tess.v1.StepRangeR\x05steps\x12\x1d\n" +
+	"\n" +
+	"by_success\x18\x02 \x01(\bR\tbySuccess\"3\n" +
+	"\tStepRange\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\rR\x05first\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\xc3\x01\n" +
 	"\x05Shown\x12\"\n" +
 	"\x04tree\x18\x01 \x01(\v2\x0e.tess.v1.InputR\x04tree\x12\x12\n" +
 	"\x04path\x18\x02 \x01(\tR\x04path\x12)\n" +
@@ -2405,7 +2536,7 @@ func file_api_pilot_proto_rawDescGZIP() []byte {
 }
 
 var file_api_pilot_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_api_pilot_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_api_pilot_proto_goTypes = []any{
 	(Trouble)(0),         // 0: tess.v1.Trouble
 	(Outcome)(0),         // 1: tess.v1.Outcome
@@ -2423,92 +2554,96 @@ var file_api_pilot_proto_goTypes = []any{
 	(*Trim)(nil),         // 13: tess.v1.Trim
 	(*SyncResponse)(nil), // 14: tess.v1.SyncResponse
 	(*Binding)(nil),      // 15: tess.v1.Binding
-	(*Shown)(nil),        // 16: tess.v1.Shown
-	(*Resume)(nil),       // 17: tess.v1.Resume
-	(*PushRequest)(nil),  // 18: tess.v1.PushRequest
-	(*Hangup)(nil),       // 19: tess.v1.Hangup
-	(*Ask)(nil),          // 20: tess.v1.Ask
-	(*PushResponse)(nil), // 21: tess.v1.PushResponse
-	(*PullRequest)(nil),  // 22: tess.v1.PullRequest
-	(*PullResponse)(nil), // 23: tess.v1.PullResponse
-	(*Answer)(nil),       // 24: tess.v1.Answer
-	(*LineCall)(nil),     // 25: tess.v1.LineCall
-	(*LineReply)(nil),    // 26: tess.v1.LineReply
-	nil,                  // 27: tess.v1.Piece.CachesEntry
-	nil,                  // 28: tess.v1.Binding.LabelsEntry
-	nil,                  // 29: tess.v1.Shown.EnvEntry
-	(*Resources)(nil),    // 30: tess.v1.Resources
-	(*Peeked)(nil),       // 31: tess.v1.Peeked
-	(*AttemptID)(nil),    // 32: tess.v1.AttemptID
-	(*Stored)(nil),       // 33: tess.v1.Stored
-	(*Node)(nil),         // 34: tess.v1.Node
-	(*Directory)(nil),    // 35: tess.v1.Directory
-	(*Peek)(nil),         // 36: tess.v1.Peek
-	(*Program)(nil),      // 37: tess.v1.Program
-	(*Needs)(nil),        // 38: tess.v1.Needs
-	(*Input)(nil),        // 39: tess.v1.Input
-	(*Claims)(nil),       // 40: tess.v1.Claims
+	(*Confirmed)(nil),    // 16: tess.v1.Confirmed
+	(*StepRange)(nil),    // 17: tess.v1.StepRange
+	(*Shown)(nil),        // 18: tess.v1.Shown
+	(*Resume)(nil),       // 19: tess.v1.Resume
+	(*PushRequest)(nil),  // 20: tess.v1.PushRequest
+	(*Hangup)(nil),       // 21: tess.v1.Hangup
+	(*Ask)(nil),          // 22: tess.v1.Ask
+	(*PushResponse)(nil), // 23: tess.v1.PushResponse
+	(*PullRequest)(nil),  // 24: tess.v1.PullRequest
+	(*PullResponse)(nil), // 25: tess.v1.PullResponse
+	(*Answer)(nil),       // 26: tess.v1.Answer
+	(*LineCall)(nil),     // 27: tess.v1.LineCall
+	(*LineReply)(nil),    // 28: tess.v1.LineReply
+	nil,                  // 29: tess.v1.Piece.CachesEntry
+	nil,                  // 30: tess.v1.Binding.LabelsEntry
+	nil,                  // 31: tess.v1.Shown.EnvEntry
+	(*Resources)(nil),    // 32: tess.v1.Resources
+	(*Peeked)(nil),       // 33: tess.v1.Peeked
+	(*AttemptID)(nil),    // 34: tess.v1.AttemptID
+	(*Stored)(nil),       // 35: tess.v1.Stored
+	(*Node)(nil),         // 36: tess.v1.Node
+	(*Directory)(nil),    // 37: tess.v1.Directory
+	(*Peek)(nil),         // 38: tess.v1.Peek
+	(*Program)(nil),      // 39: tess.v1.Program
+	(*Needs)(nil),        // 40: tess.v1.Needs
+	(*Input)(nil),        // 41: tess.v1.Input
+	(*Claims)(nil),       // 42: tess.v1.Claims
 }
 var file_api_pilot_proto_depIdxs = []int32{
-	30, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
+	32, // 0: tess.v1.Machine.total:type_name -> tess.v1.Resources
 	4,  // 1: tess.v1.SyncRequest.machine:type_name -> tess.v1.Machine
 	6,  // 2: tess.v1.SyncRequest.held:type_name -> tess.v1.Held
 	8,  // 3: tess.v1.SyncRequest.reports:type_name -> tess.v1.Report
-	31, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
+	33, // 4: tess.v1.SyncRequest.peeked:type_name -> tess.v1.Peeked
 	0,  // 5: tess.v1.SyncRequest.trouble:type_name -> tess.v1.Trouble
-	32, // 6: tess.v1.Held.id:type_name -> tess.v1.AttemptID
+	34, // 6: tess.v1.Held.id:type_name -> tess.v1.AttemptID
 	3,  // 7: tess.v1.Held.phase:type_name -> tess.v1.Held.Phase
 	7,  // 8: tess.v1.Held.usage:type_name -> tess.v1.Usage
-	32, // 9: tess.v1.Report.id:type_name -> tess.v1.AttemptID
+	34, // 9: tess.v1.Report.id:type_name -> tess.v1.AttemptID
 	1,  // 10: tess.v1.Report.outcome:type_name -> tess.v1.Outcome
-	33, // 11: tess.v1.Report.stored:type_name -> tess.v1.Stored
+	35, // 11: tess.v1.Report.stored:type_name -> tess.v1.Stored
 	7,  // 12: tess.v1.Report.usage:type_name -> tess.v1.Usage
 	2,  // 13: tess.v1.Report.fault:type_name -> tess.v1.Fault
 	10, // 14: tess.v1.Report.part:type_name -> tess.v1.Part
 	9,  // 15: tess.v1.Report.skipped:type_name -> tess.v1.Skipped
-	27, // 16: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
+	29, // 16: tess.v1.Piece.caches:type_name -> tess.v1.Piece.CachesEntry
 	10, // 17: tess.v1.Piece.parts:type_name -> tess.v1.Part
-	34, // 18: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
-	32, // 19: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
+	36, // 18: tess.v1.Nodes.nodes:type_name -> tess.v1.Node
+	34, // 19: tess.v1.Trim.id:type_name -> tess.v1.AttemptID
 	15, // 20: tess.v1.SyncResponse.bindings:type_name -> tess.v1.Binding
-	32, // 21: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
-	32, // 22: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
-	32, // 23: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
-	35, // 24: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
-	32, // 25: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
-	36, // 26: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
+	34, // 21: tess.v1.SyncResponse.stop:type_name -> tess.v1.AttemptID
+	34, // 22: tess.v1.SyncResponse.settled:type_name -> tess.v1.AttemptID
+	34, // 23: tess.v1.SyncResponse.committed:type_name -> tess.v1.AttemptID
+	37, // 24: tess.v1.SyncResponse.directory:type_name -> tess.v1.Directory
+	34, // 25: tess.v1.SyncResponse.displace:type_name -> tess.v1.AttemptID
+	38, // 26: tess.v1.SyncResponse.peeks:type_name -> tess.v1.Peek
 	13, // 27: tess.v1.SyncResponse.trims:type_name -> tess.v1.Trim
-	32, // 28: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
-	37, // 29: tess.v1.Binding.program:type_name -> tess.v1.Program
-	38, // 30: tess.v1.Binding.needs:type_name -> tess.v1.Needs
-	39, // 31: tess.v1.Binding.inputs:type_name -> tess.v1.Input
-	39, // 32: tess.v1.Binding.bundle:type_name -> tess.v1.Input
-	17, // 33: tess.v1.Binding.resume:type_name -> tess.v1.Resume
-	28, // 34: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
-	39, // 35: tess.v1.Binding.image:type_name -> tess.v1.Input
-	16, // 36: tess.v1.Binding.software:type_name -> tess.v1.Shown
+	34, // 28: tess.v1.Binding.id:type_name -> tess.v1.AttemptID
+	39, // 29: tess.v1.Binding.program:type_name -> tess.v1.Program
+	40, // 30: tess.v1.Binding.needs:type_name -> tess.v1.Needs
+	41, // 31: tess.v1.Binding.inputs:type_name -> tess.v1.Input
+	41, // 32: tess.v1.Binding.bundle:type_name -> tess.v1.Input
+	19, // 33: tess.v1.Binding.resume:type_name -> tess.v1.Resume
+	30, // 34: tess.v1.Binding.labels:type_name -> tess.v1.Binding.LabelsEntry
+	41, // 35: tess.v1.Binding.image:type_name -> tess.v1.Input
+	18, // 36: tess.v1.Binding.software:type_name -> tess.v1.Shown
 	11, // 37: tess.v1.Binding.piece:type_name -> tess.v1.Piece
-	39, // 38: tess.v1.Shown.tree:type_name -> tess.v1.Input
-	29, // 39: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
-	34, // 40: tess.v1.Resume.caches:type_name -> tess.v1.Node
-	20, // 41: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
-	19, // 42: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
-	40, // 43: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
-	5,  // 44: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
-	24, // 45: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
-	14, // 46: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
-	5,  // 47: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
-	14, // 48: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
-	12, // 49: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
-	18, // 50: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
-	22, // 51: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
-	21, // 52: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
-	23, // 53: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
-	52, // [52:54] is the sub-list for method output_type
-	50, // [50:52] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	16, // 38: tess.v1.Binding.confirmed:type_name -> tess.v1.Confirmed
+	17, // 39: tess.v1.Confirmed.steps:type_name -> tess.v1.StepRange
+	41, // 40: tess.v1.Shown.tree:type_name -> tess.v1.Input
+	31, // 41: tess.v1.Shown.env:type_name -> tess.v1.Shown.EnvEntry
+	36, // 42: tess.v1.Resume.caches:type_name -> tess.v1.Node
+	22, // 43: tess.v1.PushRequest.asks:type_name -> tess.v1.Ask
+	21, // 44: tess.v1.PushRequest.hangups:type_name -> tess.v1.Hangup
+	42, // 45: tess.v1.Ask.pilot:type_name -> tess.v1.Claims
+	5,  // 46: tess.v1.Ask.request:type_name -> tess.v1.SyncRequest
+	26, // 47: tess.v1.PullResponse.answers:type_name -> tess.v1.Answer
+	14, // 48: tess.v1.Answer.response:type_name -> tess.v1.SyncResponse
+	5,  // 49: tess.v1.LineCall.request:type_name -> tess.v1.SyncRequest
+	14, // 50: tess.v1.LineReply.response:type_name -> tess.v1.SyncResponse
+	12, // 51: tess.v1.Piece.CachesEntry.value:type_name -> tess.v1.Nodes
+	20, // 52: tess.v1.Dispatch.Push:input_type -> tess.v1.PushRequest
+	24, // 53: tess.v1.Dispatch.Pull:input_type -> tess.v1.PullRequest
+	23, // 54: tess.v1.Dispatch.Push:output_type -> tess.v1.PushResponse
+	25, // 55: tess.v1.Dispatch.Pull:output_type -> tess.v1.PullResponse
+	54, // [54:56] is the sub-list for method output_type
+	52, // [52:54] is the sub-list for method input_type
+	52, // [52:52] is the sub-list for extension type_name
+	52, // [52:52] is the sub-list for extension extendee
+	0,  // [0:52] is the sub-list for field type_name
 }
 
 func init() { file_api_pilot_proto_init() }
@@ -2526,7 +2661,7 @@ func file_api_pilot_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_pilot_proto_rawDesc), len(file_api_pilot_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   26,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

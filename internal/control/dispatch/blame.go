@@ -7,6 +7,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 )
 
 // One attempt seldom shows whether a fault is the machine's or the job's. A pilot is blamed when its own disk says so,
@@ -37,7 +38,7 @@ func (r *reconciler) attribute(a *attempt, report *api.Report) *api.Report {
 	faults := 0
 	for _, run := range slices.Backward(piece.Earlier) {
 		earlier := run.GetAttempt()
-		if earlier.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT {
+		if earlier.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT && !queue.PassedOn(earlier) {
 			faults++
 		}
 		if earlier.GetUsage().GetSaveSerial() > 0 {
@@ -60,6 +61,9 @@ func (r *reconciler) judge(a *attempt, ended *api.Attempt) {
 	case api.Outcome_OUTCOME_SUCCEEDED, api.Outcome_OUTCOME_PIECE_DONE:
 		p.strikes, p.spoiltFor, p.site.fault = 0, "", ""
 	case api.Outcome_OUTCOME_SYSTEM_FAULT:
+		if queue.PassedOn(ended) {
+			return
+		}
 		if a.diskFault || p.spoiltFor != "" && p.spoiltFor != a.task.User {
 			r.strike(p, ended.GetReason())
 		}

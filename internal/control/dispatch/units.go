@@ -9,6 +9,7 @@ import (
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/schedule"
+	"example.org/tess/internal/platform/dial"
 )
 
 // The scheduler's unit is a piece of a job, which may be all of it. This file describes the queue's pieces in its terms.
@@ -103,6 +104,10 @@ func (r *reconciler) fail(id schedule.JobID, reason string) {
 func (r *reconciler) waitingUnit(task uint64, p *queue.Piece) schedule.Job {
 	r.admitJobSites(task, p.Needs)
 	u := unit(task, p)
+	// A new leader may hear the machine that it failed on before the others.
+	if slices.ContainsFunc(p.Avoided(), func(a *api.Attempt) bool { return a.GetStartedMs() < r.began.UnixMilli() }) {
+		u.AvoidsUntil = r.lease()/4 + dial.MatchmakerSilence.Seconds()
+	}
 	if skipped := r.skipped[task]; skipped != nil {
 		u.Inputs = slices.DeleteFunc(u.Inputs, func(in schedule.Input) bool { return skipped[in.File] })
 	}
@@ -162,9 +167,9 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		if a.GetOutcome() == api.Outcome_OUTCOME_STOPPED {
 			u.Preempted++
 		}
-		if queue.CostsTry(a.GetOutcome()) || a.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT {
-			u.Avoid = append(u.Avoid, place(a.GetSite(), a.GetHost(), a.GetPilot()))
-		}
+	}
+	for _, a := range p.Avoided() {
+		u.Avoid = append(u.Avoid, place(a.GetSite(), a.GetHost(), a.GetPilot()))
 	}
 	if p.Merges() {
 		u.Resume = nearParts(j)

@@ -323,11 +323,7 @@ func (s *step) end(t *task, h *History, i int, r *api.Report) *api.Attempt {
 	}
 	change := Change{Kind: AttemptEnded, Task: t.Task, Job: a.GetId().GetJob(), Run: run}
 	if Finished(a.GetOutcome()) {
-		for _, earlier := range h.runsOf(piece) {
-			if o := earlier.GetAttempt().GetOutcome(); o == api.Outcome_OUTCOME_FAILED || o == api.Outcome_OUTCOME_SYSTEM_FAULT {
-				change.Blamed = append(change.Blamed, earlier)
-			}
-		}
+		change.Blamed = h.blamed(a, r.GetSkipped())
 	}
 	s.feed.add(change)
 	return a

@@ -172,6 +172,17 @@ func TestAFailedJobTriesAnotherMachineIfThereIsOne(t *testing.T) {
 	})
 }
 
+func TestAFailedJobGivesOtherMachinesTimeToBeHeard(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
+		bad := g.join(Machine{Region: "a", Cores: 1})
+		failed := Job{Avoid: []Place{g.state.Pilots[bad].Machine.Place}, AvoidsUntil: g.state.Now + lease}
+		task := g.submit(Task{User: "u"}, failed)
+		g.expect()
+		g.Advance(g.state.Now + lease)
+		g.expect([2]uint64{task, bad})
+	})
+}
+
 func TestAFailedJobDoesNotWaitForMachinesThatDoNotFitIt(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
 		only := g.join(Machine{Region: "a", Cores: 1, Disk: 10 * gib})

@@ -111,6 +111,10 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 		j.Weigh(1)
 		j.SetHome(home)
 	}
+	if j.AvoidsUntil > 0 && s.state.Now >= j.AvoidsUntil {
+		j.AvoidsUntil = 0
+		j.Unpost() // so that the pilots which passed it over look again
+	}
 	s.stager.ReviewJob(j)
 	s.place(j)
 }

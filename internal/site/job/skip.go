@@ -21,7 +21,11 @@ func (a *Attempt) runOrSkip(ctx context.Context, step int) (finished, error) {
 		a.stdout.rewind(printed)
 		done, err = a.runFrom(ctx, step)
 	}
+	if a.unconfirmed(ctx, err) {
+		return done, a.passOn(a.failsUpTo(ctx, done.End), err)
+	}
 	if !a.maySkip(ctx, err) {
+		a.span.ranProgram(err == nil && !done.idle())
 		return done, err
 	}
 	switch {
@@ -40,14 +44,44 @@ func (a *Attempt) maySkip(ctx context.Context, err error) bool {
 	if err == nil || ctx.Err() != nil || len(a.skipped()) >= int(a.b.GetMaySkip()) {
 		return false
 	}
-	switch outcomeOf(err) {
-	case api.Outcome_OUTCOME_INPUT_UNAVAILABLE:
-		return true
-	case api.Outcome_OUTCOME_FAILED, api.Outcome_OUTCOME_OUT_OF_MEMORY:
-		return a.b.GetTries() >= lastTry
-	default: // time and disk are the whole job's
+	return outcomeOf(err) == api.Outcome_OUTCOME_INPUT_UNAVAILABLE || stepsFault(err) && a.b.GetTries() >= lastTry
+}
+
+// stepsFault reports whether err is the failure of one step. Time and disk are the whole job's.
+func stepsFault(err error) bool {
+	return outcomeOf(err) == api.Outcome_OUTCOME_FAILED || outcomeOf(err) == api.Outcome_OUTCOME_OUT_OF_MEMORY
+}
+
+// unconfirmed reports whether the next step, or the merge, has failed with err on no machine but this one, which may be to blame.
+func (a *Attempt) unconfirmed(ctx context.Context, err error) bool {
+	confirmed, step := a.b.GetConfirmed(), uint32(a.next())
+	if confirmed == nil || ctx.Err() != nil || !stepsFault(err) || confirmed.GetBySuccess() && a.span.worked() {
 		return false
 	}
+	return !slices.ContainsFunc(confirmed.GetSteps(), func(r *api.StepRange) bool { return r.GetFirst() <= step && step < r.GetEnd() })
+}
+
+// failsUpTo runs the steps from step on while they fail, so that a row of bad ones costs one move, and returns the end
+// of that row. Nothing of these runs is kept. A program that saves would mix their state with the failed step's.
+func (a *Attempt) failsUpTo(ctx context.Context, step int) int {
+	defer a.stdout.rewind(a.stdout.mark())
+	for runs := len(a.skipped()) + 1; runs < int(a.b.GetMaySkip()) && a.b.GetProgram().GetCheckpoint() == ""; runs++ {
+		if a.opts.Notice.given() || a.span.claim(step+1) <= step {
+			break
+		}
+		done, err := a.runFrom(ctx, step)
+		if ctx.Err() != nil || !stepsFault(err) {
+			break
+		}
+		step = done.End
+	}
+	return step
+}
+
+// passOn returns what ends the attempt, at no cost in tries, so that another machine tries the steps up to end.
+func (a *Attempt) passOn(end int, err error) error {
+	a.span.fail(end)
+	return failf(api.Outcome_OUTCOME_SYSTEM_FAULT, "%v; another machine is to confirm that", err)
 }
 
 func outcomeOf(err error) api.Outcome {

@@ -16,6 +16,8 @@ type span struct {
 	claimed int // the first that may be given up
 	end     int
 	trimmed bool
+	failed  int  // the end of the steps that another machine is to try, if any
+	success bool // the program has finished a step here
 }
 
 func newSpan(b *api.Binding, steps int) *span {
@@ -53,6 +55,27 @@ func (s *span) finish(next int) {
 	s.next = next
 }
 
+// ranProgram records whether a run of the program succeeded.
+func (s *span) ranProgram(success bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.success = s.success || success
+}
+
+// worked reports whether any has.
+func (s *span) worked() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.success
+}
+
+// fail records that the steps from the next up to end have failed.
+func (s *span) fail(end int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.failed = end
+}
+
 // trim gives up the steps from end on that are not claimed.
 func (s *span) trim(end int) {
 	s.mu.Lock()
@@ -73,7 +96,7 @@ func (s *span) limit() (end int, trimmed bool) {
 func (s *span) describe(u *api.Usage) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	u.NextStep = uint32(s.next)
+	u.NextStep, u.FailedEnd = uint32(s.next), uint32(s.failed)
 	if s.trimmed {
 		u.EndStep = uint32(s.end)
 	}

@@ -56,7 +56,11 @@ func (a *Attempt) merges() bool {
 func (a *Attempt) joinSteps(ctx context.Context) ([]file, error) {
 	switch {
 	case a.merges():
-		return a.merge(ctx)
+		merged, err := a.merge(ctx)
+		if a.unconfirmed(ctx, err) {
+			return nil, a.passOn(a.next()+1, err)
+		}
+		return merged, err
 	case a.plan.steps() == 1 && !a.b.GetProgram().GetKeepSteps():
 		return a.done[0].outputs, nil
 	}

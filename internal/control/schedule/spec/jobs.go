@@ -34,6 +34,8 @@ type Job struct {
 	Resume   string  // the region that may hold its checkpoint
 	Done     float64 // run time that the checkpoint covers
 	Avoid    []Place // where it failed
+	// AvoidsUntil is when it may go back to those places if no other is known.
+	AvoidsUntil float64
 	// Preempted counts the earlier attempts that were stopped on purpose.
 	Preempted int
 	// Interrupted counts all the earlier attempts, those included.

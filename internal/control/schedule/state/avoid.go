@@ -78,5 +78,5 @@ func (s *Grid) newest(j *Job, r *Region, life float32) Novelty {
 // Avoids reports whether j failed on p, or on its host, and could run elsewhere.
 func (s *Grid) Avoids(j *Job, p *Pilot) bool {
 	here := j.novelty(p.Machine.Place)
-	return here < otherHost && (j.Spots == nil || here < s.Newest(j, nil)) // with no spots it is running
+	return here < otherHost && (j.Spots == nil || s.Now < j.AvoidsUntil || here < s.Newest(j, nil)) // with no spots it is running
 }

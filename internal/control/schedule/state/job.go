@@ -52,14 +52,15 @@ type Job struct {
 	Urgency  float32      // the time that it needs before the queue's end
 	Done     float64      // run time that its save covers, beyond whole steps
 
-	Saves     bool
-	Guessed   bool  // need.time is what it is expected to take, and not its user's limit
-	Express   bool  // it is of a small task, and within its user's allowance
-	Earlier   int32 // attempts, and
-	Preempted int32 // those of them that were stopped on purpose
-	Avoid     []spec.Place
-	Resume    *Region // where its checkpoint or its parts are
-	Homing    bool    // only that region may take it yet
+	Saves       bool
+	Guessed     bool  // need.time is what it is expected to take, and not its user's limit
+	Express     bool  // it is of a small task, and within its user's allowance
+	Earlier     int32 // attempts, and
+	Preempted   int32 // those of them that were stopped on purpose
+	Avoid       []spec.Place
+	AvoidsUntil float64 // see spec.Job; 0 once that has passed
+	Resume      *Region // where its checkpoint or its parts are
+	Homing      bool    // only that region may take it yet
 
 	Waiting          bool
 	Cautious         float64 // since when it has been ready for a machine that is never reclaimed

@@ -1,0 +1,76 @@
+package queue
+
+import (
+	"testing"
+
+	"example.org/tess/api"
+)
+
+// sixSteps returns a job of a task that may leave out steps, with the given attempts.
+func sixSteps(tries uint32, attempts ...*api.Attempt) *Job {
+	info, h := newInfo("ada", 1), &History{Tries: tries}
+	info.Spec.Program.Slices = 6
+	for i, a := range attempts {
+		a.Id = &api.AttemptID{Attempt: uint32(i + 1)}
+		h.Runs = append(h.Runs, &Run{Attempt: a})
+	}
+	j := NewJob(info, &Plan{}, h)
+	j.Task = &View{Progress: &Progress{MaySkip: 3}}
+	return j
+}
+
+func failedAt(pilot string, step uint32) *api.Attempt {
+	return &api.Attempt{Pilot: pilot, Outcome: api.Outcome_OUTCOME_FAILED, Usage: &api.Usage{NextStep: step}}
+}
+
+func passedOn(pilot string, first, end uint32) *api.Attempt {
+	return &api.Attempt{Pilot: pilot, Outcome: api.Outcome_OUTCOME_SYSTEM_FAULT, Usage: &api.Usage{NextStep: first, FailedEnd: end}}
+}
+
+func TestStepsThatAreCutFromAFailedPieceAvoidItsMachine(t *testing.T) {
+	some := failedAt("b", 0)
+	some.EndStep = 3
+	j := sixSteps(2, failedAt("a", 0), some)
+	j.History.Pieces = []*PieceState{{}, {First: 2}, {First: 3}, {First: 6}}
+	for first, want := range map[uint32]int{0: 2, 2: 2, 3: 1, 6: 0} {
+		if got := j.Piece(first, 6).Avoided(); len(got) != want {
+			t.Errorf("the piece from step %d avoids %v, want %d machines", first, got, want)
+		}
+	}
+}
+
+func TestOnlyFailuresOnOtherPilotsAreConfirmed(t *testing.T) {
+	confirmed := func(attempts ...*api.Attempt) *api.Confirmed {
+		j := sixSteps(2, attempts...)
+		return j.Piece(0, 6).Confirmed(attempts[len(attempts)-1].GetId())
+	}
+	if c := confirmed(failedAt("a", 1), failedAt("a", 1), &api.Attempt{Pilot: "a"}); c != nil {
+		t.Errorf("the only pilot is told %v", c)
+	}
+	if c := confirmed(failedAt("a", 1), failedAt("b", 1), passedOn("a", 2, 6), &api.Attempt{Pilot: "a"}); c != nil {
+		t.Errorf("the only pilot that is left is told %v", c)
+	}
+	c := confirmed(failedAt("a", 0), failedAt("b", 1), passedOn("c", 2, 5), &api.Attempt{Pilot: "a"})
+	if s := c.GetSteps(); len(s) != 2 || s[0].GetFirst() != 1 || s[0].GetEnd() != 2 || s[1].GetFirst() != 2 || s[1].GetEnd() != 5 || c.GetBySuccess() {
+		t.Errorf("it is told %v", c)
+	}
+}
+
+func TestAMachineIsBlamedOnlyForAStepThatSucceedsElsewhere(t *testing.T) {
+	h := sixSteps(2, failedAt("a", 3), passedOn("b", 3, 4)).History
+	whole := &api.Attempt{Outcome: api.Outcome_OUTCOME_SUCCEEDED}
+	for name, c := range map[string]struct {
+		ended   *api.Attempt
+		skipped []*api.Skipped
+		want    int
+	}{
+		"it succeeds":                {whole, nil, 2},
+		"an earlier one is left out": {whole, []*api.Skipped{{Step: 1, EndStep: 2}}, 2},
+		"it is left out":             {whole, []*api.Skipped{{Step: 3, EndStep: 4}}, 0},
+		"it is in another piece":     {&api.Attempt{Outcome: api.Outcome_OUTCOME_PIECE_DONE, EndStep: 3}, nil, 0},
+	} {
+		if got := h.blamed(c.ended, c.skipped); len(got) != c.want {
+			t.Errorf("if %s, %d are blamed, want %d", name, len(got), c.want)
+		}
+	}
+}
