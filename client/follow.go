@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"math"
 	"slices"
 	"time"
 
@@ -56,13 +57,13 @@ func (c *Client) Follow(ctx context.Context, task uint64, number uint32, stdout,
 				begin(job, a)
 			}
 		}
-		more := false
+		copied := 0
 		if f.live() {
-			if more, err = f.peek(ctx, c, job); err != nil && !errors.Is(err, errNotLive) {
+			if copied, err = f.peek(ctx, c, job); err != nil && !errors.Is(err, errNotLive) {
 				return job, err
 			}
 		}
-		if !more {
+		if copied < 64<<10 {
 			select {
 			case <-time.After(followEvery):
 			case <-ctx.Done():
@@ -99,18 +100,40 @@ func (f *follower) find(job Job) *api.Attempt {
 	return nil
 }
 
-// peek copies what the pilot has, and reports whether to ask again at once.
-func (f *follower) peek(ctx context.Context, c *Client, job Job) (more bool, _ error) {
+// ask gets from the pilot a piece of each log. Past a log's end it is empty, and tells where that is.
+func (f *follower) ask(ctx context.Context, c *Client, job Job, stdoutFrom, stderrFrom int64) (*api.Peeked, error) {
 	news, err := api.NewLiveClient(c.WithPatience(0).Connect()).Peek(ctx, &api.PeekRequest{
-		Peek: &api.Peek{Id: f.id, StdoutFrom: f.stdout.next, StderrFrom: f.stderr.next}, Capability: job.page.GetCapabilities()[f.id.GetTask()],
+		Peek: &api.Peek{Id: f.id, StdoutFrom: stdoutFrom, StderrFrom: stderrFrom}, Capability: job.page.GetCapabilities()[f.id.GetTask()],
 	})
-	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeUnavailable {
-		return false, errNotLive
-	} else if err != nil {
-		return false, err
+	if code := connect.CodeOf(err); code == connect.CodeNotFound || code == connect.CodeUnavailable || code == connect.CodeDeadlineExceeded && ctx.Err() == nil {
+		return nil, errNotLive
 	}
-	more = max(len(news.GetStdout().GetData()), len(news.GetStderr().GetData())) >= 64<<10
-	return more, errors.Join(f.stdout.add(news.GetStdout()), f.stderr.add(news.GetStderr()))
+	return news, err
+}
+
+// peek copies the next piece of each log, and returns the length of the longer.
+func (f *follower) peek(ctx context.Context, c *Client, job Job) (int, error) {
+	news, err := f.ask(ctx, c, job, f.stdout.next, f.stderr.next)
+	if err != nil {
+		return 0, err
+	}
+	return max(len(news.GetStdout().GetData()), len(news.GetStderr().GetData())), errors.Join(f.stdout.add(news.GetStdout()), f.stderr.add(news.GetStderr()))
+}
+
+// catchUp copies what has been printed by now, or no less than the last so many bytes of it. A short piece does not mark the end, since one stops at a cut.
+func (f *follower) catchUp(ctx context.Context, c *Client, job Job, last int64) error {
+	ends, err := f.ask(ctx, c, job, math.MaxInt64, math.MaxInt64)
+	if err != nil {
+		return err
+	}
+	stdoutEnd, stderrEnd := ends.GetStdout().GetNext(), ends.GetStderr().GetNext()
+	f.stdout.next, f.stderr.next = max(stdoutEnd-last, 0), max(stderrEnd-last, 0)
+	for f.stdout.next < stdoutEnd || f.stderr.next < stderrEnd {
+		if n, err := f.peek(ctx, c, job); n == 0 || err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // finish copies the rest from the stored logs, if the attempt left any.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"example.org/tess/api"
@@ -57,8 +58,13 @@ func (j Job) RunningPieces() []*api.Attempt {
 
 // Logs returns an attempt's logs: from the stores or, so far, from its pilot if it is running.
 func (c *Client) Logs(ctx context.Context, job Job, attempt *api.Attempt) (Logs, error) {
+	return c.LogEnds(ctx, job, attempt, math.MaxInt64)
+}
+
+// LogEnds is [Client.Logs], but may leave out what comes before the last so many bytes of each log.
+func (c *Client) LogEnds(ctx context.Context, job Job, attempt *api.Attempt, last int64) (Logs, error) {
 	if OutcomeWord(attempt) == Running {
-		return c.liveLogs(ctx, job, attempt)
+		return c.liveLogs(ctx, job, attempt, last)
 	}
 	stores, capability, err := c.access(job, attempt)
 	if err != nil {
@@ -68,33 +74,25 @@ func (c *Client) Logs(ctx context.Context, job Job, attempt *api.Attempt) (Logs,
 	return Logs{files["stdout"], files["stderr"]}, storeError(err)
 }
 
-func (c *Client) liveLogs(ctx context.Context, job Job, attempt *api.Attempt) (Logs, error) {
-	const mostPieces = 100 // a program may print faster than we ask
+func (c *Client) liveLogs(ctx context.Context, job Job, attempt *api.Attempt, last int64) (Logs, error) {
 	var stdout, stderr bytes.Buffer
 	f := newFollower(attempt, &stdout, &stderr)
-	for range mostPieces {
-		more, err := f.peek(ctx, c, job)
-		if errors.Is(err, errNotLive) { // it has just ended, perhaps
-			if job, err = c.Job(ctx, attempt.GetId().GetTask(), job.GetJob()); err != nil {
-				return Logs{}, err
-			}
-			now := cmp.Or(job.Result(), f.find(job))
-			if now.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE {
-				break
-			}
-			if now != nil && OutcomeWord(now) != Running {
-				return c.Logs(ctx, job, now)
-			}
-			return Logs{}, fmt.Errorf("job %d is running, but %w", job.GetJob(), errNotLive)
-		}
-		if err != nil {
-			return Logs{}, err
-		}
-		if !more {
-			break
-		}
+	err := f.catchUp(ctx, c, job, last)
+	if !errors.Is(err, errNotLive) {
+		return Logs{stdout.Bytes(), stderr.Bytes()}, err
 	}
-	return Logs{stdout.Bytes(), stderr.Bytes()}, nil
+	// It has just ended, perhaps.
+	if job, err = c.Job(ctx, attempt.GetId().GetTask(), job.GetJob()); err != nil {
+		return Logs{}, err
+	}
+	now := cmp.Or(job.Result(), f.find(job))
+	if now.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE {
+		return Logs{stdout.Bytes(), stderr.Bytes()}, nil
+	}
+	if now != nil && OutcomeWord(now) != Running {
+		return c.Logs(ctx, job, now)
+	}
+	return Logs{}, fmt.Errorf("job %d is running, but %w", job.GetJob(), errNotLive)
 }
 
 // TaskLogs calls each, in job order, with the stored logs of every job that has some.

@@ -97,7 +97,10 @@ type sentence struct {
 func prose(line string) sentence {
 	s := sentence{Detail: strings.HasPrefix(line, " ")}
 	for i, text := range strings.Split(strings.TrimSpace(line), "`") {
-		p := phrase{Text: text, Code: i%2 == 1}
+		p := phrase{Text: text, Code: i%2 == 1 && strings.HasPrefix(text, "tess ")}
+		if i > 0 && !p.Code && !s.Phrases[i-1].Code { // as in a program's own error
+			p.Text = "`" + text
+		}
 		if name, ok := strings.CutPrefix(text, "tess logs "); ok && p.Code {
 			p.Task, p.Job, _ = strings.Cut(name, ".")
 		}

@@ -95,7 +95,7 @@ func taskView(ctx context.Context, v visit) (page, error) {
 			return nil
 		})
 	}
-	p := page{Title: fmt.Sprint("Task ", id), Tab: "tasks", View: &view}
+	p := page{Title: fmt.Sprint("Task ", id), Tab: "tasks", Refresh: 30, View: &view} // a done one can still be removed
 	if status.GetState() != client.Done {
 		p.Refresh = 3
 		group.Go(func() (err error) {
@@ -146,7 +146,7 @@ func jobView(ctx context.Context, v visit) (page, error) {
 	if err != nil {
 		view.NoLogs = err.Error()
 	}
-	p := page{Title: fmt.Sprintf("Job %d.%d", task, number), Tab: "tasks", View: &view}
+	p := page{Title: fmt.Sprintf("Job %d.%d", task, number), Tab: "tasks", Refresh: 30, View: &view}
 	// A release or a retry can bring back a job that has not committed, and the stores can come back.
 	if job.GetState() != client.Committed || errors.Is(err, errNoStore) {
 		p.Refresh = 3
@@ -176,9 +176,11 @@ func plainText(log []byte) string {
 func readLogs(ctx context.Context, v visit, job client.Job, attempt *api.Attempt) ([]logView, error) {
 	ctx, cancel := context.WithTimeout(ctx, logPatience)
 	defer cancel()
-	logs, err := v.Logs(ctx, job, attempt)
+	logs, err := v.LogEnds(ctx, job, attempt, logShown+1)
 	if attempt.GetStored() != nil && err != nil && (ctx.Err() != nil || connect.CodeOf(err) == connect.CodeUnavailable) {
 		return nil, errNoStore
+	} else if err != nil && (ctx.Err() != nil || connect.CodeOf(err) == connect.CodeDeadlineExceeded) {
+		return nil, errors.New("its logs are with its pilot, which does not answer just now")
 	} else if err != nil {
 		return nil, err
 	}
@@ -207,10 +209,10 @@ func datasetsView(ctx context.Context, v visit) (page, error) {
 		Datasets []*api.ShowDatasetResponse
 		Search   string
 		Next     int
-	}{Regions: grid.GetRegions(), Search: v.query.Get("q")}
+	}{Regions: grid.GetRegions(), Search: strings.TrimSpace(v.query.Get("q"))}
 	matched := 0
 	for _, d := range list.GetDatasets() {
-		if !strings.Contains(strings.ToLower(d.GetName()), strings.ToLower(view.Search)) {
+		if !strings.Contains(strings.ToLower(client.Versioned(d)), strings.ToLower(view.Search)) {
 			continue
 		}
 		matched++

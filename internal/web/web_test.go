@@ -54,6 +54,7 @@ func TestPage(t *testing.T) {
 		"job?task=" + failed + "&job=1": {"v=1", "muons/a.root", "attempt=3", "data</pre>", escaped + "\n</pre>"},
 		"grid":                          {"r0", "computing", "stalled", "idle", "Hit rate"},
 		"datasets?q=MU":                 {"muons@1"},
+		"datasets?q=ONS@1+":             {"muons@1"},
 	} {
 		status, body := get(t, base+view)
 		for _, want := range wants {

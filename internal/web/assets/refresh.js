@@ -14,10 +14,16 @@ function showPause() {
 
 async function refresh() {
   if (!document.hidden && !busy()) {
-    const response = await fetch(location.href).catch(() => null);
+    // A link that stalls gives no error.
+    const stale = document.getElementById("stale");
+    const late = setTimeout(() => (stale.hidden = false), 10_000);
+    const response = await fetch(location.href, { signal: AbortSignal.timeout(60_000) }).catch(() => null);
     const text = response?.status < 500 ? await response.text().catch(() => "") : "";
-    const fresh = new DOMParser().parseFromString(text, "text/html").querySelector("main");
-    document.getElementById("stale").hidden = Boolean(fresh);
+    clearTimeout(late);
+    const page = new DOMParser().parseFromString(text, "text/html");
+    const fresh = page.querySelector("main");
+    stale.hidden = Boolean(fresh);
+    if (fresh) document.title = page.title;
     if (fresh && !busy()) replace(document.querySelector("main"), fresh);
   }
   schedule();
