@@ -52,6 +52,19 @@ add, count = counter()
     "toys.py": "import random\nrandom.seed(1)\ndef draw(): return random.random()\n",
     "hooks.py": "import warnings\nMARK = '>'\nwarnings.formatwarning = lambda *_: MARK\n"
     "def shown(): return warnings.formatwarning()\n",
+    "quiet.py": """\
+import logging, os, re, warnings
+from os.path import basename
+NOISE, DIGITS, WIDTHS, HOME = ("skip", "debug"), re.compile("[0-9]"), {"text": -2}, os.getcwd()
+def _short(text: str, end="!"): return DIGITS.sub("", basename(text))[WIDTHS["text"]:] + end
+class Quiet(logging.Filter):
+    def filter(self, record): return not record.msg.startswith(NOISE)
+logging.getLogger("q").addFilter(Quiet())
+warnings.formatwarning = lambda text: _short(text) if text else text.startswith(HOME)
+def passes(text): return bool(logging.getLogger("q").filter(logging.makeLogRecord({"msg": text})))
+def fn(): return passes("skip it"), passes("debug"), warnings.formatwarning("a/bcd1")
+def at_home(): return warnings.formatwarning("")
+""",
     "colorsys.py": "def mine(): return 'not the standard one'\n",
 }
 CASES = {
@@ -76,6 +89,9 @@ CASES = {
     "a class that a package holds": "import copyreg, registered\nregistered.Cut.PT = 2\n"
     "fn = lambda: (registered.Cut.PT, copyreg.held.PT)",
     "a hook's setting": "import hooks\nfn = lambda: hooks.shown()",
+    "one of a module that is not held": "from hooks import shown as fn",
+    "a hook's helpers": "from quiet import fn",
+    "a hook's changed setting": "import quiet\nquiet.NOISE = ('skip',)\nfn = quiet.fn",
     "a format string": "import cuts\nfn = lambda: '{c.SCALE}'.format(c=cuts)",
     "equal arrays": "import numpy as np\nA, B = np.ma.zeros(2000), np.ma.zeros(2000)\n"
     "def fn():\n    A[0] = 1\n    return B[0]",
@@ -120,6 +136,7 @@ def test_a_function_gives_what_it_gives_at_home(tmp_path, name):
     ("script", "message"),
     [
         ("import cuts\nfn = lambda: list(cuts.STREAM)", "cuts.STREAM cannot be sent"),
+        ("from quiet import at_home as fn", "quiet.HOME was not sent"),
         ("import plots\nfn = lambda: plots.draw()", "the job cannot import only_at_home"),
     ],
 )
@@ -158,12 +175,15 @@ def test_compiled_files_do_not_change_what_is_sent(tmp_path):
 
 
 def test_what_only_another_function_reads_stays_at_home(tmp_path):
-    (tmp_path / "mine.py").write_text("SECRET = 'marker'.upper()\ndef login(): return SECRET\ndef fn(): return 1\n")
+    (tmp_path / "mine.py").write_text(
+        "SECRET = 'marker'.upper()\nBOTH = {'a': [SECRET]}\ndef login(word=SECRET): return SECRET\n"
+        "class Site:\n    WORD = SECRET\ndef post(site: Site): pass\ndef fn(): return 1\n"
+    )
     script = "from mine import fn\nfrom tess import sending\nprint(b'MARKER' in sending.dumps(fn)[0])"
     assert python(tmp_path, script) == "False\n"
 
 
-@pytest.mark.xfail(reason="a hook that the import installs lacks the globals that no sent code names")
-def test_a_hook_has_its_settings_though_its_module_is_not_held(tmp_path):
-    at_home(tmp_path, "from hooks import shown as fn" + SEND)
-    assert python(tmp_path, RUN) == ">\n"
+@pytest.mark.xfail(reason="a hook that the import installs lacks the computed globals that no sent code names")
+def test_a_hook_has_a_computed_setting_though_its_module_is_not_held(tmp_path):
+    at_home(tmp_path, "from quiet import at_home as fn" + SEND)
+    assert python(tmp_path, RUN) == "False\n"

@@ -1,7 +1,8 @@
 """Carries functions to a job with the own modules that they reach, each of which has one set of globals there too.
 
 A job imports such a module from its source, for its effects on other modules, and then gives it the caller's globals.
-Only those that some code names travel. The rest become Absent, so nothing can use a value that the caller did not have.
+Only those that some code names, or that its source spells out, travel. The rest become Absent, so nothing can use a
+value that the caller did not have.
 """
 
 import functools
@@ -20,7 +21,7 @@ from typing import IO, Any, NoReturn
 
 import cloudpickle
 
-from tess import modules
+from tess import modules, written
 
 _registering = threading.Lock()  # cloudpickle's list of the modules that go by value is one for all threads
 _CACHED = type(functools.cache(len))
@@ -44,7 +45,7 @@ class Absent:
         raise RuntimeError(self.__dict__["_reason"])
 
     __getattr__ = __setattr__ = __call__ = __bool__ = __len__ = __iter__ = __contains__ = __getitem__ = _fail
-    __eq__ = __ne__ = __hash__ = __str__ = __format__ = __enter__ = __exit__ = __mro_entries__ = _fail
+    __eq__ = __ne__ = __hash__ = __str__ = __format__ = __enter__ = __exit__ = __mro_entries__ = __reduce_ex__ = _fail
 
 
 def _installed_module(name: str) -> object:
@@ -269,6 +270,9 @@ def dumps(value: object) -> tuple[bytes, dict[str, type]]:
     with _by_value(own):
         sources, values = _gather(last, own)
         imported = [name for name in own if name in sources]
+        for name in imported:
+            unnamed = [(key, item) for key, item in _globals(own[name]) if (name, key) not in values]
+            values |= {(name, key): item for key, item in written.as_written(own[name], sources[name], unnamed, own)}
         pickler = _Pickler(out, own, _Reach())
         pickler.dump((dict(sorted(sources.items())), imported, len(values)))
         for name in imported:  # one at a time, since making a value may run code that needs those before it
@@ -318,9 +322,8 @@ def _import(names: list[str]) -> dict[tuple[str, str], object]:
         if not key.startswith("__") and not isinstance(item, ModuleType)
     }
     for name, key in made:
-        vars(sys.modules[name])[key] = Absent(
-            f"{name}.{key} was not sent to the job, since no code that was sent names it"
-        )
+        reason = f"{name}.{key} was not sent to the job, since no code that was sent names it"
+        vars(sys.modules[name])[key] = type(f"<{reason}>", (Absent,), {})(reason)  # a TypeError tells only the class
     return made
 
 

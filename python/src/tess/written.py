@@ -1,0 +1,56 @@
+"""Picks the globals that say nothing which their module's source does not, and so may travel though no code names them.
+
+A hook that an import installs may read them. A password or a time that was read at home is never among them.
+"""
+
+import re
+import sys
+from collections.abc import Iterable, Iterator
+from itertools import islice
+from types import BuiltinFunctionType, CodeType, FunctionType, ModuleType
+from typing import Any
+
+from tess import modules
+
+
+def _leaves(value: Any, depth: int = 10) -> Iterator[Any]:
+    if type(value) in (dict, list, set, frozenset, tuple) and depth > 0:
+        for item in [*value, *value.values()] if type(value) is dict else value:
+            yield from _leaves(item, depth - 1)
+    else:
+        yield value.pattern if type(value) is re.Pattern else value
+
+
+def _literals(code: CodeType) -> Iterator[object]:
+    for leaf in _leaves(code.co_consts):
+        yield from _literals(leaf) if type(leaf) is CodeType else [leaf]
+
+
+def _standard(value: Any, own: Iterable[str]) -> bool:
+    """Tell a function or a class of the standard library."""
+    if type(value) not in (FunctionType, BuiltinFunctionType, type) or (home := str(value.__module__)) in own:
+        return False
+    is_standard = home.partition(".")[0] in sys.stdlib_module_names
+    return is_standard and getattr(sys.modules.get(home), value.__qualname__, None) is value
+
+
+def as_written(
+    module: ModuleType, source: modules.Source, items: Iterable[tuple[str, Any]], own: Iterable[str]
+) -> Iterator[tuple[str, object]]:
+    """Yield those of a module's globals that are made of its source's literals, and its simple functions."""
+    literals = {None, True, False, *_literals(source.code())}
+
+    def written(value: object) -> bool:
+        leaves = list(islice(_leaves(value), len(source.text) + 1))
+        return len(leaves) <= len(source.text) and all(
+            type(leaf) in (str, bytes, int, float, bool, type(None)) and leaf in literals for leaf in leaves
+        )
+
+    for key, item in items:
+        if written(item) or _standard(item, own):
+            yield key, item
+        elif type(item) is FunctionType and item.__globals__ is vars(module) and not (item.__closure__ or vars(item)):
+            if written((item.__defaults__, item.__kwdefaults__)):
+                bare = FunctionType(item.__code__, vars(module), item.__name__, item.__defaults__)
+                bare.__kwdefaults__ = item.__kwdefaults__  # and no annotations, which the job may be unable to make
+                yield key, bare
