@@ -34,6 +34,10 @@ def _standard(value: Any, own: Iterable[str]) -> bool:
     return is_standard and getattr(sys.modules.get(home), value.__qualname__, None) is value
 
 
+def _simple(value: Any, module: ModuleType) -> bool:
+    return type(value) is FunctionType and value.__globals__ is vars(module) and not (value.__closure__ or vars(value))
+
+
 def as_written(
     module: ModuleType, source: modules.Source, items: Iterable[tuple[str, Any]], own: Iterable[str]
 ) -> Iterator[tuple[str, object]]:
@@ -49,8 +53,7 @@ def as_written(
     for key, item in items:
         if written(item) or _standard(item, own):
             yield key, item
-        elif type(item) is FunctionType and item.__globals__ is vars(module) and not (item.__closure__ or vars(item)):
-            if written((item.__defaults__, item.__kwdefaults__)):
-                bare = FunctionType(item.__code__, vars(module), item.__name__, item.__defaults__)
-                bare.__kwdefaults__ = item.__kwdefaults__  # and no annotations, which the job may be unable to make
-                yield key, bare
+        elif _simple(item, module) and written((item.__defaults__, item.__kwdefaults__)):
+            bare = FunctionType(item.__code__, vars(module), item.__name__, item.__defaults__)
+            bare.__kwdefaults__ = item.__kwdefaults__  # and no annotations, which the job may be unable to make
+            yield key, bare
