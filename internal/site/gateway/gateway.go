@@ -22,7 +22,8 @@ import (
 )
 
 const (
-	refreshEvery = time.Minute
+	// refreshEvery is short, so that the gateway hears of a new matchmaker before the last old one goes.
+	refreshEvery = 5 * time.Second
 	// A request for an unknown address may be for a new server, but costs the matchmakers no more than this.
 	refreshAtMost = time.Second
 )
@@ -32,10 +33,11 @@ type gateway struct {
 	dialer     *dial.Dialer
 	grid       api.GridClient
 	log        *slog.Logger
-	known      atomic.Pointer[[]string]
+	known      atomic.Pointer[servers]
 
 	refreshing sync.Mutex
 	refreshed  time.Time
+	failing    bool
 }
 
 // Serve relays connections from listener until ctx ends. The invitation is a site's,
@@ -47,8 +49,8 @@ func Serve(ctx context.Context, listener net.Listener, invitation *api.Invitatio
 		return err
 	}
 	g := &gateway{invitation: invitation, dialer: dialer, log: log}
-	g.known.Store(&invitation.Matchmakers)
-	client := dial.WithToken(dialer.Matchmakers(invitation.GetMatchmakers), invitation.GetToken)
+	g.known.Store(loadServers(invitation))
+	client := dial.WithToken(dialer.Matchmakers(func() []string { return g.known.Load().Matchmakers }), invitation.GetToken)
 	defer client.CloseIdleConnections()
 	g.grid = api.NewGridClient(client, dial.MatchmakerURL)
 	if err := g.refresh(ctx); dial.Final(err) {
@@ -81,20 +83,29 @@ func (g *gateway) refresh(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	entered, err := g.grid.Enter(ctx, &api.EnterRequest{Pilot: "gateway", AllCaches: true})
-	if err != nil {
+	if err != nil && !g.failing {
 		g.log.Warn("cannot learn the grid's servers", "error", err)
+	}
+	g.failing = err != nil
+	if err != nil {
 		return err
 	}
-	known := append(api.Addresses(entered.GetDirectory().GetNodes()), g.invitation.GetMatchmakers()...)
-	g.known.Store(&known)
+	known := serversOf(entered.GetDirectory(), g.invitation)
+	if slices.Equal(known.All, g.known.Load().All) {
+		return nil
+	}
+	if err := known.save(g.invitation); err != nil {
+		g.log.Warn("cannot keep the list of servers, so a restart in an outage would cut pilots off", "error", err)
+	}
+	g.known.Store(known)
 	return nil
 }
 
 func (g *gateway) allows(ctx context.Context, address string) bool {
-	if !slices.Contains(*g.known.Load(), address) {
+	if !slices.Contains(g.known.Load().All, address) {
 		_ = g.refresh(ctx)
 	}
-	return slices.Contains(*g.known.Load(), address)
+	return slices.Contains(g.known.Load().All, address)
 }
 
 func (g *gateway) ServeHTTP(w http.ResponseWriter, r *http.Request) {

@@ -81,6 +81,18 @@ func check(t *testing.T, err error) {
 	}
 }
 
+func ask(gateway, method, target string) int {
+	conn, err := net.Dial("tcp", gateway)
+	if err != nil {
+		return 0
+	}
+	defer conn.Close()
+	fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: %s\r\n\r\n", method, target, gateway)
+	var status int
+	_, _ = fmt.Fscanf(bufio.NewReader(conn), "HTTP/1.1 %d", &status)
+	return status
+}
+
 func TestGateway(t *testing.T) {
 	shape := gridtest.Small()
 	shape.Pilots = 0
@@ -89,26 +101,16 @@ func TestGateway(t *testing.T) {
 	addresses, err := node.FreeAddresses(1)
 	check(t, err)
 	gateway := g.Command(t.Context(), "gateway", "--join", token, "--listen", addresses[0])
+	gateway.Env = append(gateway.Environ(), "XDG_CACHE_HOME="+t.TempDir())
 	check(t, gateway.Start())
 	t.Cleanup(func() { _ = gateway.Wait() })
-	ask := func(method, target string) int {
-		conn, err := net.Dial("tcp", addresses[0])
-		if err != nil {
-			return 0
-		}
-		defer conn.Close()
-		fmt.Fprintf(conn, "%s %s HTTP/1.1\r\nHost: %s\r\n\r\n", method, target, addresses[0])
-		var status int
-		_, _ = fmt.Fscanf(bufio.NewReader(conn), "HTTP/1.1 %d", &status)
-		return status
-	}
-	g.Eventually("the gateway", func() bool { return ask("GET", "/healthz") == http.StatusOK })
+	g.Eventually("the gateway", func() bool { return ask(addresses[0], "GET", "/healthz") == http.StatusOK })
 
 	t.Run("is no open proxy", func(t *testing.T) {
 		stranger := httptest.NewServer(http.NotFoundHandler())
 		defer stranger.Close()
 		for _, r := range [][2]string{{"CONNECT", stranger.Listener.Addr().String()}, {"GET", stranger.URL}, {"CONNECT", g.Process("origin-0").Address}} {
-			if status := ask(r[0], r[1]); status != http.StatusForbidden {
+			if status := ask(addresses[0], r[0], r[1]); status != http.StatusForbidden {
 				t.Errorf("%v gave %d", r, status)
 			}
 		}

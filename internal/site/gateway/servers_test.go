@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"slices"
+	"testing"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/localgrid/gridtest"
+	"example.org/tess/internal/platform/auth"
+)
+
+func TestAGatewayKnowsTheServersBeyondItsTokenAndAcrossARestart(t *testing.T) {
+	shape := gridtest.Small()
+	shape.Pilots = 0
+	g := gridtest.Start(t, shape)
+	t.Setenv("XDG_CACHE_HOME", t.TempDir())
+	invitation, err := auth.ReadInvitation("@" + localgrid.TokenPath(g.Dir, api.Role_ROLE_SITE, "r0-s0"))
+	check(t, err)
+	invitation.Matchmakers = []string{g.Process("matchmaker-0").Address}
+	serve := func(until string, condition func(gateway string) bool) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		check(t, err)
+		ctx, stop := context.WithCancel(t.Context())
+		ended := make(chan error, 1)
+		go func() { ended <- Serve(ctx, listener, invitation, "", slog.New(slog.DiscardHandler)) }()
+		g.Eventually(until, func() bool { return condition(listener.Addr().String()) })
+		stop()
+		check(t, <-ended)
+	}
+	cache := g.Process("r0-cache-0").Address
+	reachesCache := func(gateway string) bool { return ask(gateway, "CONNECT", cache) == 200 }
+	serve("a way to the cache", reachesCache)
+
+	g.Kill("matchmaker-0")
+	known := loadServers(invitation)
+	known.All = slices.DeleteFunc(known.All, func(address string) bool { return address == cache })
+	check(t, known.save(invitation))
+	serve("word of the cache from a matchmaker that the token does not name", reachesCache)
+
+	g.Kill("matchmaker-1")
+	g.Kill("matchmaker-2")
+	serve("a way to the cache with no matchmaker", reachesCache)
+}
