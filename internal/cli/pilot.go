@@ -91,7 +91,7 @@ func runPilot(cmd *cobra.Command, o *pilotFlags, asJSON bool) error {
 		return err
 	}
 	if cfg.Dir == "" {
-		if cfg.Dir, err = os.MkdirTemp("", "tess-pilot-"); err != nil {
+		if cfg.Dir, err = pilot.NewDir(os.TempDir()); err != nil {
 			return err
 		}
 		defer os.Remove(cfg.Dir)

@@ -62,6 +62,9 @@ type Config struct {
 	IdleExit time.Duration
 }
 
+// workDir is the pilot's own folder in its Dir.
+const workDir = "tess-work"
+
 // Pilot is a checked machine, ready to Run.
 type Pilot struct {
 	cfg     Config
@@ -83,7 +86,7 @@ type Pilot struct {
 
 // New checks the machine and claims the pilot's folder. The caller must Close it.
 func New(cfg Config) (*Pilot, error) {
-	p := &Pilot{cfg: cfg, log: slog.With("pilot", cfg.Name), dir: filepath.Join(cfg.Dir, "tess-work"), notice: newNotice(), alarm: time.AfterFunc}
+	p := &Pilot{cfg: cfg, log: slog.With("pilot", cfg.Name), dir: filepath.Join(cfg.Dir, workDir), notice: newNotice(), alarm: time.AfterFunc}
 	err := os.MkdirAll(p.dir, 0o700)
 	if err != nil {
 		return nil, fmt.Errorf("make the pilot's folder: %w", err)
