@@ -104,7 +104,7 @@ func (w *Watcher) ask(ctx context.Context, timeout time.Duration, method, path, 
 // Dates are cut to seconds, so up to a second of it may have passed already.
 func (a answer) until(t time.Time) time.Duration {
 	if now, err := http.ParseTime(a.header.Get("Date")); err == nil {
-		return max(t.Sub(now)-time.Second, leastNotice)
+		return max(t.Sub(now.Add(time.Second)), leastNotice)
 	}
 	return max(time.Until(t), leastNotice)
 }

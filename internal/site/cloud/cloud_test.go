@@ -104,3 +104,13 @@ func TestBadSettingsAreRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestAnAzureEventThatHasStartedIsNotice(t *testing.T) {
+	watch(t, "azure", leastNotice, func(w http.ResponseWriter, r *http.Request, _ int64) {
+		if r.URL.Path == "/metadata/instance/compute/name" {
+			fmt.Fprint(w, "pool_1")
+			return
+		}
+		fmt.Fprint(w, `{"Events": [{"EventType": "Preempt", "Resources": ["pool_1"], "NotBefore": ""}]}`)
+	})
+}

@@ -38,6 +38,9 @@ func (n Notice) comesSoon() bool {
 	}
 }
 
+// deadlineCheck is how often a deadline is read again, since a second notice may bring it forward.
+const deadlineCheck = 50 * time.Millisecond
+
 // Before returns a context that ends with ctx or, after a notice, early enough
 // to keep a share of its time, at most 5 s, for telling the matchmaker.
 func (n Notice) Before(ctx context.Context, share float64) (context.Context, context.CancelCauseFunc) {
@@ -48,11 +51,18 @@ func (n Notice) Before(ctx context.Context, share float64) (context.Context, con
 		case <-ctx.Done():
 			return
 		}
-		left := time.Until(n.Deadline())
-		select {
-		case <-time.After(left - min(time.Duration(share*float64(left)), 5*time.Second)):
-			cancel(reclaimed())
-		case <-ctx.Done():
+		var deadline, end time.Time
+		for ctx.Err() == nil {
+			if d := n.Deadline(); end.IsZero() || d.Before(deadline) {
+				deadline, end = d, d.Add(-min(time.Duration(share*float64(time.Until(d))), 5*time.Second))
+			}
+			if !time.Now().Before(end) {
+				cancel(reclaimed())
+			}
+			select {
+			case <-time.After(min(time.Until(end), deadlineCheck)):
+			case <-ctx.Done():
+			}
 		}
 	}()
 	return ctx, cancel
