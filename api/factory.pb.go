@@ -120,10 +120,11 @@ type OfferResponse struct {
 	// Pilots beyond those connected that would find work now: queued jobs that fit one and are ready in the
 	// region, less what idle pilots will take, shared among the factories that could run them. At most lendable.
 	Wanted        uint32   `protobuf:"varint,1,opt,name=wanted,proto3" json:"wanted,omitempty"`
-	Connected     []string `protobuf:"bytes,2,rep,name=connected,proto3" json:"connected,omitempty"`    // the factory's pilots that hold a lease
-	Left          []string `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`              // those that joined and no longer hold one; each is named at least once
-	Largest       *Machine `protobuf:"bytes,4,opt,name=largest,proto3" json:"largest,omitempty"`        // the most memory and disk, and all the tags, of those heard lately; unset if there are none
-	Incomplete    bool     `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"` // the leader is new, and pilots that it has not heard may still hold a lease
+	Connected     []string `protobuf:"bytes,2,rep,name=connected,proto3" json:"connected,omitempty"`                 // the factory's pilots that hold a lease
+	Left          []string `protobuf:"bytes,3,rep,name=left,proto3" json:"left,omitempty"`                           // those that joined and no longer hold one; each is named at least once
+	Largest       *Machine `protobuf:"bytes,4,opt,name=largest,proto3" json:"largest,omitempty"`                     // the most memory and disk, and all the tags, of those heard lately; unset if there are none
+	Incomplete    bool     `protobuf:"varint,5,opt,name=incomplete,proto3" json:"incomplete,omitempty"`              // the leader is new, and pilots that it has not heard may still hold a lease
+	LongestS      float64  `protobuf:"fixed64,6,opt,name=longest_s,json=longestS,proto3" json:"longest_s,omitempty"` // the longest job that any of those connected would take now; 0 if none has an end
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +194,13 @@ func (x *OfferResponse) GetIncomplete() bool {
 	return false
 }
 
+func (x *OfferResponse) GetLongestS() float64 {
+	if x != nil {
+		return x.LongestS
+	}
+	return 0
+}
+
 var File_api_factory_proto protoreflect.FileDescriptor
 
 const file_api_factory_proto_rawDesc = "" +
@@ -205,7 +213,7 @@ const file_api_factory_proto_rawDesc = "" +
 	"\blendable\x18\x04 \x01(\rR\blendable\x12\x17\n" +
 	"\acycle_s\x18\x05 \x01(\x01R\x06cycleS\x12\x18\n" +
 	"\aproblem\x18\x06 \x01(\tR\aproblem\x12\x15\n" +
-	"\x06idle_s\x18\a \x01(\x01R\x05idleS\"\xa5\x01\n" +
+	"\x06idle_s\x18\a \x01(\x01R\x05idleS\"\xc2\x01\n" +
 	"\rOfferResponse\x12\x16\n" +
 	"\x06wanted\x18\x01 \x01(\rR\x06wanted\x12\x1c\n" +
 	"\tconnected\x18\x02 \x03(\tR\tconnected\x12\x12\n" +
@@ -213,7 +221,8 @@ const file_api_factory_proto_rawDesc = "" +
 	"\alargest\x18\x04 \x01(\v2\x10.tess.v1.MachineR\alargest\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\x05 \x01(\bR\n" +
-	"incomplete2@\n" +
+	"incomplete\x12\x1b\n" +
+	"\tlongest_s\x18\x06 \x01(\x01R\blongestS2@\n" +
 	"\x06Demand\x126\n" +
 	"\x05Offer\x12\x15.tess.v1.OfferRequest\x1a\x16.tess.v1.OfferResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 

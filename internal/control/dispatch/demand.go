@@ -21,8 +21,10 @@ const offerCycles = 3
 type factory struct {
 	until    float64
 	problem  string
-	patience float64  // how long its pilots may have cores to spare
-	left     []string // its pilots that have been forgotten since
+	patience float64         // how long its pilots may have cores to spare
+	left     []string        // its pilots that have been forgotten since
+	known    map[string]bool // its pilots that were heard then
+	hosts    [2]string       // of the last two of them that were new
 }
 
 func madeBy(factory, pilot string) bool {
@@ -43,7 +45,9 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		at := r.site(site.GetName())
 		key := at.loan(req.GetFactory())
 		resp := r.pilotStates(at, req.GetFactory())
-		at.factories[req.GetFactory()] = &factory{until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem(), patience: req.GetIdleS()}
+		f := &factory{until: r.now + offerCycles*req.GetCycleS(), problem: req.GetProblem(), patience: req.GetIdleS()}
+		f.noteHosts(at, req.GetFactory())
+		at.factories[req.GetFactory()] = f
 		const unknown = math.MaxInt64 / 2
 		m := machine(req.GetMachine(), site.GetRegion())
 		m.Memory, m.Disk = cmp.Or(m.Memory, unknown), cmp.Or(m.Disk, unknown)
@@ -56,12 +60,29 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 			req.Lendable = 0
 		}
 		r.sched.SetSupply(key, m, int(req.GetLendable()))
+		if f.hosts[0] != "" && f.hosts[0] == f.hosts[1] { // the next is likely to start there too
+			m.Place = place(at.name, f.hosts[0], "")
+		}
 		if !r.storesFull && !at.draining {
 			resp.Wanted = uint32(r.sched.Wanted(key, m, cmp.Or(req.GetTimeS(), unknown)))
 			r.repack(site.GetRegion())
 		}
 		return resp
 	})
+}
+
+// noteHosts carries on from the factory's last offer.
+func (f *factory) noteHosts(s *site, name string) {
+	last := cmp.Or(s.factories[name], &factory{})
+	f.known, f.hosts = map[string]bool{}, last.hosts
+	for _, p := range s.pilots {
+		if madeBy(name, p.name) && p.request != nil {
+			f.known[p.name] = true
+			if !last.known[p.name] {
+				f.hosts = [2]string{f.hosts[1], p.request.GetMachine().GetHost()}
+			}
+		}
+	}
 }
 
 // pilotStates says what has become of a factory's pilots.
@@ -78,6 +99,7 @@ func (r *reconciler) pilotStates(s *site, factory string) *api.OfferResponse {
 			resp.Left = append(resp.Left, p.name)
 		} else {
 			resp.Connected = append(resp.Connected, p.name)
+			resp.LongestS = max(resp.GetLongestS(), p.request.GetTimeLeftS())
 		}
 		resp.Largest = resp.GetLargest().Widened(p.request.GetMachine())
 	}

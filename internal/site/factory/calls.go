@@ -86,7 +86,7 @@ func (f *Factory) start(ctx context.Context, n int) error {
 			failure = cmp.Or(failure, err)
 			for i, name := range c.names {
 				switch {
-				case err != nil && !errors.Is(err, backend.ErrThrottled): // if it turns up after all, it is stopped
+				case err != nil && !errors.Is(err, backend.ErrThrottled) && !errors.Is(err, backend.ErrRefused): // if it turns up after all, it is stopped
 					f.Pilots[name].Doomed = true
 				case err == nil && i < started:
 					f.Pilots[name].DueBy = time.Now().Add(f.backend.Lag())

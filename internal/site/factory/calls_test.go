@@ -43,3 +43,17 @@ func TestAThrottleIsNoFailureAndAStuckPilotIsAProblem(t *testing.T) {
 		t.Errorf("the problem is %q", f.problem())
 	}
 }
+
+type refusing struct{ backend.Local }
+
+func (refusing) Start(context.Context, string) error { return backend.ErrRefused }
+
+func TestARefusedLaunchIsAFailureThatKeepsNoPlaceAndCostsNothing(t *testing.T) {
+	cfg := &Config{Dir: t.TempDir(), Timeout: units.Duration(time.Minute), MaxPilots: new(5), Budget: Budget{Limit: new(100.0), PilotHour: 1}}
+	f := &Factory{policy: policy{cfg: cfg, ledger: &ledger{Pilots: map[string]*entry{}}}, log: slog.New(slog.DiscardHandler), backend: refusing{}}
+	_ = f.start(t.Context(), 5)
+	kept := len(f.Pilots)
+	if f.observe(time.Now().Add(time.Hour), nil); kept != 0 || f.Spent != 0 || f.Failures != 1 {
+		t.Errorf("it kept %d pilots and spent %.2f, with %d failures", kept, f.Spent, f.Failures)
+	}
+}

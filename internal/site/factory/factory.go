@@ -7,7 +7,6 @@ package factory
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,7 +14,6 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
-	"strings"
 	"time"
 
 	"example.org/tess/api"
@@ -35,15 +33,15 @@ type Factory struct {
 	backend backend.Backend
 	demand  api.DemandClient
 
-	saved       []byte       // the ledger as it is on disk
-	listFailure string       // why the last two or more lists failed
-	listsFailed int          // in a row
-	largest     *api.Machine // of the pilots that have joined since the factory started
+	saved       []byte // the ledger as it is on disk
+	listFailure string // why the last two or more lists failed
+	listsFailed int    // in a row
+	seen        experience
 }
 
 // New prepares a factory. It calls nothing and writes nothing.
 func New(ctx context.Context, cfg *Config, log *slog.Logger) (*Factory, error) {
-	f := &Factory{policy: policy{cfg: cfg}, log: log}
+	f := &Factory{policy: policy{cfg: cfg, started: time.Now()}, log: log}
 	dialer, err := dial.New(cfg.invitation.GetCa(), cfg.Proxy)
 	if err != nil {
 		return nil, err
@@ -121,6 +119,7 @@ func (f *Factory) cycle(ctx context.Context) error {
 	answer, offerErr := f.offer(ctx, f.lendable(now), f.problem())
 	if offerErr == nil {
 		f.hear(now, answer, ended)
+		f.seen.learn(answer, f.joins, f.cfg.Cycle.Std())
 	} else {
 		f.excuse(ended)
 	}
@@ -132,37 +131,6 @@ func (f *Factory) cycle(ctx context.Context) error {
 		starts = f.decide(now, int(answer.GetWanted()))
 	}
 	return errors.Join(offerErr, f.stop(ctx, f.stops(now)), f.start(ctx, starts), f.save())
-}
-
-func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api.OfferResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, max(f.cfg.Cycle.Std(), 5*time.Second))
-	defer cancel()
-	p := f.cfg.Pilot
-	answer, err := dial.Retry(ctx, time.Second, f.demand.Offer, &api.OfferRequest{
-		Factory: f.cfg.id(), Machine: f.machine(), TimeS: p.usableTime().Seconds(), Lendable: uint32(lendable),
-		CycleS: f.cfg.Cycle.Std().Seconds(), IdleS: p.Idle.Std().Seconds(), Problem: strings.ToValidUTF8(problem, "?"),
-	})
-	if err != nil {
-		return nil, fmt.Errorf("ask the matchmaker: %w", err)
-	}
-	f.largest = f.largest.Widened(answer.GetLargest())
-	return answer, nil
-}
-
-// machine describes a pilot. What the site's file leaves open is taken from the pilots that have
-// joined: if it stayed open, a job that fits none of them would have pilots started for ever.
-func (f *Factory) machine() *api.Machine {
-	p, seen := f.cfg.Pilot, f.largest.GetTotal()
-	tags := append(api.BuildTags(), f.cfg.tags...)
-	if seen == nil { // until a pilot has shown whether it can isolate its jobs
-		tags = append(tags, api.SoftwareTag)
-	}
-	return &api.Machine{
-		Tags: f.largest.Widened(&api.Machine{Tags: tags}).GetTags(), Reclaimable: p.Reclaimable,
-		Total: &api.Resources{
-			Cores: uint32(p.Cores), MemoryBytes: cmp.Or(int64(p.Memory), seen.GetMemoryBytes()), DiskBytes: cmp.Or(int64(p.Disk), seen.GetDiskBytes()),
-		},
-	}
 }
 
 // keepFailureLog keeps the log of the last pilot that failed, and no other.

@@ -45,13 +45,15 @@ type entry struct {
 	Excused bool      `json:"excused,omitempty"` // the grid was out of reach while it was coming
 
 	// These are fixed when it is asked for, whatever the site's file says later.
-	Cores    int     `json:"cores"`
-	Hourly   float64 `json:"hourly,omitempty"`
-	SetAside float64 `json:"set_aside,omitempty"`
+	Cores    int            `json:"cores"`
+	Hourly   float64        `json:"hourly,omitempty"`
+	SetAside float64        `json:"set_aside,omitempty"`
+	Time     *time.Duration `json:"time,omitempty"` // nil in an older ledger
 
 	listed    []backend.Pilot // more than one if the back end ran it twice
 	connected bool
-	charged   float64 // when it was last taken for ended
+	stuck     time.Time // since
+	charged   float64   // when it was last taken for ended
 }
 
 func loadLedger(dir string) (*ledger, error) {

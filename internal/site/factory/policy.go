@@ -23,13 +23,18 @@ type policy struct {
 	withheld int
 	// wanted is the matchmaker's last answer; nil if there was none.
 	wanted *int
+	// started is when the site's file was read.
+	started time.Time
+	// joins counts the pilots that have joined since.
+	joins int
 }
 
 func (p policy) names() []string { return slices.Sorted(maps.Keys(p.Pilots)) }
 
 // ask enters a pilot that is about to be asked for.
 func (p policy) ask(name string, now, dueBy time.Time) {
-	p.Pilots[name] = &entry{Asked: now, DueBy: dueBy, Cores: p.cfg.Pilot.Cores, Hourly: p.cfg.Budget.PilotHour, SetAside: p.cfg.fullCost()}
+	p.Pilots[name] = &entry{Asked: now, DueBy: dueBy, Cores: p.cfg.Pilot.Cores, Hourly: p.cfg.Budget.PilotHour, SetAside: p.cfg.fullCost(),
+		Time: new(p.cfg.Pilot.Time.Std())}
 }
 
 // observe reconciles the ledger with the back end's list, taken after the time now. It returns the pilots that have ended.
@@ -71,10 +76,11 @@ func (p policy) observe(now time.Time, listed []backend.Pilot) (ended map[string
 
 // hear records which pilots hold a lease, and which have held one. A new one proves that the site works.
 // One that holds a lease counts against the limits, though the ledger has lost it or has just taken it for ended.
-func (p policy) hear(now time.Time, answer *api.OfferResponse, ended map[string]*entry) {
+func (p *policy) hear(now time.Time, answer *api.OfferResponse, ended map[string]*entry) {
 	join := func(e *entry, connected bool) {
 		if !e.Joined {
 			p.Failures, p.Cause, p.NotBefore = 0, "", time.Time{}
+			p.joins++
 		}
 		e.connected, e.Joined = connected, true
 	}
@@ -140,7 +146,7 @@ func (p policy) room(counts func(*entry) bool) int {
 			pilots, cores = pilots+e.copies(), cores+e.copies()*e.Cores
 		}
 	}
-	room := p.cfg.limit() - pilots
+	room := most(p.cfg.MaxPilots) - pilots
 	if p.cfg.MaxCores != nil {
 		room = min(room, int(math.Floor(float64(*p.cfg.MaxCores-cores)/float64(p.cfg.Pilot.Cores))))
 	}
@@ -198,6 +204,7 @@ func (p *policy) decide(now time.Time, wanted int) int {
 	last := p.wanted
 	p.wanted = new(wanted)
 	p.abandon(now)
+	p.replaceStuck(now)
 	p.withdraw(now, wanted)
 	// The pilots that are here take a short burst of work before new ones could join, so demand must
 	// last a cycle. That cannot matter when there is more than the site could take.
@@ -232,6 +239,24 @@ func (p policy) abandon(now time.Time) {
 	}
 }
 
+// replaceStuck dooms the pilots that the back end will not start, which would stand in for ones that it might.
+// One from before the site's file was read may have been asked for wrongly, and goes at once.
+func (p policy) replaceStuck(now time.Time) {
+	for _, e := range p.coming() {
+		switch {
+		case len(e.listed) == 0 || e.listed[0].Stuck == "":
+			e.stuck = time.Time{}
+		case e.Asked.Before(p.started):
+			e.Doomed = true
+		case e.stuck.IsZero():
+			e.stuck = now
+		case now.Sub(e.stuck) > p.cfg.JoinWithin.Std() && !e.listed[0].MayStart:
+			e.Doomed = true
+			p.fail(now, "a pilot cannot start: "+e.listed[0].Stuck)
+		}
+	}
+}
+
 // stops dooms the pilots that are past their time or the limits, and returns all doomed ones that are still listed.
 func (p policy) stops(now time.Time) (stops []backend.Pilot) {
 	names := p.names()
@@ -239,7 +264,8 @@ func (p policy) stops(now time.Time) (stops []backend.Pilot) {
 	staying := func(e *entry) bool { return !e.Doomed && (e.listed != nil || e.connected) }
 	over := p.room(staying) < 0
 	for _, name := range names {
-		e, life := p.Pilots[name], p.cfg.Pilot.Time.Std()
+		e := p.Pilots[name]
+		life := *cmp.Or(e.Time, new(p.cfg.Pilot.Time.Std()))
 		if over && staying(e) && e.listed != nil {
 			e.Doomed = true
 			over = p.room(staying) < 0

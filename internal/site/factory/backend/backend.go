@@ -21,14 +21,18 @@ const (
 
 // Pilot is one of a factory's pilots as its back end sees it.
 type Pilot struct {
-	Name  string
-	ID    string // the back end's own
-	State State
-	Stuck string // why it is pending, if waiting will not change that
+	Name     string
+	ID       string // the back end's own
+	State    State
+	Stuck    string // why it is pending, if waiting will not change that
+	MayStart bool   // all the same, since that reason is not always lasting
 }
 
 // ErrThrottled means that the back end works, but takes no more calls just now. The call did nothing.
 var ErrThrottled = errors.New("calls are being throttled")
+
+// ErrRefused means that the back end has answered that it starts nothing.
+var ErrRefused = errors.New("refused")
 
 // A Batcher starts many pilots in one call.
 type Batcher interface {

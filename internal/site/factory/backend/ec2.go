@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/aws/ratelimit"
 	"github.com/aws/aws-sdk-go-v2/aws/retry"
+	awshttp "github.com/aws/aws-sdk-go-v2/aws/transport/http"
 	"github.com/aws/aws-sdk-go-v2/config"
 	"github.com/aws/aws-sdk-go-v2/service/ec2"
 	"github.com/aws/aws-sdk-go-v2/service/ec2/types"
@@ -123,6 +125,8 @@ func (e *EC2) run(ctx context.Context, name string, n int) (int, error) {
 	out, err := e.client.RunInstances(ctx, in, func(o *ec2.Options) { o.Retryer = tries })
 	if err != nil && tries.inDoubt {
 		return 0, err
+	} else if isRefusal(err) && !isThrottle(err) {
+		return 0, fmt.Errorf("%w: %w", ErrRefused, err)
 	} else if err != nil {
 		return 0, markThrottle(err)
 	}
@@ -137,12 +141,27 @@ type watchedRetryer struct {
 
 // RetryDelay is asked after each try that is followed by another.
 func (w *watchedRetryer) RetryDelay(try int, err error) (time.Duration, error) {
-	w.inDoubt = w.inDoubt || !isThrottle(err)
+	w.inDoubt = w.inDoubt || !isThrottle(err) && !isRefusal(err)
 	return w.Retryer.RetryDelay(try, err)
 }
 
 func isThrottle(err error) bool {
 	return retry.IsErrorThrottles(retry.DefaultThrottles).IsErrorThrottle(err).Bool()
+}
+
+// isRefusal tells EC2's own answers that a request is at fault, or that it has no capacity, from failures that may follow a launch.
+func isRefusal(err error) bool {
+	answer, answered := errors.AsType[interface {
+		error
+		ErrorCode() string
+	}](err)
+	response, _ := errors.AsType[*awshttp.ResponseError](err)
+	if !answered || response == nil {
+		return false
+	}
+	code := answer.ErrorCode()
+	return strings.HasPrefix(code, "Insufficient") ||
+		response.HTTPStatusCode()/100 == 4 && !slices.Contains([]string{"UnknownError", "RequestTimeout", "IdempotentParameterMismatch"}, code)
 }
 
 func markThrottle(err error) error {

@@ -2,6 +2,7 @@ package backend
 
 import (
 	"fmt"
+	"math"
 	"path/filepath"
 	"strconv"
 	"strings"
@@ -29,6 +30,13 @@ type Job struct {
 // Log is the file for a pilot's output.
 func (j Job) Log(name string) string { return filepath.Join(j.Logs, name+".log") }
 
+// timedSetup takes the time of a setup off the pilot's, since the machine's has begun. A setup may set the clock.
+const timedSetup = `read -r tess_began tess_rest </proc/uptime
+%s
+read -r tess_now tess_rest </proc/uptime
+tess_left=$((%d + ${tess_began%%.*} - ${tess_now%%.*}))
+[ "$tess_left" -gt 0 ] || { echo "pilot.setup took all of pilot.time" >&2; exit 1; }`
+
 // script is a shell script that ends by running the pilot after the words of launcher.
 // For a name that ends in batchMark, the preamble must set $member. The token goes to its standard input, so it is in no process list and no file on the worker.
 func (j Job) script(name, preamble, launcher string) string {
@@ -47,11 +55,15 @@ func (j Job) script(name, preamble, launcher string) string {
 	if j.Disk > 0 {
 		words = append(words, "--disk", strconv.FormatInt(j.Disk, 10)+"B")
 	}
-	if j.Time > 0 {
+	setup := strings.TrimSpace(j.Setup)
+	if j.Time > 0 && setup != "" {
+		setup = fmt.Sprintf(timedSetup, setup, int64(math.Ceil(j.Time.Seconds())))
+		start += ` --lifetime "${tess_left}s"`
+	} else if j.Time > 0 {
 		words = append(words, "--lifetime", j.Time.String())
 	}
 	lines := []string{"#!/bin/sh", "set -e"}
-	for _, part := range []string{preamble, strings.TrimSpace(j.Setup)} {
+	for _, part := range []string{preamble, setup} {
 		if part != "" {
 			lines = append(lines, part)
 		}

@@ -1,6 +1,7 @@
 package backend
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -14,11 +15,14 @@ import (
 )
 
 // Local runs pilots on this machine. A pilot's output is a file that was locked
-// before it started, so the lock says that it lives, whoever started it and
-// whatever has become of its process id.
+// before it started, so a free lock says that it has ended, whoever started it and
+// whatever has become of its process id. A helper that its setup left running holds
+// the lock too, so the process is also known by when it began.
 type Local struct{ Job }
 
 func (l Local) pidFile(name string) string { return l.Log(name) + ".pid" }
+
+func (l Local) startFile(name string) string { return l.Log(name) + ".start" }
 
 // Start implements Backend.
 func (l Local) Start(_ context.Context, name string) error {
@@ -43,15 +47,51 @@ func (l Local) Start(_ context.Context, name string) error {
 		return err
 	}
 	go func() { _ = cmd.Wait() }()
+	pid := strconv.Itoa(cmd.Process.Pid)
+	start, err := began(pid)
+	if err != nil {
+		return err
+	}
 	// The shell runs nothing before it has the whole group, so no pilot lacks its file.
-	if err := os.WriteFile(l.pidFile(name), []byte(strconv.Itoa(cmd.Process.Pid)), 0o600); err != nil {
+	if err := errors.Join(os.WriteFile(l.startFile(name), []byte(start), 0o600), os.WriteFile(l.pidFile(name), []byte(pid), 0o600)); err != nil {
 		return err
 	}
 	_, err = feed.WriteString("{\n" + l.script(name, "", "exec") + "} </dev/null\n")
 	return err
 }
 
-func (l Local) alive(name string) (bool, error) {
+// began is a process's start time, or "" if it has ended.
+func began(pid string) (string, error) {
+	stat, err := os.ReadFile("/proc/" + pid + "/stat")
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ESRCH) {
+		return "", err
+	}
+	fields := strings.Fields(string(stat[bytes.LastIndexByte(stat, ')')+1:])) // from the third on
+	if len(fields) < 20 || fields[0] == "Z" {
+		return "", nil
+	}
+	return fields[19], nil
+}
+
+// process returns a pilot's process id, or "" if it has ended.
+func (l Local) process(name string) (string, error) {
+	if held, err := l.locked(name); !held {
+		return "", err
+	}
+	pid, err := os.ReadFile(l.pidFile(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	} else if err != nil {
+		return "", err
+	}
+	start, _ := os.ReadFile(l.startFile(name)) // an older factory wrote none
+	if now, err := began(string(pid)); now == "" || len(start) > 0 && now != string(start) {
+		return "", err
+	}
+	return string(pid), nil
+}
+
+func (l Local) locked(name string) (bool, error) {
 	log, err := os.Open(l.Log(name))
 	if errors.Is(err, fs.ErrNotExist) {
 		return false, nil
@@ -77,26 +117,22 @@ func (l Local) List(context.Context) (pilots []Pilot, err error) {
 		if !ok || !strings.HasPrefix(name, l.Prefix) {
 			continue
 		}
-		alive, err := l.alive(name)
+		pid, err := l.process(name)
 		if err != nil {
 			return nil, err
 		}
-		if !alive {
-			_ = os.Remove(l.pidFile(name))
+		if pid == "" {
+			_, _ = os.Remove(l.startFile(name)), os.Remove(l.pidFile(name))
 			continue
 		}
-		pid, err := os.ReadFile(l.pidFile(name))
-		if err != nil {
-			return nil, err
-		}
-		pilots = append(pilots, Pilot{Name: name, ID: string(pid), State: Running})
+		pilots = append(pilots, Pilot{Name: name, ID: pid, State: Running})
 	}
 	return pilots, nil
 }
 
 // Stop implements Backend.
 func (l Local) Stop(_ context.Context, p Pilot) error {
-	if alive, err := l.alive(p.Name); !alive {
+	if pid, err := l.process(p.Name); pid == "" {
 		return err
 	}
 	pid, err := strconv.Atoi(p.ID)

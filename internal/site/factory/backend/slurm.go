@@ -86,6 +86,7 @@ func (s Slurm) List(ctx context.Context) (pilots []Pilot, err error) {
 			p.State = Running
 		} else if reason := strings.Join(f[3:], " "); lasting(reason) {
 			p.Stuck = "Slurm holds it for the reason " + reason
+			p.MayStart = s.MinTime > 0 && reason == "PartitionTimeLimit" // when backfill shortens it
 		}
 		pilots = append(pilots, p)
 	}

@@ -1,0 +1,123 @@
+package factory
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/dial"
+)
+
+// A factory offers what its pilots have had, or else a job that fits none of them would have pilots started for ever.
+// But they may have met a passing fault, such as a full disk. So when none has joined for a while it also asks about
+// all that the site's file allows, and if there is more work for that, it starts one pilot as a trial.
+const (
+	// trialCycles is that while. It doubles with each trial that shows nothing new, so many times.
+	trialCycles, trialDoublings = 16, 4
+	// remembered is how many pilots in a row must have less, at least, for the most that one had to be forgotten.
+	remembered = 32
+)
+
+// A size is the most that some pilots have had. A zero is unknown.
+type size struct {
+	memory, disk int64
+	seconds      float64
+}
+
+func (s size) widened(o size) size {
+	return size{max(s.memory, o.memory), max(s.disk, o.disk), max(s.seconds, o.seconds)}
+}
+
+// experience is what a factory has learned since it started.
+type experience struct {
+	tags         []string
+	newer, older size
+	joins        int // as the policy last counted them
+	newerSince   int // joins
+	quiet        int // cycles since the last
+	trying       bool
+	trials       int // in a row that showed nothing new
+}
+
+func (x *experience) most() size { return x.newer.widened(x.older) }
+
+// learn takes a cycle's answer, and how many pilots have joined in all.
+func (x *experience) learn(answer *api.OfferResponse, joins int, cycle time.Duration) {
+	largest, before := answer.GetLargest(), x.most()
+	x.tags = slices.Compact(slices.Sorted(slices.Values(slices.Concat(x.tags, largest.GetTags()))))
+	if x.quiet++; joins > x.joins {
+		if x.trying {
+			x.trials++
+		}
+		x.joins, x.quiet, x.trying = joins, 0, false
+	}
+	if largest == nil {
+		return
+	}
+	if joins-x.newerSince >= remembered {
+		x.older, x.newer, x.newerSince = x.newer, size{}, joins
+	}
+	heard := size{memory: largest.GetTotal().GetMemoryBytes(), disk: largest.GetTotal().GetDiskBytes()}
+	if left := answer.GetLongestS(); left > 0 {
+		heard.seconds = left + cycle.Seconds() // for which it may have run already
+	}
+	x.newer = x.newer.widened(heard)
+	if now := x.most(); now.memory/2 > before.memory || now.disk/2 > before.disk || now.seconds/2 > before.seconds {
+		x.trials = 0
+	}
+}
+
+func (x *experience) trialDue() bool {
+	return x.joins == 0 || x.quiet >= trialCycles<<min(x.trials, trialDoublings)
+}
+
+// least ignores a zero, which is unknown.
+func least[T int64 | float64](a, b T) T { return min(cmp.Or(a, b), cmp.Or(b, a)) }
+
+// request describes a pilot that has no more than had.
+func (f *Factory) request(had size, lendable int, problem string) *api.OfferRequest {
+	p := f.cfg.Pilot
+	tags := slices.Concat(api.BuildTags(), f.cfg.tags, f.seen.tags)
+	if len(f.seen.tags) == 0 { // until a pilot has shown whether it can isolate its jobs, and on what processor
+		tags = append(tags, api.SoftwareTag)
+		if !slices.ContainsFunc(tags, func(tag string) bool { return strings.HasPrefix(tag, api.ArchTag) }) {
+			tags = append(tags, api.ArchTag+"amd64", api.ArchTag+"arm64")
+		}
+	}
+	if f.seen.joins == 0 { // those that it has heard are old, and may be of another file
+		had.seconds, had.memory, had.disk = 0, cmp.Or(int64(p.Memory), had.memory), cmp.Or(int64(p.Disk), had.disk)
+	}
+	return &api.OfferRequest{
+		Factory: f.cfg.id(), TimeS: least(p.usableTime().Seconds(), had.seconds), Lendable: uint32(lendable),
+		CycleS: f.cfg.Cycle.Std().Seconds(), IdleS: p.Idle.Std().Seconds(), Problem: strings.ToValidUTF8(problem, "?"),
+		Machine: &api.Machine{
+			Tags: slices.Compact(slices.Sorted(slices.Values(tags))), Reclaimable: p.Reclaimable,
+			Total: &api.Resources{Cores: uint32(p.Cores), MemoryBytes: least(int64(p.Memory), had.memory), DiskBytes: least(int64(p.Disk), had.disk)},
+		},
+	}
+}
+
+// offer tells the matchmaker what the site could lend. The offer for a trial comes last, so that it stands and data is staged for it.
+func (f *Factory) offer(ctx context.Context, lendable int, problem string) (*api.OfferResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, max(f.cfg.Cycle.Std(), 5*time.Second))
+	defer cancel()
+	likely, allowed := f.request(f.seen.most(), lendable, problem), f.request(size{}, lendable, problem)
+	answer, err := dial.Retry(ctx, time.Second, f.demand.Offer, likely)
+	if err != nil {
+		return nil, fmt.Errorf("ask the matchmaker: %w", err)
+	}
+	if answer.GetWanted() > 0 || lendable == 0 || !f.seen.trialDue() || proto.Equal(likely, allowed) {
+		return answer, nil
+	}
+	if trial, err := f.demand.Offer(ctx, allowed); err == nil { // or else in the next cycle
+		trial.Left, trial.Wanted = append(trial.Left, answer.GetLeft()...), min(trial.GetWanted(), 1)
+		f.seen.trying, answer = trial.GetWanted() > 0, trial
+	}
+	return answer, nil
+}

@@ -1,0 +1,70 @@
+package factory
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/syntax/units"
+)
+
+// demand wants every pilot on offer if its jobs would fit one.
+type demand func(*api.OfferRequest) bool
+
+func (fits demand) Offer(_ context.Context, req *api.OfferRequest) (*api.OfferResponse, error) {
+	if fits(req) {
+		return &api.OfferResponse{Wanted: req.GetLendable()}, nil
+	}
+	return &api.OfferResponse{}, nil
+}
+
+func TestAFactoryOffersWhatItsPilotsHaveAndTriesOneNowAndThen(t *testing.T) {
+	const lendable = 10
+	enough := size{memory: 16e9, disk: 100e9, seconds: 11 * 3600}
+	for lack, had := range map[string]size{"memory": {8e9, 100e9, 11 * 3600}, "disk": {16e9, 1e8, 11 * 3600}, "time": {16e9, 100e9, 3600}} {
+		cfg := &Config{Cycle: units.Duration(time.Second), Pilot: PilotConfig{Cores: 4, Memory: 16e9, Time: units.Duration(12 * time.Hour)}}
+		f := &Factory{policy: policy{cfg: cfg}, demand: demand(func(req *api.OfferRequest) bool {
+			total := req.GetMachine().GetTotal()
+			return total.GetMemoryBytes() >= 10e9 && least(total.GetDiskBytes(), 1e9) == 1e9 && req.GetTimeS() >= 5*3600
+		})}
+		run := func(cycles int, had size) (started int) {
+			for range cycles {
+				answer, err := f.offer(t.Context(), lendable, "")
+				if err != nil {
+					t.Fatal(err)
+				}
+				f.seen.learn(answer, f.joins, time.Second)
+				if n := int(answer.GetWanted()); n > 0 {
+					started, f.joins = started+n, f.joins+n
+					largest := &api.Machine{Tags: []string{"t"}, Total: &api.Resources{MemoryBytes: had.memory, DiskBytes: had.disk}}
+					f.seen.learn(&api.OfferResponse{Largest: largest, LongestS: had.seconds}, f.joins, time.Second)
+				}
+			}
+			return started
+		}
+		if n := run(1000, had); n <= lendable || n > lendable+7 {
+			t.Errorf("it started %d pilots that lack %s", n, lack)
+		}
+		if run(trialCycles<<trialDoublings+1, enough); run(1, enough) != lendable {
+			t.Errorf("it does not lend again once its pilots have %s", lack)
+		}
+		if run(100, had); run(10, had) > 0 {
+			t.Errorf("it goes on starting pilots that lack %s again", lack)
+		}
+	}
+}
+
+func TestAFactoryOffersEitherProcessorUntilItKnows(t *testing.T) {
+	const amd, arm = api.ArchTag + "amd64", api.ArchTag + "arm64"
+	for _, c := range []struct {
+		file, seen []string
+		amd        bool
+	}{{nil, nil, true}, {[]string{arm}, nil, false}, {nil, []string{arm}, false}} {
+		f := &Factory{policy: policy{cfg: &Config{tags: c.file}}, seen: experience{tags: c.seen}}
+		if tags := f.request(size{}, 1, "").GetMachine().GetTags(); slices.Contains(tags, amd) != c.amd || !slices.Contains(tags, arm) {
+			t.Errorf("%+v: it offers %q", c, tags)
+		}
+	}
+}
