@@ -87,7 +87,13 @@ func (r *reconciler) open(t *queue.Task) {
 	r.tasks[t.ID] = t
 	r.admitSites(t.ID, t.Needs)
 	r.sched.CloseTask(t.ID)
-	r.sched.OpenTask(r.taskSpec(t))
+	spec := r.taskSpec(t)
+	if v := r.view(t.ID); v != nil {
+		var err error
+		spec.Software, err = v.SoftwareBytes()
+		r.check(err)
+	}
+	r.sched.OpenTask(spec)
 	r.recallRuns(t.ID)
 }
 

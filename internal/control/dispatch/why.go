@@ -75,6 +75,10 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 	if !streams && len(spec.Inputs) > 0 {
 		lessDisk += ", fewer files per job, or --stream"
 	}
+	stored := "inputs"
+	if w.Disk > n.Disk {
+		stored, lessDisk = "inputs and software", lessDisk+", or smaller software"
+	}
 	if r.storesFull {
 		say("the stores are full, so no job starts until an admin frees space")
 	}
@@ -92,7 +96,7 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 		{w.LackTags, lackTags(n.Tags), "check --require and --site"},
 		{w.LackCores, fmt.Sprintf("have too few cores (it needs %d)", n.Cores), "ask for fewer --cores"},
 		{w.LackMemory, "lack memory (it needs " + units.Size(n.Memory).Human() + ")", "ask for less --memory"},
-		{w.LackDisk, "lack disk (it needs " + units.Size(n.Disk).Human() + " with its inputs)", lessDisk},
+		{w.LackDisk, "lack disk (it needs " + units.Size(w.Disk).Human() + " with its " + stored + ")", lessDisk},
 		{w.LackTime, "have too little time left (it needs " + human(w.Time) + ")", "ask for less --time, or let it save with --checkpoint"},
 		{w.OtherUser, "serve another user", "they leave when that user has no more work"},
 		{w.Reclaimable, "may be reclaimed, and it cannot save its progress often enough", "use --checkpoint, --slices or {input}, or name such a site with --site"},

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/control/record"
 )
 
@@ -262,4 +263,19 @@ func (p *Pager) Take() []*Page {
 	pages := p.pages
 	p.pages, p.open, p.size = nil, nil, 0
 	return pages
+}
+
+// SoftwareBytes is the disk that the task's software, image and sent files take on a machine, as far as their senders have said.
+func (v *View) SoftwareBytes() (size int64, err error) {
+	spec := v.Info.GetSpec()
+	sizes := []int64{spec.GetBundle().GetUnpackedBytes(), max(spec.GetImage().GetUnpackedBytes(), spec.GetImage().GetStored().GetSize())}
+	if spec.GetSoftware() != "" {
+		var s *Software
+		s, err = FindSoftware(v.r, spec.GetSoftware())
+		sizes = append(sizes, s.GetInfo().GetBytes())
+	}
+	for _, n := range sizes {
+		size += min(max(n, 0), api.MaxSoftwareBytes)
+	}
+	return size, err
 }

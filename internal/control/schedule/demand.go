@@ -46,7 +46,7 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64) int {
 	for s.fill() && len(s.state.Window) < l.pilots*m.Cores {
 	}
 	s.stager.Greet(s.place)
-	whole := state.Size{Cores: m.Cores, Memory: m.Memory, Disk: m.Disk, Time: life, Life: s.state.Life(l.shape), Tags: l.shape.Bits | state.NarrowBit}
+	whole := state.Size{Cores: m.Cores, Memory: m.Memory, Disk: m.Disk, MachineDisk: m.Disk, Time: life, Life: s.state.Life(l.shape), Tags: l.shape.Bits | state.NarrowBit}
 	var pilots float64
 	counted := map[*state.User]int{}
 	for _, j := range s.state.Window {

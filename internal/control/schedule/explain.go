@@ -12,6 +12,8 @@ type Wait struct {
 	Pilots int // that take work
 	// Each pilot that could never run the job is counted under the first thing it lacks.
 	LackTags, LackCores, LackMemory, LackDisk, LackTime, OtherUser, Reclaimable int
+
+	Disk int64 // that a pilot must lend
 	// Time is what a pilot must have left: the job's limit, or else what it is expected to take.
 	Time float64
 
@@ -58,7 +60,7 @@ func (s *Scheduler) Explain(spec Job) Wait {
 	j := s.find(spec.ID.JobID, func(j *state.Job) bool { return overlaps(j, spec) })
 	w.Capped, w.Draining = t.Owner.Capped, j != nil && j.Reserved != nil
 	n, tags := spec.Needs, state.Class{Tags: spec.Needs.Tags}
-	w.Time = n.Time
+	w.Time, w.Disk = n.Time, t.MachineDisk(n.Disk)
 	if j != nil {
 		w.Time = j.Need.Time
 	}
@@ -71,7 +73,7 @@ func (s *Scheduler) Explain(spec Job) Wait {
 			w.LackCores++
 		case m.Memory < n.Memory:
 			w.LackMemory++
-		case m.Disk < n.Disk:
+		case m.Disk < w.Disk:
 			w.LackDisk++
 		case s.state.TimeLeft(p) < w.Time:
 			w.LackTime++

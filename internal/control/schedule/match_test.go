@@ -183,6 +183,46 @@ func TestAFailedJobGivesOtherMachinesTimeToBeHeard(t *testing.T) {
 	})
 }
 
+func TestAFailedJobWaitsForAMachineThatHasJustLostTouch(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
+		bad := g.join(Machine{Region: "a", Cores: 1})
+		g.RemovePilot(g.join(Machine{Region: "a", Cores: 1}))
+		task := g.submit(Task{User: "u"}, Job{Avoid: []Place{g.state.Pilots[bad].Machine.Place}})
+		g.expect()
+		g.Advance(g.state.Now + 2*lease)
+		g.expect([2]uint64{task, bad})
+	})
+}
+
+func TestAFailedJobWaitsForAMachineWhoseCacheHasYetToBeHeard(t *testing.T) {
+	for _, heard := range []bool{true, false} {
+		g := newRig(t, Config{Links: links()})
+		g.hold("a", 1)
+		want, good := g.join(Machine{Region: "a", Cores: 8}), g.join(Machine{Region: "b", Cores: 1})
+		failed := reading(1)
+		failed.Avoid = []Place{g.state.Pilots[want].Machine.Place}
+		task := g.submit(Task{User: "u"}, failed)
+		g.expect()
+		if heard {
+			g.hold("b", 1)
+			want = good
+		} else {
+			g.Advance(g.state.Now + 10*lease)
+		}
+		g.expect([2]uint64{task, want})
+	}
+}
+
+func TestAJobRunsOnlyWhereItsSoftwareFitsButSharesThat(t *testing.T) {
+	eachPolicy(t, func(t *testing.T, g *rig) {
+		g.join(Machine{Region: "a", Cores: 2, Disk: 4 * gib})
+		task := g.submit(Task{User: "u", Software: 10 * gib}, many(2, Job{Needs: Needs{Disk: gib}})...)
+		g.expect()
+		large := g.join(Machine{Region: "a", Cores: 2, Disk: 12 * gib})
+		g.expect([2]uint64{task, large}, [2]uint64{task, large})
+	})
+}
+
 func TestAFailedJobDoesNotWaitForMachinesThatDoNotFitIt(t *testing.T) {
 	eachPolicy(t, func(t *testing.T, g *rig) {
 		only := g.join(Machine{Region: "a", Cores: 1, Disk: 10 * gib})

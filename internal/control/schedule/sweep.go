@@ -111,12 +111,13 @@ func (s *Scheduler) reviewJob(j *state.Job) {
 		j.Weigh(1)
 		j.SetHome(home)
 	}
-	if j.AvoidsUntil > 0 && s.state.Now >= j.AvoidsUntil {
-		j.AvoidsUntil = 0
-		j.Unpost() // so that the pilots which passed it over look again
-	}
 	s.stager.ReviewJob(j)
 	s.place(j)
+	for i, sp := range j.Spots {
+		if sp.Lane != nil && len(j.Avoid) > 0 { // it may have stopped waiting for another machine
+			s.state.Regions[i].Stir()
+		}
+	}
 }
 
 // place brings what j needs up to date, and posts it.

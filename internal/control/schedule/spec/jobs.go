@@ -22,7 +22,12 @@ type Task struct {
 	Streams     bool   // its jobs read only what they ask for
 	Saving      Saving // of those of its jobs that save
 	Submitted   float64
+	Software    int64 // the bytes that its jobs on one machine share: software, an image and sent files
 }
+
+// MachineDisk is the least disk that a pilot must lend in all to run a job of t that needs so much.
+// Software is kept beside what is lent, for which a pilot leaves a fifth of its disk.
+func (t Task) MachineDisk(job int64) int64 { return max(job, (job+t.Software)/5*4) }
 
 // Job is a job that waits for its next attempt.
 type Job struct {

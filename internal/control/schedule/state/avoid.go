@@ -28,8 +28,26 @@ func (j *Job) novelty(at spec.Place) Novelty {
 	return otherHost
 }
 
-// avoidLeases bounds the wait for another machine, which may be kept busy or never get the job's inputs.
-const avoidLeases = 240
+const (
+	// avoidLeases bounds the wait for another machine, which may be kept busy or never get the job's inputs.
+	avoidLeases = 240
+	// cachelessLeases bounds it for one whose region has no cache that is heard, as while that starts.
+	cachelessLeases = 10
+	// awayLeases is how long a pilot that has stopped taking work still counts, since it may only have lost touch. The last mostAway do.
+	awayLeases = 2
+	mostAway   = 64
+)
+
+// away is a pilot that stopped taking work at some time.
+type away struct {
+	*Pilot
+	since float64
+}
+
+// NoteAway records that p has stopped taking work.
+func (s *Grid) NoteAway(p *Pilot) {
+	s.away = append(s.away[max(len(s.away)-mostAway+1, 0):], away{p, s.Now})
+}
 
 // Newest returns the most novelty that a waiting job can find in r, or in any region if r is nil.
 func (s *Grid) Newest(j *Job, r *Region) Novelty {
@@ -52,8 +70,18 @@ func (s *Grid) newest(j *Job, r *Region, life float32) Novelty {
 	}
 	most, need := noPilot, j.Need
 	need.Life = life
+	open := func(in *Region) bool {
+		return (r == nil || in == r) && (len(in.Caches) > 0 || j.Spots[in.Index].Lane != nil || s.Now-j.Entered < cachelessLeases*s.Config.Lease)
+	}
+	fits := func(p *Pilot) bool { return need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) }
+	for _, p := range s.away {
+		if s.Now-p.since < awayLeases*s.Config.Lease &&
+			open(p.Shape.Region) && j.novelty(p.Machine.Place) == otherHost && j.Class.Fits(p.Shape) && fits(p.Pilot) {
+			return otherHost
+		}
+	}
 	for _, sh := range j.Class.Shapes {
-		if in := sh.Region; r != nil && in != r || len(in.Caches) == 0 && j.Spots[in.Index].Lane == nil {
+		if !open(sh.Region) {
 			continue
 		}
 		hoped := sameHost
@@ -67,7 +95,7 @@ func (s *Grid) newest(j *Job, r *Region, life float32) Novelty {
 			if most >= hoped {
 				break
 			}
-			if need.Fits(s.Vacant(p)) && (p.Only == nil || p.Only == j.Task.Owner) {
+			if fits(p) {
 				most = max(most, j.novelty(p.Machine.Place))
 			}
 		}

@@ -11,6 +11,7 @@ import (
 type Size struct {
 	Cores        int
 	Memory, Disk int64
+	MachineDisk  int64 // that the pilot lends in all
 	Time         float64
 	Life         float32 // the mean time until the machine is reclaimed
 	Tags         uint64  // a Bloom filter, good for ruling out; the class has the tags themselves
@@ -24,18 +25,21 @@ const PiecesTag = "\x01pieces"
 
 // nothing returns the size that fits no offer, which is the identity of least.
 func nothing() Size {
-	return Size{math.MaxInt, math.MaxInt64, math.MaxInt64, Never, math.MaxFloat32, math.MaxUint64}
+	return Size{math.MaxInt, math.MaxInt64, math.MaxInt64, math.MaxInt64, Never, math.MaxFloat32, math.MaxUint64}
 }
 
 // Fits reports whether an offer covers n.
 func (n Size) Fits(offer Size) bool {
-	return n.Cores <= offer.Cores && n.Memory <= offer.Memory && n.Disk <= offer.Disk &&
+	return n.Cores <= offer.Cores && n.Memory <= offer.Memory && n.Disk <= offer.Disk && n.MachineDisk <= offer.MachineDisk &&
 		n.Time <= offer.Time && n.Life <= offer.Life && n.Tags&^offer.Tags == 0
 }
 
 // Least returns a size that fits every offer that n or m fits.
 func (n Size) Least(m Size) Size {
-	return Size{min(n.Cores, m.Cores), min(n.Memory, m.Memory), min(n.Disk, m.Disk), min(n.Time, m.Time), min(n.Life, m.Life), n.Tags & m.Tags}
+	return Size{
+		min(n.Cores, m.Cores), min(n.Memory, m.Memory), min(n.Disk, m.Disk), min(n.MachineDisk, m.MachineDisk),
+		min(n.Time, m.Time), min(n.Life, m.Life), n.Tags & m.Tags,
+	}
 }
 
 func tagBits(tags []string) (bits uint64) {

@@ -34,6 +34,7 @@ type Grid struct {
 	outside int      // jobs in those feeds
 
 	Pilots  map[uint64]*Pilot
+	away    []away // oldest first
 	Sites   map[string]*forecast.Reclaims
 	Running []*Run  // that have their cores, on pilots that take work
 	memory  float64 // of pilots that take work

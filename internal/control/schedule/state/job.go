@@ -58,7 +58,7 @@ type Job struct {
 	Earlier     int32 // attempts, and
 	Preempted   int32 // those of them that were stopped on purpose
 	Avoid       []spec.Place
-	AvoidsUntil float64 // see spec.Job; 0 once that has passed
+	AvoidsUntil float64
 	Resume      *Region // where its checkpoint or its parts are
 	Homing      bool    // only that region may take it yet
 

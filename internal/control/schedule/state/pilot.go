@@ -66,7 +66,7 @@ func (s *Grid) Refresh(p *Pilot) {
 
 // Vacant is what p would have free if it ran nothing.
 func (s *Grid) Vacant(p *Pilot) Size {
-	return Size{p.Machine.Cores, p.Machine.Memory, p.Machine.Disk, s.TimeLeft(p), s.Life(p.Shape), p.Free.Tags}
+	return Size{p.Machine.Cores, p.Machine.Memory, p.Machine.Disk, p.Machine.Disk, s.TimeLeft(p), s.Life(p.Shape), p.Free.Tags}
 }
 
 // TimeLeft is how long p has until its allocation ends.

@@ -205,7 +205,7 @@ func (s *Grid) FitsSteady(j *Job, r *Region) bool {
 	return slices.ContainsFunc(j.Class.Shapes, func(sh *Shape) bool {
 		in := sh.Region
 		switch {
-		case sh.Site != nil, r != nil && in != r, j.Need.Disk > sh.Disk, j.Need.Time > 0 && j.Need.Time > sh.Deadline-s.Now:
+		case sh.Site != nil, r != nil && in != r, j.Need.MachineDisk > sh.Disk, j.Need.Time > 0 && j.Need.Time > sh.Deadline-s.Now:
 			return false
 		case len(in.Caches) == 0 && j.Bytes > 0 && s.Planned(): // its inputs cannot get there
 			return false
@@ -223,7 +223,7 @@ func (s *Grid) FitsSteady(j *Job, r *Region) bool {
 
 func (c *reach) fits(j *Job, r *Region, now float64) bool {
 	most := &c.most[r.Index]
-	return !j.Spots[r.Index].Avoided && j.Need.Disk <= most.Disk && (j.Need.Time == 0 || j.Need.Time <= most.Deadline-now)
+	return !j.Spots[r.Index].Avoided && j.Need.MachineDisk <= most.Disk && (j.Need.Time == 0 || j.Need.Time <= most.Deadline-now)
 }
 
 // free counts so many more of the shape's cores as running nothing.
