@@ -100,7 +100,7 @@ func (f *Finder) Find(jobs []*api.JobSpec) (Inputs, error) {
 			}
 		}
 	}
-	origins, err := f.noteOrigins()
+	origins, err := f.noteOrigins(jobs)
 	return Inputs{Listed: f.found, Origins: origins}, err
 }
 

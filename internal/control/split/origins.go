@@ -13,9 +13,9 @@ import (
 const severalDatasets = ","
 
 // noteOrigins gives each file that has been found the variants in which it lies: in the datasets that the task names if there
-// are any, and else in the one that it was taken from. That holds only if every file was taken from one, or a side file would
-// give its dataset to jobs over the archive.
-func (f *Finder) noteOrigins() (map[uint64][]*catalog.Variant, error) {
+// are any, and else in the one that it was taken from. That holds only if each job took all its files from one, or a side file would
+// give its dataset to jobs over other data.
+func (f *Finder) noteOrigins(jobs []*api.JobSpec) (map[uint64][]*catalog.Variant, error) {
 	origins, groups := map[uint64][]*catalog.Variant{}, [][]*catalog.Header{f.Named}
 	if len(f.Named) == 0 {
 		groups = slices.Collect(slices.Chunk(f.Sources, 1))
@@ -44,13 +44,17 @@ func (f *Finder) noteOrigins() (map[uint64][]*catalog.Variant, error) {
 			}
 		}
 	}
-	for _, found := range f.found {
-		if len(f.Named) == 0 && len(origins[found.File]) == 0 {
-			clear(origins)
-			break
-		}
+	if len(f.Named) == 0 && slices.ContainsFunc(jobs, f.isMixed) {
+		clear(origins)
 	}
 	return origins, nil
+}
+
+// isMixed reports whether a job has inputs, and none of the datasets that files were taken from has them all.
+func (f *Finder) isMixed(job *api.JobSpec) bool {
+	return len(job.GetInputs()) > 0 && !slices.ContainsFunc(f.Sources, func(h *catalog.Header) bool {
+		return !slices.ContainsFunc(job.GetInputs(), func(input string) bool { return !f.held[h.GetId()][f.found[input].File] })
+	})
 }
 
 // variantOf gives a listed job the one dataset that has all its inputs, or else the names of all that have any,

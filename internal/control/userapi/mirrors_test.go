@@ -43,3 +43,17 @@ func TestListedJobsOverTheArchive(t *testing.T) {
 		}
 	})
 }
+
+func TestListedJobsOverUploadsHaveADatasetOnlyIfAllDo(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	for dataset, name := range map[string]string{"data": "a", "mc": "b", "calib": "sf"} {
+		g.Write(g.Work, name, []byte(name))
+		g.Run("dataset", "upload", dataset, name)
+	}
+	g.Write(g.Work, "t.yaml", []byte("command: echo {dataset}\njobs: [{inputs: b}]"))
+	g.prints(g.Run("submit", "--file", "t.yaml"), "mc")
+	g.Write(g.Work, "t.yaml", []byte("command: sh -c 'cat {inputs} >o'\noutput: o\njobs: [{inputs: a}, {inputs: [b, sf]}]"))
+	merge := g.Run("merge", g.Run("submit", "--file", "t.yaml"), "--output", "o", "--", "sh", "-c", "cat {parts} | tee {output}")
+	g.prints(merge, "absf")
+}
