@@ -80,14 +80,18 @@ func filesOfJobs(r pebble.Reader, h *catalog.Header, jobs []uint32) (files uint6
 	return files, err
 }
 
-// removedJobs lists in order the jobs of a task whose outputs have been removed.
+// removedJobs lists in order the jobs of a task whose outputs have been removed where they count: a retry may have made new ones.
 func removedJobs(chain queue.Chain) (jobs []uint32, err error) {
 	for _, v := range chain {
 		err = errors.Join(err, v.Histories(func(job uint32, h *queue.History) error {
-			if h.GetRemoved() {
+			if !h.GetRemoved() {
+				return nil
+			}
+			counts, _, err := chain.Find(job)
+			if counts == v {
 				jobs = append(jobs, job)
 			}
-			return nil
+			return err
 		}))
 	}
 	slices.Sort(jobs)

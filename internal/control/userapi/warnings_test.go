@@ -1,0 +1,31 @@
+package userapi_test
+
+import (
+	"strings"
+	"testing"
+
+	"example.org/tess/api"
+)
+
+func TestARemovalThatARetryMadeGoodSpoilsNoDataset(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	task := g.Run("submit", "--output", "out", "--", "cp", "fix", "out")
+	g.refuses("failed", "wait", task)
+	g.Run("rm", task+".0")
+	g.Write(g.Work, "fix", []byte("x"))
+	g.Run("retry", task, "--send", "fix")
+	g.Run("wait", task)
+	dataset := g.add("--from-task", task)
+	warned := func() bool {
+		out, said, _ := g.Try("dataset", "show", dataset)
+		return strings.Contains(out+said, "removed")
+	}
+	if warned() {
+		t.Error("a whole dataset is said to have lost files")
+	}
+	g.Run("rm", "--force", task+".0")
+	if !warned() {
+		t.Error("a dataset that has lost its file is not said to")
+	}
+}
