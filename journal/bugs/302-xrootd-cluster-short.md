@@ -12,4 +12,6 @@
 
 **Cost.** Three xroot requests for each folder and server, and a stat on each data server for a named file; not measured. Adding a folder now needs the xroot port of a single server too.
 
-**Still open.** A server that was dropped before the origin first listed or hashed anything, or before it lost its disk, is unknown to it.
+**Second fix.** The origin asks for the data servers when it starts and once a lease, and no longer only when it lists. `archive.TestRealXRootDServersAreRememberedBeforeAnyListing` shows it. It costs one `OPTIONS` request, and a few xroot requests a lease.
+
+**Still open.** A server that the manager dropped before the origin first started, or lost its disk. No fix is possible from the cluster's answers: a manager that has dropped one of two servers answers as one that only ever had the other. Refusing every cluster until an operator confirms its servers would stop each sound one at the upgrade. The operator can write the server into `data-servers`.

@@ -10,6 +10,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/prometheus/client_golang/prometheus"
@@ -57,7 +58,10 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	path, listing := api.NewArchiveHandler(s, connect.WithReadMaxBytes(64<<20))
 	n.Handle(path, listing, auth.Data, api.Role_ROLE_MATCHMAKER)
 	n.SetStatus(func() *api.NodeStatus { return &api.NodeStatus{Problems: s.trees.trouble.problems()} })
-	return n.Serve(ctx, s.followEgressCap, func(running context.Context) error {
+	keepRoster := func(ctx context.Context) error {
+		return archive.KeepRoster(ctx, s.archive, func() time.Duration { return n.Directory().Lease() })
+	}
+	return n.Serve(ctx, s.followEgressCap, keepRoster, func(running context.Context) error {
 		<-running.Done()
 		cancel() // hashing outlives the request that began it, but not the server
 		return nil
