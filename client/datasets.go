@@ -22,13 +22,19 @@ const (
 )
 
 // AddDataset registers files and folders of the archive where they lie. The origins list them.
+// An empty folder among them is refused, since it may be a disk that is not mounted.
 func (c *Client) AddDataset(ctx context.Context, name string, paths ...string) (*api.Dataset, error) {
+	return c.AddPaths(ctx, name, paths, false)
+}
+
+// AddPaths is AddDataset, and with skipEmpty takes the empty folders below the paths for unused ones.
+func (c *Client) AddPaths(ctx context.Context, name string, paths []string, skipEmpty bool) (*api.Dataset, error) {
 	if len(paths) <= filesPerRequest {
-		return c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, Paths: paths, Key: NewKey()})
+		return c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{Name: name, Paths: paths, Key: NewKey(), SkipEmptyFolders: skipEmpty})
 	}
 	var files []*api.File
 	for part := range slices.Chunk(paths, filesPerRequest) {
-		listed, err := c.Datasets.ListArchive(ctx, &api.ListArchiveRequest{Paths: part})
+		listed, err := c.Datasets.ListArchive(ctx, &api.ListArchiveRequest{Paths: part, SkipEmptyFolders: skipEmpty})
 		if err != nil {
 			return nil, err
 		}
@@ -38,11 +44,15 @@ func (c *Client) AddDataset(ctx context.Context, name string, paths ...string) (
 }
 
 // AddFiles registers any number of files whose path and size, and perhaps adler32 and origins, are
-// known. No origin need be up; each checks a file when it first reads it.
+// known. No origin need be up; each checks a file when it first reads it. A file that several of the paths lead to is taken once.
 func (c *Client) AddFiles(ctx context.Context, name string, files []*api.File) (*api.Dataset, error) {
 	files = slices.Clone(files)
 	slices.SortFunc(files, func(a, b *api.File) int { return strings.Compare(a.GetPath(), b.GetPath()) })
 	files = slices.CompactFunc(files, func(a, b *api.File) bool { return a.GetPath() == b.GetPath() && proto.Equal(a, b) }) // a file and its folder may both be named
+	files, err := c.withoutAliases(ctx, files)
+	if err != nil {
+		return nil, err
+	}
 	for key, offset := NewKey(), 0; ; offset += filesPerRequest {
 		end := min(offset+filesPerRequest, len(files))
 		dataset, err := c.Datasets.AddDataset(ctx, &api.AddDatasetRequest{

@@ -90,7 +90,7 @@ func allowance(request proto.Message, size int) (poll, work time.Duration) {
 		poll = api.Duration(r.GetWaitS())
 	}
 	if r, ok := request.(interface{ GetPaths() []string }); ok && len(r.GetPaths()) > 0 {
-		work = time.Minute // the origins list folders
+		work = 24 * time.Hour // the origins list folders, and the leader gives up on one that makes no progress
 	}
 	const slowLink = 250_000 // bytes a second
 	return poll, work + time.Duration(size)*time.Second/slowLink

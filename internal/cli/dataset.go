@@ -31,13 +31,14 @@ and may be patterns such as 'run2026/*/muon*.root', in quotes, where ** is any d
 Prints NAME@VERSION: adding a name again makes NAME@2, and a bare NAME means the newest.
 
 --from reads a list with one path to a line, or with the tab-separated columns PATH SIZE [ADLER32], or a Rucio
-replica dump. No data is read, and a list with sizes is taken on trust until each file is first needed.`,
+replica dump. A list with sizes is taken on trust until each file is first needed.`,
 		Args: wantArgs(1, -1),
 	}
 	asJSON := jsonFlag(cmd)
 	from := cmd.Flags().String("from", "", "take the files from a list or a Rucio replica dump in `FILE`; - is standard input")
 	task := cmd.Flags().Uint64("from-task", 0, "take the outputs of this complete `TASK`")
 	glob := cmd.Flags().String("glob", "", "with --from-task, only the outputs that match `GLOB` (default all but stdout and stderr)")
+	skipEmpty := cmd.Flags().Bool("skip-empty-folders", false, "take the empty folders below the paths for unused ones, and not for disks that are not mounted")
 	_ = cmd.RegisterFlagCompletionFunc("from-task", completeTasks)
 	cmd.PreRunE = func(_ *cobra.Command, args []string) error {
 		sources := slices.DeleteFunc([]bool{len(args) > 1, *from != "", *task != 0}, func(given bool) bool { return !given })
@@ -55,15 +56,15 @@ replica dump. No data is read, and a list with sizes is taken on trust until eac
 		case *task != 0:
 			dataset, err = c.AddOutputs(cmd.Context(), args[0], *task, *glob)
 		case *from != "":
-			dataset, err = addFromList(cmd, c, args[0], *from)
+			dataset, err = addFromList(cmd, c, args[0], *from, *skipEmpty)
 		default:
-			dataset, err = c.AddDataset(cmd.Context(), args[0], args[1:]...)
+			dataset, err = c.AddPaths(cmd.Context(), args[0], args[1:], *skipEmpty)
 		}
 		return announceDataset(cmd, dataset, err, *asJSON)
 	})
 }
 
-func addFromList(cmd *cobra.Command, c *client.Client, name, path string) (*api.Dataset, error) {
+func addFromList(cmd *cobra.Command, c *client.Client, name, path string, skipEmpty bool) (*api.Dataset, error) {
 	r := cmd.InOrStdin()
 	if path != "-" {
 		f, err := os.Open(path)
@@ -81,7 +82,7 @@ func addFromList(cmd *cobra.Command, c *client.Client, name, path string) (*api.
 		note(cmd, "Left out %s that the dump does not mark as available.", counted(list.Unavailable, "replica"))
 	}
 	if len(list.Paths) > 0 {
-		return c.AddDataset(cmd.Context(), name, list.Paths...)
+		return c.AddPaths(cmd.Context(), name, list.Paths, skipEmpty)
 	}
 	return c.AddFiles(cmd.Context(), name, list.Files)
 }

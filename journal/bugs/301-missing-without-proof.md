@@ -12,4 +12,6 @@
 
 **Cost.** One listing of the parent for a missing name, shared for a second. A job whose file was the last of its folder waits until `max_wait`. Folders and patterns are refused while one origin is plain HTTP. `ListResponse` has new fields.
 
-**Still open.** An empty mount below the named folder, in which tess has never seen a file, gives the same answers as an unused folder, so no listing can tell them apart. Nor can one see the names that Apache or nginx hide.
+**Second fix.** An empty mount below the named folder gives the same answers as an unused folder, so only the user can tell. `dataset add` now refuses any empty folder that its paths or patterns reach, until `--skip-empty-folders` is given. The same test shows it. It costs one more try wherever an archive has unused folders, and two new request fields.
+
+**Still open.** A folder that is empty on one XRootD data server and has entries on another. `xrdfs rm` leaves exactly that on a sound cluster, and refusing it was tried: it made such folders impossible to add (1103). Names that Apache or nginx hide are in no answer that those servers give.

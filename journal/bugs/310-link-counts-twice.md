@@ -12,4 +12,6 @@
 
 **Cost.** Nine bytes for each listed file. Hard links count once too.
 
-**Still open.** A list with sizes is the user's word, and servers other than XRootD tell no inodes. More than 20,000 named paths are compared 20,000 at a time.
+**Second fix.** A list with sizes was never looked at, and named paths were compared 20,000 at a time. The client now has the origins look up all the files that share a size, with the new call `FindAliases`, and drops the aliases. `userapi.TestAListNamesEachFileOnce` shows it. It costs a look-up for each such file, and 10 s if an origin is silent.
+
+**Still open.** Links at an origin that does not answer, since a list needs none to be up; and links of another name among over 20,000 files of one size. A server that tells no inodes answers for a link as it does for a copy with the same date, so nothing can tell the two apart.

@@ -64,6 +64,10 @@ func registerProven(tx *record.Txn, claimant string, files []*api.File) []uint64
 		case AddOrigins(entry, f):
 			tx.Put(fileKey(entry.GetId()), entry)
 		}
+		if len(entry.GetHash()) == 0 && entry.Adler32 == nil && v.agreed() && len(api.StampedBy(v.stamps)) > 1 {
+			entry.Hash = v.hash
+			tx.Put(fileKey(entry.GetId()), entry)
+		}
 		if s.GetClaimant() != claimant {
 			s.Claimant = ""
 		}
@@ -181,20 +185,52 @@ func (s *Registration) note(v sighting, read bool) {
 // Doubtful reports whether a file of the archive may be one that has been read, and its stamps do not settle it,
 // or whether a mirror seems to lag: a stamp also changes with a file's mode or disk.
 func Doubtful(r pebble.Reader, f *api.File, claimant string) (bool, error) {
+	_, doubt, lags, err := foresee(r, f, claimant)
+	return doubt || lags, err
+}
+
+// foresee returns the entry that a listed file would share, if any.
+func foresee(r pebble.Reader, f *api.File, claimant string) (shared *api.File, doubt, lags bool, _ error) {
 	place := &Place{}
 	if found, err := record.Get(r, placeKey(f), place); !found {
-		return false, err
+		return nil, false, false, err
 	}
 	floor, failure := VersionFloor(r)
 	v := place.sight(f, floor, claimant)
-	_, _, doubt := place.find(v, func(id uint64) *api.File {
+	_, shared, doubt = place.find(v, func(id uint64) *api.File {
 		entry, err := File(r, id)
 		if err != nil {
 			failure = err
 		}
 		return entry
 	})
-	return doubt || len(v.lagging) > 0, failure
+	return shared, doubt, len(v.lagging) > 0, failure
+}
+
+// Unread reports whether a listed file would have an entry with neither hash nor adler32.
+func Unread(r pebble.Reader, f *api.File, claimant string) (bool, error) {
+	entry, _, _, err := foresee(r, f, claimant)
+	return f.Adler32 == nil && len(entry.GetHash()) == 0, err
+}
+
+// Witnesses says whose copies may prove another's wrong, before a file gets its hash: those of the origins that have been
+// seen with its path. With any, a list has put the entry in place of one that was read, and every origin may have the newer version.
+func Witnesses(r pebble.Reader, entry *api.File) (seen []string, anyOrigin bool, err error) {
+	place := &Place{}
+	if _, err := record.Get(r, placeKey(entry), place); err != nil {
+		return nil, false, err
+	}
+	var unseen, replaces bool
+	for _, s := range place.GetRegistrations() {
+		seen = slices.Concat(seen, api.StampedBy(s.GetStamps()), api.StampedBy(s.GetUncompared()))
+		other, err := File(r, s.GetFile())
+		if err != nil {
+			return nil, false, err
+		}
+		unseen = unseen || s.GetFile() == entry.GetId() && len(s.GetStamps()) == 0
+		replaces = replaces || other.GetSize() == entry.GetSize() && len(other.GetHash()) > 0
+	}
+	return seen, unseen && replaces, nil
 }
 
 // Lags reports whether an origin's copy is one that an entry was made to replace, and is not known to have the same bytes.

@@ -54,6 +54,7 @@ type admission struct {
 	work     *semaphore.Weighted
 	huge     *semaphore.Weighted
 	large    *semaphore.Weighted
+	listing  *semaphore.Weighted // as large, for long listings, which go at an archive's pace
 	browsing *semaphore.Weighted
 
 	mu      sync.Mutex
@@ -77,7 +78,7 @@ func newApplicant(name string) *applicant {
 
 func newAdmission() *admission {
 	return &admission{
-		work: semaphore.NewWeighted(workBudget), huge: semaphore.NewWeighted(1), large: semaphore.NewWeighted(largeAtOnce),
+		work: semaphore.NewWeighted(workBudget), huge: semaphore.NewWeighted(1), large: semaphore.NewWeighted(largeAtOnce), listing: semaphore.NewWeighted(largeAtOnce),
 		browsing: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 2))), reading: map[*body]bool{}, users: map[string]*applicant{},
 	}
 }
@@ -177,6 +178,10 @@ func (w answerWriter) Flush() { _ = http.NewResponseController(w.ResponseWriter)
 
 // enterLarge waits for a turn to use much memory.
 func (g *admission) enterLarge(ctx context.Context) (leave func(), err error) {
+	return g.takeTurn(ctx, g.large)
+}
+
+func (g *admission) takeTurn(ctx context.Context, turns *semaphore.Weighted) (leave func(), err error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*gatePatience)
 	defer cancel()
 	g.mu.Lock()
@@ -185,11 +190,11 @@ func (g *admission) enterLarge(ctx context.Context) (leave func(), err error) {
 	if v.large.Acquire(ctx, 1) != nil {
 		return nil, busy()
 	}
-	if g.large.Acquire(ctx, 1) != nil {
+	if turns.Acquire(ctx, 1) != nil {
 		v.large.Release(1)
 		return nil, busy()
 	}
-	return func() { g.large.Release(1); v.large.Release(1) }, nil
+	return func() { turns.Release(1); v.large.Release(1) }, nil
 }
 
 func (svc *Service) admit(h http.Handler) http.Handler {

@@ -47,23 +47,24 @@ func (svc *Service) FindAliases(ctx context.Context, req *api.FindAliasesRequest
 }
 
 // lookUp asks every origin for the files of some names, and calls told with each part of an answer, one at a time.
-// It does without an origin that fails, or that finishes no part for proofPatience.
+// It does without an origin that fails, or that makes no progress for proofPatience. It holds no more than the names do, so it needs no turn.
 func (svc *Service) lookUp(ctx context.Context, paths []string, told func(origin string, l originListing)) {
+	const partsAtOnce = 4 // an origin looks for several names of each at a time
+	ls := &lister{Service: svc, silence: proofPatience}
 	var mu sync.Mutex
 	var all sync.WaitGroup
 	for _, origin := range svc.Directory().Servers(api.Role_ROLE_ORIGIN, "") {
 		all.Go(func() {
-			ctx, cancel := context.WithCancelCause(ctx)
-			defer cancel(nil)
-			watchdog := liveness.Watch(cancel, liveness.Limit{After: proofPatience, Err: liveness.ErrSilent})
-			defer watchdog.Stop()
+			ctx, cancel := context.WithCancel(ctx)
+			defer cancel()
 			var turns errgroup.Group
-			turns.SetLimit(proofTurns)
+			turns.SetLimit(partsAtOnce)
 			for run := range slices.Chunk(paths, proofRun) {
 				turns.Go(func() error {
-					l, err := svc.listOrigin(ctx, origin, run, func(path string) bool { return slices.Contains(run, path) })
-					if err == nil {
-						watchdog.Heard()
+					asked := func(path string) bool { return slices.Contains(run, path) }
+					l, err := ls.listOrigin(ctx, origin, run, asked, func(context.Context, int) error { return nil })
+					if errors.Is(err, liveness.ErrSilent) {
+						cancel()
 					}
 					mu.Lock()
 					defer mu.Unlock()

@@ -2,6 +2,7 @@ package userapi
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"path"
 	"slices"
@@ -18,27 +19,24 @@ import (
 
 // ListArchive implements api.DatasetsHandler.
 func (svc *Service) ListArchive(ctx context.Context, req *api.ListArchiveRequest) (*api.ListArchiveResponse, error) {
-	leave, err := svc.admission.enterLarge(ctx)
-	if err != nil {
-		return nil, err
-	}
-	defer leave()
-	files, err := svc.listArchive(ctx, req.GetPaths())
+	ls := svc.newLister(req.GetSkipEmptyFolders())
+	defer ls.close()
+	files, err := ls.listArchive(ctx, req.GetPaths())
 	return &api.ListArchiveResponse{Files: files}, err
 }
 
 // listArchive asks every origin, and fails if one does not answer: a dataset must not silently lack its files.
-func (svc *Service) listArchive(ctx context.Context, paths []string) (files []*api.File, err error) {
+func (ls *lister) listArchive(ctx context.Context, paths []string) (files []*api.File, err error) {
 	for i, path := range paths {
 		if paths[i], err = split.CleanPath(path); err != nil {
 			return nil, err
 		}
 	}
-	origins := svc.Directory().Servers(api.Role_ROLE_ORIGIN, "")
+	origins := ls.Directory().Servers(api.Role_ROLE_ORIGIN, "")
 	if len(origins) == 0 {
 		return nil, record.Refuse(record.ErrTooEarly, "the grid has no origin, and so no archive")
 	}
-	listed, patterns, err := svc.listNamed(ctx, origins, paths)
+	listed, patterns, err := ls.listNamed(ctx, origins, paths)
 	if err != nil {
 		return nil, err
 	}
@@ -47,7 +45,7 @@ func (svc *Service) listArchive(ctx context.Context, paths []string) (files []*a
 		return nil, err
 	}
 	for _, base := range slices.Sorted(maps.Keys(byBase)) {
-		matches, err := svc.matchArchive(ctx, origins, base, byBase[base])
+		matches, err := ls.matchArchive(ctx, origins, base, byBase[base])
 		if err != nil {
 			return nil, err
 		}
@@ -56,7 +54,7 @@ func (svc *Service) listArchive(ctx context.Context, paths []string) (files []*a
 			return nil, tooManyListed()
 		}
 	}
-	if files, err = svc.withoutAliases(ctx, listed); err != nil {
+	if files, err = ls.withoutAliases(ctx, listed); err != nil {
 		return nil, err
 	}
 	files, err = distinct(files)
@@ -70,8 +68,8 @@ func (svc *Service) listArchive(ctx context.Context, paths []string) (files []*a
 }
 
 // listNamed lists files and folders by name. A name is a pattern only if no file has it, since files may have such characters too.
-func (svc *Service) listNamed(ctx context.Context, origins []*api.Node, paths []string) (_ []listedFile, patterns []string, _ error) {
-	l, err := svc.askOrigins(ctx, origins, paths, nil)
+func (ls *lister) listNamed(ctx context.Context, origins []*api.Node, paths []string) (_ []listedFile, patterns []string, _ error) {
+	l, err := ls.askOrigins(ctx, origins, paths, nil)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -89,7 +87,8 @@ func (svc *Service) listNamed(ctx context.Context, origins []*api.Node, paths []
 			return nil, nil, invalid("%s", cause)
 		}
 	}
-	if err := svc.checkEmptyFolders(ctx, l, paths, func(string) bool { return true }); err != nil {
+	all := func(string) bool { return true }
+	if err := ls.checkEmptyFolders(ctx, l, paths, all); err != nil {
 		return nil, nil, err
 	}
 	filled := foldersOf(l.files)
@@ -98,7 +97,7 @@ func (svc *Service) listNamed(ctx context.Context, origins []*api.Node, paths []
 			return nil, nil, invalid("the folder %q has no file in it; is it mounted?", path)
 		}
 	}
-	return l.files, patterns, nil
+	return l.files, patterns, ls.checkUnused(l.empty, all)
 }
 
 func pathsOf(files []listedFile) map[string]bool {
@@ -121,13 +120,13 @@ func foldersOf(files []listedFile) map[string]bool {
 
 // checkEmptyFolders refuses a listing in which an empty folder may stand for a disk that is not mounted:
 // one that was named, or one that has had a wanted file that is now nowhere.
-func (svc *Service) checkEmptyFolders(ctx context.Context, l originListing, named []string, wanted func(path string) bool) error {
+func (ls *lister) checkEmptyFolders(ctx context.Context, l originListing, named []string, wanted func(path string) bool) error {
 	if len(l.empty) == 0 {
 		return nil
 	}
 	const advice = "is it mounted? If it is meant to be empty, remove it or put a file in it"
 	listed, sorted := pathsOf(l.files), slices.Sorted(slices.Values(named))
-	_, err := browse(ctx, svc, func(r pebble.Reader) (none struct{}, _ error) {
+	_, err := browse(ctx, ls.Service, func(r pebble.Reader) (none struct{}, _ error) {
 		for _, folder := range l.empty {
 			if _, isNamed := slices.BinarySearch(sorted, folder.path); isNamed && !folder.ordinary {
 				return none, invalid("the folder %q is empty at %s; %s", folder.path, folder.where, advice)
@@ -142,6 +141,27 @@ func (svc *Service) checkEmptyFolders(ctx context.Context, l originListing, name
 		return none, nil
 	})
 	return err
+}
+
+// checkUnused leaves it to the user to tell an unused folder from the mount point of a disk that is away, since no listing can.
+func (ls *lister) checkUnused(empty []emptyFolder, mayHold func(path string) bool) error {
+	const mostNamed = 10
+	var named []string
+	count := 0
+	for _, folder := range empty {
+		if ls.skipEmpty || folder.ordinary || path.Base(folder.path) == "lost+found" || !mayHold(folder.path) { // lost+found is made on a disk, never under one
+			continue
+		}
+		if count++; count <= mostNamed {
+			named = append(named, fmt.Sprintf("%q is empty at %s", folder.path, folder.where))
+		}
+	}
+	if count > mostNamed {
+		named = append(named, fmt.Sprintf("and so are %d more", count-mostNamed))
+	} else if count == 0 {
+		return nil
+	}
+	return invalid("an empty folder may be a disk that is not mounted, and %s. If no files belong there, add --skip-empty-folders", strings.Join(named, ", "))
 }
 
 // groupByBase expands the braces of some patterns, as a shell would, and sorts what they stand for by the file or folder to list.
@@ -165,11 +185,11 @@ func groupByBase(patterns []string) (map[string][]string, error) {
 }
 
 // matchArchive lists the files under base that fit some patterns, or lie in a folder that does. Each must find one.
-func (svc *Service) matchArchive(ctx context.Context, origins []*api.Node, base string, patterns []string) ([]listedFile, error) {
+func (ls *lister) matchArchive(ctx context.Context, origins []*api.Node, base string, patterns []string) ([]listedFile, error) {
 	wanted := func(path string) bool {
 		return slices.ContainsFunc(patterns, func(pattern string) bool { return glob.CoversVisible(pattern, path) })
 	}
-	l, err := svc.askOrigins(ctx, origins, []string{base}, wanted)
+	l, err := ls.askOrigins(ctx, origins, []string{base}, wanted)
 	if err != nil {
 		return nil, err
 	}
@@ -184,7 +204,7 @@ func (svc *Service) matchArchive(ctx context.Context, origins []*api.Node, base 
 			named = append(named, folder.path)
 		}
 	}
-	if err := svc.checkEmptyFolders(ctx, l, named, wanted); err != nil {
+	if err := ls.checkEmptyFolders(ctx, l, named, wanted); err != nil {
 		return nil, err
 	}
 	for _, pattern := range patterns {
@@ -192,5 +212,7 @@ func (svc *Service) matchArchive(ctx context.Context, origins []*api.Node, base 
 			return nil, record.Refuse(record.ErrNotFound, "nothing in the archive matches %q; paths are relative to its root", pattern)
 		}
 	}
-	return l.files, nil
+	return l.files, ls.checkUnused(l.empty, func(folder string) bool {
+		return slices.ContainsFunc(patterns, func(pattern string) bool { return glob.ReachesInto(pattern, folder) })
+	})
 }

@@ -82,7 +82,14 @@ func TestADatasetIsWholeOrRefused(t *testing.T) {
 
 	g.Write(b, "run/2025/b", nil)
 	g.check(os.Mkdir(g.Archive+"/run/unused", 0o755))
-	g.adds("run/2025/a run/2025/b run/2026/a", "run/**/*[ab]")
+	for _, path := range []string{"run", "run/**/*[ab]", "run/*/a"} {
+		g.refuses(`"run/unused" is empty at the origin origin-0. If no files belong there`, "dataset", "add", "d", path)
+	}
+	g.adds("run/2025/a run/2025/b run/2026/a", "--skip-empty-folders", "run/**/*[ab]")
+	g.check(os.Mkdir(g.Archive+"/run/2026/lost+found", 0o755))
+	g.adds("run/2025/a run/2026/a", "run/2*/a")
+	g.adds("run/2026/a", "run/2026")
+	g.check(os.Remove(g.Archive + "/run/2026/lost+found"))
 	g.refuses(`"run/unused" is empty`, "dataset", "add", "d", "run/2025", "run/unused")
 	g.refuses(`"run/unused" is empty`, "dataset", "add", "d", "run/{2025,unused}/*")
 	g.refuses(`"run/unused" is empty`, "dataset", "add", "d", "run/*")
@@ -90,7 +97,7 @@ func TestADatasetIsWholeOrRefused(t *testing.T) {
 	g.refuses(`matches "run/*/typo*"`, "dataset", "add", "d", "run/*/{a,typo}*")
 	g.check(os.Remove(g.Archive + "/run/2026/a"))
 	g.refuses(`has had "run/2026/a"`, "dataset", "add", "d", "run")
-	g.adds("run/2025/b", "run/*/b")
+	g.adds("run/2025/b", "--skip-empty-folders", "run/*/b")
 
 	g.check(os.Symlink("v2", g.Archive+"/linked/latest"), os.Link(g.Archive+"/linked/v2/a", g.Archive+"/linked/v2/hard"))
 	g.Write(b, "linked/latest/a", []byte("linked/v2/a"))

@@ -30,10 +30,31 @@ func (svc *Service) Compare(ctx context.Context, req *api.CompareRequest) (*api.
 	if err != nil || len(entry.GetHash()) > 0 {
 		return &api.CompareResponse{}, err
 	}
-	others := slices.DeleteFunc(svc.Directory().Servers(api.Role_ROLE_ORIGIN, ""), func(n *api.Node) bool {
-		return n.GetName() == auth.Caller(ctx).GetName() || len(entry.GetOrigins()) > 0 && !slices.Contains(entry.GetOrigins(), n.GetName())
+	others := slices.DeleteFunc(holders(svc.Directory().Servers(api.Role_ROLE_ORIGIN, ""), entry), func(n *api.Node) bool { return n.GetName() == auth.Caller(ctx).GetName() })
+	resp := &api.CompareResponse{Answers: svc.askHashes(ctx, others, entry, req.GetRound())}
+	return read(ctx, svc, func(r pebble.Reader) (*api.CompareResponse, error) {
+		seen, anyOrigin, err := catalog.Witnesses(r, entry)
+		for _, n := range others {
+			if awaited(n, resp.GetAnswers()[n.GetName()], slices.Contains(seen, n.GetName()), anyOrigin) {
+				resp.Awaited = append(resp.Awaited, n.GetName())
+			}
+		}
+		return resp, err
 	})
-	return &api.CompareResponse{Answers: svc.askHashes(ctx, others, entry, req.GetRound())}, nil
+}
+
+// holders returns the origins that are expected to have a file.
+func holders(origins []*api.Node, f *api.File) []*api.Node {
+	return slices.DeleteFunc(slices.Clone(origins), func(n *api.Node) bool {
+		return len(f.GetOrigins()) > 0 && !slices.Contains(f.GetOrigins(), n.GetName())
+	})
+}
+
+// awaited reports whether an origin has yet to have its say on a file. seen says that it has had a copy, and suspected that it may have one.
+// An operator does without an origin by draining it.
+func awaited(origin *api.Node, answer *api.HashResponse, seen, suspected bool) bool {
+	silent := answer == nil || answer.GetPending() || answer.GetFailed()
+	return !origin.GetDraining() && (silent && (seen || suspected) || answer.GetUnproven() && seen)
 }
 
 // Vouch implements api.ReplicasHandler.
@@ -51,7 +72,11 @@ func (svc *Service) askHashes(ctx context.Context, origins []*api.Node, f *api.F
 	var all sync.WaitGroup
 	for _, origin := range origins {
 		all.Go(func() {
-			if answer, err := svc.archiveAt(origin).Hash(ctx, &api.HashRequest{File: &api.File{Path: f.GetPath(), Size: f.GetSize()}, Round: round}); err == nil {
+			answer, err := svc.archiveAt(origin).Hash(ctx, &api.HashRequest{File: &api.File{Path: f.GetPath(), Size: f.GetSize()}, Round: round})
+			if connect.CodeOf(err) == connect.CodeUnimplemented { // an origin of release 0.5, which will never tell
+				answer, err = &api.HashResponse{}, nil
+			}
+			if err == nil {
 				mu.Lock()
 				defer mu.Unlock()
 				answers[origin.GetName()] = answer

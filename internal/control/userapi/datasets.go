@@ -65,8 +65,6 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 			return nil, err
 		}
 		defer unlock()
-	}
-	if len(req.GetPaths()) > 0 || req.GetFromTask() != 0 {
 		leave, err := svc.admission.enterLarge(ctx)
 		if err != nil {
 			return nil, err
@@ -77,7 +75,9 @@ func (svc *Service) addDataset(ctx context.Context, req *api.AddDatasetRequest) 
 	l := &listing{seal: &catalog.Seal{Admin: isAdmin(caller), VersionFloor: floor}}
 	switch {
 	case len(req.GetPaths()) > 0:
-		if l.files, err = svc.listArchive(ctx, req.GetPaths()); err == nil {
+		ls := svc.newLister(req.GetSkipEmptyFolders())
+		defer ls.close()
+		if l.files, err = ls.listArchive(ctx, req.GetPaths()); err == nil {
 			err = svc.prove(ctx, l)
 		}
 	case req.GetFromTask() != 0:

@@ -6,16 +6,57 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
+	"time"
 
 	"connectrpc.com/connect"
 	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/catalog"
+	"example.org/tess/internal/platform/liveness"
 )
 
-// maxListed bounds the memory of one listing. A longer list comes from the user in parts.
-const maxListed = 2_000_000
+const (
+	// maxListed bounds the memory of one listing. A longer list comes from the user in parts.
+	maxListed = 2_000_000
+	// longListing is how many entries a listing may gather without a turn.
+	longListing = 10_000
+	// listSilence is how long an origin may list nothing. It outlasts the origin's own waits for its archive.
+	listSilence = 90 * time.Second
+)
+
+// A lister asks the origins on behalf of one request.
+type lister struct {
+	*Service
+	silence   time.Duration
+	skipEmpty bool
+
+	mu      sync.Mutex
+	entries int
+	leave   func() // its turn, once it has one
+}
+
+// newLister returns one that must be closed.
+func (svc *Service) newLister(skipEmpty bool) *lister {
+	return &lister{Service: svc, silence: listSilence, skipEmpty: skipEmpty}
+}
+
+func (ls *lister) close() {
+	if ls.leave != nil {
+		ls.leave()
+	}
+}
+
+// grow waits for a turn once the listing is long. So one that only waits for an archive holds nothing that others need.
+func (ls *lister) grow(ctx context.Context, entries int) (err error) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	if ls.entries += entries; ls.entries > longListing && ls.leave == nil {
+		ls.leave, err = ls.admission.takeTurn(ctx, ls.admission.listing)
+	}
+	return err
+}
 
 // A listedFile is one origin's copy of a file.
 type listedFile struct {
@@ -40,12 +81,12 @@ type originListing struct {
 
 // askOrigins returns each origin's files at or under some paths, or those of them that keep accepts.
 // It fails if one does not answer.
-func (svc *Service) askOrigins(ctx context.Context, origins []*api.Node, paths []string, keep func(string) bool) (originListing, error) {
+func (ls *lister) askOrigins(ctx context.Context, origins []*api.Node, paths []string, keep func(string) bool) (originListing, error) {
 	listings := make([]originListing, len(origins))
 	group, ctx := errgroup.WithContext(ctx)
 	for i, origin := range origins {
 		group.Go(func() (err error) {
-			listings[i], err = svc.listOrigin(ctx, origin, paths, keep)
+			listings[i], err = ls.listOrigin(ctx, origin, paths, keep, ls.grow)
 			return originError(origin, err)
 		})
 	}
@@ -72,6 +113,9 @@ func tooManyListed() error {
 }
 
 func originError(origin *api.Node, err error) error {
+	if errors.Is(err, liveness.ErrSilent) {
+		return fmt.Errorf("the origin %s has listed nothing for %v: its archive may hang", origin.GetName(), listSilence)
+	}
 	refusal, fromOrigin := errors.AsType[*connect.Error](err)
 	if !fromOrigin {
 		return err
@@ -88,16 +132,26 @@ func (svc *Service) archiveAt(origin *api.Node) api.ArchiveClient {
 	return api.NewArchiveClient(svc.origins, "https://"+origin.GetAddress())
 }
 
-// listOrigin also returns what came before an error.
-func (svc *Service) listOrigin(ctx context.Context, origin *api.Node, paths []string, keep func(string) bool) (originListing, error) {
-	l := originListing{missing: map[string]bool{}, unproven: map[string]string{}}
-	stream, err := svc.archiveAt(origin).List(ctx, &api.ListRequest{Paths: paths, AllowMissing: true})
+// listOrigin goes on for as long as the origin makes progress, and tells grow of what it gathers. It also returns what came before an error.
+func (ls *lister) listOrigin(ctx context.Context, origin *api.Node, paths []string, keep func(string) bool, grow func(context.Context, int) error) (l originListing, err error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	watchdog := liveness.Watch(cancel, liveness.Limit{After: ls.silence, Err: liveness.ErrSilent})
+	defer func() {
+		watchdog.Stop()
+		if err != nil && errors.Is(context.Cause(ctx), liveness.ErrSilent) {
+			err = liveness.ErrSilent
+		}
+	}()
+	l = originListing{missing: map[string]bool{}, unproven: map[string]string{}}
+	stream, err := ls.archiveAt(origin).List(ctx, &api.ListRequest{Paths: paths, AllowMissing: true})
 	if err != nil {
 		return l, err
 	}
 	defer stream.Close()
 	for stream.Receive() {
-		page := stream.Msg()
+		watchdog.Heard()
+		page, before := stream.Msg(), len(l.files)+len(l.empty)
 		for _, path := range page.GetMissing() {
 			l.missing[path] = true
 		}
@@ -123,6 +177,9 @@ func (svc *Service) listOrigin(ctx context.Context, origin *api.Node, paths []st
 		}
 		if len(l.files)+len(l.empty) > maxListed {
 			return l, tooManyListed()
+		}
+		if err := grow(ctx, len(l.files)+len(l.empty)-before); err != nil {
+			return l, err
 		}
 	}
 	return l, stream.Err()

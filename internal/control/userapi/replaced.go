@@ -21,7 +21,8 @@ import (
 const (
 	proofPatience = 10 * time.Second // for all the files of one request
 	proofRun      = 128              // files in one question to an origin
-	proofTurns    = 32               // questions that one origin has at a time
+	proofTurns    = 32               // files that are hashed at a time
+	mostCompared  = 4 << 30          // bytes of new files
 )
 
 // prove finds out which files are ones that have been read, so that they stay warm. It asks for the stamps of those
@@ -36,11 +37,16 @@ func (svc *Service) prove(ctx context.Context, l *listing) error {
 	if err != nil {
 		return err
 	}
-	svc.fetchStamps(ctx, slices.DeleteFunc(slices.Clone(files), func(f *api.File) bool { return len(f.GetStamps()) > 0 }))
+	if err := svc.fetchStamps(ctx, slices.DeleteFunc(slices.Clone(files), func(f *api.File) bool { return len(f.GetStamps()) > 0 })); err != nil {
+		return err
+	}
 	l.proven = svc.Known(queue.Safeguards)
 	if l.proven {
-		files, err = svc.pick(ctx, files, doubtful)
-		svc.fetchHashes(ctx, files)
+		if files, err = svc.pick(ctx, files, doubtful); err != nil {
+			return err
+		}
+		fresh, err := svc.uncompared(ctx, l.files, claimant)
+		svc.fetchHashes(ctx, append(files, fresh...))
 		return err
 	}
 	// This may miss a file whose hash is logged after it has looked. If that hash is of bytes replaced before
@@ -51,6 +57,29 @@ func (svc *Service) prove(ctx context.Context, l *listing) error {
 		return errUpgrading
 	}
 	return err
+}
+
+// uncompared returns the files whose first read would need several origins, if they are few enough to compare now, while those are up.
+// It leaves out the doubtful, which are hashed anyway.
+func (svc *Service) uncompared(ctx context.Context, files []*api.File, claimant string) ([]*api.File, error) {
+	var size int64
+	files, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
+		if size > mostCompared || f.GetSize() == 0 || len(api.StampedBy(f.GetStamps())) < 2 {
+			return false, nil
+		}
+		if doubtful, err := catalog.Doubtful(r, f, claimant); doubtful || err != nil {
+			return false, err
+		}
+		unread, err := catalog.Unread(r, f, claimant)
+		if unread {
+			size += f.GetSize()
+		}
+		return unread, err
+	})
+	if size > mostCompared {
+		return nil, err
+	}
+	return files, err
 }
 
 func (svc *Service) pick(ctx context.Context, files []*api.File, wanted func(pebble.Reader, *api.File) (bool, error)) ([]*api.File, error) {
@@ -103,19 +132,41 @@ func (svc *Service) presentHash(ctx context.Context, f *api.File, round string) 
 	return hash
 }
 
-// fetchStamps adds to the files the stamps that origins give in time.
-func (svc *Service) fetchStamps(ctx context.Context, files []*api.File) {
-	ctx, cancel := context.WithTimeout(ctx, proofPatience)
-	defer cancel()
+// fetchStamps adds to the files the stamps that origins give in time. A file with no adler32 gets none if an origin that
+// may have a newer version has not told, since a mirror's stamp would tie it to the old bytes.
+func (svc *Service) fetchStamps(ctx context.Context, files []*api.File) error {
 	asked := make(map[string]*api.File, len(files))
 	for _, f := range files {
 		asked[f.GetPath()] = f
 	}
-	svc.lookUp(ctx, slices.Sorted(maps.Keys(asked)), func(_ string, l originListing) {
+	type copyAt struct{ origin, path string }
+	answers := map[copyAt]*api.HashResponse{}
+	told, unproven := &api.HashResponse{}, &api.HashResponse{Unproven: true}
+	brief, cancel := context.WithTimeout(ctx, proofPatience)
+	defer cancel()
+	svc.lookUp(brief, slices.Sorted(maps.Keys(asked)), func(origin string, l originListing) {
+		for path := range l.missing {
+			answers[copyAt{origin, path}] = told
+		}
+		for path := range l.unproven {
+			answers[copyAt{origin, path}] = unproven
+		}
 		for _, listed := range l.files {
+			answers[copyAt{origin, listed.GetPath()}] = told
 			if f := asked[listed.GetPath()]; f.GetSize() == listed.GetSize() {
 				proto.Merge(f, &api.File{Stamps: listed.GetStamps()})
 			}
 		}
 	})
+	origins := svc.Directory().Servers(api.Role_ROLE_ORIGIN, "")
+	unsure, err := svc.pick(ctx, files, func(r pebble.Reader, f *api.File) (bool, error) {
+		seen, _, err := catalog.Witnesses(r, f)
+		return f.Adler32 == nil && slices.ContainsFunc(holders(origins, f), func(n *api.Node) bool {
+			return awaited(n, answers[copyAt{n.GetName(), f.GetPath()}], slices.Contains(seen, n.GetName()), true)
+		}), err
+	})
+	for _, f := range unsure {
+		f.Stamps = nil
+	}
+	return err
 }

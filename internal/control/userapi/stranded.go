@@ -172,7 +172,9 @@ func (svc *Service) lackedBy(ctx context.Context, origins []*api.Node, entries [
 	for i, f := range entries {
 		paths[i] = f.GetPath()
 	}
-	l, err := svc.askOrigins(ctx, origins, paths, nil)
+	ls := svc.newLister(false)
+	defer ls.close()
+	l, err := ls.askOrigins(ctx, origins, paths, nil)
 	if err != nil {
 		return nil, err
 	}

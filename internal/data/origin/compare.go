@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"hash/adler32"
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -21,13 +23,15 @@ import (
 )
 
 // With no checksum in the catalogue, nothing says which of two copies that differ is the file. So before a copy
-// gives a file its hash, every other copy that can be read must agree.
+// gives a file its hash, every other copy that can be read must agree, and those that are known of are waited for.
 
 const (
 	hashHold = time.Second // for which a call waits for its reading
 	// A reading that is not asked about for so long is dropped.
 	hashAbandoned = 15 * time.Second
 )
+
+var errBadCopy = errors.New("it is not a good copy")
 
 // A hashing is one reading of a file for another's sake.
 type hashing struct {
@@ -47,7 +51,9 @@ func (s *server) Hash(ctx context.Context, req *api.HashRequest) (*api.HashRespo
 	case <-p.done:
 		if p.err != nil {
 			s.Log.Debug("a copy has no say in its file's hash", "path", req.GetFile().GetPath(), "error", p.err)
-			return &api.HashResponse{}, nil
+			unproven := errors.Is(p.err, archive.ErrUnproven)
+			final := errors.Is(p.err, errBadCopy) || errors.Is(p.err, archive.ErrMissing) || errors.Is(p.err, archive.ErrInvalid)
+			return &api.HashResponse{Failed: !final && !unproven, Unproven: unproven}, nil
 		}
 		return &api.HashResponse{Hash: p.tree.Hash[:]}, nil
 	case <-ctx.Done():
@@ -95,7 +101,7 @@ func (t *trees) hashAsItIs(ctx context.Context, p *preparation, file *api.File) 
 	t.settle(p, listed)
 	tree, sum, err := hashCopy(ctx, p, t.archive, file)
 	if err == nil && kept != nil && *kept != sum {
-		err = fmt.Errorf("it has adler32 %08x, and its archive says %08x", sum, *kept)
+		err = fmt.Errorf("%w: it has adler32 %08x, and its archive says %08x", errBadCopy, sum, *kept)
 	}
 	return tree, err
 }
@@ -107,7 +113,7 @@ func hashCopy(ctx context.Context, p *preparation, source archive.Source, file *
 	}
 	defer data.Close()
 	if size != file.GetSize() {
-		return nil, 0, fmt.Errorf("it has %d bytes", size)
+		return nil, 0, fmt.Errorf("%w: it has %d bytes", errBadCopy, size)
 	}
 	p.takeTurn(size)
 	defer p.endTurn()
@@ -140,11 +146,23 @@ func (p poll) dissent(hash content.Hash) string {
 }
 
 // startPoll has the other origins read their copies. Its result waits for them, and adds this archive's own if it has several.
-func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, listed archive.Entry) func() (poll, error) {
+// With strict, it fails at once if one that must be heard is away, so that this copy is not read in vain.
+func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, listed archive.Entry, strict bool) (func() (poll, error), error) {
 	var hashes poll
 	var err error
 	var asking sync.WaitGroup
-	asking.Go(func() { hashes, err = t.askOrigins(ctx, file) })
+	first := make(chan error, 2)
+	asking.Go(func() {
+		hashes, err = t.askOrigins(ctx, file, strict, sync.OnceFunc(func() { first <- nil }))
+		first <- err
+	})
+	if strict {
+		p.watchdog.Pause()
+		defer p.watchdog.Resume()
+		if err := <-first; err != nil {
+			return nil, err
+		}
+	}
 	return func() (poll, error) {
 		p.watchdog.Pause()
 		asking.Wait()
@@ -155,11 +173,11 @@ func (t *trees) startPoll(ctx context.Context, p *preparation, file *api.File, l
 			}
 		}
 		return hashes, err
-	}
+	}, nil
 }
 
-// askOrigins does without an origin whose archive stays silent, as a read would.
-func (t *trees) askOrigins(ctx context.Context, file *api.File) (poll, error) {
+// askOrigins calls begun once the others are reading. It does without one that is away or stays silent, unless with strict the leader awaits it.
+func (t *trees) askOrigins(ctx context.Context, file *api.File, strict bool, begun func()) (poll, error) {
 	hashes, d := poll{}, t.node.Directory()
 	if !slices.ContainsFunc(d.Servers(api.Role_ROLE_ORIGIN, ""), func(n *api.Node) bool { return n.GetName() != t.node.Name }) {
 		return hashes, nil
@@ -185,7 +203,13 @@ func (t *trees) askOrigins(ctx context.Context, file *api.File) (poll, error) {
 				hashes["origin "+origin] = answer.GetHash()
 			}
 		}
-		if !pending || time.Since(moved) > max(d.Lease()/4, 3*hashHold) {
+		awaited := slices.DeleteFunc(resp.GetAwaited(), func(origin string) bool { return !strict || hashes["origin "+origin] != nil })
+		if away := slices.DeleteFunc(slices.Clone(awaited), func(origin string) bool { return resp.GetAnswers()[origin].GetPending() }); len(away) > 0 {
+			return nil, t.trouble.note(fmt.Errorf("%q has no checksum, so its first read waits until its copy at %s can be compared (bring that origin back, or drain it)",
+				file.GetPath(), strings.Join(away, " and ")))
+		}
+		begun()
+		if !pending || len(awaited) == 0 && time.Since(moved) > max(d.Lease()/4, 3*hashHold) {
 			return hashes, nil
 		}
 	}

@@ -1,10 +1,14 @@
 package origin
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync"
+	"time"
 
 	"connectrpc.com/connect"
+	"golang.org/x/sync/errgroup"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/origin/archive"
@@ -24,43 +28,81 @@ func stamps(origin string, e archive.Entry) map[string]uint64 {
 	return stamps
 }
 
+const (
+	listPage = 4096
+	// listedAtOnce is how many of a request's paths are looked for together: a cluster takes seconds to say that it lacks one.
+	listedAtOnce = 16
+	// progressEvery is how often a listing that gets on sends a page, however short, so that the leader keeps waiting.
+	progressEvery = time.Second
+)
+
+// pager gathers the answers to one ListRequest.
+type pager struct {
+	mu   sync.Mutex
+	page api.ListResponse
+	send func(*api.ListResponse) error
+	sent time.Time
+}
+
+func (p *pager) add(fill func(*api.ListResponse)) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	fill(&p.page)
+	if len(p.page.GetFiles())+len(p.page.GetEmptyFolders())+len(p.page.GetEmptyParts()) < listPage && time.Since(p.sent) < progressEvery {
+		return nil
+	}
+	defer p.page.Reset()
+	p.sent = time.Now()
+	return p.send(&p.page)
+}
+
 // List implements api.ArchiveHandler.
 func (s *server) List(ctx context.Context, req *api.ListRequest, stream *connect.ServerStream[api.ListResponse]) error {
-	const pageSize = 4096
-	page := &api.ListResponse{}
-	found := func(e archive.Entry) error {
-		if e.EmptyOn != "" {
-			page.EmptyParts = append(page.EmptyParts, &api.EmptyPart{Path: e.Path, Server: e.EmptyOn, Ordinary: e.Ordinary})
-		} else if e.EmptyFolder {
-			page.EmptyFolders = append(page.EmptyFolders, e.Path)
-		} else {
-			page.Files = append(page.Files, &api.File{Path: e.Path, Size: e.Size, Stamps: stamps(s.Name, e)})
-			page.Inodes, page.Linked = append(page.Inodes, e.Inode), append(page.Linked, e.Linked)
-		}
-		if len(page.Files)+len(page.EmptyFolders)+len(page.EmptyParts) < pageSize {
-			return nil
-		}
-		defer page.Reset()
-		return stream.Send(page)
-	}
+	p := &pager{send: stream.Send, sent: time.Now()}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(listedAtOnce)
 	for _, typed := range req.GetPaths() {
-		path, err := archive.Clean(typed)
-		if err == nil {
-			err = s.archive.List(ctx, path, found)
-		}
-		switch {
-		case errors.Is(err, archive.ErrUnproven) && req.GetAllowMissing():
-			page.Missing = append(page.Missing, typed)
-			page.Unproven = append(page.Unproven, &api.Unproven{Path: typed, Cause: err.Error()})
-		case errors.Is(err, archive.ErrMissing) && req.GetAllowMissing():
-			page.Missing = append(page.Missing, typed)
-		case errors.Is(err, archive.ErrMissing):
-			return connect.NewError(connect.CodeNotFound, err)
-		case errors.Is(err, archive.ErrInvalid):
-			return connect.NewError(connect.CodeInvalidArgument, err)
-		case err != nil:
-			return connect.NewError(connect.CodeUnavailable, err)
-		}
+		group.Go(func() error { return s.listPath(ctx, typed, req.GetAllowMissing(), p) })
 	}
-	return stream.Send(page)
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return stream.Send(&p.page)
+}
+
+func (s *server) listPath(ctx context.Context, typed string, allowMissing bool, p *pager) error {
+	path, err := archive.Clean(typed)
+	if err = cmp.Or(err, ctx.Err()); err == nil {
+		err = s.archive.List(ctx, path, func(e archive.Entry) error {
+			return p.add(func(page *api.ListResponse) { addEntry(page, s.Name, e) })
+		})
+	}
+	switch unproven := errors.Is(err, archive.ErrUnproven); {
+	case allowMissing && (unproven || errors.Is(err, archive.ErrMissing)):
+		return p.add(func(page *api.ListResponse) {
+			page.Missing = append(page.Missing, typed)
+			if unproven {
+				page.Unproven = append(page.Unproven, &api.Unproven{Path: typed, Cause: err.Error()})
+			}
+		})
+	case errors.Is(err, archive.ErrMissing):
+		return connect.NewError(connect.CodeNotFound, err)
+	case errors.Is(err, archive.ErrInvalid):
+		return connect.NewError(connect.CodeInvalidArgument, err)
+	case err != nil:
+		return connect.NewError(connect.CodeUnavailable, err)
+	}
+	return nil
+}
+
+func addEntry(page *api.ListResponse, origin string, e archive.Entry) {
+	switch {
+	case e.EmptyOn != "":
+		page.EmptyParts = append(page.EmptyParts, &api.EmptyPart{Path: e.Path, Server: e.EmptyOn, Ordinary: e.Ordinary})
+	case e.EmptyFolder:
+		page.EmptyFolders = append(page.EmptyFolders, e.Path)
+	default:
+		page.Files = append(page.Files, &api.File{Path: e.Path, Size: e.Size, Stamps: stamps(origin, e)})
+		page.Inodes, page.Linked = append(page.Inodes, e.Inode), append(page.Linked, e.Linked)
+	}
 }

@@ -132,7 +132,9 @@ func (t *trees) make(p *preparation, file *api.File) (_ *content.Tree, err error
 	for range mostHashings {
 		others := func() (poll, error) { return nil, nil }
 		if unchecked {
-			others = t.startPoll(ctx, p, file, listed)
+			if others, err = t.startPoll(ctx, p, file, listed, adler32 == nil && file.GetSize() > 0 && listed.Size == file.GetSize()); err != nil {
+				return nil, err
+			}
 		}
 		r, err := t.hash(p, file, adler32 != nil)
 		if err != nil {

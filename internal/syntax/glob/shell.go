@@ -62,6 +62,17 @@ func CoversVisible(pattern, name string) bool {
 	return false
 }
 
+// ReachesInto reports whether CoversVisible could hold for some name under a folder.
+func ReachesInto(pattern, folder string) bool {
+	elements := strings.Split(pattern, "/")
+	for n := range elements {
+		if matchElements(elements[:n+1], strings.Split(folder, "/")) {
+			return true
+		}
+	}
+	return CoversVisible(pattern, folder)
+}
+
 func matchElements(pattern, name []string) bool {
 	fits := make([]bool, len(name)+1) // whether the pattern so far fits so many elements
 	fits[0] = true

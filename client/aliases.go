@@ -1,0 +1,71 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"path"
+	"slices"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+)
+
+// withoutAliases drops the paths that lead to the same file as another.
+func (c *Client) withoutAliases(ctx context.Context, files []*api.File) ([]*api.File, error) {
+	aliases := map[string]bool{}
+	for _, paths := range suspects(files, filesPerRequest) {
+		resp, err := c.Datasets.FindAliases(ctx, &api.FindAliasesRequest{Paths: paths})
+		if connect.CodeOf(err) == connect.CodeUnimplemented || resp.GetUnanswered() { // the first is a matchmaker of release 0.5
+			break
+		} else if err != nil {
+			return nil, err
+		}
+		for _, alias := range resp.GetAliases() {
+			aliases[alias] = true
+		}
+	}
+	return slices.DeleteFunc(files, func(f *api.File) bool { return aliases[f.GetPath()] }), nil
+}
+
+// suspects returns the paths of the files that share their size with another, in parts that keep each size together.
+// If a size has more files than a part may, those of one name stay together, as links to folders leave them.
+func suspects(files []*api.File, most int) (parts [][]string) {
+	files = slices.Clone(files)
+	slices.SortStableFunc(files, func(a, b *api.File) int {
+		if a.GetSize() != b.GetSize() {
+			return cmp.Compare(a.GetSize(), b.GetSize())
+		}
+		return cmp.Compare(path.Base(a.GetPath()), path.Base(b.GetPath()))
+	})
+	add := func(group []*api.File) {
+		for group := range slices.Chunk(group, most) {
+			if len(parts) == 0 || len(parts[len(parts)-1])+len(group) > most {
+				parts = append(parts, nil)
+			}
+			for _, f := range group {
+				parts[len(parts)-1] = append(parts[len(parts)-1], f.GetPath())
+			}
+		}
+	}
+	for _, sized := range runsOf(files, (*api.File).GetSize) {
+		if len(sized) > most {
+			for _, named := range runsOf(sized, func(f *api.File) string { return path.Base(f.GetPath()) }) {
+				add(named)
+			}
+		} else if len(sized) > 1 {
+			add(sized)
+		}
+	}
+	return parts
+}
+
+// runsOf cuts files wherever their key changes.
+func runsOf[K comparable](files []*api.File, key func(*api.File) K) (runs [][]*api.File) {
+	for start, i := 0, 1; i <= len(files); i++ {
+		if i == len(files) || key(files[i]) != key(files[start]) {
+			runs, start = append(runs, files[start:i]), i
+		}
+	}
+	return runs
+}

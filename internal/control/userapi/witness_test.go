@@ -1,0 +1,110 @@
+package userapi_test
+
+import (
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"golang.org/x/net/webdav"
+
+	"example.org/tess/api"
+)
+
+// A mirror is the archive of the origin b, on a server that can fail.
+type mirror struct {
+	dir           string
+	down, noBytes atomic.Bool
+}
+
+func (g grid) addMirror() *mirror {
+	m := &mirror{dir: g.TempDir()}
+	g.Write(m.dir, "other", nil)
+	g.Write(g.Archive, "other", nil)
+	dav := &webdav.Handler{FileSystem: webdav.Dir(m.dir), LockSystem: webdav.NewMemLS()}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if m.down.Load() || m.noBytes.Load() && r.Method == http.MethodGet {
+			http.Error(w, "maintenance", http.StatusServiceUnavailable)
+		} else {
+			dav.ServeHTTP(w, r)
+		}
+	}))
+	g.Cleanup(server.Close)
+	g.addOrigin("b", server.URL)
+	return m
+}
+
+// awaitsCopy starts a job that prints a file, and returns once its read waits for the origin b.
+func (g grid) awaitsCopy(dataset, path string) (task string) {
+	task = g.Run("submit", "--dataset", dataset, "--", "cat", "{input}")
+	g.Eventually("the read to wait for the other copy", func() bool {
+		if _, _, code := g.Try("wait", task, "--timeout", "10ms"); code == 0 {
+			g.Fatalf("a job committed from one copy of %s", path)
+		}
+		out, said, _ := g.Try("grid", "--check")
+		return strings.Contains(out+said, fmt.Sprintf("%q has no checksum, so its first read waits until its copy at b", path))
+	})
+	return task
+}
+
+func TestACopyThatIsKnownOfHasItsSay(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b := g.addMirror()
+	write := func(name, atA, atB string) {
+		g.Write(g.Archive, name, []byte(atA))
+		g.Write(b.dir, name, []byte(atB))
+	}
+	write("equal", "good", "good")
+	write("rotten", "goof", "good")
+	write("late", "good", "good")
+	equal, rotten := g.add("equal"), g.add("rotten")
+	b.noBytes.Store(true)
+	late := g.add("late")
+	b.down.Store(true)
+	g.gives("good", equal, "equal") // it was compared when it was added
+
+	g.Write(g.Archive, "listed", []byte("only"))
+	g.Write(g.Work, "list", []byte("listed\t4\n"))
+	g.gives("only", g.add("--from", "list"), "listed") // b was never seen to have it
+
+	task := g.awaitsCopy(rotten, "rotten")
+	b.down.Store(false)
+	b.noBytes.Store(false)
+	g.refuses("nothing says which is right", "wait", task)
+
+	b.down.Store(true)
+	task = g.awaitsCopy(late, "late")
+	g.Run("admin", "node", "drain", "b")
+	g.prints(task, "good")
+}
+
+func TestAListDoesNotGetOldBytesWhileTheNewAreOutOfReach(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	b := g.addMirror()
+	g.Write(g.Archive, "f", []byte("old"))
+	g.Write(b.dir, "f", []byte("old"))
+	g.Write(g.Work, "list", []byte("f\t3\n"))
+	g.gives("old", g.add("f"), "f")
+	g.Write(b.dir, "f", []byte("new"))
+	b.down.Store(true)
+	task := g.awaitsCopy(g.add("--from", "list"), "f")
+	g.Write(g.Archive, "f", []byte("new"))
+	b.down.Store(false)
+	g.prints(task, "new")
+}
+
+func TestAListNamesEachFileOnce(t *testing.T) {
+	t.Parallel()
+	g := start(t, func(*api.Settings) {})
+	for _, name := range []string{"v2/a", "v2/b"} {
+		g.Write(g.Archive, name, []byte("1"))
+	}
+	g.check(os.Symlink("v2", g.Archive+"/latest"))
+	g.Write(g.Work, "list", []byte("latest/a\t1\nv2/a\t1\nlatest/b\t1\nnot/yet\t1\n"))
+	g.adds("latest/b not/yet v2/a", "--from", "list")
+}
