@@ -66,7 +66,8 @@ func (s *Service) Tell(ctx context.Context, req *api.TellRequest) (*api.TellResp
 
 func (r *reconciler) cache(caller *api.Claims) *cache {
 	c := r.caches[caller.GetName()]
-	if c == nil {
+	if c == nil || c.region != caller.GetRegion() { // the name may have been given to a cache of another region
+		r.sched.RemoveCache(caller.GetName())
 		c = &cache{name: caller.GetName(), region: caller.GetRegion(), down: true}
 		r.caches[c.name] = c
 	}
