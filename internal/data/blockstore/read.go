@@ -51,6 +51,7 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 	if err != nil {
 		// A sector that cannot be read may not take a write either, so start a new file.
 		s.log.Warn("dropping a segment that cannot be read", "segment", seg.name(), "error", err)
+		h.refused++
 		s.discard(seg)
 		return nil, 0, nil
 	}
@@ -59,14 +60,18 @@ func (h *Handle) Read(first, end int64, buf []byte) (records []byte, blocks int6
 	for ; blocks < count; blocks++ {
 		end := good + recordLen(f.Size, first+blocks)
 		if end > int64(n) || !h.key.Intact(buf[good:end], first+blocks) {
+			h.garbled++
 			s.dropBlock(seg, first+blocks, writes)
 			h.closeSegment() // the name may lead to another file by the next read
 			break
 		}
-		good = end
+		good, h.refused, h.garbled = end, 0, 0
 	}
 	return buf[:good], blocks, nil
 }
+
+// Failures returns how many reads since the last good one the disk has refused, and how many it has answered with wrong bytes.
+func (h *Handle) Failures() (refused, garbled int) { return h.refused, h.garbled }
 
 func (h *Handle) deriveKey(known content.File) {
 	if h.key == (sealed.Key{}) {

@@ -160,6 +160,8 @@ type Handle struct {
 	open *segment
 	fd   int
 	key  sealed.Key // set by the first read
+	// These count the reads since the last good one that the disk refused, or answered with wrong bytes.
+	refused, garbled int
 }
 
 // File opens catalogue entry id, stored or not. want must come from the catalogue: a copy

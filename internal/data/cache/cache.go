@@ -13,6 +13,7 @@ package cache
 import (
 	"context"
 	"math/rand/v2"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -54,6 +55,9 @@ type Cache struct {
 	stop    context.CancelFunc
 	filling sync.WaitGroup
 	disk    diskHealth
+	fitness *fitness
+	// suspects are the servers, by name, that failed a run which no other could supply.
+	suspects sync.Map
 	// passed is when a run was last sent through memory; nil if none has been.
 	passed atomic.Pointer[time.Time]
 
@@ -81,11 +85,12 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 	blocks.Withhold(CheckpointLimit(cfg.Capacity))
 	c := &Cache{
 		Blocks: blocks, node: n, capacity: cfg.Capacity, accessLog: accessLog, incarnation: rand.Uint64() | 1, runs: map[uint64][]*run{},
+		fitness: newFitness(),
 		peers:   sealed.NewClient(n.Dialer),
 		buffers: sync.Pool{New: func() any { return new(readBuffer) }},
 	}
 	c.life, c.stop = context.WithCancel(context.Background())
-	c.members = newMembers(n, dial.WithToken(n.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return n.Token(auth.Data) }), c.diskFailed)
+	c.members = newMembers(n, dial.WithToken(n.Dialer.Bulk(api.Role_ROLE_CACHE), func() string { return n.Token(auth.Data) }), c.unfit)
 	c.link = newLink()
 	c.origins, c.stores = newUpstream(n, api.Role_ROLE_ORIGIN, c.link), newUpstream(n, api.Role_ROLE_STORE, c.link)
 	c.lenders = newUpstream(n, api.Role_ROLE_CACHE, c.link)
@@ -97,13 +102,14 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 	n.Mux.Handle(sealed.Route, sealed.Handler(c.serve))
 	n.Handle(content.Route, content.Handler(c.lend), auth.Data, api.Role_ROLE_CACHE)
 	n.Handle("POST "+membersPath, c.members, auth.Data, api.Role_ROLE_CACHE)
+	n.Handle("GET "+reachPath+"{server}", http.HandlerFunc(c.serveReach), auth.Data, api.Role_ROLE_CACHE)
 	return c, nil
 }
 
 // Serve runs the cache, and any other loops, until ctx ends. It then closes the cache.
 func (c *Cache) Serve(ctx context.Context, loops ...func(context.Context) error) error {
 	c.Blocks.Consult(leaveTimeout)
-	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.keepCounters, c.probeSources)...)
+	err := c.node.Serve(ctx, append(loops, c.members.run, c.stager.run, c.takeOrders, c.tell, c.keepCounters, c.probeSources, c.watchSources, c.watchDisk)...)
 	c.stop()
 	c.filling.Wait()
 	c.peers.Close()

@@ -107,10 +107,10 @@ func (c *Cache) fill(r *run, w *blockstore.Writer) {
 	if r.passing { // which says nothing of the disk
 		stored = func(err error) error { return err }
 	}
-	err := stored(w.Prepare())
+	err := stored(c.onDisk(w.Prepare))
 	if err == nil {
 		err = c.fetch(r, func(file content.File, b content.Block) error {
-			if err := w.Put(file, b); errors.Is(err, content.ErrCorrupt) {
+			if err := c.onDisk(func() error { return w.Put(file, b) }); errors.Is(err, content.ErrCorrupt) {
 				return err
 			} else if err := stored(err); err != nil {
 				return err

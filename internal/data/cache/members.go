@@ -21,10 +21,10 @@ var errOtherView = errors.New("caches disagree on who is a member")
 // members knows the region's caches and which of them are alive. They learn both from each
 // other, so they agree and take over for each other without the matchmakers.
 type members struct {
-	node       *node.Node
-	client     *http.Client
-	diskFailed func() bool
-	adopted    chan struct{}
+	node    *node.Node
+	client  *http.Client
+	unfit   func() bool
+	adopted chan struct{}
 
 	mu    sync.Mutex
 	view  *view
@@ -40,8 +40,8 @@ type view struct {
 	cancel context.CancelFunc
 }
 
-func newMembers(n *node.Node, client *http.Client, diskFailed func() bool) *members {
-	m := &members{node: n, client: client, diskFailed: diskFailed, adopted: make(chan struct{}, 1), peers: map[string]*peer{}}
+func newMembers(n *node.Node, client *http.Client, unfit func() bool) *members {
+	m := &members{node: n, client: client, unfit: unfit, adopted: make(chan struct{}, 1), peers: map[string]*peer{}}
 	m.adopt(n.Directory())
 	return m
 }

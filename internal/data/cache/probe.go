@@ -141,8 +141,8 @@ func (m *members) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	body, err := proto.Marshal(m.current().list)
-	if err != nil || m.diskFailed() {
-		http.Error(w, errDisk.Error(), http.StatusInsufficientStorage)
+	if err != nil || m.unfit() {
+		http.Error(w, "the cache has stepped aside", http.StatusInsufficientStorage)
 		return
 	}
 	_, _ = w.Write(body) // a caller that has gone will ask again

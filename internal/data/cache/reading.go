@@ -49,7 +49,12 @@ func (r *reading) close() { r.file.Close() }
 
 // next returns the records of the next blocks, or none if the caller must await them.
 func (r *reading) next(buf []byte) ([]byte, error) {
+	calls := r.cache.fitness.callDisk()
 	records, blocks, err := r.file.Read(r.at, r.end, buf)
+	calls.Add(-1)
+	if refused, garbled := r.file.Failures(); refused >= maxRefused || garbled >= maxGarbled {
+		r.cache.restDisk()
+	}
 	if blocks > 0 {
 		r.at += blocks
 		r.tries, r.vanished, r.refused = tries{}, 0, time.Time{}
@@ -78,8 +83,20 @@ func (r *reading) fetchAhead(windows int64) {
 }
 
 // await returns when the next block is worth another look. Its error ends the read.
-// Trouble at the origins is waited out here: another cache could do no better.
+// Trouble at the origins is waited out here, until this cache steps aside.
 func (r *reading) await(ctx context.Context) error {
+	well := r.cache.fitness.whileWell()
+	if well.Err() != nil {
+		return context.Cause(well)
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(well, cancel)()
+	err := r.awaitBlock(ctx)
+	return cmp.Or(context.Cause(well), err)
+}
+
+func (r *reading) awaitBlock(ctx context.Context) error {
 	c := r.cache
 	if r.vanished >= maxVanished {
 		// The place on disk may be bad. Slowing down keeps a bad disk from filling the link.

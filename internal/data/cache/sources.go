@@ -115,7 +115,7 @@ func (c *Cache) sources(entry *api.File) (u *upstream, servers []*api.Node) {
 	servers = content.Owners(entry.GetId(), c.node.Directory().Servers(role, ""))
 	others := slices.DeleteFunc(slices.Clone(servers), holds(entry))
 	holders := slices.DeleteFunc(servers, func(n *api.Node) bool { return slices.Contains(others, n) })
-	return u, u.failed.Prefer(append(holders, others...), c.patience())
+	return u, u.costs.cheapestFirst(entry.GetId(), u.failed.Prefer(append(holders, others...), c.patience()))
 }
 
 // holds tells the servers that are expected to have a file.
@@ -136,7 +136,7 @@ func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) erro
 	if len(servers) == 0 {
 		return errors.New("no server that holds it has joined the grid")
 	}
-	var reasons []string
+	var reasons, failed []string
 	refused, corrupt := 0, false
 	for i, server := range servers {
 		err := c.crossWhenReady(u, server, f, lastHope(r.entry, servers, i), r, deliver)
@@ -147,8 +147,13 @@ func (c *Cache) fetchOriginal(f content.Fetch, r *run, deliver deliverFunc) erro
 			refused++
 		case errors.Is(err, content.ErrCorrupt):
 			refused, corrupt = refused+1, true
+		default:
+			failed = append(failed, server.GetName())
 		}
 		reasons = append(reasons, fmt.Sprintf("%s %s: %v", server.GetRole().Word(), server.GetName(), err))
+	}
+	for _, name := range failed {
+		c.suspects.Store(name, true)
 	}
 	why := strings.Join(reasons, "; ")
 	switch {
@@ -188,10 +193,9 @@ func (c *Cache) awaitReady(u *upstream, server *api.Node, f content.Fetch, last 
 	_, err, _ := u.awaiting.Do(fmt.Sprint(server.GetName(), " ", f.ID), func() (any, error) {
 		f.Name, f.Address, f.First, f.Count, f.MayDelay = server.GetName(), server.GetAddress(), 0, 0, true
 		f.Heard = func(state content.State) { c.stager.setDelayed(f.ID, state == content.Stalled) }
+		asked := time.Now()
 		err := u.fetch(c.life, f, last, nil)
-		if !errors.Is(err, errStuck) { // one slow file says nothing of a server that sends others
-			u.note(server, err, f.Patience)
-		}
+		u.note(server, f, err, asked)
 		return nil, err
 	})
 	return err
@@ -248,12 +252,13 @@ func (c *Cache) cross(u *upstream, server *api.Node, f content.Fetch, last bool,
 			c.link.noteReply(server.GetName(), paced, time.Since(asked))
 		}
 	}
-	err = u.fetch(ctx, r.rest(f, server), last, func(file content.File, b content.Block) error {
+	f = r.rest(f, server)
+	err = u.fetch(ctx, f, last, func(file content.File, b content.Block) error {
 		due -= int64(len(b.Data))
 		urgent := c.link.arrived(&r.ticket, int64(len(b.Data)))
 		c.counters.fetched(u.role, int64(len(b.Data)), urgent)
 		return deliver(file, b)
 	})
-	u.note(server, err, f.Patience)
+	u.note(server, f, err, admitted.Add(paced))
 	return err
 }

@@ -58,8 +58,8 @@ func (c *Cache) stats() *api.CacheStats {
 func (c *Cache) status() *api.NodeStatus {
 	used, _ := c.Blocks.Usage()
 	status := &api.NodeStatus{UsedBytes: used, FreeBytes: c.capacity - used}
-	if c.diskFailed() {
-		status.Problems = []string{"its disk is full or takes no writes, so the region's other caches stand in for it"}
+	for _, reason := range c.problems() {
+		status.Problems = append(status.Problems, reason+", so the region's other caches stand in for it")
 	}
 	return status
 }

@@ -46,6 +46,7 @@ type upstream struct {
 	servers sync.Map // *source, by address
 	// awaiting has one request for each file that a server is getting ready.
 	awaiting singleflight.Group
+	costs    costs
 }
 
 // source is one server, and a count of what it has sent.
@@ -80,12 +81,17 @@ func (u *upstream) close() {
 	}
 }
 
-// note avoids a server if the outcome of a request calls for it.
-func (u *upstream) note(server *api.Node, err error, patience time.Duration) {
+// note avoids a server if the outcome of a request, made at some time, calls for it.
+func (u *upstream) note(server *api.Node, f content.Fetch, err error, asked time.Time) {
+	took := time.Since(asked)
+	u.costs.note(f.ID, server, err, took)
 	switch {
+	case errors.Is(err, errStuck) && f.Count == 0: // one slow file says nothing of a server that sends others
 	case err == nil, local(err), errors.Is(err, content.ErrUnavailable), errors.Is(err, content.ErrDelayed):
 	case errors.Is(err, content.ErrCorrupt), errors.Is(err, errStalled): // it would pass a probe
-		u.failed.Avoid(server.GetAddress(), 8*patience)
+		u.failed.Avoid(server.GetAddress(), 8*f.Patience)
+	case u.role == api.Role_ROLE_ORIGIN && took >= slowFailure && !errors.Is(err, liveness.ErrSilent): // and so may this
+		u.failed.Avoid(server.GetAddress(), avoidFactor*min(took, lastStalledAfter*f.Patience))
 	default:
 		u.failed.Avoid(server.GetAddress(), 0)
 	}

@@ -28,7 +28,7 @@ func (c *Cache) tell(ctx context.Context) error {
 	var told time.Time
 	for reset := true; ctx.Err() == nil; {
 		// Silence makes the leader send its orders to the cache that stands in.
-		for c.diskFailed() && ctx.Err() == nil {
+		for c.unfit() && ctx.Err() == nil {
 			<-tick.C
 		}
 		req := &api.TellRequest{Incarnation: c.incarnation, Seq: last.GetSeq() + 1, Reset_: reset, Unavailable: c.stager.takeUnavailable(), Delayed: c.stager.delayedFiles()}

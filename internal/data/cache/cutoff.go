@@ -1,0 +1,91 @@
+package cache
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/liveness"
+)
+
+// Trouble at an origin or a store is waited out, since another cache could do no better. But if only the way
+// from this cache to it is broken, another could, and so this one steps aside.
+
+const (
+	// reachPath asks a cache whether it is fit and reaches the server of that name.
+	reachPath = "/v1/reaches/"
+	// cutLooks is how many looks in a row, a patience apart, must find a server to be in reach of others only.
+	cutLooks = 3
+)
+
+// reaches reports whether a server gives any answer.
+func (c *Cache) reaches(ctx context.Context, server *api.Node) bool {
+	u := c.origins
+	if server.GetRole() == api.Role_ROLE_STORE {
+		u = c.stores
+	}
+	address := server.GetAddress()
+	signs := func() int64 { return u.failed.Heard(address) + u.source(address).reads.Load() }
+	before := signs()
+	_, _ = u.failed.Fetch(ctx, liveness.Request{Method: http.MethodGet, Address: address, Path: "/healthz"}, c.originPatience())
+	return signs() != before
+}
+
+func (c *Cache) serveReach(w http.ResponseWriter, r *http.Request) {
+	server := c.node.Directory().Node(r.PathValue("server"))
+	if role := server.GetRole(); role != api.Role_ROLE_ORIGIN && role != api.Role_ROLE_STORE || c.unfit() || !c.reaches(r.Context(), server) {
+		w.WriteHeader(http.StatusServiceUnavailable)
+	}
+}
+
+// peerReaches reports whether another of the region's caches could stand in for this one with a server.
+func (c *Cache) peerReaches(ctx context.Context, server *api.Node) bool {
+	ctx, cancel := context.WithTimeout(ctx, 2*c.originPatience())
+	defer cancel()
+	peers := slices.DeleteFunc(slices.Clone(c.members.current().list.GetNodes()), func(n *api.Node) bool { return n.GetName() == c.node.Name })
+	answers := make(chan bool, len(peers))
+	for _, peer := range peers {
+		go func() { answers <- c.members.answersOK(ctx, "https://"+peer.GetAddress()+reachPath+server.GetName()) }()
+	}
+	return slices.ContainsFunc(peers, func(*api.Node) bool { return <-answers })
+}
+
+func (m *members) answersOK(ctx context.Context, url string) bool {
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return false
+	}
+	resp, err := m.client.Do(req)
+	return err == nil && resp.Body.Close() == nil && resp.StatusCode == http.StatusOK
+}
+
+// watchSources follows the suspects until each is in reach again, or has left.
+func (c *Cache) watchSources(ctx context.Context) error {
+	looks := map[string]int{}
+	for {
+		select {
+		case <-time.After(c.patience()):
+		case <-ctx.Done():
+			return nil
+		}
+		reason := ""
+		for key := range c.suspects.Range {
+			name := key.(string)
+			switch server := c.node.Directory().Node(name); {
+			case server == nil || c.reaches(ctx, server):
+				c.suspects.Delete(name)
+				delete(looks, name)
+			case !c.peerReaches(ctx, server):
+				looks[name] = 0
+			default:
+				if looks[name]++; looks[name] >= cutLooks {
+					reason = fmt.Sprintf("it cannot reach the %s %s, which another cache can", server.GetRole().Word(), name)
+				}
+			}
+		}
+		c.ail(cutOff, reason)
+	}
+}
