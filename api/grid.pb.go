@@ -86,6 +86,7 @@ type Directory struct {
 	KeyIds        []uint32               `protobuf:"varint,6,rep,packed,name=key_ids,json=keyIds,proto3" json:"key_ids,omitempty"`              // the signing keys in use, newest first
 	Robots        []string               `protobuf:"bytes,7,rep,name=robots,proto3" json:"robots,omitempty"`                                    // user names that no person may have, sorted
 	DrainingSites []string               `protobuf:"bytes,8,rep,name=draining_sites,json=drainingSites,proto3" json:"draining_sites,omitempty"` // whose pilots get no new work, sorted
+	DenialsMac    []byte                 `protobuf:"bytes,9,opt,name=denials_mac,json=denialsMac,proto3" json:"denials_mac,omitempty"`          // the matchmakers' own check of epoch, revoked, banned, key_ids and robots
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -172,6 +173,13 @@ func (x *Directory) GetRobots() []string {
 func (x *Directory) GetDrainingSites() []string {
 	if x != nil {
 		return x.DrainingSites
+	}
+	return nil
+}
+
+func (x *Directory) GetDenialsMac() []byte {
+	if x != nil {
+		return x.DenialsMac
 	}
 	return nil
 }
@@ -979,6 +987,9 @@ type JoinRequest struct {
 	PublicKey     []byte                 `protobuf:"bytes,3,opt,name=public_key,json=publicKey,proto3" json:"public_key,omitempty"` // PKIX
 	CapacityBytes int64                  `protobuf:"varint,4,opt,name=capacity_bytes,json=capacityBytes,proto3" json:"capacity_bytes,omitempty"`
 	Vocabulary    uint32                 `protobuf:"varint,5,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"` // as in NodeStatus
+	Denials       *Directory             `protobuf:"bytes,6,opt,name=denials,proto3" json:"denials,omitempty"`        // of the caller's last directory, what denials_mac covers: a restore may have forgotten it
+	Host          string                 `protobuf:"bytes,7,opt,name=host,proto3" json:"host,omitempty"`              // another name for the host of address
+	Fallback      bool                   `protobuf:"varint,8,opt,name=fallback,proto3" json:"fallback,omitempty"`     // the caller's folder has another token, so this one must not put out a server that has a later one
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1046,6 +1057,27 @@ func (x *JoinRequest) GetVocabulary() uint32 {
 		return x.Vocabulary
 	}
 	return 0
+}
+
+func (x *JoinRequest) GetDenials() *Directory {
+	if x != nil {
+		return x.Denials
+	}
+	return nil
+}
+
+func (x *JoinRequest) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
+func (x *JoinRequest) GetFallback() bool {
+	if x != nil {
+		return x.Fallback
+	}
+	return false
 }
 
 type Grant struct {
@@ -2381,6 +2413,7 @@ func (*SetNodeStateResponse) Descriptor() ([]byte, []int) {
 type RotateKeyRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Retire        bool                   `protobuf:"varint,1,opt,name=retire,proto3" json:"retire,omitempty"` // drop the older keys instead of adding a new one
+	Force         bool                   `protobuf:"varint,2,opt,name=force,proto3" json:"force,omitempty"`   // with retire: even if jobs that need them are running
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2418,6 +2451,13 @@ func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
 func (x *RotateKeyRequest) GetRetire() bool {
 	if x != nil {
 		return x.Retire
+	}
+	return false
+}
+
+func (x *RotateKeyRequest) GetForce() bool {
+	if x != nil {
+		return x.Force
 	}
 	return false
 }
@@ -2470,7 +2510,7 @@ var File_api_grid_proto protoreflect.FileDescriptor
 
 const file_api_grid_proto_rawDesc = "" +
 	"\n" +
-	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\"\xf9\x01\n" +
+	"\x0eapi/grid.proto\x12\atess.v1\x1a\x10api/common.proto\"\x9a\x02\n" +
 	"\tDirectory\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12#\n" +
 	"\x05nodes\x18\x02 \x03(\v2\r.tess.v1.NodeR\x05nodes\x12'\n" +
@@ -2479,7 +2519,9 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x06banned\x18\x05 \x03(\tR\x06banned\x12\x17\n" +
 	"\akey_ids\x18\x06 \x03(\rR\x06keyIds\x12\x16\n" +
 	"\x06robots\x18\a \x03(\tR\x06robots\x12%\n" +
-	"\x0edraining_sites\x18\b \x03(\tR\rdrainingSites\"\xc6\x01\n" +
+	"\x0edraining_sites\x18\b \x03(\tR\rdrainingSites\x12\x1f\n" +
+	"\vdenials_mac\x18\t \x01(\fR\n" +
+	"denialsMac\"\xc6\x01\n" +
 	"\x04Node\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12!\n" +
 	"\x04role\x18\x02 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x16\n" +
@@ -2541,7 +2583,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x03Key\x12\x1a\n" +
 	"\baudience\x18\x01 \x01(\tR\baudience\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\rR\x02id\x12\x16\n" +
-	"\x06secret\x18\x03 \x01(\fR\x06secret\"\xb0\x01\n" +
+	"\x06secret\x18\x03 \x01(\fR\x06secret\"\x8e\x02\n" +
 	"\vJoinRequest\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\x12\x1d\n" +
@@ -2550,7 +2592,10 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x0ecapacity_bytes\x18\x04 \x01(\x03R\rcapacityBytes\x12\x1e\n" +
 	"\n" +
 	"vocabulary\x18\x05 \x01(\rR\n" +
-	"vocabulary\"\xca\x01\n" +
+	"vocabulary\x12,\n" +
+	"\adenials\x18\x06 \x01(\v2\x12.tess.v1.DirectoryR\adenials\x12\x12\n" +
+	"\x04host\x18\a \x01(\tR\x04host\x12\x1a\n" +
+	"\bfallback\x18\b \x01(\bR\bfallback\"\xca\x01\n" +
 	"\x05Grant\x12!\n" +
 	"\x04role\x18\x01 \x01(\x0e2\r.tess.v1.RoleR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12 \n" +
@@ -2648,9 +2693,10 @@ const file_api_grid_proto_rawDesc = "" +
 	"\fSTATE_ACTIVE\x10\x01\x12\x12\n" +
 	"\x0eSTATE_DRAINING\x10\x02\x12\x11\n" +
 	"\rSTATE_REMOVED\x10\x03\"\x16\n" +
-	"\x14SetNodeStateResponse\"*\n" +
+	"\x14SetNodeStateResponse\"@\n" +
 	"\x10RotateKeyRequest\x12\x16\n" +
-	"\x06retire\x18\x01 \x01(\bR\x06retire\",\n" +
+	"\x06retire\x18\x01 \x01(\bR\x06retire\x12\x14\n" +
+	"\x05force\x18\x02 \x01(\bR\x05force\",\n" +
 	"\x11RotateKeyResponse\x12\x17\n" +
 	"\akey_ids\x18\x01 \x03(\rR\x06keyIds2\xa4\x01\n" +
 	"\x04Grid\x12,\n" +
@@ -2741,52 +2787,53 @@ var file_api_grid_proto_depIdxs = []int32{
 	8,  // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
 	9,  // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
 	39, // 9: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
-	39, // 10: tess.v1.Grant.role:type_name -> tess.v1.Role
-	13, // 11: tess.v1.Grant.keys:type_name -> tess.v1.Key
-	1,  // 12: tess.v1.Grant.directory:type_name -> tess.v1.Directory
-	15, // 13: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	17, // 14: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	1,  // 15: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	1,  // 16: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	3,  // 17: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	39, // 18: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	29, // 19: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
-	30, // 20: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
-	40, // 21: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
-	0,  // 22: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	14, // 23: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	18, // 24: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	20, // 25: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	22, // 26: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	23, // 27: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	25, // 28: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	27, // 29: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
-	30, // 30: tess.v1.Admin.Link:input_type -> tess.v1.Person
-	31, // 31: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
-	33, // 32: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	35, // 33: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	37, // 34: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	10, // 35: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	11, // 36: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	15, // 37: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	19, // 38: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	21, // 39: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	1,  // 40: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	24, // 41: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	26, // 42: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	28, // 43: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
-	30, // 44: tess.v1.Admin.Link:output_type -> tess.v1.Person
-	32, // 45: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
-	34, // 46: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	36, // 47: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	38, // 48: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	9,  // 49: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	26, // 50: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	37, // [37:51] is the sub-list for method output_type
-	23, // [23:37] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	1,  // 10: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
+	39, // 11: tess.v1.Grant.role:type_name -> tess.v1.Role
+	13, // 12: tess.v1.Grant.keys:type_name -> tess.v1.Key
+	1,  // 13: tess.v1.Grant.directory:type_name -> tess.v1.Directory
+	15, // 14: tess.v1.Identity.grant:type_name -> tess.v1.Grant
+	17, // 15: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	1,  // 16: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	1,  // 17: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	3,  // 18: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	39, // 19: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	29, // 20: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	30, // 21: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	40, // 22: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	0,  // 23: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	14, // 24: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	18, // 25: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	20, // 26: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	22, // 27: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	23, // 28: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	25, // 29: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	27, // 30: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	30, // 31: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	31, // 32: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	33, // 33: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	35, // 34: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	37, // 35: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	10, // 36: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	11, // 37: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	15, // 38: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	19, // 39: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	21, // 40: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	1,  // 41: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	24, // 42: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	26, // 43: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	28, // 44: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	30, // 45: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	32, // 46: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	34, // 47: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	36, // 48: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	38, // 49: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	9,  // 50: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	26, // 51: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	38, // [38:52] is the sub-list for method output_type
+	24, // [24:38] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }

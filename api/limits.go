@@ -5,3 +5,6 @@ const MaxRequest = 64 << 20
 
 // CallHeader tells one call from another with the same key and content. A refusal is final for all the copies of a call.
 const CallHeader = "Tess-Call"
+
+// EpochHeader has an admin's change aborted unless the directory is at that epoch, so that a late copy of it undoes nothing.
+const EpochHeader = "Tess-Epoch"

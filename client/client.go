@@ -52,6 +52,7 @@ type connections struct {
 	directory   atomic.Pointer[api.Directory] // the stores that the grid last named
 	cache       cache
 	noted       sync.Once
+	upgraded    atomic.Bool // no matchmaker is of release 0.4
 }
 
 // Open is [LoadConfig] and then [New].
@@ -118,15 +119,16 @@ func (s *connections) client(token string, patience time.Duration) *Client {
 	c.Software = api.NewSoftwareClient(web, url, option)
 	c.Accounts = api.NewAccountsClient(web, url, option)
 	c.Overview = api.NewOverviewClient(web, url, option)
-	c.Admin = api.NewAdminClient(web, url, option)
+	c.Admin = api.NewAdminClient(web, url, connect.WithInterceptors(fencing(api.NewAdminClient(web, url, option))), option)
 	return c
 }
 
 // Connect returns the arguments of any api.New...Client, for a service that has no field here.
 func (c *Client) Connect() (*http.Client, string, connect.ClientOption) {
-	return dial.WithToken(c.matchmakers, func() string { return c.token }), dial.MatchmakerURL,
+	web := dial.WithToken(c.matchmakers, func() string { return c.token })
+	return web, dial.MatchmakerURL,
 		connect.WithClientOptions(
-			connect.WithInterceptors(retrying(c.patience)),
+			connect.WithInterceptors(retrying(c.patience), c.awaitingUpgrade(api.NewSoftwareClient(web, dial.MatchmakerURL))),
 			connect.WithAcceptCompression("gzip", nil, nil), // it costs the leader more than it saves
 		)
 }

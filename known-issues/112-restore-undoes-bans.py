@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """After a backup, a user is banned and a running job commits. The matchmakers are restored while all other servers run on.
+The ban is kept; the second commit is open.
 Right: the user is still refused, and the job keeps the output that it committed. CONTROL=1 takes the backup after both."""
 
 from known_lib import *

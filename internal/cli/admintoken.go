@@ -179,23 +179,27 @@ func newBanCommands() []*cobra.Command {
 
 func newKeyCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "key", Short: "Change the key that signs tokens, with an overlap"}
-	add := func(use, short string, retire bool, next string) {
-		cmd.AddCommand(adminCommand(use, short, 0, func(cmd *cobra.Command, c *client.Client, _ []string) error {
+	var force bool
+	add := func(use, short string, retire bool, next string) *cobra.Command {
+		step := adminCommand(use, short, 0, func(cmd *cobra.Command, c *client.Client, _ []string) error {
 			if retire {
 				if err := checkOwnKey(cmd, c); err != nil {
 					return err
 				}
 			}
-			resp, err := c.Admin.RotateKey(cmd.Context(), &api.RotateKeyRequest{Retire: retire})
+			resp, err := c.Admin.RotateKey(cmd.Context(), &api.RotateKeyRequest{Retire: retire, Force: force})
 			if err == nil {
 				fmt.Fprintf(cmd.ErrOrStderr(), "Keys in use, newest first: %v. %s\n", resp.KeyIds, next)
 			}
 			return err
-		}))
+		})
+		cmd.AddCommand(step)
+		return step
 	}
 	add("rotate", "Sign with a new key, and have every server renew its certificate; older tokens stay good", false,
 		"Issue new tokens to admins, users and sites, restart pilots and factories with them, let running jobs end, then run `tess admin key retire`.")
-	add("retire", "Refuse everything that was signed with an older key", true, "")
+	add("retire", "Refuse everything that was signed with an older key", true, "").
+		Flags().BoolVar(&force, "force", false, "do not wait for the jobs that need an older key, as when it was stolen")
 	return cmd
 }
 

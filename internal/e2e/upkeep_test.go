@@ -85,7 +85,11 @@ func TestKeysAreRotatedAndRetiredUnderLoad(t *testing.T) {
 	l := &ledger{t: t, g: user}
 	stop, stopReading := l.load(), readColdFiles(t, user)
 	l.complete()
-	g.Eventually("the old key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire"); return code == 0 })
+	g.Eventually("the long job keeps the old key", func() bool {
+		_, stderr, code := g.Try("admin", "key", "retire")
+		return code == 1 && strings.Contains(stderr, "running jobs may need the old key")
+	})
+	g.Eventually("the old key is retired", func() bool { _, _, code := g.Try("admin", "key", "retire", "--force"); return code == 0 })
 	g.Eventually("the old token is refused", func() bool { _, _, code := early.Try("status"); return code == 1 })
 	l.complete()
 	g.Write(shape.Mounts[0], "go", nil)

@@ -8,7 +8,8 @@
 
 **Fix.** A check that finds nothing else has each store read its disk, past the page cache, and waits for that. A small store (20 s of its scrub, 1 GiB by default) reads every copy; with `--deep` every store does. During a drain the stores that stay read their copies of all that the leaver holds, whatever their size.
 
-**What stays open.** Without `--deep` a large store only probes its disk: reading 100 TB before each restart of a rolling upgrade would take days. The guide's steps that give up a working disk, retiring and replacing, both read. No check can see damage that comes after its reading.
+**What a plain check leaves out.** Without `--deep` a large store only probes its disk: reading 100 TB before each restart of a rolling upgrade would take days. No step of the guide loses an output for that. A restart, an upgrade and a move keep the folder. Retiring reads the copies that stay, and replacing a working disk waits for `--deep`.
+A store that is down is removed only after the repair, which reads and verifies each copy that it sends. A lost disk is gone before any check. No check can see damage that comes after its reading.
 
 **Test.** `TestAStoreThatHasReadForACheckHasFoundItsBadCopies`, `TestADrainVerifiesTheCopiesThatStay`, `TestTheCheckDoesNotPassOverABadCopy`.
 

@@ -80,12 +80,24 @@ func votes(group replica.Status, name string) bool {
 	return slices.ContainsFunc(group.Members, func(m replica.Member) bool { return m.Name == name && m.Voter && m.Healthy })
 }
 
-// whyNoVote returns "" if the process now at a matchmaker's address votes.
-func (o *overview) whyNoVote(ctx context.Context, member *api.Node) string {
+func (o *overview) standing(ctx context.Context, member *api.Node, req *api.StandingRequest) (*api.MemberStanding, error) {
 	client := dial.WithToken(o.peers, func() string {
 		return o.node.Keys.SignOldest(auth.Control, &api.Claims{Role: api.Role_ROLE_ADMIN, Name: o.node.Name})
 	})
-	standing, err := api.NewQuorumClient(client, "https://"+member.Address).Standing(ctx, &api.StandingRequest{})
+	return api.NewQuorumClient(client, "https://"+member.Address).Standing(ctx, req)
+}
+
+// storesReachedBy is 0 for a member that does not say.
+func (o *overview) storesReachedBy(ctx context.Context, member *api.Node) uint32 {
+	ctx, cancel := context.WithTimeout(ctx, 2*askWait)
+	defer cancel()
+	standing, _ := o.standing(ctx, member, &api.StandingRequest{CountStores: true})
+	return standing.GetStoresReached()
+}
+
+// whyNoVote returns "" if the process now at a matchmaker's address votes.
+func (o *overview) whyNoVote(ctx context.Context, member *api.Node) string {
+	standing, err := o.standing(ctx, member, &api.StandingRequest{})
 	switch {
 	case err != nil || standing.Name != member.Name:
 		return "it does not answer"

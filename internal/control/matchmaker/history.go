@@ -34,16 +34,23 @@ type historyGuard struct {
 	log     *replica.Replica
 	invited *api.Mark
 	started time.Time
+	// restored is whether the group began with a backup.
+	restored bool
+	// firstCall is when this process was first called as leader.
+	firstCall func() time.Time
 
 	mu        sync.Mutex
 	objectors map[string]time.Time
 }
 
-func newHistoryGuard(n *node.Node, log *replica.Replica) *historyGuard {
+func newHistoryGuard(n *node.Node, log *replica.Replica, members *registry.Machine) *historyGuard {
 	n.SetHistory(func() *api.History {
 		return &api.History{Newest: &api.Mark{Group: log.Mark().Group}, Address: n.Address}
 	})
-	return &historyGuard{node: n, log: log, invited: n.Invited(), started: time.Now(), objectors: map[string]time.Time{}}
+	return &historyGuard{
+		node: n, log: log, invited: n.Invited(), started: time.Now(), objectors: map[string]time.Time{},
+		restored: members.State().GetLost() != nil, firstCall: sync.OnceValue(time.Now),
+	}
 }
 
 // admit judges a call to the leader. For a server's it returns a writer that adds the leader's mark to the answer.
@@ -90,7 +97,13 @@ func (g *historyGuard) outdate(sign string) error {
 // awaitObjections holds a call back until those who know better have had the time to say so.
 func (g *historyGuard) awaitObjections(ctx context.Context) error {
 	left := objectionWait - time.Since(g.started)
-	if left <= 0 || !g.log.Small() || g.log.Mark().Term <= firstTerm {
+	if g.log.Mark().Term <= firstTerm { // nobody knows of a new group, but servers know the bans that a backup lacks
+		left = 0
+		if g.restored {
+			left = 2*objectionWait - time.Since(g.firstCall())
+		}
+	}
+	if left <= 0 || !g.log.Small() {
 		return nil
 	}
 	select {

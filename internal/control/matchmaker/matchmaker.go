@@ -68,18 +68,18 @@ func Run(ctx context.Context, n *node.Node) error {
 	}
 	peers.mount(log)
 
-	forward := newForwarder(n, log)
+	forward := newForwarder(n, log, m.registry)
 	defer forward.transport.CloseIdleConnections()
 	members := registry.NewService(m.registry, log, m.queue)
 	handle := func(pattern string, h http.Handler, roles ...api.Role) {
 		n.Mux.Handle(pattern, forward.leaderOnly(n.Guard(h, auth.Control, roles...)))
 	}
 	members.Mount(handle)
-	quorum{n, log, m.registry}.mount(forward, members)
-	path, h := members.Login()
-	n.Mux.Handle(path, forward.leaderOnly(h))
 	toStores := n.Dialer.Bulk(api.Role_ROLE_STORE)
 	defer toStores.CloseIdleConnections()
+	quorum{n, log, m.registry, toStores}.mount(forward, members)
+	path, h := members.Login()
+	n.Mux.Handle(path, forward.leaderOnly(h))
 	stores := storeclient.New(&http.Client{Transport: toStores}, n.Directory)
 	auditor := newAuditor(n, log, stores)
 	kept := &copies{auditor: auditor, directory: func() *api.Directory { return m.registry.State().GetDirectory() }}
@@ -125,6 +125,7 @@ func Run(ctx context.Context, n *node.Node) error {
 					},
 					func(ctx context.Context) { archive.Lead(ctx, known) },
 					spaceCollections,
+					reach{n.Directory, func(ctx context.Context) uint32 { return storesReached(ctx, n.Directory(), toStores) }, view.storesReachedBy, log.HandOver}.lead,
 					func(ctx context.Context) { handOverWhenDrained(ctx, n.Name, log, m.registry) },
 					func(ctx context.Context) { trimTombstones(ctx, n, log, func() bool { return known(queue.Trimming) }) },
 					dispatcher.Lead,

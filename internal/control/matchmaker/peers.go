@@ -31,14 +31,40 @@ type peers struct {
 
 func newPeers(n *node.Node) peers {
 	const role = api.Role_ROLE_MATCHMAKER
-	return peers{n, n.Dialer.Control(role, peerSilence), n.Dialer.Control(role, peerSilence), n.Dialer.Bulk(role)}
+	p := peers{n, n.Dialer.Control(role, peerSilence), n.Dialer.Control(role, peerSilence), n.Dialer.Bulk(role)}
+	n.Introduce(p.votes.TLSClientConfig)
+	return p
 }
 
 func (p peers) configure(cfg replica.Config) replica.Config {
-	token := func() string { return p.node.Token(auth.Control) }
-	cfg.Client, cfg.Entries = dial.WithToken(p.votes, token), dial.WithToken(p.entries, token)
-	cfg.Snapshots = dial.WithToken(alwaysLarge{stripe.NewTransport(p.snapshots)}, token)
+	client := func(next http.RoundTripper) *http.Client {
+		return &http.Client{Transport: &asPeer{node: p.node, next: next}}
+	}
+	cfg.Client, cfg.Entries, cfg.Snapshots = client(p.votes), client(p.entries), client(alwaysLarge{stripe.NewTransport(p.snapshots)})
 	return cfg
+}
+
+// asPeer signs calls with the oldest key, which a member that has missed a rotation has too. For one that refuses it, it
+// takes the newest: this member has then missed a retirement, and may be needed to elect the leader that would tell it.
+type asPeer struct {
+	node    *node.Node
+	next    http.RoundTripper
+	refused sync.Map // a key's id, by address
+}
+
+func (a *asPeer) RoundTrip(r *http.Request) (*http.Response, error) {
+	token := a.node.Token(auth.Control)
+	if id, _ := a.refused.Load(r.URL.Host); id == auth.KeyID(token) {
+		claims, _ := auth.Peek(token) // it has just been made
+		token = a.node.Keys.Sign(auth.Control, claims)
+	}
+	r = r.Clone(r.Context())
+	auth.SetBearer(r, token)
+	resp, err := a.next.RoundTrip(r)
+	if err == nil && resp.StatusCode == http.StatusUnauthorized {
+		a.refused.Store(r.URL.Host, auth.KeyID(token))
+	}
+	return resp, err
 }
 
 func (p peers) mount(log *replica.Replica) {
@@ -67,20 +93,28 @@ func keepConnected(ctx context.Context, self string, members func() []string, tr
 		round, cancel := context.WithTimeout(ctx, reconnectEvery)
 		var calls sync.WaitGroup
 		for _, address := range members() {
-			req, err := http.NewRequestWithContext(round, http.MethodHead, "https://"+address+"/healthz", nil)
-			if err != nil || address == self {
+			if address == self {
 				continue
 			}
 			for _, t := range transports {
-				calls.Go(func() {
-					if resp, err := t.RoundTrip(req); err == nil {
-						resp.Body.Close()
-					}
-				})
+				calls.Go(func() { answers(round, t, address) })
 			}
 		}
 		<-round.Done()
 		cancel()
 		calls.Wait()
 	}
+}
+
+// answers reports whether a server can be reached at an address.
+func answers(ctx context.Context, t http.RoundTripper, address string) bool {
+	req, err := http.NewRequestWithContext(ctx, http.MethodHead, "https://"+address+"/healthz", nil)
+	if err != nil {
+		return false
+	}
+	resp, err := t.RoundTrip(req)
+	if err == nil {
+		resp.Body.Close()
+	}
+	return err == nil
 }

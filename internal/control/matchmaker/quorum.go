@@ -22,6 +22,7 @@ type quorum struct {
 	node     *node.Node
 	log      *replica.Replica
 	registry *registry.Machine
+	toStores http.RoundTripper
 }
 
 // mount adds the calls that repair a group, and the backup.
@@ -90,7 +91,7 @@ func (q quorum) readmit(ctx context.Context, req *api.JoinRequest) (*api.Grant, 
 }
 
 // Standing implements api.QuorumHandler.
-func (q quorum) Standing(context.Context, *api.StandingRequest) (*api.MemberStanding, error) {
+func (q quorum) Standing(ctx context.Context, req *api.StandingRequest) (*api.MemberStanding, error) {
 	s := q.log.Status()
 	standing := &api.MemberStanding{
 		Name: q.node.Name, Address: q.node.Address, State: "follower", Detail: s.Waiting,
@@ -106,6 +107,9 @@ func (q quorum) Standing(context.Context, *api.StandingRequest) (*api.MemberStan
 	}
 	for _, m := range s.Members {
 		standing.Peers[m.Name] = m.Address
+	}
+	if req.GetCountStores() {
+		standing.StoresReached = storesReached(ctx, q.node.Directory(), q.toStores)
 	}
 	return standing, nil
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
 )
@@ -66,6 +67,7 @@ func (s *Service) IssueToken(ctx context.Context, req *api.IssueTokenRequest) (*
 
 // DrainSite implements api.AdminHandler.
 func (s *Service) DrainSite(ctx context.Context, req *api.DrainSiteRequest) (*api.DrainSiteResponse, error) {
+	known := s.Known(queue.Pieces) // an older leader would give the site work again
 	_, err := s.change(ctx, func(s *State) error {
 		d := s.Directory
 		switch {
@@ -73,6 +75,8 @@ func (s *Service) DrainSite(ctx context.Context, req *api.DrainSiteRequest) (*ap
 			d.DrainingSites = slices.DeleteFunc(d.DrainingSites, func(name string) bool { return name == req.Name })
 		case d.Site(req.Name) == nil:
 			return fmt.Errorf("there is no site %q: see `tess grid`", req.Name)
+		case !req.Resume && !known:
+			return errUpgrading
 		case !req.Resume:
 			d.DrainingSites = with(d.DrainingSites, req.Name)
 		}
@@ -160,6 +164,7 @@ func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*ap
 	state, err := s.change(ctx, func(next *State) error {
 		if !req.Retire {
 			next.addKey()
+			next.RotatedMs = s.log.Now().UnixMilli()
 			return nil
 		}
 		for _, n := range s.Nodes() {
@@ -167,7 +172,11 @@ func (s *Service) RotateKey(ctx context.Context, req *api.RotateKeyRequest) (*ap
 				return fmt.Errorf("%s has not taken the new key; start it or remove it first", n.Node.Name)
 			}
 		}
-		next.retireKeys()
+		// The leader itself takes a moment to sign with a new key.
+		if jobs := s.queue.LiveBefore(next.RotatedMs + Silence(next.Directory).Milliseconds()); jobs > 0 && len(next.Masters) > 1 && !req.Force {
+			return fmt.Errorf("%d running jobs may need the old key to read and to store; let them end, or give --force and they run again", jobs)
+		}
+		next.retireKeysBefore(next.Directory.KeyIds[0])
 		return nil
 	})
 	return &api.RotateKeyResponse{KeyIds: state.GetDirectory().GetKeyIds()}, err

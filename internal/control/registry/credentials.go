@@ -106,9 +106,24 @@ func (s *State) judge(t *api.IssuedToken) string {
 	return "valid"
 }
 
+// checkNotSuperseded refuses a server's token if another of its name has joined with a later one.
+func (s *Service) checkNotSuperseded(state *State, c *api.Claims) error {
+	own, present := new(api.IssuedToken), new(api.IssuedToken) // one that is not listed is from before the list
+	return s.log.View(func(r pebble.Reader) error {
+		_, err := record.Get(r, tokenKeys().Text(c.GetName()).Text(c.GetId()), own)
+		if err == nil {
+			_, err = record.Get(r, tokenKeys().Text(c.GetName()).Text(state.NodeTokens[c.GetName()]), present)
+		}
+		if err == nil && present.GetIssuedMs() > own.GetIssuedMs() {
+			return fmt.Errorf("another %s has joined with a later token", c.GetName())
+		}
+		return err
+	})
+}
+
 // Link implements api.AdminHandler.
 func (s *Service) Link(ctx context.Context, req *api.Person) (*api.Person, error) {
-	state, err := s.latest(ctx)
+	state, err := s.change(ctx, func(*State) error { return nil }) // outdates the requests before it
 	if err != nil {
 		return nil, err
 	}

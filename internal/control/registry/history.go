@@ -1,6 +1,8 @@
 package registry
 
 import (
+	"time"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/control/replica"
 	"example.org/tess/internal/platform/auth"
@@ -14,11 +16,18 @@ func Mark(log *replica.Replica) *api.Mark {
 
 // date signs a new token again with the present point in the history. Whoever holds
 // the token then shows a matchmaker with an older disk that the grid has gone on without it.
+// Its life counts from the group's time, which overrules this member's clock.
 func (s *Service) date(state *State, issued *api.IssueTokenResponse) error {
 	claims, err := auth.Peek(issued.Token)
-	if now := Mark(s.log); err == nil && now.Term != 0 {
-		claims.IssuedAt = now
-		issued.Token = state.Keyring().Sign(auth.Control, claims)
+	if err != nil {
+		return err
 	}
-	return err
+	if now := Mark(s.log); now.Term != 0 {
+		claims.IssuedAt = now
+	}
+	if claims.ExpiresMs != 0 {
+		claims.ExpiresMs += time.Until(s.log.Now()).Milliseconds()
+	}
+	issued.Token = state.Keyring().Sign(auth.Control, claims)
+	return nil
 }

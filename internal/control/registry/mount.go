@@ -16,5 +16,5 @@ func (s *Service) Mount(handle func(pattern string, h http.Handler, roles ...api
 	handle(path, grid, Servers()...)
 	handle(api.GridEnterProcedure, grid, api.Role_ROLE_SITE)
 	path, admin := api.NewAdminHandler(s, connect.WithReadMaxBytes(maxRequest))
-	handle(path, admin, api.Role_ROLE_ADMIN)
+	handle(path, fenced(admin), api.Role_ROLE_ADMIN)
 }

@@ -35,6 +35,8 @@ type State struct {
 	NodeTokens    map[string]string      `protobuf:"bytes,6,rep,name=node_tokens,json=nodeTokens,proto3" json:"node_tokens,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the id of the token with which each server last joined
 	Removed       []string               `protobuf:"bytes,8,rep,name=removed,proto3" json:"removed,omitempty"`                                                                                                   // names of servers that have ever been removed, sorted
 	Vocabularies  map[string]uint32      `protobuf:"bytes,9,rep,name=vocabularies,proto3" json:"vocabularies,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`              // of each matchmaker, as it last joined or reported
+	Lost          *Lost                  `protobuf:"bytes,10,opt,name=lost,proto3" json:"lost,omitempty"`                                                                                                        // set by a restore
+	RotatedMs     int64                  `protobuf:"varint,11,opt,name=rotated_ms,json=rotatedMs,proto3" json:"rotated_ms,omitempty"`                                                                            // when the newest key was added
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -125,6 +127,81 @@ func (x *State) GetVocabularies() map[string]uint32 {
 	return nil
 }
 
+func (x *State) GetLost() *Lost {
+	if x != nil {
+		return x.Lost
+	}
+	return nil
+}
+
+func (x *State) GetRotatedMs() int64 {
+	if x != nil {
+		return x.RotatedMs
+	}
+	return 0
+}
+
+// Lost is the part of the grid's history that the last restore left out, and that no server has brought back yet.
+type Lost struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterEpoch    uint64                 `protobuf:"varint,1,opt,name=after_epoch,json=afterEpoch,proto3" json:"after_epoch,omitempty"`
+	BeforeEpoch   uint64                 `protobuf:"varint,2,opt,name=before_epoch,json=beforeEpoch,proto3" json:"before_epoch,omitempty"`
+	NewestKey     uint32                 `protobuf:"varint,3,opt,name=newest_key,json=newestKey,proto3" json:"newest_key,omitempty"` // of the backup
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lost) Reset() {
+	*x = Lost{}
+	mi := &file_internal_control_registry_registry_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lost) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lost) ProtoMessage() {}
+
+func (x *Lost) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_registry_registry_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lost.ProtoReflect.Descriptor instead.
+func (*Lost) Descriptor() ([]byte, []int) {
+	return file_internal_control_registry_registry_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *Lost) GetAfterEpoch() uint64 {
+	if x != nil {
+		return x.AfterEpoch
+	}
+	return 0
+}
+
+func (x *Lost) GetBeforeEpoch() uint64 {
+	if x != nil {
+		return x.BeforeEpoch
+	}
+	return 0
+}
+
+func (x *Lost) GetNewestKey() uint32 {
+	if x != nil {
+		return x.NewestKey
+	}
+	return 0
+}
+
 // Credential is a command of the Credentials machine. It has one field.
 type Credential struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -137,7 +214,7 @@ type Credential struct {
 
 func (x *Credential) Reset() {
 	*x = Credential{}
-	mi := &file_internal_control_registry_registry_proto_msgTypes[1]
+	mi := &file_internal_control_registry_registry_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -149,7 +226,7 @@ func (x *Credential) String() string {
 func (*Credential) ProtoMessage() {}
 
 func (x *Credential) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_registry_registry_proto_msgTypes[1]
+	mi := &file_internal_control_registry_registry_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -162,7 +239,7 @@ func (x *Credential) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Credential.ProtoReflect.Descriptor instead.
 func (*Credential) Descriptor() ([]byte, []int) {
-	return file_internal_control_registry_registry_proto_rawDescGZIP(), []int{1}
+	return file_internal_control_registry_registry_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Credential) GetToken() *api.IssuedToken {
@@ -190,7 +267,7 @@ var File_internal_control_registry_registry_proto protoreflect.FileDescriptor
 
 const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\n" +
-	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\xc6\x04\n" +
+	"(internal/control/registry/registry.proto\x12\x10tess.registry.v1\x1a\x0eapi/grid.proto\"\x91\x05\n" +
 	"\x05State\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\tdirectory\x18\x02 \x01(\v2\x12.tess.v1.DirectoryR\tdirectory\x12%\n" +
@@ -200,7 +277,11 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\vnode_tokens\x18\x06 \x03(\v2'.tess.registry.v1.State.NodeTokensEntryR\n" +
 	"nodeTokens\x12\x18\n" +
 	"\aremoved\x18\b \x03(\tR\aremoved\x12M\n" +
-	"\fvocabularies\x18\t \x03(\v2).tess.registry.v1.State.VocabulariesEntryR\fvocabularies\x1a:\n" +
+	"\fvocabularies\x18\t \x03(\v2).tess.registry.v1.State.VocabulariesEntryR\fvocabularies\x12*\n" +
+	"\x04lost\x18\n" +
+	" \x01(\v2\x16.tess.registry.v1.LostR\x04lost\x12\x1d\n" +
+	"\n" +
+	"rotated_ms\x18\v \x01(\x03R\trotatedMs\x1a:\n" +
 	"\fMastersEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value:\x028\x01\x1a=\n" +
@@ -209,7 +290,13 @@ const file_internal_control_registry_registry_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a?\n" +
 	"\x11VocabulariesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\a\x10\b\"\x84\x01\n" +
+	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01J\x04\b\a\x10\b\"i\n" +
+	"\x04Lost\x12\x1f\n" +
+	"\vafter_epoch\x18\x01 \x01(\x04R\n" +
+	"afterEpoch\x12!\n" +
+	"\fbefore_epoch\x18\x02 \x01(\x04R\vbeforeEpoch\x12\x1d\n" +
+	"\n" +
+	"newest_key\x18\x03 \x01(\rR\tnewestKey\"\x84\x01\n" +
 	"\n" +
 	"Credential\x12*\n" +
 	"\x05token\x18\x01 \x01(\v2\x14.tess.v1.IssuedTokenR\x05token\x12%\n" +
@@ -228,30 +315,32 @@ func file_internal_control_registry_registry_proto_rawDescGZIP() []byte {
 	return file_internal_control_registry_registry_proto_rawDescData
 }
 
-var file_internal_control_registry_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_control_registry_registry_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_control_registry_registry_proto_goTypes = []any{
 	(*State)(nil),           // 0: tess.registry.v1.State
-	(*Credential)(nil),      // 1: tess.registry.v1.Credential
-	nil,                     // 2: tess.registry.v1.State.MastersEntry
-	nil,                     // 3: tess.registry.v1.State.NodeTokensEntry
-	nil,                     // 4: tess.registry.v1.State.VocabulariesEntry
-	(*api.Directory)(nil),   // 5: tess.v1.Directory
-	(*api.IssuedToken)(nil), // 6: tess.v1.IssuedToken
-	(*api.Person)(nil),      // 7: tess.v1.Person
+	(*Lost)(nil),            // 1: tess.registry.v1.Lost
+	(*Credential)(nil),      // 2: tess.registry.v1.Credential
+	nil,                     // 3: tess.registry.v1.State.MastersEntry
+	nil,                     // 4: tess.registry.v1.State.NodeTokensEntry
+	nil,                     // 5: tess.registry.v1.State.VocabulariesEntry
+	(*api.Directory)(nil),   // 6: tess.v1.Directory
+	(*api.IssuedToken)(nil), // 7: tess.v1.IssuedToken
+	(*api.Person)(nil),      // 8: tess.v1.Person
 }
 var file_internal_control_registry_registry_proto_depIdxs = []int32{
-	5, // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
-	2, // 1: tess.registry.v1.State.masters:type_name -> tess.registry.v1.State.MastersEntry
-	3, // 2: tess.registry.v1.State.node_tokens:type_name -> tess.registry.v1.State.NodeTokensEntry
-	4, // 3: tess.registry.v1.State.vocabularies:type_name -> tess.registry.v1.State.VocabulariesEntry
-	6, // 4: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
-	7, // 5: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
-	7, // 6: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	6, // 0: tess.registry.v1.State.directory:type_name -> tess.v1.Directory
+	3, // 1: tess.registry.v1.State.masters:type_name -> tess.registry.v1.State.MastersEntry
+	4, // 2: tess.registry.v1.State.node_tokens:type_name -> tess.registry.v1.State.NodeTokensEntry
+	5, // 3: tess.registry.v1.State.vocabularies:type_name -> tess.registry.v1.State.VocabulariesEntry
+	1, // 4: tess.registry.v1.State.lost:type_name -> tess.registry.v1.Lost
+	7, // 5: tess.registry.v1.Credential.token:type_name -> tess.v1.IssuedToken
+	8, // 6: tess.registry.v1.Credential.claim:type_name -> tess.v1.Person
+	8, // 7: tess.registry.v1.Credential.link:type_name -> tess.v1.Person
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_registry_registry_proto_init() }
@@ -265,7 +354,7 @@ func file_internal_control_registry_registry_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_registry_registry_proto_rawDesc), len(file_internal_control_registry_registry_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -64,6 +64,9 @@ func (s *Service) latest(ctx context.Context) (*State, error) {
 	if caller := auth.Caller(ctx); state.Directory.Refuses(caller) {
 		return nil, connect.NewError(connect.CodePermissionDenied, fmt.Errorf("an admin has removed or replaced %s", caller.GetName()))
 	}
+	if fence := fenceOf(ctx); fence != 0 && fence != state.Directory.GetEpoch() {
+		return nil, connect.NewError(connect.CodeAborted, errors.New("the grid has changed since this request was made"))
+	}
 	return state, nil
 }
 
@@ -80,10 +83,11 @@ func (s *Service) change(ctx context.Context, edit func(*State) error) (*State, 
 	if err := edit(next); err != nil {
 		return nil, connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	if proto.Equal(old, next) {
+	if proto.Equal(old, next) && fenceOf(ctx) == 0 { // with a fence even such a request must outdate the earlier ones
 		return old, nil
 	}
 	next.Directory.Epoch++
+	next.Directory.DenialsMac = next.denialsMAC(next.Directory)
 	cmd, err := next.Command()
 	if err != nil {
 		return nil, err
@@ -97,8 +101,24 @@ func (s *Service) change(ctx context.Context, edit func(*State) error) (*State, 
 
 // Join implements api.GridHandler.
 func (s *Service) Join(ctx context.Context, req *api.JoinRequest) (*api.Grant, error) {
-	caller := auth.Caller(ctx)
-	state, err := s.change(ctx, func(s *State) error { return s.Admit(caller, req) })
+	caller, members := auth.Caller(ctx), s.log.Status().Members
+	for _, m := range members { // admitting the caller would revoke that member's token
+		if m.Name == caller.GetName() && m.Healthy && m.Address != req.Address && s.machine.State().NodeTokens[m.Name] != caller.GetId() {
+			return nil, unavailable(fmt.Errorf("matchmaker %s is running at %s", m.Name, m.Address))
+		}
+	}
+	state, err := s.change(ctx, func(next *State) error {
+		if req.Fallback {
+			if err := s.checkNotSuperseded(next, caller); err != nil {
+				return err
+			}
+		}
+		if err := next.Admit(caller, req); err != nil {
+			return err
+		}
+		next.recall(req.Denials, members)
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"net"
 	"slices"
 	"strings"
@@ -41,11 +42,9 @@ func (s *State) addKey() {
 	s.Directory.KeyIds = slices.Insert(s.Directory.KeyIds, 0, id)
 }
 
-func (s *State) retireKeys() {
-	for _, id := range s.Directory.KeyIds[1:] {
-		delete(s.Masters, id)
-	}
-	s.Directory.KeyIds = s.Directory.KeyIds[:1]
+func (s *State) retireKeysBefore(oldest uint32) {
+	maps.DeleteFunc(s.Masters, func(id uint32, _ []byte) bool { return id < oldest })
+	s.Directory.KeyIds = slices.DeleteFunc(s.Directory.KeyIds, func(id uint32) bool { return id < oldest })
 }
 
 func (s *State) keys(role api.Role) []*api.Key {
@@ -158,7 +157,7 @@ func (s *State) Grant(claims *api.Claims, req *api.JoinRequest) (*api.Grant, err
 	if err != nil {
 		return nil, err
 	}
-	certificate, err := auth.CA{Certificate: s.CaCertificate, Key: s.CaKey}.Issue(claims.Role, claims.Name, host, req.PublicKey)
+	certificate, err := auth.CA{Certificate: s.CaCertificate, Key: s.CaKey}.Issue(claims.Role, claims.Name, host, req.PublicKey, req.Host)
 	if err != nil {
 		return nil, err
 	}

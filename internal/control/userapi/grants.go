@@ -18,17 +18,20 @@ func (svc *Service) keysFor(ctx context.Context) *auth.Keyring {
 
 // grantRead lets the caller read the objects under a prefix.
 func (svc *Service) grantRead(ctx context.Context, prefix string) string {
-	return signRead(svc.keysFor(ctx), prefix)
+	return svc.signRead(svc.keysFor(ctx), prefix)
 }
 
 // readCapability is for the matchmaker's own reads.
-func (svc *Service) readCapability(prefix string) string { return signRead(svc.Node.Keys, prefix) }
+func (svc *Service) readCapability(prefix string) string { return svc.signRead(svc.Node.Keys, prefix) }
 
-func signRead(keys *auth.Keyring, prefix string) string {
-	return keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: prefix, ExpiresMs: time.Now().Add(readLife).UnixMilli()})
+// readEndMs goes by the group's time, which overrules this member's clock.
+func (svc *Service) readEndMs() int64 { return svc.Log.Now().Add(readLife).UnixMilli() }
+
+func (svc *Service) signRead(keys *auth.Keyring, prefix string) string {
+	return keys.Sign(auth.Store, &api.Claims{Role: api.Role_ROLE_CAPABILITY, ReadPrefix: prefix, ExpiresMs: svc.readEndMs()})
 }
 
 // input lets the caller read a file through the caches.
 func (svc *Service) input(ctx context.Context, f *api.File) *api.Input {
-	return svc.keysFor(ctx).Input(f, time.Now().Add(readLife).UnixMilli())
+	return svc.keysFor(ctx).Input(f, svc.readEndMs())
 }

@@ -58,9 +58,9 @@ func NewCA() (CA, error) {
 	return ca, err
 }
 
-// Issue makes a server's certificate. Only a matchmaker's also names its host, for browsers and curl;
+// Issue makes a server's certificate. Only a matchmaker's also names its host and the host's aliases, for browsers and curl;
 // any other server could otherwise claim a matchmaker's host as its own.
-func (ca CA) Issue(role api.Role, name, host string, publicKey []byte) ([]byte, error) {
+func (ca CA) Issue(role api.Role, name, host string, publicKey []byte, aliases ...string) ([]byte, error) {
 	parent, err := x509.ParseCertificate(ca.Certificate)
 	if err != nil {
 		return nil, err
@@ -76,6 +76,11 @@ func (ca CA) Issue(role api.Role, name, host string, publicKey []byte) ([]byte, 
 		template.IPAddresses = []net.IP{ip}
 	} else if role == api.Role_ROLE_MATCHMAKER {
 		template.DNSNames = append(template.DNSNames, host)
+	}
+	for _, alias := range aliases {
+		if alias != "" && role == api.Role_ROLE_MATCHMAKER {
+			template.DNSNames = append(template.DNSNames, alias)
+		}
 	}
 	return ca.sign(template, parent, publicKey, CertificateLife)
 }

@@ -25,7 +25,7 @@ func Final(err error) bool {
 	switch connect.CodeOf(err) {
 	case connect.CodeInvalidArgument, connect.CodeNotFound, connect.CodeAlreadyExists, connect.CodePermissionDenied,
 		connect.CodeFailedPrecondition, connect.CodeOutOfRange, connect.CodeUnimplemented, connect.CodeUnauthenticated,
-		connect.CodeDataLoss:
+		connect.CodeDataLoss, connect.CodeAborted:
 		return connect.IsWireError(err)
 	default:
 		return false

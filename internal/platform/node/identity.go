@@ -67,6 +67,15 @@ func (n *Node) loadIdentity() (*api.Identity, error) {
 	return identity, nil
 }
 
+// SavedDirectory returns the last directory that the server in dir knew, or nil.
+func SavedDirectory(dir string) *api.Directory {
+	identity := new(api.Identity)
+	if raw, err := os.ReadFile(filepath.Join(dir, identityFile)); err != nil || !decodeIdentity(raw, identity) {
+		return nil
+	}
+	return identity.Grant.Directory
+}
+
 // decodeIdentity reports whether raw is whole.
 func decodeIdentity(raw []byte, identity *api.Identity) bool {
 	const trailer = 1 + crc32.Size
@@ -113,6 +122,18 @@ func (n *Node) establish(ctx context.Context, o Options) error {
 	if identity != nil {
 		return n.adopt(identity)
 	}
+	return n.joinFirst(ctx, o.Listen)
+}
+
+// joinFirst waits for the matchmakers.
+func (n *Node) joinFirst(ctx context.Context, listen string) error {
+	if n.Role == api.Role_ROLE_MATCHMAKER {
+		stop, err := n.callers.listen(ctx, listen)
+		if err != nil {
+			return err
+		}
+		defer stop()
+	}
 	for failures := 1; ; failures++ {
 		if err := n.join(ctx); err == nil || dial.Final(err) {
 			return err
@@ -133,27 +154,6 @@ func (n *Node) controlToken() string {
 	return n.invitation.Token
 }
 
-// join gets a new certificate and the current keys, and tells the grid this node's address and size.
-func (n *Node) join(ctx context.Context) error {
-	private, public, err := auth.NewKey()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
-	defer cancel()
-	req := &api.JoinRequest{Role: n.Role, Address: n.Address, PublicKey: public, CapacityBytes: n.capacity, Vocabulary: api.Vocabulary}
-	grant, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Join(ctx, req)
-	if connect.CodeOf(err) == connect.CodeUnauthenticated {
-		// The saved token's key has been retired; the operator may have passed a newer invitation.
-		invited := dial.WithToken(n.Control.Transport, func() string { return n.invitation.Token })
-		grant, err = api.NewGridClient(invited, dial.MatchmakerURL).Join(ctx, req)
-	}
-	if err != nil {
-		return fmt.Errorf("join the grid: %w", err)
-	}
-	return n.keep(&api.Identity{Ca: n.invitation.Ca, PrivateKey: private, Grant: grant})
-}
-
 // Recertify has ca sign this node's certificate anew if it has run out. Call it before Serve. It is for matchmakers, which hold
 // the authority: after a long stop they could not reach each other, and so would never elect the leader that renews certificates.
 func (n *Node) Recertify(ca auth.CA) error {
@@ -167,7 +167,7 @@ func (n *Node) Recertify(ca auth.CA) error {
 		return err
 	}
 	identity := proto.CloneOf(c.identity)
-	if identity.Grant.Certificate, err = ca.Issue(n.Role, n.Name, host, c.certificate.Leaf.RawSubjectPublicKeyInfo); err != nil {
+	if identity.Grant.Certificate, err = ca.Issue(n.Role, n.Name, host, c.certificate.Leaf.RawSubjectPublicKeyInfo, n.alias); err != nil {
 		return fmt.Errorf("renew the expired certificate: %w", err)
 	}
 	return n.keep(identity)
@@ -218,7 +218,7 @@ func (n *Node) watch(ctx context.Context) error {
 		} else {
 			err = n.poll(ctx)
 		}
-		joined = err == nil || joined && !dial.Final(err)
+		joined = err == nil || joined && !dial.Final(err) && !lacksKey(err)
 		switch {
 		case err == nil:
 			failures = 0
@@ -258,7 +258,7 @@ func (n *Node) poll(ctx context.Context) error {
 		return err
 	}
 	// Keys come with the directory that lists them: a relay renews each pilot's session once, as it passes that on.
-	if !slices.Equal(resp.Directory.KeyIds, n.Directory().KeyIds) {
+	if !slices.Equal(resp.Directory.KeyIds, n.Directory().KeyIds) || forgets(resp.Directory, n.Directory()) {
 		return n.join(ctx)
 	}
 	identity := proto.CloneOf(c.identity)

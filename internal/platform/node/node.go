@@ -52,7 +52,9 @@ type Node struct {
 
 	invitation     *api.Invitation
 	witness        *witness
+	callers        callers
 	capacity       int64
+	alias          string    // the host's name in Options.Listen, if it has one
 	displacedSince time.Time // of the watch loop
 	displacements  atomic.Uint64
 	lock           *Lock
@@ -97,6 +99,9 @@ func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 	}
 	if n.Address, err = advertised(o.Advertise, listen); err != nil {
 		return nil, err
+	}
+	if host, _, _ := net.SplitHostPort(o.Listen); net.ParseIP(host) == nil {
+		n.alias = host
 	}
 	if err := n.establish(ctx, o); err != nil {
 		return nil, err
@@ -150,7 +155,7 @@ func (n *Node) Token(a auth.Audience) string {
 
 // MatchmakerAddresses lists those of the directory and of the invitation, and a matchmaker's own.
 func (n *Node) MatchmakerAddresses() []string {
-	addresses := slices.Clone(n.invitation.GetMatchmakers())
+	addresses := append(n.callers.list(), n.invitation.GetMatchmakers()...)
 	if c := n.current.Load(); c != nil {
 		addresses = append(addresses, api.Addresses(c.identity.Grant.Directory.Servers(api.Role_ROLE_MATCHMAKER, ""))...)
 		if n.Role == api.Role_ROLE_MATCHMAKER { // after a move it may be the only one, and not listed yet

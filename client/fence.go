@@ -1,0 +1,42 @@
+package client
+
+import (
+	"context"
+	"strconv"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+)
+
+// fencing ties each of an admin's changes to the directory as it is when the change is sent. A copy
+// of the request that a frozen matchmaker passes on later could otherwise undo the admin's next one.
+func fencing(admin api.AdminClient) connect.UnaryInterceptorFunc {
+	return func(next connect.UnaryFunc) connect.UnaryFunc {
+		return func(ctx context.Context, req connect.AnyRequest) (connect.AnyResponse, error) {
+			if !changesGrid(req.Any()) {
+				return next(ctx, req)
+			}
+			for {
+				d, err := admin.GetDirectory(ctx, new(api.GetDirectoryRequest))
+				if err != nil {
+					return nil, err
+				}
+				req.Header().Set(api.EpochHeader, strconv.FormatUint(d.GetEpoch(), 10))
+				if resp, err := next(ctx, req); connect.CodeOf(err) != connect.CodeAborted {
+					return resp, err
+				}
+			}
+		}
+	}
+}
+
+func changesGrid(request any) bool {
+	switch r := request.(type) {
+	case *api.ApplyRequest:
+		return !r.GetDryRun()
+	case *api.DrainSiteRequest, *api.RevokeRequest, *api.SetNodeStateRequest, *api.RotateKeyRequest, *api.Person:
+		return true
+	}
+	return false
+}

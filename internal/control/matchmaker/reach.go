@@ -1,0 +1,76 @@
+package matchmaker
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"example.org/tess/api"
+)
+
+// storesReached counts the stores that answer this member.
+func storesReached(ctx context.Context, d *api.Directory, toStores http.RoundTripper) uint32 {
+	ctx, cancel := context.WithTimeout(ctx, askWait)
+	defer cancel()
+	var reached atomic.Uint32
+	var calls sync.WaitGroup
+	for _, store := range d.Servers(api.Role_ROLE_STORE, "") {
+		calls.Go(func() {
+			if answers(ctx, toStores, store.GetAddress()) {
+				reached.Add(1)
+			}
+		})
+	}
+	calls.Wait()
+	return reached.Load()
+}
+
+// A reach hands the lead over when this member is cut off from stores that another reaches. Only the leader starts
+// chains and merges, for which it reads outputs, and any two stores may hold both copies of one.
+type reach struct {
+	directory func() *api.Directory
+	own       func(context.Context) uint32            // counts the stores that this member reaches
+	other     func(context.Context, *api.Node) uint32 // and those that a member does, if it says
+	handOver  func(ctx context.Context, avoid ...string)
+}
+
+func (r reach) lead(ctx context.Context) {
+	for good := time.Now(); ; {
+		d := r.directory()
+		select {
+		case <-time.After(d.Lease() / 3):
+		case <-ctx.Done():
+			return
+		}
+		own := r.own(ctx)
+		if int(own)+2 > len(d.Servers(api.Role_ROLE_STORE, "")) {
+			good = time.Now()
+		} else if time.Since(good) > d.Lease() {
+			r.yield(ctx, d)
+		}
+	}
+}
+
+func (r reach) yield(ctx context.Context, d *api.Directory) {
+	members := d.Servers(api.Role_ROLE_MATCHMAKER, "")
+	counts := make([]uint32, len(members))
+	var calls sync.WaitGroup
+	for i, m := range members {
+		calls.Go(func() { counts[i] = r.other(ctx, m) })
+	}
+	calls.Wait()
+	own := r.own(ctx) // afterwards, or stores that have just started would seem to answer only the others
+	if slices.Max(append(counts, own)) == own {
+		return
+	}
+	var avoid []string
+	for i, m := range members {
+		if counts[i] <= own || m.GetDraining() {
+			avoid = append(avoid, m.GetName())
+		}
+	}
+	r.handOver(ctx, avoid...)
+}

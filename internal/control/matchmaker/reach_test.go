@@ -1,0 +1,46 @@
+package matchmaker
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"example.org/tess/api"
+)
+
+func TestALeaderYieldsOnlyToOneThatReachesStoresThatItNeeds(t *testing.T) {
+	d := &api.Directory{Layout: &api.Layout{Settings: &api.Settings{LeaseS: 60}}}
+	for _, name := range []string{"a", "b", "c"} {
+		d.Nodes = append(d.Nodes, &api.Node{Name: name, Role: api.Role_ROLE_MATCHMAKER}, &api.Node{Name: "store-" + name, Role: api.Role_ROLE_STORE})
+	}
+	for name, c := range map[string]struct {
+		reached map[string]uint32
+		lasts   time.Duration
+		avoid   []string
+	}{
+		"cut off":             {map[string]uint32{"a": 0, "b": 0, "c": 3}, time.Hour, []string{"a", "b"}},
+		"cut off from two":    {map[string]uint32{"a": 1, "b": 3, "c": 3}, time.Hour, []string{"a"}},
+		"cut off from one":    {map[string]uint32{"a": 2, "b": 3, "c": 3}, time.Hour, nil},
+		"cut off for a while": {map[string]uint32{"a": 0, "b": 3, "c": 3}, 50 * time.Second, nil},
+		"the stores are down": {map[string]uint32{"a": 1, "b": 1, "c": 1}, time.Hour, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				ctx, cancel := context.WithTimeout(t.Context(), c.lasts)
+				defer cancel()
+				var avoided []string
+				reach{
+					directory: func() *api.Directory { return d },
+					own:       func(context.Context) uint32 { return c.reached["a"] },
+					other:     func(_ context.Context, m *api.Node) uint32 { return c.reached[m.Name] },
+					handOver:  func(_ context.Context, avoid ...string) { avoided = avoid },
+				}.lead(ctx)
+				if !slices.Equal(avoided, c.avoid) {
+					t.Errorf("it handed over to any but %v", avoided)
+				}
+			})
+		})
+	}
+}

@@ -1,0 +1,74 @@
+package node
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/auth"
+	"example.org/tess/internal/platform/dial"
+)
+
+// join gets a new certificate and the current keys, and tells the grid this node's address and size.
+func (n *Node) join(ctx context.Context) error {
+	private, public, err := auth.NewKey()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	req := &api.JoinRequest{Role: n.Role, Address: n.Address, Host: n.alias, PublicKey: public, CapacityBytes: n.capacity, Vocabulary: api.Vocabulary}
+	if n.current.Load() != nil {
+		d := n.Directory()
+		req.Denials = &api.Directory{Epoch: d.Epoch, Revoked: d.Revoked, Banned: d.Banned, Robots: d.Robots, KeyIds: d.KeyIds, DenialsMac: d.DenialsMac}
+	}
+	grant, err := api.NewGridClient(n.Control, dial.MatchmakerURL).Join(ctx, req)
+	if n.wantsInvitation(err) {
+		req.Fallback = true
+		invited := dial.WithToken(n.Control.Transport, func() string { return n.invitation.Token })
+		switch second, refusal := api.NewGridClient(invited, dial.MatchmakerURL).Join(ctx, req); {
+		case refusal == nil:
+			grant, err = second, nil
+		case err == nil && dial.Final(refusal):
+			n.Log.Warn("the join token is refused, so the folder's own stays in use", "error", refusal)
+		case !dial.Final(refusal) || connect.CodeOf(err) == connect.CodeUnauthenticated:
+			err = refusal
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("join the grid: %w", err)
+	}
+	return n.keep(&api.Identity{Ca: n.invitation.Ca, PrivateKey: private, Grant: grant})
+}
+
+// wantsInvitation reports whether to try the operator's token after that answer to the folder's own.
+func (n *Node) wantsInvitation(answer error) bool {
+	saved, _ := auth.Peek(n.controlToken())
+	invited, _ := auth.Peek(n.invitation.Token)
+	switch {
+	case n.controlToken() == n.invitation.Token:
+		return false
+	case answer == nil:
+		return saved.GetSite() != invited.GetSite() || saved.GetRegion() != invited.GetRegion()
+	case connect.CodeOf(answer) == connect.CodePermissionDenied: // a matchmaker that was put out has no place in the group for its folder
+		return n.Role != api.Role_ROLE_MATCHMAKER
+	}
+	return connect.CodeOf(answer) == connect.CodeUnauthenticated || lacksKey(answer)
+}
+
+// lacksKey reports whether the leader has never had the key of a token, as after the restore of an older backup.
+func lacksKey(answer error) bool {
+	return answer != nil && strings.Contains(answer.Error(), auth.ErrNewerKey.Error())
+}
+
+// forgets reports whether next no longer refuses all that d does. If a restore is the cause, the leader must be told.
+func forgets(next, d *api.Directory) bool {
+	lacks := func(list, words []string) bool {
+		return slices.ContainsFunc(words, func(word string) bool { _, found := slices.BinarySearch(list, word); return !found })
+	}
+	return lacks(next.Revoked, d.Revoked) || lacks(next.Banned, d.Banned) || lacks(next.Robots, d.Robots)
+}

@@ -1,0 +1,15 @@
+# A late copy of an admin's request undid the next one
+
+**Found by** a review of the control plane, by reading.
+
+**How it showed.** An `unban` that was held up on its way, and repeated, arrived after a `ban` and lifted it.
+
+**Cause.** Admins' requests had no key, and the client sends one again to the next matchmaker.
+
+**Fix.** The client reads the directory's epoch, and the change takes effect only at that epoch; otherwise it reads again. Each such request raises the epoch, even if it changes nothing, so it outdates all that were sent before it.
+
+**What stays open.** A `key rotate` or `token issue` whose answer is lost makes a second key or token, which undoes nothing.
+
+**Test.** `TestALateCopyOfAnAdminsRequestUndoesNothing`.
+
+**Cost.** One more call for each change. An optional header, which an older leader ignores.
