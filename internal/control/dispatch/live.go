@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"example.org/tess/api"
@@ -36,6 +37,11 @@ func (r *reconciler) live() *api.GridState {
 	}
 	for _, site := range r.dir.GetLayout().GetSites() {
 		state.Sites = append(state.Sites, &api.SiteState{Name: site.GetName(), Region: site.GetRegion(), Problem: r.site(site.GetName()).problem()})
+	}
+	for _, name := range slices.Sorted(maps.Keys(r.sites)) {
+		if s := r.sites[name]; s.region == "" && s.tally.pilots > 0 {
+			state.Sites = append(state.Sites, &api.SiteState{Name: name})
+		}
 	}
 	for _, c := range r.caches {
 		if region := regions[c.region]; region != nil {

@@ -294,6 +294,9 @@ func (r *reconciler) enrol(p *pilot) {
 	req := p.request
 	// A relay of 0.5.0 lets a pilot outstay its site's token, and then no server accepts its attempts' capabilities.
 	ended := p.session.GetEndsMs() != 0 && p.session.GetEndsMs() < time.Now().UnixMilli()
+	if p.site.region != "" && p.site.region != p.region { // its site has moved, and it knows only the old region's caches
+		p.dismissed = true
+	}
 	takesWork := !ended && !req.GetLeaving() && !p.dismissed && !p.site.draining && p.hungUp == 0 && r.now >= p.restUntil && !r.troubled[p]
 	// While a pilot stays enrolled, the scheduler itself has made every attempt that is new on it.
 	known := takesWork && p.enrolled

@@ -17,6 +17,7 @@ func withPilot(t *testing.T) (r *reconciler, p *pilot, spoil func(jobs int)) {
 	r = &reconciler{
 		Config: Config{Node: &node.Node{Log: slog.New(slog.DiscardHandler)}}, settings: &api.Settings{LeaseS: restLease, HalfLifeS: 1},
 		pilots: map[uint64]*pilot{}, sites: map[string]*site{},
+		dir: &api.Directory{Layout: &api.Layout{Sites: []*api.Site{{Name: "s0", Region: "r0"}}}},
 	}
 	var err error
 	if r.sched, err = schedule.New(r.scheduleConfig(), r); err != nil {

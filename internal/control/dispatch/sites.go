@@ -11,6 +11,7 @@ import (
 // A site keeps the account of what it has lent, and of what it could.
 type site struct {
 	name         string
+	region       string  // empty if the layout does not list it
 	lent         float64 // core-seconds that have yet to be logged
 	fault        string  // why one of its pilots was last rested, unless a job has succeeded there since
 	faultUntil   float64 // or until this time, by which a pilot that is still bad is resting again
@@ -30,6 +31,7 @@ func (r *reconciler) site(name string) *site {
 			name: name, factories: map[string]*factory{}, pilots: map[string]*pilot{},
 			versions: map[string]uint32{}, tags: map[string]map[uint64]bool{},
 		}
+		r.sites[name].follow(r.dir)
 	}
 	return r.sites[name]
 }

@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"maps"
 	"slices"
 
 	"example.org/tess/api"
@@ -74,13 +75,20 @@ func (r *reconciler) reenrol(s *site) {
 	}
 }
 
-// drainSites stops, or starts again, giving work to the sites that an admin has drained or resumed.
+// drainSites stops, or starts again, giving work to the sites that an admin has drained, removed, moved or resumed.
 func (r *reconciler) drainSites() {
-	for _, listed := range r.dir.GetLayout().GetSites() {
-		s := r.site(listed.GetName())
-		if draining := slices.Contains(r.dir.GetDrainingSites(), s.name); draining != s.draining {
-			s.draining = draining
+	for _, name := range slices.Sorted(maps.Keys(r.sites)) {
+		if s := r.sites[name]; s.follow(r.dir) {
 			r.reenrol(s)
 		}
 	}
+}
+
+// follow takes what the directory says of the site, and reports whether that is news. One that is not listed is draining.
+func (s *site) follow(d *api.Directory) (changed bool) {
+	listed := d.Site(s.name)
+	region, draining := listed.GetRegion(), listed == nil || slices.Contains(d.GetDrainingSites(), s.name)
+	changed = region != s.region || draining != s.draining
+	s.region, s.draining = region, draining
+	return changed
 }

@@ -85,7 +85,9 @@ func (l *loop) serve(ctx context.Context) error {
 		case <-l.changed:
 		case err := <-l.renewals:
 			l.renewing, ask = false, err == nil
-			if errors.Is(err, errRefused) {
+			if errors.Is(err, errMoved) {
+				l.LeaveBy(time.Now().Add(max(l.uplink.lease(), l.cfg.Notice)), err.Error())
+			} else if errors.Is(err, errRefused) {
 				return err
 			}
 		case r := <-l.replies:
@@ -226,9 +228,10 @@ func (l *loop) review(ctx context.Context, r reply) error {
 		l.failures = 0
 	case r.err != nil && !l.renewing && l.uplink.needsRenewal(r.err, l.failures):
 		l.renewing = true
+		busy := len(l.slots) > 0
 		l.working.Go(func() {
 			select {
-			case l.renewals <- l.uplink.renew(ctx):
+			case l.renewals <- l.uplink.renewAfter(ctx, r.err, busy):
 			case <-ctx.Done():
 			}
 		})

@@ -37,6 +37,9 @@ type uplink struct {
 // errRefused ends a pilot whose site's token is no good.
 var errRefused = errors.New("the grid refuses this pilot")
 
+// errMoved has a pilot leave, since its caches are those of its first region.
+var errMoved = errors.New("its site has moved to another region")
+
 // newUplink returns an uplink that has yet to renew.
 func newUplink(cfg Config) (*uplink, error) {
 	inv := cfg.Invitation
@@ -100,7 +103,23 @@ func (u *uplink) renew(ctx context.Context) error {
 		u.region = resp.GetRegion()
 	}
 	u.entered = time.Now()
+	if u.region != resp.GetRegion() {
+		return errMoved
+	}
 	return nil
+}
+
+// renewAfter is renew after a failed call. A session outlives the key of its
+// site's token, so a pilot that has jobs keeps it for as long as no relay has refused it.
+func (u *uplink) renewAfter(ctx context.Context, failure error, busy bool) error {
+	err := u.renew(ctx)
+	if connect.CodeOf(err) != connect.CodeUnauthenticated || dial.Final(failure) || !busy {
+		return err
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.entered = time.Now()
+	return failure
 }
 
 func (u *uplink) learn(session string, dir *api.Directory) {
