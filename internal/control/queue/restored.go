@@ -86,10 +86,18 @@ func (s *step) restored(c *Restored) {
 					h.Runs[i] = &Run{Attempt: run.GetAttempt(), Incarnation: run.GetIncarnation(), Resources: run.GetResources(), Retained: true}
 				}
 			}
-			s.stopRun(t, h, fmt.Sprintf("the queue was restored from a backup of %s", time.UnixMilli(s.counters.GetNowMs()).UTC().Format(time.DateTime)))
+			s.stopAtBackup(t, h)
 			s.settle(t, job, h, waiting)
 		}
 	}
+}
+
+// stopAtBackup ends a job's attempts when they were last known to run, so that nobody is charged for the backup's age.
+func (s *step) stopAtBackup(t *task, h *History) {
+	restored, taken := s.now, s.counters.GetNowMs()
+	s.now = min(restored, taken)
+	s.stopRun(t, h, fmt.Sprintf("the queue was restored from a backup of %s", time.UnixMilli(taken).UTC().Format(time.DateTime)))
+	s.now = restored
 }
 
 // forgetUnused treats a reservation like one made after the backup: unknown, so neither charged nor tombstoned.
