@@ -3,6 +3,7 @@ package localgrid
 import (
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -62,6 +63,8 @@ func Prepare(dir string, spec Spec) (*Grid, error) {
 	}
 	if g.Config, err = client.LoadConfig(ConfigPath(dir)); errors.Is(err, client.ErrNoConfig) {
 		err = g.found()
+	} else if err == nil && !slices.ContainsFunc(spec.Nodes, func(n Node) bool { return slices.Contains(g.Config.Matchmakers, n.Address) }) {
+		return nil, fmt.Errorf("%s is for a grid that was not made in this folder; choose another folder", ConfigPath(dir))
 	}
 	return g, err
 }

@@ -148,6 +148,7 @@ func Up(ctx context.Context, dir string, shape Shape, program string, detach boo
 		return nil, err
 	}
 	spec := shape.spec(dir)
+	spec.leaveOutRemoved(dir)
 	spec.Program, spec.Detach = []string{filepath.Join(dir, "bin", "tess")}, detach
 	if err := Install(program, spec.Program[0]); err != nil {
 		return nil, err
@@ -247,7 +248,7 @@ func (g *Grid) reshape(ctx context.Context, admin *client.Client, before, after 
 func (g *Grid) dropRetiredTokens(d *api.Directory) error {
 	for _, n := range g.spec.Nodes {
 		path := n.tokenPath(g.Dir)
-		if invitation, err := auth.ReadInvitation("@" + path); err == nil && !slices.Contains(d.KeyIds, auth.KeyID(invitation.Token)) {
+		if invitation, err := auth.ReadInvitation("@" + path); err == nil && !n.Later && !slices.Contains(d.KeyIds, auth.KeyID(invitation.Token)) {
 			if err := os.Remove(path); err != nil {
 				return err
 			}

@@ -1,0 +1,44 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+
+	"example.org/tess/internal/localgrid"
+	"example.org/tess/internal/localgrid/gridtest"
+)
+
+func TestUpLeavesTheGridOfAStrangeConfigurationAlone(t *testing.T) {
+	t.Parallel()
+	g, home := gridtest.Start(t, gridtest.Small()), t.TempDir()
+	if err := g.Config.Save(localgrid.ConfigPath(home)); err != nil {
+		t.Fatal(err)
+	}
+	for range 2 {
+		if up, err := localgrid.Up(t.Context(), home, gridtest.Small(), gridtest.Build(t), false); err == nil {
+			t.Fatalf("it started, and stopped with %v", up.Stop())
+		} else if !strings.Contains(err.Error(), "not made in this folder") {
+			t.Errorf("it failed with %v", err)
+		}
+	}
+}
+
+func TestUpLeavesOutRemovedServers(t *testing.T) {
+	t.Parallel()
+	g := gridtest.Start(t, gridtest.Small())
+	task := g.Run("submit", "--wait", "--", "echo", "kept")
+	removed := []string{"store-2", "matchmaker-0"}
+	for _, name := range removed {
+		g.Run("admin", "node", "drain", name)
+		awaitHealthy(g)
+		g.Eventually(name+" is removed", func() bool { _, _, code := g.Try("admin", "node", "remove", name); return code == 0 })
+		g.Eventually(name+" exits", func() bool { return !g.Running(name) })
+	}
+	if err := g.Stop(); err != nil {
+		t.Fatal(err)
+	}
+	g = gridtest.Open(t, g.Dir, gridtest.Small(), gridtest.Build(t))
+	if got := g.Run("logs", task+".0"); got != "kept" || g.Running(removed[0]) || g.Running(removed[1]) {
+		t.Errorf("the job printed %q, and the grid is\n%s", got, g.Run("grid"))
+	}
+}
