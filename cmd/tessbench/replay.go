@@ -98,7 +98,7 @@ func judge(cmd *cobra.Command, s *scenario.Scenario, dir, out string, histories 
 		return err
 	}
 	fmt.Fprint(cmd.OutOrStdout(), r.Summary())
-	if len(r.Violations) > 0 {
+	if len(r.Broken()) > 0 {
 		return fmt.Errorf("%s lists violations", filepath.Join(out, reportFile))
 	}
 	return nil

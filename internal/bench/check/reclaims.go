@@ -192,3 +192,14 @@ func (n *Night) movedBytes() (retries, displaced int64) {
 	}
 	return bytes[afterInterruption], bytes[afterDisplacement]
 }
+
+func (r *Reclaims) violations() []string {
+	found := []string{}
+	if r.OverOneSave > 0 {
+		found = append(found, fmt.Sprintf("P6: %d interruptions cost more than one save", r.OverOneSave))
+	}
+	if r.TriesUsed > 0 {
+		found = append(found, fmt.Sprintf("P6: %d attempts of sound jobs used up a try", r.TriesUsed))
+	}
+	return found
+}

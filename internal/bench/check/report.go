@@ -12,8 +12,9 @@ import (
 
 // A Report is report.json. docs/benchmarks.md defines each figure.
 type Report struct {
-	Violations []string `json:"violations"`
-	Warnings   []string `json:"warnings"`
+	Violations   []string `json:"violations"`
+	P6Violations []string `json:"p6_violations"`
+	Warnings     []string `json:"warnings"`
 
 	Committed   int `json:"committed"`
 	Failed      int `json:"failed"`
@@ -90,6 +91,9 @@ func spread(samples []float64) (s Spread) {
 	return s
 }
 
+// Broken lists every promise that did not hold.
+func (r *Report) Broken() []string { return slices.Concat(r.Violations, r.P6Violations) }
+
 // Judge checks every promise and computes every figure.
 func (n *Night) Judge() *Report {
 	r := &Report{Policy: cmp.Or(n.start.Policy, "default"), Machines: n.machines, Warnings: []string{}}
@@ -113,6 +117,7 @@ func (n *Night) Judge() *Report {
 	n.measureSlots(r)
 	n.measureLoans(r)
 	n.measureReclaims(r)
+	r.P6Violations = r.Reclaims.violations()
 	n.measureExposure(r)
 	n.measureFairness(r)
 	n.measurePieces(r)
@@ -265,11 +270,5 @@ func (n *Night) describeRun(r *Report) {
 	}
 	if p := r.Pieces; p != nil && p.Lost > 0 && !slices.ContainsFunc(n.faults, mayCostParts) {
 		warn("%d finished pieces ran again, though no cache, region or link had a fault", p.Lost)
-	}
-	if r.Reclaims.OverOneSave > 0 {
-		warn("P6: %d interruptions cost more than one save", r.Reclaims.OverOneSave)
-	}
-	if r.Reclaims.TriesUsed > 0 {
-		warn("%d attempts of sound jobs used up a try", r.Reclaims.TriesUsed)
 	}
 }

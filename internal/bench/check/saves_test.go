@@ -159,25 +159,15 @@ func TestWorkAfterAnAttemptIsReplacedExcusesNoLoss(t *testing.T) {
 	}
 }
 
-func TestEachBreachOfP6IsReported(t *testing.T) {
+func TestEachBreachOfP6FailsTheCheck(t *testing.T) {
 	charged, preempted := interrupted(3, 1), interrupted(3, 2)
 	charged.a.Attempts[0].UsedTry, preempted.a.Attempts[0].Outcome = true, "stopped"
 	const overrun = "P6: 1 interruptions cost more than one save"
 	for st, want := range map[*story][]string{
-		interrupted(3, 1): nil, interrupted(3, 2): {overrun}, preempted: {overrun}, charged: {"1 attempts of sound jobs used up a try"},
+		interrupted(3, 1): nil, interrupted(3, 2): {overrun}, preempted: {overrun}, charged: {"P6: 1 attempts of sound jobs used up a try"},
 	} {
-		if got := st.judge().Warnings; !slices.Equal(got, want) {
-			t.Errorf("the warnings are %q, not %q", got, want)
+		if got := st.judge().Broken(); !slices.Equal(got, want) {
+			t.Errorf("the violations are %q, not %q", got, want)
 		}
-	}
-}
-
-func TestABreachOfP6FailsTheCheck(t *testing.T) {
-	r := interrupted(3, 2).judge()
-	if r.Reclaims.OverOneSave != 1 {
-		t.Fatalf("it counts %d overruns", r.Reclaims.OverOneSave)
-	}
-	if len(r.Violations) == 0 {
-		t.Skip("expected failure: an overrun is only a warning")
 	}
 }

@@ -41,7 +41,7 @@ func (r *Report) Summary() string {
 	for _, w := range r.Warnings {
 		fmt.Fprintln(&b, "warning:", w)
 	}
-	for _, v := range r.Violations {
+	for _, v := range r.Broken() {
 		fmt.Fprintln(&b, "VIOLATION", v)
 	}
 	return b.String()

@@ -1,0 +1,16 @@
+# A replay passed though a reclaim cost more than a save
+
+**Found by** an independent model tester, reading the journal.
+
+**How it showed.** Overruns of a save, and tries that sound jobs used, were warnings, and the replay exited 0.
+
+**Cause.** `violations` is defined as P1 to P5.
+
+**Fix.** Both are listed in `p6_violations`, and fail the replay. Ten small nights on a busy machine had none.
+
+**Test.** `check.TestEachBreachOfP6FailsTheCheck`. The two replays in the tests now fail on either.
+
+**Cost.** One more field in `report.json`.
+
+**Still open.** The check of P4 allows 2% of refetches, and 30% in a full region: see 807. The replay's job answers a signal at once.
+Of the four failures of the users' check that were excused, the half-empty mount has its own tests under 301, and the full disk under 206. The checks themselves do not make those faults.
