@@ -116,11 +116,8 @@ func (f *Factory) cycle(ctx context.Context) error {
 	if l, ok := f.backend.(Lender); ok {
 		f.withheld = f.cfg.limit() - l.OnOffer()
 	}
-	answer, offerErr := f.offer(ctx, f.lendable(now), f.problem())
-	if offerErr == nil {
-		f.hear(now, answer, ended)
-		f.seen.learn(answer, f.joins, f.cfg.Cycle.Std())
-	} else {
+	answer, offerErr := f.consult(ctx, now, ended)
+	if offerErr != nil {
 		f.excuse(ended)
 	}
 	for name, e := range ended {

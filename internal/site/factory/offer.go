@@ -47,9 +47,10 @@ type experience struct {
 
 func (x *experience) most() size { return x.newer.widened(x.older) }
 
-// learn takes a cycle's answer, and how many pilots have joined in all.
-func (x *experience) learn(answer *api.OfferResponse, joins int, cycle time.Duration) {
+// learn takes a cycle's answer, and how many pilots have joined in all. It reports whether the answer was to a hope that a pilot has now tested.
+func (x *experience) learn(answer *api.OfferResponse, joins int, cycle time.Duration) (tested bool) {
 	largest, before := answer.GetLargest(), x.most()
+	tested = joins > x.joins && (x.trying || x.joins == 0)
 	x.tags = slices.Compact(slices.Sorted(slices.Values(slices.Concat(x.tags, largest.GetTags()))))
 	if x.quiet++; joins > x.joins {
 		if x.trying {
@@ -58,7 +59,7 @@ func (x *experience) learn(answer *api.OfferResponse, joins int, cycle time.Dura
 		x.joins, x.quiet, x.trying = joins, 0, false
 	}
 	if largest == nil {
-		return
+		return tested
 	}
 	if joins-x.newerSince >= remembered {
 		x.older, x.newer, x.newerSince = x.newer, size{}, joins
@@ -71,6 +72,7 @@ func (x *experience) learn(answer *api.OfferResponse, joins int, cycle time.Dura
 	if now := x.most(); now.memory/2 > before.memory || now.disk/2 > before.disk || now.seconds/2 > before.seconds {
 		x.trials = 0
 	}
+	return tested
 }
 
 func (x *experience) trialDue() bool {
@@ -100,6 +102,20 @@ func (f *Factory) request(had size, lendable int, problem string) *api.OfferRequ
 			Tags: slices.Compact(slices.Sorted(slices.Values(tags))), Reclaimable: p.Reclaimable,
 			Total: &api.Resources{Cores: uint32(p.Cores), MemoryBytes: least(int64(p.Memory), had.memory), DiskBytes: least(int64(p.Disk), had.disk)},
 		},
+	}
+}
+
+// consult makes a cycle's offer, and takes in the answer.
+func (f *Factory) consult(ctx context.Context, now time.Time, ended map[string]*entry) (*api.OfferResponse, error) {
+	for {
+		answer, err := f.offer(ctx, f.lendable(now), f.problem())
+		if err != nil {
+			return nil, err
+		}
+		f.hear(now, answer, ended)
+		if !f.seen.learn(answer, f.joins, f.cfg.Cycle.Std()) {
+			return answer, nil
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package factory
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -66,5 +67,36 @@ func TestAFactoryOffersEitherProcessorUntilItKnows(t *testing.T) {
 		if tags := f.request(size{}, 1, "").GetMachine().GetTags(); slices.Contains(tags, amd) != c.amd || !slices.Contains(tags, arm) {
 			t.Errorf("%+v: it offers %q", c, tags)
 		}
+	}
+}
+
+// smallPilots is a grid whose one job needs more memory than the pilots that join have.
+type smallPilots struct{ connected []string }
+
+func (g *smallPilots) Offer(_ context.Context, req *api.OfferRequest) (*api.OfferResponse, error) {
+	answer := &api.OfferResponse{Connected: g.connected}
+	if len(g.connected) > 0 {
+		answer.Largest = &api.Machine{Tags: []string{"t"}, Total: &api.Resources{MemoryBytes: 8e9}}
+	}
+	if req.GetMachine().GetTotal().GetMemoryBytes() > 10e9 {
+		answer.Wanted = 1
+	}
+	return answer, nil
+}
+
+func TestNoPilotIsStartedOnAnAnswerThatTheLastOneHasOutdated(t *testing.T) {
+	w, grid := newWorld(0, Config{MaxPilots: new(10), Pilot: PilotConfig{Memory: 16e9}}), &smallPilots{}
+	f := &Factory{policy: w.policy, demand: grid}
+	for cycle := range 2 * trialCycles {
+		answer, err := f.consult(t.Context(), w.now, nil)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if answer.GetWanted() > 0 {
+			grid.connected = append(grid.connected, fmt.Sprint(cycle))
+		}
+	}
+	if len(grid.connected) != 2 {
+		t.Errorf("it started pilots in the cycles %v, for a first and one trial", grid.connected)
 	}
 }
