@@ -147,7 +147,13 @@ func TestANameBelongsToOneAccount(t *testing.T) {
 	expect(login("bob.yaml", account("3", "bob")), "Logged in as bob")
 	g.Run("admin", "link", "alice", "4")
 	expect(login("alice.yaml", account("1", "alice")), "the name alice is in use")
+	expect(login("new.yaml", account("4", "asmith")), "Logged in as alice")
 	expect(login("new.yaml", account("4", "alice")), "Logged in as alice")
+
+	configure("allow_groups: [/cms]")
+	expect(login("new.yaml", account("s5", "")), "Logged in as s5")
+	g.Run("admin", "link", "alice", "s5")
+	expect(login("new.yaml", account("s5", "")), "Logged in as alice")
 
 	configure(`allow_groups: ["CO:COU:eic:members:active"]`)
 	cilogon := map[string]any{"sub": "http://cilogon.org/serverA/users/12", "isMemberOf": []string{"CO:COU:eic:members:active"}}

@@ -88,7 +88,11 @@ func (l *login) Exchange(ctx context.Context, req *api.ExchangeRequest) (*api.Is
 		return nil, connect.NewError(connect.CodeUnauthenticated, err)
 	}
 	given, _ := claims[config.UserClaim].(string)
-	name, paths := userName(given), groupPaths(claims, config.GroupsClaim)
+	name, err := l.linkedName(ctx, &api.Person{Name: userName(given), Issuer: config.Issuer, Subject: token.Subject}, config.UserClaim == "sub")
+	if err != nil {
+		return nil, err
+	}
+	paths := groupPaths(claims, config.GroupsClaim)
 	state := l.machine.State()
 	switch {
 	case !admits(config, paths):
