@@ -38,6 +38,7 @@ func (s *Scheduler) SetSupply(factory string, m Machine, pilots int) {
 
 // Wanted returns how many of a factory's potential pilots, like m and with life seconds to live, would find
 // work now. Idle pilots have taken what fits them already. A job that several factories could run is shared among them.
+// m has a host if that is where they are likely to start.
 func (s *Scheduler) Wanted(factory string, m Machine, life float64) int {
 	l, ok := s.supplies[factory]
 	if !ok {
@@ -47,10 +48,14 @@ func (s *Scheduler) Wanted(factory string, m Machine, life float64) int {
 	}
 	s.stager.Greet(s.place)
 	whole := state.Size{Cores: m.Cores, Memory: m.Memory, Disk: m.Disk, MachineDisk: m.Disk, Time: life, Life: s.state.Life(l.shape), Tags: l.shape.Bits | state.NarrowBit}
+	next := &state.Pilot{Machine: m}
 	var pilots float64
 	counted := map[*state.User]int{}
 	for _, j := range s.state.Window {
 		if j.Spots[l.shape.Region.Index].Lane == nil || !j.Need.Fits(whole) || !j.Class.Fits(l.shape) {
+			continue
+		}
+		if m.OneUser && m.User != j.Task.Owner.Name || s.state.Avoids(j, next) {
 			continue
 		}
 		if u := j.Task.Owner; s.state.Config.MaxRunning > 0 {
