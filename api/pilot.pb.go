@@ -1375,10 +1375,11 @@ type Binding struct {
 	Labels               map[string]string      `protobuf:"bytes,12,rep,name=labels,proto3" json:"labels,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // each fills {NAME} in the command
 	Image                *Input                 `protobuf:"bytes,13,opt,name=image,proto3" json:"image,omitempty"`                                                                             // a container image to run in, if any
 	Software             *Shown                 `protobuf:"bytes,50,opt,name=software,proto3" json:"software,omitempty"`
-	Piece                *Piece                 `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`                     // unset if it runs the whole job
-	Tries                uint32                 `protobuf:"varint,31,opt,name=tries,proto3" json:"tries,omitempty"`                    // how many the job, or this piece, has used
-	MaySkip              uint32                 `protobuf:"varint,32,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"` // how many failed steps this attempt's result may leave out, on the job's last try or for want of an input
-	Confirmed            *Confirmed             `protobuf:"bytes,33,opt,name=confirmed,proto3" json:"confirmed,omitempty"`             // if set, a failure of any other step does not count, and ends the attempt with Usage.failed_end
+	Piece                *Piece                 `protobuf:"bytes,30,opt,name=piece,proto3" json:"piece,omitempty"`                                    // unset if it runs the whole job
+	Tries                uint32                 `protobuf:"varint,31,opt,name=tries,proto3" json:"tries,omitempty"`                                   // how many the job, or this piece, has used
+	MaySkip              uint32                 `protobuf:"varint,32,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`                // how many failed steps this attempt's result may leave out, on the job's last try or for want of an input
+	Confirmed            *Confirmed             `protobuf:"bytes,33,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                            // if set, a failure of any other step does not count, and ends the attempt with Usage.failed_end
+	YieldAfterS          float64                `protobuf:"fixed64,60,opt,name=yield_after_s,json=yieldAfterS,proto3" json:"yield_after_s,omitempty"` // if set, it gives up its slot once a read has got nothing for so long, and for as long as its unsaved work took
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1537,6 +1538,13 @@ func (x *Binding) GetConfirmed() *Confirmed {
 		return x.Confirmed
 	}
 	return nil
+}
+
+func (x *Binding) GetYieldAfterS() float64 {
+	if x != nil {
+		return x.YieldAfterS
+	}
+	return 0
 }
 
 // Confirmed says which failures on a job's last try are not just one machine's.
@@ -2418,7 +2426,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12\x1c\n" +
 	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12#\n" +
 	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\x12#\n" +
-	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\xe8\x05\n" +
+	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\x8c\x06\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -2438,7 +2446,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05piece\x18\x1e \x01(\v2\x0e.tess.v1.PieceR\x05piece\x12\x14\n" +
 	"\x05tries\x18\x1f \x01(\rR\x05tries\x12\x19\n" +
 	"\bmay_skip\x18  \x01(\rR\amaySkip\x120\n" +
-	"\tconfirmed\x18! \x01(\v2\x12.tess.v1.ConfirmedR\tconfirmed\x1a9\n" +
+	"\tconfirmed\x18! \x01(\v2\x12.tess.v1.ConfirmedR\tconfirmed\x12\"\n" +
+	"\ryield_after_s\x18< \x01(\x01R\vyieldAfterS\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"T\n" +

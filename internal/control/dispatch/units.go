@@ -167,6 +167,7 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		if a.GetOutcome() == api.Outcome_OUTCOME_STOPPED {
 			u.Preempted++
 		}
+		u.Starved = u.Starved || a.Starved()
 	}
 	for _, a := range p.Avoided() {
 		u.Avoid = append(u.Avoid, place(a.GetSite(), a.GetHost(), a.GetPilot()))

@@ -16,6 +16,8 @@ import (
 type meter struct {
 	source stream.Source
 	start  time.Time
+	// yieldAfter is the least time for which a read waits; 0 is for ever.
+	yieldAfter time.Duration
 
 	mu         sync.Mutex
 	waiters    int
@@ -33,6 +35,8 @@ type meter struct {
 	saved      time.Duration
 	advanced   bool // a save holds progress of this attempt's own
 	unsaved    string
+	// workedAtSave is how long the attempt had run, less its stalls, at its last save.
+	workedAtSave time.Duration
 
 	abandoned abandoned
 }
@@ -107,6 +111,7 @@ func (m *meter) noteSave(p progress, stored bool) {
 	defer m.mu.Unlock()
 	if stored {
 		m.saves++
+		m.workedAtSave = time.Since(m.start) - m.waited
 		m.advanced = m.advanced || p.position > 0
 	}
 	m.saved, m.saveBytes = p.ran, 0
@@ -155,7 +160,7 @@ func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 		defer m.wait(change)
 		return w.Write(p)
 	})
-	err := m.copyTo(ctx, counted, in, offset, length)
+	err := m.copyOrYield(ctx, counted, in, offset, length)
 	if err != nil && left > 0 {
 		m.abandoned.note(in, offset, length-left, left)
 	}
@@ -164,14 +169,7 @@ func (m *meter) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, le
 
 // copy is the source's, counting the bytes.
 func (m *meter) copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
-	return m.copyTo(ctx, &tally{m: m, w: w}, in, offset, length)
-}
-
-func (m *meter) copyTo(ctx context.Context, counted *tally, in *api.Input, offset, length int64) error {
-	if err := m.source.Copy(ctx, counted, in, offset, length); err != nil {
-		return readFailure(in, err)
-	}
-	return nil
+	return m.copyOrYield(ctx, &tally{m: m, w: w}, in, offset, length)
 }
 
 // noteRead counts an input that was on the machine for another job.

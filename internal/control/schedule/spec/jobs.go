@@ -1,5 +1,7 @@
 package spec
 
+import "strings"
+
 // JobID names a job, or one of its pieces.
 type JobID struct {
 	Task  uint64
@@ -41,6 +43,8 @@ type Job struct {
 	Avoid    []Place // where it failed
 	// AvoidsUntil is when it may go back to those places if no other is known.
 	AvoidsUntil float64
+	// Starved says that an earlier attempt gave up waiting for an input, so the job waits until all are there.
+	Starved bool
 	// Preempted counts the earlier attempts that were stopped on purpose.
 	Preempted int
 	// Interrupted counts all the earlier attempts, those included.
@@ -62,6 +66,12 @@ type Saving struct {
 
 // Place names a pilot and its machine.
 type Place struct{ Host, Pilot string }
+
+// Site is the part of Host before a slash.
+func (p Place) Site() string {
+	site, _, _ := strings.Cut(p.Host, "/")
+	return site
+}
 
 // Input is a file that a job reads.
 type Input struct {

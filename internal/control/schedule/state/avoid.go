@@ -7,6 +7,7 @@ import (
 )
 
 // A job that has failed is tried next on another host if the grid has one that fits, in whichever region, and else on another pilot.
+// A site may be at fault as a whole, so after a few failures there other sites come first.
 
 // Novelty says how a place differs from those where a job has failed.
 type Novelty int
@@ -15,8 +16,11 @@ const (
 	noPilot Novelty = iota - 1
 	SamePilot
 	sameHost
+	badSite // another host of a site where it has failed siteFailures times
 	otherHost
 )
+
+const siteFailures = 3
 
 func (j *Job) novelty(at spec.Place) Novelty {
 	switch {
@@ -24,6 +28,17 @@ func (j *Job) novelty(at spec.Place) Novelty {
 		return SamePilot
 	case slices.ContainsFunc(j.Avoid, func(o spec.Place) bool { return o.Host == at.Host }):
 		return sameHost
+	case len(j.Avoid) < siteFailures:
+		return otherHost
+	}
+	failures := 0
+	for _, o := range j.Avoid {
+		if o.Site() == at.Site() {
+			failures++
+		}
+	}
+	if failures >= siteFailures {
+		return badSite
 	}
 	return otherHost
 }
@@ -86,8 +101,7 @@ func (s *Grid) newest(j *Job, r *Region, life float32) Novelty {
 		}
 		hoped := sameHost
 		for host := range sh.hosts {
-			if j.novelty(spec.Place{Host: host}) == otherHost {
-				hoped = otherHost
+			if hoped = max(hoped, j.novelty(spec.Place{Host: host})); hoped == otherHost {
 				break
 			}
 		}

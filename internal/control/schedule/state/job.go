@@ -57,6 +57,7 @@ type Job struct {
 	Express     bool  // it is of a small task, and within its user's allowance
 	Earlier     int32 // attempts, and
 	Preempted   int32 // those of them that were stopped on purpose
+	Starved     bool
 	Avoid       []spec.Place
 	AvoidsUntil float64
 	Resume      *Region // where its checkpoint or its parts are
