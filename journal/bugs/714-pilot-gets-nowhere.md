@@ -12,4 +12,4 @@
 
 **Cost.** Two fields in the pilot's request, which old leaders ignore; pilots of 0.5.0 do not send them. No new job starts on a pilot while all stores are away. The probes are not measured.
 
-**Still open.** A pilot that some store answers counts as sound, even if its uploads never arrive. Not attempted, since an output that fits no store looks the same, and must rest no pilot.
+**Uploads that never arrive.** A pilot that some store answered still counted as sound. Now six tries in a row that break, while probes are answered, count as silence. A refusal, such as for want of room, is an answer. The test is `TestUploadsThatKeepBreakingAreTroubleThoughTheStoresAnswerProbes`. Once its job has moved, such a pilot takes work again, and is rested as one that spoils jobs.

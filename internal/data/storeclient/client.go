@@ -83,6 +83,11 @@ func Order(d *api.Directory, object string) []*api.Node {
 // Put stores the parcel as the named object, and returns once two stores have synced it.
 // It may be repeated. It fails with parcel.ErrSource if the files changed since parcel.New.
 func (c *Client) Put(ctx context.Context, capability, object string, p *parcel.Parcel) (*api.Stored, error) {
+	return c.PutTelling(ctx, capability, object, p, func(bool) {})
+}
+
+// PutTelling is Put, and tells after each try whether the upload broke, so that no store had a word to say about it.
+func (c *Client) PutTelling(ctx context.Context, capability, object string, p *parcel.Parcel, tried func(broke bool)) (*api.Stored, error) {
 	stored, sent := &api.Stored{}, map[string]bool{}
 	err := c.try(ctx, object, func(t *try) error {
 		req := liveness.Request{Method: http.MethodPost, Address: t.address, Name: t.name, Path: ObjectPath + Query(object, p.Hash), Token: capability}
@@ -96,6 +101,7 @@ func (c *Client) Put(ctx context.Context, capability, object string, p *parcel.P
 			req.Method, req.Body, req.Size = http.MethodPut, p.Open(), p.Size
 			answer, err = c.calls.Fetch(ctx, req, t.patience)
 		}
+		tried(err != nil && liveness.Status(err) == 0)
 		if liveness.Status(err) == http.StatusUnprocessableEntity {
 			return fmt.Errorf("%w files that changed after they were hashed: %w", parcel.ErrSource, err)
 		}

@@ -26,11 +26,15 @@ type health struct {
 type storeCall struct {
 	attempt attemptKey
 	began   time.Time
+	broken  int // tries in a row
+	brokeAt time.Time
 }
 
 const (
 	// looksPerLease sets how often the disk, and silent stores, are tried.
 	looksPerLease = 4
+	// mostBroken is how many tries of one upload may break in a row before the way to the stores counts as cut, whatever probes find.
+	mostBroken = 6
 	// leastDiskPatience is what a sound disk may take to sync under load.
 	leastDiskPatience = 10 * time.Second
 )
@@ -80,10 +84,15 @@ func (h *health) watchDisk(ctx context.Context, lease func() time.Duration, writ
 // them for out of reach from when none has for about a lease until one does.
 func (h *health) watchStores(ctx context.Context, lease func() time.Duration, answers func(context.Context) bool) {
 	for silences := 0; pause(ctx, lease()/looksPerLease); {
-		if silences == 0 && !h.slowWithStores(lease()/looksPerLease) || answers(ctx) {
-			silences = 0
-		} else {
+		switch {
+		case silences == 0 && !h.slowWithStores(lease()/looksPerLease):
+		case !answers(ctx):
 			silences++
+			h.noteTry(nil, false) // that explains what has broken so far
+		case h.uploadsBreak(lease()):
+			silences++
+		default:
+			silences = 0
 		}
 		h.set(&h.noStores, silences >= looksPerLease-1)
 	}
@@ -140,11 +149,37 @@ func (h *health) notify(fn func()) {
 	h.onChanged = fn
 }
 
+// noteTry notes whether a try to upload an attempt's result broke on its way.
+func (h *health) noteTry(id *api.AttemptID, broke bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for call := range h.atStores {
+		switch {
+		case !broke: // the way is open to the others too
+			call.broken = 0
+		case call.attempt == keyOf(id):
+			call.broken, call.brokeAt = call.broken+1, time.Now()
+		}
+	}
+}
+
+// uploadsBreak leaves out a try that has been under way for a lease, since that one moves.
+func (h *health) uploadsBreak(lease time.Duration) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for call := range h.atStores {
+		if call.broken >= mostBroken && time.Since(call.brokeAt) < lease {
+			return true
+		}
+	}
+	return false
+}
+
 // callStores notes that an attempt waits for the stores, until done is called.
 func (h *health) callStores(id *api.AttemptID) (done func()) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	call := &storeCall{keyOf(id), time.Now()}
+	call := &storeCall{attempt: keyOf(id), began: time.Now()}
 	if h.atStores == nil {
 		h.atStores = map[*storeCall]bool{}
 	}

@@ -63,3 +63,22 @@ func TestSilentStoresAreTroubleUntilOneAnswersThoughNoUploadIsLeft(t *testing.T)
 		h.expectAfter(t, 20*time.Second, api.Trouble_TROUBLE_UNSPECIFIED, [2]bool{})
 	})
 }
+
+func TestUploadsThatKeepBreakingAreTroubleThoughTheStoresAnswerProbes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var h health
+		go h.watchStores(t.Context(), aMinute, func(context.Context) bool { return true })
+		id := &api.AttemptID{Job: 1}
+		defer h.callStores(id)()
+		for try := range 100 { // one store is down, and the others are full
+			h.noteTry(id, try%3 == 0)
+		}
+		h.expectAfter(t, time.Hour, api.Trouble_TROUBLE_UNSPECIFIED, [2]bool{})
+		for range 20 {
+			time.Sleep(5 * time.Second)
+			h.noteTry(id, true)
+		}
+		h.expectAfter(t, 0, api.Trouble_TROUBLE_STORES, [2]bool{false, true})
+		h.expectAfter(t, 80*time.Second, api.Trouble_TROUBLE_UNSPECIFIED, [2]bool{})
+	})
+}

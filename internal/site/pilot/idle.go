@@ -23,15 +23,15 @@ func (l *loop) reviewStay() error {
 	}
 	oldest := now
 	for _, s := range l.slots {
-		if s.computing(lease) {
+		if s.computing(lease) || s.hasResult() {
 			l.computed = now
 		}
 		if s.began.Before(oldest) {
 			oldest = s.began
 		}
 	}
-	// Waiting for as long as the work took wastes at most as much again as the better choice would have,
-	// whenever the grid returns. So an outage costs no long job, and a grid that is gone holds no site.
+	// For jobs that are stuck or have failed, waiting as long as their work took wastes at most as much again as the
+	// better choice would have, whenever the grid returns. A grid that is gone holds no site for long.
 	silent, worth := now.Sub(l.heard), max(l.computed.Sub(oldest), l.cfg.IdleExit, lease)
 	tried := l.failures > 2 // a pilot that was frozen has heard nothing either
 	if l.cfg.IdleExit > 0 && tried && (min(silent, now.Sub(l.computed)) > worth || silent > max(l.cfg.IdleExit, orphanLeases*lease)) {
@@ -50,4 +50,11 @@ func (s *slot) computing(lease time.Duration) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.report == nil && s.phase == api.Held_PHASE_RUNNING && s.attempt.Starved() < lease
+}
+
+// hasResult reports whether the slot's job has finished, and only its commit is left.
+func (s *slot) hasResult() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return didItsWork(s.report) || s.report == nil && s.phase == api.Held_PHASE_UPLOADING
 }

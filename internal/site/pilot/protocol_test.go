@@ -121,17 +121,16 @@ func TestOrphanWithNothingLeavesByItsIdleLimit(t *testing.T) {
 	must(t, s.silence())
 }
 
-// Sixty leases would be two minutes, which is longer than silence waits.
-func TestOrphanHoldsAResultForAsLongAsItTookToCompute(t *testing.T) {
-	s := newScript(t, 2, pilot.Config{AnyUser: true, IdleExit: 2 * time.Second})
+func TestOrphanHoldsAResultForSixtyLeases(t *testing.T) {
+	s := newScript(t, 0.4, pilot.Config{AnyUser: true, IdleExit: 3 * time.Second})
 	c := s.next()
 	began := time.Now()
-	c.bind(s.binding(0, "ada", "sleep 5; echo result"))
+	c.bind(s.binding(0, "ada", "echo result"))
 	if err := s.silence(); err == nil || !strings.Contains(err.Error(), "no word from the grid") {
 		t.Errorf("left with %v", err)
 	}
-	if stayed := time.Since(began); stayed < 8*time.Second {
-		t.Errorf("gave up a result of 5 s only %v after its job began", stayed)
+	if stayed := time.Since(began); stayed < 24*time.Second {
+		t.Errorf("gave up a result only %v after its job began", stayed)
 	}
 }
 

@@ -32,7 +32,7 @@ func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, r
 	}
 	defer time.AfterFunc(hold, func() { cancel(errors.New("no two stores took its outputs within the grid's max_wait")) }).Stop()
 	defer p.health.callStores(b.GetId())()
-	stored, err := p.stores.Put(ctx, b.GetOutputCapability(), api.AttemptObject(b.GetId()), result)
+	stored, err := p.stores.PutTelling(ctx, b.GetOutputCapability(), api.AttemptObject(b.GetId()), result, func(broke bool) { p.health.noteTry(b.GetId(), broke) })
 	switch {
 	case err == nil:
 		report.Stored = stored
