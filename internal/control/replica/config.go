@@ -36,6 +36,8 @@ var (
 	ErrBusy = core.ErrBusy
 	// ErrRemoved is why a member stops after an operator has removed it.
 	ErrRemoved = core.ErrRemoved
+	// ErrTooLarge means the command is over MaxCommand, so that a repeat is of no use.
+	ErrTooLarge = errors.New("too large for the log")
 	// ErrStopped means this member has been closed or has failed.
 	ErrStopped = errors.New("this matchmaker has stopped")
 )

@@ -60,7 +60,7 @@ func (r *Replica) Submit(ctx context.Context, tag byte, cmd []byte) *Future {
 	case r.cfg.Machines[tag] == nil:
 		f.finish(nil, fmt.Errorf("no machine has the tag %q", tag))
 	case len(cmd) > MaxCommand:
-		f.finish(nil, fmt.Errorf("a command of %d bytes is over the limit of %d", len(cmd), MaxCommand))
+		f.finish(nil, fmt.Errorf("%w: a command of %d bytes is over the limit of %d", ErrTooLarge, len(cmd), MaxCommand))
 	case ctx.Err() != nil:
 		f.finish(nil, ctx.Err())
 	case !r.do(func() { r.core.Propose(p) }):

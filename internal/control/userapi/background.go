@@ -13,10 +13,12 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/control/queue"
 	"example.org/tess/internal/control/record"
+	"example.org/tess/internal/control/replica"
 )
 
 // Lead does the leader's chores until ctx, that of one leadership, ends: it runs the queue's timers, starts tasks
@@ -136,6 +138,9 @@ func (svc *Service) grow(ctx context.Context, task uint64) error {
 			if j.failure == "" {
 				u.Files, err = svc.fetchParts(ctx, j.parts, j.name)
 			}
+			if err == nil {
+				err = checkParts(u)
+			}
 			if errors.Is(err, record.ErrInvalid) || errors.Is(err, record.ErrTooEarly) {
 				u.Files, u.Failure = nil, err.Error()
 			} else if err != nil {
@@ -146,6 +151,15 @@ func (svc *Service) grow(ctx context.Context, task uint64) error {
 		})
 	}
 	return group.Wait()
+}
+
+// checkParts refuses a job of a merge whose list of parts the log would never take.
+func checkParts(u *queue.Unblock) error {
+	const envelope = 1 << 10
+	if proto.Size(u) > replica.MaxCommand-envelope {
+		return invalid("it would merge %d parts, which are too many for one job: merge with a lower --fan-in", len(u.GetFiles()))
+	}
+	return nil
 }
 
 // readMergeNodes returns some of a merge's nodes. Unblocking them brings the merge up again, for the rest.

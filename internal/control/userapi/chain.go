@@ -103,7 +103,7 @@ func (svc *Service) rehearseSplit(ctx context.Context, t *draft, emit func(*queu
 	for i, f := range files {
 		f.Id = uint64(i)
 	}
-	return files, t.splitSources(sources, emit)
+	return files, t.splitSources(sources, untilDone(ctx, emit))
 }
 
 // readSources reads the results of the draft's input tasks.

@@ -56,6 +56,7 @@ type Service struct {
 	origins    *http.Client
 	stores     *storeclient.Client
 	admission  *admission
+	browsers   userLines
 	copies     copyTurns
 	settled    wakeups // by task
 	tombstoned wakeups
@@ -159,7 +160,7 @@ func read[T any](ctx context.Context, svc *Service, fn func(pebble.Reader) (T, e
 // browse is read for a listing that may be long. Those take turns, so that most cores are left for matching.
 func browse[T any](ctx context.Context, svc *Service, fn func(pebble.Reader) (T, error)) (T, error) {
 	return read(ctx, svc, func(r pebble.Reader) (result T, err error) {
-		if err := svc.admission.browsing.Acquire(ctx, 1); err != nil {
+		if err := svc.browsers.acquire(ctx, auth.Caller(ctx).GetName(), svc.admission.browsing); err != nil {
 			return result, err
 		}
 		defer svc.admission.browsing.Release(1)
@@ -169,7 +170,11 @@ func browse[T any](ctx context.Context, svc *Service, fn func(pebble.Reader) (T,
 
 // settle waits for a command's outcome even if the caller hangs up, so that a lock held around it covers the command.
 func (svc *Service) settle(ctx context.Context, tag byte, cmd []byte) (any, error) {
-	return svc.Log.Submit(ctx, tag, cmd).Wait(context.WithoutCancel(ctx))
+	applied, err := svc.Log.Submit(ctx, tag, cmd).Wait(context.WithoutCancel(ctx))
+	if errors.Is(err, replica.ErrTooLarge) {
+		err = invalid("the request is %v", err)
+	}
+	return applied, err
 }
 
 // propose logs a command of the queue. A refusal is an error.

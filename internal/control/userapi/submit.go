@@ -269,7 +269,17 @@ func splitTask(ctx context.Context, spec *api.TaskSpec, t *draft, emit func(*que
 	if t.inherited, err = datasetLineage(t.r, datasets...); err != nil {
 		return err
 	}
-	return t.split(spec, in, emit)
+	return t.split(spec, in, untilDone(ctx, emit))
+}
+
+// untilDone stops a split, which may take minutes, when nobody waits for it any more.
+func untilDone(ctx context.Context, emit func(*queue.Plan) error) func(*queue.Plan) error {
+	return func(plan *queue.Plan) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return emit(plan)
+	}
 }
 
 func (t *draft) split(spec *api.TaskSpec, in split.Inputs, emit func(*queue.Plan) error) (err error) {
