@@ -6,4 +6,8 @@
 
 **Cause.** At the end of a piece the job is stored as waiting, which in a held task means held.
 
-**Still open.** Not attempted. The fix would mark the release in the job's history and change what a logged report does, behind the gate, and there was no time to have that tested. No result is wrong.
+**Fix.** The release is marked in the job's history, and a finished piece of such a job does not hold it. A failure still does.
+
+**Test.** `TestAJobThatIsReleasedFromAHeldTaskGoesOnPastItsPieces`.
+
+**Cost.** One field, which is written only once every matchmaker has this release.

@@ -122,6 +122,7 @@ func (r *reconciler) end(a *attempt, op *queue.Op) {
 	if r.logTrim(a, report.GetUsage()) {
 		r.sched.Trimmed(a.id, a.end)
 	}
+	op.Regained = r.regained(a, report)
 	var finished *schedule.Usage
 	if queue.Finished(report.GetOutcome()) {
 		finished = new(usage(report.GetUsage()))

@@ -87,3 +87,22 @@ func (r *reconciler) strike(p *pilot, reason string) {
 	r.disenrol(p)
 	r.Node.Log.Warn("resting a pilot", "site", p.site.name, "pilot", p.name, "seconds", rest, "reason", reason)
 }
+
+// regained reports whether an interrupted attempt saved more than the last that saved, but not more than was saved before a loss.
+func (r *reconciler) regained(a *attempt, report *api.Report) bool {
+	u := report.GetUsage()
+	if u.GetSaves() == 0 || queue.Finished(report.GetOutcome()) {
+		return false
+	}
+	j := r.job(a.id.JobID)
+	if j == nil {
+		return false
+	}
+	piece := j.Piece(a.id.Piece, a.end)
+	for _, run := range slices.Backward(piece.Earlier) {
+		if last := run.GetAttempt().GetUsage(); last.GetSaves() > 0 {
+			return last.GetSavedS() < u.GetSavedS() && u.GetSavedS() <= piece.SavedS && r.Known(queue.Safeguards)
+		}
+	}
+	return false
+}

@@ -47,9 +47,9 @@ func (s *step) batch(b *Batch) []Verdict {
 		case op.GetBind() != nil:
 			verdicts[i] = s.bind(op.GetBind(), b)
 		case op.GetReport() != nil:
-			verdicts[i] = s.report(op.GetReport(), true)
+			verdicts[i] = s.report(op.GetReport(), true, op.GetRegained())
 		case op.GetUndo() != nil:
-			verdicts[i] = s.report(&api.Report{Id: op.GetUndo(), Outcome: api.Outcome_OUTCOME_LOST, Reason: "it never started"}, false)
+			verdicts[i] = s.report(&api.Report{Id: op.GetUndo(), Outcome: api.Outcome_OUTCOME_LOST, Reason: "it never started"}, false, false)
 		case op.GetTrim() != nil:
 			verdicts[i] = s.trim(op.GetTrim())
 		case op.GetFail() != nil:
@@ -170,7 +170,7 @@ func (s *step) liveRun(id *api.AttemptID) (*task, *History, int) {
 }
 
 // report ends a live attempt. This is the fence: nothing else commits a job or finishes a piece, and an attempt ends only once.
-func (s *step) report(r *api.Report, started bool) Verdict {
+func (s *step) report(r *api.Report, started, regained bool) Verdict {
 	id := r.GetId()
 	t, h, i := s.liveRun(id)
 	if i < 0 {
@@ -188,7 +188,7 @@ func (s *step) report(r *api.Report, started bool) Verdict {
 	if lostParts {
 		r.Outcome = api.Outcome_OUTCOME_LOST // its machine is not to blame
 	}
-	progressed := r.GetUsage().GetSavedS() > counts.GetSavedS()
+	progressed := regained || r.GetUsage().GetSavedS() > counts.GetSavedS()
 	a := s.end(t, h, i, r)
 	reason := final
 	switch {
@@ -199,6 +199,9 @@ func (s *step) report(r *api.Report, started bool) Verdict {
 	case a.GetOutcome() == api.Outcome_OUTCOME_PIECE_DONE:
 		h.keepPart(r)
 		counts.Losses, counts.LostPilots = 0, 0
+		if h.GetReleased() {
+			defer t.liftHold()()
+		}
 		s.goOn(t, h, id)
 		return Accepted
 	case progressed && !lostParts:

@@ -67,6 +67,7 @@ func (s *step) control(c *Control) (changed uint32, err error) {
 func (s *step) controlJob(t *task, job uint32, at phase, c *Control) bool {
 	var to phase
 	var reason string
+	var released bool
 	switch {
 	case c.GetAction() == Control_ACTION_CANCEL && !at.ended():
 		to, reason = cancelled, "cancelled by "+c.GetBy()
@@ -78,16 +79,23 @@ func (s *step) controlJob(t *task, job uint32, at phase, c *Control) bool {
 		return s.noteHold(t, job, "")
 	case c.GetAction() == Control_ACTION_RELEASE && at == held:
 		// One job may be let out of a held task, to try it.
-		defer func(hold string) { t.progress.Hold = hold }(t.progress.GetHold())
-		to, t.progress.Hold = waiting, ""
+		to, released = waiting, c.GetLasting() && t.progress.GetHold() != ""
+		defer t.liftHold()()
 	default:
 		return false
 	}
 	h := s.history(t, job)
 	s.stopRun(t, h, reason)
-	h.Reason = reason
+	h.Reason, h.Released = reason, released
 	s.settle(t, job, h, to)
 	return true
+}
+
+// liftHold lets jobs of a held task come to wait, until restore is called.
+func (t *task) liftHold() (restore func()) {
+	hold := t.progress.GetHold()
+	t.progress.Hold = ""
+	return func() { t.progress.Hold = hold }
 }
 
 // controlTask writes no record for a job that is not running, so a task of millions takes milliseconds.

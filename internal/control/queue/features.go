@@ -1,5 +1,10 @@
 package queue
 
+import (
+	"cmp"
+	"slices"
+)
+
 // What each release since the first has added to the log. A member stops at a command that it does not know, and ignores
 // such a field. Members are upgraded one at a time, so a leader holds the new ones back until all know them.
 const (
@@ -46,7 +51,8 @@ func (c *Command) past04() bool {
 
 // past05 reports whether release 0.5 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past05() bool {
-	return c.GetRefusal() != nil || c.GetControl().GetSettlesRules() || c.GetStart().GetNewBundle() ||
+	return slices.ContainsFunc(cmp.Or(c.GetBatch(), c.GetPieceBatch()).GetOps(), (*Op).GetRegained) ||
+		c.GetRefusal() != nil || c.GetControl().GetSettlesRules() || c.GetStart().GetNewBundle() ||
 		c.GetControl().GetLasting() || c.GetSweep().GetTimesHolds() || c.GetSubmit().GetSeal().GetKeepsJobHolds() ||
 		len(c.GetSubmit().GetInfo().GetIntent()) > 0 ||
 		len(c.GetSubmit().GetInfo().GetHiddenFrom()) > 0

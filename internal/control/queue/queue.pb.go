@@ -528,6 +528,7 @@ type Op struct {
 	Fail          *Fail                  `protobuf:"bytes,4,opt,name=fail,proto3" json:"fail,omitempty"`
 	Lent          *Lent                  `protobuf:"bytes,5,opt,name=lent,proto3" json:"lent,omitempty"`
 	Trim          *Trim                  `protobuf:"bytes,6,opt,name=trim,proto3" json:"trim,omitempty"`
+	Regained      bool                   `protobuf:"varint,60,opt,name=regained,proto3" json:"regained,omitempty"` // with report: the attempt saved more than the one before it, though less than was once saved and lost
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -602,6 +603,13 @@ func (x *Op) GetTrim() *Trim {
 		return x.Trim
 	}
 	return nil
+}
+
+func (x *Op) GetRegained() bool {
+	if x != nil {
+		return x.Regained
+	}
+	return false
 }
 
 // Trim takes from a live attempt the steps that its pilot has given up. They wait as a new piece.
@@ -2010,7 +2018,8 @@ type History struct {
 	Skipped      []*api.Omission        `protobuf:"bytes,40,rep,name=skipped,proto3" json:"skipped,omitempty"` // steps that it committed without
 	// Once the job has been cut, and until it ends: in step order, and last the merge. The counts above are then the highest of theirs.
 	Pieces        []*PieceState `protobuf:"bytes,30,rep,name=pieces,proto3" json:"pieces,omitempty"`
-	Home          string        `protobuf:"bytes,31,opt,name=home,proto3" json:"home,omitempty"` // the region where parts are gathered
+	Home          string        `protobuf:"bytes,31,opt,name=home,proto3" json:"home,omitempty"`          // the region where parts are gathered
+	Released      bool          `protobuf:"varint,60,opt,name=released,proto3" json:"released,omitempty"` // by its number, from a held task, so that the end of a piece does not hold it again
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2176,6 +2185,13 @@ func (x *History) GetHome() string {
 		return x.Home
 	}
 	return ""
+}
+
+func (x *History) GetReleased() bool {
+	if x != nil {
+		return x.Released
+	}
+	return false
 }
 
 // PieceState is the steps of a job from first up to the next piece's.
@@ -3834,14 +3850,15 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x03ops\x18\x01 \x03(\v2\x11.tess.queue.v1.OpR\x03ops\x12,\n" +
 	"\x12output_quota_bytes\x18\x02 \x01(\x03R\x10outputQuotaBytes\x12\x1f\n" +
 	"\vkeep_untold\x18\x03 \x01(\bR\n" +
-	"keepUntold\"\xf8\x01\n" +
+	"keepUntold\"\x94\x02\n" +
 	"\x02Op\x12&\n" +
 	"\x04bind\x18\x01 \x01(\v2\x12.tess.queue.v1.RunR\x04bind\x12'\n" +
 	"\x06report\x18\x02 \x01(\v2\x0f.tess.v1.ReportR\x06report\x12&\n" +
 	"\x04undo\x18\x03 \x01(\v2\x12.tess.v1.AttemptIDR\x04undo\x12'\n" +
 	"\x04fail\x18\x04 \x01(\v2\x13.tess.queue.v1.FailR\x04fail\x12'\n" +
 	"\x04lent\x18\x05 \x01(\v2\x13.tess.queue.v1.LentR\x04lent\x12'\n" +
-	"\x04trim\x18\x06 \x01(\v2\x13.tess.queue.v1.TrimR\x04trim\"[\n" +
+	"\x04trim\x18\x06 \x01(\v2\x13.tess.queue.v1.TrimR\x04trim\x12\x1a\n" +
+	"\bregained\x18< \x01(\bR\bregained\"[\n" +
 	"\x04Trim\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x19\n" +
 	"\bend_step\x18\x02 \x01(\rR\aendStep\x12\x14\n" +
@@ -3986,7 +4003,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\fstranded_age\x18Z \x01(\x03R\vstrandedAge\"P\n" +
 	"\x05Cause\x12*\n" +
 	"\aoutcome\x18\x01 \x01(\x0e2\x10.tess.v1.OutcomeR\aoutcome\x12\x1b\n" +
-	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xd9\x04\n" +
+	"\texit_code\x18\x02 \x01(\x05R\bexitCode\"\xf5\x04\n" +
 	"\aHistory\x12&\n" +
 	"\x04runs\x18\x01 \x03(\v2\x12.tess.queue.v1.RunR\x04runs\x12!\n" +
 	"\flast_attempt\x18\x02 \x01(\rR\vlastAttempt\x12\x14\n" +
@@ -4010,7 +4027,8 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\tsince_age\x18\x10 \x01(\x03R\bsinceAge\x12+\n" +
 	"\askipped\x18( \x03(\v2\x11.tess.v1.OmissionR\askipped\x121\n" +
 	"\x06pieces\x18\x1e \x03(\v2\x19.tess.queue.v1.PieceStateR\x06pieces\x12\x12\n" +
-	"\x04home\x18\x1f \x01(\tR\x04home\"\x89\x01\n" +
+	"\x04home\x18\x1f \x01(\tR\x04home\x12\x1a\n" +
+	"\breleased\x18< \x01(\bR\breleased\"\x89\x01\n" +
 	"\n" +
 	"PieceState\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\rR\x05first\x12\x12\n" +
