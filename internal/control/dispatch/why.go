@@ -156,6 +156,8 @@ func whyData(w schedule.Wait) string {
 		return fmt.Sprintf("it waits for data: %s; the archive is slow to send others of your files, as when they are on tape, so there is no forecast", lacks)
 	case w.Data == schedule.DataStreamed:
 		return lacks + ", but it need not wait for them: it will fetch what it reads as it runs"
+	case w.Data == schedule.DataPassing:
+		return lacks + "; they are more than its caches hold, and few such jobs may read through those at once, so it waits for its turn"
 	case w.Data == schedule.DataUnplanned:
 		return lacks + "; they will be fetched when your earlier jobs have started"
 	}

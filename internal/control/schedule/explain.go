@@ -47,6 +47,7 @@ const (
 	DataQueued         // the link carries other things first
 	DataDelayed        // their archive has yet to begin sending them, or others of its user's
 	DataStreamed       // it will fetch what it reads as it runs
+	DataPassing        // they do not fit the caches, which few such jobs may read through at once
 	DataUnplanned      // it is too far back in the queue to be planned for
 )
 
@@ -159,6 +160,8 @@ func (s *Scheduler) explainData(j *state.Job, w *Wait) {
 		w.Data = DataStreamed
 	case w.Missing == 0 || j.Scattered:
 		w.Data = DataReady
+	case j.Spots[r.Index].Overflows:
+		w.Data = DataPassing
 	case delayed || j.Home == nil && j.Task.Owner.Delayed > 0:
 		w.Data = DataDelayed
 	case stuck:

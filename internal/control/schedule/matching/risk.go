@@ -70,7 +70,7 @@ func (m *Matcher) awaitsPilots(j *state.Job) bool {
 func mayRunSteady(j *state.Job, sh *state.Shape) bool {
 	r := sh.Region
 	near := j.Spots[r.Index].Lack == 0 || j.Streamed == r || j.Home == nil
-	return sh.Site == nil && sh.Pilots > 0 && near && j.Need.MachineDisk <= sh.Disk && !j.Spots[r.Index].Avoided
+	return sh.Site == nil && sh.Pilots > 0 && near && sh.HasRoom(j) && !j.Spots[r.Index].Avoided
 }
 
 // lifeWorthRisking is how long machines must last on average for j, which cannot save, to risk one rather than wait for a steady one.
@@ -119,7 +119,7 @@ func (m *Matcher) guessTime(j *state.Job) {
 	}
 	var longest float64
 	for _, sh := range j.Class.Shapes {
-		if j.Need.MachineDisk <= sh.Disk {
+		if sh.HasRoom(j) {
 			longest = max(longest, sh.Deadline-m.Now)
 		}
 	}

@@ -72,8 +72,12 @@ func tagKey(tags []string) string {
 	return strings.Join(slices.Sorted(slices.Values(tags)), "\x00")
 }
 
+func keyOf(cores int, memory int64, tags []string) classKey {
+	return classKey{max(cores, 1), memory, tagKey(tags)}
+}
+
 func (s *Grid) class(cores int, memory int64, tags []string) *Class {
-	key := classKey{max(cores, 1), memory, tagKey(tags)}
+	key := keyOf(cores, memory, tags)
 	c := s.classes[key]
 	if c == nil {
 		c = &Class{classKey: key, Tags: tags, Bits: tagBits(tags)}

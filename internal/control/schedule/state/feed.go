@@ -2,6 +2,7 @@ package state
 
 import (
 	"container/heap"
+	"math/bits"
 	"slices"
 
 	"example.org/tess/internal/control/schedule/spec"
@@ -25,8 +26,19 @@ type Span struct {
 	From, To uint32
 }
 
+// Each class costs time at every match. Past exactFeeds of one user's, classes go by the first
+// coarseBits of their memory. A job still takes, and is checked for, all that it asks.
+const (
+	exactFeeds = 256
+	coarseBits = 5
+)
+
 // Feed returns u's feed for some needs, and makes it if it is new.
 func (s *Grid) Feed(u *User, n spec.Needs) *feed {
+	if len(u.feeds) >= exactFeeds && u.feeds[s.classes[keyOf(n.Cores, n.Memory, n.Tags)]] == nil {
+		spare := max(bits.Len64(uint64(n.Memory))-coarseBits, 0)
+		n.Memory = n.Memory >> spare << spare
+	}
 	c := s.class(n.Cores, n.Memory, n.Tags)
 	f := u.feeds[c]
 	if f == nil {

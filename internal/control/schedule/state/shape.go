@@ -23,19 +23,25 @@ type Shape struct {
 	hosts     map[string]int
 }
 
-// limits are the most disk and the latest deadline among some pilots.
+// limits are the most memory and disk and the latest deadline among some pilots.
 type limits struct {
+	Memory   int64
 	Disk     int64
 	Deadline float64
 }
 
 // Widen raises l to cover o.
 func (l *limits) Widen(o limits) {
-	l.Disk, l.Deadline = max(l.Disk, o.Disk), max(l.Deadline, o.Deadline)
+	l.Memory, l.Disk, l.Deadline = max(l.Memory, o.Memory), max(l.Disk, o.Disk), max(l.Deadline, o.Deadline)
+}
+
+// HasRoom reports whether l has the memory and disk for j.
+func (l *limits) HasRoom(j *Job) bool {
+	return j.Need.Memory <= l.Memory && j.Need.MachineDisk <= l.Disk
 }
 
 // LimitsOf returns those of one machine.
-func LimitsOf(m spec.Machine) limits { return limits{m.Disk, cmp.Or(m.Deadline, Never)} }
+func LimitsOf(m spec.Machine) limits { return limits{m.Memory, m.Disk, cmp.Or(m.Deadline, Never)} }
 
 // ReviewLimits narrows the limits of shapes to those of the pilots that are left.
 func (s *Grid) ReviewLimits() {
@@ -205,7 +211,7 @@ func (s *Grid) FitsSteady(j *Job, r *Region) bool {
 	return slices.ContainsFunc(j.Class.Shapes, func(sh *Shape) bool {
 		in := sh.Region
 		switch {
-		case sh.Site != nil, r != nil && in != r, j.Need.MachineDisk > sh.Disk, j.Need.Time > 0 && j.Need.Time > sh.Deadline-s.Now:
+		case sh.Site != nil, r != nil && in != r, !sh.HasRoom(j), j.Need.Time > 0 && j.Need.Time > sh.Deadline-s.Now:
 			return false
 		case len(in.Caches) == 0 && j.Bytes > 0 && s.Planned(): // its inputs cannot get there
 			return false
@@ -223,7 +229,7 @@ func (s *Grid) FitsSteady(j *Job, r *Region) bool {
 
 func (c *reach) fits(j *Job, r *Region, now float64) bool {
 	most := &c.most[r.Index]
-	return !j.Spots[r.Index].Avoided && j.Need.MachineDisk <= most.Disk && (j.Need.Time == 0 || j.Need.Time <= most.Deadline-now)
+	return !j.Spots[r.Index].Avoided && most.HasRoom(j) && (j.Need.Time == 0 || j.Need.Time <= most.Deadline-now)
 }
 
 // free counts so many more of the shape's cores as running nothing.

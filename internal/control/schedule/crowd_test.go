@@ -1,0 +1,39 @@
+package schedule
+
+import "testing"
+
+func TestJobsOfCountlessMemorySizesMakeFewClassesAndTakeWhatTheyAsk(t *testing.T) {
+	g := newRig(t, Config{})
+	const jobs = 2000
+	specs := many(jobs, Job{})
+	for i := range specs {
+		specs[i].Needs.Memory = gib + int64(jobs-i)
+	}
+	g.join(Machine{Region: "a", Cores: 1, Memory: 8 * gib, Tags: []string{"other"}, OneUser: true, User: "other"})
+	task := g.submit(Task{User: "u"}, specs...)
+	g.expect()
+	classes := map[any]bool{}
+	for _, j := range g.state.Window {
+		classes[j.Class] = true
+	}
+	if len(g.state.Window) != jobs || len(classes) > 300 {
+		t.Errorf("%d jobs are in %d classes", len(g.state.Window), len(classes))
+	}
+	g.expect([2]uint64{task, g.join(Machine{Region: "a", Cores: 4, Memory: gib + 1})})
+}
+
+func TestAJobWhoseInputsOverflowTheCachesIsPromisedNoData(t *testing.T) {
+	g := newRig(t, Config{Links: links()})
+	g.hold("a")
+	g.join(Machine{Region: "a", Cores: 8})
+	g.submit(Task{User: "u", Streams: true}, many(8, Job{Inputs: []Input{{File: 1, Size: 1 << 50, End: 1}}})...)
+	g.pass(2)
+	for _, j := range g.state.Window {
+		if w := g.Explain(Job{ID: j.ID}); j.Streamed == nil && (w.Data != DataPassing || w.Arrival > 0) {
+			t.Errorf("it is told %+v", w)
+		}
+	}
+	if len(g.state.Window) == 0 {
+		t.Error("no job waits")
+	}
+}
