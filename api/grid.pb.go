@@ -690,10 +690,11 @@ type Provider struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Issuer        string                 `protobuf:"bytes,1,opt,name=issuer,proto3" json:"issuer,omitempty"`
 	ClientId      string                 `protobuf:"bytes,2,opt,name=client_id,json=clientId,proto3" json:"client_id,omitempty"`
-	UserClaim     string                 `protobuf:"bytes,3,opt,name=user_claim,json=userClaim,proto3" json:"user_claim,omitempty"`       // "sub" by default
-	GroupsClaim   string                 `protobuf:"bytes,4,opt,name=groups_claim,json=groupsClaim,proto3" json:"groups_claim,omitempty"` // "groups" by default
-	AllowGroups   []string               `protobuf:"bytes,5,rep,name=allow_groups,json=allowGroups,proto3" json:"allow_groups,omitempty"` // who may log in; "*" is anyone whom the provider knows
-	Scopes        []string               `protobuf:"bytes,6,rep,name=scopes,proto3" json:"scopes,omitempty"`                              // besides openid
+	UserClaim     string                 `protobuf:"bytes,3,opt,name=user_claim,json=userClaim,proto3" json:"user_claim,omitempty"`          // "sub" by default
+	GroupsClaim   string                 `protobuf:"bytes,4,opt,name=groups_claim,json=groupsClaim,proto3" json:"groups_claim,omitempty"`    // "groups" by default
+	AllowGroups   []string               `protobuf:"bytes,5,rep,name=allow_groups,json=allowGroups,proto3" json:"allow_groups,omitempty"`    // who may log in; "*" is anyone whom the provider knows
+	Scopes        []string               `protobuf:"bytes,6,rep,name=scopes,proto3" json:"scopes,omitempty"`                                 // besides openid
+	ClientSecret  string                 `protobuf:"bytes,7,opt,name=client_secret,json=clientSecret,proto3" json:"client_secret,omitempty"` // for a provider that gives public clients no groups; told to whoever asks to log in
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -768,6 +769,13 @@ func (x *Provider) GetScopes() []string {
 		return x.Scopes
 	}
 	return nil
+}
+
+func (x *Provider) GetClientSecret() string {
+	if x != nil {
+		return x.ClientSecret
+	}
+	return ""
 }
 
 type GetProviderRequest struct {
@@ -2562,7 +2570,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\x12output_quota_bytes\x18\b \x01(\x03R\x10outputQuotaBytes\x12(\n" +
 	"\x10max_output_bytes\x18\t \x01(\x03R\x0emaxOutputBytes\x12\"\n" +
 	"\rmax_log_bytes\x18\n" +
-	" \x01(\x03R\vmaxLogBytes\"\xbc\x01\n" +
+	" \x01(\x03R\vmaxLogBytes\"\xe1\x01\n" +
 	"\bProvider\x12\x16\n" +
 	"\x06issuer\x18\x01 \x01(\tR\x06issuer\x12\x1b\n" +
 	"\tclient_id\x18\x02 \x01(\tR\bclientId\x12\x1d\n" +
@@ -2570,7 +2578,8 @@ const file_api_grid_proto_rawDesc = "" +
 	"user_claim\x18\x03 \x01(\tR\tuserClaim\x12!\n" +
 	"\fgroups_claim\x18\x04 \x01(\tR\vgroupsClaim\x12!\n" +
 	"\fallow_groups\x18\x05 \x03(\tR\vallowGroups\x12\x16\n" +
-	"\x06scopes\x18\x06 \x03(\tR\x06scopes\"\x14\n" +
+	"\x06scopes\x18\x06 \x03(\tR\x06scopes\x12#\n" +
+	"\rclient_secret\x18\a \x01(\tR\fclientSecret\"\x14\n" +
 	"\x12GetProviderRequest\"Q\n" +
 	"\x0fExchangeRequest\x12\x19\n" +
 	"\bid_token\x18\x01 \x01(\tR\aidToken\x12#\n" +

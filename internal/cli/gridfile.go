@@ -49,6 +49,7 @@ type settingsEntry struct {
 type providerEntry struct {
 	Issuer      string   `yaml:"issuer"`
 	ClientID    string   `yaml:"client_id"`
+	Secret      string   `yaml:"client_secret,omitempty"`
 	UserClaim   string   `yaml:"user_claim,omitempty"`
 	GroupsClaim string   `yaml:"groups_claim,omitempty"`
 	AllowGroups []string `yaml:"allow_groups,flow"`
@@ -76,7 +77,7 @@ func (f *gridFile) layout() *api.Layout {
 	}
 	if p := f.Login; p != nil {
 		l.Login = &api.Provider{
-			Issuer: p.Issuer, ClientId: p.ClientID, UserClaim: p.UserClaim, GroupsClaim: p.GroupsClaim,
+			Issuer: p.Issuer, ClientId: p.ClientID, ClientSecret: p.Secret, UserClaim: p.UserClaim, GroupsClaim: p.GroupsClaim,
 			AllowGroups: p.AllowGroups, Scopes: p.Scopes,
 		}
 	}
@@ -107,7 +108,7 @@ func newGridFile(l *api.Layout) *gridFile {
 		f.Groups = append(f.Groups, groupEntry{g.Name, g.Weight})
 	}
 	if p := l.Login; p != nil {
-		f.Login = &providerEntry{p.Issuer, p.ClientId, p.UserClaim, p.GroupsClaim, p.AllowGroups, p.Scopes}
+		f.Login = &providerEntry{p.Issuer, p.ClientId, p.ClientSecret, p.UserClaim, p.GroupsClaim, p.AllowGroups, p.Scopes}
 	}
 	return f
 }

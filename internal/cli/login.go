@@ -66,12 +66,16 @@ func deviceFlow(ctx context.Context, p *api.Provider, prompt io.Writer) (string,
 	if err != nil {
 		return "", err
 	}
-	config := oauth2.Config{ClientID: p.ClientId, Endpoint: provider.Endpoint(), Scopes: append([]string{oidc.ScopeOpenID}, p.Scopes...)}
+	config := oauth2.Config{ClientID: p.ClientId, ClientSecret: p.ClientSecret, Endpoint: provider.Endpoint(), Scopes: append([]string{oidc.ScopeOpenID}, p.Scopes...)}
 	if p.GroupsClaim == api.WLCGGroups && !slices.Contains(p.Scopes, api.WLCGGroups) {
 		config.Scopes = append(config.Scopes, api.WLCGGroups)
 	}
-	config.Endpoint.AuthStyle = oauth2.AuthStyleInParams // a public client has no secret
-	device, err := config.DeviceAuth(ctx)
+	config.Endpoint.AuthStyle = oauth2.AuthStyleInParams
+	var secret []oauth2.AuthCodeOption
+	if p.ClientSecret != "" { // which the library sends only with the second request
+		secret = append(secret, oauth2.SetAuthURLParam("client_secret", p.ClientSecret))
+	}
+	device, err := config.DeviceAuth(ctx, secret...)
 	if err != nil {
 		return "", err
 	}

@@ -30,8 +30,13 @@ func startProvider(t *testing.T, claims *atomic.Pointer[map[string]any]) string 
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	answer := func(pattern string, body func() any) {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, _ *http.Request) {
+		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Type", "application/json")
+			// As at CILogon, a client with no secret gets no groups.
+			if r.Method == http.MethodPost && (*claims.Load())["isMemberOf"] != nil && r.FormValue("client_secret") != "shared" {
+				w.WriteHeader(http.StatusBadRequest)
+				return
+			}
 			_ = json.NewEncoder(w).Encode(body())
 		})
 	}
@@ -155,7 +160,7 @@ func TestANameBelongsToOneAccount(t *testing.T) {
 	g.Run("admin", "link", "alice", "s5")
 	expect(login("new.yaml", account("s5", "")), "Logged in as alice")
 
-	configure(`allow_groups: ["CO:COU:eic:members:active"]`)
+	configure(`client_secret: shared, scopes: [org.cilogon.userinfo], allow_groups: ["CO:COU:eic:members:active"]`)
 	cilogon := map[string]any{"sub": "http://cilogon.org/serverA/users/12", "isMemberOf": []string{"CO:COU:eic:members:active"}}
 	expect(login("ci.yaml", cilogon), "Logged in as cilogon.org.serverA.users.12")
 	cilogon["sub"] = "http://cilogon.org/serverA.users/12"
