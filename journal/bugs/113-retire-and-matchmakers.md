@@ -8,6 +8,6 @@
 
 **Fix.** A member signs with its newest key for a peer that has refused the oldest. `retire` has made sure that it has that one.
 
-**Test.** `TestMatchmakersElectALeaderWithOneThatMissedARetirement`.
+**Test.** `TestAMemberReachesPeersOnEitherSideOfARotation`, `TestMatchmakersElectALeaderWithOneThatMissedARetirement`.
 
 **Cost.** None.

@@ -2,7 +2,7 @@
 
 **Found by** a review of the control plane, by reading.
 
-**How it showed.** An `unban` that was held up on its way, and repeated, arrived after a `ban` and lifted it.
+**How it showed.** On release 0.5.0, behind a relay that held one connection's bytes back, an `unban` was repeated, and its first copy arrived after a `ban` and lifted it.
 
 **Cause.** Admins' requests had no key, and the client sends one again to the next matchmaker.
 
