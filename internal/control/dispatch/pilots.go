@@ -238,6 +238,7 @@ func mentioned(req *api.SyncRequest) (ids []schedule.AttemptID) {
 }
 
 func (r *reconciler) takeRequest(p *pilot) {
+	r.logStays(p)
 	if len(p.over) > 0 {
 		ids := mentioned(p.request)
 		p.over = slices.DeleteFunc(p.over, func(id schedule.AttemptID) bool { return !slices.Contains(ids, id) })

@@ -54,6 +54,8 @@ func (s *step) batch(b *Batch) []Verdict {
 			verdicts[i] = s.trim(op.GetTrim())
 		case op.GetFail() != nil:
 			verdicts[i] = s.fail(op.GetFail())
+		case op.GetStay() != nil:
+			s.stay(op.GetStay())
 		case op.GetLent() != nil:
 			s.today(s.spender(BySite, op.GetLent().GetSite())).LentS += op.GetLent().GetCoreS()
 		}

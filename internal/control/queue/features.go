@@ -51,7 +51,7 @@ func (c *Command) past04() bool {
 
 // past05 reports whether release 0.5 would misread c or what it leaves. That release stops at such a command.
 func (c *Command) past05() bool {
-	return slices.ContainsFunc(cmp.Or(c.GetBatch(), c.GetPieceBatch()).GetOps(), (*Op).GetRegained) ||
+	return c.hasStay() || slices.ContainsFunc(cmp.Or(c.GetBatch(), c.GetPieceBatch()).GetOps(), (*Op).GetRegained) ||
 		c.GetRefusal() != nil || c.GetControl().GetSettlesRules() || c.GetStart().GetNewBundle() ||
 		c.GetControl().GetLasting() || c.GetSweep().GetTimesHolds() || c.GetSubmit().GetSeal().GetKeepsJobHolds() ||
 		len(c.GetSubmit().GetInfo().GetIntent()) > 0 ||

@@ -76,7 +76,7 @@ func (x Control_Action) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Control_Action.Descriptor instead.
 func (Control_Action) EnumDescriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18, 0}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19, 0}
 }
 
 // Command carries every limit that decides its outcome, so that the machine needs no other state.
@@ -528,6 +528,7 @@ type Op struct {
 	Fail          *Fail                  `protobuf:"bytes,4,opt,name=fail,proto3" json:"fail,omitempty"`
 	Lent          *Lent                  `protobuf:"bytes,5,opt,name=lent,proto3" json:"lent,omitempty"`
 	Trim          *Trim                  `protobuf:"bytes,6,opt,name=trim,proto3" json:"trim,omitempty"`
+	Stay          *Stay                  `protobuf:"bytes,30,opt,name=stay,proto3" json:"stay,omitempty"`
 	Regained      bool                   `protobuf:"varint,60,opt,name=regained,proto3" json:"regained,omitempty"` // with report: the attempt saved more than the one before it, though less than was once saved and lost
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -601,6 +602,13 @@ func (x *Op) GetLent() *Lent {
 func (x *Op) GetTrim() *Trim {
 	if x != nil {
 		return x.Trim
+	}
+	return nil
+}
+
+func (x *Op) GetStay() *Stay {
+	if x != nil {
+		return x.Stay
 	}
 	return nil
 }
@@ -734,6 +742,67 @@ func (x *Fail) GetReason() string {
 	return ""
 }
 
+// Stay says that a pilot still had an attempt that has ended. If that was given up long before, its visit was longer.
+type Stay struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Id            *api.AttemptID         `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	WallS         float64                `protobuf:"fixed64,3,opt,name=wall_s,json=wallS,proto3" json:"wall_s,omitempty"` // for how long it ran; 0 if it still does
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stay) Reset() {
+	*x = Stay{}
+	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stay) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stay) ProtoMessage() {}
+
+func (x *Stay) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stay.ProtoReflect.Descriptor instead.
+func (*Stay) Descriptor() ([]byte, []int) {
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *Stay) GetId() *api.AttemptID {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Stay) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Stay) GetWallS() float64 {
+	if x != nil {
+		return x.WallS
+	}
+	return 0
+}
+
 // Lent adds to the time that a site's pilots have offered, busy or not.
 type Lent struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -745,7 +814,7 @@ type Lent struct {
 
 func (x *Lent) Reset() {
 	*x = Lent{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +826,7 @@ func (x *Lent) String() string {
 func (*Lent) ProtoMessage() {}
 
 func (x *Lent) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[5]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +839,7 @@ func (x *Lent) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lent.ProtoReflect.Descriptor instead.
 func (*Lent) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{5}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lent) GetSite() string {
@@ -800,7 +869,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -812,7 +881,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[6]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -825,7 +894,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{6}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Run) GetAttempt() *api.Attempt {
@@ -873,7 +942,7 @@ type Submit struct {
 
 func (x *Submit) Reset() {
 	*x = Submit{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +954,7 @@ func (x *Submit) String() string {
 func (*Submit) ProtoMessage() {}
 
 func (x *Submit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[7]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +967,7 @@ func (x *Submit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Submit.ProtoReflect.Descriptor instead.
 func (*Submit) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{7}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Submit) GetInfo() *Info {
@@ -977,7 +1046,7 @@ type Start struct {
 
 func (x *Start) Reset() {
 	*x = Start{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -989,7 +1058,7 @@ func (x *Start) String() string {
 func (*Start) ProtoMessage() {}
 
 func (x *Start) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[8]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1002,7 +1071,7 @@ func (x *Start) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Start.ProtoReflect.Descriptor instead.
 func (*Start) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{8}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Start) GetTask() uint64 {
@@ -1085,7 +1154,7 @@ type Register struct {
 
 func (x *Register) Reset() {
 	*x = Register{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1166,7 @@ func (x *Register) String() string {
 func (*Register) ProtoMessage() {}
 
 func (x *Register) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[9]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1179,7 @@ func (x *Register) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Register.ProtoReflect.Descriptor instead.
 func (*Register) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{9}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Register) GetFiles() []*api.File {
@@ -1130,7 +1199,7 @@ type Page struct {
 
 func (x *Page) Reset() {
 	*x = Page{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1142,7 +1211,7 @@ func (x *Page) String() string {
 func (*Page) ProtoMessage() {}
 
 func (x *Page) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[10]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1155,7 +1224,7 @@ func (x *Page) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Page.ProtoReflect.Descriptor instead.
 func (*Page) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{10}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Page) GetLast() uint32 {
@@ -1184,7 +1253,7 @@ type Seal struct {
 
 func (x *Seal) Reset() {
 	*x = Seal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1196,7 +1265,7 @@ func (x *Seal) String() string {
 func (*Seal) ProtoMessage() {}
 
 func (x *Seal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[11]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1209,7 +1278,7 @@ func (x *Seal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Seal.ProtoReflect.Descriptor instead.
 func (*Seal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{11}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Seal) GetAbsent() []byte {
@@ -1260,7 +1329,7 @@ type Plan struct {
 
 func (x *Plan) Reset() {
 	*x = Plan{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1272,7 +1341,7 @@ func (x *Plan) String() string {
 func (*Plan) ProtoMessage() {}
 
 func (x *Plan) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[12]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1285,7 +1354,7 @@ func (x *Plan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Plan.ProtoReflect.Descriptor instead.
 func (*Plan) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{12}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Plan) GetJob() uint32 {
@@ -1405,7 +1474,7 @@ type Info struct {
 
 func (x *Info) Reset() {
 	*x = Info{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1486,7 @@ func (x *Info) String() string {
 func (*Info) ProtoMessage() {}
 
 func (x *Info) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[13]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1499,7 @@ func (x *Info) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Info.ProtoReflect.Descriptor instead.
 func (*Info) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{13}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Info) GetUser() string {
@@ -1691,7 +1760,7 @@ type Progress struct {
 
 func (x *Progress) Reset() {
 	*x = Progress{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1703,7 +1772,7 @@ func (x *Progress) String() string {
 func (*Progress) ProtoMessage() {}
 
 func (x *Progress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[14]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1716,7 +1785,7 @@ func (x *Progress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Progress.ProtoReflect.Descriptor instead.
 func (*Progress) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{14}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Progress) GetWaiting() uint32 {
@@ -1954,7 +2023,7 @@ type Cause struct {
 
 func (x *Cause) Reset() {
 	*x = Cause{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1966,7 +2035,7 @@ func (x *Cause) String() string {
 func (*Cause) ProtoMessage() {}
 
 func (x *Cause) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[15]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1979,7 +2048,7 @@ func (x *Cause) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cause.ProtoReflect.Descriptor instead.
 func (*Cause) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{15}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Cause) GetOutcome() api.Outcome {
@@ -2026,7 +2095,7 @@ type History struct {
 
 func (x *History) Reset() {
 	*x = History{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2038,7 +2107,7 @@ func (x *History) String() string {
 func (*History) ProtoMessage() {}
 
 func (x *History) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[16]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2051,7 +2120,7 @@ func (x *History) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use History.ProtoReflect.Descriptor instead.
 func (*History) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{16}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *History) GetRuns() []*Run {
@@ -2207,7 +2276,7 @@ type PieceState struct {
 
 func (x *PieceState) Reset() {
 	*x = PieceState{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2219,7 +2288,7 @@ func (x *PieceState) String() string {
 func (*PieceState) ProtoMessage() {}
 
 func (x *PieceState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[17]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2232,7 +2301,7 @@ func (x *PieceState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PieceState.ProtoReflect.Descriptor instead.
 func (*PieceState) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{17}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PieceState) GetFirst() uint32 {
@@ -2279,7 +2348,7 @@ type Control struct {
 
 func (x *Control) Reset() {
 	*x = Control{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2291,7 +2360,7 @@ func (x *Control) String() string {
 func (*Control) ProtoMessage() {}
 
 func (x *Control) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[18]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2304,7 +2373,7 @@ func (x *Control) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Control.ProtoReflect.Descriptor instead.
 func (*Control) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{18}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Control) GetAction() Control_Action {
@@ -2375,7 +2444,7 @@ type Reserve struct {
 
 func (x *Reserve) Reset() {
 	*x = Reserve{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2387,7 +2456,7 @@ func (x *Reserve) String() string {
 func (*Reserve) ProtoMessage() {}
 
 func (x *Reserve) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[19]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2400,7 +2469,7 @@ func (x *Reserve) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reserve.ProtoReflect.Descriptor instead.
 func (*Reserve) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{19}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *Reserve) GetUser() string {
@@ -2446,7 +2515,7 @@ type Reservation struct {
 
 func (x *Reservation) Reset() {
 	*x = Reservation{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2458,7 +2527,7 @@ func (x *Reservation) String() string {
 func (*Reservation) ProtoMessage() {}
 
 func (x *Reservation) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[20]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2471,7 +2540,7 @@ func (x *Reservation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Reservation.ProtoReflect.Descriptor instead.
 func (*Reservation) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{20}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *Reservation) GetUser() string {
@@ -2528,7 +2597,7 @@ type Pack struct {
 
 func (x *Pack) Reset() {
 	*x = Pack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2540,7 +2609,7 @@ func (x *Pack) String() string {
 func (*Pack) ProtoMessage() {}
 
 func (x *Pack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[21]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2553,7 +2622,7 @@ func (x *Pack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pack.ProtoReflect.Descriptor instead.
 func (*Pack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{21}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *Pack) GetStored() *api.Stored {
@@ -2588,7 +2657,7 @@ type AddPack struct {
 
 func (x *AddPack) Reset() {
 	*x = AddPack{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2600,7 +2669,7 @@ func (x *AddPack) String() string {
 func (*AddPack) ProtoMessage() {}
 
 func (x *AddPack) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[22]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2613,7 +2682,7 @@ func (x *AddPack) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddPack.ProtoReflect.Descriptor instead.
 func (*AddPack) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{22}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *AddPack) GetUser() string {
@@ -2653,7 +2722,7 @@ type Software struct {
 
 func (x *Software) Reset() {
 	*x = Software{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +2734,7 @@ func (x *Software) String() string {
 func (*Software) ProtoMessage() {}
 
 func (x *Software) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[23]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +2747,7 @@ func (x *Software) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Software.ProtoReflect.Descriptor instead.
 func (*Software) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{23}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *Software) GetInfo() *api.SoftwareInfo {
@@ -2740,7 +2809,7 @@ type AddSoftware struct {
 
 func (x *AddSoftware) Reset() {
 	*x = AddSoftware{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2752,7 +2821,7 @@ func (x *AddSoftware) String() string {
 func (*AddSoftware) ProtoMessage() {}
 
 func (x *AddSoftware) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[24]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2765,7 +2834,7 @@ func (x *AddSoftware) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AddSoftware.ProtoReflect.Descriptor instead.
 func (*AddSoftware) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{24}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *AddSoftware) GetSoftware() *Software {
@@ -2794,7 +2863,7 @@ type Keep struct {
 
 func (x *Keep) Reset() {
 	*x = Keep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2806,7 +2875,7 @@ func (x *Keep) String() string {
 func (*Keep) ProtoMessage() {}
 
 func (x *Keep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[25]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2819,7 +2888,7 @@ func (x *Keep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keep.ProtoReflect.Descriptor instead.
 func (*Keep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{25}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Keep) GetUser() string {
@@ -2856,7 +2925,7 @@ type RemoveDataset struct {
 
 func (x *RemoveDataset) Reset() {
 	*x = RemoveDataset{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2868,7 +2937,7 @@ func (x *RemoveDataset) String() string {
 func (*RemoveDataset) ProtoMessage() {}
 
 func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[26]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2881,7 +2950,7 @@ func (x *RemoveDataset) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveDataset.ProtoReflect.Descriptor instead.
 func (*RemoveDataset) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{26}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RemoveDataset) GetName() string {
@@ -2925,7 +2994,7 @@ type Unblock struct {
 
 func (x *Unblock) Reset() {
 	*x = Unblock{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2937,7 +3006,7 @@ func (x *Unblock) String() string {
 func (*Unblock) ProtoMessage() {}
 
 func (x *Unblock) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[27]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2950,7 +3019,7 @@ func (x *Unblock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unblock.ProtoReflect.Descriptor instead.
 func (*Unblock) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{27}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Unblock) GetTask() uint64 {
@@ -2993,7 +3062,7 @@ type Sweep struct {
 
 func (x *Sweep) Reset() {
 	*x = Sweep{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3005,7 +3074,7 @@ func (x *Sweep) String() string {
 func (*Sweep) ProtoMessage() {}
 
 func (x *Sweep) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[28]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3018,7 +3087,7 @@ func (x *Sweep) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Sweep.ProtoReflect.Descriptor instead.
 func (*Sweep) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{28}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Sweep) GetMaxWaitMs() int64 {
@@ -3052,7 +3121,7 @@ type TrimTombstones struct {
 
 func (x *TrimTombstones) Reset() {
 	*x = TrimTombstones{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3064,7 +3133,7 @@ func (x *TrimTombstones) String() string {
 func (*TrimTombstones) ProtoMessage() {}
 
 func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[29]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3077,7 +3146,7 @@ func (x *TrimTombstones) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TrimTombstones.ProtoReflect.Descriptor instead.
 func (*TrimTombstones) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{29}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *TrimTombstones) GetNumbers() []uint64 {
@@ -3098,7 +3167,7 @@ type Restored struct {
 
 func (x *Restored) Reset() {
 	*x = Restored{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3179,7 @@ func (x *Restored) String() string {
 func (*Restored) ProtoMessage() {}
 
 func (x *Restored) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[30]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3192,7 @@ func (x *Restored) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Restored.ProtoReflect.Descriptor instead.
 func (*Restored) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{30}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Restored) GetThorough() bool {
@@ -3154,7 +3223,7 @@ type ArchiveVisits struct {
 
 func (x *ArchiveVisits) Reset() {
 	*x = ArchiveVisits{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3166,7 +3235,7 @@ func (x *ArchiveVisits) String() string {
 func (*ArchiveVisits) ProtoMessage() {}
 
 func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[31]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3179,7 +3248,7 @@ func (x *ArchiveVisits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveVisits.ProtoReflect.Descriptor instead.
 func (*ArchiveVisits) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{31}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ArchiveVisits) GetWeek() uint32 {
@@ -3222,7 +3291,7 @@ type VisitArchive struct {
 
 func (x *VisitArchive) Reset() {
 	*x = VisitArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3234,7 +3303,7 @@ func (x *VisitArchive) String() string {
 func (*VisitArchive) ProtoMessage() {}
 
 func (x *VisitArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[32]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3247,7 +3316,7 @@ func (x *VisitArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VisitArchive.ProtoReflect.Descriptor instead.
 func (*VisitArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{32}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *VisitArchive) GetStored() *api.Stored {
@@ -3291,7 +3360,7 @@ type ArchiveUsage struct {
 
 func (x *ArchiveUsage) Reset() {
 	*x = ArchiveUsage{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3303,7 +3372,7 @@ func (x *ArchiveUsage) String() string {
 func (*ArchiveUsage) ProtoMessage() {}
 
 func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[33]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3316,7 +3385,7 @@ func (x *ArchiveUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveUsage.ProtoReflect.Descriptor instead.
 func (*ArchiveUsage) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{33}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ArchiveUsage) GetNumber() uint64 {
@@ -3359,7 +3428,7 @@ type UsageArchive struct {
 
 func (x *UsageArchive) Reset() {
 	*x = UsageArchive{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3371,7 +3440,7 @@ func (x *UsageArchive) String() string {
 func (*UsageArchive) ProtoMessage() {}
 
 func (x *UsageArchive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[34]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3384,7 +3453,7 @@ func (x *UsageArchive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageArchive.ProtoReflect.Descriptor instead.
 func (*UsageArchive) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{34}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *UsageArchive) GetStored() *api.Stored {
@@ -3425,7 +3494,7 @@ type Accounts struct {
 
 func (x *Accounts) Reset() {
 	*x = Accounts{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3437,7 +3506,7 @@ func (x *Accounts) String() string {
 func (*Accounts) ProtoMessage() {}
 
 func (x *Accounts) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[35]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3450,7 +3519,7 @@ func (x *Accounts) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Accounts.ProtoReflect.Descriptor instead.
 func (*Accounts) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{35}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Accounts) GetAccounts() []*Account {
@@ -3480,7 +3549,7 @@ type Counters struct {
 
 func (x *Counters) Reset() {
 	*x = Counters{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3561,7 @@ func (x *Counters) String() string {
 func (*Counters) ProtoMessage() {}
 
 func (x *Counters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[36]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3574,7 @@ func (x *Counters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Counters.ProtoReflect.Descriptor instead.
 func (*Counters) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{36}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Counters) GetVersion() uint32 {
@@ -3590,7 +3659,7 @@ type Keyed struct {
 
 func (x *Keyed) Reset() {
 	*x = Keyed{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3602,7 +3671,7 @@ func (x *Keyed) String() string {
 func (*Keyed) ProtoMessage() {}
 
 func (x *Keyed) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[37]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3615,7 +3684,7 @@ func (x *Keyed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Keyed.ProtoReflect.Descriptor instead.
 func (*Keyed) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{37}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *Keyed) GetTask() uint64 {
@@ -3659,7 +3728,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3671,7 +3740,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[38]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3684,7 +3753,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{38}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *Refusal) GetUser() string {
@@ -3732,7 +3801,7 @@ type Account struct {
 
 func (x *Account) Reset() {
 	*x = Account{}
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3744,7 +3813,7 @@ func (x *Account) String() string {
 func (*Account) ProtoMessage() {}
 
 func (x *Account) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_control_queue_queue_proto_msgTypes[39]
+	mi := &file_internal_control_queue_queue_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3757,7 +3826,7 @@ func (x *Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Account.ProtoReflect.Descriptor instead.
 func (*Account) Descriptor() ([]byte, []int) {
-	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{39}
+	return file_internal_control_queue_queue_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Account) GetName() string {
@@ -3850,14 +3919,15 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x03ops\x18\x01 \x03(\v2\x11.tess.queue.v1.OpR\x03ops\x12,\n" +
 	"\x12output_quota_bytes\x18\x02 \x01(\x03R\x10outputQuotaBytes\x12\x1f\n" +
 	"\vkeep_untold\x18\x03 \x01(\bR\n" +
-	"keepUntold\"\x94\x02\n" +
+	"keepUntold\"\xbd\x02\n" +
 	"\x02Op\x12&\n" +
 	"\x04bind\x18\x01 \x01(\v2\x12.tess.queue.v1.RunR\x04bind\x12'\n" +
 	"\x06report\x18\x02 \x01(\v2\x0f.tess.v1.ReportR\x06report\x12&\n" +
 	"\x04undo\x18\x03 \x01(\v2\x12.tess.v1.AttemptIDR\x04undo\x12'\n" +
 	"\x04fail\x18\x04 \x01(\v2\x13.tess.queue.v1.FailR\x04fail\x12'\n" +
 	"\x04lent\x18\x05 \x01(\v2\x13.tess.queue.v1.LentR\x04lent\x12'\n" +
-	"\x04trim\x18\x06 \x01(\v2\x13.tess.queue.v1.TrimR\x04trim\x12\x1a\n" +
+	"\x04trim\x18\x06 \x01(\v2\x13.tess.queue.v1.TrimR\x04trim\x12'\n" +
+	"\x04stay\x18\x1e \x01(\v2\x13.tess.queue.v1.StayR\x04stay\x12\x1a\n" +
 	"\bregained\x18< \x01(\bR\bregained\"[\n" +
 	"\x04Trim\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x19\n" +
@@ -3866,7 +3936,11 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x04Fail\x12\x12\n" +
 	"\x04task\x18\x01 \x01(\x04R\x04task\x12\x10\n" +
 	"\x03job\x18\x02 \x01(\rR\x03job\x12\x16\n" +
-	"\x06reason\x18\x03 \x01(\tR\x06reason\"1\n" +
+	"\x06reason\x18\x03 \x01(\tR\x06reason\"c\n" +
+	"\x04Stay\x12\"\n" +
+	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x15\n" +
+	"\x06wall_s\x18\x03 \x01(\x01R\x05wallS\"1\n" +
 	"\x04Lent\x12\x12\n" +
 	"\x04site\x18\x01 \x01(\tR\x04site\x12\x15\n" +
 	"\x06core_s\x18\x02 \x01(\x01R\x05coreS\"\xa7\x01\n" +
@@ -4176,7 +4250,7 @@ func file_internal_control_queue_queue_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_control_queue_queue_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_internal_control_queue_queue_proto_msgTypes = make([]protoimpl.MessageInfo, 44)
 var file_internal_control_queue_queue_proto_goTypes = []any{
 	(Control_Action)(0),      // 0: tess.queue.v1.Control.Action
 	(*Command)(nil),          // 1: tess.queue.v1.Command
@@ -4184,130 +4258,133 @@ var file_internal_control_queue_queue_proto_goTypes = []any{
 	(*Op)(nil),               // 3: tess.queue.v1.Op
 	(*Trim)(nil),             // 4: tess.queue.v1.Trim
 	(*Fail)(nil),             // 5: tess.queue.v1.Fail
-	(*Lent)(nil),             // 6: tess.queue.v1.Lent
-	(*Run)(nil),              // 7: tess.queue.v1.Run
-	(*Submit)(nil),           // 8: tess.queue.v1.Submit
-	(*Start)(nil),            // 9: tess.queue.v1.Start
-	(*Register)(nil),         // 10: tess.queue.v1.Register
-	(*Page)(nil),             // 11: tess.queue.v1.Page
-	(*Seal)(nil),             // 12: tess.queue.v1.Seal
-	(*Plan)(nil),             // 13: tess.queue.v1.Plan
-	(*Info)(nil),             // 14: tess.queue.v1.Info
-	(*Progress)(nil),         // 15: tess.queue.v1.Progress
-	(*Cause)(nil),            // 16: tess.queue.v1.Cause
-	(*History)(nil),          // 17: tess.queue.v1.History
-	(*PieceState)(nil),       // 18: tess.queue.v1.PieceState
-	(*Control)(nil),          // 19: tess.queue.v1.Control
-	(*Reserve)(nil),          // 20: tess.queue.v1.Reserve
-	(*Reservation)(nil),      // 21: tess.queue.v1.Reservation
-	(*Pack)(nil),             // 22: tess.queue.v1.Pack
-	(*AddPack)(nil),          // 23: tess.queue.v1.AddPack
-	(*Software)(nil),         // 24: tess.queue.v1.Software
-	(*AddSoftware)(nil),      // 25: tess.queue.v1.AddSoftware
-	(*Keep)(nil),             // 26: tess.queue.v1.Keep
-	(*RemoveDataset)(nil),    // 27: tess.queue.v1.RemoveDataset
-	(*Unblock)(nil),          // 28: tess.queue.v1.Unblock
-	(*Sweep)(nil),            // 29: tess.queue.v1.Sweep
-	(*TrimTombstones)(nil),   // 30: tess.queue.v1.TrimTombstones
-	(*Restored)(nil),         // 31: tess.queue.v1.Restored
-	(*ArchiveVisits)(nil),    // 32: tess.queue.v1.ArchiveVisits
-	(*VisitArchive)(nil),     // 33: tess.queue.v1.VisitArchive
-	(*ArchiveUsage)(nil),     // 34: tess.queue.v1.ArchiveUsage
-	(*UsageArchive)(nil),     // 35: tess.queue.v1.UsageArchive
-	(*Accounts)(nil),         // 36: tess.queue.v1.Accounts
-	(*Counters)(nil),         // 37: tess.queue.v1.Counters
-	(*Keyed)(nil),            // 38: tess.queue.v1.Keyed
-	(*Refusal)(nil),          // 39: tess.queue.v1.Refusal
-	(*Account)(nil),          // 40: tess.queue.v1.Account
-	nil,                      // 41: tess.queue.v1.Plan.LabelsEntry
-	nil,                      // 42: tess.queue.v1.Plan.EnvEntry
-	nil,                      // 43: tess.queue.v1.Info.SourceRemovalsEntry
-	(*api.Report)(nil),       // 44: tess.v1.Report
-	(*api.AttemptID)(nil),    // 45: tess.v1.AttemptID
-	(*api.Attempt)(nil),      // 46: tess.v1.Attempt
-	(*api.Resources)(nil),    // 47: tess.v1.Resources
-	(*api.Lineage)(nil),      // 48: tess.v1.Lineage
-	(*api.File)(nil),         // 49: tess.v1.File
-	(*api.Needs)(nil),        // 50: tess.v1.Needs
-	(*api.TaskSpec)(nil),     // 51: tess.v1.TaskSpec
-	(api.Outcome)(0),         // 52: tess.v1.Outcome
-	(*api.Omission)(nil),     // 53: tess.v1.Omission
-	(*api.Part)(nil),         // 54: tess.v1.Part
-	(*api.Stored)(nil),       // 55: tess.v1.Stored
-	(*api.SoftwareInfo)(nil), // 56: tess.v1.SoftwareInfo
-	(*api.Upload)(nil),       // 57: tess.v1.Upload
+	(*Stay)(nil),             // 6: tess.queue.v1.Stay
+	(*Lent)(nil),             // 7: tess.queue.v1.Lent
+	(*Run)(nil),              // 8: tess.queue.v1.Run
+	(*Submit)(nil),           // 9: tess.queue.v1.Submit
+	(*Start)(nil),            // 10: tess.queue.v1.Start
+	(*Register)(nil),         // 11: tess.queue.v1.Register
+	(*Page)(nil),             // 12: tess.queue.v1.Page
+	(*Seal)(nil),             // 13: tess.queue.v1.Seal
+	(*Plan)(nil),             // 14: tess.queue.v1.Plan
+	(*Info)(nil),             // 15: tess.queue.v1.Info
+	(*Progress)(nil),         // 16: tess.queue.v1.Progress
+	(*Cause)(nil),            // 17: tess.queue.v1.Cause
+	(*History)(nil),          // 18: tess.queue.v1.History
+	(*PieceState)(nil),       // 19: tess.queue.v1.PieceState
+	(*Control)(nil),          // 20: tess.queue.v1.Control
+	(*Reserve)(nil),          // 21: tess.queue.v1.Reserve
+	(*Reservation)(nil),      // 22: tess.queue.v1.Reservation
+	(*Pack)(nil),             // 23: tess.queue.v1.Pack
+	(*AddPack)(nil),          // 24: tess.queue.v1.AddPack
+	(*Software)(nil),         // 25: tess.queue.v1.Software
+	(*AddSoftware)(nil),      // 26: tess.queue.v1.AddSoftware
+	(*Keep)(nil),             // 27: tess.queue.v1.Keep
+	(*RemoveDataset)(nil),    // 28: tess.queue.v1.RemoveDataset
+	(*Unblock)(nil),          // 29: tess.queue.v1.Unblock
+	(*Sweep)(nil),            // 30: tess.queue.v1.Sweep
+	(*TrimTombstones)(nil),   // 31: tess.queue.v1.TrimTombstones
+	(*Restored)(nil),         // 32: tess.queue.v1.Restored
+	(*ArchiveVisits)(nil),    // 33: tess.queue.v1.ArchiveVisits
+	(*VisitArchive)(nil),     // 34: tess.queue.v1.VisitArchive
+	(*ArchiveUsage)(nil),     // 35: tess.queue.v1.ArchiveUsage
+	(*UsageArchive)(nil),     // 36: tess.queue.v1.UsageArchive
+	(*Accounts)(nil),         // 37: tess.queue.v1.Accounts
+	(*Counters)(nil),         // 38: tess.queue.v1.Counters
+	(*Keyed)(nil),            // 39: tess.queue.v1.Keyed
+	(*Refusal)(nil),          // 40: tess.queue.v1.Refusal
+	(*Account)(nil),          // 41: tess.queue.v1.Account
+	nil,                      // 42: tess.queue.v1.Plan.LabelsEntry
+	nil,                      // 43: tess.queue.v1.Plan.EnvEntry
+	nil,                      // 44: tess.queue.v1.Info.SourceRemovalsEntry
+	(*api.Report)(nil),       // 45: tess.v1.Report
+	(*api.AttemptID)(nil),    // 46: tess.v1.AttemptID
+	(*api.Attempt)(nil),      // 47: tess.v1.Attempt
+	(*api.Resources)(nil),    // 48: tess.v1.Resources
+	(*api.Lineage)(nil),      // 49: tess.v1.Lineage
+	(*api.File)(nil),         // 50: tess.v1.File
+	(*api.Needs)(nil),        // 51: tess.v1.Needs
+	(*api.TaskSpec)(nil),     // 52: tess.v1.TaskSpec
+	(api.Outcome)(0),         // 53: tess.v1.Outcome
+	(*api.Omission)(nil),     // 54: tess.v1.Omission
+	(*api.Part)(nil),         // 55: tess.v1.Part
+	(*api.Stored)(nil),       // 56: tess.v1.Stored
+	(*api.SoftwareInfo)(nil), // 57: tess.v1.SoftwareInfo
+	(*api.Upload)(nil),       // 58: tess.v1.Upload
 }
 var file_internal_control_queue_queue_proto_depIdxs = []int32{
 	2,  // 0: tess.queue.v1.Command.batch:type_name -> tess.queue.v1.Batch
-	8,  // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
-	19, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
-	20, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
-	26, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
-	28, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
-	29, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
-	31, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
-	27, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
+	9,  // 1: tess.queue.v1.Command.submit:type_name -> tess.queue.v1.Submit
+	20, // 2: tess.queue.v1.Command.control:type_name -> tess.queue.v1.Control
+	21, // 3: tess.queue.v1.Command.reserve:type_name -> tess.queue.v1.Reserve
+	27, // 4: tess.queue.v1.Command.keep:type_name -> tess.queue.v1.Keep
+	29, // 5: tess.queue.v1.Command.unblock:type_name -> tess.queue.v1.Unblock
+	30, // 6: tess.queue.v1.Command.sweep:type_name -> tess.queue.v1.Sweep
+	32, // 7: tess.queue.v1.Command.restored:type_name -> tess.queue.v1.Restored
+	28, // 8: tess.queue.v1.Command.remove_dataset:type_name -> tess.queue.v1.RemoveDataset
 	2,  // 9: tess.queue.v1.Command.piece_batch:type_name -> tess.queue.v1.Batch
-	9,  // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
-	23, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
-	25, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
-	27, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
-	10, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
-	32, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
-	30, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
-	34, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
-	39, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
-	26, // 19: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
+	10, // 10: tess.queue.v1.Command.start:type_name -> tess.queue.v1.Start
+	24, // 11: tess.queue.v1.Command.add_pack:type_name -> tess.queue.v1.AddPack
+	26, // 12: tess.queue.v1.Command.add_software:type_name -> tess.queue.v1.AddSoftware
+	28, // 13: tess.queue.v1.Command.remove_software:type_name -> tess.queue.v1.RemoveDataset
+	11, // 14: tess.queue.v1.Command.register:type_name -> tess.queue.v1.Register
+	33, // 15: tess.queue.v1.Command.archive_visits:type_name -> tess.queue.v1.ArchiveVisits
+	31, // 16: tess.queue.v1.Command.trim_tombstones:type_name -> tess.queue.v1.TrimTombstones
+	35, // 17: tess.queue.v1.Command.archive_usage:type_name -> tess.queue.v1.ArchiveUsage
+	40, // 18: tess.queue.v1.Command.refusal:type_name -> tess.queue.v1.Refusal
+	27, // 19: tess.queue.v1.Command.abandon:type_name -> tess.queue.v1.Keep
 	3,  // 20: tess.queue.v1.Batch.ops:type_name -> tess.queue.v1.Op
-	7,  // 21: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
-	44, // 22: tess.queue.v1.Op.report:type_name -> tess.v1.Report
-	45, // 23: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
+	8,  // 21: tess.queue.v1.Op.bind:type_name -> tess.queue.v1.Run
+	45, // 22: tess.queue.v1.Op.report:type_name -> tess.v1.Report
+	46, // 23: tess.queue.v1.Op.undo:type_name -> tess.v1.AttemptID
 	5,  // 24: tess.queue.v1.Op.fail:type_name -> tess.queue.v1.Fail
-	6,  // 25: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
+	7,  // 25: tess.queue.v1.Op.lent:type_name -> tess.queue.v1.Lent
 	4,  // 26: tess.queue.v1.Op.trim:type_name -> tess.queue.v1.Trim
-	45, // 27: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
-	46, // 28: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
-	47, // 29: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
-	14, // 30: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
-	11, // 31: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
-	12, // 32: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
-	48, // 33: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
-	11, // 34: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
-	12, // 35: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
-	14, // 36: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
-	48, // 37: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
-	49, // 38: tess.queue.v1.Register.files:type_name -> tess.v1.File
-	50, // 39: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
-	41, // 40: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
-	42, // 41: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
-	51, // 42: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
-	43, // 43: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
-	16, // 44: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
-	52, // 45: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
-	7,  // 46: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
-	16, // 47: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
-	53, // 48: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
-	18, // 49: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
-	54, // 50: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
-	17, // 51: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
-	0,  // 52: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
-	55, // 53: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
-	22, // 54: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
-	49, // 55: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
-	56, // 56: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
-	57, // 57: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
-	24, // 58: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
-	49, // 59: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
-	33, // 60: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
-	55, // 61: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
-	35, // 62: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
-	55, // 63: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
-	40, // 64: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
-	65, // [65:65] is the sub-list for method output_type
-	65, // [65:65] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	6,  // 27: tess.queue.v1.Op.stay:type_name -> tess.queue.v1.Stay
+	46, // 28: tess.queue.v1.Trim.id:type_name -> tess.v1.AttemptID
+	46, // 29: tess.queue.v1.Stay.id:type_name -> tess.v1.AttemptID
+	47, // 30: tess.queue.v1.Run.attempt:type_name -> tess.v1.Attempt
+	48, // 31: tess.queue.v1.Run.resources:type_name -> tess.v1.Resources
+	15, // 32: tess.queue.v1.Submit.info:type_name -> tess.queue.v1.Info
+	12, // 33: tess.queue.v1.Submit.pages:type_name -> tess.queue.v1.Page
+	13, // 34: tess.queue.v1.Submit.seal:type_name -> tess.queue.v1.Seal
+	49, // 35: tess.queue.v1.Submit.inherited:type_name -> tess.v1.Lineage
+	12, // 36: tess.queue.v1.Start.pages:type_name -> tess.queue.v1.Page
+	13, // 37: tess.queue.v1.Start.seal:type_name -> tess.queue.v1.Seal
+	15, // 38: tess.queue.v1.Start.info:type_name -> tess.queue.v1.Info
+	49, // 39: tess.queue.v1.Start.inherited:type_name -> tess.v1.Lineage
+	50, // 40: tess.queue.v1.Register.files:type_name -> tess.v1.File
+	51, // 41: tess.queue.v1.Plan.needs:type_name -> tess.v1.Needs
+	42, // 42: tess.queue.v1.Plan.labels:type_name -> tess.queue.v1.Plan.LabelsEntry
+	43, // 43: tess.queue.v1.Plan.env:type_name -> tess.queue.v1.Plan.EnvEntry
+	52, // 44: tess.queue.v1.Info.spec:type_name -> tess.v1.TaskSpec
+	44, // 45: tess.queue.v1.Info.source_removals:type_name -> tess.queue.v1.Info.SourceRemovalsEntry
+	17, // 46: tess.queue.v1.Progress.first_cause:type_name -> tess.queue.v1.Cause
+	53, // 47: tess.queue.v1.Cause.outcome:type_name -> tess.v1.Outcome
+	8,  // 48: tess.queue.v1.History.runs:type_name -> tess.queue.v1.Run
+	17, // 49: tess.queue.v1.History.cause:type_name -> tess.queue.v1.Cause
+	54, // 50: tess.queue.v1.History.skipped:type_name -> tess.v1.Omission
+	19, // 51: tess.queue.v1.History.pieces:type_name -> tess.queue.v1.PieceState
+	55, // 52: tess.queue.v1.PieceState.part:type_name -> tess.v1.Part
+	18, // 53: tess.queue.v1.PieceState.counts:type_name -> tess.queue.v1.History
+	0,  // 54: tess.queue.v1.Control.action:type_name -> tess.queue.v1.Control.Action
+	56, // 55: tess.queue.v1.Pack.stored:type_name -> tess.v1.Stored
+	23, // 56: tess.queue.v1.AddPack.pack:type_name -> tess.queue.v1.Pack
+	50, // 57: tess.queue.v1.AddPack.data:type_name -> tess.v1.File
+	57, // 58: tess.queue.v1.Software.info:type_name -> tess.v1.SoftwareInfo
+	58, // 59: tess.queue.v1.Software.tree:type_name -> tess.v1.Upload
+	25, // 60: tess.queue.v1.AddSoftware.software:type_name -> tess.queue.v1.Software
+	50, // 61: tess.queue.v1.Unblock.files:type_name -> tess.v1.File
+	34, // 62: tess.queue.v1.ArchiveVisits.archive:type_name -> tess.queue.v1.VisitArchive
+	56, // 63: tess.queue.v1.VisitArchive.stored:type_name -> tess.v1.Stored
+	36, // 64: tess.queue.v1.ArchiveUsage.archive:type_name -> tess.queue.v1.UsageArchive
+	56, // 65: tess.queue.v1.UsageArchive.stored:type_name -> tess.v1.Stored
+	41, // 66: tess.queue.v1.Accounts.accounts:type_name -> tess.queue.v1.Account
+	67, // [67:67] is the sub-list for method output_type
+	67, // [67:67] is the sub-list for method input_type
+	67, // [67:67] is the sub-list for extension type_name
+	67, // [67:67] is the sub-list for extension extendee
+	0,  // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_internal_control_queue_queue_proto_init() }
@@ -4343,7 +4420,7 @@ func file_internal_control_queue_queue_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_control_queue_queue_proto_rawDesc), len(file_internal_control_queue_queue_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   43,
+			NumMessages:   44,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -135,7 +135,7 @@ func Visits(r pebble.Reader, req *api.VisitsRequest, limit int) (visits []*api.V
 	for i := 0; i < len(c.GetWeeks()) && len(visits) < limit && err == nil; i++ {
 		host := visitsKey(c.GetWeeks()[i], req.GetSite(), req.GetHost())
 		err = record.Each(r, host.U64(uint64(max(req.GetFromMs(), 0))), host.End(), func(_ record.Key, v *api.Visit) (bool, error) {
-			if v.GetStartedMs() <= req.GetToMs() {
+			if v.GetStartedMs() <= req.GetToMs() && req.GetFromMs() <= v.GetEndedMs() {
 				visits = append(visits, v)
 			}
 			return len(visits) < limit, nil

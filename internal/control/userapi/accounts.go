@@ -48,7 +48,8 @@ func (svc *Service) Visits(ctx context.Context, req *api.VisitsRequest) (*api.Vi
 		order := func(a, b *api.Visit) int {
 			return cmp.Or(cmp.Compare(a.GetStartedMs(), b.GetStartedMs()), cmp.Compare(api.AttemptObject(a.GetId()), api.AttemptObject(b.GetId())))
 		}
-		slices.SortStableFunc(visits, order)
+		// Of an attempt's visits the one that ends last is kept.
+		slices.SortFunc(visits, func(a, b *api.Visit) int { return cmp.Or(order(a, b), cmp.Compare(b.GetEndedMs(), a.GetEndedMs())) })
 		visits = slices.CompactFunc(visits, func(a, b *api.Visit) bool { return order(a, b) == 0 })
 		return &api.VisitsResponse{Visits: visits, Truncated: len(ended) == largestPage}, err
 	})

@@ -1,0 +1,21 @@
+package dispatch
+
+import (
+	"example.org/tess/api"
+	"example.org/tess/internal/control/queue"
+)
+
+// logStays tells the log of the attempts that p still has though they have ended, so that their visits to its host are whole.
+func (r *reconciler) logStays(p *pilot) {
+	stay := func(id *api.AttemptID, wall float64) {
+		if r.own(p, id) == nil && r.Known(queue.Safeguards) {
+			r.log(&queue.Op{Stay: &queue.Stay{Id: id, Incarnation: p.id, WallS: wall}}, nil)
+		}
+	}
+	for _, h := range p.request.GetHeld() {
+		stay(h.GetId(), 0)
+	}
+	for _, report := range p.request.GetReports() {
+		stay(report.GetId(), report.GetUsage().GetWallS())
+	}
+}
