@@ -11,6 +11,7 @@ import (
 )
 
 func (g *grid) pilotAt(site, name string) *pilot {
+	g.changeLayout(func(l *api.Layout) { (&api.Directory{Layout: l}).Site(site).Region = "r0" })
 	p := g.pilot(name)
 	p.client.session = g.Keyring().Sign(auth.Relay, &api.Claims{Role: api.Role_ROLE_PILOT, Name: name, Site: site, Region: "r0"})
 	return p
