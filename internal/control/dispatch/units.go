@@ -144,7 +144,7 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 	}
 	u.Needs.Disk += p.Room
 	if j.Saves {
-		u.Needs.Time = 0 // it can carry on elsewhere
+		u.Needs.Time = timeToSave(p) // it can carry on elsewhere
 	}
 	if n := len(p.Earlier); n > 0 && p.Earlier[n-1].GetAttempt().GetUsage().GetUnsaved() != "" {
 		u.Saves = false // it went on with no saves kept, and may again
@@ -176,6 +176,15 @@ func unit(task uint64, p *queue.Piece) schedule.Job {
 		u.Resume = nearParts(j)
 	}
 	return u
+}
+
+// timeToSave is how long a job that saves must run before it can. With only steps that is one of them, since
+// they cannot save on notice. It is 0 unless the user has given both a limit and an estimate, and so more than a bound.
+func timeToSave(p *queue.Piece) float64 {
+	if p.Merges() || p.Job.Task.Info.GetSpec().GetProgram().GetCheckpoint() != "" {
+		return 0
+	}
+	return min(p.Needs.GetEstimateS(), p.Needs.GetTimeS()) / float64(p.Job.Steps.Count())
 }
 
 // longRun is how long an attempt computed, if that was an hour or more. A shorter run says too little of its job's length.
