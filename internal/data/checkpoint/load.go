@@ -45,20 +45,29 @@ type loader struct {
 	resume     []*api.Resume
 	began      time.Time     // the wait for unheard caches
 	tried      map[offer]int // failed fetches
+
+	broken     map[offer]bool // copies that are there, and whose last fetch met an error that may pass
+	firstBreak time.Time
+	rests      int
 }
 
 // Load unpacks the newest whole checkpoint of the attempts in resume, which has the newest first, into dir,
 // which it empties first. With ErrNone it leaves dir empty.
 func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID, resume []*api.Resume, dir string) (*Loaded, error) {
-	l := &loader{Client: c, capability: capability, id: id, resume: resume, began: time.Now(), tried: map[offer]int{}}
+	l := &loader{Client: c, capability: capability, id: id, resume: resume, began: time.Now(), tried: map[offer]int{}, broken: map[offer]bool{}}
 	var failures []error
 	for len(resume) > 0 && len(failures) < mostFailures && ctx.Err() == nil {
 		found := l.search(ctx)
+		if l.restBroken(ctx, found.offers) {
+			failures = nil
+			continue
+		}
 		if len(found.offers) == 0 {
 			failures = append(failures, found.unheard...)
 			break
 		}
 		best, m, err := l.fetchLatest(ctx, found.offers[0], dir)
+		l.noteBreak(best, err)
 		switch {
 		case err == nil:
 			return &Loaded{best.Version, m}, nil
@@ -79,6 +88,36 @@ func (c *Client) Load(ctx context.Context, capability string, id *api.AttemptID,
 		slog.Warn("no checkpoint could be had", "attempt", id, "error", errors.Join(failures...))
 	}
 	return nil, ErrNone
+}
+
+func (l *loader) noteBreak(o offer, err error) {
+	if err == nil || errors.Is(err, parcel.ErrCorrupt) || errors.Is(err, liveness.ErrSilent) || liveness.Status(err) == http.StatusNotFound {
+		delete(l.broken, o)
+		return
+	}
+	l.broken[o] = true
+	if l.firstBreak.IsZero() {
+		l.firstBreak = time.Now()
+	}
+}
+
+// restBroken reports whether it has paused, and given one more try to the broken copies that are better
+// than all the offers. They are waited for as long as caches that are away.
+func (l *loader) restBroken(ctx context.Context, offers []offer) (rested bool) {
+	if time.Since(l.firstBreak) >= max(WaitLeases*l.directory().Lease(), l.atStake(offers)) {
+		return false
+	}
+	for o := range l.broken {
+		if len(offers) == 0 || o.compare(offers[0].Version) > 0 {
+			delete(l.broken, o)
+			l.tried[o], rested = min(l.tried[o], triesPerCopy-1), true
+		}
+	}
+	if !rested {
+		return false
+	}
+	l.rests++
+	return dial.Pause(ctx, l.rests+3, l.patience()) == nil
 }
 
 // search repeats its survey while a better save may lie with a server that is unheard, and that is worth waiting for.

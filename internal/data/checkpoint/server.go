@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"net/http"
 	"slices"
 	"strconv"
@@ -178,8 +179,11 @@ func (s *service) load(w http.ResponseWriter, r *http.Request, j job, _ uint32) 
 
 func (v *saveDir) serve(w http.ResponseWriter, r *http.Request, j job, version Version) {
 	f, err := v.open(j, version)
-	if err != nil {
+	if errors.Is(err, fs.ErrNotExist) {
 		http.Error(w, "that checkpoint is no longer here", http.StatusNotFound)
+		return
+	} else if err != nil {
+		http.Error(w, "that checkpoint cannot be read just now", http.StatusServiceUnavailable)
 		return
 	}
 	defer f.Close()
