@@ -3,16 +3,19 @@ package pilot
 import (
 	"context"
 	"errors"
+	"io"
 	"net/http"
 	"os"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/liveness"
 )
 
-// health finds out whether a pilot that is alive gets nowhere: its disk takes no writes, or no store answers it.
+// health finds out whether a pilot that is alive gets nowhere: its disk hangs, or no store answers it.
 // The leader then gives it no work, and has others run the attempts that are stuck. The zero health is sound.
 type health struct {
 	mu        sync.Mutex
@@ -50,26 +53,39 @@ func (p *Pilot) watchHealth(ctx context.Context) error {
 	}
 	go func() {
 		defer probe.Close()
-		p.health.watchDisk(ctx, p.uplink.lease, func() {
-			// A disk that fails says so to the jobs too. Only one that never answers is for this to find.
-			_, _ = probe.WriteAt([]byte{1}, 0)
-			_ = probe.Sync()
-		})
+		p.health.watchDisk(ctx, p.uplink.lease, func() { tryDisk(probe) })
 	}()
 	go p.health.watchStores(ctx, p.uplink.lease, p.storeAnswers)
 	return nil
 }
 
-// watchDisk takes the disk for hung while a write has been out for a lease. It counts
+type probeFile interface {
+	io.ReaderAt
+	io.WriterAt
+	Sync() error
+	Fd() uintptr
+}
+
+// tryDisk writes to the disk and reads from it, past the kernel's cache.
+// A disk that fails says so to the jobs too. Only one that never answers is for this to find.
+func tryDisk(probe probeFile) {
+	data := []byte{1}
+	_, _ = probe.WriteAt(data, 0)
+	_ = probe.Sync()
+	_ = unix.Fadvise(int(probe.Fd()), 0, 0, unix.FADV_DONTNEED)
+	_, _ = probe.ReadAt(data, 0)
+}
+
+// watchDisk takes the disk for hung while a try has been out for a lease. It counts
 // its looks and not the time, so that a pilot which was frozen does not blame its disk.
-func (h *health) watchDisk(ctx context.Context, lease func() time.Duration, write func()) {
+func (h *health) watchDisk(ctx context.Context, lease func() time.Duration, try func()) {
 	for pause(ctx, max(lease(), leastDiskPatience)/looksPerLease) {
-		written := make(chan struct{})
-		go func() { write(); close(written) }()
-		for looks := 1; written != nil; looks++ {
+		answered := make(chan struct{})
+		go func() { try(); close(answered) }()
+		for looks := 1; answered != nil; looks++ {
 			select {
-			case <-written:
-				written = nil
+			case <-answered:
+				answered = nil
 				h.set(&h.diskHung, false)
 			case <-time.After(max(lease(), leastDiskPatience) / looksPerLease):
 				h.set(&h.diskHung, looks >= looksPerLease)
