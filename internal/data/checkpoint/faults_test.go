@@ -172,7 +172,7 @@ func TestALoadOutlastsAStaleAttemptBesideADeadCache(t *testing.T) {
 	t.Parallel()
 	r, serial := newRegion(t, 2), uint64(1)
 	alive := r.keeper(0, 0)
-	r.save(attempt(0, 1), serial)
+	r.plant(attempt(0, 1), serial, alive)
 	pilot, network := r.troubled()
 	var saving sync.Mutex
 	network.troubles.Store(r.keeper(0, 1).Address, func(req *http.Request) error {
@@ -180,7 +180,7 @@ func TestALoadOutlastsAStaleAttemptBesideADeadCache(t *testing.T) {
 		defer saving.Unlock()
 		time.Sleep(50 * time.Millisecond) // the other cache's listing is out of date when this one has failed
 		serial++
-		r.save(attempt(0, 1), serial, alive)
+		r.plant(attempt(0, 1), serial, alive)
 		return down(req)
 	})
 	id := attempt(0, 2)
