@@ -12,3 +12,6 @@ Forgetting a stall that was read through was rejected: a total timeout that fire
 **Test.** `TestAProgramWhoseSaveWasSpoiltIsAskedSooner`.
 
 **Cost.** The tester's job commits at its first attempt in 49 s, against 18 s on 0.5.0, and reads its input 2.6 times. A save on notice that leaves a held-up read is still lost.
+
+**Still open.** If a read is held up within every 64th of an interval, no save is kept and the job fails in the end (`TestAProgramSavesThoughEveryReadIsHeldUp`). No rule can keep such a save safely. A program that leaves
+the read because we asked, and one whose timer ended the read just then and which takes that for the file's end, close the same connection and exit 85. The second has saved a wrong state, and only the state differs.

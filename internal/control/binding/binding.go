@@ -80,7 +80,11 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 	output := &api.Claims{Role: api.Role_ROLE_CAPABILITY, WriteObject: api.AttemptObject(id)}
 	if settings.GetMaxOutputBytes() > 0 {
 		// The pilot enforces the exact caps, and can word the failure. This stops one that does not.
-		output.MaxBytes = settings.GetMaxOutputBytes() + 2*settings.GetMaxLogBytes() + 1<<20
+		steps := int64(1)
+		if job.Saves && len(binding.GetProgram().GetMerge()) > 0 && !piece.Merges() { // it may leave a part, whose steps each have the cap
+			steps = min(int64(piece.End-piece.First), math.MaxInt64/2/settings.GetMaxOutputBytes())
+		}
+		output.MaxBytes = max(steps, 1)*settings.GetMaxOutputBytes() + 2*settings.GetMaxLogBytes() + 1<<20
 	}
 	binding.OutputCapability = b.keys.Sign(auth.Store, output)
 	if job.Saves || len(binding.GetProgram().GetMerge()) > 0 { // a sole step is saved before its merge

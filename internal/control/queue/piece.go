@@ -48,8 +48,13 @@ func (j *Job) Piece(first, end uint32) *Piece {
 	case p.Whole():
 		p.From, p.To, p.Room = 0, len(j.Files), j.Room
 	case p.Merges():
+		var parts int64
 		for _, part := range j.Parts() {
-			p.Room += 2 * part.GetSize() // the result may be as large as its parts
+			parts += part.GetSize()
+		}
+		// The job's own disk is for its steps' outputs and their merge, as when it is whole.
+		if disk := p.Needs.GetResources().GetDiskBytes(); parts > disk {
+			p.Room = 2*parts - disk // the result may be as large as its parts
 		}
 	case j.Room > 0:
 		for _, size := range j.Sizes[p.From:p.To] {

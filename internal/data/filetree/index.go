@@ -10,10 +10,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
 	"path"
 	"path/filepath"
 
 	"github.com/klauspost/compress/zstd"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -56,7 +58,14 @@ func (e *Entry) Size() (size int64) {
 // Decode reads an index that has so many packs, and checks that unpacking it stays inside a folder and the limits.
 func Decode(stored []byte, packs int, limits Limits) (*Index, error) {
 	index := &Index{}
-	if err := decode(stored, index); err != nil {
+	plain, err := decompress(stored)
+	if err == nil {
+		err = checkCounts(plain, limits)
+	}
+	if err == nil {
+		err = proto.Unmarshal(plain, index)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrInvalid, err)
 	}
 	if index.GetVersion() != version {
@@ -108,14 +117,54 @@ func encode(m proto.Message) ([]byte, error) {
 }
 
 func decode(stored []byte, m proto.Message) error {
-	r, err := zstd.NewReader(bytes.NewReader(stored), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxIndex))
-	if err != nil {
-		return err
-	}
-	defer r.Close()
-	plain, err := io.ReadAll(io.LimitReader(r, MaxIndex))
+	plain, err := decompress(stored)
 	if err != nil {
 		return err
 	}
 	return proto.Unmarshal(plain, m)
+}
+
+func decompress(stored []byte) ([]byte, error) {
+	r, err := zstd.NewReader(bytes.NewReader(stored), zstd.WithDecoderConcurrency(1), zstd.WithDecoderMaxMemory(MaxIndex))
+	if err != nil {
+		return nil, err
+	}
+	defer r.Close()
+	return io.ReadAll(io.LimitReader(r, MaxIndex))
+}
+
+// checkCounts comes before an index is decoded, since two bytes of it can take a hundred in memory.
+func checkCounts(index []byte, limits Limits) error {
+	const entriesField, chunksField = 2, 5
+	var entries, chunks int64
+	for entry := range fieldsOf(index, entriesField) {
+		entries++
+		for range fieldsOf(entry, chunksField) {
+			chunks++
+		}
+	}
+	// Short chunks come at the ends of files and of their sections.
+	if entries > int64(limits.Files) || chunks > entries+2*(limits.Bytes/minChunk) {
+		return fmt.Errorf("%d files in %d chunks are more than the limit", entries, chunks)
+	}
+	return nil
+}
+
+// fieldsOf yields the messages of one number in an encoded message, up to any flaw in it.
+func fieldsOf(message []byte, want protowire.Number) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for len(message) > 0 {
+			number, kind, n := protowire.ConsumeField(message)
+			if n < 0 {
+				return
+			}
+			if number == want && kind == protowire.BytesType {
+				_, _, tag := protowire.ConsumeTag(message)
+				if value, _ := protowire.ConsumeBytes(message[tag:]); !yield(value) {
+					return
+				}
+			}
+			message = message[n:]
+		}
+	}
 }

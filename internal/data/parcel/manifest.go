@@ -28,8 +28,10 @@ const (
 
 	// MaxFiles is the most files that one parcel may hold.
 	MaxFiles = 100_000
+	// MaxManifest bounds its list of them, in bytes.
+	MaxManifest = 32 << 20
 
-	maxManifest = 32 << 20
+	maxName     = 8 << 10
 	maxSize     = 1 << 50
 	lengthBytes = 4
 )
@@ -111,13 +113,16 @@ func newManifest(files []File, note []byte) (*Manifest, error) {
 		if !utf8.ValidString(f.Name) {
 			return nil, fmt.Errorf("file name %q is not UTF-8", f.Name)
 		}
+		if len(f.Name) > maxName {
+			return nil, fmt.Errorf("file name %.100q is longer than %d bytes", f.Name, maxName)
+		}
 	}
 	text, err := (&Manifest{Files: files, Note: note}).Proto().Encode()
 	if err != nil {
 		return nil, err
 	}
-	if len(text) > maxManifest {
-		return nil, fmt.Errorf("the list of files takes more than %d MiB: put them in an archive", maxManifest>>20)
+	if len(text) > MaxManifest {
+		return nil, fmt.Errorf("the list of files takes more than %d MiB: put them in an archive", MaxManifest>>20)
 	}
 	return layOut(files, note, append(binary.BigEndian.AppendUint32(nil, uint32(len(text))), text...))
 }
@@ -130,7 +135,7 @@ func ReadManifest(r io.Reader, want Hash) (*Manifest, error) {
 		return nil, fmt.Errorf("read manifest: %w", err)
 	}
 	n := int(binary.BigEndian.Uint32(length[:]))
-	if n > maxManifest {
+	if n > MaxManifest {
 		return nil, fmt.Errorf("manifest of %d bytes: %w", n, ErrCorrupt)
 	}
 	head := append(make([]byte, 0, lengthBytes+n), length[:]...)[:lengthBytes+n]

@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/api"
@@ -62,8 +63,11 @@ type Attempt struct {
 	signalled func() bool // whether box has had a signal from outside
 	probation *probation  // of the last run
 
-	shortened     time.Duration // the interval between saves, while lost ones keep it below --save-every
-	stopped       bool          // the program was, during this step, for long enough to time a read out
+	shortened     time.Duration             // the interval between saves, while lost ones keep it below --save-every
+	startup       time.Duration             // of each run, which is not work that a save could keep; zero until a restart has shown it
+	stopped       bool                      // the program was, during this step, for long enough to time a read out
+	filled        float64                   // the share of a parcel that its finished steps' names take
+	freeUntil     atomic.Pointer[time.Time] // see startsAgain
 	vacated       bool
 	restartPoint  restartPoint
 	nextDiskCheck time.Time
@@ -241,6 +245,9 @@ func (a *Attempt) prepare(ctx context.Context) error {
 		}
 	}
 	a.span.resumeAt(a.next())
+	for _, done := range a.done {
+		a.fitPart(done.outputs)
+	}
 	if a.gathers() && !a.merges() {
 		return nil // it runs no program
 	}

@@ -14,6 +14,14 @@ import (
 	"example.org/tess/internal/site/sandbox"
 )
 
+func (a *Attempt) collectStep(step int) ([]file, error) {
+	patterns, err := a.plan.outputs(step)
+	if err != nil {
+		return nil, err
+	}
+	return a.collect(patterns)
+}
+
 // collect takes a finished program's outputs out of its sandbox.
 func (a *Attempt) collect(patterns []string) ([]file, error) {
 	if len(patterns) == 0 {
@@ -136,6 +144,7 @@ type gathering struct {
 	sent      sentFiles // left out if untouched
 	found     map[string]file
 	matched   int
+	linked    int // how many names it has reached through links
 	bytes     int64
 	checkSize func(int64) error
 }
@@ -147,6 +156,12 @@ func (g *gathering) sorted() []file {
 // add takes what is at the path `at` under the given name.
 func (g *gathering) add(name, at string, links int) error {
 	const mostLinks = 8
+	if err := checkPath(name); err != nil {
+		return err
+	}
+	if g.linked += min(links, 1); g.linked > 2*parcel.MaxFiles {
+		return blame("symbolic links such as %.100s lead to more than %d names", name, 2*parcel.MaxFiles)
+	}
 	info, err := g.work.Lstat(at)
 	switch {
 	case err != nil:
@@ -229,6 +244,8 @@ func (g *gathering) unreadable(name string, err error) error {
 	switch {
 	case machineFault(err):
 		return err
+	case errors.Is(err, sandbox.ErrTooDeep):
+		return blame("%v", err)
 	case leaves(err):
 		return errOutside(name)
 	case errors.Is(err, fs.ErrNotExist):

@@ -106,12 +106,16 @@ func (p plan) command(step int, input func(int) string, known ...cmdline.Value) 
 }
 
 // outputs returns a step's output patterns.
-func (p plan) outputs(step int) []string {
-	var patterns []string
+func (p plan) outputs(step int) (patterns []string, err error) {
+	const most = 4 << 20
+	known, size := p.placeholders(p.slice(step)), 0
 	for _, pattern := range p.b.GetProgram().GetOutputs() {
-		patterns = append(patterns, cmdline.Replace(pattern, p.placeholders(p.slice(step)), glob.Escape))
+		if size += cmdline.Size(pattern, known); size > most {
+			return nil, blame("with their placeholders filled, the --output patterns are longer than %d MiB", most>>20)
+		}
+		patterns = append(patterns, cmdline.Replace(pattern, known, glob.Escape))
 	}
-	return patterns
+	return patterns, nil
 }
 
 // merge returns the arguments that make the named file from parts.

@@ -66,6 +66,9 @@ type search struct {
 }
 
 func (s *search) ReadDir(name string) ([]fs.DirEntry, error) {
+	if err := checkPath(name); err != nil {
+		return nil, err
+	}
 	entries, err := s.View.ReadDir(name)
 	for _, entry := range entries {
 		if link := path.Join(name, entry.Name()); entry.Type()&fs.ModeSymlink != 0 && !s.noted[link] {

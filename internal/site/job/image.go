@@ -121,7 +121,10 @@ func (a *Attempt) unpackImage(ctx context.Context, t sandbox.Tenant, it *item) e
 	if err := cmp.Or(check(), err); err != nil {
 		return err
 	}
-	it.path, it.size = filepath.Join(it.dir, "image"), box.DiskUsed()
+	it.path = filepath.Join(it.dir, "image")
+	if it.size, err = box.DiskUsed(); err != nil {
+		return blame("in the image, %v", err)
+	}
 	if err := os.Remove(file); err != nil {
 		return err
 	}

@@ -18,9 +18,13 @@ func (a *Attempt) merge(ctx context.Context) ([]file, error) {
 		return nil, err
 	}
 	parts, stamps := map[string][]string{}, map[string][]stamp{}
+	short := a.tooManyToName()
 	for step, done := range a.done {
 		for _, f := range done.outputs {
 			at := filepath.Join(a.box.Inputs(), "step-"+strconv.Itoa(step), f.name)
+			if i, found := slices.BinarySearch(short, f.name); found {
+				at = filepath.Join(a.box.Inputs(), "m"+strconv.Itoa(i), strconv.Itoa(step)+path.Ext(f.name))
+			}
 			placed, err := f.place(at)
 			if err != nil {
 				return nil, err
@@ -39,6 +43,21 @@ func (a *Attempt) merge(ctx context.Context) ([]file, error) {
 		merged = append(merged, result...)
 	}
 	return merged, nil
+}
+
+// tooManyToName lists, in order, the outputs whose parts would not fit on a command line under their own names.
+func (a *Attempt) tooManyToName() (names []string) {
+	// Linux usually allows 2 MiB, for the environment too, and counts a pointer and a zero for each argument.
+	const most, perArgument = 2<<20 - 128<<10, 9
+	sizes, inputs := map[string]int{}, len(a.box.Inside(a.box.Inputs()))
+	for step, done := range a.done {
+		folder := inputs + len("/step-"+strconv.Itoa(step)+"/")
+		for _, f := range done.outputs {
+			sizes[f.name] += folder + len(f.name) + perArgument
+		}
+	}
+	maps.DeleteFunc(sizes, func(_ string, size int) bool { return size <= most })
+	return slices.Sorted(maps.Keys(sizes))
 }
 
 func (a *Attempt) mergeOne(ctx context.Context, name string, parts []string) ([]file, error) {

@@ -31,11 +31,53 @@ func (a *Attempt) leavesPart() bool {
 	return trimmed || a.b.GetPiece() != nil && !a.gathers()
 }
 
+// parcelShare is how much of a parcel's list of files these take.
+func parcelShare(outputs []file) (share float64) {
+	const perName = 100 // bytes, besides the name
+	for _, f := range outputs {
+		share += max(1.0/parcel.MaxFiles, float64(len(f.name)+perName)/parcel.MaxManifest)
+	}
+	return share
+}
+
+// fitPart follows a step. A part is one parcel, though a whole job may merge any number of files. So a piece that has
+// half filled one gives up its other steps, and a whole job keeps all of them from being given up.
+func (a *Attempt) fitPart(outputs []file) {
+	if a.filled += parcelShare(outputs); a.filled < 0.5 || !a.merges() || a.gathers() {
+		return
+	}
+	if a.leavesPart() {
+		a.span.trim(a.next())
+	} else {
+		a.span.claim(a.plan.steps())
+	}
+}
+
+// giveBack reports whether a step's outputs would overfill the piece's part. The piece then ends before that step.
+func (a *Attempt) giveBack(outputs []file) bool {
+	const most = 0.99 // the rest is for the logs and the note
+	if len(a.done) == 0 || a.filled+parcelShare(outputs) < most || !a.merges() || !a.leavesPart() {
+		return false
+	}
+	last := a.done[len(a.done)-1]
+	if last.Printed[0] == unknown {
+		return false
+	}
+	a.stdout.truncate(last.Printed[0])
+	a.stderr.truncate(last.Printed[1])
+	a.ran = last.Ran
+	a.setState(nil)
+	a.span.retract()
+	return true
+}
+
 // packPart makes the part of a piece whose steps are all done, and describes it in the report.
 func (a *Attempt) packPart(report *api.Report) (*parcel.Parcel, error) {
 	var outputs []file
-	for _, done := range a.done {
-		outputs = append(outputs, done.outputs...)
+	if !a.merges() { // or else only the result counts
+		for _, done := range a.done {
+			outputs = append(outputs, done.outputs...)
+		}
 	}
 	p, err := a.packWith(outputs, func() (*parcel.Parcel, error) { return a.snapshot(a.printed()).parcel(nil) })
 	if err != nil {

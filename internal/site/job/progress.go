@@ -51,10 +51,14 @@ func (p *progress) next() int {
 }
 
 func (a *Attempt) finish(done finished) {
+	if a.giveBack(done.outputs) {
+		return
+	}
 	done.Printed, done.Ran = [2]int64{a.stdout.mark().written, a.stderr.mark().written}, a.ran
 	a.done = append(a.done, done)
 	a.setState(nil)
 	a.span.finish(done.End)
+	a.fitPart(done.outputs)
 }
 
 func (a *Attempt) setState(state []file) {

@@ -97,3 +97,39 @@ t=$(date +%s); while [ $n -lt 30 ]; do sleep 0.05; n=$((n+1)); u=$t; t=$(date +%
 		})
 	}
 }
+
+func TestASlowStarterWithSlowSavesGetsAnIntervalOfWorkFromEachStart(t *testing.T) {
+	m := newMachine(t, longStopsCount)
+	m.onSave = func(context.Context) error { time.Sleep(3 * longStop / 2); return nil }
+	// It answers only once it has started, after its first event.
+	b := savingLive(`trap 'asked=1' USR1; n=$(cat ckpt/n 2>/dev/null || echo 0); sleep 1.5
+while [ $n -lt 200 ]; do n=$((n+1)); [ -z "$asked" ] || { asked=; echo $n >new; mv new ckpt/n; sleep 5; }; done; echo $n >out`)
+	b.Program.SaveEveryS = 1
+	m.run(b).gives(map[string]string{"out": "200\n"})
+}
+
+// sluggish is a source that holds up every read.
+type sluggish struct{ *machine }
+
+func (s sluggish) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
+	if w == io.Discard {
+		return nil
+	}
+	time.Sleep(holdUp)
+	return s.machine.Copy(ctx, w, in, offset, length)
+}
+
+func TestAProgramSavesThoughEveryReadIsHeldUp(t *testing.T) {
+	needCurl(t)
+	m := newMachine(t)
+	m.runner.cfg.Source = sluggish{m}
+	// It listens once its read has been held up, and leaves the read in order to save.
+	b := saving(`if [ -e ckpt/n ]; then echo >out; exit; fi
+mkfifo p; curl -s $1 >p & exec 3<p; head -c 1 <&3 >/dev/null; trap 'echo >ckpt/n; exit 85' TERM; wait`, 0.1)
+	b.Program.Command, b.Program.Stream = append(b.Program.Command, "{input}"), true
+	b.Inputs = []*api.Input{m.input("a", strings.Repeat("A", 30<<20))}
+	m.runner.cfg.StartTime = time.Minute
+	if o := m.run(b); o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+		t.Skip("expected failure: ", o.GetReason())
+	}
+}

@@ -58,7 +58,7 @@ func startResident(box *sandbox.Sandbox, cmd sandbox.Command, inImage func(sandb
 	r.stdout.set(cmd.Stdout)
 	r.stderr.set(cmd.Stderr)
 	cmd = inImage(sandbox.Command{
-		Args: cmd.Args, Memory: cmd.Memory, Stdout: &r.stdout, Stderr: &r.stderr, Steering: r.steering,
+		Args: cmd.Args, Memory: cmd.Memory, Disk: cmd.Disk, Threads: cmd.Threads, Stdout: &r.stdout, Stderr: &r.stderr, Steering: r.steering,
 		Env: append(slices.Clip(cmd.Env), "TESS_ASK="+box.Inside(r.asks.Name()), "TESS_STEP="+box.Inside(r.steps.Name())),
 	})
 	ctx, kill := context.WithCancel(context.Background())
@@ -139,13 +139,14 @@ func (r *resident) runUntil(until time.Time) {
 var errLeft = errors.New("the program left without taking its step")
 
 // serve gives the program a step, and returns when it has asked for the next or has ended, as if it had run for this one alone.
-func (r *resident) serve(ctx context.Context, step string, cmd sandbox.Command) (result sandbox.Result, err error) {
+func (r *resident) serve(ctx context.Context, step string, cmd sandbox.Command, started func()) (result sandbox.Result, err error) {
 	r.stdout.set(cmd.Stdout)
 	r.stderr.set(cmd.Stderr)
 	defer r.stdout.set(nil)
 	defer r.stderr.set(nil)
 	r.runUntil(cmd.Until)
 	given := r.waiting || r.await(ctx, cmd.Steering)
+	started()
 	if given {
 		if _, err := r.steps.WriteString(step + "\n"); err != nil {
 			return result, err

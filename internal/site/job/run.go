@@ -103,7 +103,7 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	})
 	memory := a.b.GetNeeds().GetResources().GetMemoryBytes()
 	result, err := carryOut(ctx, sandbox.Command{
-		Args: args, Env: a.env, Memory: memory, Until: until,
+		Args: args, Env: a.env, Memory: memory, Disk: a.promised, Threads: a.mostThreads(), Until: until,
 		Stdout: a.stdout, Stderr: a.stderr, Steering: w.steering,
 	})
 	close(w.done)
@@ -132,6 +132,8 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 		return end, err
 	case result.OutOfMemory:
 		return end, failf(api.Outcome_OUTCOME_OUT_OF_MEMORY, "the program passed its %s of memory (--memory)", units.Size(memory).Human())
+	case result.Breach != "":
+		return end, blame("the program %s", result.Breach)
 	case result.StartError != "":
 		fmt.Fprintln(a.stderr, "tess:", result.StartError)
 	case end.killedFromOutside() && a.opts.Notice.comesSoon():
@@ -139,3 +141,6 @@ func (a *Attempt) runWith(ctx context.Context, args []string, saveAfter time.Dur
 	}
 	return end, nil
 }
+
+// mostThreads is far above what sound programs start, even those that go by the machine's cores.
+func (a *Attempt) mostThreads() int { return 4096 + 1024*int(a.b.GetNeeds().GetResources().GetCores()) }

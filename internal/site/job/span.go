@@ -86,6 +86,13 @@ func (s *span) trim(end int) {
 	}
 }
 
+// retract gives up all the steps that are not finished, even one that has run, of which the caller keeps nothing.
+func (s *span) retract() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.end, s.claimed, s.trimmed = s.next, s.next, true
+}
+
 // limit returns the end as it is now, and whether a trim has set it.
 func (s *span) limit() (end int, trimmed bool) {
 	s.mu.Lock()

@@ -131,6 +131,9 @@ func (l *stateLister) reach(name string, behindLink bool) error {
 }
 
 func (l *stateLister) takeAll(at string, info fs.FileInfo, behindLink bool) error {
+	if err := checkPath(at); err != nil {
+		return err
+	}
 	switch {
 	case info.Mode()&fs.ModeSymlink != 0:
 		l.links = append(l.links, at)

@@ -8,7 +8,9 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
+	"example.org/tess/api"
 	"example.org/tess/internal/site/sandbox"
 	"example.org/tess/internal/syntax/cmdline"
 )
@@ -46,7 +48,7 @@ func (a *Attempt) runResident(ctx context.Context, step, end int) (outputs []fil
 		err = blame("the program ended without taking a step: with --stay-up it must loop over tess.steps(), or read $TESS_STEP")
 	}
 	if err == nil {
-		outputs, err = a.collect(a.plan.outputs(step))
+		outputs, err = a.collectStep(step)
 	}
 	if err == nil && a.resident.up() {
 		err = a.takeAway(outputs)
@@ -76,6 +78,7 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 			return err
 		}
 	}
+	started := a.startsAgain()
 	end, err := a.runWith(ctx, args, 0, func(ctx context.Context, cmd sandbox.Command) (_ sandbox.Result, err error) {
 		if a.resident == nil {
 			cmd.Env = a.residentEnv()
@@ -84,12 +87,27 @@ func (a *Attempt) serve(ctx context.Context, step int, line string) error {
 			}
 			a.resident.signalled = a.signalled
 		}
-		return a.resident.serve(ctx, line, cmd)
+		return a.resident.serve(ctx, line, cmd, started)
 	})
 	if err != nil {
 		return err
 	}
 	return end.failure()
+}
+
+// startsAgain keeps the time up to the call of started from counting against --time, if the program is only started because the job
+// was cut. A start that outlasts the whole limit counts from there on.
+func (a *Attempt) startsAgain() (started func()) {
+	if a.first == 0 || a.resident != nil || a.freeUntil.Load() != nil || len(a.done) > 0 {
+		return func() {}
+	}
+	latest := time.Now().Add(api.Duration(a.b.GetNeeds().GetTimeS()))
+	a.freeUntil.Store(&latest)
+	return func() {
+		if now := time.Now(); now.Before(latest) {
+			a.freeUntil.Store(&now)
+		}
+	}
 }
 
 // takeAway removes a step's outputs from under the program, so that none is changed or counted again.

@@ -45,7 +45,7 @@ func (a *Attempt) tryStep(ctx context.Context, step, end int) ([]file, error) {
 	if err != nil {
 		return nil, err
 	}
-	return a.collect(a.plan.outputs(step))
+	return a.collectStep(step)
 }
 
 // runOnce runs a program that does not save, in a clean directory. A merge names its result.

@@ -3,7 +3,21 @@ package job
 import (
 	"io/fs"
 	"os"
+	"strings"
+
+	"example.org/tess/internal/site/sandbox"
 )
+
+// checkPath refuses a name that a recursion without end has made, since the work on a path grows with its square.
+func checkPath(name string) error {
+	const longest = 4096
+	if strings.Count(name, "/") > sandbox.MaxDepth {
+		return blame("%v, at %.100s", sandbox.ErrTooDeep, name)
+	} else if len(name) > longest {
+		return blame("a path is longer than %d bytes: %.100s", longest, name)
+	}
+	return nil
+}
 
 // walk visits all that is below a folder, in no order, and enters the folders for which visit says so. Each name
 // is looked up in its own folder alone, which over many files is several times quicker than fs.WalkDir.
@@ -20,6 +34,9 @@ func walk(dir *os.Root, prefix string, visit func(name string, info fs.FileInfo)
 	for _, info := range entries {
 		enter, err := visit(prefix+info.Name(), info)
 		if enter && info.IsDir() && err == nil {
+			if err := checkPath(prefix + info.Name()); err != nil {
+				return err
+			}
 			var inner *os.Root
 			if inner, err = dir.OpenRoot(info.Name()); err == nil {
 				err = walk(inner, prefix+info.Name()+"/", visit)

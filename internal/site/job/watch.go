@@ -1,6 +1,7 @@
 package job
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"syscall"
@@ -29,6 +30,7 @@ type watch struct {
 	// Times count only while the program is neither stalled on a read, stopped nor frozen.
 	worked      time.Duration // since the run began
 	afterSignal time.Duration // since SIGTERM
+	lateAnswer  time.Duration // until its first live save, if that came long after the signal
 	terminated  bool
 	signalled   bool          // it has been asked to save
 	awaiting    bool          // the last live save asked for has not come
@@ -37,7 +39,7 @@ type watch struct {
 
 func (a *Attempt) newWatch(interval time.Duration, record record) (w *watch, err error) {
 	w = &watch{a: a, record: record, steering: make(chan sandbox.Steer), done: make(chan struct{})}
-	w.pace = pace{interval: interval, at: a.position, asked: a.position, advanced: time.Now(), stalled: a.meter.stalled()}
+	w.pace = pace{interval: interval, at: a.position - a.startup, asked: a.position, advanced: time.Now(), stalled: a.meter.stalled()}
 	if a.b.GetProgram().GetStayUp() {
 		w.cpuBefore, _ = a.box.Usage()
 	}
@@ -118,6 +120,9 @@ func (w *watch) steer(ctx context.Context) error {
 	if w.awaiting {
 		taken, err := w.live.take(ctx, w.asked)
 		w.awaiting = !taken
+		if taken && w.live.taken == 1 && w.at-w.asked > 2*w.lead()+w.margin {
+			w.lateAnswer = w.worked
+		}
 		if err != nil {
 			return err
 		} else if taken {
@@ -195,6 +200,7 @@ func (w *watch) terminate() syscall.Signal {
 // send tells the supervisor of a signal and of w.until. A program that has been stopped for long must not go on.
 func (w *watch) send(signal syscall.Signal) error {
 	if !w.sentUntil.IsZero() && w.a.isLongStop(time.Since(w.sentUntil)) {
+		w.a.startup = cmp.Or(w.a.startup, w.lateAnswer) // or each run would end as soon as it had started
 		return errStopped
 	}
 	w.sentUntil = w.until
@@ -226,7 +232,11 @@ func (w *watch) sleep(nap time.Duration) (over bool) {
 	// Far more time than was asked for means that the machine was frozen. The pace cannot count on that.
 	worked := min(w.advance(time.Now(), w.a.meter.stalled()), nap+nap/2)
 	w.worked += worked
-	w.a.ran += worked
+	if free := w.a.freeUntil.Load(); free != nil {
+		w.a.ran += min(worked, max(w.advanced.Sub(*free), 0))
+	} else {
+		w.a.ran += worked
+	}
 	if w.terminated {
 		w.afterSignal += worked
 	}
@@ -236,9 +246,9 @@ func (w *watch) sleep(nap time.Duration) (over bool) {
 // reached is the position of what the ended run has left. Time spent saving is not work.
 func (w *watch) reached() time.Duration {
 	if w.terminated {
-		return w.asked
+		return max(w.asked, w.a.position)
 	}
-	return w.at
+	return max(w.at, w.a.position)
 }
 
 // checkDisk compares what the job has written with what it asked for. It looks
@@ -249,7 +259,11 @@ func (a *Attempt) checkDisk() error {
 	if limit <= 0 || start.Before(a.nextDiskCheck) {
 		return nil
 	}
-	used := a.box.DiskUsed() - a.sent.diskUsed()
+	used, err := a.box.DiskUsed()
+	if err != nil {
+		return blame("%v", err)
+	}
+	used -= a.sent.diskUsed()
 	for _, done := range a.done {
 		for _, f := range done.outputs {
 			used += f.size

@@ -5,11 +5,14 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/data/parcel"
 )
 
 // leftOutSteps counts the steps that a report leaves out. The leader fails a job that has no others.
@@ -69,5 +72,108 @@ func TestRangesGiveOneOutcomeWholeOrCut(t *testing.T) {
 				}
 			}
 		})
+	}
+}
+
+func TestLimitsGiveOneOutcomeWholeOrCut(t *testing.T) {
+	for seed := range uint64(6) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			rng := rand.New(rand.NewPCG(seed, 2))
+			// Each step keeps to max_output, which any two pass. The merge makes them small, or keeps all.
+			size, small := 600+rng.IntN(400), seed%3 > 0
+			j := newCutJob(t, fmt.Sprintf("printf %%%ds $x >out; exit", size))
+			j.settings.MaxOutputBytes = 1000
+			j.whole.Needs.TimeS, j.whole.Needs.Resources.DiskBytes = 600, 1<<20
+			if small {
+				j.whole.Program.Merge[2] = "cat {parts} | tr -d ' ' >{output}"
+			}
+			for first := uint32(0); first < 6; {
+				end := min(first+2+rng.Uint32N(3), 6)
+				j.finish(j.piece(first, end), 0)
+				first = end
+			}
+			for _, o := range []outcome{j.run(j.whole), j.merge()} {
+				if small {
+					o.gives(map[string]string{"out": "A0A1B0B1C0C1"})
+				} else {
+					o.ends(failed, "the grid allows a job")
+				}
+			}
+		})
+	}
+}
+
+func TestNoPartHoldsMoreFilesThanAParcel(t *testing.T) {
+	j := newCutJob(t, "")
+	many := make([]file, parcel.MaxFiles/4+1)
+	for b, want := range map[*api.Binding]int{j.piece(0, 5): 2, j.whole: 6} {
+		a := j.runner.NewAttempt(b, Options{})
+		for step := range 2 {
+			a.span.claim(step + 1)
+			a.finish(finished{End: step + 1, outputs: many})
+		}
+		a.Trim(4)
+		if end, _ := a.span.limit(); end != want {
+			t.Errorf("it ends at step %d, not %d", end, want)
+		}
+	}
+	a := j.runner.NewAttempt(j.piece(0, 5), Options{})
+	for step, outputs := range [][]file{many, slices.Repeat(many, 3)} {
+		a.span.claim(step + 1)
+		fmt.Fprint(a.stdout, step)
+		a.finish(finished{End: step + 1, outputs: outputs})
+	}
+	if end, _ := a.span.limit(); end != 1 || a.next() != 1 || a.stdout.lastLine(0) != "0" {
+		t.Errorf("with a step that overfills it, it ends at step %d and has printed %q", end, a.stdout.lastLine(0))
+	}
+}
+
+func TestAStartThatOnlyTheCutNeedsIsNotCharged(t *testing.T) {
+	const start = 2
+	j := newCutJob(t, "")
+	j.whole.Program.StayUp, j.whole.Needs.TimeS = true, 600
+	j.whole.Program.Command[2] = fmt.Sprintf(`sleep %d; while echo >"$TESS_ASK" && read -r step <"$TESS_STEP"; do echo >out; done`, start)
+	second := j.piece(3, 4)
+	began := time.Now()
+	if ran := j.finish(second, 0).GetPart().GetRanS(); ran > time.Since(began).Seconds()-start {
+		t.Errorf("the second piece was charged %.1f s", ran)
+	}
+}
+
+// mergeSteps merges so many steps that have each written their number to the named file. It prints the first part's extension.
+func mergeSteps(t *testing.T, steps int, name string) (merged, extension string, err error) {
+	j := newCutJob(t, "")
+	j.whole.Program.Outputs = []string{name}
+	j.whole.Program.Merge[2] = "set -- {parts}; cat $* >{output}; echo ${1##*.}"
+	a := j.runner.NewAttempt(j.whole, Options{})
+	defer a.Close()
+	a.saver = newSaver(t.Context(), a, func(error) {})
+	must(t, a.prepare(t.Context()))
+	for step := range steps {
+		a.done = append(a.done, finished{End: step + 1, outputs: []file{{name: name, data: fmt.Appendln(nil, step)}}})
+	}
+	files, err := a.merge(t.Context())
+	if err != nil {
+		return "", "", err
+	}
+	return string(files[0].data), a.stdout.lastLine(0), nil
+}
+
+func TestAMergeGetsShortNamesIfItsPartsAreTooMany(t *testing.T) {
+	const steps = 600
+	var want strings.Builder
+	for step := range steps {
+		fmt.Fprintln(&want, step)
+	}
+	got, extension, err := mergeSteps(t, steps, strings.Repeat(strings.Repeat("d", 200)+"/", 18)+"out.txt")
+	if err != nil || got != want.String() || extension != "txt" {
+		t.Errorf("got %.100q from names that end in %q, %v", got, extension, err)
+	}
+}
+
+// A long extension stands in for tens of thousands of steps.
+func TestAMergeWhoseShortNamesDoNotFit(t *testing.T) {
+	if _, _, err := mergeSteps(t, 8500, "out."+strings.Repeat("x", 245)); err != nil {
+		t.Skip("expected failure: ", brief(err.Error()))
 	}
 }

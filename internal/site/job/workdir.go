@@ -102,6 +102,9 @@ func (w workdir) unpack(bundle string) (sentFiles, error) {
 
 func (w workdir) unpackEntry(h *tar.Header, content io.Reader) error {
 	name := path.Clean(h.Name)
+	if err := checkPath(name); err != nil {
+		return err
+	}
 	switch h.Typeflag {
 	case tar.TypeDir:
 		return w.mkdirs(name)

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -24,21 +25,6 @@ func MkdirAll(dir string) error {
 		return err
 	}
 	return os.Chmod(dir, 0o755)
-}
-
-// RemoveAll is os.RemoveAll for a tree in which a program may have taken away
-// its own permissions.
-func RemoveAll(path string) error {
-	if err := os.RemoveAll(path); !errors.Is(err, fs.ErrPermission) {
-		return err
-	}
-	_ = filepath.WalkDir(path, func(path string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.IsDir() {
-			_ = os.Chmod(path, 0o700) // the second removal reports what this could not open
-		}
-		return nil
-	})
-	return os.RemoveAll(path)
 }
 
 // reopen undoes a program's change to the permissions of one of the sandbox's own directories.
@@ -71,24 +57,47 @@ func emptyDir(dir string, keep map[string]bool) error {
 	return nil
 }
 
-// diskUsed returns the bytes allocated below dir, as far as it can be read.
-func diskUsed(dir string) int64 {
-	var total int64
-	linked := map[uint64]bool{}
-	_ = filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return nil //nolint:nilerr // files come and go while a program runs
-		}
-		if info, err := entry.Info(); err == nil {
-			stat := info.Sys().(*syscall.Stat_t)
-			if !linked[stat.Ino] {
-				total += stat.Blocks * 512
+// MaxDepth is the most folders that a program may nest.
+const MaxDepth = 512
+
+// ErrTooDeep says that it has nested more.
+var ErrTooDeep = fmt.Errorf("folders are nested more than %d deep", MaxDepth)
+
+// diskCount adds up the bytes that files take.
+type diskCount struct {
+	total  int64
+	linked map[uint64]bool
+}
+
+// add counts what is below the folder that open gives, as far as it can be read: files come and go while a program runs.
+func (d *diskCount) add(open func(string) (*os.Root, error), name string, depth int) error {
+	if depth > MaxDepth {
+		return ErrTooDeep
+	}
+	dir, err := open(name)
+	if err != nil {
+		return nil //nolint:nilerr // see above
+	}
+	defer dir.Close()
+	f, err := dir.Open(".")
+	if err != nil {
+		return nil //nolint:nilerr // see above
+	}
+	entries, _ := f.Readdir(0)
+	f.Close()
+	for _, info := range entries {
+		stat := info.Sys().(*syscall.Stat_t)
+		switch {
+		case info.IsDir():
+			if err := d.add(dir.OpenRoot, info.Name(), depth+1); err != nil {
+				return err
 			}
+		case !d.linked[stat.Ino]:
+			d.total += stat.Blocks * 512
 			if stat.Nlink > 1 {
-				linked[stat.Ino] = true
+				d.linked[stat.Ino] = true
 			}
 		}
-		return nil
-	})
-	return total
+	}
+	return nil
 }

@@ -64,6 +64,11 @@ type Host struct {
 // allows isolation. That sandbox is kept for the first job. If a fault keeps it from
 // finding out, it fails.
 func New(cfg Config) (*Host, error) {
+	if left, _ := os.ReadDir(cfg.Dir); len(left) > 0 { // an earlier pilot was killed
+		if dir, err := resolve(cfg.Dir); err == nil {
+			killStrays(dir)
+		}
+	}
 	if err := RemoveAll(cfg.Dir); err != nil {
 		return nil, err
 	}

@@ -22,26 +22,17 @@ func (c *Sandbox) Usage() (cpu time.Duration, memory int64) {
 				cpu += time.Duration(ticks) * tick
 			}
 		}
-		peak, _ := sumFields(pid, "status", "VmHWM:")
-		memory = max(memory, peak)
+		status, _ := readFields(pid, "status")
+		memory = max(memory, status.bytes("VmHWM:"))
 	}
-	return cpu, max(memory, memoryUsed(pids, 0))
+	return cpu, max(memory, measure(pids, 0, 0).memory)
 }
 
 // Writing lists the regular files that the running program's processes have open for writing, as far as
 // the pilot may see them. It may be called during Run.
-func (c *Sandbox) Writing() (files []fs.FileInfo) {
-	for _, pid := range below(c.supervisor.Pid) {
-		dir := fmt.Sprintf("/proc/%d/fd/", pid)
-		for _, fd := range numbered(dir) {
-			// The link's own mode says how the file was opened.
-			if link, err := os.Lstat(dir + strconv.Itoa(fd)); err != nil || link.Mode()&0o200 == 0 {
-				continue
-			}
-			if file, err := os.Stat(dir + strconv.Itoa(fd)); err == nil && file.Mode().IsRegular() {
-				files = append(files, file)
-			}
-		}
-	}
-	return files
+func (c *Sandbox) Writing() []fs.FileInfo {
+	return openFiles(below(c.supervisor.Pid), func(link string) bool {
+		info, err := os.Lstat(link) // its own mode says how the file was opened
+		return err == nil && info.Mode()&0o200 != 0
+	})
 }

@@ -3,6 +3,7 @@ package sandbox
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"maps"
 	"math"
 	"os"
@@ -94,14 +95,29 @@ func (c *Sandbox) Clear() error {
 	return nil
 }
 
-// DiskUsed returns the bytes held in the directories that programs can write
-// to. Unlike the other methods it may be called during Run.
-func (c *Sandbox) DiskUsed() int64 {
-	var total int64
+// DiskUsed returns the bytes held in the directories that programs can write to, and in files there
+// that are being written and have no name. Its one error is ErrTooDeep. It may be called during Run.
+func (c *Sandbox) DiskUsed() (int64, error) {
+	count := diskCount{linked: map[uint64]bool{}}
+	var own unix.Stat_t
+	_ = unix.Stat(c.dir, &own) // no file is on device 0
+	// These come first, so that a file which loses its name meanwhile is not counted twice.
+	count.total = allocated(slices.DeleteFunc(c.Writing(), func(file fs.FileInfo) bool {
+		stat := file.Sys().(*syscall.Stat_t)
+		return stat.Nlink > 0 || stat.Dev != own.Dev
+	}))
 	for _, dir := range c.scratch {
-		total += diskUsed(dir)
+		if err := count.add(os.OpenRoot, dir, 0); err != nil {
+			return count.total, err
+		}
 	}
-	return total
+	return count.total, nil
+}
+
+// inMemory reports whether the sandbox's files are held in memory.
+func (c *Sandbox) inMemory() bool {
+	var fs unix.Statfs_t
+	return unix.Statfs(c.dir, &fs) == nil && fs.Type == unix.TMPFS_MAGIC
 }
 
 // DiskRoom returns how many more bytes the file system under the sandbox takes until it has next to no room left,
@@ -277,7 +293,9 @@ func (c *Sandbox) destroy() {
 		c.link.close()
 	}
 	if c.supervisor != nil {
-		_, _ = c.supervisor.Wait() // how it ended changes nothing
+		if end, err := c.supervisor.Wait(); !c.isolated && (c.broken || err != nil || !end.Success()) {
+			killStrays(c.dir)
+		}
 	}
 	c.cgroup.remove()
 	_ = RemoveAll(c.dir) // New sweeps up whatever is left

@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"strings"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -48,39 +50,81 @@ func children(pid, thread int) (pids []int) {
 	return pids
 }
 
-// memoryUsed returns the memory that the processes hold and the
-// kernel cannot drop. The quick sum counts pages shared after a fork once for
-// each process, so a sum past limit is checked with the slow, exact one.
-func memoryUsed(pids []int, limit int64) int64 {
-	var quick, exact int64
-	each := make([]int64, len(pids))
-	for i, pid := range pids {
-		each[i], _ = sumFields(pid, "status", "RssAnon:", "RssShmem:", "VmSwap:")
-		quick += each[i]
-	}
-	if limit == 0 || quick <= limit {
-		return quick
-	}
-	for i, pid := range pids {
-		share, err := sumFields(pid, "smaps_rollup", "Pss_Anon:", "Pss_Shmem:", "SwapPss:")
-		if os.IsPermission(err) {
-			share = each[i]
-		}
-		exact += share
-	}
-	return exact
+// usage is what some processes hold.
+type usage struct {
+	memory  int64 // that the kernel cannot drop
+	threads int64
 }
 
-// sumFields adds up the named lines, given in kB, of one of a process's files.
-func sumFields(pid int, file string, names ...string) (int64, error) {
-	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
-	var total int64
-	for _, name := range names {
-		if _, rest, ok := strings.Cut(string(text), "\n"+name); ok {
-			value, _, _ := strings.Cut(rest, "kB")
-			kB, _ := strconv.ParseInt(strings.TrimSpace(value), 10, 64)
-			total += kB << 10
+// measure returns their usage, given the bytes of their System V segments. The quick sum counts pages shared
+// after a fork once for each process, so a sum past limit is checked with the slow, exact one.
+func measure(pids []int, limit, segments int64) (u usage) {
+	quick := map[int]held{}
+	for _, pid := range pids {
+		status, _ := readFields(pid, "status")
+		u.threads += status.number("Threads:")
+		if !sameMemory(pid, int(status.number("PPid:"))) {
+			// Read again, since a child that has only just called exec showed its parent's.
+			status, _ = readFields(pid, "status")
+			quick[pid] = held{status.bytes("RssAnon:", "VmSwap:"), status.bytes("RssShmem:")}
 		}
 	}
-	return total, err
+	unnamed := segments + allocated(openFiles(pids, func(link string) bool {
+		target, _ := os.Readlink(link)
+		return strings.HasPrefix(target, "/memfd:")
+	}))
+	sum := func(of func(pid int) held) int64 {
+		var all held
+		for _, pid := range pids {
+			if _, counts := quick[pid]; counts {
+				h := of(pid)
+				all.own, all.shared = all.own+h.own, all.shared+h.shared
+			}
+		}
+		return all.own + max(all.shared, unnamed) // what is mapped of those is in both
+	}
+	u.memory = sum(func(pid int) held { return quick[pid] })
+	// Shares grow as processes end, so one pass may count a page more than once.
+	for pass := 0; pass < 2 && limit > 0 && u.memory > limit; pass++ {
+		u.memory = sum(func(pid int) held {
+			shares, err := readFields(pid, "smaps_rollup")
+			if os.IsPermission(err) {
+				return quick[pid]
+			}
+			return held{shares.bytes("Pss_Anon:", "SwapPss:"), shares.bytes("Pss_Shmem:")}
+		})
+	}
+	return u
+}
+
+type held struct{ own, shared int64 }
+
+// sameMemory reports whether two processes have one address space, as after vfork.
+func sameMemory(a, b int) bool {
+	const kcmpVM = 1
+	order, _, errno := unix.Syscall(unix.SYS_KCMP, uintptr(a), uintptr(b), kcmpVM)
+	return errno == 0 && order == 0
+}
+
+// fields is one of a process's files of named numbers.
+type fields string
+
+func readFields(pid int, file string) (fields, error) {
+	text, err := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, file))
+	return fields(text), err
+}
+
+func (f fields) number(name string) int64 {
+	_, rest, _ := strings.Cut(string(f), "\n"+name)
+	line, _, _ := strings.Cut(rest, "\n")
+	n, _ := strconv.ParseInt(strings.TrimSpace(strings.TrimSuffix(line, "kB")), 10, 64)
+	return n
+}
+
+// bytes adds up lines that are given in kB.
+func (f fields) bytes(names ...string) (total int64) {
+	for _, name := range names {
+		total += f.number(name) << 10
+	}
+	return total
 }

@@ -19,6 +19,10 @@ type Command struct {
 	Env []string
 	// Memory, if not zero, is the most that all its processes may hold, in bytes.
 	Memory int64
+	// Threads, if not zero, is the most that its processes may have in all.
+	Threads int
+	// Disk is what it may write, which the caller must see to.
+	Disk int64 `json:"-"`
 
 	// Contained says that Args start a container runtime, which starts the program in another root.
 	Contained bool `json:"-"`
@@ -42,8 +46,10 @@ type Result struct {
 	Terminated bool
 	// OutOfMemory is set if the program was killed for passing Command.Memory.
 	OutOfMemory bool
-	CPU         time.Duration
-	PeakMemory  int64
+	// Breach, if set, says how it broke another limit, for which it was killed.
+	Breach     string
+	CPU        time.Duration
+	PeakMemory int64
 }
 
 // Run runs cmd and returns once it and every process it started are gone.
@@ -53,10 +59,13 @@ func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	c.contained.Store(cmd.Contained)
 	defer c.alarms.noteRun()
 	cmd.Env = append([]string{"HOME=" + c.Home(), "TMPDIR=" + c.Inside(c.dir+"/tmp")}, cmd.Env...)
+	if !c.isolated {
+		cmd.Env = append(cmd.Env, markName+c.dir+"/")
+	}
 	var copying sync.WaitGroup
 	var reading, writing []*os.File
 	var outlets []*outputCopier
-	err := errors.Join(c.awaitSupervisor(), c.cgroup.setLimit(cmd.Memory))
+	err := errors.Join(c.awaitSupervisor(), c.cgroup.setLimit(c.groupLimit(cmd)))
 	for _, w := range []io.Writer{cmd.Stdout, cmd.Stderr} {
 		r, pipe, pipeErr := c.pipe()
 		if err = errors.Join(err, pipeErr); pipeErr == nil {
@@ -75,6 +84,7 @@ func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	if err == nil {
 		result, err = c.await(ctx, cmd.Steering)
 	}
+	c.broken = c.broken || result.Breach != ""
 	if result.Shortage {
 		result, err = Result{}, errors.New(result.StartError)
 	}
@@ -95,6 +105,15 @@ func (c *Sandbox) Run(ctx context.Context, cmd Command) (Result, error) {
 	abandon.Stop()
 	closeAll(reading)
 	return result, err
+}
+
+// groupLimit is the memory that the kernel may charge to a program, which on tmpfs includes its files.
+// The supervisor's own watch still holds its processes to cmd.Memory.
+func (c *Sandbox) groupLimit(cmd Command) int64 {
+	if cmd.Memory > 0 && c.cgroup.dir != "" && c.inMemory() {
+		return cmd.Memory + cmd.Disk
+	}
+	return cmd.Memory
 }
 
 // pipe returns a pipe that the program may open again as /dev/stdout.

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"strings"
 	"syscall"
+
+	"golang.org/x/sys/unix"
 )
 
 // start starts the ordered program in a process group of its own. It is in the
@@ -37,7 +39,20 @@ func (k *supervisor) start(d delivery) (int, error) {
 	if err != nil {
 		return 0, fmt.Errorf("cannot run %s: %w%s", name, err, advice(err))
 	}
+	if threads := uint64(2 * d.Run.Threads); threads > 0 && k.Root != "" && countsPerNamespace() { //nolint:gosec // it is not negative
+		// This stops a flood between two looks. It fails if the program has ended, or the pilot's own limit is lower.
+		_ = unix.Prlimit(pid, unix.RLIMIT_NPROC, &unix.Rlimit{Cur: threads, Max: threads}, nil)
+	}
 	return pid, nil
+}
+
+// countsPerNamespace reports whether the kernel's limit on processes is a sandbox's own, as since Linux 5.14, and not its account's.
+func countsPerNamespace() bool {
+	var name unix.Utsname
+	var major, minor int
+	_ = unix.Uname(&name) // a failure leaves version 0
+	_, _ = fmt.Sscanf(unix.ByteSliceToString(name.Release[:]), "%d.%d", &major, &minor)
+	return major > 5 || major == 5 && minor >= 14
 }
 
 // startFailure tells a machine that is out of processes, memory or files from a program that cannot run.

@@ -2,6 +2,7 @@ package sandbox
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"os/signal"
 	"runtime"
@@ -164,10 +165,16 @@ func (k *supervisor) run(d delivery) Result {
 		}
 	})
 	supervising.Wait()
+	if result.Breach == blinded && k.Root == "" {
+		return result // it cannot list its processes, which are left to killOnExit and killStrays
+	}
 	// Whatever the program left running ends with it.
 	for reap(pid, unix.WNOHANG, &result) != noChildren {
 		k.killAll()
 		reap(pid, 0, &result)
+	}
+	if k.Root != "" {
+		removeIPC()
 	}
 	return result
 }
@@ -203,15 +210,37 @@ func (k *supervisor) supervise(pid int, run order, result *Result) (ended bool) 
 			}
 			hold.set(d.Until)
 		case <-look.C:
-			used := memoryUsed(k.members(), limit)
-			result.PeakMemory = max(result.PeakMemory, used)
-			if limit > 0 && used > limit {
-				result.OutOfMemory = true
+			used := k.inspect(run.Run, result)
+			if result.OutOfMemory || result.Breach != "" {
 				return false
 			}
 			look.Reset(nextWatch(limit, used))
 		}
 	}
+}
+
+const blinded = "kept its sandbox from measuring it"
+
+// inspect returns the memory that the program holds, and notes in result any limit that it has passed.
+func (k *supervisor) inspect(cmd *Command, result *Result) int64 {
+	// A program of the same account can lower the supervisor's limit on open files.
+	if _, err := readFields(os.Getpid(), "status"); errors.Is(err, unix.EMFILE) {
+		result.Breach = blinded
+		return 0
+	}
+	var segments int64
+	if k.Root != "" {
+		for _, size := range ipcObjects("shm", "rss") {
+			segments += size
+		}
+	}
+	used := measure(k.members(), cmd.Memory, segments)
+	result.PeakMemory = max(result.PeakMemory, used.memory)
+	result.OutOfMemory = cmd.Memory > 0 && used.memory > cmd.Memory
+	if cmd.Threads > 0 && used.threads > int64(cmd.Threads) {
+		result.Breach = fmt.Sprintf("had more than %d processes and threads", cmd.Threads)
+	}
+	return used.memory
 }
 
 // members lists the sandbox's processes, less the supervisor.

@@ -68,6 +68,9 @@ func (v *View) Resolve(name string, passed func(at string, info fs.FileInfo)) (a
 		var element string
 		element, rest, more = strings.Cut(rest, "/")
 		next := path.Join(at, element)
+		if strings.Count(next, "/") > strings.Count(v.work, "/")+MaxDepth {
+			return next, nil, &fs.PathError{Op: "stat", Path: "..." + next[len(next)-100:], Err: ErrTooDeep}
+		}
 		located, err := v.locate(next)
 		if err == nil {
 			info, err = v.root.Lstat(located)

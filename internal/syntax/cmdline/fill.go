@@ -44,8 +44,11 @@ func Rename(words []string, from, to string) []string {
 func Fill(words []string, known []Value) ([]string, error) {
 	script := scriptIndex(words)
 	var args []string
-	filledScript := -1
+	filledScript, room := -1, maxCommand
 	for i, word := range words {
+		if room -= size(word, i == script, known); room < 0 {
+			return nil, ErrTooLong
+		}
 		list := slices.IndexFunc(known, func(v Value) bool { return v.List && strings.Contains(word, v.Name) })
 		// A label that is the whole script can only be meant as one.
 		isCode := slices.ContainsFunc(known, func(v Value) bool { return v.Name == word && !v.File })
@@ -66,6 +69,9 @@ func Fill(words []string, known []Value) ([]string, error) {
 					}
 					return asText(v)
 				}))
+				if room -= len(args[len(args)-1]) - len(item); room < 0 {
+					return nil, ErrTooLong
+				}
 			}
 		}
 	}
@@ -73,6 +79,26 @@ func Fill(words []string, known []Value) ([]string, error) {
 		args = spread(args, filledScript)
 	}
 	return args, nil
+}
+
+// maxCommand is well past the most that Linux lets a program be given.
+const maxCommand = 16 << 20
+
+// ErrTooLong says that no machine could run a command.
+var ErrTooLong = fmt.Errorf("with its placeholders filled, the command is longer than %d MiB", maxCommand>>20)
+
+// Size returns about how long Replace would make a text. It stops counting past what a command may be.
+func Size(text string, known []Value) int { return size(text, false, known) }
+
+func size(word string, script bool, known []Value) int {
+	size := 0
+	rest := replace(word, script, known, func(v Value) string {
+		for i := 0; i < len(v.Items) && size <= maxCommand; i++ {
+			size += len(v.Items[i])
+		}
+		return ""
+	})
+	return size + len(rest)
 }
 
 func asText(v Value) string {
