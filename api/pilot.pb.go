@@ -498,10 +498,11 @@ type Held struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Id            *AttemptID             `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	Phase         Held_Phase             `protobuf:"varint,2,opt,name=phase,proto3,enum=tess.v1.Held_Phase" json:"phase,omitempty"`
-	Usage         *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`                            // so far
-	Movable       bool                   `protobuf:"varint,10,opt,name=movable,proto3" json:"movable,omitempty"`                      // it has saved, would save again and leave if asked, and has not been asked
-	TrimmedTo     uint32                 `protobuf:"varint,20,opt,name=trimmed_to,json=trimmedTo,proto3" json:"trimmed_to,omitempty"` // the end_step of the last Trim that it has heard, whatever it could give up
-	Stuck         bool                   `protobuf:"varint,40,opt,name=stuck,proto3" json:"stuck,omitempty"`                          // it cannot end while its pilot's trouble lasts
+	Usage         *Usage                 `protobuf:"bytes,3,opt,name=usage,proto3" json:"usage,omitempty"`                                  // so far
+	Movable       bool                   `protobuf:"varint,10,opt,name=movable,proto3" json:"movable,omitempty"`                            // it has saved, would save again and leave if asked, and has not been asked
+	TrimmedTo     uint32                 `protobuf:"varint,20,opt,name=trimmed_to,json=trimmedTo,proto3" json:"trimmed_to,omitempty"`       // the end_step of the last Trim that it has heard, whatever it could give up
+	Stuck         bool                   `protobuf:"varint,40,opt,name=stuck,proto3" json:"stuck,omitempty"`                                // it cannot end while its pilot's trouble lasts
+	ResultBytes   int64                  `protobuf:"varint,41,opt,name=result_bytes,json=resultBytes,proto3" json:"result_bytes,omitempty"` // of the outputs that it is storing, once its program has succeeded
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -576,6 +577,13 @@ func (x *Held) GetStuck() bool {
 		return x.Stuck
 	}
 	return false
+}
+
+func (x *Held) GetResultBytes() int64 {
+	if x != nil {
+		return x.ResultBytes
+	}
+	return 0
 }
 
 type Usage struct {
@@ -1379,6 +1387,7 @@ type Binding struct {
 	Tries                uint32                 `protobuf:"varint,31,opt,name=tries,proto3" json:"tries,omitempty"`                                   // how many the job, or this piece, has used
 	MaySkip              uint32                 `protobuf:"varint,32,opt,name=may_skip,json=maySkip,proto3" json:"may_skip,omitempty"`                // how many failed steps this attempt's result may leave out, on the job's last try or for want of an input
 	Confirmed            *Confirmed             `protobuf:"bytes,33,opt,name=confirmed,proto3" json:"confirmed,omitempty"`                            // if set, a failure of any other step does not count, and ends the attempt with Usage.failed_end
+	AwaitStores          bool                   `protobuf:"varint,34,opt,name=await_stores,json=awaitStores,proto3" json:"await_stores,omitempty"`    // it has been moved off a pilot that reached no store, so it starts only once one answers
 	YieldAfterS          float64                `protobuf:"fixed64,60,opt,name=yield_after_s,json=yieldAfterS,proto3" json:"yield_after_s,omitempty"` // if set, it gives up its slot once a read has got nothing for so long, and for as long as its unsaved work took
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
@@ -1538,6 +1547,13 @@ func (x *Binding) GetConfirmed() *Confirmed {
 		return x.Confirmed
 	}
 	return nil
+}
+
+func (x *Binding) GetAwaitStores() bool {
+	if x != nil {
+		return x.AwaitStores
+	}
+	return false
 }
 
 func (x *Binding) GetYieldAfterS() float64 {
@@ -2333,7 +2349,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x06peeked\x18\x14 \x03(\v2\x0f.tess.v1.PeekedR\x06peeked\x12#\n" +
 	"\rbacklog_bytes\x18\x1e \x01(\x03R\fbacklogBytes\x12*\n" +
 	"\atrouble\x18( \x01(\x0e2\x10.tess.v1.TroubleR\atroubleB\x0e\n" +
-	"\f_time_left_s\"\xa6\x02\n" +
+	"\f_time_left_s\"\xc9\x02\n" +
 	"\x04Held\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12)\n" +
 	"\x05phase\x18\x02 \x01(\x0e2\x13.tess.v1.Held.PhaseR\x05phase\x12$\n" +
@@ -2342,7 +2358,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	" \x01(\bR\amovable\x12\x1d\n" +
 	"\n" +
 	"trimmed_to\x18\x14 \x01(\rR\ttrimmedTo\x12\x14\n" +
-	"\x05stuck\x18( \x01(\bR\x05stuck\"Z\n" +
+	"\x05stuck\x18( \x01(\bR\x05stuck\x12!\n" +
+	"\fresult_bytes\x18) \x01(\x03R\vresultBytes\"Z\n" +
 	"\x05Phase\x12\x15\n" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
@@ -2426,7 +2443,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\bdisplace\x18\x15 \x03(\v2\x12.tess.v1.AttemptIDR\bdisplace\x12\x1c\n" +
 	"\tdismissed\x18\x17 \x01(\bR\tdismissed\x12#\n" +
 	"\x05peeks\x18\x14 \x03(\v2\r.tess.v1.PeekR\x05peeks\x12#\n" +
-	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\x8c\x06\n" +
+	"\x05trims\x18\x1e \x03(\v2\r.tess.v1.TrimR\x05trims\"\xaf\x06\n" +
 	"\aBinding\x12\"\n" +
 	"\x02id\x18\x01 \x01(\v2\x12.tess.v1.AttemptIDR\x02id\x12\x12\n" +
 	"\x04user\x18\x02 \x01(\tR\x04user\x12*\n" +
@@ -2446,7 +2463,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x05piece\x18\x1e \x01(\v2\x0e.tess.v1.PieceR\x05piece\x12\x14\n" +
 	"\x05tries\x18\x1f \x01(\rR\x05tries\x12\x19\n" +
 	"\bmay_skip\x18  \x01(\rR\amaySkip\x120\n" +
-	"\tconfirmed\x18! \x01(\v2\x12.tess.v1.ConfirmedR\tconfirmed\x12\"\n" +
+	"\tconfirmed\x18! \x01(\v2\x12.tess.v1.ConfirmedR\tconfirmed\x12!\n" +
+	"\fawait_stores\x18\" \x01(\bR\vawaitStores\x12\"\n" +
 	"\ryield_after_s\x18< \x01(\x01R\vyieldAfterS\x1a9\n" +
 	"\vLabelsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +

@@ -24,6 +24,11 @@ const (
 // attribute returns the report to log for a: the pilot's, or a failure if the job has used up its freeFaults.
 func (r *reconciler) attribute(a *attempt, report *api.Report) *api.Report {
 	a.diskFault = report.GetFault() == api.Fault_FAULT_MACHINE
+	if o := report.GetOutcome(); r.tooLarge(a) && (o == api.Outcome_OUTCOME_SYSTEM_FAULT || o == api.Outcome_OUTCOME_RECLAIMED) {
+		failure := proto.CloneOf(report)
+		failure.Outcome, failure.Reason = api.Outcome_OUTCOME_FAILED, r.tooLargeWords(a)+": split the work into more jobs"
+		return failure
+	}
 	if a.ending || report.GetFault() != api.Fault_FAULT_UNEXPLAINED {
 		return report
 	}

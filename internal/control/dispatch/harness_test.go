@@ -54,7 +54,7 @@ func startBehind(t *testing.T, settings *api.Settings, wrap func(http.Handler) h
 	g := &grid{Grid: nodetest.New(t, settings), t: t}
 	g.log = replicatest.Start(t, map[byte]replica.Machine{queue.Tag: hooked{q, g}, catalog.Tag: catalog.New()})
 	g.Service = dispatch.New(dispatch.Config{Node: g.Matchmaker, Log: g.log, Queue: q, Known: func(uint32) bool { return true }, Nodes: func() []*api.NodeState {
-		store := &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_STORE}, Up: !g.storesDown.Load(), Status: &api.NodeStatus{Full: g.storesFull.Load()}}
+		store := &api.NodeState{Node: &api.Node{Role: api.Role_ROLE_STORE}, Up: !g.storesDown.Load(), Status: &api.NodeStatus{Full: g.storesFull.Load(), FreeBytes: 1 << 30}}
 		return []*api.NodeState{store, store}
 	}, Copies: func(_ context.Context, outputs []*api.Stored) []receipts.Verdict {
 		return slices.Repeat([]receipts.Verdict{receipts.Verdict(g.copies.Load())}, len(outputs))

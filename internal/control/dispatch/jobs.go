@@ -37,10 +37,11 @@ type attempt struct {
 
 	job *queue.Job // read ahead for its pilot's enrolment, and dropped then
 
-	phase   api.Held_Phase
-	usage   *api.Usage
-	stalled bool       // it mostly waited for input in the stretch that ended with
-	judged  *api.Usage // this usage
+	phase       api.Held_Phase
+	usage       *api.Usage
+	resultBytes int64      // that it is storing
+	stalled     bool       // it mostly waited for input in the stretch that ended with
+	judged      *api.Usage // this usage
 }
 
 func attemptID(id *api.AttemptID) schedule.AttemptID {

@@ -70,9 +70,11 @@ type reconciler struct {
 	graceUntil                     float64 // no lease runs out before this
 	storesFull, keepUntold         bool
 	storesUp                       int
-	storesHealing                  float64 // until when a pilot that regains the stores brings no news
-	pieces                         bool    // every member knows them
-	lastProgress                   float64 // when a job last committed or computed, or none was due to
+	largestObject                  int64             // that two stores could hold if they were empty; 0 is unknown
+	oversized                      map[*attempt]bool // those whose outputs were larger when last heard of
+	storesHealing                  float64           // until when a pilot that regains the stores brings no news
+	pieces                         bool              // every member knows them
+	lastProgress                   float64           // when a job last committed or computed, or none was due to
 }
 
 // sweepsPerLease sets how often leases are checked.
@@ -84,7 +86,7 @@ func newReconciler(ctx context.Context, cfg Config, m *metrics) (*reconciler, er
 		wake: make(chan struct{}, 1), heavy: make(chan struct{}, 1), dir: cfg.Node.Directory(), inFlight: make(chan batch, maxInFlight),
 		views: map[uint64]*queue.View{}, holding: map[uint64]bool{}, tasks: map[uint64]*queue.Task{}, skipped: map[uint64]map[uint64]bool{},
 		attempts: map[schedule.AttemptID]*attempt{}, orphans: map[schedule.JobID]*attempt{},
-		unlogged: map[schedule.JobID][]*attempt{}, suspects: map[uint64]bool{}, troubled: map[*pilot]bool{},
+		unlogged: map[schedule.JobID][]*attempt{}, suspects: map[uint64]bool{}, troubled: map[*pilot]bool{}, oversized: map[*attempt]bool{},
 		ailments: map[*pilot]api.Trouble{}, contact: map[string]*contact{}, inherited: map[string][]schedule.AttemptID{},
 		pilots: map[uint64]*pilot{}, relays: map[string]*relay{}, caches: map[string]*cache{}, sites: map[string]*site{},
 	}
@@ -270,5 +272,6 @@ func (r *reconciler) sweep() {
 			}
 		}
 	}
+	r.sweepOversized(nodes)
 	r.storesFull = full > 0 && stores-full < 2
 }

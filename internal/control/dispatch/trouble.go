@@ -83,6 +83,7 @@ func (r *reconciler) reprieve(s *site, trouble api.Trouble) {
 
 // hearStuck notes whether a is held up by its pilot's trouble, and offers its job to others if that lasts.
 func (r *reconciler) hearStuck(a *attempt, h *api.Held) {
+	r.hearResult(a, h.GetResultBytes())
 	trouble := a.pilot.request.GetTrouble()
 	if !h.GetStuck() || trouble == api.Trouble_TROUBLE_STORES && r.storesUp < 2 {
 		a.stuckSince, a.stuck, a.movesTo = 0, api.Trouble_TROUBLE_UNSPECIFIED, nil
@@ -161,6 +162,7 @@ func (r *reconciler) giveUp(a *attempt) {
 
 // troubles has a line for each of the first pilots that get nowhere, and one for the rest.
 func (r *reconciler) troubles() (lines []string) {
+	lines = r.oversizedProblem()
 	pilots := slices.SortedFunc(maps.Keys(r.troubled), func(a, b *pilot) int { return strings.Compare(a.name, b.name) })
 	for i, p := range pilots {
 		if i == troubledShown {

@@ -57,6 +57,8 @@ func (r *reconciler) whyRunning(a *attempt) string {
 		return fmt.Sprintf("%s has been silent for %s; the job goes to the next free slot unless that pilot returns first", where, human(r.now-p.heard))
 	case r.troubled[p] && (a.stuckSince > 0 || a.phase == api.Held_PHASE_UPLOADING):
 		return fmt.Sprintf("%s %s; if that lasts, the job goes to a pilot that can finish it, at no cost in tries", where, troubleWords(p.request.GetTrouble()))
+	case r.tooLarge(a):
+		return fmt.Sprintf("it has ended on %s, but %s; unless an admin adds room within max_wait, that costs a try", where, r.tooLargeWords(a))
 	case a.phase == api.Held_PHASE_UPLOADING:
 		return "it has ended on " + where + ", which is storing its output"
 	case a.usage.GetUnsaved() != "":

@@ -41,6 +41,7 @@ const (
 
 	workBudget   = 2 * api.MaxRequest // in bytes of decoded messages
 	hugeWork     = workBudget / 8     // requests of more take turns one at a time, beside that budget
+	workPerUser  = workBudget / 4
 	maxWork      = 512 << 20
 	leastWork    = workBudget / 256
 	turnsPerUser = 16
@@ -69,11 +70,15 @@ type applicant struct {
 	large    *semaphore.Weighted // so that no user has every turn at admission.large
 	bodies   int64
 	turns    *semaphore.Weighted
+	work     *semaphore.Weighted // its share of admission.work
 	next     *semaphore.Weighted // held by its one request that waits for admission.work, so that users take turns there
 }
 
 func newApplicant(name string) *applicant {
-	return &applicant{name: name, large: semaphore.NewWeighted(largeAtOnce - 1), turns: semaphore.NewWeighted(turnsPerUser), next: semaphore.NewWeighted(1)}
+	return &applicant{
+		name: name, large: semaphore.NewWeighted(largeAtOnce - 1), turns: semaphore.NewWeighted(turnsPerUser),
+		work: semaphore.NewWeighted(workPerUser), next: semaphore.NewWeighted(1),
+	}
 }
 
 func newAdmission() *admission {
@@ -142,6 +147,10 @@ func (g *admission) pass(h http.Handler, w http.ResponseWriter, r *http.Request,
 		return busy()
 	}
 	defer v.turns.Release(1)
+	if v.work.Acquire(ctx, weight) != nil {
+		return busy()
+	}
+	defer v.work.Release(weight)
 	if v.next.Acquire(ctx, 1) != nil {
 		return busy()
 	}

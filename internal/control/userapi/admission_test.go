@@ -217,3 +217,24 @@ func TestWhatWouldTakeTooMuchMemoryIsRefusedUndecoded(t *testing.T) {
 		}
 	}
 }
+
+func TestOneUsersSlowRequestsLeaveOthersRoomToWork(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, release := newAdmission(), make(chan struct{})
+		defer close(release)
+		send := func(user string, words int, h http.HandlerFunc) error {
+			ctx := auth.WithCaller(context.Background(), &api.Claims{Name: user})
+			r := httptest.NewRequestWithContext(ctx, http.MethodPost, api.TasksSubmitProcedure, strings.NewReader(strings.Repeat("{", words)))
+			r.Header.Set("Content-Type", "application/json")
+			return g.serve(h, httptest.NewRecorder(), r)
+		}
+		const sixteenth = workBudget / turnsPerUser / 257
+		for range turnsPerUser {
+			go func() { _ = send("slow", sixteenth, func(http.ResponseWriter, *http.Request) { <-release }) }()
+		}
+		time.Sleep(time.Minute)
+		if err := send("other", 1, func(http.ResponseWriter, *http.Request) {}); err != nil {
+			t.Error(err)
+		}
+	})
+}

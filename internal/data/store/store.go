@@ -60,6 +60,7 @@ type server struct {
 	surveys   atomic.Uint64        // begun
 	backlog   backlog
 	uploading uploading
+	partials  partials
 	damage    atomic.Pointer[damage]
 	audited   atomic.Pointer[storeclient.Generations] // kept for the matchmakers
 	revivals  atomic.Uint64                           // batches of tombstones in which a restore lifted some
@@ -102,6 +103,8 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle(stripe.LanePath, lanes(stripes), auth.Store, capability, store)
 	n.Handle("PUT "+storeclient.ObjectPath, stripes.Wrap(s.answer(s.whileWell(s.upload))), auth.Store, capability)
 	n.Handle("POST "+storeclient.ObjectPath, s.answer(s.whileWell(s.finish)), auth.Store, capability)
+	n.Handle("POST "+storeclient.RestPath, s.answer(s.whileWell(s.keptSoFar)), auth.Store, capability)
+	n.Handle("PUT "+storeclient.RestPath, stripes.Wrap(s.answer(s.whileWell(s.uploadRest))), auth.Store, capability)
 	n.Handle("GET "+storeclient.ObjectPath, stripes.Wrap(http.HandlerFunc(s.download)), auth.Store, capability)
 	n.Handle("POST "+storeclient.SuspectPath, s.answer(s.suspect), auth.Store, capability)
 	n.Handle("GET "+filePath, http.HandlerFunc(s.getFile), auth.Store, capability)

@@ -28,6 +28,9 @@ const (
 	// ObjectPath takes a parcel by PUT and answers with an api.Stored. A POST with no body does the
 	// same for an object that the store already has. GET returns the parcel, or a range of it.
 	ObjectPath = "/v1/object"
+	// RestPath takes a parcel in several goes. A POST answers how many bytes of it the store has kept, in decimal.
+	// A PUT sends all from there on, and is answered as at ObjectPath. Both add the parcel's size to the query, and the PUT from.
+	RestPath = "/v1/object/rest"
 	// SuspectPath, by POST, has the store verify its copy and replace a bad one.
 	SuspectPath = "/v1/object/suspect"
 )
@@ -89,6 +92,7 @@ func (c *Client) Put(ctx context.Context, capability, object string, p *parcel.P
 // PutTelling is Put, and tells after each try whether the upload broke, so that no store had a word to say about it.
 func (c *Client) PutTelling(ctx context.Context, capability, object string, p *parcel.Parcel, tried func(broke bool)) (*api.Stored, error) {
 	stored, sent := &api.Stored{}, map[string]bool{}
+	u := &upload{calls: c.calls, parcel: p, query: Query(object, p.Hash), tried: tried}
 	err := c.try(ctx, object, func(t *try) error {
 		req := liveness.Request{Method: http.MethodPost, Address: t.address, Name: t.name, Path: ObjectPath + Query(object, p.Hash), Token: capability}
 		var answer []byte
@@ -98,10 +102,9 @@ func (c *Client) PutTelling(ctx context.Context, capability, object string, p *p
 		}
 		if !sent[t.address] || liveness.Status(err) == http.StatusNotFound {
 			sent[t.address] = true
-			req.Method, req.Body, req.Size = http.MethodPut, p.Open(), p.Size
-			answer, err = c.calls.Fetch(ctx, req, t.patience)
+			answer, err = u.send(ctx, req, t)
 		}
-		tried(err != nil && liveness.Status(err) == 0)
+		tried(broke(err))
 		if liveness.Status(err) == http.StatusUnprocessableEntity {
 			return fmt.Errorf("%w files that changed after they were hashed: %w", parcel.ErrSource, err)
 		}

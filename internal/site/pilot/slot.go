@@ -31,11 +31,12 @@ type slot struct {
 	// not worth two requests, and usage over less says nothing of the job.
 	brief time.Duration
 
-	mu        sync.Mutex
-	phase     api.Held_Phase
-	report    *api.Report
-	trimmedTo uint32      // as last asked
-	news      *time.Timer // pending word of a change that may not last
+	mu          sync.Mutex
+	phase       api.Held_Phase
+	report      *api.Report
+	resultBytes int64       // of a success that it is storing
+	trimmedTo   uint32      // as last asked
+	news        *time.Timer // pending word of a change that may not last
 }
 
 func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
@@ -56,6 +57,9 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 		s.eviction.explain(report)
 		report.Fit()
 		if result != nil && ctx.Err() == nil {
+			if didItsWork(report) {
+				s.noteResult(result.Size)
+			}
 			s.enter(api.Held_PHASE_UPLOADING)
 			l.store(ctx, b, report, result)
 		}
@@ -124,6 +128,12 @@ func (s *slot) enter(phase api.Held_Phase) {
 	s.tell()
 }
 
+func (s *slot) noteResult(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.resultBytes = bytes
+}
+
 func (s *slot) finish(report *api.Report) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -164,7 +174,7 @@ func (s *slot) describe(req *api.SyncRequest) {
 		req.Reports = append(req.Reports, s.report)
 		return
 	}
-	held := &api.Held{Id: s.binding.GetId(), Phase: s.phase, TrimmedTo: s.trimmedTo}
+	held := &api.Held{Id: s.binding.GetId(), Phase: s.phase, TrimmedTo: s.trimmedTo, ResultBytes: s.resultBytes}
 	if time.Since(s.began) >= s.brief || s.trimmedTo > 0 {
 		held.Usage = s.attempt.Usage()
 		held.Movable = s.attempt.Movable() && s.eviction.given.Err() == nil
