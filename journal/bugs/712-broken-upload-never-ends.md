@@ -10,4 +10,4 @@
 
 **Test.** `TestAnUploadWhoseLinkKeepsBreakingGoesOnWhereItStopped`.
 
-**Cost.** A new route; with a store of 0.5.0 the client starts again as before. Such an upload is written twice, and is passed to the second store only when it is whole. Not measured.
+**Cost.** A new route; with a store of 0.5.0 the client starts again as before. Such an upload uses one connection, since with stripes the same case still failed. It is written twice, and is passed to the second store only when it is whole. Not measured.

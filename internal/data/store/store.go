@@ -104,7 +104,7 @@ func Run(ctx context.Context, n *node.Node, cfg Config) (err error) {
 	n.Handle("PUT "+storeclient.ObjectPath, stripes.Wrap(s.answer(s.whileWell(s.upload))), auth.Store, capability)
 	n.Handle("POST "+storeclient.ObjectPath, s.answer(s.whileWell(s.finish)), auth.Store, capability)
 	n.Handle("POST "+storeclient.RestPath, s.answer(s.whileWell(s.keptSoFar)), auth.Store, capability)
-	n.Handle("PUT "+storeclient.RestPath, stripes.Wrap(s.answer(s.whileWell(s.uploadRest))), auth.Store, capability)
+	n.Handle("PUT "+storeclient.RestPath, s.answer(s.whileWell(s.uploadRest)), auth.Store, capability)
 	n.Handle("GET "+storeclient.ObjectPath, stripes.Wrap(http.HandlerFunc(s.download)), auth.Store, capability)
 	n.Handle("POST "+storeclient.SuspectPath, s.answer(s.suspect), auth.Store, capability)
 	n.Handle("GET "+filePath, http.HandlerFunc(s.getFile), auth.Store, capability)

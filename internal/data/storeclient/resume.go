@@ -95,7 +95,8 @@ func (u *upload) sendFrom(ctx context.Context, req liveness.Request, t *try, fro
 		return nil, errors.Join(err, body.Close())
 	}
 	req.Path = fmt.Sprintf("%s%s&size=%d&from=%d", RestPath, u.query, u.parcel.Size, from)
-	req.Method, req.Body, req.Size = http.MethodPut, body, u.parcel.Size-from
+	// With no length it is not striped. Only bytes that arrive in order are kept, and a break would find most in other lanes.
+	req.Method, req.Body, req.Size = http.MethodPut, body, -1
 	return u.calls.Fetch(ctx, req, t.patience)
 }
 
