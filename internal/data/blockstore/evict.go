@@ -138,6 +138,8 @@ const (
 	Urgent
 	// Passing evicts nothing. Its blocks are held in memory, for as long as it has room for them.
 	Passing
+	// Overdue takes what Urgent does, without the leave of a leader that has long been silent.
+	Overdue
 	// saving is for Reserve. It asks for anything that the leader has not just retained, since a pin may be out of date.
 	saving
 	// forced takes anything, without asking.

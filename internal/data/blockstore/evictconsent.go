@@ -87,7 +87,7 @@ func (s *Store) silence() time.Duration {
 }
 
 func (s *Store) mustAsk(need Need) bool {
-	return s.patience > 0 && (need < saving || need == saving && s.silence() < s.patience)
+	return s.patience > 0 && need != Overdue && (need < saving || need == saving && s.silence() < s.patience)
 }
 
 // evictUnasked drops condemned segments until the rest fit in limit.

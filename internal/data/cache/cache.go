@@ -60,6 +60,7 @@ type Cache struct {
 	suspects sync.Map
 	// passed is when a run was last sent through memory; nil if none has been.
 	passed atomic.Pointer[time.Time]
+	passes passes
 
 	mu   sync.Mutex
 	runs map[uint64][]*run // by file; they never overlap

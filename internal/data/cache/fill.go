@@ -116,6 +116,7 @@ func (c *Cache) fill(r *run, w *blockstore.Writer) {
 				return err
 			}
 			if r.passing {
+				c.passes.add(r.entry.GetId(), b.Index)
 				c.counters.passed.Add(int64(len(b.Data)))
 			}
 			r.advance(b.Index+1, nil)

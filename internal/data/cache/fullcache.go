@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"example.org/tess/internal/data/blockstore"
@@ -12,7 +13,8 @@ import (
 
 // A reader never evicts a bound job's blocks. It waits for room, since a job that ends frees some, and a block
 // that is stored is not fetched again. But the jobs may all be waiting, or the leader be gone, so not for ever:
-// its blocks then pass through memory.
+// its blocks then pass through memory. Fetching a block again and again is worse than the chance that a pin is still
+// on its way, so a block that has passed already takes the place of unpinned ones, even if the leader is silent.
 
 const (
 	// roomLeases is how long a reader waits for room.
@@ -27,6 +29,11 @@ func (r *reading) claim(from, end int64, failures int) (*run, error) {
 	run, err := c.claim(r.file, r.entry, from, end, r.end, blockstore.Urgent, failures)
 	if !errors.Is(err, blockstore.ErrNoRoom) || !r.hasWaited(err) {
 		return run, err
+	}
+	if first, _ := r.file.Missing(from, end); errors.Is(err, blockstore.ErrEvicting) && c.passes.has(r.entry.GetId(), first) {
+		if run, err := c.claim(r.file, r.entry, from, end, r.end, blockstore.Overdue, failures); !errors.Is(err, blockstore.ErrNoRoom) {
+			return run, err
+		}
 	}
 	if !c.passedLately() {
 		c.node.Log.Warn("passing blocks through memory, without keeping them", "reason", err)
@@ -66,4 +73,26 @@ func (r *reading) awaitRoom(ctx context.Context, refusal error) error {
 	defer cancel()
 	c.Blocks.AwaitAnswer(short)
 	return ctx.Err()
+}
+
+// passes are the blocks that have lately gone through memory.
+type passes struct {
+	mu     sync.Mutex
+	blocks map[[2]uint64]uint64 // by file and group of 64
+}
+
+func (p *passes) add(file uint64, block int64) {
+	const mostGroups = 1 << 18 // of a terabyte together
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.blocks == nil || len(p.blocks) >= mostGroups {
+		p.blocks = map[[2]uint64]uint64{}
+	}
+	p.blocks[[2]uint64{file, uint64(block / 64)}] |= 1 << (block % 64)
+}
+
+func (p *passes) has(file uint64, block int64) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.blocks[[2]uint64{file, uint64(block / 64)}]>>(block%64)&1 == 1
 }
