@@ -58,7 +58,7 @@ func Addresses(nodes []*Node) []string {
 	return addresses
 }
 
-// ForRegion keeps what a pilot or reader in a region needs: the settings, its relays and caches,
+// ForRegion keeps what a reader in a region needs: the settings, its relays and caches,
 // the stores and the matchmakers.
 func (d *Directory) ForRegion(region string) *Directory {
 	trimmed := &Directory{Epoch: d.GetEpoch(), Layout: &Layout{Settings: d.GetLayout().GetSettings()}}
@@ -71,6 +71,17 @@ func (d *Directory) ForRegion(region string) *Directory {
 				trimmed.Nodes = append(trimmed.Nodes, n)
 			}
 		default:
+		}
+	}
+	return trimmed
+}
+
+// ForPilots adds the other regions' caches to ForRegion, since a job's saves may be in any.
+func (d *Directory) ForPilots(region string) *Directory {
+	trimmed := d.ForRegion(region)
+	for _, cache := range d.Servers(Role_ROLE_CACHE, "") {
+		if cache.GetRegion() != region {
+			trimmed.Nodes = append(trimmed.Nodes, cache)
 		}
 	}
 	return trimmed

@@ -1481,7 +1481,7 @@ func (x *WatchResponse) GetDirectory() *Directory {
 type EnterRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Pilot         string                 `protobuf:"bytes,1,opt,name=pilot,proto3" json:"pilot,omitempty"`                           // unique within the site
-	AllCaches     bool                   `protobuf:"varint,2,opt,name=all_caches,json=allCaches,proto3" json:"all_caches,omitempty"` // for a gateway: list other regions' caches too, since checkpoints follow their jobs
+	AllCaches     bool                   `protobuf:"varint,2,opt,name=all_caches,json=allCaches,proto3" json:"all_caches,omitempty"` // for a gateway or a pilot: list other regions' caches too, since checkpoints follow their jobs
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }

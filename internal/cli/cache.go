@@ -15,7 +15,7 @@ import (
 )
 
 func newCacheCommand() *cobra.Command {
-	o := &node.Options{Capacity: int64(10 * units.GiB), Copies: []string{"secret.v1", "index", "segments", "checkpoints"}}
+	o := &node.Options{Capacity: int64(10 * units.GiB), Copies: []string{"secret.v1", "index", "segments", "checkpoints", "checkpoints-parts"}}
 	var accessLog string
 	cmd := newRoleCommand(api.Role_ROLE_CACHE, "Keep a region's copies of files, and its jobs' checkpoints", o,
 		func(ctx context.Context, n *node.Node) error {

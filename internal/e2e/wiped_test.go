@@ -66,17 +66,21 @@ func TestACacheKeepsNoBlocksOfAnotherGrid(t *testing.T) {
 	if err := trial.Stop(); err != nil {
 		t.Fatal(err)
 	}
-	var old string
+	var old, part string
 	for _, p := range trial.Processes() {
 		if p.Role == "cache" {
 			old = p.Dir
 		}
 	}
 	restartAll(t, g, "cache", func(dir string) error {
-		return errors.Join(os.RemoveAll(dir), os.Rename(old, dir), os.Remove(dir+"/identity"))
+		part = dir + "/checkpoints-parts/v1-1-0-1-0-" + strings.Repeat("0", 64)
+		return errors.Join(os.RemoveAll(dir), os.Rename(old, dir), os.Remove(dir+"/identity"), os.WriteFile(part, []byte("a"), 0o600))
 	})
 	if got := read(g, "b"); got != "b" {
 		t.Errorf("the job read %q", got)
+	}
+	if _, err := os.Stat(part); err == nil {
+		t.Error("a finished piece of the other grid is still there")
 	}
 }
 

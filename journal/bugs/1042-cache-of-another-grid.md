@@ -6,7 +6,7 @@
 
 **Cause** Nothing but the identity tied a folder to a grid, and file ids start again from 1.
 
-**Fix** A cache's or origin's folder notes its authority's hash in the file `grid`. Before a server without an identity joins, it removes its copies unless that note names the same grid.
+**Fix** A cache's or origin's folder notes its authority's hash in the file `grid`. Before a server without an identity joins, it removes its copies unless that note names the same grid. The folder of finished pieces was at first left out, which a fixer saw by reading. Parts are checked by hash, so they only took up room.
 
 **Test** `TestACacheKeepsNoBlocksOfAnotherGrid`, `TestOnlyCopiesThatMayBeAnotherGridsAreRemoved`.
 

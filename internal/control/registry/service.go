@@ -176,10 +176,8 @@ func (s *Service) Enter(ctx context.Context, req *api.EnterRequest) (*api.EnterR
 		OnlyUser: caller.OnlyUser, Id: caller.Id, EndsMs: caller.ExpiresMs, ExpiresMs: s.log.Now().Add(SessionLife).UnixMilli(),
 	})
 	d := state.Directory.ForRegion(site.Region)
-	for _, cache := range state.Directory.Servers(api.Role_ROLE_CACHE, "") {
-		if req.AllCaches && cache.Region != site.Region {
-			d.Nodes = append(d.Nodes, cache)
-		}
+	if req.AllCaches {
+		d = state.Directory.ForPilots(site.Region)
 	}
 	return &api.EnterResponse{Session: session, Site: site.Name, Region: site.Region, Directory: d}, nil
 }

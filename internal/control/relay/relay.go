@@ -123,7 +123,7 @@ func (r *relay) answer(p *poll, resp *api.SyncResponse) {
 	delete(r.polls, req.Incarnation)
 	p.timer.Stop()
 	if dir := r.node.Directory(); dir.GetEpoch() > req.DirectoryEpoch {
-		resp.Directory = dir.ForRegion(claims.Region)
+		resp.Directory = dir.ForPilots(claims.Region)
 	}
 	// A new directory may bring a new signing key.
 	if claims.ExpiresMs != 0 && (resp.Directory != nil || time.Until(time.UnixMilli(claims.ExpiresMs)) < sessionLife/2) {

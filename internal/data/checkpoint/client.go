@@ -88,6 +88,25 @@ func keepers(path string, servers []*api.Node) []*api.Node {
 	return rank(path, servers)[:min(len(servers), reach)]
 }
 
+// today returns a region's caches, as a binding named them, at their present addresses, and any that have joined them since.
+// One that the directory lacks stays, since the binding may be the newer.
+func (c *Client) today(named []*api.Node) []*api.Node {
+	if len(named) == 0 {
+		return nil
+	}
+	caches := c.directory().Servers(api.Role_ROLE_CACHE, named[0].GetRegion())
+	for _, n := range named {
+		if !slices.ContainsFunc(caches, hasName(n)) {
+			caches = append(caches, n)
+		}
+	}
+	return caches
+}
+
+func hasName(of *api.Node) func(*api.Node) bool {
+	return func(n *api.Node) bool { return n.GetName() == of.GetName() }
+}
+
 // targets are the caches to save to, best first.
 func (c *Client) targets(id *api.AttemptID) []*api.Node {
 	return c.willing(c.caches, jobPath(id), c.directory().Servers(api.Role_ROLE_CACHE, c.region))

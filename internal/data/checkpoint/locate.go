@@ -47,9 +47,9 @@ func (l *loader) survey(ctx context.Context, patience time.Duration) (s survey) 
 	var caches, stores []listing
 	for _, r := range l.resume {
 		likely := keepers(jobPath(l.id), r.GetCaches())
-		for _, n := range r.GetCaches() {
+		for _, n := range l.today(r.GetCaches()) {
 			if !slices.ContainsFunc(caches, func(o listing) bool { return o.address == n.GetAddress() }) {
-				caches = append(caches, listing{server: server{l.caches, n.GetAddress()}, latest: r, keeper: slices.Contains(likely, n)})
+				caches = append(caches, listing{server: server{l.caches, n.GetAddress()}, latest: r, keeper: slices.ContainsFunc(likely, hasName(n))})
 			}
 		}
 	}

@@ -97,7 +97,7 @@ func (c *Client) LoadPart(ctx context.Context, capability string, id *api.Attemp
 
 // partHolders lists all that may have a job's parts. The stores come last, since a cache lets go of one only after they have it.
 func (c *Client) partHolders(id *api.AttemptID, caches []*api.Node) (all []server) {
-	for _, n := range c.caches.Prefer(rank(partsPath(id), caches), c.patience()) {
+	for _, n := range c.caches.Prefer(rank(partsPath(id), c.today(caches)), c.patience()) {
 		all = append(all, server{c.caches, n.GetAddress()})
 	}
 	for _, n := range c.stores.Prefer(c.directory().Servers(api.Role_ROLE_STORE, ""), c.patience()) {

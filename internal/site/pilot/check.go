@@ -100,7 +100,7 @@ func (p *Pilot) checkGrid(ctx context.Context) []Finding {
 	}
 	found := []Finding{finding("grid", nil, "the token is good for region %s", u.region)}
 	for _, role := range []api.Role{api.Role_ROLE_RELAY, api.Role_ROLE_CACHE, api.Role_ROLE_STORE} {
-		found = append(found, reachAll(ctx, u.dialer, role, u.directory().Servers(role, "")))
+		found = append(found, reachAll(ctx, u.dialer, role, u.directory().ForRegion(u.region).Servers(role, "")))
 	}
 	return found
 }

@@ -89,7 +89,7 @@ func (u *uplink) renew(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, 30*time.Second)
 	defer cancel()
 	defer u.toGrid.CloseIdleConnections()
-	resp, err := u.grid.Enter(ctx, &api.EnterRequest{Pilot: u.name})
+	resp, err := u.grid.Enter(ctx, &api.EnterRequest{Pilot: u.name, AllCaches: true})
 	if dial.Final(err) {
 		return fmt.Errorf("%w: %w", errRefused, err)
 	}
