@@ -173,11 +173,15 @@ func (n *Node) Recertify(ca auth.CA) error {
 	return n.keep(identity)
 }
 
-// keep adopts an identity and saves it. A full disk costs only the saved copy.
+// keep adopts an identity and saves it. A disk that is full or hangs costs only the saved copy.
 func (n *Node) keep(identity *api.Identity) error {
-	if err := SaveIdentity(n.Dir, identity); err != nil {
-		n.Log.Warn("cannot save the identity", "error", err)
-	}
+	log := n.Log
+	n.saver.start(func() {
+		if err := SaveIdentity(n.Dir, identity); err != nil {
+			log.Warn("cannot save the identity", "error", err)
+		}
+	})
+	n.saver.wait(saveWait)
 	return n.adopt(identity)
 }
 
@@ -246,6 +250,9 @@ func (n *Node) poll(ctx context.Context) error {
 	}
 	status.CertificateExpiresMs, status.KeyId = c.certificate.Leaf.NotAfter.UnixMilli(), c.identity.Grant.Keys[0].Id
 	status.Version = api.Version()
+	if n.saver.stalled() > max(n.Directory().Lease(), callTimeout) {
+		status.Problems = append(status.Problems, "a write to its disk hangs")
+	}
 	if n.displaced(ctx, status) {
 		return n.join(ctx)
 	}

@@ -53,6 +53,7 @@ type Node struct {
 	invitation     *api.Invitation
 	witness        *witness
 	callers        callers
+	saver          saver // of the identity
 	capacity       int64
 	alias          string    // the host's name in Options.Listen, if it has one
 	displacedSince time.Time // of the watch loop
@@ -106,6 +107,7 @@ func Start(ctx context.Context, role api.Role, o Options) (_ *Node, err error) {
 	if err := n.establish(ctx, o); err != nil {
 		return nil, err
 	}
+	n.saver.wait(time.Minute) // the role's files must not be in a folder that has no identity
 	// Listening only now means that callers are refused at once while this node waits to join, and try another.
 	if n.Listener, err = new(net.ListenConfig).Listen(ctx, "tcp", o.Listen); err != nil {
 		return nil, err
@@ -125,6 +127,7 @@ func (n *Node) Close() {
 	if n.Control != nil {
 		n.Control.CloseIdleConnections()
 	}
+	n.saver.wait(time.Minute)
 	if n.lock != nil {
 		n.lock.Close()
 	}
