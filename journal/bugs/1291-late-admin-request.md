@@ -1,6 +1,6 @@
 # A late copy of an admin's request undid the next one
 
-**Found by** a review of the control plane, by reading.
+**Found by** a review of the control plane, by reading, and an independent model tester of the core.
 
 **How it showed.** On release 0.5.0, behind a relay that held one connection's bytes back, an `unban` was repeated, and its first copy arrived after a `ban` and lifted it.
 

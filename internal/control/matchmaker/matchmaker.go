@@ -125,6 +125,7 @@ func Run(ctx context.Context, n *node.Node) error {
 					},
 					func(ctx context.Context) { archive.Lead(ctx, known) },
 					spaceCollections,
+					room{users.Disk, members.Nodes, log.HandOver}.lead,
 					reach{n.Directory, func(ctx context.Context) uint32 { return storesReached(ctx, n.Directory(), toStores) }, view.storesReachedBy, log.HandOver}.lead,
 					func(ctx context.Context) { handOverWhenDrained(ctx, n.Name, log, m.registry) },
 					func(ctx context.Context) { trimTombstones(ctx, n, log, func() bool { return known(queue.Trimming) }) },

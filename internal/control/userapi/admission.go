@@ -223,14 +223,17 @@ func (svc *Service) retryAfter() string {
 
 // checkDisk keeps room for the accepted work to finish.
 func (svc *Service) checkDisk() error {
-	const floor, perJob = 1 << 30, 512
-	var disk syscall.Statfs_t
-	if err := syscall.Statfs(svc.Node.Dir, &disk); err != nil {
-		return err
-	}
-	free, total := disk.Bavail*uint64(disk.Bsize), disk.Blocks*uint64(disk.Bsize)
-	if free < min(floor, total/10)+perJob*svc.Queue.Unended() {
+	free, wanted, err := svc.Disk()
+	if err == nil && free < wanted {
 		return record.Refuse(record.ErrFull, "the matchmaker has %s of disk left, which it keeps for accepted jobs", units.Size(free).Human())
 	}
-	return nil
+	return err
+}
+
+// Disk returns the bytes that this matchmaker has free, and those below which it takes no new work.
+func (svc *Service) Disk() (free, wanted int64, err error) {
+	const floor, perJob = 1 << 30, 512
+	var disk syscall.Statfs_t
+	err = syscall.Statfs(svc.Node.Dir, &disk)
+	return int64(disk.Bavail) * disk.Bsize, min(floor, int64(disk.Blocks)*disk.Bsize/10) + perJob*int64(svc.Queue.Unended()), err
 }

@@ -1,0 +1,36 @@
+package matchmaker
+
+import (
+	"context"
+	"time"
+
+	"example.org/tess/api"
+)
+
+// A room hands the lead over when this member is too low on disk to take new work, and another is not.
+type room struct {
+	disk     func() (free, wanted int64, err error)
+	nodes    func() []*api.NodeState
+	handOver func(ctx context.Context, avoid ...string)
+}
+
+func (r room) lead(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return
+		}
+		free, wanted, err := r.disk()
+		if err != nil || free >= wanted {
+			continue
+		}
+		var avoid []string
+		for _, n := range r.nodes() {
+			if n.Node.GetRole() == api.Role_ROLE_MATCHMAKER && (!n.GetUp() || n.Node.GetDraining() || n.Status.GetFreeBytes() < wanted) {
+				avoid = append(avoid, n.Node.GetName())
+			}
+		}
+		r.handOver(ctx, avoid...)
+	}
+}
