@@ -6,4 +6,4 @@
 **Fix.** It counts until the job has waited as long as it would run, and at least 60 leases.
 **Test.** `TestALongJobWaitsForAFactorysSteadyPilotsOnlyAsLongAsItWouldRun`.
 **Cost.** Behind a slower batch queue than that, the job risks a reclaim.
-**Open.** The wait is bounded, not gone, and starts again with a new leader or a new attempt. `tess why` and `tess grid` do not name the site. Neither was attempted.
+**Open.** The wait is bounded, not gone, and starts again with a new leader or a new attempt. `tess why` now names the site (`TestWhyNamesTheFactoryThatALongJobWaitsFor`); `tess grid` does not. A shorter wait was not built: a queue that never moves looks like one that takes half an hour, and behind that a long job must stay off reclaimable machines.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -21,6 +22,7 @@ const offerCycles = 3
 type factory struct {
 	until    float64
 	problem  string
+	steady   bool            // it offers machines that are never reclaimed
 	patience float64         // how long its pilots may have cores to spare
 	left     []string        // its pilots that have been forgotten since
 	known    map[string]bool // its pilots that were heard then
@@ -59,6 +61,7 @@ func (s *Service) Offer(ctx context.Context, req *api.OfferRequest) (*api.OfferR
 		if at.draining {
 			req.Lendable = 0
 		}
+		f.steady = !m.Reclaimable && req.GetLendable() > 0
 		r.sched.SetSupply(key, m, int(req.GetLendable()))
 		if f.hosts[0] != "" && f.hosts[0] == f.hosts[1] { // the next is likely to start there too
 			m.Place = place(at.name, f.hosts[0], "")
@@ -83,6 +86,17 @@ func (f *factory) noteHosts(s *site, name string) {
 			}
 		}
 	}
+}
+
+// steadyLenders names the sites whose factories offer machines that are never reclaimed.
+func (r *reconciler) steadyLenders() (names []string) {
+	for _, s := range r.sites {
+		if slices.ContainsFunc(slices.Collect(maps.Values(s.factories)), func(f *factory) bool { return f.steady }) {
+			names = append(names, s.name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // pilotStates says what has become of a factory's pilots.

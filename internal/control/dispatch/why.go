@@ -109,6 +109,9 @@ func (r *reconciler) whyWaiting(task uint64, p *queue.Piece) (lines []string) {
 			say("%d of %d pilots %s", lack.pilots, w.Pilots, lack.what)
 		}
 	}
+	if sites := r.steadyLenders(); w.Fit == 0 && w.Reclaimable > 0 && len(sites) > 0 {
+		say("a factory at %s offers machines that are never reclaimed; if none starts for about as long as the job would run, it takes one that may be", strings.Join(sites, ", "))
+	}
 	switch {
 	case w.Fit == 0:
 		say("no pilot fits it; it waits for one that does")
