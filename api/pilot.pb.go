@@ -595,13 +595,14 @@ type Usage struct {
 	ReadBytes       int64                  `protobuf:"varint,5,opt,name=read_bytes,json=readBytes,proto3" json:"read_bytes,omitempty"`
 	MissedBytes     int64                  `protobuf:"varint,6,opt,name=missed_bytes,json=missedBytes,proto3" json:"missed_bytes,omitempty"` // of read_bytes, those that the cache had to fetch
 	Saves           uint32                 `protobuf:"varint,8,opt,name=saves,proto3" json:"saves,omitempty"`
-	SavedS          float64                `protobuf:"fixed64,9,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`             // run time covered by its newest save, earlier attempts included
-	SaveBytes       int64                  `protobuf:"varint,10,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"`    // of the state in its newest save
-	Unsaved         string                 `protobuf:"bytes,11,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                          // why it computes without its saves being kept, while it does
-	SaveSerial      uint64                 `protobuf:"varint,12,opt,name=save_serial,json=saveSerial,proto3" json:"save_serial,omitempty"` // of the newest save of its own that it has stored
-	NextStep        uint32                 `protobuf:"varint,20,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`       // of the job: the first that it has not finished, earlier attempts' saves included
-	EndStep         uint32                 `protobuf:"varint,21,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`          // if set, it has given up this step and all later ones, and will not merge
-	FailedEnd       uint32                 `protobuf:"varint,22,opt,name=failed_end,json=failedEnd,proto3" json:"failed_end,omitempty"`    // if set, the steps from next_step up to this one failed here, and another machine is to try them; the merge counts as one more
+	SavedS          float64                `protobuf:"fixed64,9,opt,name=saved_s,json=savedS,proto3" json:"saved_s,omitempty"`                        // run time covered by its newest save, earlier attempts included
+	SaveBytes       int64                  `protobuf:"varint,10,opt,name=save_bytes,json=saveBytes,proto3" json:"save_bytes,omitempty"`               // of the state in its newest save
+	Unsaved         string                 `protobuf:"bytes,11,opt,name=unsaved,proto3" json:"unsaved,omitempty"`                                     // why it computes without its saves being kept, while it does
+	SaveSerial      uint64                 `protobuf:"varint,12,opt,name=save_serial,json=saveSerial,proto3" json:"save_serial,omitempty"`            // of the newest save of its own that it has stored
+	NewSaveFormat   bool                   `protobuf:"varint,13,opt,name=new_save_format,json=newSaveFormat,proto3" json:"new_save_format,omitempty"` // only a pilot with SafeguardsTag can read one of its saves
+	NextStep        uint32                 `protobuf:"varint,20,opt,name=next_step,json=nextStep,proto3" json:"next_step,omitempty"`                  // of the job: the first that it has not finished, earlier attempts' saves included
+	EndStep         uint32                 `protobuf:"varint,21,opt,name=end_step,json=endStep,proto3" json:"end_step,omitempty"`                     // if set, it has given up this step and all later ones, and will not merge
+	FailedEnd       uint32                 `protobuf:"varint,22,opt,name=failed_end,json=failedEnd,proto3" json:"failed_end,omitempty"`               // if set, the steps from next_step up to this one failed here, and another machine is to try them; the merge counts as one more
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -711,6 +712,13 @@ func (x *Usage) GetSaveSerial() uint64 {
 		return x.SaveSerial
 	}
 	return 0
+}
+
+func (x *Usage) GetNewSaveFormat() bool {
+	if x != nil {
+		return x.NewSaveFormat
+	}
+	return false
 }
 
 func (x *Usage) GetNextStep() uint32 {
@@ -2364,7 +2372,7 @@ const file_api_pilot_proto_rawDesc = "" +
 	"\x11PHASE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0ePHASE_FETCHING\x10\x01\x12\x11\n" +
 	"\rPHASE_RUNNING\x10\x02\x12\x13\n" +
-	"\x0fPHASE_UPLOADING\x10\x03\"\xa4\x03\n" +
+	"\x0fPHASE_UPLOADING\x10\x03\"\xcc\x03\n" +
 	"\x05Usage\x12\x15\n" +
 	"\x06wall_s\x18\x01 \x01(\x01R\x05wallS\x12\x13\n" +
 	"\x05cpu_s\x18\x02 \x01(\x01R\x04cpuS\x12\x1b\n" +
@@ -2380,7 +2388,8 @@ const file_api_pilot_proto_rawDesc = "" +
 	" \x01(\x03R\tsaveBytes\x12\x18\n" +
 	"\aunsaved\x18\v \x01(\tR\aunsaved\x12\x1f\n" +
 	"\vsave_serial\x18\f \x01(\x04R\n" +
-	"saveSerial\x12\x1b\n" +
+	"saveSerial\x12&\n" +
+	"\x0fnew_save_format\x18\r \x01(\bR\rnewSaveFormat\x12\x1b\n" +
 	"\tnext_step\x18\x14 \x01(\rR\bnextStep\x12\x19\n" +
 	"\bend_step\x18\x15 \x01(\rR\aendStep\x12\x1d\n" +
 	"\n" +

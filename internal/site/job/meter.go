@@ -35,6 +35,7 @@ type meter struct {
 	saved      time.Duration
 	advanced   bool // a save holds progress of this attempt's own
 	unsaved    string
+	newFormat  bool // it has made a save that a pilot of 0.5 cannot read
 	// workedAtSave is how long the attempt had run, less its stalls, at its last save.
 	workedAtSave time.Duration
 
@@ -50,7 +51,7 @@ func (m *meter) usage() *api.Usage {
 	return &api.Usage{
 		WallS: time.Since(m.start).Seconds(), CpuS: (m.cpu + m.running).Seconds(), StalledS: stalled.Seconds(), PeakMemoryBytes: m.peakMemory,
 		ReadBytes: m.read, MissedBytes: m.missed, Saves: m.saves, SavedS: m.saved.Seconds(), SaveBytes: m.saveBytes,
-		Unsaved: m.unsaved, SaveSerial: m.serial,
+		Unsaved: m.unsaved, SaveSerial: m.serial, NewSaveFormat: m.newFormat,
 	}
 }
 
@@ -118,6 +119,12 @@ func (m *meter) noteSave(p progress, stored bool) {
 	for _, f := range p.state {
 		m.saveBytes += f.size
 	}
+}
+
+func (m *meter) noteNewFormat() {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.newFormat = true
 }
 
 // noteSerial records the number of a stored save of the attempt's own, which the next will look for.

@@ -141,6 +141,9 @@ func (s *saver) try(current *save) (hopeless bool, err error) {
 		_, ours := errors.AsType[*os.PathError](err)
 		return !ours || errors.Is(err, errDamaged), err
 	}
+	if _, filesSuffice := describe(current.state); !filesSuffice { // before it is sent, since a cache may keep it without an answer
+		s.a.meter.noteNewFormat()
+	}
 	id, serial := s.a.b.GetId(), s.serial
 	if v := current.copyOf; v != nil {
 		id, serial = &api.AttemptID{Task: id.GetTask(), Job: id.GetJob(), Piece: id.GetPiece(), Attempt: v.Attempt}, v.Serial
