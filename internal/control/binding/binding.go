@@ -65,7 +65,7 @@ func (b *Builder) Build(id *api.AttemptID) (*api.Binding, error) {
 		return nil, err
 	}
 	binding.Id, binding.Tries, binding.MaySkip = id, piece.Tries, job.MaySkip()
-	binding.Confirmed = piece.Confirmed(id)
+	binding.Confirmed, binding.AwaitStores = piece.Confirmed(id), piece.MovesForStores() > 0
 	if !piece.Whole() {
 		binding.Piece = b.piece(piece)
 	}

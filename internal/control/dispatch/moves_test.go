@@ -25,6 +25,8 @@ func TestAJobThatIsCutOffAgainMovesOnlyToASiteThatCommits(t *testing.T) {
 		next := g.pilot(fmt.Sprint("p", i))
 		if b, p = next.takeFrom(p, stuck(b, api.Trouble_TROUBLE_STORES), 30*time.Second), next; b == nil {
 			t.Fatal("the job did not move")
+		} else if !b.GetAwaitStores() {
+			t.Error("it may run where no store answers")
 		}
 	}
 	req := stuck(b, api.Trouble_TROUBLE_STORES)

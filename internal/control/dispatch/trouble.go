@@ -32,7 +32,7 @@ func troubleWords(t api.Trouble) string {
 	case api.Trouble_TROUBLE_DISK:
 		return "has a disk that takes no writes"
 	case api.Trouble_TROUBLE_STORES:
-		return "cannot reach any store"
+		return queue.NoStores
 	default:
 		return "cannot work"
 	}
@@ -126,12 +126,8 @@ func (r *reconciler) whereToMove(a *attempt, trouble api.Trouble) (sites []strin
 	if j == nil {
 		return nil, false
 	}
-	piece, moves := j.Piece(a.id.Piece, a.end), 0
-	for _, run := range piece.Earlier {
-		if run.GetAttempt().GetReason() == stuckReason(trouble) {
-			moves++
-		}
-	}
+	piece := j.Piece(a.id.Piece, a.end)
+	moves := piece.MovesForStores()
 	if moves < blindMoves || moves >= mostMoves {
 		return nil, moves < blindMoves
 	}

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"slices"
+	"strings"
 
 	"example.org/tess/api"
 )
@@ -79,4 +80,17 @@ func (h *History) blamed(a *api.Attempt, skipped []*api.Skipped) (blamed []*Run)
 		}
 	}
 	return blamed
+}
+
+// NoStores ends the reason of an attempt that was given up because its output could not be stored from where it was.
+const NoStores = "cannot reach any store"
+
+// MovesForStores is how often that has happened to the piece.
+func (p *Piece) MovesForStores() (moves int) {
+	for _, run := range p.Earlier {
+		if a := run.GetAttempt(); a.GetOutcome() == api.Outcome_OUTCOME_SYSTEM_FAULT && strings.HasSuffix(a.GetReason(), NoStores) {
+			moves++
+		}
+	}
+	return moves
 }

@@ -26,9 +26,9 @@ func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, r
 	if report.GetPart() != nil && p.cachePart(ctx, b, report.GetPart(), result) {
 		return
 	}
-	hold := max(p.uplink.lease(), 10*time.Second)
+	hold := p.leastHold()
 	if succeeded {
-		hold = max(hold, api.Duration(p.uplink.directory().GetLayout().GetSettings().GetMaxWaitS()))
+		hold = p.longestHold()
 	}
 	defer time.AfterFunc(hold, func() { cancel(errors.New("no two stores took its outputs within the grid's max_wait")) }).Stop()
 	defer p.health.callStores(b.GetId())()
@@ -44,6 +44,28 @@ func (p *Pilot) store(ctx context.Context, b *api.Binding, report *api.Report, r
 	default:
 		explained(report, job.GridFault(fmt.Errorf("store the outputs: %w", err)))
 	}
+}
+
+// awaitStores returns once a store answers, a job has waited for as long as it may, or a context ends.
+// Meanwhile the attempt counts as stuck, so that it can move on without having been run.
+func (p *Pilot) awaitStores(ctx, notice context.Context, id *api.AttemptID) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(notice, cancel)()
+	defer time.AfterFunc(p.longestHold(), cancel).Stop()
+	defer p.health.callStores(id)()
+	for !p.storeAnswers(ctx) {
+		if !pause(ctx, p.uplink.lease()/looksPerLease) {
+			return
+		}
+	}
+}
+
+// leastHold is how long anything is held for the stores.
+func (p *Pilot) leastHold() time.Duration { return max(p.uplink.lease(), 10*time.Second) }
+
+func (p *Pilot) longestHold() time.Duration {
+	return max(p.leastHold(), api.Duration(p.uplink.directory().GetLayout().GetSettings().GetMaxWaitS()))
 }
 
 // cachePart puts a piece's part on the caches of its job's home, where the merge will run, or else on the pilot's own.

@@ -52,6 +52,11 @@ func (l *loop) start(ctx context.Context, b *api.Binding) *slot {
 	s.attempt = l.runner.NewAttempt(b, job.Options{Notice: s.eviction.forJob(), Fetching: s.setFetching, Admit: admit, Ended: ended})
 	l.working.Go(func() {
 		defer s.attempt.Close()
+		if b.GetAwaitStores() {
+			s.setFetching(true)
+			l.awaitStores(ctx, s.eviction.given, b.GetId())
+			s.setFetching(false)
+		}
 		report, result := s.attempt.Run(ctx)
 		vacate()
 		s.eviction.explain(report)
