@@ -144,6 +144,10 @@ func testUpgrade(t *testing.T, commit string) {
 		refuses(t, now, "nightly is a robot", "admin", "token", "issue", "user", "nightly")
 	})
 
+	if commit == release05 {
+		t.Run("chains that wait through it mean what they meant", func(t *testing.T) { testWaitingChains(t, old) })
+	}
+
 	t.Run("a server at a time, under load, with old clients", func(t *testing.T) {
 		t.Parallel()
 		g := foundLegacy(t, old)
@@ -186,4 +190,29 @@ func testUpgrade(t *testing.T, commit string) {
 			}
 		}
 	})
+}
+
+func testWaitingChains(t *testing.T, program string) {
+	t.Parallel()
+	g := foundLegacy(t, program)
+	source := g.Run("submit", "--output", "f", "--", "sh", "-c", `test -e "$0"/go && echo file >f && echo printed`, g.shape.Mounts[0])
+	gather := []string{"submit", "--input-task", source, "--gather", "--glob", "*", "--", "sh", "-c", `cat "$@"; echo $0`}
+	chained := g.Run(append(gather, "H_{T}", "{inputs}")...)
+	merged := g.Run("merge", source, "--output", "f", "--", "sh", "-c", "cat {parts} >{output}; echo H_{T}")
+	refuses(t, g.Grid, "failed", "wait", source)
+	for _, p := range g.Processes() {
+		g.Kill(p.Name)
+	}
+
+	now := gridtest.Open(t, g.Dir, g.shape, gridtest.Build(t))
+	awaitHealthy(now)
+	later := now.Run(append(gather, "later", "{inputs}")...)
+	now.Write(g.shape.Mounts[0], "go", nil)
+	now.Run("retry", source)
+	for task, want := range map[string]string{chained: "file\nprinted\nH_{T}", merged: "H_{T}", later: "file\nlater"} {
+		now.Run("wait", task)
+		if got := now.Run("logs", "--stdout", task+".0"); got != want {
+			t.Errorf("task %s printed %q, not %q", task, got, want)
+		}
+	}
 }

@@ -1468,6 +1468,7 @@ type Info struct {
 	FilesSince      uint64                 `protobuf:"varint,86,opt,name=files_since,json=filesSince,proto3" json:"files_since,omitempty"`                                                                                        // the retry that brought those, if they changed while it waited
 	HiddenFrom      []string               `protobuf:"bytes,70,rep,name=hidden_from,json=hiddenFrom,proto3" json:"hidden_from,omitempty"`                                                                                         // of a merge: those of its groups that may not see its source
 	Intent          []byte                 `protobuf:"bytes,90,opt,name=intent,proto3" json:"intent,omitempty"`                                                                                                                   // as in Keyed
+	StrictPlan      bool                   `protobuf:"varint,96,opt,name=strict_plan,json=strictPlan,proto3" json:"strict_plan,omitempty"`                                                                                        // of an unplanned task: it was accepted under the rules for logs and braces that came with Safeguards
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1717,6 +1718,13 @@ func (x *Info) GetIntent() []byte {
 		return x.Intent
 	}
 	return nil
+}
+
+func (x *Info) GetStrictPlan() bool {
+	if x != nil {
+		return x.StrictPlan
+	}
+	return false
 }
 
 // Progress is the part of a task that changes.
@@ -4000,7 +4008,7 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\x1a6\n" +
 	"\bEnvEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe0\a\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x81\b\n" +
 	"\x04Info\x12\x12\n" +
 	"\x04user\x18\x01 \x01(\tR\x04user\x12\x16\n" +
 	"\x06groups\x18\x02 \x03(\tR\x06groups\x12\x10\n" +
@@ -4036,7 +4044,9 @@ const file_internal_control_queue_queue_proto_rawDesc = "" +
 	"filesSince\x12\x1f\n" +
 	"\vhidden_from\x18F \x03(\tR\n" +
 	"hiddenFrom\x12\x16\n" +
-	"\x06intent\x18Z \x01(\fR\x06intent\x1aA\n" +
+	"\x06intent\x18Z \x01(\fR\x06intent\x12\x1f\n" +
+	"\vstrict_plan\x18` \x01(\bR\n" +
+	"strictPlan\x1aA\n" +
 	"\x13SourceRemovalsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\rR\x05value:\x028\x01\"\xaa\a\n" +

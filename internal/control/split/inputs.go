@@ -17,6 +17,8 @@ type Inputs struct {
 	Sets    []Set                         // to divide into jobs
 	Listed  map[string]catalog.Member     // by the names that listed jobs give them
 	Origins map[uint64][]*catalog.Variant // of those files
+
+	BracesAreText bool // those that nothing fills are not refused. It is not for listed jobs.
 }
 
 // A Set is a dataset, or the outputs of a task. A job takes files of only one of its variants.

@@ -44,7 +44,7 @@ func Jobs(spec *api.TaskSpec, in Inputs, emit func(*queue.Plan) error) (trial st
 	if spec.GetCount() > 0 {
 		variants = append(variants, &catalog.Variant{})
 	}
-	if err := CheckBraces(spec, variants); err != nil {
+	if err := CheckBraces(spec, variants); err != nil && !in.BracesAreText {
 		return "", err
 	}
 	s.braces = newBraceCheck(spec, slices.Concat(slices.Collect(maps.Values(in.Origins))...))

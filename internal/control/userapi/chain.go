@@ -61,7 +61,7 @@ func (svc *Service) deferSplit(ctx context.Context, t *draft, risk *risk) (warni
 			warnings = append(warnings, doubtOutput(v, name)...)
 		}
 	}
-	t.info.Unplanned, t.info.Sources = true, spec.GetInputTasks()
+	t.info.Unplanned, t.info.StrictPlan, t.info.Sources = true, svc.Known(queue.Safeguards), spec.GetInputTasks()
 	if _, err := t.await(ctx, split.Awaited(spec)); err != nil {
 		return nil, err
 	}
@@ -106,6 +106,10 @@ func (svc *Service) rehearseSplit(ctx context.Context, t *draft, emit func(*queu
 	return files, t.splitSources(sources, untilDone(ctx, emit))
 }
 
+// lenient reports whether the draft is of a task that was accepted when a wildcard picked logs, and unfilled braces were text.
+// It means what it meant then.
+func (t *draft) lenient() bool { return t.info.GetUnplanned() && !t.info.GetStrictPlan() }
+
 // readSources reads the results of the draft's input tasks.
 func (t *draft) readSources() (sources []*results, _ error) {
 	const many = 10_000
@@ -125,6 +129,7 @@ func (t *draft) readSources() (sources []*results, _ error) {
 		if err != nil {
 			return nil, err
 		}
+		all.wildcardsPickLogs = t.lenient()
 		sources = append(sources, all)
 	}
 	return sources, nil

@@ -102,6 +102,8 @@ func readOriginal(ctx context.Context, r pebble.Reader, task uint64) (*api.TaskS
 
 // results is the outputs of a task's committed jobs. Each keeps its job's dataset and labels, so that later tasks never mix them.
 type results struct {
+	wildcardsPickLogs bool
+
 	task     uint64
 	outputs  []*output
 	variants split.Variants
@@ -138,7 +140,7 @@ func (svc *Service) fetchMatches(ctx context.Context, all *results, pattern stri
 	someInSteps := slices.ContainsFunc(all.outputs, func(o *output) bool { return o.inSteps })
 	err := svc.fetchFiles(ctx, all.outputs, "", func(o *output, name string) bool {
 		if name == "stdout" || name == "stderr" { // a log is data only for who spells it out
-			return pattern != "" && !strings.ContainsAny(pattern, "*?[") && glob.Picks(pattern, name)
+			return pattern != "" && (all.wildcardsPickLogs || !strings.ContainsAny(pattern, "*?[")) && glob.Picks(pattern, name)
 		}
 		// A job that had one step has no folder for it, so a pattern must fit whichever way the task's jobs were cut.
 		other := name
@@ -226,7 +228,7 @@ func (svc *Service) Merge(ctx context.Context, req *api.MergeRequest) (*api.Subm
 			return err
 		}
 		if status.GetState() != queue.Done {
-			t.info.Awaits, t.info.Unplanned = t.info.GetSources(), true
+			t.info.Awaits, t.info.Unplanned, t.info.StrictPlan = t.info.GetSources(), true, svc.Known(queue.Safeguards)
 			t.info.BorrowsFiles = req.GetBundle() == nil && svc.Known(queue.Safeguards)
 			t.info.Warnings = append(t.info.Warnings, doubtOutput(source[0], t.info.GetMerges())...)
 			warnings = t.info.GetWarnings()
@@ -267,7 +269,10 @@ func (svc *Service) planTree(ctx context.Context, t *draft) error {
 		variants.Of(plans[i])
 		err = t.add(plans[i])
 	}
-	return cmp.Or(err, split.CheckBraces(t.info.GetSpec(), variants.List))
+	if err != nil || t.lenient() {
+		return err
+	}
+	return split.CheckBraces(t.info.GetSpec(), variants.List)
 }
 
 // fetchParts returns each output's file of that name, or those of its kept steps in step order.

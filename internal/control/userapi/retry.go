@@ -191,7 +191,7 @@ func (p *retryPlan) consider(v *queue.View, job uint32) error {
 		return nil
 	}
 	if len(v.Info.GetAwaits()) > 0 { // it never started
-		p.info.Awaits, p.info.Unplanned = v.Info.GetAwaits(), v.Info.GetUnplanned()
+		p.info.Awaits, p.info.Unplanned, p.info.StrictPlan = v.Info.GetAwaits(), v.Info.GetUnplanned(), v.Info.GetStrictPlan()
 	}
 	if v.Info.GetUnplanned() {
 		return p.add(&queue.Plan{})

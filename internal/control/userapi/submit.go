@@ -283,6 +283,7 @@ func untilDone(ctx context.Context, emit func(*queue.Plan) error) func(*queue.Pl
 }
 
 func (t *draft) split(spec *api.TaskSpec, in split.Inputs, emit func(*queue.Plan) error) (err error) {
+	in.BracesAreText = t.lenient()
 	t.info.Trial, err = split.Jobs(spec, in, emit)
 	if t.info.GetTrial() == "" {
 		t.info.Spec.MaxJobs = 0
