@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-# Right: a --save-signal program that is slow to start (3.5 s, with saves every 4 s) and whose state is slow to send (about 2 s)
+# Right: a --save-signal program that is slow to start (3.6 s, with saves every 4 s) and whose state is slow to send (about 2 s)
 # is started once, waits for its saves, and does its 8 s of work within 70 s. The caches are slowed by short pauses.
 # CONTROL=1 leaves the caches at full speed.
 import ctypes
@@ -18,7 +18,7 @@ for s in signal.SIGUSR1, signal.SIGTERM:
     signal.signal(s, lambda n, _: asked.append(n))
 n = int(open("state", "rb").read(8)) if os.path.exists("state") else 0
 print("start at event", n, flush=True)
-time.sleep(3.5)  # it loads its geometry
+time.sleep(3.6)  # it loads its geometry
 while n < 160:
     time.sleep(0.05)
     n += 1

@@ -3,7 +3,7 @@
 # The trigger: a job leaves 10,000 empty files with long names. With CONTROL=1 it leaves as many bytes in one file.
 from guards_lib import *
 
-NAMES = "for i in $(seq 10000); do : >$i" + "x" * 200 + "; done"
+NAMES = "for i in $(seq 10000); do : >${i}" + "x" * 200 + "; done"
 
 
 def case(g):

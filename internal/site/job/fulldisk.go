@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	// How often, at least, a machine that runs programs asks how much room its disk has, and tries to write to it.
+	// How often, at least, a machine that runs programs asks how much room its disk has, and tries to write to it and read from it.
 	diskLook  = 50 * time.Millisecond
 	diskProbe = time.Second
 	// It asks as often as that room could be filled, up to once a quickestLook.
@@ -18,7 +18,7 @@ const (
 	quickestLook = time.Millisecond
 )
 
-// diskWatch counts the times that the machine's disk was found full. The runs share it, since the first to
+// diskWatch counts the times that the machine's disk was found full or failing. The runs share it, since the first to
 // end may free the room that another has lacked. It is safe for concurrent use.
 type diskWatch struct {
 	found atomic.Uint64
@@ -63,7 +63,7 @@ func (d *diskWatch) due() (look, probe bool) {
 	return look, probe
 }
 
-// look asks the file system how much room it has. Only a probe shows a quota.
+// look asks the file system how much room it has. Only a probe shows a quota, or a failing device.
 func (d *diskWatch) look(box *sandbox.Sandbox, probe bool) {
 	room := box.DiskRoom()
 	if d.room.Store(room); room == 0 {

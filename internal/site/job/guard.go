@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"hash/crc32"
 	"io"
 	"io/fs"
@@ -127,7 +128,9 @@ func (f *guarded) check(reread bool) error {
 	case same:
 		f.changed = ctime(info)
 		return nil
-	case machineFault(err) && !diskFault(err):
+	case diskFault(err):
+		return fmt.Errorf("%w: %w", err, errDamaged) // the cause counts against other runs too
+	case machineFault(err):
 		return err // there is no telling
 	}
 	return stamp{path: f.path}.damaged()

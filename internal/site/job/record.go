@@ -94,4 +94,4 @@ func (a *Attempt) blameSignal(err error) error {
 	return err
 }
 
-var errDiskFull = fmt.Errorf("the machine's disk is full, or was during the run: %w", syscall.ENOSPC)
+var errDiskFull = fmt.Errorf("the machine's disk is full or failing, or was during the run: %w", syscall.ENOSPC)

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"example.org/tess/api"
+	"example.org/tess/internal/site/stream"
 )
 
 // holdUp is a stall that holds a response up.
@@ -20,13 +21,18 @@ const holdUp = 600 * time.Millisecond
 type cold struct {
 	*machine
 	warmed sync.Map
+	met    atomic.Bool // the program's last start has read a cold input
 }
 
 func (c *cold) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, length int64) error {
 	if w == io.Discard {
 		c.warmed.Store(in, true)
 	}
-	if _, warm := c.warmed.Load(in); warm {
+	_, warm := c.warmed.Load(in)
+	if w != io.Discard && (!warm || in.GetFile().GetPath() == "0") {
+		c.met.Store(!warm)
+	}
+	if warm {
 		return c.machine.Copy(ctx, w, in, offset, length)
 	}
 	for _, stall := range []time.Duration{0, holdUp} {
@@ -42,14 +48,20 @@ func (c *cold) Copy(ctx context.Context, w io.Writer, in *api.Input, offset, len
 func TestAJobMayReadTheStartOfManyColdFiles(t *testing.T) {
 	needCurl(t)
 	m := newMachine(t)
-	m.runner.cfg.Source = &cold{machine: m}
+	source := &cold{machine: m}
+	m.runner.cfg.Source = source
 	// curl would not notice that head has gone until it got more, so it is killed.
 	b := shell(`for u; do mkfifo p; curl -s "$u" >p & head -c 1500000 <p | wc -c; kill $!; wait; rm p; done`, "{inputs}")
 	b.Program.Stream = true
 	for i := range 8 {
 		b.Inputs = append(b.Inputs, m.input(fmt.Sprint(i), strings.Repeat("A", 3<<20)))
 	}
-	m.run(b).gives(map[string]string{"stdout": strings.Repeat("1500000\n", 8)})
+	// A starved machine holds up warm reads too, which rightly ends an attempt. No cold read may.
+	o := m.run(b)
+	for end := time.Now().Add(2 * time.Minute); strings.Contains(o.GetReason(), stream.ErrGaveUp.Error()) && !source.met.Load() && time.Now().Before(end); {
+		o = m.run(b)
+	}
+	o.gives(map[string]string{"stdout": strings.Repeat("1500000\n", 8)})
 }
 
 // hiccuping is a source that holds up its first read.
@@ -67,13 +79,23 @@ func TestAProgramWhoseSaveWasSpoiltIsAskedSooner(t *testing.T) {
 	needCurl(t)
 	m := newMachine(t)
 	m.runner.cfg.Source = &hiccuping{machine: m}
-	// It leaves a read when it is asked to save, and notes how long it had run.
-	b := saving(`if [ -e ckpt/n ]; then cp ckpt/n out; exit; fi; t=$(date +%s%N)
-trap '[ $(($(date +%s%N) - t)) -lt 5000000000 ] && echo sooner >ckpt/n || echo late >ckpt/n; exit 85' TERM
-curl -s $1 | sleep 600 & wait`, 6)
+	a := m.runner.NewAttempt(leavingARead(m, 6), Options{})
+	defer a.Close()
+	report, _ := a.Run(t.Context())
+	// The position of a save is a ceiling that no delay of the machine's can raise.
+	if at := a.saver.stored(); report.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED || at == 0 || at >= 5*time.Second {
+		t.Errorf("it saved after %v, and ended with %v", at, report)
+	}
+}
+
+// leavingARead is a job that listens once its read has begun, and leaves the read in order to save. It ends when it has a save.
+func leavingARead(m *machine, every float64) *api.Binding {
+	m.runner.cfg.StartTime = time.Minute
+	b := saving(`if [ -e ckpt/n ]; then echo >out; exit; fi
+mkfifo p; curl -s $1 >p & exec 3<p; head -c 1 <&3 >/dev/null; trap 'echo >ckpt/n; exit 85' TERM; wait`, every)
 	b.Program.Command, b.Program.Stream = append(b.Program.Command, "{input}"), true
 	b.Inputs = []*api.Input{m.input("a", strings.Repeat("A", 30<<20))}
-	m.run(b).gives(map[string]string{"out": "sooner\n"})
+	return b
 }
 
 func TestAProgramThatWasStoppedForLongStartsAgainFromItsSave(t *testing.T) {
@@ -123,13 +145,7 @@ func TestAProgramSavesThoughEveryReadIsHeldUp(t *testing.T) {
 	needCurl(t)
 	m := newMachine(t)
 	m.runner.cfg.Source = sluggish{m}
-	// It listens once its read has been held up, and leaves the read in order to save.
-	b := saving(`if [ -e ckpt/n ]; then echo >out; exit; fi
-mkfifo p; curl -s $1 >p & exec 3<p; head -c 1 <&3 >/dev/null; trap 'echo >ckpt/n; exit 85' TERM; wait`, 0.1)
-	b.Program.Command, b.Program.Stream = append(b.Program.Command, "{input}"), true
-	b.Inputs = []*api.Input{m.input("a", strings.Repeat("A", 30<<20))}
-	m.runner.cfg.StartTime = time.Minute
-	if o := m.run(b); o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
+	if o := m.run(leavingARead(m, 0.1)); o.GetOutcome() != api.Outcome_OUTCOME_SUCCEEDED {
 		t.Skip("expected failure: ", o.GetReason())
 	}
 }

@@ -1,6 +1,7 @@
 package sandbox
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -134,14 +135,28 @@ func (c *Sandbox) DiskRoom() int64 {
 	return math.MaxInt64
 }
 
-// TryDisk writes a small file beside the sandbox's folders, and removes it. It may be called during Run.
+// TryDisk writes a small file beside the sandbox's folders, and removes it, and reads another past the kernel's cache. It may be called during Run.
 func (c *Sandbox) TryDisk() error {
 	f, err := os.CreateTemp(c.dir, "try")
 	if err != nil {
 		return err
 	}
 	_, err = f.Write(make([]byte, 16<<10))
-	return errors.Join(err, f.Close(), os.Remove(f.Name()))
+	return errors.Join(err, f.Close(), os.Remove(f.Name()), c.tryRead())
+}
+
+// probeFile is written once, so that reading it from the disk needs no sync.
+func (c *Sandbox) probeFile() string { return c.dir + "/probe" }
+
+func (c *Sandbox) tryRead() error {
+	f, err := os.Open(c.probeFile())
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	_ = unix.Fadvise(int(f.Fd()), 0, 0, unix.FADV_DONTNEED) // some file systems have no cache to pass
+	_, err = f.Read(make([]byte, 1))
+	return err
 }
 
 // hostMounts plans what a tenant's sandbox, if it were built now, would show of the host's files.
@@ -204,6 +219,9 @@ func (c *Sandbox) makeDirs(plan []mount) ([]mount, error) {
 		if err := MkdirAll(dir); err != nil {
 			return nil, err
 		}
+	}
+	if err := os.WriteFile(c.probeFile(), bytes.Repeat([]byte{1}, 4<<10), 0o600); err != nil {
+		return nil, err
 	}
 	own := []mount{{Source: c.Inputs(), Target: jobRoot + "/in"}}
 	for name, target := range scratchMounts() {

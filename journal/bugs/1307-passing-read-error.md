@@ -1,0 +1,16 @@
+# A passing read error on a pilot's disk committed a wrong result
+
+**Found by** an independent model tester of the core.
+
+**How it showed.** Reads failed for two seconds. A program ignored the error and exited 0, and its job committed without the input's checksum.
+
+**Cause.** During a run the pilot only wrote to the disk, and it read the job's files only afterwards.
+
+**Fix.** The probe of each second also reads a file past the kernel's cache. An error in that, or in the check of any job's files, spoils every run on the machine.
+
+**Test.** `TestNothingIsKeptOfARunDuringWhichReadsFailed`.
+
+**Cost.** A file of 4 KiB for each sandbox, and one read from the disk each second and after each run. Not measured.
+
+**Still open.** An error that only the program's own read meets, as in a spell of under a second or at one weak sector that later reads well (`TestReadsThatFailOnlyBetweenTwoProbesSpoilARun`).
+No probe can close that: as with a [full disk](206-full-disk-short-output.md), the kernel tells only the caller, and the read leaves no trace.
