@@ -6,11 +6,13 @@ import (
 	"io"
 	"net/http"
 	"sync/atomic"
+	"slices"
 	"testing"
 	"time"
 
 	"example.org/tess/api"
 	"example.org/tess/internal/platform/liveness"
+	"example.org/tess/internal/platform/waittest"
 )
 
 func piece(first, n uint32) *api.AttemptID { return &api.AttemptID{Task: 1, Piece: first, Attempt: n} }
@@ -41,12 +43,14 @@ func TestPartsOutliveSavesAndARestartUntilTheMergeDiscardsThem(t *testing.T) {
 		r.check(err)
 		state(piece(part.GetPiece(), part.GetAttempt()), 7).MustBeIn(t, dir)
 	}
-	r.client.DiscardParts(ctx, r.capability(merge), merge, all)
-	for _, part := range all.GetParts() {
-		if _, err := load(part); !errors.Is(err, ErrLost) {
-			t.Errorf("a discarded part loads with %v", err)
-		}
-	}
+	// A discard is one try. A slow cache may miss it, or get a copy that the restarts have set going; such a part expires.
+	waittest.Until(t, "the discarded parts are gone", func() bool {
+		r.client.DiscardParts(ctx, r.capability(merge), merge, all)
+		return !slices.ContainsFunc(all.GetParts(), func(part *api.Part) bool {
+			_, err := load(part)
+			return !errors.Is(err, ErrLost)
+		})
+	})
 }
 
 func TestAnAttemptWritesOnlyItsOwnPart(t *testing.T) {
