@@ -12,4 +12,4 @@
 
 **Cost.** Further small tasks of that user wait outside the window.
 
-**Still open.** Running jobs' inputs must stay pinned, so the measured peak is unchanged; it was not measured again. `GOGC=100` or `GOMEMLIMIT` trades the garbage for match latency.
+**Still open.** Running jobs' inputs must stay pinned, and no way round that has been tried. The script in `known-issues` last measured 565 MiB, in one run. `GOGC=100` or `GOMEMLIMIT` trades the garbage for match latency.
