@@ -89,6 +89,8 @@ const (
 	CustodySetHashProcedure = "/tess.v1.Custody/SetHash"
 	// CustodyTombstonesProcedure is the fully-qualified name of the Custody's Tombstones RPC.
 	CustodyTombstonesProcedure = "/tess.v1.Custody/Tombstones"
+	// CustodyEndedProcedure is the fully-qualified name of the Custody's Ended RPC.
+	CustodyEndedProcedure = "/tess.v1.Custody/Ended"
 )
 
 // TasksClient is a client for the tess.v1.Tasks service.
@@ -917,6 +919,8 @@ type CustodyClient interface {
 	SetHash(context.Context, *SetHashRequest) (*SetHashResponse, error)
 	// Tombstones returns logged deletions in order, waiting up to hold_s for some.
 	Tombstones(context.Context, *TombstonesRequest) (*TombstonesResponse, error)
+	// Ended says which of some jobs will never run again.
+	Ended(context.Context, *EndedRequest) (*EndedResponse, error)
 }
 
 // NewCustodyClient constructs a client for the tess.v1.Custody service. By default, it uses the
@@ -942,6 +946,12 @@ func NewCustodyClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 			connect.WithSchema(custodyMethods.ByName("Tombstones")),
 			connect.WithClientOptions(opts...),
 		),
+		ended: connect.NewClient[EndedRequest, EndedResponse](
+			httpClient,
+			baseURL+CustodyEndedProcedure,
+			connect.WithSchema(custodyMethods.ByName("Ended")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
@@ -949,6 +959,7 @@ func NewCustodyClient(httpClient connect.HTTPClient, baseURL string, opts ...con
 type custodyClient struct {
 	setHash    *connect.Client[SetHashRequest, SetHashResponse]
 	tombstones *connect.Client[TombstonesRequest, TombstonesResponse]
+	ended      *connect.Client[EndedRequest, EndedResponse]
 }
 
 // SetHash calls tess.v1.Custody.SetHash.
@@ -969,12 +980,23 @@ func (c *custodyClient) Tombstones(ctx context.Context, req *TombstonesRequest) 
 	return nil, err
 }
 
+// Ended calls tess.v1.Custody.Ended.
+func (c *custodyClient) Ended(ctx context.Context, req *EndedRequest) (*EndedResponse, error) {
+	response, err := c.ended.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // CustodyHandler is an implementation of the tess.v1.Custody service.
 type CustodyHandler interface {
 	// SetHash records a file's hash unless it has one, and returns the one that stands.
 	SetHash(context.Context, *SetHashRequest) (*SetHashResponse, error)
 	// Tombstones returns logged deletions in order, waiting up to hold_s for some.
 	Tombstones(context.Context, *TombstonesRequest) (*TombstonesResponse, error)
+	// Ended says which of some jobs will never run again.
+	Ended(context.Context, *EndedRequest) (*EndedResponse, error)
 }
 
 // NewCustodyHandler builds an HTTP handler from the service implementation. It returns the path on
@@ -996,12 +1018,20 @@ func NewCustodyHandler(svc CustodyHandler, opts ...connect.HandlerOption) (strin
 		connect.WithSchema(custodyMethods.ByName("Tombstones")),
 		connect.WithHandlerOptions(opts...),
 	)
+	custodyEndedHandler := connect.NewUnaryHandlerSimple(
+		CustodyEndedProcedure,
+		svc.Ended,
+		connect.WithSchema(custodyMethods.ByName("Ended")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tess.v1.Custody/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case CustodySetHashProcedure:
 			custodySetHashHandler.ServeHTTP(w, r)
 		case CustodyTombstonesProcedure:
 			custodyTombstonesHandler.ServeHTTP(w, r)
+		case CustodyEndedProcedure:
+			custodyEndedHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1017,4 +1047,8 @@ func (UnimplementedCustodyHandler) SetHash(context.Context, *SetHashRequest) (*S
 
 func (UnimplementedCustodyHandler) Tombstones(context.Context, *TombstonesRequest) (*TombstonesResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Custody.Tombstones is not implemented"))
+}
+
+func (UnimplementedCustodyHandler) Ended(context.Context, *EndedRequest) (*EndedResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tess.v1.Custody.Ended is not implemented"))
 }

@@ -4031,6 +4031,94 @@ func (x *SetHashResponse) GetHash() []byte {
 	return nil
 }
 
+type EndedRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Jobs          []*AttemptID           `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"` // only the task and the job count
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedRequest) Reset() {
+	*x = EndedRequest{}
+	mi := &file_api_tasks_proto_msgTypes[54]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedRequest) ProtoMessage() {}
+
+func (x *EndedRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[54]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedRequest.ProtoReflect.Descriptor instead.
+func (*EndedRequest) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{54}
+}
+
+func (x *EndedRequest) GetJobs() []*AttemptID {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
+type EndedResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Jobs          []*AttemptID           `protobuf:"bytes,1,rep,name=jobs,proto3" json:"jobs,omitempty"` // those of the request that have committed, failed, or been cancelled or removed
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EndedResponse) Reset() {
+	*x = EndedResponse{}
+	mi := &file_api_tasks_proto_msgTypes[55]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EndedResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EndedResponse) ProtoMessage() {}
+
+func (x *EndedResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_tasks_proto_msgTypes[55]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EndedResponse.ProtoReflect.Descriptor instead.
+func (*EndedResponse) Descriptor() ([]byte, []int) {
+	return file_api_tasks_proto_rawDescGZIP(), []int{55}
+}
+
+func (x *EndedResponse) GetJobs() []*AttemptID {
+	if x != nil {
+		return x.Jobs
+	}
+	return nil
+}
+
 type TombstonesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
@@ -4041,7 +4129,7 @@ type TombstonesRequest struct {
 
 func (x *TombstonesRequest) Reset() {
 	*x = TombstonesRequest{}
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4141,7 @@ func (x *TombstonesRequest) String() string {
 func (*TombstonesRequest) ProtoMessage() {}
 
 func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[54]
+	mi := &file_api_tasks_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4066,7 +4154,7 @@ func (x *TombstonesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesRequest.ProtoReflect.Descriptor instead.
 func (*TombstonesRequest) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{54}
+	return file_api_tasks_proto_rawDescGZIP(), []int{56}
 }
 
 func (x *TombstonesRequest) GetAfter() uint64 {
@@ -4093,7 +4181,7 @@ type TombstonesResponse struct {
 
 func (x *TombstonesResponse) Reset() {
 	*x = TombstonesResponse{}
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4105,7 +4193,7 @@ func (x *TombstonesResponse) String() string {
 func (*TombstonesResponse) ProtoMessage() {}
 
 func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_tasks_proto_msgTypes[55]
+	mi := &file_api_tasks_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4118,7 +4206,7 @@ func (x *TombstonesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TombstonesResponse.ProtoReflect.Descriptor instead.
 func (*TombstonesResponse) Descriptor() ([]byte, []int) {
-	return file_api_tasks_proto_rawDescGZIP(), []int{55}
+	return file_api_tasks_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *TombstonesResponse) GetPrefixes() []string {
@@ -4506,7 +4594,11 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"%\n" +
 	"\x0fSetHashResponse\x12\x12\n" +
-	"\x04hash\x18\x01 \x01(\fR\x04hash\"@\n" +
+	"\x04hash\x18\x01 \x01(\fR\x04hash\"6\n" +
+	"\fEndedRequest\x12&\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x12.tess.v1.AttemptIDR\x04jobs\"7\n" +
+	"\rEndedResponse\x12&\n" +
+	"\x04jobs\x18\x01 \x03(\v2\x12.tess.v1.AttemptIDR\x04jobs\"@\n" +
 	"\x11TombstonesRequest\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x15\n" +
 	"\x06hold_s\x18\x02 \x01(\x01R\x05holdS\"D\n" +
@@ -4538,11 +4630,12 @@ const file_api_tasks_proto_rawDesc = "" +
 	"\vFindAliases\x12\x1b.tess.v1.FindAliasesRequest\x1a\x1c.tess.v1.FindAliasesResponse\x12K\n" +
 	"\fListDatasets\x12\x1c.tess.v1.ListDatasetsRequest\x1a\x1d.tess.v1.ListDatasetsResponse\x12H\n" +
 	"\vShowDataset\x12\x1b.tess.v1.ShowDatasetRequest\x1a\x1c.tess.v1.ShowDatasetResponse\x123\n" +
-	"\x04Open\x12\x14.tess.v1.OpenRequest\x1a\x15.tess.v1.OpenResponse2\x8e\x01\n" +
+	"\x04Open\x12\x14.tess.v1.OpenRequest\x1a\x15.tess.v1.OpenResponse2\xc6\x01\n" +
 	"\aCustody\x12<\n" +
 	"\aSetHash\x12\x17.tess.v1.SetHashRequest\x1a\x18.tess.v1.SetHashResponse\x12E\n" +
 	"\n" +
-	"Tombstones\x12\x1a.tess.v1.TombstonesRequest\x1a\x1b.tess.v1.TombstonesResponseB\x16Z\x14example.org/tess/apib\x06proto3"
+	"Tombstones\x12\x1a.tess.v1.TombstonesRequest\x1a\x1b.tess.v1.TombstonesResponse\x126\n" +
+	"\x05Ended\x12\x15.tess.v1.EndedRequest\x1a\x16.tess.v1.EndedResponseB\x16Z\x14example.org/tess/apib\x06proto3"
 
 var (
 	file_api_tasks_proto_rawDescOnce sync.Once
@@ -4556,7 +4649,7 @@ func file_api_tasks_proto_rawDescGZIP() []byte {
 	return file_api_tasks_proto_rawDescData
 }
 
-var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 64)
+var file_api_tasks_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_api_tasks_proto_goTypes = []any{
 	(*TaskSpec)(nil),             // 0: tess.v1.TaskSpec
 	(*Sweep)(nil),                // 1: tess.v1.Sweep
@@ -4612,140 +4705,146 @@ var file_api_tasks_proto_goTypes = []any{
 	(*OpenResponse)(nil),         // 51: tess.v1.OpenResponse
 	(*SetHashRequest)(nil),       // 52: tess.v1.SetHashRequest
 	(*SetHashResponse)(nil),      // 53: tess.v1.SetHashResponse
-	(*TombstonesRequest)(nil),    // 54: tess.v1.TombstonesRequest
-	(*TombstonesResponse)(nil),   // 55: tess.v1.TombstonesResponse
-	nil,                          // 56: tess.v1.JobSpec.LabelsEntry
-	nil,                          // 57: tess.v1.JobSpec.EnvEntry
-	nil,                          // 58: tess.v1.PlanResponse.WarmBytesEntry
-	nil,                          // 59: tess.v1.MergeRequest.EnvEntry
-	nil,                          // 60: tess.v1.JobsResponse.CapabilitiesEntry
-	nil,                          // 61: tess.v1.Job.LabelsEntry
-	nil,                          // 62: tess.v1.ShowDatasetResponse.WarmBytesEntry
-	nil,                          // 63: tess.v1.SetHashRequest.StampsEntry
-	(*Program)(nil),              // 64: tess.v1.Program
-	(*Needs)(nil),                // 65: tess.v1.Needs
-	(*Stored)(nil),               // 66: tess.v1.Stored
-	(*Manifest)(nil),             // 67: tess.v1.Manifest
-	(*Node)(nil),                 // 68: tess.v1.Node
-	(*Binding)(nil),              // 69: tess.v1.Binding
-	(*Directory)(nil),            // 70: tess.v1.Directory
-	(*AttemptID)(nil),            // 71: tess.v1.AttemptID
-	(Outcome)(0),                 // 72: tess.v1.Outcome
-	(*Usage)(nil),                // 73: tess.v1.Usage
-	(*File)(nil),                 // 74: tess.v1.File
-	(*Input)(nil),                // 75: tess.v1.Input
+	(*EndedRequest)(nil),         // 54: tess.v1.EndedRequest
+	(*EndedResponse)(nil),        // 55: tess.v1.EndedResponse
+	(*TombstonesRequest)(nil),    // 56: tess.v1.TombstonesRequest
+	(*TombstonesResponse)(nil),   // 57: tess.v1.TombstonesResponse
+	nil,                          // 58: tess.v1.JobSpec.LabelsEntry
+	nil,                          // 59: tess.v1.JobSpec.EnvEntry
+	nil,                          // 60: tess.v1.PlanResponse.WarmBytesEntry
+	nil,                          // 61: tess.v1.MergeRequest.EnvEntry
+	nil,                          // 62: tess.v1.JobsResponse.CapabilitiesEntry
+	nil,                          // 63: tess.v1.Job.LabelsEntry
+	nil,                          // 64: tess.v1.ShowDatasetResponse.WarmBytesEntry
+	nil,                          // 65: tess.v1.SetHashRequest.StampsEntry
+	(*Program)(nil),              // 66: tess.v1.Program
+	(*Needs)(nil),                // 67: tess.v1.Needs
+	(*Stored)(nil),               // 68: tess.v1.Stored
+	(*Manifest)(nil),             // 69: tess.v1.Manifest
+	(*Node)(nil),                 // 70: tess.v1.Node
+	(*Binding)(nil),              // 71: tess.v1.Binding
+	(*Directory)(nil),            // 72: tess.v1.Directory
+	(*AttemptID)(nil),            // 73: tess.v1.AttemptID
+	(Outcome)(0),                 // 74: tess.v1.Outcome
+	(*Usage)(nil),                // 75: tess.v1.Usage
+	(*File)(nil),                 // 76: tess.v1.File
+	(*Input)(nil),                // 77: tess.v1.Input
 }
 var file_api_tasks_proto_depIdxs = []int32{
-	64, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
-	65, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
+	66, // 0: tess.v1.TaskSpec.program:type_name -> tess.v1.Program
+	67, // 1: tess.v1.TaskSpec.needs:type_name -> tess.v1.Needs
 	2,  // 2: tess.v1.TaskSpec.jobs:type_name -> tess.v1.JobSpec
 	3,  // 3: tess.v1.TaskSpec.bundle:type_name -> tess.v1.Upload
 	1,  // 4: tess.v1.TaskSpec.each:type_name -> tess.v1.Sweep
 	3,  // 5: tess.v1.TaskSpec.image:type_name -> tess.v1.Upload
-	65, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
-	56, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
-	57, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
-	66, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
-	67, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
-	68, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
+	67, // 6: tess.v1.JobSpec.needs:type_name -> tess.v1.Needs
+	58, // 7: tess.v1.JobSpec.labels:type_name -> tess.v1.JobSpec.LabelsEntry
+	59, // 8: tess.v1.JobSpec.env:type_name -> tess.v1.JobSpec.EnvEntry
+	68, // 9: tess.v1.Upload.stored:type_name -> tess.v1.Stored
+	69, // 10: tess.v1.Upload.manifest:type_name -> tess.v1.Manifest
+	70, // 11: tess.v1.Reservation.stores:type_name -> tess.v1.Node
 	0,  // 12: tess.v1.SubmitRequest.spec:type_name -> tess.v1.TaskSpec
 	0,  // 13: tess.v1.RecallRequest.spec:type_name -> tess.v1.TaskSpec
 	13, // 14: tess.v1.RecallRequest.merge:type_name -> tess.v1.MergeRequest
 	0,  // 15: tess.v1.PlanRequest.spec:type_name -> tess.v1.TaskSpec
-	58, // 16: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
-	69, // 17: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
-	65, // 18: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
+	60, // 16: tess.v1.PlanResponse.warm_bytes:type_name -> tess.v1.PlanResponse.WarmBytesEntry
+	71, // 17: tess.v1.PlanResponse.first:type_name -> tess.v1.Binding
+	67, // 18: tess.v1.MergeRequest.needs:type_name -> tess.v1.Needs
 	3,  // 19: tess.v1.MergeRequest.bundle:type_name -> tess.v1.Upload
 	3,  // 20: tess.v1.MergeRequest.image:type_name -> tess.v1.Upload
-	59, // 21: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
-	69, // 22: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
-	70, // 23: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
+	61, // 21: tess.v1.MergeRequest.env:type_name -> tess.v1.MergeRequest.EnvEntry
+	71, // 22: tess.v1.RehearseResponse.binding:type_name -> tess.v1.Binding
+	72, // 23: tess.v1.RehearseResponse.directory:type_name -> tess.v1.Directory
 	17, // 24: tess.v1.ListTasksResponse.tasks:type_name -> tess.v1.TaskStatus
 	22, // 25: tess.v1.JobsResponse.jobs:type_name -> tess.v1.Job
-	68, // 26: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
-	60, // 27: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
+	70, // 26: tess.v1.JobsResponse.stores:type_name -> tess.v1.Node
+	62, // 27: tess.v1.JobsResponse.capabilities:type_name -> tess.v1.JobsResponse.CapabilitiesEntry
 	23, // 28: tess.v1.Job.attempts:type_name -> tess.v1.Attempt
-	61, // 29: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
+	63, // 29: tess.v1.Job.labels:type_name -> tess.v1.Job.LabelsEntry
 	28, // 30: tess.v1.Job.skipped:type_name -> tess.v1.Omission
-	71, // 31: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
-	72, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
-	73, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
-	66, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
+	73, // 31: tess.v1.Attempt.id:type_name -> tess.v1.AttemptID
+	74, // 32: tess.v1.Attempt.outcome:type_name -> tess.v1.Outcome
+	75, // 33: tess.v1.Attempt.usage:type_name -> tess.v1.Usage
+	68, // 34: tess.v1.Attempt.stored:type_name -> tess.v1.Stored
 	17, // 35: tess.v1.ShowResponse.status:type_name -> tess.v1.TaskStatus
 	0,  // 36: tess.v1.ShowResponse.spec:type_name -> tess.v1.TaskSpec
 	3,  // 37: tess.v1.ShowResponse.bundle:type_name -> tess.v1.Upload
-	68, // 38: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
+	70, // 38: tess.v1.ShowResponse.stores:type_name -> tess.v1.Node
 	26, // 39: tess.v1.ShowResponse.lineage:type_name -> tess.v1.Lineage
 	27, // 40: tess.v1.Lineage.code:type_name -> tess.v1.Code
 	28, // 41: tess.v1.Lineage.left_out:type_name -> tess.v1.Omission
-	65, // 42: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
+	67, // 42: tess.v1.ControlRequest.needs:type_name -> tess.v1.Needs
 	3,  // 43: tess.v1.ControlRequest.bundle:type_name -> tess.v1.Upload
 	35, // 44: tess.v1.UsageResponse.rows:type_name -> tess.v1.UsageRow
 	38, // 45: tess.v1.VisitsResponse.visits:type_name -> tess.v1.Visit
-	71, // 46: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
-	74, // 47: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
+	73, // 46: tess.v1.Visit.id:type_name -> tess.v1.AttemptID
+	76, // 47: tess.v1.AddDatasetRequest.files:type_name -> tess.v1.File
 	3,  // 48: tess.v1.AddDatasetRequest.upload:type_name -> tess.v1.Upload
-	74, // 49: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
+	76, // 49: tess.v1.ListArchiveResponse.files:type_name -> tess.v1.File
 	40, // 50: tess.v1.ListDatasetsResponse.datasets:type_name -> tess.v1.Dataset
 	40, // 51: tess.v1.ShowDatasetResponse.dataset:type_name -> tess.v1.Dataset
-	62, // 52: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
-	74, // 53: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
-	75, // 54: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
-	70, // 55: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
-	63, // 56: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
-	4,  // 57: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
-	6,  // 58: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
-	8,  // 59: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
-	9,  // 60: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
-	11, // 61: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
-	13, // 62: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
-	16, // 63: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
-	18, // 64: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
-	20, // 65: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
-	14, // 66: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
-	24, // 67: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
-	29, // 68: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
-	31, // 69: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
-	33, // 70: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
-	36, // 71: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
-	39, // 72: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
-	41, // 73: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
-	44, // 74: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
-	42, // 75: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
-	46, // 76: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
-	48, // 77: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
-	50, // 78: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
-	52, // 79: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
-	54, // 80: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
-	5,  // 81: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
-	7,  // 82: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
-	10, // 83: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
-	10, // 84: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
-	12, // 85: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
-	10, // 86: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
-	17, // 87: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
-	19, // 88: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
-	21, // 89: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
-	15, // 90: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
-	25, // 91: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
-	30, // 92: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
-	32, // 93: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
-	34, // 94: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
-	37, // 95: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
-	40, // 96: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
-	40, // 97: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
-	45, // 98: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
-	43, // 99: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
-	47, // 100: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
-	49, // 101: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
-	51, // 102: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
-	53, // 103: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
-	55, // 104: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
-	81, // [81:105] is the sub-list for method output_type
-	57, // [57:81] is the sub-list for method input_type
-	57, // [57:57] is the sub-list for extension type_name
-	57, // [57:57] is the sub-list for extension extendee
-	0,  // [0:57] is the sub-list for field type_name
+	64, // 52: tess.v1.ShowDatasetResponse.warm_bytes:type_name -> tess.v1.ShowDatasetResponse.WarmBytesEntry
+	76, // 53: tess.v1.ShowDatasetResponse.files:type_name -> tess.v1.File
+	77, // 54: tess.v1.OpenResponse.input:type_name -> tess.v1.Input
+	72, // 55: tess.v1.OpenResponse.directory:type_name -> tess.v1.Directory
+	65, // 56: tess.v1.SetHashRequest.stamps:type_name -> tess.v1.SetHashRequest.StampsEntry
+	73, // 57: tess.v1.EndedRequest.jobs:type_name -> tess.v1.AttemptID
+	73, // 58: tess.v1.EndedResponse.jobs:type_name -> tess.v1.AttemptID
+	4,  // 59: tess.v1.Tasks.Reserve:input_type -> tess.v1.ReserveRequest
+	6,  // 60: tess.v1.Tasks.Unreserve:input_type -> tess.v1.UnreserveRequest
+	8,  // 61: tess.v1.Tasks.Submit:input_type -> tess.v1.SubmitRequest
+	9,  // 62: tess.v1.Tasks.Recall:input_type -> tess.v1.RecallRequest
+	11, // 63: tess.v1.Tasks.Plan:input_type -> tess.v1.PlanRequest
+	13, // 64: tess.v1.Tasks.Merge:input_type -> tess.v1.MergeRequest
+	16, // 65: tess.v1.Tasks.Status:input_type -> tess.v1.StatusRequest
+	18, // 66: tess.v1.Tasks.ListTasks:input_type -> tess.v1.ListTasksRequest
+	20, // 67: tess.v1.Tasks.Jobs:input_type -> tess.v1.JobsRequest
+	14, // 68: tess.v1.Tasks.Rehearse:input_type -> tess.v1.RehearseRequest
+	24, // 69: tess.v1.Tasks.Show:input_type -> tess.v1.ShowRequest
+	29, // 70: tess.v1.Tasks.Why:input_type -> tess.v1.WhyRequest
+	31, // 71: tess.v1.Tasks.Control:input_type -> tess.v1.ControlRequest
+	33, // 72: tess.v1.Accounts.Usage:input_type -> tess.v1.UsageRequest
+	36, // 73: tess.v1.Accounts.Visits:input_type -> tess.v1.VisitsRequest
+	39, // 74: tess.v1.Datasets.AddDataset:input_type -> tess.v1.AddDatasetRequest
+	41, // 75: tess.v1.Datasets.RemoveDataset:input_type -> tess.v1.RemoveDatasetRequest
+	44, // 76: tess.v1.Datasets.ListArchive:input_type -> tess.v1.ListArchiveRequest
+	42, // 77: tess.v1.Datasets.FindAliases:input_type -> tess.v1.FindAliasesRequest
+	46, // 78: tess.v1.Datasets.ListDatasets:input_type -> tess.v1.ListDatasetsRequest
+	48, // 79: tess.v1.Datasets.ShowDataset:input_type -> tess.v1.ShowDatasetRequest
+	50, // 80: tess.v1.Datasets.Open:input_type -> tess.v1.OpenRequest
+	52, // 81: tess.v1.Custody.SetHash:input_type -> tess.v1.SetHashRequest
+	56, // 82: tess.v1.Custody.Tombstones:input_type -> tess.v1.TombstonesRequest
+	54, // 83: tess.v1.Custody.Ended:input_type -> tess.v1.EndedRequest
+	5,  // 84: tess.v1.Tasks.Reserve:output_type -> tess.v1.Reservation
+	7,  // 85: tess.v1.Tasks.Unreserve:output_type -> tess.v1.UnreserveResponse
+	10, // 86: tess.v1.Tasks.Submit:output_type -> tess.v1.SubmitResponse
+	10, // 87: tess.v1.Tasks.Recall:output_type -> tess.v1.SubmitResponse
+	12, // 88: tess.v1.Tasks.Plan:output_type -> tess.v1.PlanResponse
+	10, // 89: tess.v1.Tasks.Merge:output_type -> tess.v1.SubmitResponse
+	17, // 90: tess.v1.Tasks.Status:output_type -> tess.v1.TaskStatus
+	19, // 91: tess.v1.Tasks.ListTasks:output_type -> tess.v1.ListTasksResponse
+	21, // 92: tess.v1.Tasks.Jobs:output_type -> tess.v1.JobsResponse
+	15, // 93: tess.v1.Tasks.Rehearse:output_type -> tess.v1.RehearseResponse
+	25, // 94: tess.v1.Tasks.Show:output_type -> tess.v1.ShowResponse
+	30, // 95: tess.v1.Tasks.Why:output_type -> tess.v1.WhyResponse
+	32, // 96: tess.v1.Tasks.Control:output_type -> tess.v1.ControlResponse
+	34, // 97: tess.v1.Accounts.Usage:output_type -> tess.v1.UsageResponse
+	37, // 98: tess.v1.Accounts.Visits:output_type -> tess.v1.VisitsResponse
+	40, // 99: tess.v1.Datasets.AddDataset:output_type -> tess.v1.Dataset
+	40, // 100: tess.v1.Datasets.RemoveDataset:output_type -> tess.v1.Dataset
+	45, // 101: tess.v1.Datasets.ListArchive:output_type -> tess.v1.ListArchiveResponse
+	43, // 102: tess.v1.Datasets.FindAliases:output_type -> tess.v1.FindAliasesResponse
+	47, // 103: tess.v1.Datasets.ListDatasets:output_type -> tess.v1.ListDatasetsResponse
+	49, // 104: tess.v1.Datasets.ShowDataset:output_type -> tess.v1.ShowDatasetResponse
+	51, // 105: tess.v1.Datasets.Open:output_type -> tess.v1.OpenResponse
+	53, // 106: tess.v1.Custody.SetHash:output_type -> tess.v1.SetHashResponse
+	57, // 107: tess.v1.Custody.Tombstones:output_type -> tess.v1.TombstonesResponse
+	55, // 108: tess.v1.Custody.Ended:output_type -> tess.v1.EndedResponse
+	84, // [84:109] is the sub-list for method output_type
+	59, // [59:84] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_api_tasks_proto_init() }
@@ -4767,7 +4866,7 @@ func file_api_tasks_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_tasks_proto_rawDesc), len(file_api_tasks_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   64,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   4,
 		},

@@ -35,7 +35,7 @@ func guards(t *testing.T) map[string]guard {
 		"Overview": central("user admin matchmaker"), "Tasks": central("user admin"), "Datasets": central("user admin"), "Software": central("user admin"),
 		"Accounts": central("user admin site"), "Custody.SetHash": central("origin"), "Replicas": central("origin"), "Custody.Tombstones": central("store"),
 		"Live": central("user admin"), "Demand": central("site"), "Quorum": central("admin"), "Copies": central("user admin"),
-		"Dispatch": central("relay"), "Warmth": central("cache"),
+		"Dispatch": central("relay"), "Warmth": central("cache"), "Custody.Ended": central("store cache"),
 		"Relay": {"r0-relay-0", auth.Relay, "pilot"}, "Archive": {"origin-0", auth.Data, "matchmaker"},
 	}
 	all := map[string]guard{

@@ -108,6 +108,7 @@ func (svc *Service) Mount(handle func(pattern string, h http.Handler, roles ...a
 	_, custody := api.NewCustodyHandler(svc, options)
 	handle(api.CustodySetHashProcedure, custody, api.Role_ROLE_ORIGIN)
 	handle(api.CustodyTombstonesProcedure, custody, api.Role_ROLE_STORE)
+	handle(api.CustodyEndedProcedure, custody, api.Role_ROLE_STORE, api.Role_ROLE_CACHE)
 }
 
 func (svc *Service) wordErrors(next connect.UnaryFunc) connect.UnaryFunc {

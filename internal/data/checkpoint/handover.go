@@ -63,12 +63,26 @@ func (s *service) report(status *api.NodeStatus) {
 
 // handOver runs until ctx ends.
 func (s *service) handOver(ctx context.Context, toPeers, toStores *liveness.Client) {
+	var asked time.Time // which jobs have ended
+	drained := false
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-time.After(s.node.Directory().Lease() / turnsPerLease):
 		}
+		draining := s.draining()
+		if drained && !draining { // those that took its saves may now leave in their turn
+			s.saveDir.takeBack()
+			s.parts.takeBack()
+		}
+		if draining && !drained || time.Since(asked) >= s.node.Directory().Lease() && s.burdened() {
+			if err := s.dropEnded(ctx); err != nil && ctx.Err() == nil {
+				s.node.Log.Warn("cannot learn which jobs have ended", "error", err)
+			}
+			asked = time.Now()
+		}
+		drained = draining
 		var refusal *error
 		for _, sh := range s.shelves() {
 			err := forEach(s.due(sh), func(v saved) error { return s.hand(ctx, toPeers, toStores, sh, v) })
@@ -79,6 +93,12 @@ func (s *service) handOver(ctx context.Context, toPeers, toStores *liveness.Clie
 		}
 		s.refusal.Store(refusal)
 	}
+}
+
+// burdened reports whether the progress of jobs that have ended may be in the way.
+func (s *service) burdened() bool {
+	saves, parts := s.saveDir.crowded.Swap(false), s.parts.crowded.Swap(false)
+	return saves || parts || s.refusal.Load() != nil
 }
 
 func (s *service) draining() bool { return s.node.Directory().Node(s.node.Name).GetDraining() }
@@ -99,6 +119,9 @@ func (s *service) hand(ctx context.Context, toPeers, toStores *liveness.Client, 
 func (s *service) due(sh shelf) []saved {
 	if s.draining() {
 		return sh.unhandedSaves()
+	}
+	if s.role == api.Role_ROLE_STORE { // two that were full would each count on the other
+		return nil
 	}
 	return sh.inTheWay(time.Now().Add(-sh.keptLeases * s.node.Directory().Lease()))
 }
@@ -251,5 +274,22 @@ func (v *saveDir) markHanded(handed saved) {
 		if s.Version == handed.Version && s.in == &v.last {
 			s.moveTo(&v.handed)
 		}
+	}
+}
+
+// takeBack counts no save as handed over any more.
+func (v *saveDir) takeBack() {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	for v.last.Len() > 0 {
+		v.last.Front().Value.(*saved).moveTo(&v.handed)
+	}
+	var all []*saved
+	for e := v.handed.Front(); e != nil; e = e.Next() {
+		all = append(all, e.Value.(*saved))
+	}
+	slices.SortFunc(all, func(a, b *saved) int { return a.at.Compare(b.at) })
+	for _, s := range all {
+		s.moveTo(&v.last)
 	}
 }

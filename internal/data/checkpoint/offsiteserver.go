@@ -31,7 +31,7 @@ func (space Space) Reserve(int64) error {
 func (Space) Release(int64) {}
 
 // OffsiteServer keeps, in a store's process, the copies that caches send out of their regions, and apart from
-// those the saves and parts that no cache keeps. It is not told of every job's end, so the oldest give way.
+// those the saves and parts that no cache keeps. Of the copies, the oldest give way.
 type OffsiteServer struct {
 	*service
 	copies *saveDir

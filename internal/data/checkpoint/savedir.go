@@ -10,6 +10,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"example.org/tess/internal/data/parcel"
@@ -58,8 +59,9 @@ type saveDir struct {
 	dir   string
 	limit int64
 	room  Room
-	// handsOver keeps a job's last save from giving way before the stores have it.
-	handsOver bool
+	// keepsLast keeps a job's last save from giving way before it has been handed over.
+	keepsLast bool
+	crowded   atomic.Bool // a save has been refused for want of room
 
 	mu      sync.Mutex
 	jobs    map[job][]*saved // in attempt order
@@ -120,7 +122,7 @@ func (v *saveDir) path(j job, version Version) string {
 	return filepath.Join(v.dir, name)
 }
 
-// put keeps a save. Other jobs' last saves give way to it only if the stores have them or, without handsOver, if they are from before stale.
+// put keeps a save. Other jobs' last saves give way to it only if the stores have them or, without keepsLast, if they are from before stale.
 func (v *saveDir) put(j job, version Version, m *parcel.Manifest, r io.Reader, stale time.Time) error {
 	// A save arrives beside the one that it replaces, so new jobs must leave room for that.
 	var margin int64
@@ -176,19 +178,21 @@ func (v *saveDir) reserve(j job, size, margin int64, stale time.Time) error {
 		}
 	}
 	giveWay(&v.handed, func(*saved) bool { return true })
-	giveWay(&v.last, func(s *saved) bool { return !v.handsOver && !s.at.After(stale) })
+	giveWay(&v.last, func(s *saved) bool { return !v.keepsLast && !s.at.After(stale) })
 	fits := !full()
 	if fits {
 		v.used += size
-	} else if v.handsOver {
+	} else if v.keepsLast {
 		v.wanted = min(max(v.wanted+size, v.used+size+margin-v.limit), v.limit)
 	}
 	v.mu.Unlock()
 	if !fits {
+		v.crowded.Store(true)
 		return errFull
 	}
 	err := v.room.Reserve(size)
 	if err != nil {
+		v.crowded.Store(true)
 		v.mu.Lock()
 		v.used -= size
 		v.mu.Unlock()

@@ -25,7 +25,7 @@ import (
 const (
 	// A checkpoint that is neither replaced nor discarded outlasts the longest wait and the longest hold by this many leases: a day by default.
 	lifeInLeases = 1440
-	// For this many it does not give way to another job's. After that its job may well have been cancelled, or have moved.
+	// For this many a cache does not hand it to the stores to make room. After that its job may well be held, or have moved.
 	keptLeases = 60
 
 	jobRoute     = routePrefix + "{task}/{job}"
@@ -79,6 +79,7 @@ func (s *service) open() (err error) {
 	for _, v := range s.saveDirs() {
 		err = errors.Join(err, v.scan())
 	}
+	s.saveDir.keepsLast, s.parts.keepsLast = true, true
 	return err
 }
 
@@ -119,7 +120,7 @@ func NewServer(n *node.Node, dir string, limit int64, room Room) (*Server, error
 		return nil, fmt.Errorf("open checkpoints: %w", err)
 	}
 	s.uploader = &uploader{node: n, saveDir: s.saveDir, earned: map[job]float64{}}
-	s.offsite, s.saveDir.handsOver, s.parts.handsOver = s.uploader.note, true, true
+	s.offsite = s.uploader.note
 	return s, nil
 }
 

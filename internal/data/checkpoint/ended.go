@@ -1,0 +1,46 @@
+package checkpoint
+
+import (
+	"context"
+	"maps"
+	"math"
+	"slices"
+
+	"example.org/tess/api"
+	"example.org/tess/internal/platform/dial"
+	"example.org/tess/internal/platform/liveness"
+)
+
+// Only a job that commits discards its progress. When that of others may be in the way, a server asks the leader which have ended.
+
+// askedAtOnce bounds the jobs in one question.
+const askedAtOnce = 10_000
+
+// dropEnded frees the saves and parts of the jobs that will never run again.
+func (s *service) dropEnded(ctx context.Context) error {
+	custody := api.NewCustodyClient(s.node.Control, dial.MatchmakerURL)
+	for _, sh := range s.shelves() {
+		for jobs := range slices.Chunk(sh.heldJobs(), askedAtOnce) {
+			req := &api.EndedRequest{}
+			for _, j := range jobs {
+				req.Jobs = append(req.Jobs, &api.AttemptID{Task: j.task, Job: j.job, Piece: j.piece})
+			}
+			call, cancel := context.WithTimeout(ctx, liveness.Patience(s.node.Directory().Lease()))
+			resp, err := custody.Ended(call, req)
+			cancel()
+			if err != nil {
+				return err
+			}
+			for _, id := range resp.GetJobs() {
+				sh.discard(job{id.GetTask(), id.GetJob(), id.GetPiece()}, math.MaxUint32)
+			}
+		}
+	}
+	return nil
+}
+
+func (v *saveDir) heldJobs() []job {
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	return slices.Collect(maps.Keys(v.jobs))
+}
