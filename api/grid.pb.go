@@ -1258,11 +1258,13 @@ type NodeStatus struct {
 	SingleCopies         uint64                 `protobuf:"varint,4,opt,name=single_copies,json=singleCopies,proto3" json:"single_copies,omitempty"` // objects for which a store knows of no second copy
 	Problems             []string               `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`                              // for `tess grid --check`
 	CertificateExpiresMs int64                  `protobuf:"varint,6,opt,name=certificate_expires_ms,json=certificateExpiresMs,proto3" json:"certificate_expires_ms,omitempty"`
-	KeyId                uint32                 `protobuf:"varint,7,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`                          // the newest key it holds
-	Vocabulary           uint32                 `protobuf:"varint,8,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"`                             // of a matchmaker: rises with each release that adds commands to the log
-	Version              string                 `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`                                   // as `tess version` prints it
-	Holdings             string                 `protobuf:"bytes,40,opt,name=holdings,proto3" json:"holdings,omitempty"`                                 // of a store: changes whenever it may have lost a copy
-	UnhandedSaves        uint64                 `protobuf:"varint,50,opt,name=unhanded_saves,json=unhandedSaves,proto3" json:"unhanded_saves,omitempty"` // jobs' last saves and parts that it has not handed to another store, as it must before it is retired
+	KeyId                uint32                 `protobuf:"varint,7,opt,name=key_id,json=keyId,proto3" json:"key_id,omitempty"`                                                                                               // the newest key it holds
+	Vocabulary           uint32                 `protobuf:"varint,8,opt,name=vocabulary,proto3" json:"vocabulary,omitempty"`                                                                                                  // of a matchmaker: rises with each release that adds commands to the log
+	Version              string                 `protobuf:"bytes,30,opt,name=version,proto3" json:"version,omitempty"`                                                                                                        // as `tess version` prints it
+	Holdings             string                 `protobuf:"bytes,40,opt,name=holdings,proto3" json:"holdings,omitempty"`                                                                                                      // of a store: changes whenever it may have lost a copy
+	UnhandedSaves        uint64                 `protobuf:"varint,50,opt,name=unhanded_saves,json=unhandedSaves,proto3" json:"unhanded_saves,omitempty"`                                                                      // jobs' last saves and parts that it has not handed to another store, as it must before it is retired
+	SavesIncarnation     string                 `protobuf:"bytes,51,opt,name=saves_incarnation,json=savesIncarnation,proto3" json:"saves_incarnation,omitempty"`                                                              // of a cache or store: new at each start
+	SavesRestOn          map[string]string      `protobuf:"bytes,52,rep,name=saves_rest_on,json=savesRestOn,proto3" json:"saves_rest_on,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"` // the peers that may have the second copies of its saves and parts, with the saves_incarnation that it knows of each
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
@@ -1372,6 +1374,20 @@ func (x *NodeStatus) GetUnhandedSaves() uint64 {
 		return x.UnhandedSaves
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetSavesIncarnation() string {
+	if x != nil {
+		return x.SavesIncarnation
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetSavesRestOn() map[string]string {
+	if x != nil {
+		return x.SavesRestOn
+	}
+	return nil
 }
 
 type WatchRequest struct {
@@ -2618,7 +2634,7 @@ const file_api_grid_proto_rawDesc = "" +
 	"\vprivate_key\x18\x03 \x01(\fR\n" +
 	"privateKey\x12$\n" +
 	"\x05grant\x18\x04 \x01(\v2\x0e.tess.v1.GrantR\x05grant\x12\x1a\n" +
-	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xe9\x02\n" +
+	"\bchecksum\x18\x05 \x01(\aR\bchecksum\"\xa0\x04\n" +
 	"\n" +
 	"NodeStatus\x12\x1d\n" +
 	"\n" +
@@ -2635,7 +2651,12 @@ const file_api_grid_proto_rawDesc = "" +
 	"vocabulary\x12\x18\n" +
 	"\aversion\x18\x1e \x01(\tR\aversion\x12\x1a\n" +
 	"\bholdings\x18( \x01(\tR\bholdings\x12%\n" +
-	"\x0eunhanded_saves\x182 \x01(\x04R\runhandedSaves\"h\n" +
+	"\x0eunhanded_saves\x182 \x01(\x04R\runhandedSaves\x12+\n" +
+	"\x11saves_incarnation\x183 \x01(\tR\x10savesIncarnation\x12H\n" +
+	"\rsaves_rest_on\x184 \x03(\v2$.tess.v1.NodeStatus.SavesRestOnEntryR\vsavesRestOn\x1a>\n" +
+	"\x10SavesRestOnEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"h\n" +
 	"\fWatchRequest\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12+\n" +
 	"\x06status\x18\x02 \x01(\v2\x13.tess.v1.NodeStatusR\x06status\x12\x15\n" +
@@ -2741,7 +2762,7 @@ func file_api_grid_proto_rawDescGZIP() []byte {
 }
 
 var file_api_grid_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_api_grid_proto_msgTypes = make([]protoimpl.MessageInfo, 39)
 var file_api_grid_proto_goTypes = []any{
 	(SetNodeStateRequest_State)(0), // 0: tess.v1.SetNodeStateRequest.State
 	(*Directory)(nil),              // 1: tess.v1.Directory
@@ -2782,67 +2803,69 @@ var file_api_grid_proto_goTypes = []any{
 	(*SetNodeStateResponse)(nil),   // 36: tess.v1.SetNodeStateResponse
 	(*RotateKeyRequest)(nil),       // 37: tess.v1.RotateKeyRequest
 	(*RotateKeyResponse)(nil),      // 38: tess.v1.RotateKeyResponse
-	(Role)(0),                      // 39: tess.v1.Role
-	(*Claims)(nil),                 // 40: tess.v1.Claims
+	nil,                            // 39: tess.v1.NodeStatus.SavesRestOnEntry
+	(Role)(0),                      // 40: tess.v1.Role
+	(*Claims)(nil),                 // 41: tess.v1.Claims
 }
 var file_api_grid_proto_depIdxs = []int32{
 	2,  // 0: tess.v1.Directory.nodes:type_name -> tess.v1.Node
 	3,  // 1: tess.v1.Directory.layout:type_name -> tess.v1.Layout
-	39, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
+	40, // 2: tess.v1.Node.role:type_name -> tess.v1.Role
 	4,  // 3: tess.v1.Layout.regions:type_name -> tess.v1.Region
 	5,  // 4: tess.v1.Layout.sites:type_name -> tess.v1.Site
 	6,  // 5: tess.v1.Layout.origins:type_name -> tess.v1.OriginLimit
 	7,  // 6: tess.v1.Layout.groups:type_name -> tess.v1.Group
 	8,  // 7: tess.v1.Layout.settings:type_name -> tess.v1.Settings
 	9,  // 8: tess.v1.Layout.login:type_name -> tess.v1.Provider
-	39, // 9: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
+	40, // 9: tess.v1.JoinRequest.role:type_name -> tess.v1.Role
 	1,  // 10: tess.v1.JoinRequest.denials:type_name -> tess.v1.Directory
-	39, // 11: tess.v1.Grant.role:type_name -> tess.v1.Role
+	40, // 11: tess.v1.Grant.role:type_name -> tess.v1.Role
 	13, // 12: tess.v1.Grant.keys:type_name -> tess.v1.Key
 	1,  // 13: tess.v1.Grant.directory:type_name -> tess.v1.Directory
 	15, // 14: tess.v1.Identity.grant:type_name -> tess.v1.Grant
-	17, // 15: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
-	1,  // 16: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
-	1,  // 17: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
-	3,  // 18: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
-	39, // 19: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
-	29, // 20: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
-	30, // 21: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
-	40, // 22: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
-	0,  // 23: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
-	14, // 24: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
-	18, // 25: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
-	20, // 26: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
-	22, // 27: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
-	23, // 28: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
-	25, // 29: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
-	27, // 30: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
-	30, // 31: tess.v1.Admin.Link:input_type -> tess.v1.Person
-	31, // 32: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
-	33, // 33: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
-	35, // 34: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
-	37, // 35: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
-	10, // 36: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
-	11, // 37: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
-	15, // 38: tess.v1.Grid.Join:output_type -> tess.v1.Grant
-	19, // 39: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
-	21, // 40: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
-	1,  // 41: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
-	24, // 42: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
-	26, // 43: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
-	28, // 44: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
-	30, // 45: tess.v1.Admin.Link:output_type -> tess.v1.Person
-	32, // 46: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
-	34, // 47: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
-	36, // 48: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
-	38, // 49: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
-	9,  // 50: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
-	26, // 51: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
-	38, // [38:52] is the sub-list for method output_type
-	24, // [24:38] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	39, // 15: tess.v1.NodeStatus.saves_rest_on:type_name -> tess.v1.NodeStatus.SavesRestOnEntry
+	17, // 16: tess.v1.WatchRequest.status:type_name -> tess.v1.NodeStatus
+	1,  // 17: tess.v1.WatchResponse.directory:type_name -> tess.v1.Directory
+	1,  // 18: tess.v1.EnterResponse.directory:type_name -> tess.v1.Directory
+	3,  // 19: tess.v1.ApplyRequest.layout:type_name -> tess.v1.Layout
+	40, // 20: tess.v1.IssueTokenRequest.role:type_name -> tess.v1.Role
+	29, // 21: tess.v1.ListTokensResponse.tokens:type_name -> tess.v1.IssuedToken
+	30, // 22: tess.v1.ListTokensResponse.people:type_name -> tess.v1.Person
+	41, // 23: tess.v1.IssuedToken.claims:type_name -> tess.v1.Claims
+	0,  // 24: tess.v1.SetNodeStateRequest.state:type_name -> tess.v1.SetNodeStateRequest.State
+	14, // 25: tess.v1.Grid.Join:input_type -> tess.v1.JoinRequest
+	18, // 26: tess.v1.Grid.Watch:input_type -> tess.v1.WatchRequest
+	20, // 27: tess.v1.Grid.Enter:input_type -> tess.v1.EnterRequest
+	22, // 28: tess.v1.Admin.GetDirectory:input_type -> tess.v1.GetDirectoryRequest
+	23, // 29: tess.v1.Admin.Apply:input_type -> tess.v1.ApplyRequest
+	25, // 30: tess.v1.Admin.IssueToken:input_type -> tess.v1.IssueTokenRequest
+	27, // 31: tess.v1.Admin.ListTokens:input_type -> tess.v1.ListTokensRequest
+	30, // 32: tess.v1.Admin.Link:input_type -> tess.v1.Person
+	31, // 33: tess.v1.Admin.DrainSite:input_type -> tess.v1.DrainSiteRequest
+	33, // 34: tess.v1.Admin.Revoke:input_type -> tess.v1.RevokeRequest
+	35, // 35: tess.v1.Admin.SetNodeState:input_type -> tess.v1.SetNodeStateRequest
+	37, // 36: tess.v1.Admin.RotateKey:input_type -> tess.v1.RotateKeyRequest
+	10, // 37: tess.v1.Login.GetProvider:input_type -> tess.v1.GetProviderRequest
+	11, // 38: tess.v1.Login.Exchange:input_type -> tess.v1.ExchangeRequest
+	15, // 39: tess.v1.Grid.Join:output_type -> tess.v1.Grant
+	19, // 40: tess.v1.Grid.Watch:output_type -> tess.v1.WatchResponse
+	21, // 41: tess.v1.Grid.Enter:output_type -> tess.v1.EnterResponse
+	1,  // 42: tess.v1.Admin.GetDirectory:output_type -> tess.v1.Directory
+	24, // 43: tess.v1.Admin.Apply:output_type -> tess.v1.ApplyResponse
+	26, // 44: tess.v1.Admin.IssueToken:output_type -> tess.v1.IssueTokenResponse
+	28, // 45: tess.v1.Admin.ListTokens:output_type -> tess.v1.ListTokensResponse
+	30, // 46: tess.v1.Admin.Link:output_type -> tess.v1.Person
+	32, // 47: tess.v1.Admin.DrainSite:output_type -> tess.v1.DrainSiteResponse
+	34, // 48: tess.v1.Admin.Revoke:output_type -> tess.v1.RevokeResponse
+	36, // 49: tess.v1.Admin.SetNodeState:output_type -> tess.v1.SetNodeStateResponse
+	38, // 50: tess.v1.Admin.RotateKey:output_type -> tess.v1.RotateKeyResponse
+	9,  // 51: tess.v1.Login.GetProvider:output_type -> tess.v1.Provider
+	26, // 52: tess.v1.Login.Exchange:output_type -> tess.v1.IssueTokenResponse
+	39, // [39:53] is the sub-list for method output_type
+	25, // [25:39] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_grid_proto_init() }
@@ -2862,7 +2885,7 @@ func file_api_grid_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_grid_proto_rawDesc), len(file_api_grid_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   38,
+			NumMessages:   39,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

@@ -90,6 +90,7 @@ func findProblems(state *api.GridState, found evidence, now time.Time) (problems
 			add(checkServer, "%s is draining, and still leads", name)
 		}
 		problems = append(problems, reported(n.Node, status)...)
+		problems = append(problems, savesInDoubt(state, n)...)
 		// Objects never move, so a store that has filled up stays so. With no room at all, its index is at risk.
 		if n.Node.Role == api.Role_ROLE_STORE && nearlyFull(status) && (status.GetFreeBytes() == 0 || !roomElsewhere(state)) {
 			add(checkStoreSpace, "%s is nearly full: %s is left", name, units.Size(status.GetFreeBytes()).Human())

@@ -8,7 +8,6 @@ import (
 	"io/fs"
 	"net/http"
 	"slices"
-	"strings"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,17 +46,16 @@ func (sh shelf) handedPath(v saved) string {
 
 // report lets the leader hold up the retirement or replacement of a server while progress could be lost with it.
 func (s *service) report(status *api.NodeStatus) {
+	status.SavesIncarnation = s.incarnation
 	select {
 	case <-s.opened:
 		status.UnhandedSaves = uint64(s.saveDir.unhanded() + s.parts.unhanded())
+		s.reportDoubts(status)
 	default:
 		status.UnhandedSaves = 1 // it has yet to look
 	}
 	if err := s.refusal.Load(); err != nil && s.draining() {
-		status.Problems = append(status.Problems, "it cannot hand over the progress of "+strings.ReplaceAll((*err).Error(), "\n", "; "))
-	}
-	if s.repairing.Load() {
-		status.Problems = append(status.Problems, "it is seeing to the second copies of its saves and finished pieces")
+		status.Problems = append(status.Problems, "it cannot hand over the progress of "+oneLine(*err))
 	}
 }
 
@@ -98,7 +96,7 @@ func (s *service) handOver(ctx context.Context, toPeers, toStores *liveness.Clie
 // burdened reports whether the progress of jobs that have ended may be in the way.
 func (s *service) burdened() bool {
 	saves, parts := s.saveDir.crowded.Swap(false), s.parts.crowded.Swap(false)
-	return saves || parts || s.refusal.Load() != nil
+	return saves || parts || s.refusal.Load() != nil || s.doubts.Load().unmended
 }
 
 func (s *service) draining() bool { return s.node.Directory().Node(s.node.Name).GetDraining() }
@@ -113,7 +111,15 @@ func (s *service) hand(ctx context.Context, toPeers, toStores *liveness.Client, 
 		sh.markHanded(v)
 		return nil
 	}
-	return fmt.Errorf("job %d.%d: %w", v.task, v.job.job, err)
+	return v.blame(err)
+}
+
+// blame adds the job's name to an error, if there is one.
+func (j job) blame(err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("job %d.%d: %w", j.task, j.job, err)
 }
 
 func (s *service) due(sh shelf) []saved {

@@ -2,7 +2,6 @@ package checkpoint
 
 import (
 	"context"
-	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -33,9 +32,8 @@ type incarnation struct {
 }
 
 func (s *service) serveIncarnation() {
-	id := rand.Text()
 	s.node.Handle("GET "+incarnationPath, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-		_ = json.NewEncoder(w).Encode(incarnation{id, time.Since(s.began)}) // fails only if the caller has gone
+		_ = json.NewEncoder(w).Encode(incarnation{s.incarnation, time.Since(s.began)}) // fails only if the caller has gone
 	}), auth.Data, s.role)
 }
 
@@ -90,7 +88,8 @@ func (m silences) note(seen map[string]incarnation, now time.Time, limit time.Du
 func (s *service) repair(ctx context.Context, toPeers, toStores *liveness.Client) {
 	var known map[string]incarnation
 	doubted, retry := s.began, time.Time{} // what came before doubted may have no other copy
-	silent := silences{}
+	silent, relied := silences{}, reliance{}
+	var failure error
 	for {
 		peers := s.peers()
 		seen, now := s.incarnations(ctx, toPeers, peers), time.Now()
@@ -109,12 +108,16 @@ func (s *service) repair(ctx context.Context, toPeers, toStores *liveness.Client
 		}
 		known = seen
 		peers = slices.DeleteFunc(peers, func(n *api.Node) bool { return seen[n.GetName()].ID == "" })
+		relied.note(seen, now.Add(liveness.Patience(s.node.Directory().Lease())))
+		s.doubts.Store(newDoubts(relied, seen, doubted, failure))
 		if !doubted.IsZero() && len(peers) > 0 && now.After(retry) {
-			if err := s.copyAgain(ctx, toPeers, toStores, peers, doubted); err == nil {
+			if failure = s.copyAgain(ctx, toPeers, toStores, peers, doubted); failure == nil {
 				doubted = time.Time{}
+				maps.DeleteFunc(relied, func(name string, _ reliedOn) bool { since, is := silent[name]; return is && since.IsZero() })
 			} else if retry = time.Now().Add(s.node.Directory().Lease()); ctx.Err() == nil {
-				s.node.Log.Warn("a job's progress has no second copy", "error", err)
+				s.node.Log.Warn("a job's progress has no second copy", "error", failure)
 			}
+			s.doubts.Store(newDoubts(relied, seen, doubted, failure))
 		}
 		select {
 		case <-ctx.Done():
@@ -126,16 +129,14 @@ func (s *service) repair(ctx context.Context, toPeers, toStores *liveness.Client
 
 // copyAgain has a peer hold each save and part from before a time, or the stores if no peer takes it.
 func (s *service) copyAgain(ctx context.Context, toPeers, toStores *liveness.Client, peers []*api.Node, before time.Time) (err error) {
-	defer s.repairing.Store(false)
 	for _, sh := range s.shelves() {
 		doubted := slices.DeleteFunc(sh.unhandedSaves(), func(v saved) bool { return v.at.After(before) })
-		s.repairing.Store(len(doubted) > 0)
 		err = errors.Join(err, forEach(doubted, func(v saved) error {
 			err := s.copyTo(ctx, toPeers, peers, 1, sh, v)
 			if err != nil && s.role == api.Role_ROLE_CACHE {
-				return s.handToStores(ctx, toStores, sh, v)
+				err = s.handToStores(ctx, toStores, sh, v)
 			}
-			return err
+			return v.blame(err)
 		}))
 	}
 	return err

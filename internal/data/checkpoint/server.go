@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -36,21 +37,22 @@ const (
 
 // service is what caches and stores share: jobs may save to either, and load from either.
 type service struct {
-	node      *node.Node
-	role      api.Role
-	began     time.Time
-	repairing atomic.Bool
-	refusal   atomic.Pointer[error] // why its drain has not ended
-	saveDir   *saveDir
-	parts     *saveDir
-	loadsOf   []*saveDir    // where a job's saves are looked for
-	offsite   func(job)     // is told of a save that is to be copied out of the region
-	opened    chan struct{} // closed once the saveDirs may be used
+	node        *node.Node
+	role        api.Role
+	began       time.Time
+	incarnation string
+	doubts      atomic.Pointer[doubts]
+	refusal     atomic.Pointer[error] // why its drain has not ended
+	saveDir     *saveDir
+	parts       *saveDir
+	loadsOf     []*saveDir    // where a job's saves are looked for
+	offsite     func(job)     // is told of a save that is to be copied out of the region
+	opened      chan struct{} // closed once the saveDirs may be used
 }
 
 // newService keeps at most limit bytes of saves in dir, and half as many of parts beside it. It also serves the saves in others.
 func newService(n *node.Node, role api.Role, dir string, limit int64, room Room, others ...*saveDir) *service {
-	s := &service{node: n, role: role, began: time.Now(), saveDir: newSaveDir(dir, limit, room), parts: newSaveDir(dir+"-parts", limit/2, room), offsite: func(job) {}, opened: make(chan struct{})}
+	s := &service{node: n, role: role, began: time.Now(), incarnation: rand.Text(), saveDir: newSaveDir(dir, limit, room), parts: newSaveDir(dir+"-parts", limit/2, room), offsite: func(job) {}, opened: make(chan struct{})}
 	s.loadsOf = append([]*saveDir{s.saveDir}, others...)
 	s.handle("GET "+jobRoute, s.list)
 	s.handle("GET "+versionRoute, s.load)
@@ -60,6 +62,7 @@ func newService(n *node.Node, role api.Role, dir string, limit int64, room Room,
 	s.serveParts()
 	s.takeHandovers()
 	s.serveIncarnation()
+	s.doubts.Store(&doubts{before: s.began})
 	n.AmendStatus(s.report)
 	n.Metrics.MustRegister(prometheus.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: "tess_checkpoint_bytes", Help: "Bytes of checkpoints held."},

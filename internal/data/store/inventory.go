@@ -90,6 +90,7 @@ func (s *server) standing() *storeclient.Standing {
 	}
 	standing.Revived = s.revivals.Load() > 0 && standing.Audited[s.Name] != s.generation()
 	standing.Status = s.status()
+	s.Amend(standing.Status)
 	return standing
 }
 

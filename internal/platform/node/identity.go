@@ -245,9 +245,7 @@ func (n *Node) poll(ctx context.Context) error {
 	if report := n.status.Load(); report != nil {
 		status = (*report)()
 	}
-	if amend := n.amend.Load(); amend != nil {
-		(*amend)(status)
-	}
+	n.Amend(status)
 	status.CertificateExpiresMs, status.KeyId = c.certificate.Leaf.NotAfter.UnixMilli(), c.identity.Grant.Keys[0].Id
 	status.Version = api.Version()
 	if n.saver.stalled() > max(n.Directory().Lease(), callTimeout) {

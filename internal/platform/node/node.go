@@ -145,6 +145,13 @@ func (n *Node) SetStatus(status func() *api.NodeStatus) { n.status.Store(&status
 // AmendStatus names a function that adds to each status, for a second service in the role's process.
 func (n *Node) AmendStatus(amend func(*api.NodeStatus)) { n.amend.Store(&amend) }
 
+// Amend adds to a status what the function of AmendStatus has to say.
+func (n *Node) Amend(status *api.NodeStatus) {
+	if amend := n.amend.Load(); amend != nil {
+		(*amend)(status)
+	}
+}
+
 // Token makes this node's own token for its peers in an audience whose key it holds. It is revoked with the one that the
 // node joined with. A matchmaker's is not: its group says who is a member, and must elect the leader that admits a new token.
 func (n *Node) Token(a auth.Audience) string {
