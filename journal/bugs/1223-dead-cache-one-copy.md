@@ -6,4 +6,3 @@
 **Fix.** A peer that has been silent for two leases counts as gone, among caches and among stores.
 **Test.** `TestWhatADeadCacheHeldGetsASecondCopyAgain`.
 **Cost.** One round of checks and copies for each such silence. Not measured.
-**Open.** The check can pass during those two leases. Not attempted.

@@ -6,4 +6,4 @@
 **Fix.** What they refuse goes to the region's caches that stay. If those refuse too, the check names a job and the stores' refusal.
 **Test.** `TestADrainedCacheGivesItsPeersWhatNoStoreTakes`.
 **Cost.** Such a save stays in one region. Not measured.
-**Open.** A region's last cache still holds out for a save that nobody wants, since servers are not told of cancelled jobs. A cache whose drain was called off counts what it gave its peers as handed over, so draining those and then it again can lose such a save. Neither was attempted.
+**Later.** A last cache still held out for a save that nobody wanted: see `802-dead-saves.md`. One whose drain was called off counted what it had given its peers as handed over, and now takes all back (`TestACacheWhoseDrainIsCalledOffAnswersForItsSavesAgain`).

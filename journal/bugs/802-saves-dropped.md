@@ -6,4 +6,3 @@
 **Fix.** They live for twice `max_wait` and a day. A cache lets go of one only after handing it to the stores. A draining cache or store hands over all, and the check fails until it has.
 **Test.** `TestProgressOutlastsAHold`, `TestAWaitingJobsSaveGivesWayOnlyOnceAStoreHasIt`, `TestProgressOutlivesTheRetirementOfItsCacheAndThenOfItsStore`, `TestADrainingServerFailsTheCheckUntilItHasHandedOverItsSaves`.
 **Cost.** New routes between servers, and a field in their status. A drain sends a cache's saves across the link. A store may use 15% more than its `--size`. Not measured.
-**Open.** Servers are not told of cancelled jobs, so they cannot tell a held job's save from a dead one. When a store's tenth is full too, its oldest give way; refusing instead would let dead saves stop all saving for two weeks. Telling them was not tried.

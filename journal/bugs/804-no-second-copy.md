@@ -6,4 +6,3 @@
 **Fix.** Servers watch their peers. When one restarts, returns or leaves, each sees to it that another has its saves and parts, and fails the check meanwhile.
 **Test.** `TestProgressOutlivesCachesThatAreReplacedOneAtATime`.
 **Cost.** A request a second between each two peers, and one or more for each save after a restart. Not measured.
-**Open.** The check can pass in the second or two before the peers notice, and it passes if no server has room for the copy.

@@ -83,7 +83,7 @@ func New(n *node.Node, cfg Config) (*Cache, error) {
 		accessLog.Close()
 		return nil, err
 	}
-	blocks.Withhold(CheckpointLimit(cfg.Capacity))
+	blocks.Withhold(progressLimit(cfg.Capacity))
 	c := &Cache{
 		Blocks: blocks, node: n, capacity: cfg.Capacity, accessLog: accessLog, incarnation: rand.Uint64() | 1, runs: map[uint64][]*run{},
 		fitness: newFitness(),

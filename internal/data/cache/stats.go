@@ -12,6 +12,7 @@ import (
 
 	"example.org/tess/api"
 	"example.org/tess/internal/data/blockstore"
+	"example.org/tess/internal/data/checkpoint"
 )
 
 // countersFile holds an api.CacheStats, so that the counts outlast a restart.
@@ -41,8 +42,11 @@ func (c *counters) fetched(from api.Role, bytes int64, urgent bool) {
 // CheckpointLimit is the most that checkpoints may take of a cache of the given capacity.
 func CheckpointLimit(capacity int64) int64 { return capacity / 4 }
 
-// Pinnable is how many bytes of files such a cache holds whatever checkpoints take.
-func Pinnable(capacity int64) int64 { return blockstore.Room(capacity, CheckpointLimit(capacity)) }
+// progressLimit adds what the parts of finished pieces may take.
+func progressLimit(capacity int64) int64 { return checkpoint.WithParts(CheckpointLimit(capacity)) }
+
+// Pinnable is how many bytes of files such a cache holds whatever checkpoints and parts take.
+func Pinnable(capacity int64) int64 { return blockstore.Room(capacity, progressLimit(capacity)) }
 
 func (c *Cache) stats() *api.CacheStats {
 	used, _ := c.Blocks.Usage()
