@@ -15,7 +15,10 @@ func TestAJobWhoseInputDoesNotComeGivesUpItsSlot(t *testing.T) {
 	dataset := g.add("f")
 	b.down.Store(true)
 	task := g.Run("submit", "--stream", "--dataset", dataset, "--", "curl", "-s", "{input}")
-	g.Eventually("the job to give up its slot", func() bool { return strings.Contains(g.Run("why", task+".0"), api.StarvedReason) })
+	g.Eventually("the job to give up its slot and stay in the queue", func() bool {
+		why := g.Run("why", task+".0")
+		return strings.Contains(why, api.StarvedReason) && strings.Contains(why, "it waits for data")
+	})
 	b.down.Store(false)
 	g.prints(task, "events")
 }
